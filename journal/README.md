@@ -47,6 +47,9 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [The census](census.md) | Counting runs, on heartbeats that answer our own question |
 | [Lost to the others](lost-to-the-others.md) | Calling an archive dark on two facts, before its heartbeat runs out |
 | [Lazy laptops](lazy-laptops.md) | Listing only the stations that are read, and all that had rested on listing everything |
+| [Skipping](skipping.md) | A catalog for one read, and when the rest of a log cannot matter |
+| [Manifests and repacks](manifests.md) | A librarian that can only leave things out |
+| [Following rows](following-rows.md) | `tail --follow` goes by the log, and archives note when things arrived |
 | [Audits](audits.md) | Checking claims, scrubbing, and salvaging what rotted everywhere |
 | [Long copies](long-copies.md) | An object that takes minutes to copy goes once, and a slow archive is not accused |
 | [Storage](storage.md) | Segments are the truth, and the index is a hint |

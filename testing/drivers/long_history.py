@@ -10,12 +10,12 @@ The mesh is kept in --workdir, and is used again by the next run.
 """
 
 import argparse
+import calendar
 import json
 import os
 import shutil
 import subprocess
 import time
-from collections.abc import Iterator
 from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import Any
@@ -80,7 +80,7 @@ class History:
         for archive in self.archives:
             self.start(archive, running, "--uplink", "10000mbit")
         for archive in self.archives:
-            if archive.lines("sync", "--timeout", "1h")[0]["objects"]["held"] != self.objects:
+            if archive.lines("sync", "--timeout", "1h")[0]["objects"]["held"] < self.objects:
                 raise SystemExit(f"{self.root} has a history of another size")
 
     def new_laptop(self, running: ExitStack) -> Node:
@@ -90,34 +90,55 @@ class History:
         running.callback(shutil.rmtree, laptop.folder)
         return laptop
 
-    def first_reads(self, flags: list[str]) -> Iterator[Figures]:
-        """The time is that of each step. The rest is all that the laptop has cost since it started."""
-        day = (self.root / "last-day").read_text()
+    def keep_library(self) -> Figures:
+        with ExitStack() as running:
+            self.admin.output("librarian", "appoint", self.admin.name)
+            began, before_mib = time.monotonic(), disk_mib(self.archives[0])
+            self.start(self.admin, running)
+            added = self.admin.lines("librarian", "update")[0]["added"]
+            grown_mib = round(disk_mib(self.archives[0]) - before_mib, 1)
+            return {"step": "librarian", "added": added, "archive_grew_mib": grown_mib, **cost(self.admin, began)}
+
+    def steps(self) -> dict[str, tuple[list[str], int]]:
+        """Each with its command, and how many lines that must print."""
+        day, station = (self.root / "last-day").read_text(), self.gateways[0].name
+        last_s = calendar.timegm(time.strptime(day, "%Y/%m/%d"))
+        first_day = time.strftime("%Y/%m/%d", time.gmtime(last_s - (self.settings.days - 1) * DAY_S))
+        return {
+            "get": (["get", f"{station}/{day}.csv"], ROWS_A_DAY),
+            "tail": (["tail", "-n", "1", f"gauge-*/{day}.csv"], len(self.gateways)),
+            "sync": (["sync", "--json", "--timeout", "24h"], 1),
+            "oldest": (["get", f"{station}/{first_day}.csv"], ROWS_A_DAY),
+            "ls": (["ls", "--names", "--json", f"{station}/"], self.settings.days),
+            "mirror": (["get", "-r", "--json", f"{station}/", "-o", str(self.root / "mirror")], self.settings.days),
+            "since": (["ls", "--names", "--json", "--since", f"{day.replace('/', '-')}T23:00"], len(self.gateways)),
+        }
+
+    def first_read(self, step: str, flags: list[str]) -> Figures:
+        """All that a new laptop costs, from its start until it has done one thing."""
+        words, lines = self.steps()[step]
         with ExitStack() as running:
             laptop = self.new_laptop(running)
+            running.callback(shutil.rmtree, self.root / "mirror", ignore_errors=True)
             if self.settings.cold:
                 for archive in self.archives:
                     evict_from_cache(archive)
             began = time.monotonic()
             self.start(laptop, running, *flags)
-            for step, words, lines in [
-                ("first get", ["get", f"{self.gateways[0].name}/{day}.csv"], ROWS_A_DAY),
-                ("get of another station", ["get", f"{self.gateways[-1].name}/{day}.csv"], ROWS_A_DAY),
-                ("sync", ["sync", "--json", "--timeout", "24h"], 1),
-            ]:
-                output = laptop.output(*words)
-                took_s, status = time.monotonic() - began, laptop.status()
-                if output.count(b"\n") != lines:
-                    raise SystemExit(f"the {step} gave something else")
-                yield {
-                    "step": step,
-                    "seconds": round(took_s, 2),
-                    "received_mb": round(status["link"]["received"] / 1e6, 2),
-                    "disk_mib": round(disk_mib(laptop), 1),
-                    "cpu_s": round(cpu_s([laptop]), 2),
-                }
-                began = time.monotonic()
-            wait_until("it to know of every object", lambda: laptop.status()["objects"]["known"] == self.objects)
+            if laptop.output(*words).count(b"\n") != lines:
+                raise SystemExit(f"`{' '.join(words)}` gave something else")
+            figures = {"step": step, **cost(laptop, began)}
+            wait_until("it to know of every object", lambda: laptop.status()["objects"]["known"] >= self.objects)
+            return figures
+
+
+def cost(node: Node, began: float) -> Figures:
+    return {
+        "seconds": round(time.monotonic() - began, 2),
+        "received_mb": round(node.status()["link"]["received"] / 1e6, 2),
+        "disk_mib": round(disk_mib(node), 1),
+        "cpu_s": round(cpu_s([node]), 2),
+    }
 
 
 def arguments() -> argparse.Namespace:
@@ -128,6 +149,9 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--rows-a-batch", type=int, default=1)
     parser.add_argument("--programs", type=Path, default=Path("target/release"))
     parser.add_argument("--keep", nargs="+", default=["own"], choices=["own", "catalog"], help="of each laptop in turn")
+    steps = ["get", "tail", "sync", "oldest", "ls", "mirror", "since"]
+    parser.add_argument("--steps", nargs="+", default=steps[:3], choices=steps, help="each on a new laptop")
+    parser.add_argument("--librarian", action="store_true", help="first have one keep manifests, which then stay")
     parser.add_argument("--loopback", action="store_true", help="do not put the laptop behind 20 Mbit/s and 50 ms")
     parser.add_argument("--cold", action="store_true", help="drop the archives' files from the cache first")
     return parser.parse_args()
@@ -141,13 +165,16 @@ def main() -> None:
         history.build()
     with ExitStack() as running:
         history.start_archives(running)
+        if settings.librarian:
+            print(json.dumps(history.keep_library()), flush=True)
         link = []
         if not settings.loopback:
             shaper = Shaper(settings.programs / "blindmesh-shaper", [(ROUND_TRIP_S, BITS_PER_S)])
             running.enter_context(closing(shaper)).up()
             link = ["--proxy", shaper.proxies[0]]
         for keep in settings.keep:
-            for figures in history.first_reads(["--keep", keep, *link]):
+            for step in settings.steps:
+                figures = history.first_read(step, ["--keep", keep, *link])
                 print(json.dumps({"objects": history.objects, "keep": keep, **figures}), flush=True)
 
 

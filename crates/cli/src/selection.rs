@@ -270,7 +270,9 @@ mod tests {
     use super::*;
 
     fn selects(pattern: &str, name: &str) -> bool {
-        Selection::new(pattern, Period { since: None, until: None, arrived_since: None }).unwrap().has_name(name)
+        Selection::new(pattern, Period { since: None, until: None, arrived_since: None })
+            .unwrap()
+            .has_name(name)
     }
 
     #[test]

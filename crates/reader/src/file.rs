@@ -161,11 +161,13 @@ impl File {
         ))
     }
 
-    /// The objects that hold some ranges, and which of their bytes. It fails if one of the ranges touches a gap.
+    /// The objects that hold some ranges, and which of their bytes, each with the reader that found it. It fails if
+    /// one of the ranges touches a gap.
     pub(crate) fn objects_in(
         self,
         ranges: Vec<Range<u64>>,
-    ) -> Result<impl Stream<Item = Result<(Located, Range<u64>)>>> {
+    ) -> Result<impl Stream<Item = Result<(Reader, Located, Range<u64>)>>> {
+        let reader = self.reader.clone();
         let mut wanted = Vec::new();
         for range in ranges {
             wanted.extend(self.layout.pieces_within(&range)?.map(|index| (index, range.clone())));
@@ -174,7 +176,10 @@ impl File {
             let file = self.clone();
             async move { file.layout.objects_at(index, &range, &file.reader).await }
         });
-        Ok(objects.map_ok(|objects| stream::iter(objects).map(Ok)).try_flatten())
+        Ok(objects
+            .map_ok(|objects| stream::iter(objects).map(Ok))
+            .try_flatten()
+            .map_ok(move |(object, range)| (reader.clone(), object, range)))
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchRef, Dot, ObjectId, ObjectKey, life_of};
+use blindmesh_seal::{Batch, BatchRef, Dot, Label, ObjectId, ObjectKey, life_of};
 use blindmesh_store::Cursor;
 use blindmesh_sync::Fault;
 use blindmesh_unseal::{Seed, object_keys, open_label};
@@ -450,8 +450,10 @@ pub(crate) fn describe_with(
     let objects = batch.items().map(|item| {
         let label = keys.next().and_then(|key| open_label(roster.mesh(), producer, key, &item).ok());
         let size = label.as_ref().map(|label| item.plaintext_len(label)).or(item.payload_len());
-        // A librarian's objects have no names, so no listing has them and no pin keeps their capsule.
-        let label = label.filter(|label| label.filing.is_none());
+        // A librarian's objects have no names, so no listing has them.
+        let label = label.map(|it| {
+            if it.filing.is_some() { Label { filing: it.filing, ..Label::new("", it.time_ns) } } else { it }
+        });
         Described { id: item.id, size: size.unwrap_or_default(), label }
     });
     Arrival {

@@ -53,14 +53,11 @@ impl Reader {
             let steps = stream::iter([Step::Begin(mark)]).chain(objects.map(Step::More));
             steps.zip(stream::repeat(Arc::default()))
         });
-        let (opener, ranges) = (self.clone(), self.parts.ranges.clone());
+        let ranges = self.parts.ranges.clone();
         let share = Arc::new(ranges.window().share());
         let limit = move || share.bytes();
-        let slices = stage(objects, limit.clone(), move |(object, range)| {
-            (
-                (range.end - range.start).min(OPENING_BYTES) + OVERHEAD_BYTES,
-                open(opener.clone(), object, range),
-            )
+        let slices = stage(objects, limit.clone(), move |(reader, object, range)| {
+            ((range.end - range.start).min(OPENING_BYTES) + OVERHEAD_BYTES, open(reader, object, range))
         });
         let fetched = stage(flatten(slices), limit, move |(object, slice)| {
             let (size, ranges) = (slice.payload.end - slice.payload.start, ranges.clone());

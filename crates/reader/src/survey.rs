@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot};
 use crate::layout::Lookup;
-use crate::versions::{Follow, Past};
+use crate::versions::{Follow, Past, Rank};
 use crate::{Reader, Result};
 
 /// A thief can make any number of names, and a plan must fit in one message.
@@ -60,7 +60,12 @@ impl Reader {
         self.query(move |snapshot, _| {
             let mut batches = BTreeMap::<_, Labels>::new();
             each_published(snapshot, &prefix, producer, |object| {
-                for batch in object.batches.iter().filter(|_| object.key.is_named()) {
+                // A librarian's objects open, though they have no names.
+                for batch in object
+                    .batches
+                    .iter()
+                    .filter(|_| object.key.is_named() || object.key.rank != Rank::NAMELESS)
+                {
                     let labels = batches.entry(batch.id).or_default();
                     labels.opened += 1;
                     labels.newest_ns = labels.newest_ns.max(object.details.saved_ns());

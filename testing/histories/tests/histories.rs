@@ -34,6 +34,15 @@ fn all_that_is_listed_has_each_of_the_loggers_rows_once() {
 }
 
 #[test]
+fn a_lazy_read_gives_what_the_whole_catalog_does_and_at_least_its_warnings() {
+    for (loggers, seeds) in [("--without-clocks", 20), ("--live", 20), ("--rows", 10)] {
+        let played = play_with(&["--lazy", loggers], seeds, "");
+        let said = String::from_utf8_lossy(&played.stdout);
+        assert!(played.status.success() && !said.contains("that_skipped: 0"), "{said}");
+    }
+}
+
+#[test]
 fn a_chain_of_files_that_no_gateway_saw_replaced_raises_no_false_alarm() {
     let played = play_with(&["--live", "--from=10155"], 1, "");
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));

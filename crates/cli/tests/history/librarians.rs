@@ -224,14 +224,14 @@ fn nothing_that_a_stolen_librarian_wrote_counts_once_it_is_removed() -> Result {
     let (stolen, laptop) = (new_librarian(&mut fleet)?, new_laptop(&mut fleet)?);
 
     run(&stolen, &["librarian", "update"])?;
-    let last = stolen.put_replicated("notes.txt", b"before the theft")?;
+
     fleet["gateway-0"].put_replicated("state", b"newest")?;
     tamper(&stolen, hide_last_object)?;
     assert_eq!(run(&laptop, &["get", "gateway-0/state"])?, "new");
 
-    fleet["analyst-0"].remove(stolen.name(), &["--trust-through", &last.id.to_string()])?;
+    fleet["analyst-0"].remove(stolen.name(), &["--trust-nothing"])?;
     assert_eq!(run(&laptop, &["get", "gateway-0/state"])?, "newest");
-    assert_eq!(run(&laptop, &["get", &format!("{}/notes.txt", stolen.name())])?, "before the theft");
+    assert_eq!(run(&laptop, &["ls", "--names", "--json"])?.lines().count(), 301);
     Ok(())
 }
 
@@ -254,8 +254,8 @@ fn only_an_admin_can_be_a_librarian_and_its_library_shares_no_capsule_with_what_
 
     fleet["archive-0"].stop();
     let parcels = blindmesh_lab::disks::parcels(fleet["archive-0"].dir(), mesh_of(&fleet)?)?;
-let mut batches = Vec::from_iter(parcels.into_iter().map(|it| it.batch));
-batches.sort_by_key(|it| it.first());
+    let mut batches = Vec::from_iter(parcels.into_iter().map(|it| it.batch));
+    batches.sort_by_key(|it| it.first());
     let kept = Vec::from_iter(
         walkdir::WalkDir::new(laptop.data_dir().join("pins"))
             .into_iter()

@@ -27,7 +27,7 @@ fn mesh_with_history(gateways: usize, days: usize) -> Result<Fleet> {
     let fleet = Fleet::running(BINARY, gateways, 3, 1)?;
     fleet.converge()?;
     fleet.nodes().iter().for_each(|node| _ = node.stop());
-let mesh = mesh_of(&fleet)?.to_string();
+    let mesh = mesh_of(&fleet)?.to_string();
     let (archive, rows) = (fleet["archive-0"].dir().to_owned(), (days * ROWS_A_DAY) as u64);
     let gateways = fleet.of(Role::Gateway).map(|it| it.dir().to_owned()).collect();
     Backfill { mesh, archive, start_s: START_S, rows, rows_a_batch: 1, gateways }.write()?;
@@ -37,7 +37,9 @@ let mesh = mesh_of(&fleet)?.to_string();
     Ok(fleet)
 }
 
-fn mesh_of(fleet: &Fleet) -> Result<blindmesh_seal::MeshId> { Ok(Folder::new(fleet["analyst-0"].dir()).profile()?.mesh.unwrap()) }
+fn mesh_of(fleet: &Fleet) -> Result<blindmesh_seal::MeshId> {
+    Ok(Folder::new(fleet["analyst-0"].dir()).profile()?.mesh.unwrap())
+}
 
 /// Runs a machine's node in this process, for as long as `work` takes.
 fn as_node<T>(machine: &Node, work: impl AsyncFnOnce(&blindmesh_node::Node) -> Result<T>) -> Result<T> {

@@ -20,21 +20,22 @@ struct Sampled {
     has_missed_a_capsule: Mutex<bool>,
 }
 
-/// `runs` are the trusted runs of objects, with their bases. `of_losses` are as the archives gave them.
+/// `of_losses` are its runs of losses, as the archives gave them.
 pub(super) async fn holes_of(
     source: &dyn Source,
-    producer: MachineId,
-    runs: &[Run],
+    whole: &super::log::Log,
     of_losses: &[Run],
 ) -> Tried<Vec<Doubt>> {
-    let roster = source.roster();
+    let (roster, producer) = (source.roster(), whole.producer);
     let of_losses = Outline::knowing(source, producer, Vec::new(), Vec::new()).with(of_losses).await?.runs();
     let is_trusted =
         |run: &Run| roster.trusted(producer).is_none_or(|tips| tips.iter().any(|tip| tip.id == run.tip));
     if !of_losses.iter().all(is_trusted) {
         return Err(NoShortcut::Unproved("an account of its losses is suspect"));
     }
-    let (runs, mut log) = (split_at_forks(source, producer, [runs, &of_losses].concat()).await?, Sampled::default());
+    let (mut runs, mut log) =
+        (split_at_forks(source, producer, [&whole.runs[..], &of_losses].concat()).await?, Sampled::default());
+    runs.retain(|run| !whole.is_all_suspect(run));
     loop {
         let mut holes = all_holes(&log, (roster, producer), &runs, &[], &[]);
         let (missed, has_missed_a_capsule) =
@@ -47,7 +48,14 @@ pub(super) async fn holes_of(
             let why = |it: &Hole| {
                 if it.is_written_off(roster, producer) { Absence::WrittenOff } else { it.fate.absence() }
             };
-            return Ok(doubts_about(roster, producer, &runs, &holes, why));
+            // Positions tell what came first only where no runs lie side by side.
+            return Ok(doubts_about(
+                roster,
+                producer,
+                if whole.has_twins { &[] } else { &runs },
+                &holes,
+                why,
+            ));
         }
         let fetches =
             Vec::from_iter(missed.iter().map(|&position| all_at(source, producer, &runs, position)));
@@ -57,17 +65,20 @@ pub(super) async fn holes_of(
 
 /// The runs as a store would have them.
 async fn split_at_forks(source: &dyn Source, producer: MachineId, mut runs: Vec<Run>) -> Tried<Vec<Run>> {
- for (start, base) in Vec::from_iter(runs.iter().filter_map(|run| Some((run.start, run.base?)))) {
- for index in 0..runs.len() {
- let trunk = runs[index];
- if trunk.start < start && start < trunk.end && head_at(source, producer, trunk, start - 1).await?.id() == base {
- runs[index] = Run { end: start, tip: base, ..trunk };
- runs.push(Run { start, base: Some(base), ..trunk });
- }
- }
- }
- runs.sort_unstable();
- Ok(runs)
+    for (start, base) in Vec::from_iter(runs.iter().filter_map(|run| Some((run.start, run.base?)))) {
+        for index in 0..runs.len() {
+            let trunk = runs[index];
+            if trunk.start < start
+                && start < trunk.end
+                && head_at(source, producer, trunk, start - 1).await?.id() == base
+            {
+                runs[index] = Run { end: start, tip: base, ..trunk };
+                runs.push(Run { start, base: Some(base), ..trunk });
+            }
+        }
+    }
+    runs.sort_unstable();
+    Ok(runs)
 }
 
 async fn all_at(source: &dyn Source, producer: MachineId, runs: &[Run], position: u64) -> Tried<Vec<Batch>> {

@@ -1,6 +1,6 @@
 //! One producer's log, as an excerpt has it: what has been read of it, and what is known of the rest.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::ops::Range;
 
 use blindmesh_roster::Roster;
@@ -9,7 +9,7 @@ use blindmesh_store::Run;
 use rangemap::RangeSet;
 
 use super::outline::{Outline, Stretch};
-use super::source::{NoShortcut, Source, Tried, walk_back};
+use super::source::{NoShortcut, Source, Tried, run_of, walk_back};
 use crate::catalog::Arrival;
 use crate::library::{Folded, Line, Pointer, Root};
 
@@ -20,9 +20,11 @@ pub(super) const LIFE_POSITIONS: u64 = 2 * CHAIN_LINKS as u64;
 
 pub(super) struct Log {
     pub producer: MachineId,
-    /// Its runs of objects that are trusted.
+    /// Its runs of objects, but for any that are only twins.
     pub runs: Vec<Run>,
-    pub suspect: HashSet<BatchId>,
+    pub has_twins: bool,
+    /// The run of each batch that is suspect.
+    pub suspect: HashMap<BatchId, Run>,
     /// Where runs lie side by side, with a life's length on either side.
     tangles: RangeSet<u64>,
     /// The positions of suspect objects.
@@ -74,7 +76,8 @@ impl Log {
             tangles: tangles_of(&all),
             retracted: retracted_positions(roster, producer, root),
             runs: all,
-            suspect: HashSet::new(),
+            has_twins: !outline.twins.is_empty(),
+            suspect: HashMap::new(),
             distrusted: RangeSet::new(),
         };
         let sheets =
@@ -87,14 +90,15 @@ impl Log {
         });
         let mut reading = Reading { rest: sheets.chain(tail).collect(), ..Reading::default() };
         if let Some(trusted) = trusted {
-            let trusted =
-                Outline::knowing(source, producer, Vec::new(), Vec::new()).with(&trusted).await?;
- // Its objects would be read from the batches beside it, which may be suspect.
- let stands_alone = |run: &Run| outline.twins.contains(&run.tip);
- let trusted = trusted.runs();
- if trusted.iter().any(stands_alone) { return Err(NoShortcut::Unproved("only a twin of some of its batches is trusted")); }
-            let all = std::mem::replace(&mut log.runs, trusted.clone());
-            let suspect = Outline::knowing(source, producer, trusted, Vec::new()).with(&all).await?;
+            let trusted = Outline::knowing(source, producer, Vec::new(), Vec::new()).with(&trusted).await?;
+            // Its objects would be read from the batches beside it, which may be suspect.
+            let stands_alone = |run: &Run| outline.twins.contains(&run.tip);
+            let trusted = trusted.runs();
+            if trusted.iter().any(stands_alone) {
+                return Err(NoShortcut::Unproved("only a twin of some of its batches is trusted"));
+            }
+
+            let suspect = Outline::knowing(source, producer, trusted, Vec::new()).with(&log.runs).await?;
             reading.arrivals = log.read_suspect(source, &suspect.stretches).await?;
         }
         Ok((log, reading))
@@ -107,11 +111,16 @@ impl Log {
         let mut arrivals = Vec::new();
         for Stretch { run, .. } in stretches {
             let batches = walk_back(source, self.producer, *run, run.start).await?;
-            self.suspect.extend(batches.iter().map(|batch| batch.id()));
+            self.suspect.extend(batches.iter().map(|batch| (batch.id(), run_of(batch))));
             self.distrusted.insert(run.positions());
             arrivals.extend(source.open(batches).await?.into_iter().map(|it| it.arrival));
         }
         Ok(arrivals)
+    }
+
+    pub fn is_all_suspect(&self, run: &Run) -> bool {
+        let mut chain = std::iter::successors(self.suspect.get(&run.tip), |it| self.suspect.get(&it.base?));
+        chain.any(|batch| batch.start <= run.start)
     }
 
     pub fn is_tangled(&self, run: &Run) -> bool {

@@ -71,7 +71,7 @@ impl Excerpt {
         blocking(move || this.catalog.add(arrivals)).await
     }
 
-    pub fn distrust(&self, batches: &HashSet<BatchId>) {
+    pub fn distrust(&self, batches: impl Iterator<Item = BatchId>) {
         self.suspect.write().extend(batches);
     }
 

@@ -66,7 +66,7 @@ pub(crate) struct OpenBatch {
     pub arrival: Arrival,
 }
 
-/// An object whose label has opened.
+/// An object whose label has opened, and has a name.
 #[derive(Clone, Copy)]
 pub(crate) struct Labelled<'a> {
     pub position: u64,
@@ -89,7 +89,12 @@ impl OpenBatch {
 
     pub fn objects(&self) -> impl Iterator<Item = Labelled<'_>> {
         (self.batch.first()..).zip(&self.arrival.objects).filter_map(|(position, it)| {
-            Some(Labelled { position, id: it.id, size: it.size, label: it.label.as_ref()? })
+            Some(Labelled {
+                position,
+                id: it.id,
+                size: it.size,
+                label: it.label.as_ref().filter(|label| label.filing.is_none())?,
+            })
         })
     }
 }

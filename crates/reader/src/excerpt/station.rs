@@ -130,8 +130,8 @@ impl Station<'_> {
             }
             let (of_losses, of_objects): (Vec<_>, Vec<_>) = runs.iter().partition(|run| run.is_of_losses());
             let (log, reading) = Log::outline(self.source, *id, &of_objects, root.as_ref()).await?;
-            known.holes.extend(holes_of(self.source, *id, &log.runs, &of_losses).await?);
-            self.excerpt.distrust(&log.suspect);
+            known.holes.extend(holes_of(self.source, &log, &of_losses).await?);
+            self.excerpt.distrust(log.suspect.keys().copied());
             known.logs.insert(*id, log);
             self.take_in(*id, reading, &mut known).await?;
         }

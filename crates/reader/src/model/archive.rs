@@ -38,8 +38,8 @@ pub struct Archive {
     bytes: HashMap<ObjectId, Vec<u8>>,
     sheets: Mutex<Vec<Bytes>>,
     root: Option<Root>,
-/// The catalog of all its batches, and the doubts about its holes.
-whole: tokio::sync::OnceCell<(Arc<Excerpt>, Doubts)>,
+    /// The catalog of all its batches, and the doubts about its holes.
+    whole: tokio::sync::OnceCell<(Arc<Excerpt>, Doubts)>,
 }
 
 /// What a user is given.
@@ -65,22 +65,26 @@ impl Archive {
             batches: BTreeMap::new(),
             bytes: HashMap::new(),
             sheets: Mutex::default(),
-            root: None, whole: Default::default(),
+            root: None,
+            whole: Default::default(),
         }
     }
 
     /// Takes in a batch, with what its capsule names and its objects' bytes.
     pub fn add(&mut self, batch: Batch, after: &[Dot], bytes: impl Iterator<Item = Vec<u8>>) {
         self.whole.take();
-self.bytes.extend(batch.items().map(|item| item.id).zip(bytes));
+        self.bytes.extend(batch.items().map(|item| item.id).zip(bytes));
         let keys = batch.items().map(|item| ObjectKey::from_bytes(*item.id.as_bytes())).collect();
         self.batches.insert(batch.id(), OpenBatch::new(&self.roster, batch, keys, after));
     }
 
     /// For an admin to sign something.
-pub fn roster_mut(&mut self) -> &mut Roster { self.whole.take(); Arc::make_mut(&mut self.roster) }
+    pub fn roster_mut(&mut self) -> &mut Roster {
+        self.whole.take();
+        Arc::make_mut(&mut self.roster)
+    }
 
-/// The runs that would be announced: each chain from its start to its end, through any fork.
+    /// The runs that would be announced: each chain from its start to its end, through any fork.
     pub fn tips(&self) -> Vec<Tip> {
         self.runs(false).into_iter().map(|run| Tip { start: run.start, end: run.end, id: run.tip }).collect()
     }
@@ -111,8 +115,10 @@ pub fn roster_mut(&mut self) -> &mut Roster { self.whole.take(); Arc::make_mut(&
 
     async fn try_to_give(&self, want: &Want, shortcuts: Shortcuts) -> Tried<Given> {
         let (excerpt, holes, shown) = if shortcuts == Shortcuts::None {
- let (excerpt, holes) = self.whole.get_or_try_init(|| self.list_all()).await?.clone();
- (excerpt, holes, None) } else { let excerpt = Arc::new(Excerpt::new(self.roster.clone())?);
+            let (excerpt, holes) = self.whole.get_or_try_init(|| self.list_all()).await?.clone();
+            (excerpt, holes, None)
+        } else {
+            let excerpt = Arc::new(Excerpt::new(self.roster.clone())?);
             let root = self
                 .root
                 .clone()
@@ -146,21 +152,24 @@ pub fn roster_mut(&mut self) -> &mut Roster { self.whole.take(); Arc::make_mut(&
     }
 
     /// Puts every batch in a catalog, and returns the doubts about the log's holes.
-    async fn list_all(&self) -> Result<(Arc<Excerpt>, Doubts)> { let excerpt = Arc::new(Excerpt::new(self.roster.clone())?);
+    async fn list_all(&self) -> Result<(Arc<Excerpt>, Doubts)> {
+        let excerpt = Arc::new(Excerpt::new(self.roster.clone())?);
         let trusted = self.roster.trusted(self.producer).unwrap_or_else(|| self.tips());
-        let trusted: HashSet<_> = trusted.iter().flat_map(|tip| self.chain(tip.id)).map(Batch::id).collect();
-        excerpt.distrust(&self.batches.keys().copied().filter(|id| !trusted.contains(id)).collect());
+        let trusted: HashSet<_> = trusted
+            .iter()
+            .flat_map(|tip| self.chain(tip.id).take_while(|it| tip.start <= it.first()))
+            .map(Batch::id)
+            .collect();
+        excerpt.distrust(self.batches.keys().copied().filter(|id| !trusted.contains(id)));
         excerpt.add(self.batches.values().map(|it| it.arrival.clone()).collect(), &[]).await?;
-        let trusted_part = |run: Run| {
-            let last =
-                self.chain(run.tip).find(|it| run.start <= it.first() && trusted.contains(&it.id()))?;
-            Some(Run { end: last.end(), tip: last.id(), ..run })
-        };
-        let runs = Vec::from_iter(self.runs(true).into_iter().filter_map(trusted_part));
+        let mut runs = self.runs(true);
+        runs.retain(|run| {
+            self.chain(run.tip).any(|it| run.start <= it.first() && trusted.contains(&it.id()))
+        });
         let mut holes = all_holes(self, (&self.roster, self.producer), &runs, &[], &[]);
         holes.retain(|hole| hole.fate != Fate::Backlog);
         let doubts = doubts_about(&self.roster, self.producer, &runs, &holes, |hole| hole.fate.absence());
-Ok((excerpt, doubts.into_iter().collect()))
+        Ok((excerpt, doubts.into_iter().collect()))
     }
 
     fn chain(&self, tip: BatchId) -> impl Iterator<Item = &Batch> {
@@ -170,9 +179,9 @@ Ok((excerpt, doubts.into_iter().collect()))
 
     /// As a store has them, split at each fork, or else as they are announced.
     fn runs(&self, are_stored: bool) -> Vec<Run> {
-let mut counts = HashMap::<_, u32>::new();
-self.batches.values().for_each(|it| *counts.entry(it.batch.prev()).or_default() += 1);
-let children = |batch: &Batch| counts.get(&Some(batch.id())).copied().unwrap_or(0);
+        let mut counts = HashMap::<_, u32>::new();
+        self.batches.values().for_each(|it| *counts.entry(it.batch.prev()).or_default() += 1);
+        let children = |batch: &Batch| counts.get(&Some(batch.id())).copied().unwrap_or(0);
         let is_last = |batch: &Batch| children(batch) == 0 || are_stored && children(batch) > 1;
         let run_to = |last: &Batch| {
             let first = self.chain(last.id()).skip(1).take_while(|it| !is_last(it)).last().unwrap_or(last);

@@ -237,8 +237,11 @@ impl Pins {
     async fn wanted_of(&self, scope: &Arc<Scope>, batch: &Batch, seeds: &Seeds) -> Result<Vec<Named>, Stop> {
         let (arrival, producer) = (describe(&scope.roster, batch, seeds.of(batch)), batch.producer());
         let objects = (0..).zip(batch.items()).zip(arrival.objects).filter_map(|((index, item), object)| {
-            let (label, ciphertext) =
-                (object.label?, Ciphertext { id: item.id, size: item.size, batch: arrival.batch, index });
+            // A library's capsule opens the whole fleet, so no pin may keep it.
+            let (label, ciphertext) = (
+                object.label.filter(|label| label.filing.is_none())?,
+                Ciphertext { id: item.id, size: item.size, batch: arrival.batch, index },
+            );
             let (name, file) =
                 (arrival.station.name.full_name(&label.name), label.part.map(|part| part.file));
             // A pin may name a file by what it is called since another displaced it.
