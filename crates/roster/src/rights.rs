@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use blindmesh_seal::{MachineId, MeshId, SealingKey};
 
 use crate::graph::{Graph, Precedent};
-use crate::limits::{MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
+use crate::limits::{COPIES_ALLOWED, MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
 use crate::past::Past;
 use crate::view::View;
 use crate::{Deed, Error, Profile, Record, Role, Seat, Standing, Trust};
@@ -48,7 +48,11 @@ pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -
             Err(Error::Malformed("more places than objects"))
         }
         Deed::Librarian { machine, .. } => check_known(&view, [*machine].into_iter()),
-        Deed::Generation { .. } | Deed::Retract { .. } | Deed::Restore { .. } => Ok(()),
+        Deed::Drain { archive, .. } => check_known(&view, [*archive].into_iter()),
+        Deed::Copies { copies: Some(copies) } if !COPIES_ALLOWED.contains(copies) => {
+            Err(Error::Malformed("too few copies, or too many"))
+        }
+        Deed::Copies { .. } | Deed::Generation { .. } | Deed::Retract { .. } | Deed::Restore { .. } => Ok(()),
     }
 }
 

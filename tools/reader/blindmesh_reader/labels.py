@@ -40,6 +40,7 @@ class Label(NamedTuple):
     written_ns: int | None = None
     digest: int | None = None
     is_understood: bool = True
+    is_filed: bool = False
 
 
 def open_label(bound, object_id, sealed, version):
@@ -62,7 +63,8 @@ def _version_2(bound, object_id, sealed):
         packed=_at_most(fields.varint(), 2**44) if flags & 8 else None,
         checksum=_checksum(fields) if flags & 32 else None,
         headers=_headers(fields) if flags & 64 else (),
-        is_understood=_skip_optional_fields(fields) if flags & 4096 else True,
+        is_filed=10 in (optional := _skip_optional_fields(fields) if flags & 4096 else []),
+        is_understood=not any(number % 2 for number in optional),
         name=_name(fields.rest()),
     )
     takeover = label.part and _TAKEOVERS.get(label.headers[:1])
@@ -106,14 +108,14 @@ def _marked_part(fields, flags):
 
 
 def _skip_optional_fields(fields):
-    """Whether none of them must be understood."""
+    """Their numbers."""
     count, numbers = fields.varint(), []
     require(count, "malformed")
     for _ in range(count):
         numbers.append(fields.varint())
         require(len(numbers) == 1 or numbers[-2] < numbers[-1], "malformed")
         fields.take(fields.varint())
-    return not any(number % 2 for number in numbers)
+    return numbers
 
 
 def _checksum(fields):
