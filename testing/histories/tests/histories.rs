@@ -43,6 +43,14 @@ fn a_lazy_read_gives_what_the_whole_catalog_does_and_at_least_its_warnings() {
 }
 
 #[test]
+fn a_lazy_read_of_a_stolen_gateway_takes_no_unread_part_for_a_gap_and_no_suspect_twin_for_true() {
+    for flags in [&["--lazy", "--rows", "--from=30"][..], &["--lazy", "--from=128"]] {
+        let played = play_with(flags, 1, "");
+        assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+    }
+}
+
+#[test]
 fn a_chain_of_files_that_no_gateway_saw_replaced_raises_no_false_alarm() {
     let played = play_with(&["--live", "--from=10155"], 1, "");
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));

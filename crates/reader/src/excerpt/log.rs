@@ -98,7 +98,10 @@ impl Log {
                 return Err(NoShortcut::Unproved("only a twin of some of its batches is trusted"));
             }
 
-            let suspect = Outline::knowing(source, producer, trusted, Vec::new()).with(&log.runs).await?;
+            let suspect = Outline::knowing(source, producer, trusted, Vec::new())
+                .keeping_twins()
+                .with(&log.runs)
+                .await?;
             reading.arrivals = log.read_suspect(source, &suspect.stretches).await?;
         }
         Ok((log, reading))

@@ -16,7 +16,7 @@ use crate::library::Line;
 use crate::naming::{Files, Reach};
 use crate::resolve::{Which, resolve};
 use crate::versions::Follow;
-use crate::{Doubt, Doubts, Result, is_time_doubtful};
+use crate::{Doubt, Doubts, Flaw, Result, is_time_doubtful};
 
 /// What a read wants of one station. Names are full ones.
 #[derive(Clone, Debug)]
@@ -158,7 +158,10 @@ impl Knowledge {
             spans.iter().try_for_each(|span| grounds.add_name(&span.name, files))?;
             grounds.listed = Some(last.clone());
         }
-        self.find_horizon(last, &answer.value.layout, last_bytes, files, &mut grounds)?;
+        // A later version may have given way only because some of it is unread.
+        if !answer.doubts.iter().any(|doubt| matches!(doubt, Doubt::Flaw(_, Flaw::LaterUnfinished(_)))) {
+            self.find_horizon(last, &answer.value.layout, last_bytes, files, &mut grounds)?;
+        }
         Ok(grounds)
     }
 

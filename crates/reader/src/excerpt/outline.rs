@@ -32,6 +32,7 @@ pub(crate) struct Outline<'a> {
     pub stretches: Vec<Stretch>,
     /// The tips of the runs that only have known objects again, in other batches. A failover leaves such a run.
     pub twins: Vec<BatchId>,
+    keeps_twins: bool,
 }
 
 /// The batches of a chain that are not on the known runs beside it.
@@ -50,7 +51,12 @@ impl<'a> Outline<'a> {
         known: Vec<Run>,
         twins: Vec<BatchId>,
     ) -> Self {
-        Self { source, producer, known, stretches: Vec::new(), twins }
+        Self { source, producer, known, stretches: Vec::new(), twins, keeps_twins: false }
+    }
+
+    /// The same, but a run that is only a twin is a stretch like any other.
+    pub fn keeping_twins(self) -> Self {
+        Self { keeps_twins: true, ..self }
     }
 
     /// Adds what these runs have that is not known. They may overlap, and need name no base.
@@ -120,7 +126,7 @@ impl<'a> Outline<'a> {
     async fn add_branch(&mut self, run: Run, is_last: bool) -> Tried<Run> {
         let Branch { first, trunk, has_new_objects } = self.branch(run).await?;
         let added = match first {
-            Some(_) if is_last && trunk.is_some() && !has_new_objects => {
+            Some(_) if is_last && trunk.is_some() && !has_new_objects && !self.keeps_twins => {
                 self.twins.push(run.tip);
                 None
             }

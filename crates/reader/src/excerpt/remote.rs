@@ -39,7 +39,9 @@ pub(crate) struct Fetched {
 }
 
 /// The newer entries, with their bytes, and the older, which all go at once.
-struct Cache<K, V>(Mutex<(HashMap<K, V>, usize, HashMap<K, V>)>);
+type Halves<K, V> = (HashMap<K, V>, usize, HashMap<K, V>);
+
+struct Cache<K, V>(Mutex<Halves<K, V>>);
 
 pub(crate) struct Remote {
     parts: Arc<Parts>,
