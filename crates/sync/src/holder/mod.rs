@@ -4,11 +4,13 @@
 //! - `visits` faces the publisher: it welcomes it, and lets it know that we are still here.
 //! - `relay` follows each batch until it has three receipts, and `partners` asks the other archives.
 //! - `receipts` signs ours, once the batch is durable, and `reread` checks first what we held already.
+//! - `lookout` tells a gateway when the other of its two archives falls silent.
 //! - `stamps` remembers when, for cut-offs, and `arrivals` does for readers.
 
 mod arrivals;
 mod frontier;
 mod gathering;
+mod lookout;
 mod partners;
 mod receipts;
 mod relay;
@@ -53,6 +55,7 @@ pub(crate) struct Holder {
     unsigned: Unsigned,
     rereads: Rereads,
     stamps: Stamps,
+    lookout: lookout::Lookout,
     pub arrivals: arrivals::Arrivals,
     /// Whether the other archives have yet to be told that one which is refilling has consulted us.
     is_consulted: bool,

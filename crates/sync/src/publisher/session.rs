@@ -7,10 +7,13 @@ use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId, Point};
 use blindmesh_store::Shelf;
 
+use super::flights::Flights;
 use super::pace::Pace;
-use super::watch::{Backoff, Hedge, Pending, Verdict, Watch};
+use super::watch::{Backoff, Hedge, Pending, Verdict, Vigilance, Watch};
 use crate::cx::Cx;
-use crate::limits::{PROGRESS, REMEMBERED_CAPSULES, RESUME_HINTS, RUNS_PER_PRODUCER, WITNESSES};
+use crate::limits::{
+    FREE_PARKING_BYTES, PROGRESS, REMEMBERED_CAPSULES, RESUME_HINTS, RUNS_PER_PRODUCER, WITNESSES,
+};
 use crate::membership::Freshness;
 use crate::statement::key_prefix;
 use crate::wire::{Contents, Lane, Message, Report};
@@ -27,6 +30,9 @@ const RESENDS: u8 = 2;
 const MENDING_PAUSE: Duration = Duration::from_secs(4);
 const MENDING_VISITS: u8 = 15;
 
+/// Parked flights stay in memory too.
+const MOST_PARKED_BYTES: u64 = 2 << 20;
+
 pub(super) struct Session {
     conn: ConnId,
     archive: MachineId,
@@ -40,6 +46,8 @@ pub(super) struct Session {
     withheld: Heads,
     /// Whether a gateway has yet to hear its witnesses, after its start.
     is_held: bool,
+    /// The room that the archive has granted for bodies meanwhile. `None` until we ask.
+    parking_bytes: Option<u64>,
     /// Visits that await their welcome, by the engine's counter.
     visits: VecDeque<u64>,
     next_visit: Now,
@@ -71,18 +79,19 @@ impl Session {
         conn: ConnId,
         archive: MachineId,
         capsules: &[CapsuleId],
-        is_after_failure: bool,
+        vigilance: Vigilance,
     ) -> Self {
         let rtt = cx.conns.get(conn).map_or(Duration::ZERO, |open| open.rtt);
         Self {
             conn,
             archive,
             rtt,
-            watch: Watch::new(cx.now, rtt, is_after_failure),
+            watch: Watch::new(cx.now, rtt, vigilance),
             nonce: Nonce([0; 16]),
             freshness: Freshness::default(),
             withheld: Heads::default(),
             is_held: true,
+            parking_bytes: None,
             visits: VecDeque::new(),
             next_visit: cx.now,
             has_room: None,
@@ -193,6 +202,11 @@ impl Session {
         self.has_fresh_roster() && !self.is_held
     }
 
+    /// Whether it has yet to be cleared for the first time.
+    pub fn is_held(&self) -> bool {
+        self.is_held
+    }
+
     /// Says whether that is news.
     pub fn release(&mut self) -> bool {
         std::mem::take(&mut self.is_held)
@@ -250,6 +264,23 @@ impl Session {
 
     pub fn sent(&self) -> u64 {
         self.sent
+    }
+
+    /// How many bytes of flights may be parked. If only the check after a start holds pages back, asks for room for a backlog of this size.
+    pub fn parking_bytes(&mut self, cx: &mut Cx, backlog_bytes: u64) -> u64 {
+        if self.parking_bytes.is_none() && self.has_fresh_roster() && self.is_held {
+            self.parking_bytes = Some(0);
+            // More may be saved meanwhile.
+            cx.send(
+                self.conn,
+                &Message::WantParking(MOST_PARKED_BYTES.min(backlog_bytes + backlog_bytes / 4)),
+            );
+        }
+        FREE_PARKING_BYTES.max(self.parking_bytes.unwrap_or(0))
+    }
+
+    pub fn on_parking(&mut self, granted_bytes: u64) {
+        self.parking_bytes = Some(granted_bytes.min(MOST_PARKED_BYTES));
     }
 
     pub fn lead(&self) -> u64 {
@@ -333,10 +364,16 @@ impl Session {
         self.has_given_excuse
     }
 
-    /// What we wait for first, if our flights wait for this.
-    pub fn pending(&self, for_flights: Option<Pending>) -> Option<Pending> {
+    /// What we wait for first. `flights` count only while we are publishing.
+    pub fn pending(&self, flights: Option<&Flights>) -> Option<Pending> {
+        let for_flights = match flights {
+            // It owes no receipts yet, but must go on saying that it has our bodies.
+            Some(flights) if self.is_held => flights.is_sending(self.received).then_some(Pending::Bytes),
+            Some(flights) => flights.pending(self.received),
+            None => None,
+        };
         let roster = (!self.freshness.is_reached() || self.is_withholding()).then_some(Pending::Roster);
-        roster.or(for_flights.filter(|_| !self.is_held)).or(self.visits.front().copied().map(Pending::Reply))
+        roster.or(for_flights).or(self.visits.front().copied().map(Pending::Reply))
     }
 
     pub fn judge(&mut self, cx: &mut Cx, pending: Option<Pending>, backoff: Backoff) -> Verdict {
@@ -355,6 +392,11 @@ impl Session {
     /// The hedge that stands at this instant, if any.
     pub fn hedge(&self, cx: &Cx) -> Option<Hedge> {
         self.watch.hedge(cx.conns.get(self.conn)?)
+    }
+
+    /// If we are hedging against silence: when that began, and when we noticed it.
+    pub fn silence(&self, cx: &Cx) -> Option<(Now, Now)> {
+        self.watch.silence(cx.conns.get(self.conn)?)
     }
 
     /// Whether the archive has said nothing lately.
