@@ -375,7 +375,7 @@ impl Browse {
     fn answer(&self, among: &Among, known: &Doubts, files: Files) -> Result<(Page, Vec<Overlap>)> {
         let (mut names, mut overlaps) = (Names::new(files, &among.within), Vec::new());
         let (mut page, mut last, mut shown) = (Page::default(), self.after.clone().unwrap_or_default(), 0);
-        let mut from = self.after.as_deref().map(just_after).unwrap_or_default().max(self.prefix.clone());
+        let mut from = self.after.as_deref().map(just_after).unwrap_or_default().max(among.within.clone());
         while let Some(name) = names.first(&from)? {
             from = just_after(&name);
             if !(among.shows)(&name) {

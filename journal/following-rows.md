@@ -1,0 +1,36 @@
+# Following rows
+
+**The problem.** On a flood morning somebody wants every station's last rows, and then each new one, in a database. The only way was `get -r --follow`. That keeps a plaintext copy of
+every file, lists each station's whole history first, and leaves the user to find out which rows are new.
+
+## What a follower remembers
+
+| Option | Why it lost, or won |
+|---|---|
+| How far it has read each file | It misses a backlog, which fills a gap *behind* the rows that came first. It prints a renamed file again, unless it also tracks keys. Its state has names, and grows with history. To notice a new file it must list the station. |
+| A cursor in the laptop's own store | The laptop would have to mirror every station, which is what made it slow. The cursor means nothing on another laptop, or after a rebuild. |
+| A position in each log | It misses a backlog, and the other side of a fork. |
+| **The runs that it has been through** | Chosen. It is about 80 bytes a run, and the code that finds what lies beyond a manifest also finds what lies beyond a bookmark. |
+
+So a follower reads objects, and not files. It needs no catalog. The cost is that it judges nothing: it prints both sides of a conflict, and rows that a gateway saves again come again.
+Each row has its file's id and its offset, so a database can take them as a key.
+
+My first plan was to hold back a line until its ending came. But a file of state often has no last newline, and would never have been printed. Such a line is now printed with `ended: false`, and again if it goes on.
+
+A bookmark in a file is saved after its rows have been written to the pipe. That is not enough for a consumer that crashes with rows in hand. So bookmarks can also travel among the rows, and the example
+stores both in one transaction. Its test kills it partway through 5,760 rows.
+
+## When something arrived
+
+`--since` goes by a file's own time, so it misses a week-old backlog that came this morning.
+
+| Option | Why it lost, or won |
+|---|---|
+| When the laptop listed it | A lazy laptop lists a station when it is read, so everything would have just arrived. |
+| A time in the batch | It costs radio, and a gateway's clock is the one that is not trusted. |
+| The stamps that archives keep for cut-offs | They name a batch, and so all before it. But the newest batch is sent first, and the backlog behind it arrives later. |
+| **Each archive notes a time for each stretch of positions** | Chosen. Times are rounded up as they age, so ten years of minutes come to fewer than 256 entries. |
+
+A reader takes a position for old only if two archives say so. Every error therefore shows more files, and never fewer: rounding, a crash, a refill, an upgrade, or one liar.
+
+A laptop's `events` counts arrivals from the have-lists, which it already follows. To name the files it would have to fetch every batch, which is what `tail --follow` is for.
