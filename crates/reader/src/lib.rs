@@ -91,6 +91,7 @@ pub use layout::Fingerprint;
 pub use library::{Checked, Desk, Round};
 pub use list::{Browse, Entry, Listed, Listing, Page, Version};
 pub use mirrored::Mirrored;
+pub use overlap::RowTime;
 pub use pins::Pinned;
 pub use pipeline::Step;
 pub use reader::Reader;

@@ -9,7 +9,9 @@ mod name;
 pub use checkpoint::{Checkpoint, MAX_CHECKPOINT_BYTES, RowHash};
 pub use cipher::LabelCipher;
 pub use filing::Filing;
-pub use name::{MAX_NAME_BYTES, aside_name, ending_start, escape_name, name_before_aside, unescape_name};
+pub use name::{
+    MAX_NAME_BYTES, aside_name, ending_start, escape_name, merged_name, name_before_aside, unescape_name,
+};
 
 use minicbor::{Decode, Encode};
 

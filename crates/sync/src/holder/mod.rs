@@ -2,16 +2,23 @@
 //!
 //! - `frontier` shows a publisher what its disk has forgotten.
 //! - `visits` faces the publisher: it welcomes it, and lets it know that we are still here.
-//! - `relay` follows each batch until it has three receipts, and `partners` asks the other archives.
+//! - `relay` follows each batch until it has three receipts, and `partners` asks the other archives. `late` gives up on them.
+//! - `placement` chooses those, by the `bookings` of their lines. One may be asked to `collect` the batch from the other.
+//! - `crowding` slows or moves gateways that bring more than our line passes on.
 //! - `receipts` signs ours, once the batch is durable, and `reread` checks first what we held already.
 //! - `lookout` tells a gateway when the other of its two archives falls silent.
 //! - `stamps` remembers when, for cut-offs, and `arrivals` does for readers.
 
 mod arrivals;
+mod bookings;
+mod collect;
+mod crowding;
 mod frontier;
 mod gathering;
+mod late;
 mod lookout;
 mod partners;
+mod placement;
 mod receipts;
 mod relay;
 mod reread;
@@ -23,10 +30,14 @@ mod visits;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindmesh_seal::BatchId;
+use blindmesh_seal::{BatchId, MachineId};
+use bookings::Bookings;
+use collect::Collections;
+use crowding::Crowding;
 pub(crate) use frontier::Known;
 pub use frontier::{last_batches, proofs_of};
 pub(crate) use gathering::Challenge;
+use late::UsualWaits;
 pub(crate) use partners::PartnerReceipt;
 pub(crate) use receipts::Signed;
 use receipts::Unsigned;
@@ -36,21 +47,27 @@ use reread::Rereads;
 use stamps::Stamps;
 use visits::Visits;
 
-use crate::ConnId;
 use crate::cx::Cx;
 use crate::follower::{Claims, Load};
 use crate::line::Uplink;
-use crate::peers::UsualWait;
 use crate::speeds::Speeds;
 use crate::transfer::{Stored, Transfer};
+use crate::wire::Booked;
+use crate::{ConnId, Now};
 
 #[derive(Default)]
 pub(crate) struct Holder {
     relays: BTreeMap<BatchId, Relay>,
     /// The pushes that were waiting for our line when we last looked, and whose partners did not claim them.
     needed_pushes: BTreeSet<(ConnId, BatchId)>,
-    /// How long the quicker partner usually takes. Under load everyone is slow, and nobody is late.
-    usual_wait: UsualWait,
+    usual_waits: UsualWaits,
+    /// When we next look for late partners.
+    next_look: Now,
+    bookings: Bookings,
+    collections: Collections,
+    crowding: Crowding,
+    /// The archive that last sent each gateway here. Its have-list may be seconds behind.
+    senders: BTreeMap<MachineId, MachineId>,
     visits: Visits,
     unsigned: Unsigned,
     rereads: Rereads,
@@ -84,18 +101,44 @@ enum Asker {
 
 impl Holder {
     /// A first copy has been written: a publisher's is relayed, and a partner's is signed for.
-    pub fn on_stored(&mut self, cx: &mut Cx, view: View, Stored { sender, batch, size, .. }: Stored) {
+    pub fn on_stored(&mut self, cx: &mut Cx, view: View, Stored { sender, batch, outline, .. }: Stored) {
+        self.end_collection(cx, batch);
         if sender.is_archive() {
             self.sign_when_durable(cx, batch, Asker::Partner(sender.conn));
             // It may be what a relay of ours has pulled.
             self.advance(cx, view, batch.id);
         } else {
-            self.start_relay(cx, view, Some(sender.conn), batch, size);
+            self.start_relay(cx, view, Some(sender.conn), batch, outline);
         }
+    }
+
+    pub fn on_booked(&mut self, now: Now, conn: ConnId, booked: Booked) {
+        self.bookings.on_booked(now, conn, booked);
+    }
+
+    pub fn on_moving(&mut self, cx: &Cx, conn: ConnId, gateway: MachineId) {
+        if let Some(open) = cx.conns.get(conn).filter(|_| cx.is_writer(gateway)) {
+            self.senders.insert(gateway, open.peer);
+        }
+    }
+
+    /// Whether our visitors bring more than our line passes on.
+    pub fn is_crowded(&self, now: Now) -> bool {
+        self.bookings.is_crowded(now)
+    }
+
+    pub fn is_partner_crowded(&self, conn: ConnId, now: Now) -> bool {
+        self.bookings.is_crowded_at(conn, now)
     }
 
     pub fn on_closed(&mut self, cx: &mut Cx, view: View, conn: ConnId) {
         self.visits.forget(conn);
+        self.bookings.forget(conn);
+        if let Some(to) = self.crowding.forget(conn) {
+            let left = self.relays.values().filter(|relay| relay.publisher == Some(conn));
+            left.for_each(|relay| relay.hand_over(cx, view, to));
+        }
+        self.drop_failed_collections(cx);
         self.relays.retain(|_, relay| relay.publisher != Some(conn));
         for id in self.relays.keys().copied().collect::<Vec<_>>() {
             let partner = self.relays.get_mut(&id).and_then(|relay| relay.partners.remove(&conn));
@@ -107,6 +150,10 @@ impl Holder {
 
     pub fn housekeeping(&mut self, cx: &mut Cx, view: View) {
         self.tell_if_consulted(cx);
+        let uploads = self.visits.uploads(cx, view);
+        self.bookings.keep_house(cx, view, &uploads);
+        self.crowding.keep_house(cx, view, &mut self.bookings, uploads);
+        self.drop_failed_collections(cx);
         self.withdraw_overtaken_pushes(cx, view);
         self.tend_relays(cx, view);
         self.tend_visitors(cx, view);
