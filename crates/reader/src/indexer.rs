@@ -457,6 +457,7 @@ pub(crate) fn describe_with(
         Described { id: item.id, size: size.unwrap_or_default(), label }
     });
     Arrival {
+        lead: batch.ordinal().cast_signed() - batch.first().cast_signed(),
         batch: batch.reference(),
         prev: batch.prev(),
         era: batch.era(),

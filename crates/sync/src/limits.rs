@@ -319,7 +319,9 @@ pub const DELIVERIES: usize = 64;
 pub const DELIVERY_BYTES: u64 = 32 << 20;
 
 /// How many of one producer's batches an archive remembers the time of signing for.
-pub const STAMPS_PER_PRODUCER: usize = 64;
+pub const STAMPS_PER_PRODUCER: usize = STAMPS_PER_LOG * blindmesh_seal::Priority::ALL.len();
+/// Those of one of its logs.
+pub const STAMPS_PER_LOG: usize = 64;
 /// For how many stretches of one producer's log an archive remembers when they arrived.
 pub const ARRIVAL_STRETCHES: usize = 1_024;
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::{Request, Role, Roster, Trust};
-use blindmesh_seal::{BatchId, BatchRef, MachineKey, Signer};
+use blindmesh_seal::{BatchId, BatchRef, MachineKey, ObjectId, Signer};
 use blindmesh_store::{MemDisk, Run};
 use blindmesh_sync::quorum::{Awaited, quorum_of};
 use blindmesh_sync::wire::{Message, Piece};
@@ -41,9 +41,9 @@ pub struct Promises {
     pub awaited: BTreeMap<usize, Vec<Run>>,
     /// Each wait, with the objects that its gateway had saved by then.
     waits: BTreeMap<(Process, SyncId), usize>,
-    /// Each gateway's replicated batches, and how many objects it has saved.
-    replicated: BTreeMap<usize, Vec<BatchRef>>,
-    saved: BTreeMap<usize, usize>,
+    /// The batch of each replicated object, and the objects that each gateway has saved.
+    replicated: BTreeMap<ObjectId, Vec<BatchRef>>,
+    saved: BTreeMap<usize, Vec<ObjectId>>,
     announced: BTreeSet<BatchRef>,
     /// What each read under way must find.
     reads: BTreeMap<(Process, CallId), BTreeSet<BatchRef>>,
@@ -60,11 +60,22 @@ pub fn run_quorums(seed: u64, verbose: bool) -> Result<Tally, Violation> {
 
 /// With `has_reader`, it is the real reader that reads.
 pub fn play(seed: u64, verbose: bool, has_reader: bool) -> Result<Tally, Violation> {
+    play_with(seed, verbose, has_reader, |_| ())
+}
+
+/// The same, once each machine has been prepared.
+pub fn play_with(
+    seed: u64,
+    verbose: bool,
+    has_reader: bool,
+    prepare: fn(&mut crate::machine::Machine),
+) -> Result<Tally, Violation> {
     let mut dice = Rng::with_seed(seed);
     let archives = [3, 4, 5, 6, 6, 7, 7, 8, 9, 11][dice.usize(..10)];
     let (recovery, mut machines) =
         cast::found(Cast { analysts: ADMINS + 1, archives, gateways: 2 }, &mut dice);
     machines.iter_mut().for_each(|machine| calm(machine, &mut dice));
+    machines.iter_mut().for_each(prepare);
     let readings = has_reader.then(|| Readings::grant(&machines, READER, &mut dice));
     let mut world = World::among(recovery, machines, dice, verbose);
     world.readings = readings;
@@ -211,9 +222,9 @@ impl World {
                 readings.note_saved(gateway, saved[0], plaintext);
             }
             self.tally.objects += saved.len() as u64;
-            let count = self.promises.saved.entry(gateway).or_default();
-            *count += saved.len();
-            let count = *count;
+            let all = self.promises.saved.entry(gateway).or_default();
+            all.extend(saved);
+            let count = all.len();
             let id = self.call(process, |engine, now| {
                 engine.saved(now);
                 engine.replicate(now);
@@ -396,8 +407,8 @@ impl World {
 
 /// The checks.
 impl World {
-    pub fn note_replicated(&mut self, publisher: usize, batch: BatchRef) {
-        self.promises.replicated.entry(publisher).or_default().push(batch);
+    pub fn note_replicated(&mut self, batch: BatchRef, objects: &[ObjectId]) {
+        objects.iter().for_each(|&id| self.promises.replicated.entry(id).or_default().push(batch));
     }
 
     pub fn on_announced(
@@ -408,11 +419,9 @@ impl World {
     ) -> Result<(), Violation> {
         let Some(&saved) = self.promises.waits.get(&(process, wait)) else { return Ok(()) };
         self.promises.waits.retain(|&(whose, id), _| whose != process || id > wait);
-        let mut replicated = self.promises.replicated.get(&process.0).cloned().unwrap_or_default();
-        replicated.sort_unstable();
-        let first = replicated.first().map_or(0, |batch| batch.first);
-        replicated.retain(|batch| batch.first < first + saved as u64);
-        if replicated.last().is_none_or(|batch| batch.end() < first + saved as u64) {
+        let awaited = self.promises.saved[&process.0][..saved].iter();
+        let replicated = Vec::from_iter(awaited.map(|id| self.promises.replicated.get(id).cloned()));
+        if replicated.iter().any(Option::is_none) {
             return Err(Violation::Replicated(format!(
                 "a wait of {} ended early",
                 self.machines[process.0].name
@@ -420,7 +429,7 @@ impl World {
         }
         if is_announced {
             self.tally.announced += 1;
-            self.promises.announced.extend(replicated);
+            self.promises.announced.extend(replicated.into_iter().flatten().flatten());
             if let Some(readings) = &mut self.readings {
                 readings.note_announced(process.0, saved);
             }

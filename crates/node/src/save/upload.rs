@@ -119,7 +119,7 @@ impl Upload {
             encryptor.update(&index, &mut ciphertext);
             packed = Some(size);
         }
-        let Meta { name, written_ns, media_type, part, digest, filing, md5, checksum, headers, priority: _ } =
+        let Meta { name, written_ns, media_type, part, digest, filing, md5, checksum, headers, priority } =
             meta;
         let label = Label {
             name,
@@ -147,8 +147,9 @@ impl Upload {
         } else {
             SavedBody::Small(ciphertext.into_boxed_slice().into())
         };
+        let priority = saver.priority_of(priority, &label.name, sealed.item.size);
         let saved = Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns, position: 0 };
-        Ok(Unsaved { sealed, body, saved, is_filed: filing.is_some() })
+        Ok(Unsaved { sealed, body, saved, priority, is_filed: filing.is_some() })
     }
 
     fn begin_writing(&mut self) -> Result<()> {

@@ -60,12 +60,14 @@ struct Grounds {
     /// Without the station's.
     names: BTreeSet<String>,
     files: BTreeSet<u64>,
-    /// The positions around its versions, where a fork could show that one of their lives was copied.
+    /// The positions and ordinals around its versions, where a fork could show that one of their lives was copied.
     around: RangeSet<u64>,
     /// Nothing that was saved before this matters, unless it is retracted.
     horizon: Option<Object>,
     /// In a listing, any file of a later era than this one's may be an heir.
     listed: Option<Object>,
+    /// Whether it is listed aside, so that a later file of any name may be its copy.
+    is_aside: bool,
     is_in_doubt: bool,
     positions: u64,
 }
@@ -157,6 +159,7 @@ impl Knowledge {
             let spans = last.key_of_file().map_or(Ok(Vec::new()), |file| files.snapshot.spans_of(file))?;
             spans.iter().try_for_each(|span| grounds.add_name(&span.name, files))?;
             grounds.listed = Some(last.clone());
+            grounds.is_aside = files.aside(name)?.is_some();
         }
         // A later version may have given way only because some of it is unread.
         if !answer.doubts.iter().any(|doubt| matches!(doubt, Doubt::Flaw(_, Flaw::LaterUnfinished(_)))) {
@@ -221,7 +224,9 @@ impl Knowledge {
     fn bears_on(&self, unread: &Unread, grounds: &Grounds, files: Files) -> Result<bool> {
         let (log, summary) = (&self.logs[&unread.producer], unread.sheet().map(|it| &it.summary));
         let is_tangled = log.is_tangled(&unread.run);
-        if grounds.is_in_doubt || is_tangled && grounds.around.overlaps(&unread.run.positions()) {
+        let is_near = grounds.around.overlaps(&unread.run.positions())
+            || unread.line.is_none_or(|line| grounds.around.contains(&line.end));
+        if grounds.is_in_doubt || is_tangled && is_near {
             return Ok(true);
         }
         let place = |producer| files.visibility.roster.station_of(producer).place;
@@ -230,7 +235,7 @@ impl Knowledge {
         {
             return Ok(true);
         }
-        if summary.is_some_and(|it| !it.has_any(&grounds.names, &grounds.files)) {
+        if !grounds.is_aside && summary.is_some_and(|it| !it.has_any(&grounds.names, &grounds.files)) {
             return Ok(false);
         }
         let Some(horizon) = grounds.horizon.as_ref().filter(|_| !is_tangled) else { return Ok(true) };
@@ -251,7 +256,7 @@ impl Knowledge {
             return Ok(false);
         };
         if line.era == era {
-            return Ok(line.end <= object.position());
+            return Ok(line.end <= object.ordinal());
         }
         // Another era is another disk. Only lives can show that the object's disk had heard of all that this one saved.
         let history = files.snapshot.history(unread.producer)?;
@@ -278,7 +283,10 @@ impl Grounds {
         }
         files.snapshot.versions(name, |it| {
             self.files.extend(it.key_of_file());
-            self.around.insert(it.position().saturating_sub(LIFE_POSITIONS)..it.position() + LIFE_POSITIONS);
+            self.around.extend(
+                [it.position(), it.ordinal()]
+                    .map(|at| at.saturating_sub(LIFE_POSITIONS)..at + LIFE_POSITIONS),
+            );
             Ok(true)
         })
     }
