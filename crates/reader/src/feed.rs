@@ -8,16 +8,20 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use blindmesh_pack::delta::MAX_BASES;
 use blindmesh_roster::StationName;
-use blindmesh_seal::{BatchId, MAX_POSITION, MachineId, Mark, ObjectId, Part};
+use blindmesh_seal::{Base, BatchId, Delta, MAX_POSITION, MachineId, Mark, ObjectId, Part};
 use blindmesh_store::Run;
 use bytes::Bytes;
+use futures_util::FutureExt;
 
 use crate::excerpt::{
     Labelled, NoShortcut, OpenBatch, Outline, Remote, Source, Tried, batches_at, joined, parts_back,
     stations_of, take_first, trusted_runs,
 };
 use crate::object::Located;
+use crate::pipeline::unpack;
+use crate::rebuild::Plaintext;
 use crate::visibility::Visibility;
 use crate::whole::producers_under;
 use crate::{Demand, Doubt, Doubts, Error, Reader, Result};
@@ -175,7 +179,35 @@ impl Feed {
 
     /// A range of its bytes, which must fit in memory.
     pub async fn read(&self, arrived: &Arrived, range: std::ops::Range<u64>) -> Result<Bytes> {
-        self.reader.open_unlisted(&self.remote, &arrived.object).await?.read(range).await
+        let (object, mut bases) =
+            (self.reader.open_unlisted(&self.remote, &arrived.object).await?, Vec::new());
+        while let Some(Delta { base, .. }) =
+            bases.last().unwrap_or(&object).label.delta.filter(|_| bases.len() < MAX_BASES)
+        {
+            if self.remote.roster().retracted_base(object.id, object.producer, [&base].into_iter()).is_some()
+            {
+                return Err(Error::Hidden(arrived.name.clone()));
+            }
+            let located = self.locate(object.producer, base).await.map_err(unfollowed)?;
+            let located = located.ok_or(Error::NoBase { delta: object.id, base: base.id })?;
+            bases.push(self.reader.open_unlisted(&self.remote, &located).await?);
+        }
+        Plaintext::of(object, bases, |id, portion| unpack(id, portion).boxed()).await?.read_range(range).await
+    }
+
+    async fn locate(&self, producer: MachineId, base: Base) -> Tried<Option<Located>> {
+        for run in self.runs_of(producer)? {
+            if run.positions().contains(&base.position) {
+                for batch in
+                    batches_at(&*self.remote, producer, run, base.position..base.position + 1).await?
+                {
+                    if let Some((index, _)) = (0..).zip(batch.items()).find(|(_, item)| item.id == base.id) {
+                        return Ok(Some(Located::at(base.id, batch.reference(), index)));
+                    }
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// The part of its file that comes just before it, unless that is far back or has not arrived.

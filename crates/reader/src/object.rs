@@ -16,7 +16,7 @@ use tokio::sync::OnceCell;
 use crate::catalog::is_unsent;
 use crate::library::Address;
 use crate::ranges::Ranges;
-use crate::slices::{Joiner, Shape, Slice};
+use crate::slices::{Shape, Slice};
 use crate::{Demand, Doubts, Error, Hint, Result};
 
 /// An object, and the batches that may hold it, each with its index there.
@@ -126,23 +126,12 @@ impl Opened {
         }
     }
 
-    /// A range of its plaintext, which must fit in memory. It takes a round trip for each slice.
-    pub async fn read(&self, range: Range<u64>) -> Result<Bytes> {
-        let (mut joiner, mut plaintext) = (Joiner::default(), Vec::new());
-        for slice in self.plan(range).await? {
-            let bytes = self.read_payload(slice.payload.clone()).await?;
-            for portion in joiner.push(slice, bytes) {
-                plaintext.push(portion.into_plaintext().map_err(|_| Error::Garbage(self.id))?);
-            }
-        }
-        Ok(plaintext.concat().into())
-    }
-
-    pub async fn read_all(&self) -> Result<Bytes> {
-        self.read(0..self.plaintext_len()).await
-    }
-
     pub fn plaintext_len(&self) -> u64 {
+        self.label.plaintext_len(self.payload_len)
+    }
+
+    /// What its payload unpacks to. That is its plaintext, unless it is a delta.
+    pub fn unpacked_len(&self) -> u64 {
         self.label.packed.unwrap_or(self.payload_len)
     }
 

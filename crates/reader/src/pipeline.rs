@@ -13,7 +13,8 @@ use futures_util::future::{BoxFuture, Ready, ready};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt};
 
-use crate::object::{Located, Opened};
+use crate::object::Located;
+use crate::rebuild::Plaintext;
 use crate::slices::{Joiner, Portion, Slice, plannable};
 use crate::tasks::{ahead, blocking};
 use crate::window::read_ahead;
@@ -39,7 +40,7 @@ pub enum Step<M, T = Result<Bytes>> {
 type Flagged<M, T> = (Step<M, Result<T>>, Arc<AtomicBool>);
 
 /// What is to be fetched of one object.
-type Slices = BoxStream<'static, Result<(Arc<Opened>, Slice)>>;
+type Slices = BoxStream<'static, Result<(Arc<Plaintext>, Slice)>>;
 
 impl Reader {
     /// Reads some ranges of each of many files, in order. One file's failure stops no other.
@@ -62,9 +63,9 @@ impl Reader {
         let fetched = stage(flatten(slices), limit, move |(object, slice)| {
             let (size, ranges) = (slice.payload.end - slice.payload.start, ranges.clone());
             let fetch = async move {
-                let bytes = object.read_payload(slice.payload.clone()).await?;
-                ranges.window().note_delivery(size + OVERHEAD_BYTES);
-                Ok((object.id, slice, bytes))
+                let (bytes, fetched_bytes) = object.read(&slice).await?;
+                ranges.window().note_delivery(fetched_bytes + OVERHEAD_BYTES);
+                Ok((object.id(), slice, bytes))
             };
             (size + OVERHEAD_BYTES, if size < BRIEF_BYTES { fetch.boxed() } else { ahead(fetch).boxed() })
         });
@@ -132,7 +133,8 @@ fn is_wanted<M, T>((_, has_failed): &Flagged<M, T>) -> Ready<bool> {
 fn open(reader: Reader, object: Located, range: Range<u64>) -> BoxFuture<'static, Result<Slices>> {
     Box::pin(async move {
         let (object, range) = reader.open_range(&object, range).await?;
-        let object = Arc::new(object);
+        let bases = reader.open_bases(&object).await?;
+        let object = Arc::new(Plaintext::of(object, bases, |id, portion| unpack(id, portion).boxed()).await?);
         let plans = stream::iter(plannable(range)).then(move |range| {
             let object = object.clone();
             async move {
@@ -145,7 +147,7 @@ fn open(reader: Reader, object: Located, range: Range<u64>) -> BoxFuture<'static
     })
 }
 
-async fn unpack(id: ObjectId, portion: Portion) -> Result<Bytes> {
+pub(crate) async fn unpack(id: ObjectId, portion: Portion) -> Result<Bytes> {
     let plaintext = match &portion {
         Portion::Packed { block, .. } if block.plaintext.end - block.plaintext.start >= BRIEF_BYTES => {
             blocking(|| portion.into_plaintext()).await

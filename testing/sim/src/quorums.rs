@@ -21,6 +21,7 @@ use crate::line::Line;
 use crate::machine::Machine;
 use crate::network::Process;
 use crate::reads::Readings;
+use crate::shares::Terms;
 use crate::world::World;
 use crate::{Tally, Violation};
 
@@ -70,10 +71,24 @@ pub fn play_with(
     has_reader: bool,
     prepare: fn(&mut crate::machine::Machine),
 ) -> Result<Tally, Violation> {
+    play_on(|_, _| Terms::default(), seed, verbose, has_reader, prepare)
+}
+
+/// The same, among archives that may keep shares.
+pub fn play_on(
+    terms: fn(usize, &mut Rng) -> Terms,
+    seed: u64,
+    verbose: bool,
+    has_reader: bool,
+    prepare: fn(&mut crate::machine::Machine),
+) -> Result<Tally, Violation> {
     let mut dice = Rng::with_seed(seed);
     let archives = [3, 4, 5, 6, 6, 7, 7, 8, 9, 11][dice.usize(..10)];
-    let (recovery, mut machines) =
-        cast::found(Cast { analysts: ADMINS + 1, archives, gateways: 2 }, &mut dice);
+    let (recovery, mut machines) = cast::found_on(
+        &terms(archives, &mut dice),
+        Cast { analysts: ADMINS + 1, archives, gateways: 2 },
+        &mut dice,
+    );
     machines.iter_mut().for_each(|machine| calm(machine, &mut dice));
     machines.iter_mut().for_each(prepare);
     let readings = has_reader.then(|| Readings::grant(&machines, READER, &mut dice));

@@ -77,3 +77,36 @@ fn tail_gives_long_rows_whole_and_names_a_file_that_has_none() -> Result {
     assert!(said.contains("gateway-0/b.jpg was left out"));
     Ok(())
 }
+
+#[test]
+fn versions_in_two_logs_and_deltas_read_the_same_by_every_way() -> Result {
+    let mut fleet = Fleet::running(BINARY, 1, 3, 1)?;
+    let (gateway, admin) =
+        (fleet.of(Role::Gateway).next().unwrap().clone(), fleet.of(Role::Analyst).next().unwrap().clone());
+    let others = |tag: &'static str| {
+        gateway.put_many(&[], (0..150).map(move |it| (format!("{tag}/{it}"), b"x")), drop)
+    };
+    let table =
+        String::from_iter((0..8_000_u32).map(|row| format!("{}\n", blake3::hash(&row.to_le_bytes()))));
+    let longer = format!("{table}one more\n");
+    gateway.put_replicated("grows", b"short\n")?;
+    gateway.put_replicated("shrinks", table.to_uppercase().as_bytes())?;
+    others("a")?;
+    gateway.put_replicated("grows", table.as_bytes())?;
+    gateway.put_replicated("shrinks", b"short\n")?;
+    others("b")?;
+    gateway.put_replicated("grows", longer.as_bytes())?;
+    others("c")?;
+    gateway.sync()?;
+    run(&admin, &["librarian", "appoint", admin.name()])?;
+    for is_manifested in [false, true] {
+        if is_manifested {
+            run(&admin, &["librarian", "update"])?;
+        }
+        let laptop = new_laptop(&mut fleet)?;
+        assert_eq!(run(&laptop, &["tail", "-n", "1", "gateway-0/grows"])?, "gateway-0/grows  one more\n");
+        assert_eq!(run(&laptop, &["get", "gateway-0/shrinks"])?, "short\n");
+        assert!(run(&laptop, &["get", "gateway-0/grows"])? == longer);
+    }
+    Ok(())
+}

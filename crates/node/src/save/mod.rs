@@ -4,6 +4,7 @@
 //! it under one fsync. Neither touches the network, nor the engine's lock.
 
 mod checkpoints;
+mod deltas;
 mod held;
 mod marks;
 mod packer;
@@ -15,6 +16,7 @@ mod upload;
 use blindmesh_seal::{ObjectId, Part, Priority};
 use serde::{Deserialize, Serialize};
 
+pub use deltas::{Memos, hash_name};
 pub use held::Gatherer;
 pub use marks::{OutboxMarks, Unreleased};
 pub use saver::{Saver, Saving, Tally, Unsaved};

@@ -38,6 +38,7 @@ pub(super) struct Knowledge {
     pub eras: BTreeMap<(MachineId, EraId), Line>,
     /// What its logs lack.
     pub holes: Doubts,
+    pub has_deltas: bool,
 }
 
 #[derive(Default)]
@@ -50,7 +51,7 @@ pub(super) struct Needs {
     pub positions: u64,
     /// The names that a listing since some time may show. The excerpt may be wrong about any other.
     pub shown: Option<BTreeSet<String>>,
-    /// Whether what is wanted has not been found, and may be among the parts that sheets leave out.
+    /// Whether a version or a base has not been found, and may be among the parts that sheets leave out.
     pub may_be_folded: bool,
 }
 
@@ -68,6 +69,8 @@ struct Grounds {
     listed: Option<Object>,
     /// Whether it is listed aside, so that a later file of any name may be its copy.
     is_aside: bool,
+    /// The positions of the objects that its deltas rest on, and that the excerpt lacks.
+    bases: BTreeSet<(MachineId, u64)>,
     is_in_doubt: bool,
     positions: u64,
 }
@@ -75,7 +78,6 @@ struct Grounds {
 impl Knowledge {
     pub fn needs(&self, want: &Want, files: Files) -> Result<Needs> {
         match want {
-            Want::File { .. } if self.unread.is_empty() => Ok(Needs::default()),
             Want::File { name, last_bytes } => self.of_file(name, *last_bytes, files),
             Want::Version { name, id } => self.of_version(name, Which::Version(*id), files),
             Want::Listing { prefix, since_ns } => self.of_listing(prefix, *since_ns, files),
@@ -113,7 +115,7 @@ impl Knowledge {
             unread.sheet().is_none_or(|it| it.summary.has_prefix(start) && it.summary.may_be_since(since_ns))
         });
         let mut needs = Needs { stretches, are_all_needed: true, ..Needs::default() };
-        if !needs.stretches.is_empty() || self.unread.is_empty() {
+        if !needs.stretches.is_empty() || self.unread.is_empty() && !self.has_deltas {
             return Ok(needs);
         }
         needs.are_all_needed = false;
@@ -155,6 +157,16 @@ impl Knowledge {
         let (answer, last) = (choice.read(&self.holes)?, again.into_last());
         let may_be_cleared = |doubt: &Doubt| matches!(doubt, Doubt::Conflict(_) | Doubt::Absent(_));
         grounds.is_in_doubt = has_heirs || answer.doubts.iter().any(may_be_cleared);
+        let mut lack_base_of =
+            |it: &Object| grounds.bases.extend(it.bases.missing().map(|base| (it.producer(), base.position)));
+        files.snapshot.parts_backwards(&last, |part| {
+            lack_base_of(&part);
+            true
+        })?;
+        files.snapshot.versions(&last.key.name, |version| {
+            lack_base_of(&version);
+            Ok(version.key > last.key)
+        })?;
         if reach == Reach::Station {
             let spans = last.key_of_file().map_or(Ok(Vec::new()), |file| files.snapshot.spans_of(file))?;
             spans.iter().try_for_each(|span| grounds.add_name(&span.name, files))?;
@@ -212,6 +224,12 @@ impl Knowledge {
 
     fn add(&self, grounds: &Grounds, files: Files, needs: &mut Needs) -> Result<()> {
         needs.are_all_needed |= grounds.is_in_doubt;
+        for (producer, position) in &grounds.bases {
+            let with_it = self.those(|it| it.producer == *producer && it.run.positions().contains(position));
+            let has_arrived = self.logs[producer].runs.iter().any(|run| run.positions().contains(position));
+            needs.may_be_folded |= has_arrived && with_it.is_empty();
+            needs.stretches.extend(with_it);
+        }
         needs.positions = needs.positions.max(grounds.positions);
         for (index, unread) in self.unread.iter().enumerate() {
             if !needs.stretches.contains(&index) && self.bears_on(unread, grounds, files)? {

@@ -18,6 +18,7 @@ use super::source::{NoShortcut, OpenBatch, Source, Tried};
 use crate::library::Address;
 use crate::object::{Located, Opened};
 use crate::reader::Parts;
+use crate::rebuild::Plaintext;
 use crate::seeds::Effort;
 use crate::tasks::blocking;
 use crate::{Demand, Reader};
@@ -233,7 +234,7 @@ impl Source for Remote {
                 return Err(unreadable());
             }
             let object = Opened::at(self.roster.mesh(), address, self.ciphertext(address).await?);
-            object.ok_or_else(unreadable)?.read_all().await.map_err(|_| unreadable())
+            Plaintext::read_all(object.ok_or_else(unreadable)?).await.map_err(|_| unreadable())
         })
     }
 

@@ -94,7 +94,7 @@ pub(crate) async fn excerpt_station(
         station.unfold_loose_joints().await?;
         (known, needs) = station.judge(known, want).await?;
         if needs.stretches.is_empty() && needs.may_be_folded {
-            return Err(NoShortcut::Unproved("no sheet has that version"));
+            return Err(NoShortcut::Unproved("no sheet has an object that is needed"));
         }
         if needs.stretches.is_empty() {
             return Ok(Excerpted { holes: known.holes, shown: needs.shown, positions_read });
@@ -123,7 +123,7 @@ fn take_latest(unread: &mut Vec<Unread>, needed: &BTreeSet<usize>, most_sheets: 
 impl Station<'_> {
     async fn outline(&mut self, producers: &[Producer]) -> Tried<Knowledge> {
         let (logs, unread, eras) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
-        let mut known = Knowledge { logs, unread, eras, holes: Doubts::default() };
+        let mut known = Knowledge { logs, unread, eras, holes: Doubts::default(), has_deltas: false };
         for Producer { id, runs, root } in producers {
             if root.iter().flat_map(Root::pointers).any(|it| it.summary.may_be_shifted) {
                 return Err(SHIFTED);
@@ -145,6 +145,7 @@ impl Station<'_> {
             *furthest = std::cmp::max_by_key(line, *furthest, |it| it.end);
         }
         for object in arrivals.iter().flat_map(|arrival| &arrival.objects) {
+            known.has_deltas |= object.label.as_ref().is_some_and(|label| label.delta.is_some());
             if let Some(part) = object.label.as_ref().and_then(|label| label.part) {
                 self.joints
                     .extend([(part.file, part.offset), (part.file, part.offset.saturating_add(object.size))]);

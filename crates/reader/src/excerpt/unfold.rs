@@ -12,6 +12,7 @@ use super::source::{Labelled, NoShortcut, OpenBatch, Source, Tried, walk_back};
 use super::{Remote, View};
 use crate::library::Folded;
 use crate::object::{Located, Opened};
+use crate::rebuild::Plaintext;
 use crate::{Error, Reader, Result};
 
 const PARTS_AT_ONCE: usize = 2048;
@@ -128,8 +129,9 @@ impl Reader {
 
     /// The bytes of some parts, joined.
     pub(crate) async fn read_parts(&self, remote: &Remote, parts: &[Placed]) -> Result<Bytes> {
-        let read =
-            async |index: usize| self.open_unlisted(remote, &parts[index].object).await?.read_all().await;
+        let read = async |index: usize| {
+            Plaintext::read_all(self.open_unlisted(remote, &parts[index].object).await?).await
+        };
         let all: Vec<_> =
             stream::iter(0..parts.len()).map(read).buffered(PARTS_AT_ONCE).try_collect().await?;
         Ok(all.concat().into())

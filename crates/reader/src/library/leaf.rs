@@ -249,7 +249,12 @@ fn plain_part(object: Labelled) -> Option<Part> {
     let is_plain = |part: &Part| {
         part.marks.is_some_and(|marks| !marks.follows_unmarked) && !part.more_follows && !part.is_joined()
     };
-    object.label.part.filter(|part| is_plain(part) && object.size > 0 && object.label.unknown_field.is_none())
+    object.label.part.filter(|part| {
+        is_plain(part)
+            && object.size > 0
+            && object.label.unknown_field.is_none()
+            && object.label.delta.is_none()
+    })
 }
 
 fn is_next(first: Labelled, last: Labelled) -> bool {

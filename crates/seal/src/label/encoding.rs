@@ -1,7 +1,7 @@
 //! A label's plaintext.
 
 use super::{
-    Checkpoint, Checksum, Displaces, Filing, Label, LabelVersion, Marks, Part, Takeover, check_headers,
+    Checkpoint, Checksum, Delta, Displaces, Filing, Label, LabelVersion, Marks, Part, Takeover, check_headers,
 };
 use crate::Error;
 use crate::layout::{Fields, flag, put_varint};
@@ -24,6 +24,7 @@ const HAS_OPTIONAL_FIELDS: u64 = 4096;
 const ALL_FLAGS: u64 = 8191;
 
 // The numbers of the optional fields.
+const DELTA: u64 = 1;
 const CHECKPOINT: u64 = 8;
 const FILING: u64 = 10;
 
@@ -82,6 +83,7 @@ impl Label {
     /// In ascending order of number.
     fn optional_fields(&self) -> Vec<(u64, Vec<u8>)> {
         let mut fields = Vec::new();
+        fields.extend(self.delta.map(|delta| (DELTA, delta.to_bytes())));
         fields.extend(self.checkpoint.map(|checkpoint| (CHECKPOINT, checkpoint.to_bytes())));
         fields.extend(self.filing.map(|filing| (FILING, filing.to_bytes())));
         fields
@@ -90,6 +92,7 @@ impl Label {
     /// One that is not known is skipped. If its number is odd, the object cannot be read without it.
     fn take_optional_field(&mut self, number: u64, bytes: &[u8]) -> Result<(), Error> {
         match number {
+            DELTA => self.delta = Some(Delta::parse(bytes)?),
             CHECKPOINT => self.checkpoint = Some(Checkpoint::parse(bytes)?),
             FILING => self.filing = Some(Filing::parse(bytes)?),
             _ if number % 2 == 1 => _ = self.unknown_field.get_or_insert(number),

@@ -25,7 +25,7 @@ static SAVED: LazyLock<[Saved; 2]> = LazyLock::new(|| {
     [0, 1].map(|link| {
         let (sealed, body) = encrypt(GATEWAY, 10, &mut SeededEntropy::new([link as u8; 32]));
         let record = AccessRecord::from_bytes([0; _]);
-        Saved { item: sealed.item, link, record, body: SavedBody::Small(body.into()) }
+        Saved { item: sealed.item, link, record, body: SavedBody::Small(body.into()), awaits: None }
     })
 });
 

@@ -184,7 +184,17 @@ impl Follower {
                 continue;
             }
             if let Err(error) = self.send_rows_of(feed, object, start, output).await {
-                self.fail(station, &error.downcast()?, output).await?;
+                match error.downcast()? {
+                    // Waiting would not mend these, and would hold up all the station's later rows.
+                    error @ (ReadError::Garbage(_)
+                    | ReadError::BadDelta(_)
+                    | ReadError::NoBase { .. }
+                    | ReadError::Hidden(_)) => {
+                        self.warn(format!("Some rows of {} were left out: {error}", object.name), output)
+                            .await?
+                    }
+                    error => self.fail(station, &error, output).await?,
+                }
             }
         }
         Ok(())

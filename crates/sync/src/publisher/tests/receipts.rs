@@ -217,3 +217,19 @@ fn a_row_that_follows_another_is_one_frame_with_no_header_until_the_connection_e
         gateway.hang_up(conn);
     }
 }
+
+#[test]
+fn a_delta_is_replicated_only_once_its_base_is() {
+    let (mut gateway, three) = (Gateway::new(), &ARCHIVES[..3]);
+    let (position, base) = (gateway.outbox.end(), gateway.save(100));
+    let conn = gateway.check_in(ARCHIVES[0]);
+    let mut batches = gateway.upload(conn).batches;
+    let delta = blindmesh_store::outbox::Saved { awaits: Some(position), ..gateway.seal(100) };
+    let delta_id = delta.item.id;
+    gateway.outbox.save(gateway.chain.capsule(), &[delta]).unwrap();
+    let row = gateway.save(100);
+    batches.extend(gateway.upload(conn).batches);
+
+    assert_eq!(gateway.receipts(conn, &batches[1], three), [row]);
+    assert_eq!(gateway.receipts(conn, &batches[0], three), [base, delta_id]);
+}
