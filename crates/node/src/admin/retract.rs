@@ -90,7 +90,7 @@ impl Admin {
         }
         self.sign(roster, |roster, signer| {
             roster.restore(signer, &named)?;
-            roster.retract(signer, &spared)
+            roster.retract_at(signer, &placeless(&spared))
         })
         .await?;
         Ok(objects)
