@@ -81,6 +81,24 @@ impl Plaintext {
         }
     }
 
+    /// All of an object that is no delta. It must fit in memory.
+    pub async fn read_all(object: Opened) -> Result<Bytes> {
+        let size = object.unpacked_len();
+        Self::Whole(Box::new(object)).read_range(0..size).await
+    }
+
+    /// A range that fits in memory. It takes a round trip for each slice.
+    pub async fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
+        let (mut joiner, mut plaintext) = (Joiner::default(), Vec::new());
+        for slice in self.plan(range).await? {
+            let (bytes, _) = self.read(&slice).await?;
+            for portion in joiner.push(slice, bytes) {
+                plaintext.push(portion.into_plaintext().map_err(|_| Error::Garbage(self.id()))?);
+            }
+        }
+        Ok(plaintext.concat().into())
+    }
+
     /// A slice's bytes, and about how many had to be fetched for them.
     pub async fn read(&self, slice: &Slice) -> Result<(Bytes, u64)> {
         let range = slice.payload.clone();

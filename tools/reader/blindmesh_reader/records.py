@@ -10,7 +10,9 @@ from .cbor import one_cbor_item
 from .conventions import SEALING_KEY_BYTES, Fields, Refused, ascending, require, signed_id
 
 Deed = IntEnum(
-    "Deed", "FOUND ADMIT REMOVE RESTATE GENERATION VOUCH RETRACT RESTORE SETTLE ALLOW DATE COPIES DRAIN", start=0
+    "Deed",
+    "FOUND ADMIT REMOVE RESTATE GENERATION VOUCH RETRACT RESTORE SETTLE ALLOW DATE COPIES DRAIN LIBRARIAN",
+    start=0,
 )
 Role = IntEnum("Role", "GATEWAY ARCHIVE ANALYST", start=0)
 
@@ -79,6 +81,10 @@ class Record:
                 self.grants, self.trusts = _by_id(first, _seat), _by_id(second, _trust)
             case Deed.RETRACT | Deed.RESTORE:
                 self.objects = _ids(first, 8192)
+                if self.deed == Deed.RETRACT and second is not None:
+                    require(len(typed(second, list)) <= len(first), "malformed")
+                    for producer, position in (array(place, 2) for place in second):
+                        require(byte_string(producer, 32) and typed(position, int) >= 0, "malformed")
             case Deed.SETTLE | Deed.ALLOW:
                 self.machines = [byte_string(item, 32) for item in typed(first, list)]
                 require(ascending(self.machines), "malformed")
@@ -89,7 +95,7 @@ class Record:
                     self.choice = third
             case Deed.COPIES:
                 require(first is None or 3 <= typed(first, int) <= 32, "malformed")
-            case Deed.DRAIN:
+            case Deed.DRAIN | Deed.LIBRARIAN:
                 self.machines = [byte_string(first, 32)]
                 typed(second, bool)
 

@@ -142,6 +142,9 @@ impl Upload {
         };
         self.pack(&rest).await?;
         drop(rest);
+        let short_part =
+            meta.part.filter(|_| delta.is_none() && self.packer.block().len() as u64 == self.size);
+        let checkpoint = short_part.and_then(|part| self.saver.checkpoint_for(part, self.packer.block()));
         self.end_block().await?;
         let Self {
             saver, differ, unpacked_len, packer, mut encryptor, size, mut ciphertext, mut file, ..
@@ -151,7 +154,8 @@ impl Upload {
             encryptor.update(&index, &mut ciphertext);
             packed = Some(unpacked_len);
         }
-        let Meta { name, written_ns, media_type, part, digest, md5, checksum, headers, priority } = meta;
+        let Meta { name, written_ns, media_type, part, digest, filing, md5, checksum, headers, priority } =
+            meta;
         let label = Label {
             name,
             time_ns: now_ns(),
@@ -159,6 +163,8 @@ impl Upload {
             media_type,
             part,
             digest,
+            checkpoint,
+            filing,
             md5,
             packed,
             checksum,
@@ -185,7 +191,7 @@ impl Upload {
         let memo = differ.and_then(|differ| differ.into_draft(&label, &sealed.item, priority > own_priority));
         let own_bytes = delta.map_or(size, |delta| delta.own_len);
         let saved = Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns, position: 0 };
-        Ok(Unsaved { sealed, body, saved, priority, awaits, memo, own_bytes })
+        Ok(Unsaved { sealed, body, saved, priority, awaits, memo, own_bytes, is_filed: filing.is_some() })
     }
 
     fn begin_writing(&mut self) -> Result<()> {

@@ -1,6 +1,8 @@
 //! A label's plaintext.
 
-use super::{Checksum, Delta, Displaces, Label, LabelVersion, Marks, Part, Takeover, check_headers};
+use super::{
+    Checkpoint, Checksum, Delta, Displaces, Filing, Label, LabelVersion, Marks, Part, Takeover, check_headers,
+};
 use crate::Error;
 use crate::layout::{Fields, flag, put_varint};
 
@@ -23,6 +25,8 @@ const ALL_FLAGS: u64 = 8191;
 
 // The numbers of the optional fields.
 const DELTA: u64 = 1;
+const CHECKPOINT: u64 = 8;
+const FILING: u64 = 10;
 
 /// A takeover is written as a part's first header. Earlier builds ignore that, and would refuse a label with a new flag.
 const TAKEOVERS: [(Takeover, (&str, &str)); 2] =
@@ -80,6 +84,8 @@ impl Label {
     fn optional_fields(&self) -> Vec<(u64, Vec<u8>)> {
         let mut fields = Vec::new();
         fields.extend(self.delta.map(|delta| (DELTA, delta.to_bytes())));
+        fields.extend(self.checkpoint.map(|checkpoint| (CHECKPOINT, checkpoint.to_bytes())));
+        fields.extend(self.filing.map(|filing| (FILING, filing.to_bytes())));
         fields
     }
 
@@ -87,6 +93,8 @@ impl Label {
     fn take_optional_field(&mut self, number: u64, bytes: &[u8]) -> Result<(), Error> {
         match number {
             DELTA => self.delta = Some(Delta::parse(bytes)?),
+            CHECKPOINT => self.checkpoint = Some(Checkpoint::parse(bytes)?),
+            FILING => self.filing = Some(Filing::parse(bytes)?),
             _ if number % 2 == 1 => _ = self.unknown_field.get_or_insert(number),
             _ => {}
         }
