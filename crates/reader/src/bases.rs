@@ -32,7 +32,7 @@ impl Reader {
         let mut places = &base.places[..];
         loop {
             let located = Located { places: places.to_vec(), ..base.located() };
-            let opened = self.parts.opener.open(&located, self.demand()).await?;
+            let opened = self.open_object(&located).await?;
             places = &places[1..];
             if places.is_empty() || !matches!(opened.decryptor().await, Err(Error::Garbage(_))) {
                 return Ok(opened);

@@ -54,14 +54,11 @@ impl Reader {
             let steps = stream::iter([Step::Begin(mark)]).chain(objects.map(Step::More));
             steps.zip(stream::repeat(Arc::default()))
         });
-        let (opener, ranges) = (self.clone(), self.parts.ranges.clone());
+        let ranges = self.parts.ranges.clone();
         let share = Arc::new(ranges.window().share());
         let limit = move || share.bytes();
-        let slices = stage(objects, limit.clone(), move |(object, range)| {
-            (
-                (range.end - range.start).min(OPENING_BYTES) + OVERHEAD_BYTES,
-                open(opener.clone(), object, range),
-            )
+        let slices = stage(objects, limit.clone(), move |(reader, object, range)| {
+            ((range.end - range.start).min(OPENING_BYTES) + OVERHEAD_BYTES, open(reader, object, range))
         });
         let fetched = stage(flatten(slices), limit, move |(object, slice)| {
             let (size, ranges) = (slice.payload.end - slice.payload.start, ranges.clone());
@@ -135,7 +132,7 @@ fn is_wanted<M, T>((_, has_failed): &Flagged<M, T>) -> Ready<bool> {
 /// Opens an object, and plans the start of its read, which may need its index.
 fn open(reader: Reader, object: Located, range: Range<u64>) -> BoxFuture<'static, Result<Slices>> {
     Box::pin(async move {
-        let object = reader.parts.opener.open(&object, reader.demand()).await?;
+        let (object, range) = reader.open_range(&object, range).await?;
         let bases = reader.open_bases(&object).await?;
         let object = Arc::new(Plaintext::of(object, bases, |id, portion| unpack(id, portion).boxed()).await?);
         let plans = stream::iter(plannable(range)).then(move |range| {
@@ -150,7 +147,7 @@ fn open(reader: Reader, object: Located, range: Range<u64>) -> BoxFuture<'static
     })
 }
 
-async fn unpack(id: ObjectId, portion: Portion) -> Result<Bytes> {
+pub(crate) async fn unpack(id: ObjectId, portion: Portion) -> Result<Bytes> {
     let plaintext = match &portion {
         Portion::Packed { block, .. } if block.plaintext.end - block.plaintext.start >= BRIEF_BYTES => {
             blocking(|| portion.into_plaintext()).await

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot};
 use crate::layout::Lookup;
-use crate::versions::{Follow, Past};
+use crate::versions::{Follow, Past, Rank};
 use crate::{Reader, Result};
 
 /// A thief can make any number of names, and a plan must fit in one message.
@@ -60,7 +60,12 @@ impl Reader {
         self.query(move |snapshot, _| {
             let mut batches = BTreeMap::<_, Labels>::new();
             each_published(snapshot, &prefix, producer, |object| {
-                for batch in object.batches.iter().filter(|_| object.key.is_named()) {
+                // A librarian's objects open, though they have no names.
+                for batch in object
+                    .batches
+                    .iter()
+                    .filter(|_| object.key.is_named() || object.key.rank != Rank::NAMELESS)
+                {
                     let labels = batches.entry(batch.id).or_default();
                     labels.opened += 1;
                     labels.newest_ns = labels.newest_ns.max(object.details.saved_ns());
@@ -105,6 +110,15 @@ impl Reader {
             Ok(left_out)
         })
         .await
+    }
+
+    /// Where an object is in the log of each machine that lists it.
+    pub async fn positions_of(&self, id: ObjectId) -> Result<BTreeMap<MachineId, u64>> {
+        let places = self.query(move |snapshot, _| snapshot.places(&id)).await?;
+        Ok(places
+            .into_iter()
+            .map(|(batch, index)| (batch.producer, batch.first + u64::from(index)))
+            .collect())
     }
 
     /// The machines that list an object, each with whether it does so under this full name's station.

@@ -57,6 +57,23 @@ fn bytes_that_were_lost_with_a_card_raise_no_alarm_of_shared_rows() {
 }
 
 #[test]
+fn a_lazy_read_gives_what_the_whole_catalog_does_and_at_least_its_warnings() {
+    for (loggers, seeds) in [("--without-clocks", 20), ("--live", 20), ("--rows", 10)] {
+        let played = play_with(&["--lazy", loggers], seeds, "");
+        let said = String::from_utf8_lossy(&played.stdout);
+        assert!(played.status.success() && !said.contains("that_skipped: 0"), "{said}");
+    }
+}
+
+#[test]
+fn a_lazy_read_of_a_stolen_gateway_takes_no_unread_part_for_a_gap_and_no_suspect_twin_for_true() {
+    for flags in [&["--lazy", "--rows", "--from=30"][..], &["--lazy", "--from=128"]] {
+        let played = play_with(flags, 1, "");
+        assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+    }
+}
+
+#[test]
 fn a_chain_of_files_that_no_gateway_saw_replaced_raises_no_false_alarm() {
     let played = play_with(&["--live", "--from=10155"], 1, "");
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));

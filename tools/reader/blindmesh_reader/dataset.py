@@ -450,7 +450,9 @@ class Dataset:
         for index, (item, key) in enumerate(zip(batch.items, keys)):
             bound = objects.bind(key, self._key.mesh, batch.producer)
             try:
-                yield index, offset, item, bound, labels.open_label(bound, item.id, item.label, item.label_version)
+                label = labels.open_label(bound, item.id, item.label, item.label_version)
+                if not label.is_filed:
+                    yield index, offset, item, bound, label
             except Refused as reason:
                 self._report(f"object {item.id.hex()}", f"cannot be opened: {reason}")
             offset += item.size

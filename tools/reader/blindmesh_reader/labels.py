@@ -42,6 +42,7 @@ class Label(NamedTuple):
     digest: int | None = None
     is_understood: bool = True
     delta: Delta | None = None
+    is_filed: bool = False
 
 
 def open_label(bound, object_id, sealed, version):
@@ -116,7 +117,8 @@ def _optional_fields(fields):
         data = fields.take(fields.varint())
         if numbers[-1] == 1:
             delta = read_field(data)
-    return {"delta": delta, "is_understood": not any(number % 2 for number in numbers if number != 1)}
+    is_understood = not any(number % 2 for number in numbers if number != 1)
+    return {"delta": delta, "is_understood": is_understood, "is_filed": 10 in numbers}
 
 
 def _checksum(fields):
