@@ -110,6 +110,12 @@ pub(crate) enum News {
         producer: MachineId,
     },
     // From the follower.
+    /// A request was late, and has been taken back.
+    Withdrawn {
+        conn: ConnId,
+        producer: MachineId,
+        positions: std::ops::Range<u64>,
+    },
     /// A heartbeat took this long.
     RoundTrip {
         conn: ConnId,

@@ -8,6 +8,7 @@
 //! given the producer's spool until it has ended or lost it once, and then one of its own, which nobody can take. And a copy keeps others
 //! out only while it keeps up [`LEAST_BYTES_PER_S`].
 
+use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_seal::{BatchRef, MachineId, ObjectId};
@@ -38,6 +39,8 @@ pub(super) struct Proposed {
     /// Whether it has sent the last byte. Until then a copy is often broken off, by a failover, a relay that is called
     /// off or a request that is withdrawn, and to go on with it is no second turn.
     pub has_ended: bool,
+    /// We have taken back the request for it. Its `Abort` may be as slow to come as its bytes were.
+    is_withdrawn: bool,
 }
 
 impl Transfer {
@@ -59,6 +62,17 @@ impl Transfer {
         Ok(())
     }
 
+    /// We have taken back a request, so its answer must not keep out that of the next archive that we ask.
+    pub fn on_withdrawn(&mut self, conn: ConnId, producer: MachineId, positions: &Range<u64>) {
+        let Some(inbound) = self.inbound.get_mut(&conn) else { return };
+        if let Some(Staged { contents: Contents::Large { id, .. }, .. }) = inbound.lanes[Lane::Bulk as usize]
+            && let Some(proposed) = inbound.proposed.get_mut(&id)
+        {
+            proposed.is_withdrawn |=
+                proposed.batch.producer == producer && positions.contains(&proposed.batch.first);
+        }
+    }
+
     /// Under whose name a proposed object is to be spooled. `None` if we have it, or are getting it from elsewhere.
     fn choose_spool(
         &mut self,
@@ -77,14 +91,20 @@ impl Transfer {
         {
             return None;
         }
-        let rival = self.furthest_copy(cx, Contents::Large { id, size });
+        let rival = self.furthest_copy(cx, id, size);
         let all_proposed = &mut self.inbound.entry(sender.conn).or_default().proposed;
         if all_proposed.len() >= RESUME_HINTS && !all_proposed.contains_key(&id) {
             return Some(sender.id);
         }
-        let first = Proposed { batch, since: cx.now, has_had_producers_spool: false, has_ended: false };
+        let first = Proposed {
+            batch,
+            since: cx.now,
+            has_had_producers_spool: false,
+            has_ended: false,
+            is_withdrawn: false,
+        };
         let proposed = all_proposed.entry(id).or_insert(first);
-        proposed.batch = batch;
+        (proposed.batch, proposed.is_withdrawn) = (batch, false);
         if let Some(rival) = rival {
             let waited = (cx.now - proposed.since).saturating_sub(HEAD_START);
             let keeps_up = rival.bytes as f64 >= LEAST_BYTES_PER_S * waited.as_secs_f64();
@@ -108,11 +128,14 @@ impl Transfer {
         Some(batch.producer)
     }
 
-    /// The copy of which most has come, among those whose senders have not gone silent.
-    fn furthest_copy(&self, cx: &Cx, contents: Contents) -> Option<Rival> {
-        let mut rivals = Vec::new();
+    /// The copy of which most has come, among those whose senders have not gone silent, or been told to stop.
+    fn furthest_copy(&self, cx: &Cx, id: ObjectId, size: u64) -> Option<Rival> {
+        let (contents, mut rivals) = (Contents::Large { id, size }, Vec::new());
         for (&conn, inbound) in &self.inbound {
             let Some(open) = cx.conns.get(conn) else { continue };
+            if inbound.proposed.get(&id).is_some_and(|proposed| proposed.is_withdrawn) {
+                continue;
+            }
             for staged in inbound.lanes.iter().flatten().filter(|staged| staged.contents == contents) {
                 if matches!(staged.place, Place::Spool(_)) && cx.now <= open.heard_at + open.silence_timeout()
                 {

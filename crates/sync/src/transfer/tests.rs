@@ -490,3 +490,23 @@ fn the_room_for_parking_is_never_granted_twice_over() {
     let grants = Vec::from_iter((0..500).map(|_| ask()));
     assert!(grants[30] > 250_000 && grants.iter().sum::<u64>() <= crate::limits::PARKING_BYTES as u64);
 }
+
+#[test]
+fn an_answer_that_was_taken_back_does_not_keep_out_the_next_archives() {
+    for is_withdrawn in [false, true] {
+        let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, LARGE));
+        let [late, next] = [1, 2].map(|n| scene.kit.peer(ARCHIVES[n]));
+        let (batch, contents) = (sample.batch.reference(), Contents::of(&sample.batch));
+        let object = (ObjectId::of(&sample.body), contents.size());
+        let (cx, start) = (&mut scene.kit.cx(), ResumePoint { offset: 0, owner: Some(batch.producer) });
+        scene.transfer.on_propose(cx, late, Lane::Bulk, batch, object).unwrap();
+        scene.transfer.on_offer(cx, late, Lane::Bulk, contents, start).unwrap();
+        scene.transfer.on_data(cx, late, Lane::Bulk, &sample.body[..1_000]).unwrap();
+        if is_withdrawn {
+            scene.transfer.on_withdrawn(late.conn, batch.producer, &(batch.first..batch.end()));
+        }
+        scene.transfer.on_propose(cx, next, Lane::Bulk, batch, object).unwrap();
+        let is_resumed = matches!(scene.kit.sent(next.conn)[..], [Message::Resume { offset: 1_000, .. }]);
+        assert_eq!(is_resumed, is_withdrawn);
+    }
+}

@@ -18,6 +18,7 @@ use super::{Fetcher, SHARES, Unserved, View};
 use crate::cx::Cx;
 use crate::follower::need::{Need, Ours};
 use crate::limits::{PENALTY, RELAY_GRACE, WANT_BYTES, WANT_TIMEOUT, WANTS};
+use crate::news::News;
 use crate::transfer::{LEAST_BYTES_PER_S, UNASKED_BYTES};
 use crate::wire::{Lane, Message, Want};
 use crate::{ConnId, Keep, Now};
@@ -216,6 +217,7 @@ impl Fetcher {
                 continue;
             };
             cx.send(conn, &Message::Withdraw(number));
+            cx.tell(News::Withdrawn { conn, producer, positions: positions.clone() });
             cx.penalise(conn);
             self.pending(producer, cx.now).withdrawals += 1;
             // Silence must not be a safer way to claim what one has not got than an empty answer.
