@@ -279,6 +279,11 @@ impl Session {
         FREE_PARKING_BYTES.max(self.parking_bytes.unwrap_or(0))
     }
 
+    /// Whether a page may be cleared at any moment, and would then wait behind what is being written.
+    pub fn expects_clearance(&self) -> bool {
+        !self.is_cleared() && self.parking_bytes.is_none_or(|granted| granted == 0)
+    }
+
     pub fn on_parking(&mut self, granted_bytes: u64) {
         self.parking_bytes = Some(granted_bytes.min(MOST_PARKED_BYTES));
     }

@@ -123,10 +123,10 @@ impl Upload<'_> {
         if !has_lane {
             return;
         }
-        let step_bytes = if self.session.has_fresh_roster() {
-            self.flights.pace().step_bytes()
-        } else {
+        let step_bytes = if self.session.expects_clearance() {
             RADIO_FRAME_BYTES / 2
+        } else {
+            self.flights.pace().step_bytes()
         };
         let flight = self.flights.get_mut(index);
         let bytes = flight.take_bytes(step_bytes);
