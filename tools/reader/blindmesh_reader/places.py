@@ -46,6 +46,10 @@ def file_of(it: Part) -> tuple[bytes, int] | None:
     return (it.producer, it.label.part.file) if it.label.part else None
 
 
+def _is_merged(end: Part) -> bool:
+    return bool(end.label.part and end.label.name == f".merged/{end.label.part.file:016x}")
+
+
 class Places:
     """`trusted` are the objects that are not suspect, the earliest first."""
 
@@ -63,6 +67,8 @@ class Places:
         self._by_id: dict[object, Part] = {}
 
     def has_left_name(self, last: Part) -> bool:
+        if _is_merged(last):
+            return True
         later = self._later_ends(last)
         elsewhere = [it for it in later if it.label.name != last.label.name]
         if not elsewhere or later[-1].label.name == last.label.name:
@@ -114,7 +120,13 @@ class Places:
         starts = [it for it in (ours, self._is.text(shown, True)) if it is not None]
         may_go = self._place(end) != end.label.name or bool(ours and (_is_binary(ours) or _first_row(ours)))
         is_log = end.label.part.displaces in ("log", "unknown") and self._had_grown(end)
-        may_hide = (it for it, name, is_near in readable if (is_near or may_go) and (name or not is_log))
+        is_named = self._place(end) == end.label.name
+        may_hide = (
+            self._read(it)
+            for it, name, is_near in heirs
+            if it and (name or not is_log)
+            if is_near or may_go and not (is_named and self._is.is_on_disk_of(end, it))
+        )
         texts = [text for text in may_hide if text is not None]
         if any(text.startswith(start) for text in texts for start in starts):
             return "start"
@@ -160,7 +172,7 @@ class Places:
         """The name of the file that ends with this part. It has none if it goes on, or was overwritten."""
         later, name = self._later_ends(end), str(end.label.name)
         after, word = self._successor(end)
-        if word == "version" or any(self._goes_on(end, it) for it in later):
+        if word == "version" or _is_merged(end) or any(self._goes_on(end, it) for it in later):
             return None
         if not after and all(it.label.name != name for it in later):
             return name
@@ -205,7 +217,8 @@ class Places:
         else:
             is_of_rows = part.takeover == "of rows" or _is_unvouched(part) and not part.file >> 39 & 1
             may_be_state = not part.displaces and not is_of_rows
-        return "version" if may_be_state and not self._had_grown(end) else "unknown"
+        was_moved = end.label.part.displaces and self._parts[file_of(end)][0].label.name != end.label.name
+        return "version" if may_be_state and not was_moved and not self._had_grown(end) else "unknown"
 
     def _had_grown(self, end: Part) -> bool:
         return any(0 < it.label.part.offset < it.end() <= end.end() for it in self._parts[file_of(end)])
