@@ -5,6 +5,7 @@
 //! another's, so none can slander another to the rest. A thin archive is the last choice as a partner or a
 //! standby, and gateways are *referred* to fast ones.
 
+mod referral;
 #[cfg(test)]
 mod tests;
 mod trial;
@@ -18,8 +19,7 @@ use self::trial::Trial;
 use crate::cx::Cx;
 use crate::limits::COPIES;
 use crate::line::Uplink;
-use crate::peers::succession;
-use crate::statement::key_prefix;
+use crate::peers::listens;
 use crate::wire::Message;
 use crate::{ConnId, Now, UplinkStatus};
 
@@ -54,7 +54,7 @@ impl Speeds {
     /// An archive goes by what it remembers until its first trial is over. Gives that speed.
     pub fn start(&mut self, cx: &mut Cx) -> Option<u64> {
         let declared = cx.config.uplink_bytes_per_s.map(believed);
-        self.ours = declared.or(cx.load_state(FILE));
+        self.ours = declared.or(cx.load_state(FILE)).map(believed);
         self.next_trial = declared.is_none().then_some(cx.now);
         self.ours
     }
@@ -67,6 +67,20 @@ impl Speeds {
         self.theirs.get(&archive).is_some_and(|&speed| self.is_thin_speed(speed))
     }
 
+    pub fn is_known(&self, archive: ConnId) -> bool {
+        self.theirs.contains_key(&archive)
+    }
+
+    /// An archive that has not said is taken to be like us.
+    pub fn of(&self, archive: ConnId) -> u64 {
+        self.theirs.get(&archive).copied().or(self.ours).unwrap_or(AMPLE_BYTES_PER_S)
+    }
+
+    /// How long an archive's uplink takes to carry this much.
+    pub fn time_for(&self, archive: ConnId, bytes: u64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.of(archive) as f64)
+    }
+
     fn is_thin_speed(&self, speed: u64) -> bool {
         self.thin_up_to.is_some_and(|limit| speed <= limit)
     }
@@ -74,20 +88,6 @@ impl Speeds {
     /// The speed of our own line, if that is thin.
     pub fn ours_if_thin(&self) -> Option<u64> {
         self.ours.filter(|&ours| self.is_thin_speed(ours))
-    }
-
-    /// If any line is thin, the message that names the fast archives that a gateway should turn to. The first
-    /// that is not this one is its standby.
-    pub fn referral(&self, cx: &Cx, gateway: MachineId) -> Option<Message> {
-        let thin_bytes_per_s = self.ours_if_thin();
-        let (thin, mut fast): (Vec<_>, Vec<_>) = self.dialable(cx).partition(|it| self.is_thin_speed(it.1));
-        if thin.is_empty() && thin_bytes_per_s.is_none() {
-            return None;
-        }
-        fast.sort_by_key(|&(archive, _)| succession(cx.roster, gateway, cx.me(), archive));
-        let ourselves = thin_bytes_per_s.is_none().then(|| cx.me());
-        let named = ourselves.into_iter().chain(fast.into_iter().map(|(archive, _)| archive));
-        Some(Message::Refer { archives: named.take(COPIES).map(key_prefix).collect(), thin_bytes_per_s })
     }
 
     pub fn on_greeted(&self, cx: &mut Cx, archive: ConnId) {
@@ -131,7 +131,7 @@ impl Speeds {
     pub fn keep_house(&mut self, cx: &mut Cx, uplink: &Uplink) {
         self.advance_trial(cx, uplink);
         let mut speeds: Vec<_> = self.dialable(cx).map(|(_, speed)| speed).collect();
-        speeds.extend(self.ours.filter(|_| listens(cx, cx.me())));
+        speeds.extend(self.ours.filter(|_| listens(cx.roster, cx.me())));
         speeds.sort_unstable_by(|a, b| b.cmp(a));
         // Fewer liars than this cannot make an honest line look thin.
         let enough = COPIES.max(speeds.len().div_ceil(THIN_FACTOR));
@@ -142,7 +142,7 @@ impl Speeds {
     fn dialable(&self, cx: &Cx) -> impl Iterator<Item = (MachineId, u64)> {
         let known =
             cx.conns.archives().filter_map(|(conn, open)| Some((open.peer, *self.theirs.get(&conn)?)));
-        known.filter(|&(archive, _)| listens(cx, archive))
+        known.filter(|&(archive, _)| listens(cx.roster, archive))
     }
 
     fn advance_trial(&mut self, cx: &mut Cx, uplink: &Uplink) {
@@ -166,10 +166,6 @@ impl Speeds {
     }
 }
 
-fn believed(speed: u64) -> u64 {
-    speed.min(AMPLE_BYTES_PER_S)
-}
-
-fn listens(cx: &Cx, archive: MachineId) -> bool {
-    cx.roster.member(archive).is_some_and(|member| member.address.is_some())
+pub(crate) fn believed(speed: u64) -> u64 {
+    speed.clamp(1, AMPLE_BYTES_PER_S)
 }
