@@ -14,12 +14,13 @@ use super::WRITES;
 use super::spooler::bytes_by_archive;
 use super::staging::{Place, Staged};
 use super::{ResumePoint, Transfer};
-use crate::Refusal;
 use crate::cx::Cx;
-use crate::limits::{DATA_FRAME_BYTES, LANE_BATCHES};
+use crate::limits::{DATA_FRAME_BYTES, LANE_BATCHES, STANDBYS};
 use crate::peers::{Peer, standbys};
 use crate::refusal::Handled;
+use crate::statement::key_prefix;
 use crate::wire::{self, Contents, Forward, Lane, Message};
+use crate::{ConnId, Refusal};
 
 /// Small objects that arrive sooner than this are cheap to send again, and are not forwarded.
 const SLOW_UPLOAD: Duration = Duration::from_millis(500);
@@ -42,6 +43,27 @@ impl Transfer {
         }
     }
 
+    /// A gateway has connected to the archive whose key starts with these bytes, and will go on there if we stop.
+    pub fn on_standby(&mut self, gateway: ConnId, archive: u32) {
+        self.inbound.entry(gateway).or_default().standby = Some(archive);
+    }
+
+    /// The standbys that we would choose, of which the last gives way to the one that the gateway has chosen.
+    fn standbys_of(&self, cx: &Cx, publisher: Peer) -> Vec<ConnId> {
+        let mut standbys = standbys(cx, publisher.id);
+        if let Some(named) = self.inbound.get(&publisher.conn).and_then(|inbound| inbound.standby)
+            && let Some((chosen, _)) = cx
+                .conns
+                .archives()
+                .find(|(_, open)| key_prefix(open.peer) == named && !open.is_being_checked())
+            && !standbys.contains(&chosen)
+        {
+            standbys.truncate(STANDBYS - 1);
+            standbys.push(chosen);
+        }
+        standbys
+    }
+
     /// A publisher's upload has grown by this many bytes.
     pub(super) fn forward_soon(&mut self, cx: &mut Cx, publisher: Peer, lane: Lane, bytes: u64) {
         let Some(staged) = self.staged(publisher.conn, lane) else { return };
@@ -54,7 +76,7 @@ impl Transfer {
         if earned == 0 || !is_worth_it || self.is_crowded {
             return;
         }
-        for standby in standbys(cx, publisher.id) {
+        for standby in self.standbys_of(cx, publisher) {
             if cx.conns.get(standby).is_some_and(|open| open.is_crowded) {
                 continue;
             }

@@ -34,6 +34,8 @@ pub(crate) type Capsules = VecDeque<(Capsule, Vec<Bytes>)>;
 pub(super) struct Inbound {
     pub lanes: [Option<Staged>; Lane::ALL.len()],
     pub parking: Parking,
+    /// The start of the key of the standby that a gateway is connected to.
+    pub standby: Option<u32>,
     /// Capsules are not signed, so none is stored until a signed batch names it.
     pub capsules: Capsules,
     /// Large objects that are being hashed.

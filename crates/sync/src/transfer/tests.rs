@@ -490,3 +490,16 @@ fn the_room_for_parking_is_never_granted_twice_over() {
     let grants = Vec::from_iter((0..500).map(|_| ask()));
     assert!(grants[30] > 250_000 && grants.iter().sum::<u64>() <= crate::limits::PARKING_BYTES as u64);
 }
+
+#[test]
+fn an_upload_is_forwarded_to_whichever_standby_its_gateway_has_connected_to() {
+    for chosen in &ARCHIVES[1..] {
+        let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, LARGE));
+        let archives = Vec::from_iter(ARCHIVES[1..].iter().map(|name| (name, scene.kit.connect(name))));
+        scene.transfer.on_standby(scene.gateway.conn, crate::statement::key_prefix(crate::kit::id(chosen)));
+        scene.upload(&sample, 0, 100_000).unwrap();
+        let fed =
+            Vec::from_iter(archives.iter().filter(|(_, conn)| scene.transfer.priority(*conn).is_some()));
+        assert!(fed.len() == 2 && fed.iter().any(|(name, _)| *name == chosen));
+    }
+}
