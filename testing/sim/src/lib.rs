@@ -16,6 +16,7 @@ mod line;
 mod long_copies;
 mod machine;
 mod mishaps;
+mod multitude;
 mod network;
 mod quorums;
 mod reads;
@@ -23,6 +24,7 @@ mod reads;
 mod refills;
 #[cfg(test)]
 mod scenes;
+mod shares;
 #[cfg(test)]
 mod slow_meshes;
 #[cfg(test)]
@@ -39,8 +41,10 @@ use std::time::Duration;
 pub use erasure::run_erasure;
 pub use ledger::Violation;
 pub use mishaps::run_mishaps;
+pub use multitude::run_multitude;
 pub use quorums::run_quorums;
 pub use reads::run_reads;
+pub use shares::{run_reads_of_shares, run_shares};
 pub use theft::{run_eclipse, run_siege, run_theft};
 pub use tricks::run_tricks;
 use world::World;
@@ -78,6 +82,16 @@ pub fn run(seed: u64, verbose: bool) -> Result<Tally, Violation> {
 /// The same, while producers' cards fail their reads. Those faults last until all else has been sent.
 pub fn run_cards(seed: u64, verbose: bool) -> Result<Tally, Violation> {
     play(World::found(seed, verbose), true)
+}
+
+/// The same, while gateways give each object a priority at random. Odd seeds play the story that has the real reader.
+pub fn run_priorities(seed: u64, verbose: bool) -> Result<Tally, Violation> {
+    if seed % 2 == 1 {
+        return quorums::play_with(seed, verbose, true, machine::Machine::use_priorities);
+    }
+    let mut world = World::found(seed, verbose);
+    world.machines.iter_mut().for_each(machine::Machine::use_priorities);
+    play(world, false)
 }
 
 /// The same as [`run`], among more archives than tell each other everything at once.

@@ -3,6 +3,7 @@
 //! An [`Upload`] packs and encrypts. The [`Saver`] then wraps the keys of all that is waiting and writes
 //! it under one fsync. Neither touches the network, nor the engine's lock.
 
+mod deltas;
 mod held;
 mod marks;
 mod packer;
@@ -14,8 +15,9 @@ mod upload;
 use blindmesh_seal::{ObjectId, Part, Priority};
 use serde::{Deserialize, Serialize};
 
+pub use deltas::{Memos, hash_name};
 pub use held::Gatherer;
-pub use marks::OutboxMarks;
+pub use marks::{OutboxMarks, Unreleased};
 pub use saver::{Saver, Saving, Tally, Unsaved};
 pub use upload::Upload;
 
@@ -53,7 +55,7 @@ pub struct Saved {
     pub size: u64,
     /// Nanoseconds since 1970. It is only information: no order rests on it.
     pub time_ns: u64,
-    /// Where it is in this machine's log.
+    /// Where it is in this machine's logs. [`Priority::at`] says in which.
     pub position: u64,
 }
 

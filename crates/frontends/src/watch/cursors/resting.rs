@@ -52,7 +52,7 @@ impl Resting {
         self.numbers.contains(&number)
     }
 
-    pub(super) fn key_of(&self, number: u64) -> Option<Key> {
+    pub fn key_of(&self, number: u64) -> Option<Key> {
         let mut all = self.has(number).then(|| self.all.iter())?;
         all.find(|(_, rest)| rest.number == number).map(|(&key, _)| key)
     }
@@ -60,6 +60,10 @@ impl Resting {
     /// Whether the file of one of them may have this inode.
     pub fn may_have(&self, stamp: Stamp) -> bool {
         self.all.values().any(|rest| rest.gone.is_none() && rest.inode == stamp.short_inode())
+    }
+
+    pub fn get(&self, key: Key) -> Option<&Rest> {
+        self.all.get(&key)
     }
 
     pub fn get_mut(&mut self, key: Key) -> Option<&mut Rest> {
@@ -126,17 +130,20 @@ impl Cursors {
         None
     }
 
-    /// Changes the cursors, resting or not, whose parts may be unsent and end by this position. Says how many it changed.
+    /// Changes the cursors, resting or not, whose parts may be unsent and have such an end. Says how many it changed.
     pub fn update_unsent(
         &mut self,
-        ends_by: u64,
+        is_such_end: impl Fn(u64) -> bool,
         is_wanted: impl Fn(&Cursor) -> bool,
         change: impl Fn(&mut Cursor),
     ) -> usize {
-        let is_wanted = |it: &Cursor| it.unsent_until.is_some_and(|end| end <= ends_by) && is_wanted(it);
+        let is_wanted = |it: &Cursor| it.unsent_until.is_some_and(&is_such_end) && is_wanted(it);
         let mut count = self.update_where(is_wanted, &change);
-        let unsent =
-            self.resting.all.iter().filter(|(_, it)| it.unsent_until.is_some_and(|end| end.get() <= ends_by));
+        let unsent = self
+            .resting
+            .all
+            .iter()
+            .filter(|(_, it)| it.unsent_until.is_some_and(|end| is_such_end(end.get())));
         for key in Vec::from_iter(unsent.map(|(&key, _)| key)) {
             let Rest { stillness, .. } = self.resting.all[&key];
             let Some(number) = self.wake(key) else { continue };

@@ -26,7 +26,7 @@ use self::pause::Pause;
 use self::request::{ObjectSize, Request};
 use self::source::Source;
 use super::need::{Need, Ours};
-use super::{Arrivals, Claims, Load, Scope, SuspectBytes};
+use super::{Arrivals, Claims, Load, Scope, Share, SuspectBytes};
 use crate::cx::Cx;
 use crate::limits::{PENALTY, STRIPES, WANTS};
 use crate::{ConnId, Now};
@@ -63,6 +63,7 @@ pub(super) struct View<'a> {
     pub claims: &'a Claims,
     pub load: &'a Load,
     pub suspects: &'a SuspectBytes,
+    pub share: &'a Share,
     pub arrivals: &'a dyn Arrivals,
     pub is_caught_up: bool,
 }
@@ -174,6 +175,10 @@ impl Fetcher {
         self.scope.mirrors(cx, producer)
     }
 
+    pub(super) fn set_share(&mut self, producers: BTreeSet<MachineId>) {
+        self.scope.share = producers;
+    }
+
     pub(super) fn change_scope(&mut self, cx: &mut Cx, change: impl FnOnce(&mut Scope, &Roster)) {
         change(&mut self.scope, cx.roster);
         self.pending.retain(|&producer, _| self.scope.mirrors(cx, producer));
@@ -211,6 +216,9 @@ impl Fetcher {
     }
 
     pub fn reconsider_claims_of(&mut self, cx: &mut Cx, claims: &Claims, producer: MachineId) {
+        if !self.mirrors(cx, producer) {
+            return;
+        }
         let archives: Vec<_> = claims.live_runs(producer).map(|(archive, _)| archive).collect();
         archives.into_iter().for_each(|archive| self.consider_claim(cx, claims, archive, producer));
         self.consider_offer(cx, claims, producer);
