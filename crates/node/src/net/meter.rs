@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use super::radio::{Handshake, LastRate, Radio};
+use super::radio::{Handshake, Radio};
 
 /// A paced link moves this much time's worth of bytes at once.
 const BURST: Duration = Duration::from_millis(50);
@@ -29,7 +29,6 @@ pub struct Meter {
     alarm: Notify,
     /// The total at which the month's budget is spent.
     spent_at_bytes: AtomicU64,
-    radio_rate: LastRate,
 }
 
 #[derive(Debug)]
@@ -58,7 +57,6 @@ impl Meter {
             alarm_at_bytes: u64::MAX.into(),
             alarm: Notify::new(),
             spent_at_bytes: u64::MAX.into(),
-            radio_rate: LastRate::default(),
         }
     }
 
@@ -174,7 +172,7 @@ impl Metered {
 
     fn poll_radio(&mut self, cx: &mut Context<'_>) -> Poll<usize> {
         let Some(radio) = &mut self.radio else { return Poll::Ready(usize::MAX) };
-        let allowed = ready!(radio.poll_allowance(cx, &self.stream, &self.meter.radio_rate));
+        let allowed = ready!(radio.poll_allowance(cx, &self.stream));
         self.radio.take_if(|_| allowed.is_none());
         Poll::Ready(allowed.unwrap_or(usize::MAX))
     }

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use blindmesh_platform::tcp;
 use blindmesh_seal::saturating_usize;
-use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -21,8 +20,6 @@ const LARGEST_PACKET_BYTES: usize = 1460;
 /// Every ten seconds BBR all but stops for a round trip, to drain a queue that the window keeps short
 /// anyway. That idles a radio for 4% of its time, unless BBR has been started afresh meanwhile.
 const RESTART_EVERY: Duration = Duration::from_secs(7);
-/// After a longer outage the modem may be on another kind of network.
-const RATE_HOLDS_FOR: Duration = Duration::from_secs(30);
 
 /// The sending side of a connection on a radio.
 pub struct Radio {
@@ -30,21 +27,6 @@ pub struct Radio {
     packet_bytes: usize,
     restarted_at: Instant,
     next_look: Pin<Box<Sleep>>,
-}
-
-/// The rate that the last connection to fill the radio has measured, and when. The next one starts from that.
-#[derive(Debug, Default)]
-pub struct LastRate(Mutex<Option<(u64, Instant)>>);
-
-impl LastRate {
-    fn share_with(&self, window: &mut Window, now: Instant, arrived: u64) {
-        let mut last = self.0.lock();
-        if let Some(bytes_per_s) = window.measured_bytes_per_s(arrived) {
-            *last = Some((bytes_per_s, now));
-        } else if let Some((bytes_per_s, _)) = last.filter(|&(_, at)| now < at + RATE_HOLDS_FOR) {
-            window.inherit(bytes_per_s);
-        }
-    }
 }
 
 /// What a dial has shown of the link.
@@ -88,12 +70,7 @@ impl Radio {
     }
 
     /// How much may be written now, in whole packets. `None` once the kernel had better be left to it.
-    pub fn poll_allowance(
-        &mut self,
-        cx: &mut Context<'_>,
-        stream: &TcpStream,
-        last_rate: &LastRate,
-    ) -> Poll<Option<usize>> {
+    pub fn poll_allowance(&mut self, cx: &mut Context<'_>, stream: &TcpStream) -> Poll<Option<usize>> {
         loop {
             let Some(progress) = tcp::progress(stream).filter(|_| !self.window.is_unsuited()) else {
                 return Poll::Ready(None);
@@ -104,7 +81,6 @@ impl Radio {
                 tcp::restart_bbr(stream);
             }
             self.window.note_round_trip(progress.least_round_trip.max(LEAST_ROUND_TRIP));
-            last_rate.share_with(&mut self.window, now, progress.arrived);
             let room = saturating_usize(self.window.room(now, progress.written, progress.arrived));
             self.packet_bytes = packet_bytes(&progress);
             if room >= self.packet_bytes {

@@ -16,9 +16,6 @@ const HEADROOM_BYTES: f64 = 3072.0;
 const GAIN: f64 = 1.25;
 /// The most that a guess may put in the first round trip. The kernel would send no more.
 const FIRST_FLIGHT_BYTES: f64 = 14_480.0;
-/// Up to the first of these a connection has shown nothing of the link's rate, and by the second it has.
-const SMALL_TALK_BYTES: u64 = 2 << 10;
-const MEASURED_BYTES: u64 = 16 << 10;
 /// The length of the gauge's period. It has to outlast a fade.
 const PERIOD_ROUND_TRIPS: u32 = 5;
 /// A period is poor if the link carried less than this share of what it has been seen to.
@@ -74,22 +71,10 @@ impl Window {
         self.round_trip
     }
 
-    /// Takes the least round trip so far. A handshake overstates it, if another connection was filling the queue.
+    /// Takes the least round trip so far. A standby's handshake overstates it, since the upload was filling the queue.
     pub fn note_round_trip(&mut self, least: Duration) {
         self.round_trip = self.round_trip.min(least);
         self.gauge.set_span(self.round_trip / 2);
-    }
-
-    /// The link's rate, if enough has `arrived` to tell, and some of that just now. In an outage the gauge runs down.
-    pub fn measured_bytes_per_s(&self, arrived: u64) -> Option<u64> {
-        (arrived > self.arrived.max(MEASURED_BYTES)).then(|| self.gauge.bytes_per_s())
-    }
-
-    /// Takes a rate that another connection has measured as its guess, unless it has begun to measure for itself.
-    pub fn inherit(&mut self, bytes_per_s: u64) {
-        if self.arrived < SMALL_TALK_BYTES {
-            self.gauge = Gauge::new(self.round_trip / 2, bytes_per_s.max(self.gauge.bytes_per_s()));
-        }
     }
 
     /// How often a sender that is kept waiting should look for arrivals.
@@ -229,16 +214,6 @@ mod tests {
             sent += window.room(start + round_trip * look / 8, sent, arrived) / PACKET_BYTES * PACKET_BYTES;
         }
         assert!(sent - arrived > 20 * PACKET_BYTES, "{}", sent - arrived);
-    }
-
-    #[test]
-    fn a_rate_that_is_passed_on_fills_the_link_at_once_and_none_is_passed_on_in_an_outage() {
-        let (mut old, mut new) = (Upload::new(600, 0.0), Upload::new(600, 0.0));
-        old.play(32_000.0, 20);
-        assert_eq!(old.window.measured_bytes_per_s(old.arrived), None);
-        new.window.inherit(old.window.measured_bytes_per_s(old.arrived + 1).unwrap());
-        new.play(32_000.0, 1);
-        assert!(new.play(32_000.0, 2) > 0.85 && !new.has_overrun);
     }
 
     #[test]
