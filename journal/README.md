@@ -23,6 +23,8 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [The first three copies](first-three-copies.md) | Who sends what to whom, before the receipts |
 | [Failover](failover.md) | Leaving an archive that is slow or silent |
 | [A cheaper failover](cheaper-failover.md) | Resuming any batch, TCP Fast Open, and what each rule buys |
+| [A standby that watches](watching-standby.md) | A second connection that is told when the first archive stops, and what else was tried |
+| [Bodies before the check](bodies-before-the-check.md) | Where `churn` lost its time, parking, and the wait that has to stay |
 | [Overload](overload.md) | Staying with an archive when all are busy |
 | [Two at once](two-at-once.md) | Why a gateway uploads to one archive at a time |
 | [The newest first](newest-first.md) | Overtaking a backlog without splitting the log |
