@@ -55,6 +55,8 @@ pub(super) struct Clearance {
     retry_at: Option<Now>,
     is_in_doubt: bool,
     findings: Findings,
+    /// Whether the last findings came while too few had been heard. If they were uncertain, that was nobody's fault.
+    were_findings_early: bool,
     read: Read,
 }
 
@@ -162,6 +164,7 @@ impl Clearance {
 
     /// Gives the heads that were signed.
     pub fn on_findings(&mut self, cx: &Cx, declared: &Heads, findings: &[Finding]) -> Vec<Heads> {
+        self.were_findings_early = !self.has_heard_enough(cx);
         self.findings.on_findings(cx, declared, findings)
     }
 
@@ -247,10 +250,15 @@ impl Clearance {
         self.is_granted = !is_waiting;
     }
 
-    /// Ends a try. Time proves nothing, so one that has heard too few is only followed by another. Says whether that has begun.
+    /// Ends a try. Time proves nothing, so one that has heard too few is only followed by another. Says whether that has begun after a pause.
     fn grant_or_stall(&mut self, cx: &mut Cx) -> bool {
         self.is_granted = self.has_heard_enough(cx) && self.has_read(cx);
         if self.is_granted {
+            return false;
+        }
+        if self.has_heard_enough(cx) && std::mem::take(&mut self.were_findings_early) {
+            self.try_afresh();
+            cx.wake_by(cx.now);
             return false;
         }
         self.is_stalled = true;

@@ -36,7 +36,7 @@ fn uploading() -> (Gateway, ConnId, ConnId, MachineId) {
     let mut gateway = Gateway::new();
     (0..10).for_each(|_| _ = gateway.save(50_000));
     let home = gateway.check_in(HOME);
-    gateway.upload(home);
+    (0..4).for_each(|_| _ = gateway.turn(home, &mut Upload::default()));
     let [archive] = standby_dials(&gateway.wait(Duration::ZERO, None))[..] else { panic!("no standby") };
     let standby = gateway.reach(archive);
     let is_told = |sent: Vec<Message>, of| matches!(sent[..], [Message::Watch(it)] if it == key_prefix(of));
@@ -117,7 +117,6 @@ fn nothing_more_is_sent_to_an_archive_that_the_standby_has_lost_until_it_speaks(
     let (mut gateway, home, standby, _) = uploading();
     gateway.hear_of_silence(standby, kit::id(HOME));
     gateway.wait(Duration::ZERO, None);
-    gateway.save(1_000);
     assert_eq!(gateway.upload(home).body_bytes, 0);
     gateway.wait(SECOND, Some(home));
     assert!(gateway.upload(home).body_bytes > 0);

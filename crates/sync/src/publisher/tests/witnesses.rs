@@ -227,6 +227,35 @@ fn after_a_run_that_did_not_end_cleanly_no_page_leaves_until_most_archives_have_
 }
 
 #[test]
+fn an_archive_is_not_left_for_findings_that_it_made_while_most_archives_were_dark() {
+    let mut gateway = Gateway::new();
+    admit_archives(&mut gateway.kit, 2);
+    gateway.restart();
+    gateway.save(100);
+    let conn = gateway.kit.connect(ARCHIVES[0]);
+    gateway.publisher.begin_session(&mut gateway.kit.cx());
+    let [Message::Visit { challenge: Some(challenge), .. }, Message::Inquiry(nonce)] =
+        gateway.kit.sent(conn)[..]
+    else {
+        panic!("the inquiry goes with the first visit");
+    };
+    gateway.answer(conn, challenge, &ARCHIVES[..3]);
+    gateway.welcome(conn);
+    find(&mut gateway, conn, nonce, &ARCHIVES[..3], false);
+    gateway.answer(conn, challenge, &ARCHIVES[3..]);
+    let is_inquiry = |message: &Message| matches!(message, Message::Inquiry(_));
+    let asks_again = (0..30).any(|_| {
+        let news = gateway.wait(SECOND, Some(conn));
+        assert!(
+            !news.iter().any(|news| matches!(news, News::Close { .. })),
+            "what it has parked would be lost"
+        );
+        gateway.kit.sent(conn).iter().any(is_inquiry)
+    });
+    assert!(asks_again);
+}
+
+#[test]
 fn an_archive_that_came_after_many_that_are_retired_is_asked_after_a_start() {
     let mut gateway = Gateway::new();
     admit_archives(&mut gateway.kit, 100);
