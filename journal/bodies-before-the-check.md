@@ -25,6 +25,8 @@ The mean wait was 17.3 s, and 8.9 s of it was the check after a start. For the s
 
 Only the last was built.
 
+Parking made an old habit dear. A gateway left its archive when findings were all that it lacked, even if those had been uncertain only because most archives were dark then. That now threw away 1.3 MB. So it first asks the same archive again.
+
 ## What each part gains
 
 [`held.toml`](../experiments/failover-parts/README.md) has 40 gateways at a round trip of 430 ms, beside two frozen archives of eight. These are one run each, side by side on a very busy machine.

@@ -41,7 +41,19 @@ We did not measure this by itself.
 These include [sending bodies before the check](bodies-before-the-check.md). Each cell has one figure for each run, on packet links, with debug logs, and on a machine whose load was several times its cores.
 The later runs also have other changes of the same day, to the archives' routing and to priorities. `storm` had 60,000 objects of history.
 
-RESULTS
+| | | p99 wait, s | p99 over floor | Worst gateway | Link bytes | Fresh p99, s |
+|---|---|---|---|---|---|---|
+| `churn` | Before | 47.1 | 1.88 | 8.0 | 1.188 | 41 |
+| | After | 32.0, 32.7, 32.2 | 1.28, 1.31, 1.31 | 4.8, 4.9, 7.6 | 1.187, 1.172, 1.188 | 27, 27, 27 |
+| `rough-storm` | Before | 60.1 | 1.51 | 9.1 | 1.235 | 27 |
+| | After | 50.2, 54.3, 50.3 | 1.30, 1.43, 1.41 | 7.3, 6.8, 8.0 | 1.252, 1.188, 1.189 | 18, 21, 21 |
+| `storm` | Before | 29.2 | 1.06 | 1.25 | 1.090 | 2.8 |
+| | After | 28.9 | 1.05 | 1.23 | 1.093 | 3.3 |
+| `field` | Before | 33.2 | 1.60 | 9.5 | 1.170 | 21 |
+| | After | 33.1 | 1.53 | 11.8 | 1.181 | 25 |
+
+The three runs in a row are of successive builds. The last of `rough-storm` sends small files first, which lowers its floor. After the run of `storm` we shortened the steps that a fresh page waits behind, and did not measure that.
+`field` looks worse, and its median rose from 7.3 s to 9.6. Its slowest gateways waited for receipts at archives with thin lines. That run was before the routing changed, and we did not find out whether this work caused it.
 
 ## What lost, or was not built
 
