@@ -50,6 +50,7 @@ impl Stamps {
 
 impl Holder {
     pub fn on_fetched(&mut self, cx: &Cx, batch: BatchRef) {
+        self.arrivals.add(cx, batch);
         let share = u64::MAX / (cx.roster.archives().len() as u64).max(1);
         // An archive that keeps a share fetches of few producers, and few others do.
         if cx.shares.is_partial(cx.me())
@@ -61,6 +62,7 @@ impl Holder {
 
     pub fn load_stamps(&mut self, cx: &mut Cx) {
         self.stamps.by_producer = PerPriority::from_fn(|log| cx.load_state(FILES[log]));
+        self.arrivals.load(cx);
     }
 
     pub fn save_stamps(&mut self, cx: &mut Cx) {
@@ -68,6 +70,7 @@ impl Holder {
             for log in Priority::ALL {
                 cx.save_state_if_changed(FILES[log], &self.stamps.by_producer[log]);
             }
+            self.arrivals.save(cx);
         }
     }
 
