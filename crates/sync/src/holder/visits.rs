@@ -7,11 +7,14 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{MachineId, saturating_u32};
 use blindmesh_store::WriteNumber;
 
+use super::bookings::{Upload, our_queue};
+use super::crowding::ask_to_move;
 use super::frontier::{Frontier, Known};
 use super::gathering::{Challenge, Gathering};
 use super::{Holder, View};
 use crate::cx::Cx;
-use crate::limits::{COPIES, PROGRESS, QUEUE_STEP, progress_in_queue};
+use crate::limits::{COPIES, FRESH_BYTES, LEAST_GRANT_BYTES, PROGRESS, QUEUE_STEP, progress_in_queue};
+use crate::line::Priority;
 use crate::peers::Conn;
 use crate::wire::{Message, Summary};
 use crate::{Answer, ConnId, Now};
@@ -20,6 +23,8 @@ use crate::{Answer, ConnId, Now};
 const WELCOME_PER_MACHINE: Duration = Duration::from_micros(15);
 /// A shorter wait is not worth radio bytes to speak of: the usual deadlines leave room for it.
 const SHORT_WAIT: Duration = Duration::from_millis(3_200);
+/// After this long, a gateway of which we are no keeper is sent on to one.
+const STAND_IN_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Visits {
@@ -37,6 +42,26 @@ impl Visits {
     /// `None` if the connection has closed.
     pub fn visitor(&mut self, cx: &Cx, conn: ConnId) -> Option<&mut Visitor> {
         cx.conns.get(conn).map(|_| self.visitors.entry(conn).or_default())
+    }
+
+    /// The gateways that are at work, and have more to send.
+    pub fn uploads(&self, cx: &Cx, view: View) -> Vec<Upload> {
+        let mut uploads = Vec::new();
+        for (&conn, visitor) in &self.visitors {
+            let awaited_bytes = visitor.awaited_bytes(view, conn);
+            let is_at_work = visitor.relays > 0 || view.transfer.is_receiving(conn);
+            if awaited_bytes > 0
+                && is_at_work
+                && cx.conns.peer(conn).is_some_and(|it| it.role == Role::Gateway)
+            {
+                uploads.push(Upload {
+                    conn,
+                    awaited_bytes,
+                    turnaround: visitor.progress_every.max(PROGRESS),
+                });
+            }
+        }
+        uploads
     }
 
     pub fn forget(&mut self, conn: ConnId) {
@@ -72,8 +97,13 @@ pub(super) struct Visitor {
     report_write: Option<WriteNumber>,
     challenge: Option<Gathering>,
     frontier: Frontier,
-    /// We have told it which archives are fast.
+    /// We have told it which archives to turn to.
     is_referred: bool,
+    next_referral: Now,
+    /// When it may next be asked to go to a keeper.
+    next_move: Now,
+    /// What its connection will have brought once it has sent the backlog that it last reported.
+    backlog_ends_at_bytes: u64,
     told_at: Now,
     progress_every: Duration,
 }
@@ -105,6 +135,13 @@ impl Holder {
             visitor.challenge = Some(Gathering::new(cx, conn, challenge));
         }
         *self.visits.ungreeted.entry(conn).or_default() += 1;
+    }
+
+    /// A visitor has said how much it has to send.
+    pub fn on_backlog(&mut self, cx: &Cx, view: View, conn: ConnId, size_kb: u32) {
+        if let Some(visitor) = self.visits.visitor(cx, conn) {
+            visitor.backlog_ends_at_bytes = view.transfer.received_bytes(conn) + 1000 * u64::from(size_kb);
+        }
     }
 
     /// Holds a visitor's welcome back until all that is written now is durable.
@@ -175,6 +212,11 @@ impl Holder {
         let visitors = &self.visits.visitors;
         let uncleared = visitors.values().filter(|visitor| visitor.lacks_quorum()).count();
         let wait = QUEUE_STEP * saturating_u32(self.relays.len() + uncleared);
+        // A batch may wait in our line's queue and then in a carrier's, and twice as long as each would seem to need.
+        let wait = wait.max(4 * our_queue(cx, view, Priority::Low));
+        // The line may be slower than its gauge says.
+        let wait = wait
+            .max(view.transfer.oldest_waiting_push().map_or(Duration::ZERO, |since| 2 * (cx.now - since)));
         // A queue is worth waiting in only if it can move.
         let is_worth_waiting = cx.has_quorum && cx.conns.archives().count() >= COPIES - 1;
         let wait = if is_worth_waiting && wait > SHORT_WAIT { wait } else { Duration::ZERO };
@@ -211,22 +253,41 @@ impl Holder {
 }
 
 impl Visitor {
+    fn awaited_bytes(&self, view: View, conn: ConnId) -> u64 {
+        self.backlog_ends_at_bytes.saturating_sub(view.transfer.received_bytes(conn))
+    }
+
     fn lacks_quorum(&self) -> bool {
         self.challenge.as_ref().is_some_and(Gathering::lacks_quorum)
     }
 
-    /// Tells a gateway which archives are fast, once on each connection. Unless our own line is thin, that
-    /// matters only if an upload fails over, so an empty sync is spared it.
+    /// Tells a gateway which archives to turn to, once on each connection. Unless it is better off elsewhere, that
+    /// matters only if a backlog fails over, so a small sync is spared it.
     fn refer(&mut self, cx: &mut Cx, view: View, conn: ConnId) {
-        let is_wanted = view.speeds.ours_if_thin().is_some() || view.transfer.received_bytes(conn) > 0;
-        if self.has_visited
-            && !self.is_referred
-            && is_wanted
-            && let Some(gateway) = cx.conns.peer(conn).filter(|peer| peer.role == Role::Gateway)
-            && let Some(referral) = view.speeds.referral(cx, gateway.id)
-        {
-            self.is_referred = true;
-            cx.send(conn, &referral);
+        let Some(open) = cx.conns.get(conn).filter(|it| self.has_visited && it.role == Some(Role::Gateway))
+        else {
+            return;
+        };
+        let is_wanted = || {
+            view.speeds.may_send_on(cx, open.peer)
+                || self.backlog_ends_at_bytes.max(view.transfer.received_bytes(conn)) > FRESH_BYTES
+        };
+        if !self.is_referred && cx.now >= self.next_referral && is_wanted() {
+            // Working one out takes time for each archive, so an old connection is seldom looked at.
+            self.next_referral = cx.now + (cx.now - open.opened_at) / 2;
+            if let Some(referral) = view.speeds.referral(cx, open.peer) {
+                self.is_referred = true;
+                cx.send(conn, &referral);
+            }
+        }
+        // We keep what we stand in for, so we do it only for a little, or for a short time.
+        let is_worth_moving =
+            self.awaited_bytes(view, conn) > LEAST_GRANT_BYTES || cx.now > open.opened_at + STAND_IN_FOR;
+        if is_worth_moving && cx.now >= self.next_move && !cx.shares.is_keeper(open.peer, cx.me()) {
+            self.next_move = cx.now + STAND_IN_FOR.max(cx.now - open.opened_at);
+            if let Some(&keeper) = view.speeds.betters(cx, open.peer).first() {
+                ask_to_move(cx, conn, keeper);
+            }
         }
     }
 
