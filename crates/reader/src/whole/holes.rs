@@ -17,7 +17,7 @@ use blindmesh_sync::Vanished;
 use rangemap::RangeSet;
 
 use super::accounts::{Accounts, Named, Told};
-use super::outboxes::Outboxes;
+use super::outboxes::{Outboxes, Overtaken};
 use super::write_off::{EarlierWriteOffs, Loss, are_written_off, ids_of};
 use super::{Absence, Absent, Doubt, Doubts};
 use crate::{KeyStore, Logs, Store};
@@ -128,13 +128,37 @@ pub(crate) fn all_holes(
     let accounts = Accounts::sort(log, (roster, producer), runs, suspect);
     let mut holes = holes_of_log(log, &of_objects, &outboxes, roster.member(producer).is_none());
     holes.extend(holes_short_of_trust(roster, producer, runs, &holes));
-    let mut holes = with_accounts(holes, &Told::of(log, &of_objects, &accounts.honest, unsent), &outboxes);
+    let told = Told::of(log, &of_objects, &accounts.honest, unsent);
+    let mut holes = with_accounts(holes, &told, &outboxes);
+    holes.extend(overtaken_for_good(&outboxes, &told, roster.member(producer).is_none()));
     // Each by itself, so that a thief's takes nothing from an honest one.
     for account in accounts.unsure {
         for hole in with_accounts(Vec::new(), &Told::of(log, &of_objects, &[], &[account]), &outboxes) {
             if !holes.contains(&hole) {
                 holes.push(hole);
             }
+        }
+    }
+    holes
+}
+
+/// What the less urgent logs of a disk that no longer sends had yet to send, when a more urgent one went ahead. Its own
+/// positions are not known, so it stands just before the batch that shows it.
+fn overtaken_for_good(outboxes: &Outboxes, told: &Told, is_out: bool) -> Vec<Hole> {
+    let explained = &(&told.lost | &told.unread) | &told.unused;
+    let told_beyond: u64 =
+        explained.iter().filter(|it| !outboxes.spans(it.start)).map(|it| it.end - it.start).sum();
+    let mut holes = Vec::new();
+    for Overtaken { objects, before, is_left_behind } in outboxes.overtaken() {
+        let next_outbox = outboxes.present_after(before);
+        // The copy may have saved bulky objects of its own, so of those that were left behind only one is sure.
+        let most = if is_left_behind { 1 } else { u64::MAX };
+        if objects > told_beyond && (is_out || is_left_behind || next_outbox.is_some()) {
+            holes.push(Hole::new(
+                before.saturating_sub(most.min(objects - told_beyond))..before,
+                Fate::Abandoned,
+                next_outbox,
+            ));
         }
     }
     holes

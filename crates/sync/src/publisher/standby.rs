@@ -163,7 +163,7 @@ impl Publisher {
     pub(super) fn is_worth_a_standby(&self, cx: &Cx) -> bool {
         (cx.role, cx.config.keep) == (Role::Gateway, Keep::Own)
             && self.wants_to_publish(cx)
-            && self.outbox().pending_bytes() >= WORTH_A_STANDBY_BYTES
+            && self.flights.pending_bytes() >= WORTH_A_STANDBY_BYTES
     }
 
     /// The archive at `conn` hears nothing from the one whose key starts with `named`.
