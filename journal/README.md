@@ -50,6 +50,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [One budget](one-budget.md) | Counting what the kernel has had acknowledged, and what each rule for load buys |
 | [The scarcest first](scarcest-first.md) | Taking back a long request that keeps scarcer objects waiting |
 | [The census](census.md) | Counting runs, on heartbeats that answer our own question |
+| [What archives say](chatter.md) | Pledges as claims, and heartbeats that do not grow with the mesh |
 | [Lost to the others](lost-to-the-others.md) | Calling an archive dark on two facts, before its heartbeat runs out |
 | [Lazy laptops](lazy-laptops.md) | Listing only the stations that are read, and all that had rested on listing everything |
 | [Audits](audits.md) | Checking claims, scrubbing, and salvaging what rotted everywhere |

@@ -1,0 +1,63 @@
+# What archives say to each other
+
+## The problem
+
+Thirty archives at 11 writes a second each moved 13 GB a day, of which 2 GB were the objects. Every archive
+told every other of each copy that it made, so an archive's bytes grew with writes times archives. Its
+heartbeats grew with archives. The targets were 4 GB a day at that load, and 0.2 GB idle, at any size.
+
+## What was chosen
+
+**An announcement already says that a write exists, and who has it.** So a pledge in it counts as its
+archive's claim, and an archive that makes a further copy says nothing of it at once. Its next heartbeat
+confirms all such copies together. [DESIGN.md](../docs/DESIGN.md) has the rules.
+
+**Beyond thirty archives, heartbeats are rarer,** up to 40 s apart. Somebody is still asking each archive
+every few seconds, and whoever finds it silent tells the rest. They then ask for themselves, so nobody is
+called dark on another's word alone.
+
+## What lost
+
+| Option | Why not |
+|---|---|
+| Send lists once a day, and let the census ask afresh | Every alarm would start with a round of questions, just when archives are failing. |
+| A fixed few watchers for each archive | Watchers that lie, or that fail with it, hide its darkness. Taking turns costs the same. |
+| Believe announcements without checking their signatures | One liar could then claim copies for everybody. |
+| Hold every announcement for up to 8 s | A lone row must be announced within a second. Now only a gateway that writes more often than every 2.5 s has its announcements gathered, and never the last of a drain, or one that `put --wait` waits for. |
+
+## Measurements
+
+`python3 -m testing.drivers.chatter`, with real processes on a busy machine, and builds without link-time
+optimisation. Each figure is one run, of 80 s or less, scaled to an archive's megabytes a day, both ways.
+
+| 30 archives, 20 gateways, 11 writes a second | Before | After |
+|---|---|---|
+| Changes to have-lists, and marks | 5,109 | 101 |
+| Packets' headers | 3,182 | 389 |
+| Objects | 1,973 | 1,835 |
+| Announcements | 1,052 | 249 |
+| Capsules | 917 | 230 |
+| Batches | 508 | 473 |
+| **In all** | **13,152** | **3,478** |
+| Idle | 198 | 140 to 145 |
+| Processor time | 4.3% | 1.2% |
+
+Shorter runs gave 3,502 to 4,008. All of them flatter a little: 7 to 17% of the objects were still to be
+fetched when they ended. With 140 archives the figure was 3,325, and 230 idle, before pings were made to
+travel with heartbeats.
+
+**A miss:** the same writes from 220 gateways cost 7,100, down from 14,848. Rows that are 20 s apart cannot
+be gathered. Of that, 1,978 were capsules, which a connection carries once for each gateway.
+
+In `churn`, a copy's processor time fell from about 3.5 ms to 2.6, and an archive's memory from 83 MiB to 70.
+The later build had other changes too, so not all of that is owed to this one.
+
+## Wrong guesses
+
+- **That announcements had slowed `churn`.** A profile gave them 6% of the time, and have-lists 2%. The census
+  and the fetcher had a fifth each. The first version of this change left the time as it was.
+- **That a claim could wait while its pledges went ahead.** An object with one claim looks scarce, so every
+  archive fetched it at once, and said so.
+- **That what is said on meeting does not matter.** Each archive sent the whole list of those it could not
+  reach whenever it met one more. With 300 starting together, that was 360 MB at one archive. Only changes
+  go now.
