@@ -46,7 +46,10 @@ Shorter runs gave 3,502 to 4,008. All of them flatter a little: 7 to 17% of the 
 fetched when they ended. With 140 archives the figure was 3,325, and 230 idle, before pings were made to
 travel with heartbeats.
 
-**A miss:** the same writes from 220 gateways cost 7,100, down from 14,848. Rows that are 20 s apart cannot
+With 120 archives that keep six copies it was **1,139,** against a target of 2,000. Idle it was 214, which
+**misses** 200. Of that, 176 were packets' headers.
+
+**Another miss:** the same writes from 220 gateways cost each of 30 archives 7,100, down from 14,848. Rows that are 20 s apart cannot
 be gathered. Of that, 1,978 were capsules, which a connection carries once for each gateway.
 
 In `churn`, a copy's processor time fell from about 3.5 ms to 2.6, and an archive's memory from 83 MiB to 70.
@@ -58,6 +61,9 @@ The later build had other changes too, so not all of that is owed to this one.
   and the fetcher had a fifth each. The first version of this change left the time as it was.
 - **That a claim could wait while its pledges went ahead.** An object with one claim looks scarce, so every
   archive fetched it at once, and said so.
+- **That a copy can always wait for its announcement.** When two of a write's three holders were killed, the third
+  kept quiet for ten seconds, and `put --wait` gave up after eight. Now it speaks as soon as a connection to an
+  archive closes, or the publisher has waited in vain.
 - **That what is said on meeting does not matter.** Each archive sent the whole list of those it could not
   reach whenever it met one more. With 300 starting together, that was 360 MB at one archive. Only changes
   go now.

@@ -108,6 +108,25 @@ fn a_pledge_stops_counting_at_once_when_its_archive_tells_of_a_loss() {
 }
 
 #[test]
+fn a_copy_stops_being_young_when_an_archive_is_lost_or_its_publisher_waits_in_vain() {
+    let (mut node, producer) = (Node::new(ARCHIVES[0]), id(GATEWAYS[0]));
+    let [follower, lost, gateway] = [ARCHIVES[1], ARCHIVES[2], GATEWAYS[0]].map(|name| node.kit.peer(name));
+    node.take(follower, vec![Message::Follow(None)]);
+    let (cx, follower) = (&mut node.kit.cx(), &mut node.follower);
+
+    follower.on_committed(cx, &|_| Default::default(), vec![(producer, vec![run(0, 1)])]);
+    follower.on_closed(cx, gateway.conn, gateway.id);
+    assert!(follower.has_young_copies(producer));
+    follower.on_closed(cx, lost.conn, lost.id);
+    assert!(!follower.has_young_copies(producer));
+
+    follower.on_committed(cx, &|_| Default::default(), vec![(producer, vec![run(0, 2)])]);
+    assert!(follower.has_young_copies(producer));
+    follower.seek_holders(cx, producer);
+    assert!(!follower.has_young_copies(producer));
+}
+
+#[test]
 fn a_new_laptop_is_sent_two_whole_lists_and_of_the_others_only_the_parts_that_differ() {
     let (mut laptop, mut sent_entries) = (Node::new(ADMIN), Vec::new());
     let peers = ARCHIVES.map(|name| laptop.kit.peer(name));

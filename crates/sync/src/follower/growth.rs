@@ -130,7 +130,26 @@ impl Growth {
             let patience = if self.announced_at.contains_key(producer) { YOUTH } else { ANNOUNCEMENT_GRACE };
             now >= oldest.since + patience
         };
-        for producer in Vec::from_iter(self.young.iter().copied().filter(is_overdue)) {
+        self.publish_latest(self.young.iter().copied().filter(is_overdue).collect(), haste_of);
+    }
+
+    /// Publishes the copies of one producer, or of all, since their announcement may never come.
+    pub fn stop_waiting(
+        &mut self,
+        only: Option<MachineId>,
+        haste_of: impl Fn(MachineId, &RangeSet<u64>) -> Haste,
+    ) {
+        let is_meant = |producer: &MachineId| only.is_none_or(|only| only == *producer);
+        self.announced_at.retain(|producer, _| !is_meant(producer));
+        self.publish_latest(self.young.iter().copied().filter(is_meant).collect(), haste_of);
+    }
+
+    fn publish_latest(
+        &mut self,
+        young: Vec<MachineId>,
+        haste_of: impl Fn(MachineId, &RangeSet<u64>) -> Haste,
+    ) {
+        for producer in young {
             let Change { public, young, .. } = &self.changes[&producer];
             let haste = haste_of(producer, &gained(&public.runs, &young[young.len() - 1].runs));
             self.publish(producer, young.len(), haste);
