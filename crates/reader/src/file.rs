@@ -127,7 +127,26 @@ impl File {
     ) -> Result<bool> {
         let is_it = |part: &Located| is_wanted(&self.layout.fingerprint_at(part.id, size), part.time_ns);
         Ok(self.layout.part_ending_at(size, &self.reader).await?.as_ref().is_some_and(is_it)
+            || self.folded_part_ending_at(size).await?.as_ref().is_some_and(is_it)
             || self.layout.empty_parts_at(size, &self.reader).await?.iter().any(is_it))
+    }
+
+    async fn folded_part_ending_at(&self, size: u64) -> Result<Option<Located>> {
+        if self.reader.view().is_none() {
+            return Ok(None);
+        }
+        let index = self.layout.pieces.partition_point(|piece| piece.end() < size);
+        let Some((object, _)) =
+            self.layout.objects_at(index, &(size.saturating_sub(1)..size), &self.reader).await?.pop()
+        else {
+            return Ok(None);
+        };
+        self.reader.folded_part(&object, self.written_at(size - 1) + 1).await
+    }
+
+    /// Where its logger wrote the byte that is read at this offset. That is further on if parts before it are retracted.
+    pub fn written_at(&self, offset: u64) -> u64 {
+        self.layout.written_at(offset)
     }
 
     /// Starts to read a range, and fetches nothing beyond the chunks that hold it.
@@ -142,11 +161,13 @@ impl File {
         ))
     }
 
-    /// The objects that hold some ranges, and which of their bytes. It fails if one of the ranges touches a gap.
+    /// The objects that hold some ranges, and which of their bytes, each with the reader that found it. It fails if
+    /// one of the ranges touches a gap.
     pub(crate) fn objects_in(
         self,
         ranges: Vec<Range<u64>>,
-    ) -> Result<impl Stream<Item = Result<(Located, Range<u64>)>>> {
+    ) -> Result<impl Stream<Item = Result<(Reader, Located, Range<u64>)>>> {
+        let reader = self.reader.clone();
         let mut wanted = Vec::new();
         for range in ranges {
             wanted.extend(self.layout.pieces_within(&range)?.map(|index| (index, range.clone())));
@@ -155,7 +176,10 @@ impl File {
             let file = self.clone();
             async move { file.layout.objects_at(index, &range, &file.reader).await }
         });
-        Ok(objects.map_ok(|objects| stream::iter(objects).map(Ok)).try_flatten())
+        Ok(objects
+            .map_ok(|objects| stream::iter(objects).map(Ok))
+            .try_flatten()
+            .map_ok(move |(object, range)| (reader.clone(), object, range)))
     }
 }
 

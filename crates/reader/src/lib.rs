@@ -27,12 +27,15 @@
 #![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
 
 mod answer;
+mod bases;
 mod catalog;
 mod coalesce;
 mod conflict;
 mod database;
 mod error;
 mod evidence;
+mod excerpt;
+mod feed;
 mod file;
 mod flaw;
 mod hedge;
@@ -41,6 +44,7 @@ mod indexer;
 mod keys;
 mod labels;
 mod layout;
+mod library;
 mod list;
 mod mirrored;
 #[doc(hidden)]
@@ -55,6 +59,7 @@ mod pins;
 mod pipeline;
 mod ranges;
 mod reader;
+mod rebuild;
 mod repeats;
 mod resolve;
 mod rounds;
@@ -77,12 +82,15 @@ pub use answer::{Answer, Warn};
 pub use catalog::fuzz;
 pub use conflict::Conflict;
 pub use error::{Error, Hint, Result};
+pub use excerpt::{Shortcuts, Want};
+pub use feed::{Arrived, Bookmark, Feed, Joint};
 pub use file::{Contents, File, Stat, Target};
 pub use flaw::Flaw;
 pub use host::{Host, KeyStore, Logs, Member, Network, Store};
 pub use keys::{Rewrapped, envelope_for};
 pub use labels::Attributes;
 pub use layout::Fingerprint;
+pub use library::{Checked, Desk, Round};
 pub use list::{Browse, Entry, Listed, Listing, Page, Version};
 pub use mirrored::Mirrored;
 pub use overlap::RowTime;

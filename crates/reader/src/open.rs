@@ -6,7 +6,8 @@ use std::sync::Arc;
 use blindmesh_seal::{BatchRef, ObjectId};
 use futures_util::future::{join, join_all};
 
-use crate::catalog::{Details, Snapshot};
+use crate::bases::listed_bases;
+use crate::catalog::{Bases, Details, Snapshot};
 use crate::error::Hint;
 use crate::layout::{Layout, Lookup, fingerprint};
 use crate::naming::Files;
@@ -16,7 +17,7 @@ use crate::resolve::{Reading, Resolved, Which, resolve};
 use crate::visibility::Visibility;
 use crate::whole::producers_under;
 use crate::{
-    Absence, Answer, Cause, Contents, Doubt, Doubts, Error, File, Flaw, Reader, Result, Stat, Target,
+    Absence, Answer, Cause, Contents, Doubt, Doubts, Error, File, Flaw, Reader, Result, Stat, Target, Want,
 };
 
 const FILES_AT_ONCE: usize = 256;
@@ -48,7 +49,12 @@ impl Reader {
             self.accept(which, file.doubts.only(|doubt| !doubt.is_cut_off()))?;
             return Ok(file);
         }
-        let file = self.open_checked(name, which, self.check(name).await?).await?;
+        let want = match which {
+            Which::Latest => Want::File { name: name.clone(), last_bytes: None },
+            Which::Version(id) => Want::Version { name: name.clone(), id },
+        };
+        let (reader, known) = self.check_for(name, &[want]).await?;
+        let file = reader.at(name).open_checked(name, which, known).await?;
         Ok(Answer { value: file.value, doubts: self.accept(which, file.doubts)? })
     }
 
@@ -93,7 +99,13 @@ impl Reader {
     /// Opens the first few of some names, and at least one, given the doubts of a [`check`](Self::check) that
     /// covered them. It takes as many as one query should.
     pub async fn open_some(&self, names: Vec<String>, known: &Doubts) -> Vec<Result<Answer<File>>> {
-        let names: Arc<[String]> = names.into_iter().take(FILES_AT_ONCE).collect();
+        let reader = self.at(names.first().map_or("", String::as_str));
+        let in_one_catalog =
+            names.into_iter().take_while(|name| self.at(name).is_in_view == reader.is_in_view);
+        reader.open_together(in_one_catalog.take(FILES_AT_ONCE).collect(), known).await
+    }
+
+    async fn open_together(&self, names: Arc<[String]>, known: &Doubts) -> Vec<Result<Answer<File>>> {
         let (reader, wanted, doubts) = (self.clone(), names.clone(), known.clone());
         let found = self.query(move |snapshot, visibility| {
             let (mut all, mut pieces) = (Vec::new(), 0);
@@ -156,7 +168,7 @@ impl Reader {
             return;
         }
         // If the name cannot be opened now, they all stand.
-        if let Ok(answer) = self.open_checked(name, Which::Latest, Doubts::default()).await {
+        if let Ok(answer) = self.at(name).open_checked(name, Which::Latest, Doubts::default()).await {
             let (losses, confirmed) = (doubts.written_off(), doubts.only(is_confirmed));
             *doubts = answer.doubts;
             doubts.extend(losses.into_iter().chain(confirmed));
@@ -249,22 +261,30 @@ impl Reader {
         }
         let object = self.parts.opener.open(&located, self.demand()).await?;
         let stat = self.stat_of(&object);
-        let flaws = self.flaws_of(&object, &located).into_iter();
+        let bases = listed_bases(&object, self).await?;
+        let flaws = self.flaws_of(&object, &located, &bases).into_iter();
         let mut doubts = known.only(Doubt::is_cut_off);
         doubts.extend(flaws.map(|flaw| Doubt::Flaw(stat.name.clone(), flaw)));
-        Ok(Answer { value: File::new(self, Layout::whole(stat, located)), doubts })
+        let layout = Layout::whole(stat, located).resting_on(&bases);
+        doubts.extend(layout.gaps().map(|gap| Doubt::Flaw(layout.stat.name.clone(), Flaw::Gap(gap))));
+        Ok(Answer { value: File::new(self, layout), doubts })
     }
 
-    fn flaws_of(&self, object: &Opened, located: &Located) -> Vec<Flaw> {
+    fn flaws_of(&self, object: &Opened, located: &Located, bases: &Bases) -> Vec<Flaw> {
         let (visibility, part) = (Visibility::new(&*self.parts.store), object.label.part);
         let mut flaws = Vec::new();
-        if visibility.are_all_suspect(object.producer, located.places.iter().map(|(batch, _)| batch)) {
+        if visibility.are_all_suspect(object.producer, located.places.iter().map(|(batch, _)| batch))
+            || visibility.has_suspect_base(object.producer, bases)
+        {
             flaws.push(Flaw::Suspect);
         }
-        if visibility.is_id_retracted(object.id, object.producer, part) {
+        if visibility.is_id_retracted(object.id, object.producer, part)
+            || visibility.retracted_base(object.id, object.producer, bases).is_some()
+        {
             flaws.push(Flaw::Retracted);
         }
         flaws.extend(visibility.lapse_of_id(object.id, object.producer, part));
+        flaws.extend(visibility.lapse_of_bases(object.producer, bases));
         if part.is_some_and(|part| part.offset > 0 || part.more_follows) {
             flaws.push(Flaw::OnePart(object.id));
         }

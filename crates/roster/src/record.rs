@@ -76,6 +76,10 @@ pub enum Deed {
         /// The objects.
         #[n(0)]
         objects: Objects,
+        /// A producer and a position for each object or file among them. An id that only settles or writes off needs none.
+        /// Without this they could be anywhere, unless another record has said where.
+        #[n(1)]
+        places: Option<Vec<(MachineId, u64)>>,
     },
     /// Undoes the retractions that it has seen.
     #[n(7)]
@@ -131,6 +135,16 @@ pub enum Deed {
         #[n(1)]
         is_draining: bool,
     },
+    /// Makes an admin a librarian, or ends that.
+    #[n(13)]
+    Librarian {
+        /// Its laptop.
+        #[n(0)]
+        machine: MachineId,
+        /// Whether it is one from now on.
+        #[n(1)]
+        is_named: bool,
+    },
 }
 
 impl Deed {
@@ -158,6 +172,7 @@ impl Deed {
                 | Self::Date { .. }
                 | Self::Copies { .. }
                 | Self::Drain { .. }
+                | Self::Librarian { .. }
         )
     }
 }
@@ -318,6 +333,7 @@ impl Body {
         let hidden = self.sequel.as_mut().and_then(|sequel| sequel.deed.as_deref_mut());
         match hidden.unwrap_or(&mut self.deed) {
             Deed::Admit { machines, .. } => machines.shrink_to_fit(),
+            Deed::Retract { places: Some(places), .. } => places.shrink_to_fit(),
             Deed::Settle { machines, .. } | Deed::Allow { producers: machines, .. } => {
                 machines.shrink_to_fit()
             }

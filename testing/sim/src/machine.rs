@@ -210,7 +210,7 @@ impl Machine {
             } else {
                 SavedBody::Small(ciphertext.into())
             };
-            saved.push(Saved { item: sealed.item, link, record, body });
+            saved.push(Saved { item: sealed.item, link, record, body, awaits: None });
         }
         let ids = saved.iter().map(|saved| saved.item.id).collect();
         write(outboxes, chain.capsule(), saved, &mut entropy)?;

@@ -18,6 +18,7 @@ mod run;
 mod s3_credentials;
 mod status;
 mod sync;
+mod tail;
 mod verify;
 
 use anyhow::{Result, bail};
@@ -50,6 +51,8 @@ pub enum Command {
     Ls(ls::Args),
     /// Read a file, or keep a folder current
     Get(get::Args),
+    /// Print the last rows of every file that matches, or follow them as they arrive
+    Tail(tail::Args),
     /// Keep a folder's files on this laptop, to read with no network, or list what is kept
     Pin(pin::Pin),
     /// Erase what a pin has kept
@@ -75,6 +78,10 @@ pub enum Command {
     Keep(admin::keep::Keep),
     /// Set how much the archives take from a gateway or an analyst in a month
     Allow(admin::keep::Allow),
+    /// Have each archive keep a share, so that each object has this many copies
+    Copies(admin::shares::Copies),
+    /// Have other archives take over all that one holds, before you remove it
+    Drain(admin::shares::Drain),
     /// Admit machines again, if their admin was being removed as it admitted them
     Readmit(admin::remove::Readmit),
     /// Trust a removed machine's suspect data, so that it can be read again
@@ -83,6 +90,9 @@ pub enum Command {
     Retract(admin::retract::Retract),
     /// End the warning of a conflict or a join that you have looked into, and hide nothing
     Settle(admin::settle::Settle),
+    /// Have a laptop keep manifests, so that a long history is quick to list and to read
+    #[command(subcommand)]
+    Librarian(admin::librarian::Librarian),
     /// With the recovery phrase: read an archive's folder, get back in, or restate the roster
     Recover(admin::recover::Recover),
     /// Write a file for a courier: the roster, what is not yet replicated, and receipts for others
@@ -133,6 +143,7 @@ impl Command {
             Self::Put(args) => args.run(context),
             Self::Ls(args) => args.run(context),
             Self::Get(args) => args.run(context),
+            Self::Tail(args) => args.run(context),
             Self::Pin(args) => args.run(context),
             Self::Unpin(args) => args.run(context),
             Self::Status(args) => args.run(context),
@@ -147,10 +158,13 @@ impl Command {
             Self::Remove(args) => args.run(context),
             Self::Keep(args) => args.run(context),
             Self::Allow(args) => args.run(context),
+            Self::Copies(args) => args.run(context),
+            Self::Drain(args) => args.run(context),
             Self::Readmit(args) => args.run(context),
             Self::Vouch(args) => args.run(context),
             Self::Retract(args) => args.run(context),
             Self::Settle(args) => args.run(context),
+            Self::Librarian(command) => command.run(context),
             Self::Recover(args) => args.run(context),
             Self::Export(args) => args.run(context),
             Self::Import(args) => args.run(context),
@@ -173,10 +187,15 @@ macro_rules! with_every_call {
         $then![
             admin::keep::Allow,
             admin::keep::Keep,
+            admin::librarian::Check,
+            admin::librarian::Name,
+            admin::librarian::Update,
             admin::recover::Keys,
             admin::recover::Restate,
             admin::retract::Retract,
             admin::settle::Settle,
+            admin::shares::Copies,
+            admin::shares::Drain,
             admin::remove::Readmit,
             admin::remove::Remove,
             admin::trust::Vouch,
@@ -203,6 +222,7 @@ macro_rules! with_every_call {
             s3_credentials::S3Credentials,
             status::Report,
             sync::Args,
+            tail::Tail,
             verify::Verify,
             admin::write_off::WriteOff,
         ]

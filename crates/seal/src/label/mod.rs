@@ -1,10 +1,16 @@
 //! What an object is called, and what else its producer says of it. Only readers ever see it unsealed.
 
+mod checkpoint;
 mod cipher;
+mod delta;
 mod encoding;
+mod filing;
 mod name;
 
+pub use checkpoint::{Checkpoint, MAX_CHECKPOINT_BYTES, RowHash};
 pub use cipher::LabelCipher;
+pub use delta::{Base, Delta, MAX_DELTA_BYTES};
+pub use filing::Filing;
 pub use name::{
     MAX_NAME_BYTES, aside_name, ending_start, escape_name, merged_name, name_before_aside, unescape_name,
 };
@@ -59,6 +65,10 @@ pub struct Label {
     /// Of a part: a keyed hash of all its file's bytes up to the part's end. A guess can be checked against this,
     /// as against the MD5 and the checksum, so a reader stores none of them.
     pub digest: Option<u64>,
+    /// Of one part in every few: a hash of its file's recent rows, which a librarian's repack of them must match.
+    pub checkpoint: Option<Checkpoint>,
+    /// Set if a librarian saved it for its library.
+    pub filing: Option<Filing>,
     /// The plaintext's MD5, which S3 clients expect as an ETag. Nothing trusts it.
     pub md5: Option<[u8; 16]>,
     /// Set if the object's chunks hold packed blocks: the length of the plaintext that those unpack to.
@@ -67,6 +77,8 @@ pub struct Label {
     pub checksum: Option<Checksum>,
     /// HTTP headers to give back with the object: lower-case names, and their values.
     pub headers: Vec<(String, String)>,
+    /// Set if the object has only the bytes that an earlier one lacks.
+    pub delta: Option<Delta>,
     /// The number of a field that must be understood, and that this build does not know. The object is listed, and not read.
     pub unknown_field: Option<u64>,
 }
@@ -205,6 +217,11 @@ impl Label {
         self.unknown_field.map_or(Ok(()), |number| Err(Error::UnknownField(number)))
     }
 
+    /// The length of the object's plaintext, given that of its payload.
+    pub fn plaintext_len(&self, payload_len: u64) -> u64 {
+        self.delta.map(|delta| delta.size).or(self.packed).unwrap_or(payload_len)
+    }
+
     /// Checks all that a reader will check.
     pub fn validate(&self) -> Result<(), Error> {
         if !self.media_type.as_deref().is_none_or(is_media_type) {
@@ -216,6 +233,7 @@ impl Label {
         if self.packed.is_some_and(|size| size > MAX_OBJECT_BYTES) {
             return Err(Error::OutOfBounds("packed size"));
         }
+        self.delta.iter().try_for_each(Delta::validate)?;
         check_headers(&self.headers)?;
         Self::check_name(&self.name)
     }

@@ -5,12 +5,14 @@
 //! spacer   zeros between those two, so that no bad sector has both
 //! spent    zeros in place of a capsule that nothing needs, in a log that is set aside
 //! object   position (8) | capsule's offset (8) and length (4) | link (4) | id (32) | size (8)
-//!          | access record (32) | label's length (2) | ordinal (8), unless that is its position | label | body, unless it is large
+//!          | access record (32) | label's length (2) | ordinal (8), unless that is its position
+//!          | the position that a delta awaits (8), if any | label | body, unless it is large
 //! commit   the position after a group of objects (8)
 //! hold     the same, after a group that is held
 //! ```
 //!
-//! The top bit of a label's length is set unless the label is of version 1. The next bit is set if an ordinal follows.
+//! The top bit of a label's length is set unless the label is of version 1. The next bit is set if an ordinal follows,
+//! and the third if an awaited position does.
 //!
 //! The commit record is how a restart tells a last object that rotted from one that was never written.
 
@@ -35,6 +37,7 @@ pub const SPACER_BYTES: usize = 4096;
 
 const NEW_LABEL: u16 = 1 << 15;
 const HAS_ORDINAL: u16 = 1 << 14;
+const AWAITS: u16 = 1 << 13;
 
 const OBJECT_FIELDS_BYTES: usize = 8 + 8 + 4 + 4 + 32 + 8 + AccessRecord::BYTES + 2;
 /// No object takes less of a log than this.
@@ -51,6 +54,7 @@ pub struct CapsulePlace {
 pub struct Entry {
     pub position: u64,
     pub ordinal: u64,
+    pub awaits: Option<u64>,
     pub capsule: CapsulePlace,
     pub link: u32,
     pub record: AccessRecord,
@@ -86,10 +90,11 @@ pub fn encode(
     position: u64,
     ordinal: u64,
     capsule: CapsulePlace,
-    Saved { item, link, record, body }: &Saved,
+    Saved { item, link, record, body, awaits }: &Saved,
 ) -> Vec<u8> {
-    let mut out =
-        Vec::with_capacity(OBJECT_FIELDS_BYTES + size_of::<u64>() + item.label.len() + body.inline().len());
+    let mut out = Vec::with_capacity(
+        OBJECT_FIELDS_BYTES + size_of::<[u64; 2]>() + item.label.len() + body.inline().len(),
+    );
     out.put_u64_le(position);
     out.put_u64_le(capsule.offset);
     out.put_u32_le(capsule.len);
@@ -100,10 +105,11 @@ pub fn encode(
     let version = if item.label_version == LabelVersion::One { 0 } else { NEW_LABEL };
     let has_ordinal = if ordinal == position { 0 } else { HAS_ORDINAL };
     #[expect(clippy::cast_possible_truncation, reason = "a longer label does not fit a batch")]
-    out.put_u16_le(item.label.len() as u16 | version | has_ordinal);
+    out.put_u16_le(item.label.len() as u16 | version | has_ordinal | awaits.map_or(0, |_| AWAITS));
     if has_ordinal != 0 {
         out.put_u64_le(ordinal);
     }
+    awaits.iter().for_each(|&position| out.put_u64_le(position));
     out.put_slice(&item.label);
     out.put_slice(body.inline());
     out
@@ -132,10 +138,12 @@ impl Entry {
             0 => position,
             _ => payload.try_get_u64_le().ok().filter(|&ordinal| ordinal < MAX_POSITION)?,
         };
-        let label = payload.get(..usize::from(label_len & !(NEW_LABEL | HAS_ORDINAL)))?.to_vec();
+        let awaits = (label_len & AWAITS != 0).then(|| payload.try_get_u64_le()).transpose().ok()?;
+        let label = payload.get(..usize::from(label_len & !(NEW_LABEL | HAS_ORDINAL | AWAITS)))?.to_vec();
         payload.advance(label.len());
         let item = OwnedItem { id, size, label, label_version };
-        Some(Self { position, ordinal, capsule, link, record, item, body: payload }).filter(Self::is_sendable)
+        Some(Self { position, ordinal, awaits, capsule, link, record, item, body: payload })
+            .filter(Self::is_sendable)
     }
 
     /// What [`check`] asked when it was saved. Signing anything else would end the process.

@@ -7,8 +7,9 @@
 //! - `crowding` slows or moves gateways that bring more than our line passes on.
 //! - `receipts` signs ours, once the batch is durable, and `reread` checks first what we held already.
 //! - `lookout` tells a gateway when the other of its two archives falls silent.
-//! - `stamps` remembers when.
+//! - `stamps` remembers when, for cut-offs, and `arrivals` does for readers.
 
+mod arrivals;
 mod bookings;
 mod collect;
 mod crowding;
@@ -72,6 +73,7 @@ pub(crate) struct Holder {
     rereads: Rereads,
     stamps: Stamps,
     lookout: lookout::Lookout,
+    pub arrivals: arrivals::Arrivals,
     /// Whether the other archives have yet to be told that one which is refilling has consulted us.
     is_consulted: bool,
     /// What our receipts give as their [life](crate::Receipt::life).

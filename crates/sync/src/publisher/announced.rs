@@ -73,9 +73,10 @@ impl Announcing {
         self.unconfirmed.add(run, holders.iter().fold(0, |mixed, &holder| mixed ^ key_prefix(holder)));
     }
 
-    /// The operator accepts that what no archive has any longer will never be announced.
+    /// The operator accepts that what no archive has any longer will never be announced. That leaves the accounts of
+    /// losses, since a read that has not heard of one would give an older version in silence.
     pub fn write_off(&mut self) {
-        self.unconfirmed.runs.clear();
+        self.unconfirmed.runs.retain(|(run, _)| run.is_of_losses());
     }
 }
 

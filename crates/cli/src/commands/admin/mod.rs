@@ -3,11 +3,13 @@
 
 mod deeds;
 pub mod keep;
+pub mod librarian;
 pub mod recover;
 pub mod remove;
 pub mod retract;
 mod salvage;
 pub mod settle;
+pub mod shares;
 pub mod trust;
 pub mod write_off;
 

@@ -61,7 +61,7 @@ impl Producer {
         } else {
             SavedBody::Small(ciphertext.into())
         };
-        Ok(Saved { item: sealed.item, link, record, body })
+        Ok(Saved { item: sealed.item, link, record, body, awaits: None })
     }
 
     fn save(&mut self, sizes: &[usize]) -> Result<Vec<ObjectId>> {
