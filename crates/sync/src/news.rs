@@ -139,6 +139,8 @@ pub(crate) enum News {
     Called(Caller, CallId, Roll),
     /// We need to know at once who holds a producer's newest batches.
     AskAbout(MachineId),
+    /// A publisher waits for an announcement, and we know of too few holders to make it.
+    SeekHolders(MachineId),
     /// A producer's run has just been announced, and each of these archives has pledged so much of it.
     Announced(MachineId, Vec<(MachineId, Run)>),
     /// This archive has made a certain read since its start, and has stored the result.

@@ -163,7 +163,7 @@ impl Confirmations {
             if has_quorum && !was_covered && cx.now < check.since + ANNOUNCING {
                 if !check.asker.is_archive() && !pledging.is_busy_with(check.producer) {
                     // Its holders may not have told us of it yet.
-                    cx.tell(News::AskAbout(check.producer));
+                    cx.tell(News::SeekHolders(check.producer));
                     wish_all(cx, view, pledging, check.producer, &check.runs);
                 }
                 check.next_search = cx.now + PAUSE;
