@@ -104,6 +104,5 @@ A gateway cannot see a loss at the archives, and a write-off's ids say nothing t
 ## A week offline
 
 Ten thousand deltas cost about 1 kB each, for 90 kB of readings. We first meant to save such a file only once an hour while the link is down. But a logger that empties its table
-at midnight would then lose up to an hour of rows. So each state is saved and [held](gathering.md), and the last takes the place of up to 60. That is done only while the file has only grown: a
-recording keeps its last record and has more, or a database has lately got longer, and has freed no page. Otherwise all go as they are.
-Held states rest on the last version that was let go, so replacing them breaks no chain.
+at midnight would then lose up to an hour of rows. We then built this: each state is saved and [held](gathering.md), and the last takes the place of up to 60, while the file has only grown. It cut 70 versions to at most 20.
+But growth is no proof that nothing has gone. A database with a short rolling table beside a growing one lost rows that had been saved. So it was taken out again, and every state is sent. `experiments/deltas/gathered-states.patch` has the code.

@@ -53,39 +53,32 @@ fn a_live_file_is_sent_whole_when_an_old_version_is_retracted_and_not_when_its_l
 }
 
 #[test]
-fn the_states_of_a_growing_database_are_gathered_but_never_across_a_deletion() -> Result {
+fn every_state_that_a_database_had_while_offline_arrives_as_a_small_delta() -> Result {
     let site = Site::new()?;
     let path = site.folder.join("a.sdb");
     let db = rusqlite::Connection::open(&path)?;
     let run = |sql| Ok(db.execute_batch(sql).map(|()| fs::read(&path))??);
-    site.wait_to_read("a.sdb", &run("CREATE TABLE r AS SELECT randomblob(100000) AS x")?)?;
-    let before = site.versions("a.sdb")?.len();
+    site.wait_to_read("a.sdb", &run("BEGIN; CREATE TABLE r AS SELECT randomblob(100000) AS x; CREATE TABLE now AS SELECT 0 AS n; COMMIT")?)?;
 
     site.restart(false)?;
-    for _ in 0..70 {
-        saving(&site, || run("INSERT INTO r VALUES (zeroblob(3000))"))?;
-    }
+    let change = "BEGIN; INSERT INTO r VALUES (zeroblob(3000)); UPDATE now SET n = n + 1; COMMIT";
+    let states = (0..10).map(|_| saving(&site, || run(change))).collect::<Result<Vec<_>>>()?;
     site.restart(true)?;
     site.wait_to_read("a.sdb", &fs::read(&path)?)?;
-    let versions = site.versions("a.sdb")?.len() - before;
-    assert!(versions <= 20, "{versions}");
-
-    site.restart(false)?;
-    saving(&site, || run("INSERT INTO r VALUES (randomblob(5000))"))?;
-    let fullest = saving(&site, || run("INSERT INTO r VALUES (randomblob(5000))"))?;
-    saving(&site, || run("DELETE FROM r WHERE length(x) = 5000"))?;
-    let last = saving(&site, || run("INSERT INTO r VALUES (randomblob(20000))"))?;
-    site.restart(true)?;
-    site.wait_to_read("a.sdb", &last)?;
-    assert!(site.versions("a.sdb")?.iter().any(|id| site.analyst().get(id).is_ok_and(|it| it == fullest)));
+    let versions = site.versions("a.sdb")?;
+    let read = Vec::from_iter(versions.iter().map(|id| site.analyst().get(id).unwrap()));
+    for state in states {
+        let place = read.iter().position(|it| *it == state).expect("each state arrives");
+        assert!(site.cost_of(&versions[place])? < CHANGE_BYTES);
+    }
     Ok(())
 }
 
 #[test]
-fn a_recording_is_gathered_with_the_rows_beside_it() -> Result {
+fn a_recording_and_the_rows_beside_it_arrive_after_an_outage() -> Result {
     let site = Site::new()?;
     site.wait_to_read("a.nc", &site.record("a.nc", 300_000)?)?;
-    let (before, mut rows, mut recording) = (site.analyst().ls()?.len(), String::new(), Vec::new());
+    let (mut rows, mut recording) = (String::new(), Vec::new());
     site.restart(false)?;
     let mut log = fs::File::create(site.folder.join("a.csv"))?;
     for number in 0..20 {
@@ -97,7 +90,6 @@ fn a_recording_is_gathered_with_the_rows_beside_it() -> Result {
     site.restart(true)?;
     site.wait_to_read("a.nc", &recording)?;
     site.wait_to_read("a.csv", rows.as_bytes())?;
-    assert_eq!(site.analyst().ls()?.len(), before + 2);
     assert!(site.cost_of(&site.versions("a.nc")?[0])? < CHANGE_BYTES);
     Ok(())
 }

@@ -82,12 +82,6 @@ pub fn count_of_commits(file: &Source) -> io::Result<Option<u32>> {
     Ok((header.len() as u64 == HEADER_BYTES && !uses_a_wal(&header)).then(|| word(&header, 24)))
 }
 
-/// How many pages deleted rows have left unused.
-pub fn free_pages(file: &Source) -> io::Result<u32> {
-    let header = file.read(0, HEADER_BYTES)?;
-    Ok(if header.len() as u64 == HEADER_BYTES { word(&header, 36) } else { 0 })
-}
-
 /// The name of the database, if this is one of its side files.
 pub fn owner_of<'a>(folder: &Folder, name: &'a str) -> Option<&'a str> {
     let owner = SIDE_FILES.iter().find_map(|ending| name.strip_suffix(ending))?;

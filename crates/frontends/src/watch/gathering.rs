@@ -19,7 +19,6 @@ use minicbor::{Decode, Encode};
 use super::cursors::{Cursor, NameHash, Origin, hash_name};
 use super::fingerprint::Fingerprint;
 use super::piece::Piece;
-use super::states::{HeldStates, seconds_of};
 
 /// The most that is held of one file. Even if it does not shrink, it makes a small object.
 const FILE_BYTES: u64 = 192 << 10;
@@ -50,9 +49,6 @@ pub struct Held {
     /// What they said of that. An earlier build left none.
     #[n(7)]
     pub displaces: Option<Displaces>,
-    /// Set if they are states, of which all but the last belong to earlier versions.
-    #[n(8)]
-    pub states: Option<HeldStates>,
 }
 
 impl Cursor {
@@ -70,13 +66,8 @@ impl Cursor {
         let &Piece { from, before, written_ns, displaces, .. } = piece;
         let name = hash_name(&piece.name);
         let displaces = Some(displaces);
-        let states = piece.is_a_state.then(|| HeldStates { own_bytes: 0, since_s: seconds_of(written_ns) });
-        let first = Held { since: held.start, parts: 0, from, before, written_ns, name, displaces, states };
-        let mut so_far = self.held_among(held).unwrap_or(first);
-        if let Some(HeldStates { own_bytes, .. }) = &mut so_far.states {
-            *own_bytes =
-                own_bytes.saturating_add((piece.size() - piece.copied_bytes).try_into().unwrap_or(u32::MAX));
-        }
+        let first = Held { since: held.start, parts: 0, from, before, written_ns, name, displaces };
+        let so_far = self.held_among(held).unwrap_or(first);
         self.held =
             held.contains(&position).then_some(Held { parts: so_far.parts + 1, written_ns, ..so_far });
         self.mark = piece.after;
@@ -95,16 +86,10 @@ pub fn has_room<'a>(
     cursors: impl Iterator<Item = &'a Cursor>,
     held: &Range<u64>,
 ) -> bool {
-    let held_bytes = |cursor: &Cursor| {
-        cursor.held_among(held).map_or(0, |it| {
-            it.states.map_or(cursor.saved.len - it.from.len, |states| states.own_bytes.into())
-        })
-    };
-    // What a state takes is known only once it is saved.
-    let size = |piece: &Piece| if piece.is_a_state { 0 } else { piece.size() };
+    let held_bytes = |cursor: &Cursor| cursor.held_among(held).map_or(0, |it| cursor.saved.len - it.from.len);
     let total =
-        cursors.map(held_bytes).sum::<u64>() + pieces.clone().map(|(piece, _)| size(piece)).sum::<u64>();
-    pieces.clone().all(|(piece, cursor)| held_bytes(cursor) + size(piece) <= FILE_BYTES)
+        cursors.map(held_bytes).sum::<u64>() + pieces.clone().map(|(piece, _)| piece.size()).sum::<u64>();
+    pieces.clone().all(|(piece, cursor)| held_bytes(cursor) + piece.size() <= FILE_BYTES)
         && total <= TOTAL_BYTES
         && held.end - held.start + pieces.count() as u64 <= MAX_OBJECTS
 }

@@ -34,7 +34,6 @@ mod records;
 mod roots;
 mod round;
 mod source;
-mod states;
 mod succession;
 #[cfg(test)]
 mod tests;

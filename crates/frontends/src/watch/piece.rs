@@ -31,8 +31,6 @@ pub struct Piece {
     pub(super) more_follows: bool,
     /// Whether more of its file is likely to follow, with which it could be gathered.
     pub(super) is_of_a_stream: bool,
-    /// Whether it is a whole file that has only gained records, and so may give its place to the next.
-    pub(super) is_a_state: bool,
     /// Whether its size was taken from the allowance.
     pub(super) is_on_allowance: bool,
     /// Once it is saved: how much of it is copied from an earlier object.

@@ -49,9 +49,6 @@ pub async fn round(outlet: &impl Outlet, tracker: &mut Tracker) {
     outlet.step(|| tracker.settle(&saved, held)).await;
     // These keep their files open, and an open file is not deleted.
     drop(saved);
-    if tracker.has_held_enough(&outlet.marks().held()) {
-        replace_held(outlet, tracker).await;
-    }
     if tracker.is_deletion_due() {
         delete_finished(outlet, tracker).await;
     }
@@ -61,17 +58,6 @@ pub async fn round(outlet: &impl Outlet, tracker: &mut Tracker) {
 }
 
 async fn save(outlet: &impl Outlet, tracker: &mut Tracker, pieces: Vec<Piece>) -> Vec<(Piece, u64)> {
-    // These come first and are always held, since nothing can be gathered without them.
-    let held = outlet.marks().held();
-    let (states, pieces): (Vec<_>, Vec<_>) = pieces.into_iter().partition(|it| tracker.is_awaited(it, &held));
-    if !states.is_empty() {
-        let saved = outlet.save(states, true, tracker.trouble()).await;
-        tracker.note_saved(&saved, &outlet.marks().held());
-        tracker.note_rows(outlet.now());
-    }
-    if pieces.is_empty() {
-        return Vec::new();
-    }
     // Held alone, such a row would only be late, and cost the card twice as many fsyncs.
     if tracker.has_been_quiet(outlet.now()) && outlet.marks().held().is_empty() {
         outlet.hold_for(Duration::ZERO);
@@ -111,9 +97,6 @@ pub async fn gather(outlet: &impl Outlet, tracker: &mut Tracker) {
     if !outlet.marks().held().is_empty() {
         let now = outlet.now();
         outlet.step(|| tracker.look(now)).await;
-        if tracker.awaits_a_state(&outlet.marks().held()) {
-            round(outlet, tracker).await;
-        }
         replace_held(outlet, tracker).await;
     }
 }

@@ -13,7 +13,6 @@ use crate::watch::fingerprint::Fingerprint;
 use crate::watch::gathering::Held;
 use crate::watch::landmarks::{Landmarks, Rows, Stretch};
 use crate::watch::source::Source;
-use crate::watch::states::Growth;
 
 /// A thief could check guesses at fewer bytes than this, and other files may have the same by chance.
 pub const LONG_BYTES: u64 = 4096;
@@ -46,9 +45,6 @@ pub struct Cursor {
     pub origin: Origin,
     #[n(7)]
     pub held: Option<Held>,
-    /// That of its last state, or of the one before if it has none yet.
-    #[n(45)]
-    pub growth: Option<Growth>,
     /// The mark of what has been saved.
     #[n(8)]
     pub mark: Mark,
@@ -227,7 +223,6 @@ impl Cursor {
             unsent_until: None,
             origin: Origin::Marked,
             held: None,
-            growth: None,
             mark: 0,
             unsent_from: 0,
             also_unsent: None,

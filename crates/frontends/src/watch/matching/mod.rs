@@ -211,14 +211,7 @@ impl Matcher {
         let number = match moved {
             Some(moved) => scan.rename(moved, name, stranger.found, verdict.displaces),
             None => {
-                let mut cursor = next_after(stranger, &file, verdict)?;
-                // A cursor that is kept may yet go on from its parts, so those must all be sent.
-                if let Some((_, old)) = displaced.filter(|(old, _)| !scan.cursors.has(*old))
-                    && verdict.displaces == Displaces::Version
-                    && (verdict.likeness == Likeness::HasItsEnd || old.snapshot_len.is_some())
-                {
-                    cursor.succeed(old);
-                }
+                let cursor = next_after(stranger, &file, verdict)?;
                 let number = scan.begin(cursor);
                 let rewritten = displaced.filter(|(_, old)| {
                     old.stamp.is_of_the_same_file(stamp) && verdict.likeness != Likeness::HasItsEnd

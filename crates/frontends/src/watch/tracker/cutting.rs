@@ -9,7 +9,6 @@ use blindmesh_seal::Displaces;
 
 use super::Tracker;
 use crate::watch::cursors::{Cursor, Offered, Origin, Unended};
-use crate::watch::database;
 use crate::watch::files::Stamp;
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
@@ -19,7 +18,6 @@ use crate::watch::piece::{Bytes, Piece};
 use crate::watch::policy::Kind;
 use crate::watch::records::{SAMPLE_BYTES, Shape, is_line_end, is_named_for_rows};
 use crate::watch::source::Source;
-use crate::watch::states::Growth;
 
 /// The most of a file of rows that one part takes.
 const MAX_PART_BYTES: u64 = 16 << 20;
@@ -152,13 +150,11 @@ impl Tracker {
             self.allowance.spend(len);
         }
         let landmarks = Landmarks::of_database(&snapshot)?;
-        let free_pages = database::free_pages(&snapshot)?;
         let piece = Piece {
             bytes: Bytes::In(snapshot),
             is_on_allowance,
             ..self.piece(name, number, cursor, found, to)
         };
-        let piece = self.judge_growth(piece, len, Some(free_pages));
         Ok(Some(self.offer(piece, landmarks)))
     }
 
@@ -246,7 +242,6 @@ impl Tracker {
             is_on_allowance,
             ..self.piece(name, number, cursor, found, to)
         };
-        let piece = if is_rows { piece } else { self.judge_growth(piece, used, None) };
         let piece = self.offer(piece, landmarks);
         self.cursors.update(number, |cursor| {
             cursor.has_grown |= has_grown;
@@ -271,31 +266,16 @@ impl Tracker {
             written_ns: found.stamp.written_ns(),
             more_follows: false,
             is_of_a_stream: false,
-            is_a_state: false,
             is_on_allowance: false,
             copied_bytes: 0,
             displaces: cursor.displaces(),
         }
     }
 
-    /// Marks a piece that is a state.
-    fn judge_growth(&mut self, piece: Piece, len: u64, free_pages: Option<u32>) -> Piece {
-        let mut is_a_state = false;
-        self.cursors.update(piece.number, |cursor| {
-            let growth = *cursor.growth.insert(Growth::after(cursor.growth, len, free_pages));
-            is_a_state = growth.goes_on() && cursor.saved.len == 0 && piece.displaces == Displaces::Version;
-        });
-        Piece { is_a_state, is_of_a_stream: piece.is_of_a_stream || is_a_state, ..piece }
-    }
-
     /// Notes a piece before it is saved. After a crash, a file that lacks it is then known to be another.
     fn offer(&mut self, mut piece: Piece, landmarks: Landmarks) -> Piece {
         let mut is_first_of_its_kind = false;
         self.cursors.update(piece.number, |cursor| {
-            if !piece.is_a_state && cursor.saved.len == 0 {
-                // It cannot take the place of the states before it.
-                cursor.held.take_if(|held| held.states.is_some());
-            }
             if piece.to != cursor.saved {
                 piece.after = random(&mut *self.entropy);
             }

@@ -19,7 +19,6 @@ use self::cutting::WallClock;
 use super::cards::{Folder, is_silence};
 use super::cursors::resting::{Key, key_of};
 use super::cursors::{Cursor, Cursors, Fsync, NameHash};
-use super::database::Database;
 use super::files::Listed;
 use super::found::{Found, ToSave};
 use super::handles::Handles;
@@ -153,10 +152,8 @@ impl Tracker {
     /// Whether these pieces are rows that could later be gathered, with those that are `held` already.
     pub(super) fn may_hold(&self, pieces: &[Piece], held: Range<u64>) -> bool {
         let with_cursors = pieces.iter().filter_map(|piece| Some((piece, self.cursors.get(piece.number)?)));
-        let holds_states =
-            self.listed().any(|(_, _, it)| it.held_among(&held).is_some_and(|it| it.states.is_some()));
-        // Any other file that is rewritten at every scan would have a hold begun and given up each time.
-        (!self.has_displaced || pieces.iter().any(|piece| piece.is_a_state) || holds_states)
+        // A file that is rewritten at every scan would have a hold begun and given up each time.
+        !self.has_displaced
             && !self.has_deferred
             && !self.listed().any(|(_, _, cursor)| cursor.is_renamed_while(&held))
             // A part that only gives a file its name must not be gathered into the rows before or after it.
@@ -226,11 +223,8 @@ impl Tracker {
         let mut pieces = Vec::new();
         for (name, number, cursor) in self.listed() {
             let Some(rows) = cursor.held_among(held) else { continue };
-            if cursor.is_awaited(held) {
-                return None;
-            }
             pieces.push(Piece {
-                bytes: self.bytes_to_gather(name, number, cursor)?,
+                bytes: self.bytes_of(name, number),
                 name: self.held_names.get(&rows.name)?.clone(),
                 number,
                 origin: cursor.origin,
@@ -242,37 +236,12 @@ impl Tracker {
                 written_ns: rows.written_ns,
                 more_follows: false,
                 is_of_a_stream: true,
-                is_a_state: false,
                 is_on_allowance: false,
                 copied_bytes: 0,
                 displaces: rows.displaces.unwrap_or(Displaces::Log),
             });
         }
         Some(pieces)
-    }
-
-    fn bytes_to_gather(&self, name: &str, number: u64, cursor: &Cursor) -> Option<Bytes> {
-        let bytes = self.bytes_of(name, number);
-        if cursor.snapshot_len.is_none() {
-            return Some(bytes);
-        }
-        let database =
-            Database { folder: &self.folder, name, file: &bytes.open().ok()?, is_long_still: false };
-        Some(Bytes::In(database.snapshot(&self.state).ok()??.source))
-    }
-
-    /// Whether this piece is the state that is to take the place of some that are held.
-    pub(super) fn is_awaited(&self, piece: &Piece, held: &Range<u64>) -> bool {
-        piece.is_a_state && self.cursors.get(piece.number).is_some_and(|cursor| cursor.is_awaited(held))
-    }
-
-    /// Whether a round is needed before the held objects can be gathered.
-    pub(super) fn awaits_a_state(&self, held: &Range<u64>) -> bool {
-        !self.is_standing_in && self.listed().any(|(_, _, cursor)| cursor.is_awaited(held))
-    }
-
-    pub(super) fn has_held_enough(&self, held: &Range<u64>) -> bool {
-        self.listed().any(|(_, _, cursor)| cursor.has_held_enough(held, self.options.finished_after))
     }
 
     /// Learns the names of held rows while their files still have them, and forgets those of rows that have gone.
