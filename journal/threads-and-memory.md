@@ -73,3 +73,15 @@ decoded list had room for up to twice its length.
 
 Runs are still held twice. Leaving them in the bytes too should save about 5 MiB, but would change every use of `Trust`.
 A release, which rests 2 MiB lower, was not measured after the change.
+
+## Code that never ran
+
+Deltas, binary records and priorities made the program larger, and a gateway that served S3 reached 33.3 MiB in an optimised build without LTO. About 23 MiB of a busy gateway were pages of the program.
+With each page that runs, Linux maps 64 KiB of its neighbours, but none beyond the end of a mapping. So a gateway now divides its code into mappings of 16 KiB (`divide_mapping`).
+
+| Peak of such a build, with four `put`s at once, KiB (single runs) | At rest | Busy |
+|---|--:|--:|
+| One mapping | 20,484 | 31,876 |
+| Pieces of 16 KiB | 15,844 | 25,044 |
+
+This brings the resident size nearer to what a gateway needs, and does not make it need less: the kernel could always have taken those pages back. It costs about 2,000 mappings, for which the kernel should take about half a megabyte.

@@ -130,9 +130,7 @@ pub fn give_back_free_pages() {
 /// Code is most of a gateway's memory, and Linux keeps all that was ever near a page that ran, even if only at the start.
 pub fn shed_code() {
     #[cfg(target_os = "linux")]
-    for (start, end) in
-        std::fs::read_to_string("/proc/self/maps").unwrap_or_default().lines().filter_map(code_in)
-    {
+    for &(start, end) in CODE.iter() {
         #[allow(
             unsafe_code,
             reason = "there is no safe way to advise the kernel of memory that others mapped"
@@ -140,6 +138,27 @@ pub fn shed_code() {
         // SAFETY: these pages are a file's and were never written, so they read the same afterwards.
         unsafe {
             libc::madvise(std::ptr::without_provenance_mut(start), end - start, libc::MADV_DONTNEED);
+        }
+    }
+}
+
+/// The mappings of code, as they were before the first look at them divided them.
+#[cfg(target_os = "linux")]
+static CODE: std::sync::LazyLock<Vec<(usize, usize)>> = std::sync::LazyLock::new(|| {
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    maps.lines().filter_map(code_in).inspect(|&(start, end)| divide_mapping(start, end)).collect()
+});
+
+/// With each page that runs, Linux maps 64 KiB of its neighbours, but none beyond the end of their mapping. So this
+/// cuts one into many, by giving every other piece a flag that changes nothing: a file's unwritten pages are not dumped.
+#[cfg(target_os = "linux")]
+fn divide_mapping(start: usize, end: usize) {
+    #[allow(unsafe_code, reason = "there is no safe way to advise the kernel of memory that others mapped")]
+    // SAFETY: neither call reads or changes any memory.
+    unsafe {
+        let piece = usize::try_from(libc::sysconf(libc::_SC_PAGESIZE)).unwrap_or(0).max(16 << 10);
+        for at in (start + piece..end).step_by(2 * piece) {
+            libc::madvise(std::ptr::without_provenance_mut(at), piece.min(end - at), libc::MADV_DONTDUMP);
         }
     }
 }
@@ -194,4 +213,16 @@ pub fn steady_time() -> Duration {
         time
     };
     Duration::new(time.tv_sec.try_into().unwrap_or(0), time.tv_nsec.try_into().unwrap_or(0))
+}
+
+#[cfg(all(test, target_os = "linux", target_arch = "x86_64"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn code_that_is_shed_comes_back_in_small_pieces() {
+        shed_code();
+        let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
+        assert_eq!(maps.lines().filter_map(code_in).map(|(start, end)| end - start).max(), Some(16 << 10));
+    }
 }
