@@ -85,6 +85,12 @@ impl Shape {
         !self.has_a_line() && has_fields && is_row(&self.start) && RowTime::of(&self.start) != RowTime::None
     }
 
+    /// Whether it is one word that ends in no digit, and so neither has fields nor is a reading that was cut short.
+    pub fn is_one_word(&self) -> bool {
+        let has_fields = self.start.iter().any(|byte| is_separator(byte) || byte.is_ascii_whitespace());
+        !has_fields && self.start.last().is_some_and(|last| !last.is_ascii_digit() && *last != b'.')
+    }
+
     /// Whether it is one line that closes what it has opened, as a document does.
     pub fn is_one_closed_line(&self) -> bool {
         let closes = self.start.last().is_some_and(|last| b"}]>".contains(last));

@@ -451,6 +451,15 @@ fn hidden_files_and_unfinished_downloads_are_left_alone_and_a_link_that_leads_ou
 }
 
 #[test]
+fn one_word_of_state_is_saved_though_its_writer_had_it_open_when_it_was_first_seen() {
+    let mut logger = Logger::new();
+    let _writer = File::create(logger.path("pump")).unwrap();
+    logger.append("pump", "running");
+    logger.rest();
+    logger.assert_lists(&[("pump", "running")]);
+}
+
+#[test]
 fn half_of_a_first_row_is_not_saved_whatever_the_files_ending() {
     for (start, is_kept_open) in [("station=x level=1", true), ("2027-01-01 00:00:00,1", false)] {
         let mut logger = Logger::new();

@@ -338,7 +338,9 @@ impl Uncut<'_> {
         let may_be_rows = if self.shape.has_a_line() {
             self.tail != Tail::Grown
         } else {
-            (1..SAMPLE_BYTES).contains(&self.shape.used) && !self.shape.is_one_closed_line()
+            (1..SAMPLE_BYTES).contains(&self.shape.used)
+                && !self.shape.is_one_closed_line()
+                && !self.shape.is_one_word()
         };
         let (used, last) = (self.shape.used, self.shape.used.saturating_sub(1));
         let is_unended = || self.shape.end_of_lines(self.file, last, used).is_ok_and(|end| end.is_none());
