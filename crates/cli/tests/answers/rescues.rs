@@ -76,3 +76,18 @@ fn a_second_folder_excuses_neither_a_lost_roster_nor_a_folder_that_is_no_archive
     assert_eq!(rescue_with_second(&fleet)?.0, UNHEALTHY);
     Ok(())
 }
+
+#[test]
+fn a_copy_that_rests_on_a_retracted_object_is_written_only_if_that_is_asked_for() -> Result<()> {
+    let fleet = mesh()?;
+    let text = String::from_iter(noise_bytes(1, 400_000).iter().map(|byte| char::from(32 + byte % 64)));
+    for name in ["wrong", "copy"] {
+        fleet["gateway-0"].put_replicated(name, text.as_bytes())?;
+    }
+    assert_eq!(exit_code(&fleet["analyst-0"], &["retract", "gateway-0/wrong"])?, 0);
+    let retracted = fleet["analyst-0"].status()?.roster.digest;
+    fleet["archive-0"].wait_for("the retraction", |status| status.roster.digest == retracted)?;
+    stop_archives(&fleet);
+    assert_eq!([rescue(&fleet, &[])?.1.len(), rescue(&fleet, &["--retracted"])?.1.len()], [0, 2]);
+    Ok(())
+}
