@@ -153,7 +153,11 @@ impl Files<'_> {
         let (station, mut next) = (station_of(&end.key.name), is_aside.then(|| end.key.rank.of_span()));
         let written = Written::Just(end.details.time_ns, end.part_end().unwrap_or_default());
         while let Some(rank) = next {
-            found.extend(self.snapshot.files_begun(station, rank, written, MAX_HEIRS_ELSEWHERE)?);
+            let alike = self.snapshot.files_begun(station, rank, written, MAX_HEIRS_ELSEWHERE)?;
+            // So many show only that the clock is stuck, and each file would be compared with them all.
+            if alike.len() < MAX_HEIRS_ELSEWHERE {
+                found.extend(alike);
+            }
             next = self.snapshot.next_rank_with_files(station, rank)?;
         }
         // A card that is put back may go on in the same era. Later eras give heirs already.
