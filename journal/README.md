@@ -25,6 +25,8 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Placing the first three copies](placing-first-copies.md) | Keepers, sites, a standby that is far away, and leaving a silent partner |
 | [Failover](failover.md) | Leaving an archive that is slow or silent |
 | [A cheaper failover](cheaper-failover.md) | Resuming any batch, TCP Fast Open, and what each rule buys |
+| [A standby that watches](watching-standby.md) | A second connection that is told when the first archive stops, and what else was tried |
+| [Bodies before the check](bodies-before-the-check.md) | Where `churn` lost its time, parking, and the wait that has to stay |
 | [Overload](overload.md) | Staying with an archive when all are busy |
 | [Two at once](two-at-once.md) | Why a gateway uploads to one archive at a time |
 | [The newest first](newest-first.md) | Overtaking a backlog without splitting the log |
@@ -53,6 +55,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [One budget](one-budget.md) | Counting what the kernel has had acknowledged, and what each rule for load buys |
 | [The scarcest first](scarcest-first.md) | Taking back a long request that keeps scarcer objects waiting |
 | [The census](census.md) | Counting runs, on heartbeats that answer our own question |
+| [What archives say](chatter.md) | Pledges as claims, and heartbeats that do not grow with the mesh |
 | [Lost to the others](lost-to-the-others.md) | Calling an archive dark on two facts, before its heartbeat runs out |
 | [Lazy laptops](lazy-laptops.md) | Listing only the stations that are read, and all that had rested on listing everything |
 | [Skipping](skipping.md) | A catalog for one read, and when the rest of a log cannot matter |

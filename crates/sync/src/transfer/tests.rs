@@ -492,6 +492,19 @@ fn the_room_for_parking_is_never_granted_twice_over() {
 }
 
 #[test]
+fn an_upload_is_forwarded_to_whichever_standby_its_gateway_has_connected_to() {
+    for chosen in &ARCHIVES[1..] {
+        let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, LARGE));
+        let archives = Vec::from_iter(ARCHIVES[1..].iter().map(|name| (name, scene.kit.connect(name))));
+        scene.transfer.on_standby(scene.gateway.conn, crate::statement::key_prefix(crate::kit::id(chosen)));
+        scene.upload(&sample, 0, 100_000).unwrap();
+        let fed =
+            Vec::from_iter(archives.iter().filter(|(_, conn)| scene.transfer.priority(*conn).is_some()));
+        assert!(fed.len() == 2 && fed.iter().any(|(name, _)| *name == chosen));
+    }
+}
+
+#[test]
 fn an_answer_that_was_taken_back_does_not_keep_out_the_next_archives() {
     for is_withdrawn in [false, true] {
         let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, LARGE));
