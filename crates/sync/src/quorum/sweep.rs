@@ -92,7 +92,17 @@ impl Sweep {
         let due = self.looks.iter().filter(|(_, look)| look.at <= cx.now).map(|(&producer, _)| producer);
         for producer in Vec::from_iter(due.take(AT_ONCE)) {
             let Some(look) = self.looks.remove(&producer) else { continue };
-            if !look.has_waited_a_gap && view.follower.has_young_copies(producer) {
+            // Pieces that are fetched from a queue cannot be told from a fork until they join up, and pledges would only lengthen it.
+            let has_announced_positions = |run: &Run| {
+                knowledge
+                    .book
+                    .of(producer)
+                    .iter()
+                    .any(|it| it.run().start <= run.start && run.end <= it.run().end)
+            };
+            let can_wait = view.follower.has_young_copies(producer)
+                || view.follower.load().is_any_queuing() && look.runs.iter().all(has_announced_positions);
+            if !look.has_waited_a_gap && can_wait {
                 self.looks
                     .insert(producer, Look { at: cx.now + ANNOUNCEMENT_GAP, has_waited_a_gap: true, ..look });
                 continue;
