@@ -253,8 +253,9 @@ def a_backlog_stops_no_read_and_no_listing():
     settle()
     os.kill(NODES["gateway-0"]["pid"], signal.SIGKILL)
     with started("gateway-0", "--proxy=socks5://127.0.0.1:1") as gateway:
+        # None is bulky, so all share a log, and the newer level waits in their midst.
         for number in range(100):
-            key, body = ("level", b"newer") if number == 50 else (f"photo-{number}", os.urandom(100_000))
+            key, body = ("level", b"newer") if number == 50 else (f"photo-{number}", os.urandom(60_000))
             gateway.put_object(Bucket=BUCKET, Key=key, Body=body)
         gateway.put_object(Bucket=BUCKET, Key="newest", Body=b"1.42")
     with started("gateway-0", "--rate-limit=20kB"):
