@@ -1,7 +1,6 @@
 //! Turning an object's plaintext into its payload, a block at a time.
 
 use blindmesh_pack::{BLOCK_BYTES, Effort, Index, looks_packable, pack_block};
-use blindmesh_platform::process::give_back_free_pages;
 use blindmesh_seal::leaving_no_plaintext;
 
 use crate::tasks::Tasks;
@@ -60,7 +59,7 @@ impl Packer {
         // Taking turns bounds the memory too: a block needs several megabytes.
         let block = std::mem::take(&mut self.block);
         let pack = move || {
-            give_back_free_pages();
+            crate::memory::make_room();
             (leaving_no_plaintext(|| pack_block(&block, effort)), block)
         };
         let packed;
