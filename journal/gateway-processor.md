@@ -1,0 +1,22 @@
+# A gateway's processor time for each byte sent
+
+A gateway has the system take back every block of 64 KiB or more, so that none stays as a hole in its heap. Sending takes several such blocks for each batch,
+and a profile showed page faults and unmapping far ahead of hashing and TLS.
+
+| | |
+|---|---|
+| Let glibc keep large blocks | Its holes were [H38](bug-H38-many-watched-files.md). |
+| A buffer to use again in each of the store, the publisher and the connection | Three mechanisms, for bytes that pass from one to the next. |
+| **The gateway's allocator keeps up to eight wiped blocks, and 2 MiB** (`node/spare.rs`) | Chosen. It resizes the nearest, which keeps its pages. All are given back before a block is packed hard. |
+
+A batch's bodies, and a range of a large object, also get their room at once.
+
+| Sixteen gateways drain to three archives over loopback, ns a byte | Before | After | Target |
+|---|--:|--:|--:|
+| Objects of 12 MB | 4.4 | 2.7 | 2 |
+| Objects of 29 kB | 15.2 | 6.3 | 3 |
+
+Each is one run of an optimised build without LTO, on a busy machine, and includes the process's start. A gateway that has sent a backlog rests about 1.4 MiB higher.
+A first run showed 0.9 ns, but its objects were all alike, and so went as deltas.
+
+**Not done.** Batches in flight still hold their bodies, so the window is still 2 MiB. The cipher of objects is unchanged: it costs time when they are saved, and none when they are sent.
