@@ -13,7 +13,7 @@ from .capsules import Capsule, Dot
 from .conflicts import History
 from .conventions import Refused, derive
 from .folder import Place
-from .losses import gaps, signed_losses, unused_spans, without
+from .losses import gaps, overtaken, signed_losses, unused_spans, without
 from .places import Evidence, Places, file_of, said
 from .roster import Roster
 
@@ -367,6 +367,10 @@ class Dataset:
             filled = [(it.first, it.end) for it in logs[producer]] + [it[1:] for it in unused if it[0] == producer]
             for gap in without(positions, filled):
                 said = f"has lost the objects from {gap.start} to {gap.stop}, or has yet to send them, {doubt}"
+                self._report(self.roster.machines[producer].station, said)
+        for producer, log in logs.items():
+            if (count := overtaken(log)) > 0:
+                said = f"has lost {count} of the objects that more urgent ones overtook, or has yet to send them, {doubt}"
                 self._report(self.roster.machines[producer].station, said)
 
     def _open_capsules(self):

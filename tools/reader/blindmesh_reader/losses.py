@@ -44,6 +44,19 @@ def gaps(batches):
         reached, is_last_named = max(batch.end, reached or 0), start is not None
 
 
+def overtaken(batches):
+    """How many objects one producer's ordinals count, beyond the gaps in its logs, that none of its batches has."""
+    reached, missing = None, 0
+    for batch in sorted(batches, key=lambda it: it.ordinal):
+        if reached is None or batch.ordinal - reached >= ONE_OUTBOX:
+            is_normal = batch.first < 2**56 and batch.outbox_start is not None
+            reached = batch.outbox_start if is_normal else batch.ordinal
+        missing += max(0, batch.ordinal - reached)
+        reached = max(reached, batch.ordinal + batch.count)
+    has_logs = any(it.ordinal != it.first for it in batches)
+    return max(0, missing - sum(map(len, gaps(batches)))) if has_logs else 0
+
+
 def without(positions: range, stretches: list[tuple[int, int]]) -> list[range]:
     """What is left of some positions."""
     left = [positions]
