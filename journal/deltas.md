@@ -106,3 +106,8 @@ A gateway cannot see a loss at the archives, and a write-off's ids say nothing t
 Ten thousand deltas cost about 1 kB each, for 90 kB of readings. We first meant to save such a file only once an hour while the link is down. But a logger that empties its table
 at midnight would then lose up to an hour of rows. We then built this: each state is saved and [held](gathering.md), and the last takes the place of up to 60, while the file has only grown. It cut 70 versions to at most 20.
 But growth is no proof that nothing has gone. A database with a short rolling table beside a growing one lost rows that had been saved. So it was taken out again, and every state is sent. `experiments/deltas/gathered-states.patch` has the code.
+
+## What testers found
+
+- **`--watch-delete` deleted a file whose delta rested on a rotten base.** It found the bases through the delta's memo, which sixteen photographs had crowded out. It now finds them in the outbox (`verify::bases`).
+- **A delta whose base was lost passed for another disk's version.** A version that a read passes over was excused from conflicts only if it was a part.

@@ -382,6 +382,7 @@ impl<'a> Choice<'a> {
             let mut conflicts = rivals.conflicts(&self.parts)?;
             // A flaw tells of these, and they are no rivals.
             for later in &self.passed_over {
+                conflicts.retain(|it| it.version != later.key.id);
                 let offsets = 0..=later.part_end().unwrap_or_default();
                 snapshot
                     .parts_beside(later, offsets, |part| conflicts.retain(|it| it.version != part.key.id))?;

@@ -255,6 +255,7 @@ class Dataset:
         earlier = {part.id for last in [latest, *settled] for part in self._leading_up_to(last)}
         own = self._histories[latest.producer].conflicts(latest, versions, settled, begins_with)
         own = [other for other in own if not self._places.has_no_claim(other, latest)]
+        own = [other for other in own if other.bases is not None or self._lateness(other) < self._lateness(latest)]
         found = [*(other for other in own if other.id not in earlier), *self._of_other_gateways(latest)]
         found += self._saved_again(latest)
         return [other for other in found if not self._is_settled(other)]

@@ -166,3 +166,22 @@ fn a_laptop_keeps_no_memo() -> Result {
     assert!(!site.analyst().data_dir().join("memos").exists());
     Ok(())
 }
+
+#[test]
+fn a_delta_whose_base_is_lost_is_no_rival_of_the_version_before() -> Result {
+    let site = Site::new()?;
+    let (gateway, first) = (site.gateway(), noise_bytes(0, 300_000));
+    gateway.put_replicated("a.db", b"older")?;
+    gateway.stop();
+    gateway.put("a.db", &first)?;
+    gateway.put("a.db", &with_insertion(&first, 10))?;
+    assert!(site.rot_outbox()?);
+    gateway.start()?;
+    gateway
+        .wait_for("the loss", |status| status.has_alert("saved_lost") && status.objects.unreplicated == 0)?;
+    let Err(Error::Failed { stderr, .. }) = site.analyst().get("gateway-0/a.db") else {
+        panic!("it read in silence")
+    };
+    assert!(stderr.contains("has a later version") && !stderr.contains("conflicting"), "{stderr}");
+    Ok(())
+}

@@ -1,8 +1,8 @@
 use std::fs;
 
-use blindmesh_lab::harness::wait_until;
+use blindmesh_lab::harness::{noise_bytes, wait_until};
 
-use crate::{CHANGE_BYTES, Result, Site};
+use crate::{CHANGE_BYTES, Result, Site, with_insertion};
 
 /// Waits until the offline gateway has saved something more.
 fn saving<T>(site: &Site, write: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -91,5 +91,26 @@ fn a_recording_and_the_rows_beside_it_arrive_after_an_outage() -> Result {
     site.wait_to_read("a.nc", &recording)?;
     site.wait_to_read("a.csv", rows.as_bytes())?;
     assert!(site.cost_of(&site.versions("a.nc")?[0])? < CHANGE_BYTES);
+    Ok(())
+}
+
+#[test]
+fn a_file_is_saved_again_before_it_is_deleted_if_its_base_has_rotted_and_its_memo_has_gone() -> Result {
+    let site = Site::new()?;
+    let (gateway, path, base) = (site.gateway(), site.folder.join("b.bin"), noise_bytes(0, 300_000));
+    let file = with_insertion(&base, 10);
+    site.restart(false)?;
+    gateway.put("a.bin", &base)?;
+    saving(&site, || Ok(fs::write(&path, &file)?))?;
+    gateway.stop();
+    site.memos().iter().try_for_each(fs::remove_file)?;
+    assert!(site.rot_outbox()?);
+    gateway.add_flags(["--watch-delete", "--watch-finished-after=1s"]);
+    gateway.start()?;
+    wait_until("the file to go", || Ok(!path.exists()))?;
+    site.restart(true)?;
+    gateway.wait_for("all to be sent", |status| status.objects.unreplicated == 0)?;
+    site.analyst().sync()?;
+    assert!(site.ask(&["get", "--stale", "gateway-0/b.bin"])? == file);
     Ok(())
 }

@@ -63,11 +63,7 @@ impl Outlet for Node {
     }
 
     async fn verify(&self, positions: Range<u64>, trouble: &mut Trouble) -> bool {
-        let bases = self.memos().map(|memos| memos.unreleased_bases(&positions)).unwrap_or_default();
-        let mut verified = self.verify_saved(positions).await;
-        for base in bases {
-            verified = verified.and(self.verify_saved(base..base + 1).await);
-        }
+        let verified = self.verify_saved(positions).await;
         verified.map_err(|error| trouble.note("reading back what was saved", error)).is_ok()
     }
 

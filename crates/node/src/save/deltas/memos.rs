@@ -224,14 +224,6 @@ impl Memos {
         files
     }
 
-    /// The positions of all that is not replicated yet, and that the objects in this stretch rest on.
-    pub fn unreleased_bases(&self, positions: &std::ops::Range<u64>) -> Vec<u64> {
-        let entries = self.entries().lock();
-        let chains = entries.iter().filter(|it| positions.contains(&it.memo.latest().position));
-        let bases = chains.flat_map(|it| &it.memo.chain).map(|it| it.base.position);
-        bases.filter(|position| !positions.contains(position) && !self.is_released(*position)).collect()
-    }
-
     /// Writes the memos that are only in memory.
     pub(crate) fn write_all(&self) {
         let take = |entry: &mut Entry| Some((entry.memo.clone(), entry.unwritten.take()?));
