@@ -707,3 +707,24 @@ fn a_sync_succeeds_only_once_the_account_of_its_loss_is_announced() -> Result<()
     assert_eq!(exit_code(&fleet["analyst-0"], &GET)?, UNHEALTHY);
     Ok(())
 }
+
+#[test]
+fn a_file_goes_whole_after_the_write_off_of_a_base_that_has_rotted_everywhere() -> Result<()> {
+    let fleet = mesh()?;
+    let (gateway, admin, mut bytes) = (&fleet["gateway-0"], &fleet["analyst-0"], noise_bytes(1, 3 << 20));
+    gateway.put_replicated("db", &bytes)?;
+    gateway.stop();
+    for holder in fleet.of(Role::Archive).map(|it| &**it).chain([gateway]) {
+        for path in files_under(&holder.data_dir()) {
+            if path.components().any(|it| it.as_os_str() == "large") && fs::metadata(&path)?.len() > 1 << 20 {
+                spoil(&path, 1 << 20, 16)?;
+            }
+        }
+    }
+    assert_eq!(exit_code(admin, &["write-off", "gateway-0"])?, 0);
+    attempt(gateway, &["sync"])?;
+    bytes[9] ^= 1;
+    gateway.put_replicated("db", &bytes)?;
+    assert!(attempt(admin, &["get", "gateway-0/db"])?.stdout == bytes);
+    Ok(())
+}

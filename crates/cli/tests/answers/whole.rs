@@ -1040,8 +1040,10 @@ fn recover_read_finds_any_batch_that_has_rotted_and_writes_the_rest() -> Result<
     fs::File::options().write(true).open(last_segment(archive))?.set_len(starts[3] + 60)?;
     let (code, files, said) = rescue(&mesh, &[])?;
     assert_eq!((code, files), (UNHEALTHY, latest_without(3)), "{said}");
-    // A write that a crash cut short was never noted, or acknowledged.
+    // A write that a crash cut short was never noted, acknowledged or announced.
     fs::File::options().write(true).open(note_of_held())?.set_len(noted[2])?;
+    assert_eq!(rescue(&mesh, &[])?.0, UNHEALTHY);
+    fs::remove_dir_all(archive.data_dir().join("announced"))?;
     let (code, files, said) = rescue(&mesh, &[])?;
     assert_eq!((code, files), (0, latest_without(3)), "{said}");
     Ok(())

@@ -147,6 +147,15 @@ impl Admin {
         Ok(())
     }
 
+    /// Tells these gateways to rest no more deltas on what they have sent, since the bytes of some of it may be gone.
+    pub async fn ask_for_whole_files(&self, gateways: &[blindmesh_seal::MachineId]) -> Result<()> {
+        let roster = self.authority.roster()?;
+        let named =
+            Vec::from_iter(gateways.iter().map(|&it| ObjectId::of_write_offs(it, roster.write_offs_of(it))));
+        self.sign(roster, |roster, signer| roster.retract_at(signer, &placeless(&named))).await?;
+        Ok(())
+    }
+
     /// Decides against all the lapsed retractions, restorations and cut-offs of a former admin. No read changes, but for its warning.
     pub async fn dismiss(&self, former_admin: &str) -> Result<Vec<ObjectId>> {
         let roster = self.authority.roster()?;

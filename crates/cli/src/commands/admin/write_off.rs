@@ -129,15 +129,30 @@ impl Call for WriteOff {
         if is_admin && !losses.is_empty() {
             node.admin().write_off(&losses).await?;
         }
+        let roster = node.roster();
+        let gateways = roster.members().filter(|it| it.role == Role::Gateway && is_admin);
+        let before = Vec::from_iter(gateways.map(|it| (it.id, node.written_off_of(it.id))));
         let here = self.write_off_here(node, &prefix, is_admin && !losses.is_empty() || needs_admin).await?;
         ensure!(
             is_admin || !needs_admin,
             "only an admin can accept the losses of {}: run this on an admin's laptop",
             names.join(", ")
         );
+        // An object whose batch is still listed is no loss to a reader of names, but a delta may need its bytes.
+        let mut bereft = Vec::new();
+        for (gateway, before) in before {
+            let is_named = prefix == format!("{}/", roster.station_of(gateway).name);
+            let is_told = losses.iter().any(|loss| loss.producer == gateway && loss.objects > 0);
+            if !is_told && (is_named || node.written_off_of(gateway) > before) {
+                bereft.push(gateway);
+            }
+        }
+        if !bereft.is_empty() {
+            node.admin().ask_for_whole_files(&bereft).await?;
+        }
         // This machine counts some of the same objects.
         let done = WrittenOff { objects: accepted.max(here) };
-        let report = if is_admin && !losses.is_empty() {
+        let report = if is_admin && !losses.is_empty() || !bereft.is_empty() {
             change.deliver(done).await
         } else {
             Report { what: done, synced: true, announced: None, is_out: false }

@@ -90,14 +90,16 @@ impl Snapshot<'_> {
 
     /// How many objects are written off, listed or not.
     pub fn written_off_objects(&self) -> u64 {
-        let of = |producer| {
-            let mut unlisted = self.vanished(producer).written_off;
-            unlisted.extend(self.given_up_unlisted(producer));
-            (unlisted.into_iter())
-                .map(|range| range.end - range.start)
-                .fold(self.lost_objects(producer), u64::saturating_add)
-        };
-        producers(self.roster).map(of).fold(0, u64::saturating_add)
+        producers(self.roster).map(|producer| self.written_off_of(producer)).fold(0, u64::saturating_add)
+    }
+
+    pub fn written_off_of(&self, producer: MachineId) -> u64 {
+        let mut unlisted = self.vanished(producer).written_off;
+        unlisted.extend(self.given_up_unlisted(producer));
+        unlisted
+            .into_iter()
+            .map(|range| range.end - range.start)
+            .fold(self.lost_objects(producer), u64::saturating_add)
     }
 
     /// What this archive has given up of all that it once held, and that nobody lists or claims any more.
