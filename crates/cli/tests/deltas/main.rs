@@ -100,7 +100,10 @@ impl Site {
             path.to_string_lossy().contains("/large-") && fs::metadata(path).is_ok_and(|it| it.len() > 0)
         });
         for path in &large {
-            fs::File::options().write(true).open(path)?.write_all_at(b"rotten", 5000)?;
+            fs::File::options()
+                .write(true)
+                .open(path)?
+                .write_all_at(b"rotten", fs::metadata(path)?.len() / 2)?;
         }
         Ok(!large.is_empty())
     }

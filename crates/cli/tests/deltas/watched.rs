@@ -97,16 +97,24 @@ fn a_recording_and_the_rows_beside_it_arrive_after_an_outage() -> Result {
 #[test]
 fn a_file_is_saved_again_before_it_is_deleted_if_its_base_has_rotted_and_its_memo_has_gone() -> Result {
     let site = Site::new()?;
-    let (gateway, path, base) = (site.gateway(), site.folder.join("b.bin"), noise_bytes(0, 300_000));
+    let (gateway, path, base) = (site.gateway(), site.folder.join("b.bin"), noise_bytes(0, 3_000_000));
     let file = with_insertion(&base, 10);
     site.restart(false)?;
-    gateway.put("a.bin", &base)?;
-    saving(&site, || Ok(fs::write(&path, &file)?))?;
     gateway.stop();
-    site.memos().iter().try_for_each(fs::remove_file)?;
-    assert!(site.rot_outbox()?);
     gateway.add_flags(["--watch-delete", "--watch-finished-after=1s"]);
     gateway.start()?;
+    // A file is not deleted while it is open.
+    let keep =
+        |path, bytes| saving(&site, || Ok(fs::write(path, bytes).and_then(|()| fs::File::open(path))?));
+    let original = site.folder.join("a.bin");
+    let (open_original, open) = (keep(&original, &base)?, keep(&path, &file)?);
+    drop(open_original);
+    wait_until("the original to go", || Ok(!original.exists()))?;
+    for photo in 1..=18 {
+        gateway.put(&format!("{photo}.jpg"), &noise_bytes(photo, 100_000))?;
+    }
+    assert!(site.rot_outbox()?);
+    drop(open);
     wait_until("the file to go", || Ok(!path.exists()))?;
     site.restart(true)?;
     gateway.wait_for("all to be sent", |status| status.objects.unreplicated == 0)?;

@@ -126,7 +126,8 @@ impl Publisher {
     }
 
     pub(super) fn ask_if_announced(&mut self, cx: &mut Cx) {
-        let session = self.session.as_ref().map(|it| (it.conn(), it.rtt(), it.is_welcomed()));
+        // An archive that has no room can still answer, and with nothing to send we stay with it.
+        let session = self.session.as_ref().map(|it| (it.conn(), it.rtt(), it.is_welcomed() || it.is_full()));
         let announcing = self.flights.announcing_mut();
         let Some(wait) = announcing.wait else { return };
         announcing.asked.take_if(|asked| session.is_none_or(|(conn, ..)| conn != asked.conn));
