@@ -123,10 +123,12 @@ impl Transfer {
         })
     }
 
-    /// Since when the oldest of those has waited.
+    /// Since when such batches have waited for two partners. If only one's do, that may be its fault, and not our line's.
     pub fn oldest_waiting_push(&self) -> Option<Now> {
-        let queues = self.outbound.keys().flat_map(|&conn| self.push_queues(conn));
-        queues.filter_map(|queue| queue.items().get(1)?.order().1).min()
+        let oldest_for = |&conn| self.push_queues(conn).filter_map(|it| it.items().get(1)?.order().1).min();
+        let mut oldest = Vec::from_iter(self.outbound.keys().filter_map(oldest_for));
+        oldest.sort_unstable();
+        oldest.get(1).copied()
     }
 
     /// A partner need no longer be sent a batch.
