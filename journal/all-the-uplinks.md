@@ -74,8 +74,9 @@ proof of membership on each radio, while a lone row's bytes are being cut. Neith
 
 ## Older scenes that failed once all was merged
 
-- **Three thin archives alone have the data:** 44 to 54 s on three seeds, where the test allows 52. They sent 4,634 pledges, since every archive announced each piece that it had fetched. Such pieces now wait one more
-  gap while any archive has a queue, which gives 47 to 51 s. Each batch still left about twice. Offering have-lists every 0.4 s gave 45 to 53, and asking others for the pledges 48 to 53.
-  [Sending repeats last](../experiments/carriers/repeats.patch) was worse, at 52 to 65.
+- **Three thin archives alone have the data:** 44 to 54 s on three seeds, where the test allows 52. They sent 4,634 pledges, since every archive announced each piece that it had fetched. Having such pieces wait 8 s more
+  while any archive has a queue gave 47 to 51 s. Each batch still left about twice. Offering have-lists every 0.4 s gave 45 to 53, and asking others for the pledges 48 to 53.
+  [Sending repeats last](../experiments/carriers/repeats.patch) was worse, at 52 to 65. An unrelated change then made it 54 again. So those pieces wait 30 s, and the first copy that is not on a thin line is told at once.
+  Together that gives 39 to 45 s on four seeds. The second alone had given 44 to 53.
 - **An archive on 64 kbit/s raised `no_progress`.** It withdrew a stuck request, and then declined the next archive's copy as a duplicate of that one. So newer objects took the line, and the oldest starved. A withdrawn copy now keeps none out.
 - **An archive that boasts of its line** lost all ten of its gateways in a storm, and gained five. As a slow partner it had given an honest archive a queue for a second, and that one's gateways struck it out. Only a queue of over six seconds does that now.

@@ -103,8 +103,9 @@ impl Sweep {
             let can_wait = view.follower.has_young_copies(producer)
                 || view.follower.load().is_any_queuing() && look.runs.iter().all(has_announced_positions);
             if !look.has_waited_a_gap && can_wait {
-                self.looks
-                    .insert(producer, Look { at: cx.now + ANNOUNCEMENT_GAP, has_waited_a_gap: true, ..look });
+                let gap =
+                    if view.follower.has_young_copies(producer) { ANNOUNCEMENT_GAP } else { LONGEST_PAUSE };
+                self.looks.insert(producer, Look { at: cx.now + gap, has_waited_a_gap: true, ..look });
                 continue;
             }
             knowledge.tidy(cx, producer);
