@@ -1,0 +1,65 @@
+# Manifests and repacks
+
+**The problem.** [Walking back](skipping.md) cannot list a station, find an old file, or say "not found", without all its batches. And a day's 1,440 rows cost 0.6 MB to read, where they pack to a few kB.
+
+## What a manifest holds
+
+| Option | Why it lost, or won |
+|---|---|
+| The catalog's rows, on the librarian's word | About 150 bytes each (computed). But every name, size and time in a listing could be forged, each read would have to compare rows with real labels, and each new field of a label would change the format. |
+| Only an index from names to positions | Nothing can be forged. But a listing needs a batch and a 2.4 kB capsule for each file: 11 MB for ten years of one station (computed). |
+| **The gateway's own signed batches, with their keys, less the middles of files** | Chosen. It is about 360 bytes for each batch that is kept, and a librarian can only leave things out. |
+
+A part that follows some that are left out is *widened* as it enters the catalog, so that it looks like one that the gateway had gathered. No rule of reading had to learn of manifests.
+
+## In which order
+
+The plan was a tree sorted by name. But an answer also depends on the file's other names, on lives, and on where forks and retractions lie, and all those go by position.
+In the order of the log, a full leaf never changes, and "this stretch is older than the answer" is the same rule as for skipping. Each pointer has up to eight ranges of names, which is sharp for names that have dates.
+For random names it says nothing, and a read then loads every leaf.
+
+## Several librarians
+
+The plan was that a second takes over the first's manifests. A root would then rest on a list of authors, and a theft would void work that others had built on.
+Here each keeps its own, and checks the others'. Two cost twice as much, and a removal leaves nothing to work out.
+
+A round is hourly, where the plan said every six. `ls --since` must fetch every batch since the last round, which for 420 stations is 8 MB an hour (computed).
+So its goal of 2 s holds only just after a round.
+
+## Retractions
+
+A leaf that has a retracted object is read from its batches, so a record must say where its object is. For older records the librarian looks for the ids as it goes, and its root says where it found them.
+A new record of that old kind makes it start again, so every command now gives places.
+
+## The hash that a repack must match
+
+| Option | Why it lost, or won |
+|---|---|
+| The label's digest | It is keyed with the gateway's secret, so no reader can check it. |
+| A hash when the file is closed | A gateway does not know when a logger has finished with a file. |
+| The watcher's fingerprint of the whole file | Whoever opened one label could check guesses at all earlier rows. |
+| A running BLAKE3 | Its buffer would keep the last row in the gateway's memory. |
+| A chain over the parts | The repack would need every part's length. |
+| **A chain over the lines, in every 16th part** | Chosen. It is about 22 bytes in 16 rows, or 0.3% of their radio (computed). A backlog's few gathered parts mostly have none. |
+
+It does nothing for binary records. The rows after a file's last checkpoint, eight on average, are still fetched one by one, with that day's capsule.
+
+## What it gains
+
+These are from a test build on a busy host, with a new laptop behind 20 Mbit/s and 50 ms.
+
+| 420 stations, one day | Time | Received |
+|---|--:|--:|
+| The librarian's first round, on loopback, with no repacks yet | 47 s, and 42 s of processor | 199 MB |
+| `ls --since`, just after it, twice | 1.84 and 1.95 s | 1.01 MB |
+| Every station's last row | 2.7 s | 2.5 MB |
+
+That round added 0.8 MiB to each archive. Listing everything had taken 166 s and 195 MB.
+
+Repacks were not timed. A test holds a repacked day to 45 kB in all, where its batches and rows are 0.6 MB.
+
+## What was left out
+
+- Rows that have no checkpoint are never repacked. The plan let an admin opt in, which would let a librarian forge them.
+- S3 still lists whole stations. It asks whether any other part has a file's second, which a widened part cannot say.
+- A bare id still lists every station.
