@@ -20,6 +20,17 @@ My first plan was to hold back a line until its ending came. But a file of state
 A bookmark in a file is saved after its rows have been written to the pipe. That is not enough for a consumer that crashes with rows in hand. So bookmarks can also travel among the rows, and the example
 stores both in one transaction. Its test kills it partway through 5,760 rows.
 
+A model that had not written it then tried it as a user, and broke it in six ways.
+
+| Fault | Now |
+|---|---|
+| A delta that overtook its base was skipped for good, and one rotten object stopped its station for good. | I had only two choices for an object: wait, or skip. A bookmark now also lists those that it still *owes*. |
+| A run that every archive had lost stopped the station too, and its librarian. | Both go on with the runs that the archives hold. |
+| A file that was moved into the pattern gave no rows. | It brings its earlier parts. |
+| The first half of a row was looked for in only one log. | It is looked for in all. |
+| With no station yet, there was no bookmark, and so a restart began afresh. | An empty one is saved. |
+| A card that was put back gave other rows the same file and offset, and the example replaced the first. | The row is part of its key. |
+
 ## When something arrived
 
 `--since` goes by a file's own time, so it misses a week-old backlog that came this morning.

@@ -56,7 +56,16 @@ These are from a test build on a busy host, with a new laptop behind 20 Mbit/s a
 
 That round added 0.8 MiB to each archive. Listing everything had taken 166 s and 195 MB.
 
-Repacks were not timed. A test holds a repacked day to 45 kB in all, where its batches and rows are 0.6 MB.
+| One station, one year; one run of each | Time | Received |
+|---|--:|--:|
+| Its last day, which has no repack yet | 1.4 s | 0.57 MB |
+| Its first day | 0.9 s | 0.05 MB |
+| A listing of all its files | 1.8 s | 0.51 MB |
+| `ls --since` | 1.0 s | 0.04 MB |
+| `get -r` of the year | 6.1 s | 10.1 MB |
+
+The year misses its goal. The last 92 days of the library took 2.1 MiB, so all of it needs about 3.4 s of the link, and 6.1 s is 1.8 times that. The goal is 1.3.
+I did not profile it. The listing's 1.8 s come before the first row is asked for, and each day still costs a capsule.
 
 ## What was left out
 

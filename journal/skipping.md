@@ -39,7 +39,7 @@ No hash shows that a batch far back is on a run, short of fetching all between. 
 | No warning of lost objects | The rules for holes depend on runs being split at each fork, as a store keeps them. |
 
 One more failure was the model's own: it trusted all that lies behind a tip, where the product stops at the tip's start.
-After those, 600 new histories made 52,712 lazy reads, of which 14,473 did without some batch. All gave the same files, and the very same warnings.
+After those, 600 new histories made 52,712 lazy reads, of which 14,473 did without some batch. All gave the same files, and the very same warnings. The next 400 found a fourth fault: no warning that retracted rows had been saved again, where the earlier file had been renamed. So there may well be a fifth.
 
 The model has one log and no deltas. Its logs are also shorter than a life, so near a fork it shows only that nothing is skipped wrongly.
 

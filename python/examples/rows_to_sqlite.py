@@ -19,7 +19,7 @@ from collections.abc import Iterable
 SCHEMA = """
     PRAGMA journal_mode = WAL;
     CREATE TABLE IF NOT EXISTS rows (
-        station TEXT, name TEXT, file TEXT, offset INTEGER, fields TEXT, PRIMARY KEY (file, offset)
+        station TEXT, name TEXT, file TEXT, offset INTEGER, fields TEXT, ended, PRIMARY KEY (file, offset, fields)
     );
     CREATE TABLE IF NOT EXISTS bookmarks (station TEXT PRIMARY KEY, line TEXT);
 """
@@ -33,9 +33,11 @@ def store(lines: Iterable[str], database: sqlite3.Connection) -> None:
             database.commit()
             continue
         # A row may come twice, as when its gateway has crashed, and then it has the same file and offset.
+        # A card that is put back may give those to another row, so the fields are part of the key.
         fields = json.dumps(next(csv.reader(news["row"].splitlines()), []))
-        row = (news["name"].split("/")[0], news["name"], news["file"], news["offset"], fields)
-        database.execute("REPLACE INTO rows VALUES (?, ?, ?, ?, ?)", row)
+        row = (news["name"].split("/")[0], news["name"], news["file"], news["offset"], fields, news["ended"])
+        database.execute("DELETE FROM rows WHERE file = ? AND offset = ? AND NOT ended", (news["file"], news["offset"]))
+        database.execute("REPLACE INTO rows VALUES (?, ?, ?, ?, ?, ?)", row)
 
 
 def follow(path: str, pattern: str) -> int:

@@ -10,13 +10,15 @@ use std::sync::Arc;
 
 use blindmesh_pack::delta::MAX_BASES;
 use blindmesh_roster::StationName;
-use blindmesh_seal::{Base, BatchId, Delta, MAX_POSITION, MachineId, Mark, ObjectId, Part};
+use blindmesh_seal::{
+    Base, BatchId, BatchRef, Delta, MAX_POSITION, MachineId, Mark, ObjectId, Part, Priority,
+};
 use blindmesh_store::Run;
 use bytes::Bytes;
 use futures_util::FutureExt;
 
 use crate::excerpt::{
-    Labelled, NoShortcut, OpenBatch, Outline, Remote, Source, Tried, batches_at, joined, parts_back,
+    Labelled, NoShortcut, OpenBatch, Outline, Placed, Remote, Source, Tried, batches_at, joined, parts_back,
     stations_of, take_first, trusted_runs,
 };
 use crate::object::Located;
@@ -28,8 +30,12 @@ use crate::{Demand, Doubt, Doubts, Error, Reader, Result};
 
 /// News is given so many objects at a time.
 const STEP_POSITIONS: u64 = 1024;
+/// A bookmark stays short.
+const MOST_OWED: usize = 256;
 /// The part before one is looked for among no more objects than this.
 const MOST_POSITIONS_BACK: u64 = 1 << 14;
+/// It is first looked for among this many of each log.
+const NEAR_POSITIONS_BACK: u64 = 64;
 
 /// The archives, as of one roll call, and whatever two of them have claimed since.
 pub struct Feed {
@@ -42,6 +48,8 @@ pub struct Feed {
 #[derive(Clone, Debug, Default)]
 pub struct Bookmark {
     runs: BTreeMap<MachineId, Vec<Run>>,
+    /// The objects on those that could not be read yet, each by its batch.
+    owed: BTreeSet<(BatchRef, ObjectId)>,
     /// The archives' runs when there was last no more news, and those of their tips that are only twins'. These only save work.
     settled: BTreeMap<MachineId, (Vec<Run>, Vec<BatchId>)>,
 }
@@ -117,8 +125,8 @@ impl Feed {
         let mut bookmark = Bookmark::default();
         for &producer in &self.stations[station] {
             let present = self.runs_of(producer).map_err(unfollowed)?;
-            let outline =
-                Outline::knowing(&*self.remote, producer, Vec::new(), Vec::new()).with(&present).await;
+            let outline = Outline::knowing(&*self.remote, producer, Vec::new(), Vec::new());
+            let outline = self.beyond(outline, producer, &present).await;
             // If some are lost, the rest must still be followed.
             let (runs, twins) =
                 outline.map_or_else(|_| (present.clone(), Vec::new()), |it| (it.runs(), it.twins));
@@ -139,6 +147,24 @@ impl Feed {
         Ok(None)
     }
 
+    /// The objects that were put off, which the bookmark then no longer owes. `None` if it owes none that can be found.
+    pub async fn owed(&self, bookmark: &mut Bookmark) -> Option<Vec<Arrived>> {
+        let (owed, mut found) = (bookmark.owed.clone(), Vec::new());
+        for &(batch, id) in &owed {
+            let runs = self.runs_of(batch.producer).unwrap_or_default();
+            let Some(run) = runs.iter().find(|run| run.positions().contains(&(batch.end() - 1))) else {
+                continue;
+            };
+            if let Ok(signed) = self.remote.batch(&batch).await
+                && let Ok(open) = self.remote.open(vec![signed]).await
+            {
+                found.extend(self.arrived(&open, run.start).into_iter().filter(|it| it.id() == id));
+                bookmark.owed.remove(&(batch, id));
+            }
+        }
+        (bookmark.owed != owed).then_some(found)
+    }
+
     /// Gives `visit` the station's objects that had not reached the archives by some time, and perhaps some that had just.
     pub async fn each_since(
         &self,
@@ -156,7 +182,7 @@ impl Feed {
                 let later = Vec::from_iter(
                     present.into_iter().filter(|it| earlier.gaps(&it.positions()).next().is_some()),
                 );
-                for run in outline.with(&later).await?.runs() {
+                for run in self.beyond(outline, producer, &later).await?.runs() {
                     for mut positions in Vec::from_iter(earlier.gaps(&run.positions())) {
                         while !positions.is_empty() {
                             let step =
@@ -211,34 +237,77 @@ impl Feed {
         Ok(None)
     }
 
-    /// The part of its file that comes just before it, unless that is far back or has not arrived.
+    /// The part of its file that comes just before it, unless that is retracted, is far back or has not arrived.
     pub async fn before(&self, arrived: &Arrived) -> Result<Option<Arrived>> {
+        Ok(self.part_before(arrived).await.map_err(unfollowed)?.filter(|it| !self.is_retracted(it)))
+    }
+
+    /// The parts of its file that lead up to it under names which are not `followed`, in order, but for any that are retracted.
+    /// `None` if they cannot all be found.
+    pub async fn moved_in(&self, arrived: &Arrived, followed: impl Fn(&str) -> bool) -> Option<Vec<Arrived>> {
+        let mut parts = Vec::new();
+        while parts.last().unwrap_or(arrived).offset > 0 {
+            let earlier = self.part_before(parts.last().unwrap_or(arrived)).await.ok()??;
+            if followed(&earlier.name) {
+                break;
+            }
+            parts.push(earlier);
+        }
+        let shown = parts.into_iter().rev().filter(|it| !self.is_retracted(it));
+        Some(shown.map(|it| Arrived { name: arrived.name.clone(), ..it }).collect())
+    }
+
+    /// It is mostly in the same log. But a bulky part goes to another.
+    async fn part_before(&self, arrived: &Arrived) -> Tried<Option<Arrived>> {
         let start = arrived.part.and_then(|part| {
             Some((part.file, part.offset.checked_sub(1)?, (part.offset, part.marks?.before)))
         });
-        let (Some(wanted), [(batch, _), ..]) = (start, &arrived.object.places[..]) else { return Ok(None) };
-        let run = Run {
-            start: arrived.run.start.max(arrived.run.end.saturating_sub(MOST_POSITIONS_BACK)),
-            ..arrived.run
-        };
-        let parts = parts_back(&*self.remote, (batch.producer, run), wanted, 8).await.map_err(unfollowed)?;
-        let visibility = Visibility::judging(self.remote.roster().clone(), |_| false);
-        let before = parts.into_iter().flatten().next();
-        Ok(before.filter(|it| !visibility.is_id_retracted(it.object.id, batch.producer, Some(it.part))).map(
-            |it| {
-                let (batch, time_ns) = (it.object.places[0].0, it.object.time_ns);
-                let run = Run { end: batch.end(), tip: batch.id, ..arrived.run };
-                Arrived {
-                    offset: it.part.offset,
-                    size: it.size,
-                    time_ns,
-                    part: Some(it.part),
-                    object: it.object,
-                    run,
-                    ..arrived.clone()
+        let (Some(wanted), [(own, _), ..]) = (start, &arrived.object.places[..]) else { return Ok(None) };
+        let mut runs = self.runs_of(own.producer)?;
+        runs.retain(|run| Priority::at(run.start) != Priority::at(own.first));
+        runs.dedup_by_key(|run| run.tip);
+        runs.insert(0, arrived.run);
+        for most in [NEAR_POSITIONS_BACK, MOST_POSITIONS_BACK] {
+            for &whole in &runs {
+                let run = Run { start: whole.start.max(whole.end.saturating_sub(most)), ..whole };
+                let parts = parts_back(&*self.remote, (own.producer, run), wanted, 8).await?;
+                if let Some(Placed { object, name, part, size }) = parts.into_iter().flatten().next() {
+                    let (batch, time_ns, file) = (object.places[0].0, object.time_ns, arrived.file);
+                    let run = Run { end: batch.end(), tip: batch.id, ..whole };
+                    return Ok(Some(Arrived {
+                        name,
+                        file,
+                        offset: part.offset,
+                        size,
+                        time_ns,
+                        part: Some(part),
+                        object,
+                        run,
+                    }));
                 }
-            },
-        ))
+            }
+        }
+        Ok(None)
+    }
+
+    fn is_retracted(&self, arrived: &Arrived) -> bool {
+        let visibility = Visibility::judging(self.remote.roster().clone(), |_| false);
+        visibility.is_id_retracted(arrived.id(), arrived.object.places[0].0.producer, arrived.part)
+    }
+
+    /// What lies beyond the known runs. If some of that is not handed over, it is only what the archives still hold.
+    async fn beyond<'a>(
+        &'a self,
+        known: Outline<'a>,
+        producer: MachineId,
+        runs: &[Run],
+    ) -> Tried<Outline<'a>> {
+        let mut held = self.remote.held_runs_of(producer);
+        held.retain(|run| !run.is_of_losses() && self.remote.roster().member(producer).is_some());
+        match known.clone().with(runs).await {
+            Err(NoShortcut::Unfetched) if !held.is_empty() => known.with(&held).await,
+            outline => outline,
+        }
     }
 
     /// Of a machine that is out, only what its removal trusts.
@@ -256,8 +325,8 @@ impl Feed {
             return Ok(None);
         }
         let known = bookmark.runs.entry(producer).or_default();
-        let outline =
-            Outline::knowing(&*self.remote, producer, known.clone(), twins.clone()).with(&present).await?;
+        let outline = Outline::knowing(&*self.remote, producer, known.clone(), twins.clone());
+        let outline = self.beyond(outline, producer, &present).await?;
         let Some(whole) = outline.stretches.iter().map(|it| it.run).min() else {
             (*settled, *twins) = (present, outline.twins);
             return Ok(None);
@@ -316,10 +385,21 @@ impl Arrived {
     }
 }
 
+impl Bookmark {
+    /// Notes that an object could not be read, so that [`Feed::owed`] gives it again. False if too many are owed already.
+    pub fn put_off(&mut self, arrived: &Arrived) -> bool {
+        let has_room = self.owed.len() < MOST_OWED;
+        self.owed.extend(
+            arrived.object.places.first().filter(|_| has_room).map(|(batch, _)| (*batch, arrived.id())),
+        );
+        has_room
+    }
+}
+
 /// In hexadecimal.
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = minicbor::to_vec(&self.runs).expect("a Vec takes any write");
+        let mut bytes = minicbor::to_vec((&self.runs, &self.owed)).expect("a Vec takes any write");
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         f.write_str(&hex::encode(bytes))
     }
@@ -332,9 +412,16 @@ impl FromStr for Bookmark {
         let bytes = hex::decode(text).unwrap_or_default();
         let intact =
             bytes.split_last_chunk().filter(|(cbor, crc)| crc32fast::hash(cbor).to_le_bytes() == **crc);
-        let runs = intact.and_then(|(cbor, _)| minicbor::decode::<BTreeMap<MachineId, Vec<Run>>>(cbor).ok());
-        let runs = runs
-            .filter(|runs| runs.values().flatten().all(|run| run.start < run.end && run.end <= MAX_POSITION));
-        Ok(Self { runs: runs.ok_or(Error::BadBookmark)?, settled: BTreeMap::new() })
+        let (runs, owed) =
+            intact.and_then(|(cbor, _)| minicbor::decode(cbor).ok()).ok_or(Error::BadBookmark)?;
+        let bookmark = Self { runs, owed, settled: BTreeMap::new() };
+        let all = bookmark
+            .runs
+            .values()
+            .flatten()
+            .map(Run::positions)
+            .chain(bookmark.owed.iter().map(|it| it.0.positions()));
+        let is_possible = all.into_iter().all(|it| !it.is_empty() && it.end <= MAX_POSITION);
+        if is_possible { Ok(bookmark) } else { Err(Error::BadBookmark) }
     }
 }

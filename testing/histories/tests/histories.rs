@@ -74,6 +74,12 @@ fn a_lazy_read_of_a_stolen_gateway_takes_no_unread_part_for_a_gap_and_no_suspect
 }
 
 #[test]
+fn a_lazy_read_warns_of_retracted_rows_that_a_renamed_file_had() {
+    let played = play_with(&["--lazy", "--live", "--from=1023"], 1, "");
+    assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+}
+
+#[test]
 fn a_chain_of_files_that_no_gateway_saw_replaced_raises_no_false_alarm() {
     let played = play_with(&["--live", "--from=10155"], 1, "");
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));

@@ -61,6 +61,7 @@ def run_label_2(mesh, producer, key, id, sealed):
     if not fields.pop("is_understood"):
         raise Refused("unknown-version")
     assert fields.pop("delta") is None
+    assert not fields.pop("is_filed")
     return fields
 
 

@@ -1087,7 +1087,8 @@ print(*(version['VersionId'] for page in pages for version in page['Versions']))
     assert_eq!(exit_code(gateway, &["put", "--tar", &path.to_string_lossy()])?, 0);
     assert_eq!(exit_code(gateway, &["sync"])?, 0);
     analyst.stop();
-    assert_eq!(exit_code(analyst, &["get", "gateway-0/level.csv"])?, 0);
+    // Filling the catalog is no part of this. A listing does that, where a read would skip.
+    assert_eq!(exit_code(analyst, &["ls", "gateway-0/level.csv"])?, 0);
     analyst.add_flags(["--s3=0"]);
     analyst.start()?;
     assert_eq!(exit_code(analyst, &["get", "gateway-0/level.csv"])?, 0);

@@ -149,3 +149,51 @@ fn a_late_backlog_is_found_by_when_it_arrived_and_a_laptops_events_tell_of_it() 
     assert_eq!(objects, 2);
     Ok(())
 }
+
+#[test]
+fn a_follower_gets_a_station_that_joins_while_it_is_off_and_a_file_that_is_moved_into_its_pattern() -> Result
+{
+    let (mut fleet, text) = (Fleet::running(BINARY, 0, 3, 1)?, "one\ntwo\nthree\n");
+    let bookmarks = fleet.root().join("bookmarks");
+    let words =
+        ["tail", "--follow", "-n", "1", "--bookmarks", bookmarks.to_str().unwrap(), "gateway-*/done/*"];
+    let follower = Running::start(fleet["analyst-0"].command(words))?;
+    wait_until("its first bookmark", || Ok(bookmarks.exists()))?;
+    drop(follower);
+
+    let gateway = fleet.enrol(Role::Gateway, 1)?.remove(0);
+    save_parts(&gateway, "incoming/a.csv", text, [0..4, 4..8, 8..14])?;
+    save_parts(&gateway, "done/a.csv", text, Some(14..14))?;
+    Running::start(fleet["analyst-0"].command(words))?.expect_rows(&["one", "two", "three"])
+}
+
+#[test]
+fn an_object_that_no_archive_has_intact_holds_up_no_later_row_and_is_given_once_it_can_be_read() -> Result {
+    let fleet = Fleet::running(BINARY, 1, 3, 1)?;
+    let (gateway, laptop, bookmarks) =
+        (&fleet["gateway-0"], &fleet["analyst-0"], fleet.root().join("bookmarks"));
+    gateway.put_replicated("a.csv", b"rotten\n")?;
+    gateway.put_replicated("b.csv", b"later\n")?;
+    gateway.stop();
+    let mut bodies = Vec::new();
+    for archive in fleet.of(Role::Archive) {
+        archive.stop();
+        let parcels = blindmesh_lab::disks::parcels(archive.dir(), mesh_of(&fleet)?)?;
+        bodies.extend(parcels.into_iter().min_by_key(|it| it.batch.first()));
+    }
+    for body in &bodies[..2] {
+        let mut bytes = fs::read(&body.file)?;
+        bytes[body.offset as usize] ^= 1;
+        fs::write(&body.file, bytes)?;
+    }
+    fleet.of(Role::Archive).take(2).try_for_each(|archive| archive.start())?;
+
+    let words = ["tail", "--follow", "--all", "--bookmarks", bookmarks.to_str().unwrap(), "gateway-0/"];
+    let follower = Running::start(laptop.command(words))?;
+    follower.expect_rows(&["later"])?;
+    wait_until("its bookmark", || Ok(bookmarks.exists()))?;
+    drop(follower);
+    fleet["archive-2"].start()?;
+    wait_until("the intact copy", || Ok(laptop.get("gateway-0/a.csv").is_ok()))?;
+    Running::start(laptop.command(words))?.expect_rows(&["rotten"])
+}

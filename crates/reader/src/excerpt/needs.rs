@@ -258,11 +258,12 @@ impl Knowledge {
         }
         let Some(horizon) = grounds.horizon.as_ref().filter(|_| !is_tangled) else { return Ok(true) };
         // Rows that were retracted, and that this file has again, are a conflict.
-        let may_repeat_rows = horizon.details.part.is_some_and(|part| {
-            displacement(part) == Displaces::Unknown || summary.is_none_or(|it| it.has_file(part.file))
+        let may_repeat_rows = horizon.details.part.is_some_and(|part| match displacement(part) {
+            // Those of the files before it count too, under whatever names they have had.
+            Displaces::Unknown => log.runs.iter().any(|run| log.may_have_retracted(run)),
+            _ => summary.is_none_or(|it| it.has_file(part.file)) && log.may_have_retracted(&unread.run),
         });
-        Ok(may_repeat_rows && log.may_have_retracted(&unread.run)
-            || !self.is_before(unread, horizon, files)?)
+        Ok(may_repeat_rows || !self.is_before(unread, horizon, files)?)
     }
 
     /// Whether all of a stretch was saved before an object.

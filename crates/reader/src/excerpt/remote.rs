@@ -68,7 +68,16 @@ impl Remote {
 
     /// The runs that a read must account for: those that are announced, that two archives claim, or that are listed here.
     pub fn runs_of(&self, producer: MachineId) -> Vec<Run> {
-        let mut runs = self.parts.checker.runs_of(&self.roll, producer);
+        self.runs_by(&self.roll, producer)
+    }
+
+    /// The same without those that are only announced. They go round batches that every archive has lost.
+    pub fn held_runs_of(&self, producer: MachineId) -> Vec<Run> {
+        self.runs_by(&Roll::default(), producer)
+    }
+
+    fn runs_by(&self, roll: &Roll, producer: MachineId) -> Vec<Run> {
+        let mut runs = self.parts.checker.runs_of(roll, producer);
         runs.extend(self.claimed.get(&producer).into_iter().flatten());
         runs.retain(|run| run.start < run.end && run.end <= MAX_POSITION);
         runs.sort_unstable();

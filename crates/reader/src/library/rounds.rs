@@ -152,7 +152,12 @@ impl Publisher {
             None => None,
         };
         let manifest = Manifest { source, press: self, producer, sizes: Sizes::USUAL };
-        let (root, is_cut_short) = manifest.extend(before.clone(), &runs).await?;
+        let mut held = self.remote.held_runs_of(producer);
+        held.retain(|run| !run.is_of_losses());
+        let (root, is_cut_short) = match manifest.extend(before.clone(), &runs).await {
+            Err(NoShortcut::Unfetched) if !held.is_empty() => manifest.extend(before.clone(), &held).await?,
+            extended => extended?,
+        };
         if before.as_ref() == Some(&root) {
             return Ok((None, false));
         }

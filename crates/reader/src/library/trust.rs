@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
+use std::time::Duration;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{MachineId, saturating_usize};
@@ -10,6 +11,7 @@ use blindmesh_sync::Fault;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::{Check, Library};
 use crate::excerpt::{NoShortcut, Remote, Source, Tried};
@@ -19,6 +21,7 @@ use crate::{Demand, Reader, Result, Store};
 
 const CAUGHT_FILE: &str = "librarians-caught";
 const PRODUCERS_AT_ONCE: usize = 8;
+const SPOT_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Librarians {
     store: Arc<dyn Store>,
@@ -127,6 +130,11 @@ impl Reader {
 
     /// Checks one leaf at random of the library that reads go by. What it finds becomes an alert.
     pub async fn spot_check_library(&self) {
+        // Old batches may be in a slow bucket, and nobody is waiting for this answer.
+        _ = timeout(SPOT_CHECK_TIMEOUT, self.check_one_leaf()).await;
+    }
+
+    async fn check_one_leaf(&self) {
         let librarians = BTreeSet::from_iter(self.parts.librarians.trusted(&self.parts.store.roster()));
         if librarians.is_empty() {
             return;

@@ -20,6 +20,7 @@ use crate::selection::Selection;
 const PAUSE: Duration = Duration::from_millis(250);
 /// The roll is called this often too, and a station that has failed is tried again.
 const CALLS_APART: Duration = Duration::from_secs(10);
+const RETRY_FACTOR: u32 = 30;
 const STATIONS_AT_ONCE: usize = 128;
 const OBJECTS_AT_ONCE: usize = 256;
 /// An object is read this much at a time.
@@ -38,6 +39,8 @@ struct Follower {
     failed: BTreeSet<StationName>,
     /// The warnings since the last roll call, and since the one before.
     said: [BTreeSet<String>; 2],
+    /// When the objects that were put off are next tried.
+    retry_at: Instant,
 }
 
 pub async fn follow(tail: &Tail, reader: &Reader, Caller { input, output, .. }: &mut Caller) -> Result<()> {
@@ -49,6 +52,7 @@ pub async fn follow(tail: &Tail, reader: &Reader, Caller { input, output, .. }: 
         sent,
         failed,
         said,
+        retry_at: Instant::now(),
     };
     while let Some(Place { station, bookmark }) = input.message::<Option<Place>>().await?.flatten() {
         let bookmark = bookmark
@@ -89,6 +93,10 @@ impl Follower {
         while let Some((station, bookmark)) = taken.next().await {
             self.bookmarks.insert(station, bookmark?);
         }
+        // Even a follower that has no station yet must know, after a restart, that it has begun.
+        if self.bookmarks.is_empty() {
+            self.bookmarks.insert(String::new(), Bookmark::default());
+        }
         let sent = send_last_rows(tail, reader, output).await?;
         self.sent = sent.bytes;
         if let Err(error) = sent.verdict {
@@ -104,10 +112,18 @@ impl Follower {
 
     async fn follow_for_a_while(&mut self, feed: &Feed, output: &mut Output) -> Result<()> {
         let called_at = Instant::now();
+        if self.retry_at <= called_at {
+            for stations in self.stations(feed).chunks(STATIONS_AT_ONCE) {
+                self.send_news(feed, stations, true, output).await?;
+            }
+            // What is lost for good takes long to fail, and must not hold up new rows each time.
+            self.retry_at = called_at + called_at.elapsed() * RETRY_FACTOR;
+        }
+        let called_at = Instant::now();
         while called_at.elapsed() < CALLS_APART && feed.is_current() {
             let mut has_news = false;
             for stations in self.stations(feed).chunks(STATIONS_AT_ONCE) {
-                has_news |= self.send_news(feed, stations, output).await?;
+                has_news |= self.send_news(feed, stations, false, output).await?;
             }
             output.message(&Reply::Passed).await?;
             output.flush().await?;
@@ -128,30 +144,52 @@ impl Follower {
         &mut self,
         feed: &Feed,
         stations: &[StationName],
+        is_retry: bool,
         output: &mut Output,
     ) -> Result<bool> {
         let mut asked = Vec::new();
         for station in stations {
-            let mut bookmark = self.bookmarks.get(station.as_str()).cloned().unwrap_or_default();
-            asked.push(async move { (feed.news(station, &mut bookmark).await, bookmark) });
+            let (mut bookmark, this) =
+                (self.bookmarks.get(station.as_str()).cloned().unwrap_or_default(), &*self);
+            asked.push(async move {
+                let news = if is_retry {
+                    Ok(feed.owed(&mut bookmark).await)
+                } else {
+                    feed.news(station, &mut bookmark).await
+                };
+                match news {
+                    Ok(Some(news)) => (Ok(Some(this.followed(feed, news).await)), bookmark),
+                    other => (other.map(|_| None), bookmark),
+                }
+            });
         }
-        let (mut objects, mut moved) = (Vec::new(), Vec::new());
+        let (mut objects, mut moved) = (Vec::new(), BTreeMap::new());
         for (station, (news, bookmark)) in stations.iter().zip(futures_util::future::join_all(asked).await) {
             match news {
-                Ok(Some(news)) => {
-                    objects.extend(
-                        news.into_iter()
-                            .filter(|it| self.selection.has_name(&it.name))
-                            .map(|it| (station, it)),
-                    );
-                    moved.push((station, bookmark));
+                Ok(Some((news, warnings))) => {
+                    objects.extend(news.into_iter().map(|it| (station, it)));
+                    moved.insert(station, bookmark);
+                    self.warn(warnings.join("\n"), output).await?;
                 }
                 Ok(None) => _ = self.bookmarks.insert(station.as_str().to_owned(), bookmark),
                 Err(error) => self.fail(station, &error, output).await?,
             }
         }
-        self.send_rows(feed, &objects, output).await?;
-        moved.retain(|(station, _)| !self.failed.contains(station));
+        for (index, error) in self.send_rows(feed, &objects, output).await? {
+            let (station, object) = &objects[index];
+            match error {
+                // Waiting would not mend these.
+                ReadError::Garbage(_) | ReadError::BadDelta(_) | ReadError::Hidden(_) => {
+                    self.warn(format!("Some rows of {} were left out: {error}", object.name), output).await?
+                }
+                _ if moved.get_mut(station).is_some_and(|bookmark| bookmark.put_off(object)) => {
+                    self.warn(format!("Some rows of {} will be tried again: {error}", object.name), output)
+                        .await?
+                }
+                _ => self.fail(station, &error, output).await?,
+            }
+        }
+        moved.retain(|station, _| !self.failed.contains(station));
         for (station, bookmark) in &moved {
             let place = Place { station: station.as_str().to_owned(), bookmark: bookmark.to_string() };
             self.bookmarks.insert(place.station.clone(), bookmark.clone());
@@ -160,12 +198,40 @@ impl Follower {
         Ok(!moved.is_empty())
     }
 
+    /// Those of the news that match, and any warnings. A file that has been moved to a name that matches brings its earlier rows.
+    async fn followed(&self, feed: &Feed, news: Vec<Arrived>) -> (Vec<Arrived>, Vec<String>) {
+        let (mut objects, mut warnings, mut coming) = (Vec::new(), Vec::new(), HashSet::new());
+        for object in news {
+            if !self.selection.has_name(&object.name) {
+                continue;
+            }
+            if object
+                .joints()
+                .is_some_and(|(start, _)| !self.ends.contains_key(&start) && !coming.contains(&start))
+            {
+                match feed.moved_in(&object, |name| self.selection.has_name(name)).await {
+                    Some(earlier) => objects.extend(earlier),
+                    None if object.size == 0 => warnings.push(format!(
+                        "A file was moved to {}, and its earlier rows were not found. `get` reads them.",
+                        object.name
+                    )),
+                    // They are a backlog, and will be news when they come.
+                    None => {}
+                }
+            }
+            coming.extend(object.joints().map(|(_, end)| end));
+            objects.push(object);
+        }
+        (objects, warnings)
+    }
+
+    /// Returns those that could not be read, each by its index.
     async fn send_rows(
         &mut self,
         feed: &Feed,
         objects: &[(&StationName, Arrived)],
         output: &mut Output,
-    ) -> Result<()> {
+    ) -> Result<Vec<(usize, ReadError)>> {
         if self.ends.len() > MOST_ENDS {
             self.ends.clear();
         }
@@ -178,26 +244,14 @@ impl Follower {
             starts.push(start_of(feed, object, is_known));
         }
         let mut starts = stream::iter(starts).buffered(OBJECTS_AT_ONCE);
-        for (station, object) in objects {
+        let mut unread = Vec::new();
+        for (index, (_, object)) in objects.iter().enumerate() {
             let start = starts.next().await.expect("each object has one");
-            if self.failed.contains(station) {
-                continue;
-            }
             if let Err(error) = self.send_rows_of(feed, object, start, output).await {
-                match error.downcast()? {
-                    // Waiting would not mend these, and would hold up all the station's later rows.
-                    error @ (ReadError::Garbage(_)
-                    | ReadError::BadDelta(_)
-                    | ReadError::NoBase { .. }
-                    | ReadError::Hidden(_)) => {
-                        self.warn(format!("Some rows of {} were left out: {error}", object.name), output)
-                            .await?
-                    }
-                    error => self.fail(station, &error, output).await?,
-                }
+                unread.push((index, error.downcast()?));
             }
         }
-        Ok(())
+        Ok(unread)
     }
 
     async fn send_rows_of(
@@ -259,10 +313,14 @@ async fn start_of(feed: &Feed, object: &Arrived, is_known: bool) -> Result<Vec<u
         (Vec::from(feed.read(object, 0..object.size.min(CHUNK_BYTES)).await?), object.clone());
     while !is_known
         && check_is_text(&bytes).is_ok()
-        && let Some(earlier) = feed.before(&later).await?
+        && let Ok(Some(earlier)) = feed.before(&later).await
     {
-        let end =
-            feed.read(&earlier, earlier.size.saturating_sub(MAX_ROW_BYTES as u64 + 1)..earlier.size).await?;
+        // A part nearly always begins with a row, so one that cannot be read holds up no other.
+        let Ok(end) =
+            feed.read(&earlier, earlier.size.saturating_sub(MAX_ROW_BYTES as u64 + 1)..earlier.size).await
+        else {
+            break;
+        };
         bytes = [&end[start_of_unended(&end)..], &bytes].concat();
         if end.contains(&b'\n') {
             break;

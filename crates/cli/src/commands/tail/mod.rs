@@ -72,7 +72,7 @@ pub enum Reply {
 #[derive(Serialize, Deserialize)]
 pub struct Row {
     name: String,
-    /// With the offset, it tells a row from every other, even once its file has been renamed.
+    /// It stays the same when the file is renamed.
     file: ObjectId,
     offset: u64,
     /// Without its line ending.
