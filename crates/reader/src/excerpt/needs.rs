@@ -156,7 +156,8 @@ impl Knowledge {
         let has_heirs = choice.overlap(reach)?.is_some();
         let (answer, last) = (choice.read(&self.holes)?, again.into_last());
         let may_be_cleared = |doubt: &Doubt| matches!(doubt, Doubt::Conflict(_) | Doubt::Absent(_));
-        grounds.is_in_doubt = has_heirs || answer.doubts.iter().any(may_be_cleared);
+        grounds.is_in_doubt =
+            has_heirs || answer.doubts.iter().any(may_be_cleared) || self.may_repeat_other_files(&last);
         let mut lack_base_of =
             |it: &Object| grounds.bases.extend(it.bases.missing().map(|base| (it.producer(), base.position)));
         files.snapshot.parts_backwards(&last, |part| {
@@ -178,6 +179,13 @@ impl Knowledge {
             self.find_horizon(last, &answer.value.layout, last_bytes, files, &mut grounds)?;
         }
         Ok(grounds)
+    }
+
+    /// Whether a file may have retracted rows of the files before it, under whatever names either has had.
+    fn may_repeat_other_files(&self, last: &Object) -> bool {
+        let log = &self.logs[&last.producer()];
+        last.details.part.is_some_and(|part| matches!(displacement(part), Displaces::Unknown))
+            && log.runs.iter().any(|run| log.may_have_retracted(run))
     }
 
     fn find_horizon(
