@@ -156,7 +156,8 @@ impl Knowledge {
         let has_heirs = choice.overlap(reach)?.is_some();
         let (answer, last) = (choice.read(&self.holes)?, again.into_last());
         let may_be_cleared = |doubt: &Doubt| matches!(doubt, Doubt::Conflict(_) | Doubt::Absent(_));
-        grounds.is_in_doubt = has_heirs || answer.doubts.iter().any(may_be_cleared);
+        grounds.is_in_doubt =
+            has_heirs || answer.doubts.iter().any(may_be_cleared) || self.may_repeat_other_files(&last);
         let mut lack_base_of =
             |it: &Object| grounds.bases.extend(it.bases.missing().map(|base| (it.producer(), base.position)));
         files.snapshot.parts_backwards(&last, |part| {
@@ -178,6 +179,13 @@ impl Knowledge {
             self.find_horizon(last, &answer.value.layout, last_bytes, files, &mut grounds)?;
         }
         Ok(grounds)
+    }
+
+    /// Whether a file may have retracted rows of the files before it, under whatever names either has had.
+    fn may_repeat_other_files(&self, last: &Object) -> bool {
+        let log = &self.logs[&last.producer()];
+        last.details.part.is_some_and(|part| matches!(displacement(part), Displaces::Unknown))
+            && log.runs.iter().any(|run| log.may_have_retracted(run))
     }
 
     fn find_horizon(
@@ -258,11 +266,12 @@ impl Knowledge {
         }
         let Some(horizon) = grounds.horizon.as_ref().filter(|_| !is_tangled) else { return Ok(true) };
         // Rows that were retracted, and that this file has again, are a conflict.
-        let may_repeat_rows = horizon.details.part.is_some_and(|part| {
-            displacement(part) == Displaces::Unknown || summary.is_none_or(|it| it.has_file(part.file))
+        let may_repeat_rows = horizon.details.part.is_some_and(|part| match displacement(part) {
+            // Those of the files before it count too, under whatever names they have had.
+            Displaces::Unknown => log.runs.iter().any(|run| log.may_have_retracted(run)),
+            _ => summary.is_none_or(|it| it.has_file(part.file)) && log.may_have_retracted(&unread.run),
         });
-        Ok(may_repeat_rows && log.may_have_retracted(&unread.run)
-            || !self.is_before(unread, horizon, files)?)
+        Ok(may_repeat_rows || !self.is_before(unread, horizon, files)?)
     }
 
     /// Whether all of a stretch was saved before an object.
