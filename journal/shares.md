@@ -67,6 +67,8 @@ It takes the short side, and its list then shows two runs over those positions. 
 | 112 | The other side of a fork was too large for the room that was left, and the archive was never ready. | Forks go by what is wanted too. |
 | 22, later | A small keeper had no room for one large object, and was still open. So it held its place in the line for a day. | Such an archive is full. |
 | 190 | An archive had lost its file of waits, took K for a new change, and set about fetching everything for 30 days. | With no memory, it takes the roster at its word. |
+| 72, later | A full archive had one side of a fork, and counted as a holder of both. So the other side stayed a copy short. | It does not count where two others have more sides. |
+| 177, 223, 345 | A full archive could not fetch the tip of the side that it had the start of, and raised `below_three` for good. | It counts such a claim by position. |
 
 ## A scarce side of a fork
 

@@ -450,6 +450,7 @@ class Clients:
             facts |= {
                 key: status.get(key) for key in ["state", "offline", "roster", "objects", "holders", "access", "alerts"]
             }
+            facts |= {"shares": status["shares"]} if "shares" in status else {}
             facts["live"] = [archive["name"] for archive in status.get("archives", []) if archive["live"]]
             if m.role != "archive" and status["roster"]["removed"]:
                 facts["out"] = [line["name"] for line in m.call("members", "--json").lines() if line["removed"]]

@@ -142,6 +142,10 @@ impl Shares {
         }
     }
 
+    pub(crate) fn is_full(&self, archive: MachineId) -> bool {
+        self.archive(archive).is_some_and(|it| it.is_full)
+    }
+
     pub(crate) fn is_of(&self, copies: Option<usize>, archives: &[Archive]) -> bool {
         self.copies == copies && self.archives == archives
     }

@@ -292,15 +292,20 @@ impl<'a> Snapshot<'a> {
     /// Where one archive's claims lie on our listed runs. One that repeats itself still counts once.
     ///
     /// A claim counts along the chain behind its tip. If we have another batch where its tip is, it
-    /// counts for nothing. Where we have none, it cannot be checked yet, and position has to do.
+    /// counts for nothing. Where we have none, it cannot be checked yet, and position has to do. So it has for a
+    /// further side there, if we have no room to fetch that.
     pub(super) fn place_all(&self, producer: MachineId, claims: &[Run]) -> BTreeMap<usize, RangeSet<u64>> {
         let ours = self.store.runs(Shelf::Listed, producer);
         let listed = LazyCell::new(|| ours.iter().map(Run::positions).collect::<RangeSet<_>>());
         let (mut placed, mut unchecked) = (BTreeMap::<usize, RangeSet<u64>>::new(), RangeSet::new());
+        let sides_at = |runs: &[Run], at| runs.iter().filter(|run| run.positions().contains(&at)).count();
+        let has_met_quota = LazyCell::new(|| self.store.has_met_its_quota());
+        let is_beyond_our_room = |at| *has_met_quota && sides_at(claims, at) > sides_at(ours, at);
         for claim in claims {
             let parts = self.parts_of(producer, claim);
             let reached = parts.last().map_or(claim.end, |(_, positions)| positions.start);
-            if reached > claim.start && !listed.contains(&(reached - 1)) {
+            if reached > claim.start && (!listed.contains(&(reached - 1)) || is_beyond_our_room(reached - 1))
+            {
                 unchecked.insert(claim.start..reached);
             }
             for (run, positions) in parts.into_iter().filter(|(_, positions)| !positions.is_empty()) {

@@ -135,7 +135,8 @@ impl Share {
         if is_partial(cx) {
             let mut claimed = stretches::by_producer(claims);
             for producer in producers(cx.roster) {
-                let stretches = stretches::of(&claimed.remove(&producer).unwrap_or_default());
+                let stretches =
+                    stretches::of(&claimed.remove(&producer).unwrap_or_default(), |it| cx.shares.is_full(it));
                 wanted.insert(producer, self.choose(cx, claims, producer, &stretches));
             }
             leave_out_what_is_too_large(cx, &mut wanted);

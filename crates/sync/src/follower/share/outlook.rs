@@ -99,7 +99,7 @@ impl Share {
         let target = copies.unwrap_or(COPIES).min(most).min(archives.keys().copied().filter(counts).count());
         let mut short = 0u64;
         for (_, claimed) in stretches::by_producer(claims).into_iter().filter(|&(id, _)| cx.is_writer(id)) {
-            for stretch in stretches::of(&claimed) {
+            for stretch in stretches::of(&claimed, |it| cx.shares.is_full(it)) {
                 if stretch.holders.iter().copied().filter(counts).count() < target.max(COPIES) {
                     let objects = stretch.positions.end.min(LOSS_LOG).saturating_sub(stretch.positions.start);
                     short = short.saturating_add(objects);

@@ -1,4 +1,4 @@
-//! A producer's log, cut wherever its holders change. It goes by positions alone, and so sees no fork.
+//! A producer's log, cut wherever its holders change. It goes by positions, and sees a fork only once archives have both its sides.
 
 use std::ops::Range;
 
@@ -30,8 +30,9 @@ pub(super) fn by_producer(claims: &Claims) -> HashMap<MachineId, Claimed<'_>> {
     claimed
 }
 
-/// The stretches, in order.
-pub(super) fn of(claimed: &[(MachineId, &[Run])]) -> Vec<Stretch> {
+/// The stretches, in order. A holder that `is_full` may never take a fork's other side, so it is left out where two others have
+/// more sides than it has.
+pub(super) fn of(claimed: &[(MachineId, &[Run])], is_full: impl Fn(MachineId) -> bool) -> Vec<Stretch> {
     let mut edges = Vec::new();
     for &(archive, runs) in claimed {
         edges.extend(runs.iter().flat_map(|run| [(run.start, true, archive), (run.end, false, archive)]));
@@ -41,9 +42,7 @@ pub(super) fn of(claimed: &[(MachineId, &[Run])]) -> Vec<Stretch> {
     let (mut covering, mut from, mut stretches) = (Vec::new(), 0, Vec::new());
     for (position, is_start, archive) in edges {
         if position > from && !covering.is_empty() {
-            let mut holders = covering.clone();
-            holders.dedup();
-            stretches.push(Stretch { positions: from..position, holders });
+            stretches.push(Stretch { positions: from..position, holders: holders_in(&covering, &is_full) });
         }
         from = position;
         let place = covering.partition_point(|&other| other < archive);
@@ -54,6 +53,15 @@ pub(super) fn of(claimed: &[(MachineId, &[Run])]) -> Vec<Stretch> {
         }
     }
     stretches
+}
+
+fn holders_in(covering: &[MachineId], is_full: impl Fn(MachineId) -> bool) -> Vec<MachineId> {
+    let mut sides = Vec::from_iter(covering.chunk_by(MachineId::eq).map(<[_]>::len));
+    sides.sort_unstable();
+    // One archive may lie.
+    let known_sides = sides.iter().rev().nth(1).copied().unwrap_or(1);
+    let holders = covering.chunk_by(MachineId::eq).filter(|own| own.len() >= known_sides || !is_full(own[0]));
+    holders.map(|own| own[0]).collect()
 }
 
 #[cfg(test)]
@@ -71,8 +79,14 @@ mod tests {
             tip: BatchId::from_bytes([0; 32]),
         };
         let [a, b] = [1, 2].map(|byte| MachineId::from_bytes([byte; 32]));
-        let found = of(&[(b, &[run(0..5), run(0..5)]), (a, &[run(3..8), run(20..21)])]);
+        let found = of(&[(b, &[run(0..5), run(0..5)]), (a, &[run(3..8), run(20..21)])], |_| true);
         let expected = [(0..3, vec![b]), (3..5, vec![a, b]), (5..8, vec![a]), (20..21, vec![a])];
         assert_eq!(found, expected.map(|(positions, holders)| Stretch { positions, holders }));
+
+        let (c, both_sides) = (MachineId::from_bytes([3; 32]), [run(0..5), run(0..5)]);
+        for (is_full, holders) in [(false, vec![a, b, c]), (true, vec![b, c])] {
+            let found = of(&[(a, &[run(0..5)]), (b, &both_sides), (c, &both_sides)], |_| is_full);
+            assert_eq!(found, [Stretch { positions: 0..5, holders }]);
+        }
     }
 }
