@@ -58,6 +58,8 @@ pub struct SharesStatus {
     pub full_in_days: Option<u64>,
     /// How many objects have fewer copies that count than they are repaired to.
     pub short: u64,
+    /// How many objects this node wants, and has yet to fetch from a live archive.
+    pub to_fetch: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -35,8 +35,7 @@ impl Engine {
     }
 
     pub(super) fn add_shares(&mut self, status: &mut Status) {
-        let Some((shares, mut archives)) = self.follower.share().outlook(cx!(self), self.follower.claims())
-        else {
+        let Some((shares, mut archives)) = self.follower.outlook_of_shares(cx!(self)) else {
             return;
         };
         status.shares = Some(shares);

@@ -42,7 +42,7 @@ impl Arrears {
 }
 
 impl Follower {
-    fn lacking(&self, cx: &Cx) -> BTreeMap<MachineId, RangeSet<u64>> {
+    pub(super) fn lacking(&self, cx: &Cx) -> BTreeMap<MachineId, RangeSet<u64>> {
         let mut lacking = BTreeMap::<_, RangeSet<u64>>::new();
         for (archive, producer) in
             self.fetcher.unsettled().filter(|&(archive, _)| self.claims.counts(archive))

@@ -101,11 +101,14 @@ pub struct ArchiveStatus {
 #[derive(Clone, Debug, Deserialize)]
 pub struct ArchiveShare {
     pub keeps_everything: bool,
+    pub full: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct SharesStatus {
+    pub copies: Option<usize>,
     pub short: u64,
+    pub to_fetch: u64,
 }
 
 impl Status {
@@ -125,6 +128,16 @@ impl Status {
         self.role == Role::Archive && share.is_none_or(|it| it.keeps_everything)
     }
 
+    /// How many objects lack a copy that is to be made within a run. An archive that is dark keeps its places for a day,
+    /// and one that is full takes none.
+    fn to_repair(&self, shares: &SharesStatus) -> u64 {
+        let is_full = |it: &&ArchiveStatus| it.share.as_ref().is_some_and(|it| it.full);
+        let open = self.archives.len() - self.archives.iter().filter(is_full).count();
+        let dark = (self.holders.total - self.holders.live) as usize;
+        let due = shares.copies.unwrap_or(0).min(open).saturating_sub(dark).max(3);
+        shares.short.min(self.copies.iter().take(due).sum())
+    }
+
     /// Whether the node knows of nothing that it has yet to fetch or send.
     pub fn is_settled(&self) -> bool {
         self.is_settled_but_for(0)
@@ -134,7 +147,7 @@ impl Status {
     pub fn is_settled_but_for(&self, stranded: u64) -> bool {
         let excused = stranded.min(self.copies.first().copied().unwrap_or(0));
         let lacking = match &self.shares {
-            Some(shares) if !self.keeps_everything() => Some(shares.short),
+            Some(shares) if !self.keeps_everything() => Some(shares.to_fetch + self.to_repair(shares)),
             _ => self.objects.known.checked_sub(self.objects.held),
         };
         let holds_enough = self.role != Role::Archive || lacking.is_some_and(|lacking| lacking <= excused);

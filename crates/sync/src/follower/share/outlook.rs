@@ -45,6 +45,7 @@ impl Share {
         &self,
         cx: &Cx,
         claims: &Claims,
+        to_fetch: impl FnOnce() -> u64,
     ) -> Option<(SharesStatus, BTreeMap<MachineId, ArchiveShare>)> {
         if !are_of_use(cx.roster) {
             return None;
@@ -75,6 +76,7 @@ impl Share {
             used_bytes: declared().map(|(room, used)| used.min(room)).fold(0, u64::saturating_add),
             full_in_days: self.days_until_full(cx, claims, copies),
             short: self.count_short(cx, claims, copies, &mut archives),
+            to_fetch: to_fetch(),
         };
         Some((status, archives))
     }
