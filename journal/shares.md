@@ -74,3 +74,8 @@ It takes the short side, and its list then shows two runs over those positions. 
 
 `ls` took any claim over a batch's positions for a copy, unless this node had both sides. It now places each claim as the census does. A lazy laptop has no batches to do that with. It could ask for the tips, but could not tell a fork from a twin without the batches' lists.
 The holders already know, so they say so, with the bit for `below_three` among the faults that they pass on.
+
+## Judging it in the lab
+
+The lab first waited until no object was short of copies. In `shares.toml` two archives are destroyed and not removed, so 1,647 of 10,660 objects rightly stayed short: their dark keepers hold their places for a day. The run never ended.
+It now waits until each archive has nothing left to fetch, and no object has fewer live copies than K less the dark archives. The checker then counts the copies on the disks.

@@ -99,10 +99,12 @@ impl World {
         let members = self.members();
         let archives =
             Vec::from_iter(members.iter().copied().filter(|&n| self.machines[n].role == Role::Archive));
-        let holders = self.holders_among(archives.iter().copied());
+        let roster = self.machines[archives[0]].roster.clone();
+        // A removal can be lost with its laptop's disk, and that archive's copies then count as before.
+        let is_archive = |&n: &usize| roster.archives().any(|it| it.id == self.machines[n].id());
+        let holders = self.holders_among((0..self.machines.len()).filter(is_archive));
         let held = BTreeSet::from_iter(holders.keys().copied());
 
-        let roster = self.machines[archives[0]].roster.clone();
         let room = |n: usize| roster.machine(self.machines[n].id()).and_then(|it| it.offer.room);
         let ample =
             Vec::from_iter(archives.iter().filter(|&&n| room(n).is_none_or(|it| it.get() >= AMPLE_ROOM)));
