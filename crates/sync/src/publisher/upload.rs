@@ -161,10 +161,10 @@ impl Upload<'_> {
         if !has_lane {
             return;
         }
-        let step_bytes = if self.session.has_fresh_roster() {
-            self.flights.pace().step_bytes()
-        } else {
+        let step_bytes = if self.session.expects_clearance() {
             RADIO_FRAME_BYTES / 2
+        } else {
+            self.flights.pace().step_bytes()
         };
         let flight = self.flights.get_mut(index);
         let bytes = flight.take_bytes(step_bytes);
@@ -223,7 +223,8 @@ impl Upload<'_> {
         let occupant = self.occupant_of(lane);
         let is_taken = occupant.is_some_and(|occupant| !self.may_displace(cx, occupant));
         let bytes = self.flights.get_mut(index).bytes();
-        if !self.session.grant.permits(self.flights, bytes) {
+        let log = self.flights.get_mut(index).log();
+        if !self.session.grant.permits(self.flights, log, bytes) {
             return false;
         }
         let flight = self.flights.get_mut(index);
