@@ -63,7 +63,8 @@ class Run:
         drawn = MILD if options.mild else drawn
         self.on = (set(options.only.split(",")) if options.only else drawn) - set(options.without.split(","))
         self.on -= {"power"} if os.geteuid() else set()
-        self.on -= set() if os.environ.get("BLINDMESH_OLD") else {"first-release"}
+        # The first release cannot join together with an archive that declares its room.
+        self.on -= set() if os.environ.get("BLINDMESH_OLD") and not options.copies else {"first-release"}
         self.most_down, self.is_split = self.dice.choice([2, 2, 2, 3]), False
         self.most_down = max(self.most_down, options.archives // 3)
         self.on -= set() if "theft" in self.on else {"two-thefts"}

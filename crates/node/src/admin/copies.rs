@@ -167,6 +167,15 @@ impl Admin {
             .with_engine(|engine, _| archives.iter().partition(|&&id| !engine.is_heard_since(id, asked_at)))
     }
 
+    /// For how many objects' sake an archive's removal would be refused now.
+    pub async fn objects_resting_on(&self, archive: MachineId) -> Option<u64> {
+        match self.check_copies(&[archive], Duration::ZERO).await {
+            Ok(Counted::Yes) => Some(0),
+            Err(crate::Error::Admin(AdminError::TooFewCopies(objects))) => Some(objects),
+            Ok(Counted::No) | Err(_) => None,
+        }
+    }
+
     /// Refuses to take an object below three copies. New objects always have few for a moment, so only those
     /// count that were at risk when it began, and still are after `timeout`.
     async fn check_copies(&self, archives: &[MachineId], timeout: Duration) -> Result<Counted> {
@@ -179,10 +188,10 @@ impl Admin {
             self.place_runs_of(archives).await;
             let Some(now) = count() else { break };
             for (producer, positions) in &mut at_risk {
-                *positions = now
-                    .get(producer)
-                    .map(|still| positions.intersection(still).collect())
-                    .unwrap_or_default();
+                // A run is placed from its tip backwards, so the risk can move to earlier positions.
+                let end = positions.last().map_or(0, |it| it.end);
+                let still = now.get(producer).into_iter().flat_map(|it| it.iter());
+                *positions = still.map(|it| it.start..it.end.min(end)).filter(|it| !it.is_empty()).collect();
             }
             at_risk.retain(|_, positions| !positions.is_empty());
         }

@@ -184,7 +184,15 @@ impl Admin {
                 }
             }
         };
-        let unplaced = self.driver.with_engine(|engine, _| engine.unplaced(archives));
-        stream::iter(unplaced).for_each_concurrent(RUNS_AT_ONCE, place).await;
+        let find = || self.driver.with_engine(|engine, _| engine.unplaced(archives));
+        let mut unplaced = find();
+        while !unplaced.is_empty() {
+            let ends =
+                BTreeMap::from_iter(unplaced.iter().map(|it| ((it.producer, it.run.start), it.run.end)));
+            stream::iter(unplaced).for_each_concurrent(RUNS_AT_ONCE, place).await;
+            // Once a tip is placed, an earlier part of its run may be left.
+            unplaced = find();
+            unplaced.retain(|it| ends.get(&(it.producer, it.run.start)).is_some_and(|&end| it.run.end < end));
+        }
     }
 }

@@ -1348,6 +1348,18 @@ fn a_lazy_laptop_fetches_nothing_and_counts_the_scarce_side_of_a_fork_but_not_a_
 }
 
 #[test]
+fn a_lazy_laptop_takes_the_tip_of_a_forks_side_for_no_copy_of_the_rest() {
+    let mut scene = Scene::of(ADMIN);
+    let (producer, side, other) = (id(GATEWAYS[0]), runs(8)[0], runs(10)[0]);
+    claim_runs(&mut scene, 0, producer, vec![side]);
+    let tip_alone = Run { start: 7, base: Some(runs(7)[0].tip), ..side };
+    (1..4).for_each(|peer| claim_runs(&mut scene, peer, producer, vec![other, tip_alone]));
+    let Scene { kit, follower, .. } = &scene;
+    let snapshot = follower.snapshot(Role::Analyst, &kit.config, &kit.roster, &kit.store);
+    assert!(snapshot.resting_on(&[id(ARCHIVES[1])])[&producer].contains(&6));
+}
+
+#[test]
 fn a_lazy_laptop_takes_no_run_for_a_copy_of_another_until_three_archives_have_shown_its_tip() {
     let mut scene = Scene::of(ADMIN);
     scene.claim(0, 8);

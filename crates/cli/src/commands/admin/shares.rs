@@ -162,7 +162,11 @@ impl Call for Drain {
         let mut report = change.deliver(drained).await;
         let began = tokio::time::Instant::now();
         loop {
-            report.what.left = objects_left(node, id);
+            report.what.left = match objects_left(node, id) {
+                // That count takes a fork's other side, or a sleeper, for a copy. `remove` does not.
+                Some(0) if !self.undo => node.admin().objects_resting_on(id).await,
+                left => left,
+            };
             let is_out_of_time = self.timeout.is_some_and(|timeout| began.elapsed() >= timeout);
             if !self.wait || report.what.left == Some(0) || is_out_of_time {
                 return caller.output.message(&report).await;

@@ -168,23 +168,32 @@ impl Snapshot<'_> {
         let believed = archives.iter().filter(|&&archive| !self.claims.is_discounted(archive));
         let runs =
             BTreeSet::from_iter(believed.flat_map(|&archive| self.claims.runs(archive, producer)).copied());
-        let unplaced = |run: Run| {
-            let (mut copies, mut candidates) = (0, Vec::new());
+        runs.into_iter().filter_map(|run| self.unplaced_part(producer, run, archives)).collect()
+    }
+
+    /// A tip counts only as far back as the run that has it. An archive that filled up may have the tip alone.
+    fn unplaced_part(&self, producer: MachineId, mut run: Run, leaving: &[MachineId]) -> Option<Unplaced> {
+        loop {
+            let (mut copies, mut candidates) = (Vec::new(), Vec::new());
             for (archive, theirs) in self.claims.live_runs(producer) {
-                if !self.keeps_copies_without(archives, archive) {
+                if !self.keeps_copies_without(leaving, archive) {
                     continue;
                 }
-                let over = Vec::from_iter(theirs.iter().filter(|it| it.positions().contains(&(run.end - 1))));
+                let over = theirs.iter().copied().filter(|it| it.positions().contains(&(run.end - 1)));
                 let is_shown = self.claims.get(archive).is_some_and(|it| it.shown.contains(&run.tip));
-                if over.iter().any(|it| is_shown || it.tip == run.tip) {
-                    copies += 1;
-                } else {
-                    candidates.extend(over.into_iter().map(|&it| (archive, it)));
+                let holding = over.clone().filter(|it| is_shown || it.tip == run.tip);
+                match holding.max_by_key(|it| (it.tip == run.tip, it.start)) {
+                    Some(copy) => copies.push(copy),
+                    None => candidates.extend(over.map(|it| (archive, it))),
                 }
             }
-            (copies < COPIES).then_some(Unplaced { producer, run, candidates })
-        };
-        runs.into_iter().filter_map(unplaced).collect()
+            copies.sort_unstable_by_key(|it| it.start);
+            let Some(shortest) = copies.get(COPIES - 1) else {
+                return Some(Unplaced { producer, run, candidates });
+            };
+            let tip = shortest.base.filter(|_| shortest.start > run.start)?;
+            run = Run { end: shortest.start, tip, ..run };
+        }
     }
 
     /// How many of the objects that are known and not listed lie behind these tips, and how many do not.
