@@ -45,6 +45,7 @@ impl Share {
         &self,
         cx: &Cx,
         claims: &Claims,
+        to_fetch: impl FnOnce() -> u64,
     ) -> Option<(SharesStatus, BTreeMap<MachineId, ArchiveShare>)> {
         if !are_of_use(cx.roster) {
             return None;
@@ -75,6 +76,7 @@ impl Share {
             used_bytes: declared().map(|(room, used)| used.min(room)).fold(0, u64::saturating_add),
             full_in_days: self.days_until_full(cx, claims, copies),
             short: self.count_short(cx, claims, copies, &mut archives),
+            to_fetch: to_fetch(),
         };
         Some((status, archives))
     }
@@ -99,7 +101,7 @@ impl Share {
         let target = copies.unwrap_or(COPIES).min(most).min(archives.keys().copied().filter(counts).count());
         let mut short = 0u64;
         for (_, claimed) in stretches::by_producer(claims).into_iter().filter(|&(id, _)| cx.is_writer(id)) {
-            for stretch in stretches::of(&claimed) {
+            for stretch in stretches::of(&claimed, |it| cx.shares.is_full(it)) {
                 if stretch.holders.iter().copied().filter(counts).count() < target.max(COPIES) {
                     let objects = stretch.positions.end.min(LOSS_LOG).saturating_sub(stretch.positions.start);
                     short = short.saturating_add(objects);
