@@ -80,3 +80,15 @@ A liar's invented lack or claim now holds nothing up, since only three pledges m
 - **A mesh of one or two archives announces nothing,** and its certain reads said "not found" of what it held. There a read also takes what the archives claim.
 - **The last of three archives gave no keys after a restart,** since it may have missed a removal. That broke the promise that data outlives any two losses. It now answers an admin, who could force the other two out anyway.
 - **Six is the weakest size.** With two dark, one more restart leaves three sure archives where four are needed, and four steady ones where five are. Seven can stand that.
+
+## Open: confirming old runs under shares (2027-01-08)
+
+With three copies and ten live archives, a gateway wrote without waiting, one keeper restarted, and then the keepers filled and others took over.
+`sync` then exited 3 in three runs of five. One cause was mended: a gateway never asked an archive that had said that it had no room.
+
+The other is known only from reading the code. A gateway names all its unconfirmed runs in one `AwaitAnnounced`, and each of three signers must see that
+each run is covered. `Announcement::covers` links an inner tip to the announced one only through the signer's own store, and with shares no three archives
+need hold every stretch. The same probably explains why the first `put --wait` takes 5.8 s with one keeper dark, and 8.1 s with three.
+
+Neither of two ways out has been tried. The gateway could ask about each run by itself, of that run's holders, which costs three signatures a run on the radio.
+Or a signer could fetch the linking heads from a holder, which costs the radio nothing and needs no trust, since hashes link them. The second looks better.
