@@ -11,3 +11,6 @@
 **Cost.** That lane may be idle for the round trip in which the archive is asked.
 
 **Attacked.** With spells of four to six seconds, and files of 70 to 210 kB among small ones, all 429 kB arrived in 13 spells.
+
+**Since 2027-01-08** an archive parks several cut parcels, so one no longer wipes out another. The test's name now ends in `is_resumed`, and it no longer checks their order.
+The five-second spells that found this bug have not been played again.

@@ -99,7 +99,7 @@ trips, and a rival needs 2.6. But that next word has reached the gateway's kerne
 signs of life (`net/holes.rs`) left 1 to 6 such failovers, at no cost in bytes.
 
 **Order.** These are runs of `rough-storm` without its history. A range is split, and batches are not reordered within one, so that a restart
-knows what has landed, and the rule that gives the oldest range half of the link keeps a bulky object from starving.
+knows what has landed, and the rule that gives the oldest range half of the link keeps a bulky object from starving. (That rule went when each [priority](priorities.md) got its own log. Readings that never cease can now starve bulky objects.)
 
 | Overtaken | p99 wait, s | p99 over floor |
 |---|---|---|
