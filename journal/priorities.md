@@ -35,6 +35,7 @@ A log's priority is in bits 56 and 57 of its positions. We had ruled that out be
 - **A loss needs its exact link.** In one log, positions say what came after a lost object. Across logs "that link or a later one" says nothing, and every reading saved before the loss was found would have been doubted.
 - **A disk took its own photographs for another disk's.** The trail drops a life once a later one is replicated, which a lagging log outlasts. The outbox is now asked.
 - **`--trust-through` followed one chain of hashes,** and an archive's stamps vouch for one chain. Both now go log by log. A thief can choose a batch's ordinal, so a twin with another counts as a replay.
+- **An archive showed an old card only the greatest frontier of all its logs.** The others waited for a second visit, and until then what it saved was a conflict. A tester found that. Each log's is now shown.
 - **We had `put --wait` of a reading pass the photographs too,** and took that out again. It promises that all before it is replicated, and a script may delete files on that word.
 
 ## The reserve

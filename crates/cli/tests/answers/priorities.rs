@@ -213,3 +213,22 @@ fn what_is_held_back_leaves_only_with_a_courier_or_once_the_setting_has_gone() -
     assert_eq!(station.read("camera/a")?, Read::plainly("later"));
     Ok(())
 }
+
+#[test]
+fn a_restored_card_hears_of_every_log_at_its_first_visit() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    gateway.put_replicated("level", b"first")?;
+    let image = Image::of(gateway)?;
+    gateway.start()?;
+    gateway.put_replicated("photo", bulky(0).as_bytes())?;
+    gateway.put_replicated("level", b"original")?;
+    image.restore(gateway)?;
+    gateway.start()?;
+    // A sync would visit again.
+    gateway.put("note", b"one visit")?;
+    gateway.wait_for("its receipts", |status| status.objects.unreplicated == 0)?;
+    gateway.put_replicated("level", b"aware")?;
+    assert_eq!(station.read("level")?, Read::plainly("aware"));
+    Ok(())
+}
