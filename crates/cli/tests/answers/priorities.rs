@@ -232,3 +232,16 @@ fn a_restored_card_hears_of_every_log_at_its_first_visit() -> Result<()> {
     assert_eq!(station.read("level")?, Read::plainly("aware"));
     Ok(())
 }
+
+#[test]
+fn a_log_that_is_wholly_suspect_is_not_called_unsent() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    let last = gateway.put_replicated("level", b"1.42")?.id.to_string();
+    gateway.put_replicated("forged photo", bulky(1).as_bytes())?;
+    gateway.put_replicated("forged level", b"9.99")?;
+    gateway.put_replicated("forged flow", b"9.99")?;
+    run(station.analyst(), &["remove", "gateway-0", "--yes", "--trust-through", &last])?;
+    assert_eq!(station.read("level")?, Read::plainly("1.42"));
+    Ok(())
+}

@@ -2,7 +2,7 @@ use std::fs;
 
 use blindmesh_lab::harness::{noise_bytes, wait_until};
 
-use crate::{CHANGE_BYTES, Result, Site, with_insertion};
+use crate::{CHANGE_BYTES, Result, Site};
 
 /// Waits until the offline gateway has saved something more.
 fn saving<T>(site: &Site, write: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -98,7 +98,7 @@ fn a_recording_and_the_rows_beside_it_arrive_after_an_outage() -> Result {
 fn a_file_is_saved_again_before_it_is_deleted_if_its_base_has_rotted_and_its_memo_has_gone() -> Result {
     let site = Site::new()?;
     let (gateway, path, base) = (site.gateway(), site.folder.join("b.bin"), noise_bytes(0, 3_000_000));
-    let file = with_insertion(&base, 10);
+    let file = [b"another", &base[7..]].concat();
     site.restart(false)?;
     gateway.stop();
     gateway.add_flags(["--watch-delete", "--watch-finished-after=1s"]);

@@ -130,7 +130,14 @@ pub(crate) fn all_holes(
     holes.extend(holes_short_of_trust(roster, producer, runs, &holes));
     let told = Told::of(log, &of_objects, &accounts.honest, unsent);
     let mut holes = with_accounts(holes, &told, &outboxes);
-    holes.extend(overtaken_for_good(&outboxes, &told, roster.member(producer).is_none()));
+    // A suspect batch may count objects of a log that is wholly suspect, and so has no run here.
+    let trusted = Vec::from_iter(of_objects.iter().map(|run| trusted_part(roster, producer, *run)));
+    let of_trusted = (trusted != of_objects).then(|| Outboxes::of(log, &trusted));
+    holes.extend(overtaken_for_good(
+        of_trusted.as_ref().unwrap_or(&outboxes),
+        &told,
+        roster.member(producer).is_none(),
+    ));
     // Each by itself, so that a thief's takes nothing from an honest one.
     for account in accounts.unsure {
         for hole in with_accounts(Vec::new(), &Told::of(log, &of_objects, &[], &[account]), &outboxes) {
@@ -140,6 +147,13 @@ pub(crate) fn all_holes(
         }
     }
     holes
+}
+
+/// A run, without what follows the last trusted tip inside it.
+fn trusted_part(roster: &Roster, producer: MachineId, run: Run) -> Run {
+    let tips = roster.trusted(producer).into_iter().flatten();
+    let last = tips.filter(|tip| run.start < tip.end && tip.start < run.end).max_by_key(|tip| tip.end);
+    last.filter(|tip| tip.end < run.end).map_or(run, |tip| Run { end: tip.end, tip: tip.id, ..run })
 }
 
 /// What the less urgent logs of a disk that no longer sends had yet to send, when a more urgent one went ahead. Its own
