@@ -29,6 +29,7 @@ with Mesh() as mesh:
     (gauge,) = mesh.usual()
     radio = Link().guard(gauge)
     gauge.configure('disk-budget = "50kB"')  # So it keeps no copy by which a start could tell what is replicated.
+    gauge.configure('priority-normal = ["*"]')  # So all its objects share one log.
     gauge.start()
     for name, data in ("first", b"1"), ("photo", os.urandom(70_000)), ("second", b"2"):
         gauge.put(name, data, "--wait")

@@ -13,7 +13,7 @@ from ..links import Firewall
 from ..mesh import Mesh, free_address, image, knows, out, syncs_until
 from ..outcome import FAULT, verdict
 
-THIEFS, PROMISED_SYNCS = 400 if FAULT else 4, 25
+THIEFS, PROMISED_SYNCS = 290 if FAULT else 4, 25
 
 
 def put_back(node, card):
