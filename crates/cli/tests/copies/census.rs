@@ -207,6 +207,8 @@ fn a_pin_only_warns_of_an_object_whose_one_copy_is_gone() -> Result {
 fn a_live_archive_of_five_is_not_removed_while_another_is_dead() -> Result {
     let mesh = Mesh::running(0, 5)?;
     let admin = &mesh["analyst-0"];
+    // Otherwise four could be live because one has yet to be heard from.
+    wait_for(admin, "all five to be heard from", |it| it.holders.live == 5)?;
     mesh["archive-4"].kill();
     wait_for(admin, "the death to be noticed", |it| it.holders.live == 4)?;
     let refusal = admin.remove("archive-0", &["--not-stolen", "--sync-timeout", "2s"]).unwrap_err();
