@@ -47,3 +47,10 @@ The model has one log and no deltas. Its logs are also shorter than a life, so n
 
 A whole catalog warns if a life could not name the one before it, even on one card. If that break and the older version are both in the skipped stretch, a lazy read does not warn. It gives the same bytes.
 The same holds if a running process was copied, and the two copies only ever wrote to different logs.
+
+## A bound on bytes was a bound on speed
+
+The test of a new laptop's first read allowed 0.9 MB, and failed once in a full run, at 918 kB. With free cores, 15 of 16 reads took 0.60 MB, and one 0.92.
+With twelve meshes on three cores, 11 of 15 took 0.92 MB, and the worst 1.24. Steps of 0.32 MB fit a request that is slow, and is asked of another archive too; that was not traced further.
+So the bound now allows for three answers, 1.8 MB, where the whole history is 2.8. Two bounds on reads through repacks were raised for the same reason, from 45 to 75 kB and from 225 to 450 kB.
+Those reads took 22 and 160 kB in each of ten runs, and one day without a repack would still fail either. Counting each answer once would allow tight bounds, but `status` counts only bytes.

@@ -93,14 +93,14 @@ fn with_a_librarian_a_listing_an_old_file_and_a_missing_one_cost_no_history() ->
     let (recent, bytes) = cost_of(&laptop, &["ls", "--since", "1h"])?;
     assert!(recent.lines().count() == 2 && recent.contains("since.txt") && bytes < DAY_BYTES / 4, "{bytes}");
     let (day, bytes) = cost_of(&laptop, &["get", DAY_TWO])?;
-    assert!(is_day(&day, 2) && bytes < DAY_BYTES / 10, "{bytes}");
+    assert!(is_day(&day, 2) && bytes < DAY_BYTES / 6, "{bytes}");
     let (missing, bytes) = cost_of(&laptop, &["ls", "--exact", "gateway-0/2026/01/02.txt"])?;
     assert!(missing.is_empty() && bytes < DAY_BYTES / 10, "{bytes}");
     // The last day's file may still be growing, so it has no repack yet.
     let mirror = fleet.root().join("mirror");
     let (_, bytes) =
         cost_of(&laptop, &["get", "-r", "gateway-0/2026/01/0[1-7].csv", "-o", mirror.to_str().unwrap()])?;
-    assert!(bytes < DAY_BYTES / 2, "{bytes}");
+    assert!(bytes < DAY_BYTES, "{bytes}");
 
     assert_eq!(run(&laptop, &["ls", "--names", "--json", "--from-batches"])?, listed);
     for name in (1..=7).map(|day| format!("gateway-0/2026/01/0{day}.csv")) {

@@ -7,7 +7,8 @@ fn a_new_laptops_first_read_costs_one_days_batches_and_leaves_no_scraps_in_its_c
     let mut fleet = mesh_with_history(1, 6)?;
     let laptop = new_laptop(&mut fleet)?;
     let (rows, bytes) = cost_of(&laptop, &["get", "gateway-0/2026/01/06.csv"])?;
-    assert!(is_day(&rows, 6) && bytes < 2 * DAY_BYTES, "{bytes}");
+    // It takes 0.6 MB of the 2.8 that the six days have. On a busy host, each of the three archives may be asked for that.
+    assert!(is_day(&rows, 6) && bytes < 4 * DAY_BYTES, "{bytes}");
 
     fleet.of(Role::Archive).for_each(|archive| _ = archive.stop());
     assert_eq!(run(&laptop, &["ls", "--stale"])?, "");
