@@ -59,10 +59,10 @@ class Node:
             stream.seek(0)
             return self.lines("put", "--tar", "-", stdin=stream)
 
-    def start(self, log_path, *flags, poll_s=0.1):
+    def start(self, log_path, *flags, poll_s=0.1, prefix=()):
         with open(log_path, "ab") as log:
             self.process = subprocess.Popen(
-                self.command("run", *flags), stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                [*prefix, *self.command("run", *flags)], stdin=subprocess.DEVNULL, stdout=log, stderr=log
             )
 
         def is_running():
@@ -104,7 +104,7 @@ def end(process):
         process.wait()
 
 
-def admit(admin, role, newcomers, ticket):
+def admit(admin, role, newcomers, ticket, *admit_flags):
     """Makes keys for `newcomers`, which are (node, flags of `request`), and admits them all."""
 
     def request(newcomer):
@@ -114,4 +114,4 @@ def admit(admin, role, newcomers, ticket):
     with tempfile.NamedTemporaryFile("w") as requests:
         print(*side_by_side(request, newcomers, os.cpu_count()), sep="\n", file=requests, flush=True)
         as_admins = ["--admin"] if role == "analyst" else []
-        admin.output("admit", "--role", role, *as_admins, "--out", ticket, requests.name)
+        admin.output("admit", "--role", role, *as_admins, *admit_flags, "--out", ticket, requests.name)

@@ -2,6 +2,7 @@
 
 import os
 import time
+from contextlib import suppress
 from pathlib import Path
 
 MIB = 1 << 20
@@ -23,7 +24,16 @@ def files(node):
 
 
 def disk_mib(node):
-    return sum(path.stat().st_blocks * 512 for path in files(node)) / MIB
+    return disk_bytes(node) / MIB
+
+
+def disk_bytes(node):
+    """The room that its files take, less any that a running node removes meanwhile."""
+    total = 0
+    for path in files(node):
+        with suppress(FileNotFoundError):
+            total += path.stat().st_blocks * 512
+    return total
 
 
 def evict_from_cache(node):

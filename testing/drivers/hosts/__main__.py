@@ -18,7 +18,7 @@ def add_plan(step):
 
 def add_prepare(step):
     add_plan(step)
-    step.add_argument("--workload", required=True, type=Path, help="gives the fleet, backlog and radio links")
+    step.add_argument("--workload", required=True, type=Path, help="gives the fleet, its load and its links")
     step.add_argument(
         "--archive-hosts",
         required=True,
@@ -31,6 +31,7 @@ def add_prepare(step):
     step.add_argument("--gateways", type=int, help="default: as in the workload")
     step.add_argument("--scale", type=float, default=1, help="multiplies the count of objects")
     step.add_argument("--sample", type=int, default=plan.SAMPLED, help="about how many objects are read back")
+    step.add_argument("--packets", action="store_true", help="shape every node's IP packets; the hosts need root")
     step.add_argument("--first-port", type=int, default=7400, help="archive N listens on this plus N")
     step.add_argument("--binary", type=Path, default=RELEASE / "blindmesh")
 
@@ -50,9 +51,12 @@ def add_running(step):
 
 def add_start(step):
     add_running(step)
-    step.add_argument(
-        "--at", required=True, type=float, help="when the gateways' links come up, in Unix time"
-    )
+    step.add_argument("--at", type=float, help="when the clock starts, in Unix time; or run `begin` later")
+
+
+def add_begin(step):
+    step.add_argument("--data", required=True, type=Path, help="as given to `start`")
+    step.add_argument("--at", required=True, type=float, help="when the clock starts, in Unix time")
 
 
 def add_survey(step):
@@ -80,6 +84,7 @@ def add_judge(step):
 STEPS = {
     "prepare": (prepare.prepare, add_prepare),
     "start": (host.start, add_start),
+    "begin": (host.begin, add_begin),
     "restart": (host.restart, add_running),
     "survey": (survey.survey, add_survey),
     "judge": (judge.judge, add_judge),

@@ -1,77 +1,66 @@
-"""The steps that run one host's nodes, and record what they are given and what they say."""
+"""The steps that run one host's nodes."""
 
-import json
 import os
 import shutil
-import subprocess
 import sys
 import threading
 import time
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 
-from common import usage
-from common.node import CommandFailed, Node, end
-from common.shaper import Shaper
+from common.node import CommandFailed
 from common.steps import exit_on_sigterm
-from common.waiting import side_by_side
+from common.waiting import side_by_side, wait_until
 
 from . import survey, workload
-from .plan import Plan
-from .records import Recorder, digest, digest_of_get, short
+from .local import Local, cost_of
+from .records import short
+from .script import Script
 
 FOUNDER = "analyst-0"
 START_TIME_FILE = "links-up-at"
 POLL_S = 0.5
+POLLS_PER_METER = 4
+MEETING_S = 1200
+# Publishing mostly waits for the radio.
+PUBLISHERS_PER_CORE = 4
 
 
 def start(arguments):
-    """Saves this host's backlog offline, brings its links up at the agreed time, and runs until SIGTERM."""
-    host = Host(arguments)
-    host.install(arguments.at)
+    """Publishes this host's history, saves its backlog offline, plays from the agreed time, and runs until SIGTERM."""
     with ExitStack() as running:
-        host.launch(running)
+        host = Host(arguments, running)
+        host.install()
+        host.start_core()
+        host.publish_history()
+        host.start_gateways()
         side_by_side(host.save_backlog, host.gateways, os.cpu_count())
-        host.recorder.make_durable()
-        print(f"ready, with {arguments.at - time.time():.0f} s to spare", flush=True)
-        host.run(running)
+        host.run("ready", is_resumed=False)
+
+
+def begin(arguments):
+    """Tells this host when the clock starts."""
+    draft = arguments.data / f"{START_TIME_FILE}.new"
+    draft.write_text(str(arguments.at))
+    draft.rename(arguments.data / START_TIME_FILE)
+    os.sync()
 
 
 def restart(arguments):
     """After a crash or a power cut, records what the archives' disks kept, and runs the nodes again."""
-    host = Host(arguments)
-    for archive in host.archives:
-        began = time.time()
-        host.recorder.write(
-            "kept", archive.name, began, held=list(map(short, survey.held(host.nodes[archive.name])))
-        )
     with ExitStack() as running:
-        host.launch(running)
-        print("restarted", flush=True)
-        host.run(running)
+        host = Host(arguments, running)
+        for archive in (member for member in host.core if member.role == "archive"):
+            began = time.time()
+            host.recorder.write(
+                "kept", archive.name, began, held=list(map(short, survey.held(host.nodes[archive.name])))
+            )
+        host.start_core()
+        host.start_gateways()
+        host.run("restarted", is_resumed=True)
 
 
-def cost_of(node):
-    """What a node has used since it started, unless it has just ended."""
-    try:
-        return dict(cpu_s=usage.cpu_s([node]), rss_mib=usage.peak_rss_mib(node))
-    except (AttributeError, IndexError, OSError):
-        return {}
-
-
-class Host:
-    def __init__(self, arguments):
-        self.arguments = arguments
-        self.plan = Plan.load(arguments.plan)
-        self.members = self.plan.on(arguments.host)
-        self.gateways = [member for member in self.members if member.role == "gateway"]
-        self.archives = [member for member in self.members if member.role == "archive"]
-        self.nodes = {
-            member.name: Node(arguments.binary, arguments.data / member.name) for member in self.members
-        }
-        self.recorder = Recorder(arguments.out)
-        self.shaper = None
-
-    def install(self, links_up_at):
+class Host(Local):
+    def install(self):
         def join(member):
             node = self.nodes[member.name]
             shutil.copytree(self.arguments.plan / "nodes" / member.name, node.folder)
@@ -79,106 +68,69 @@ class Host:
                 node.output("join", self.arguments.plan / f"{member.role}.ticket")
 
         side_by_side(join, self.members, os.cpu_count())
-        (self.arguments.data / START_TIME_FILE).write_text(str(links_up_at))
         # A power cut is to test what the nodes wrote, and not the copies made here.
         os.sync()
+        if self.arguments.at:
+            begin(self.arguments)
 
-    def launch(self, running):
-        flags = {archive.name: ["--listen", f"0.0.0.0:{archive.port}"] for archive in self.archives}
-        if self.gateways:
-            links = [(gateway.rtt_s, gateway.bits_per_s) for gateway in self.gateways]
-            self.shaper = running.enter_context(closing(Shaper(self.arguments.shaper, links)))
-            flags |= {g.name: ["--proxy", proxy] for g, proxy in zip(self.gateways, self.shaper.proxies)}
-        running.callback(side_by_side, Node.stop, self.nodes.values())
-        side_by_side(
-            lambda node: node.start(self.arguments.out / f"{node.name}.log", *flags.get(node.name, [])),
-            self.nodes.values(),
-            os.cpu_count(),
-        )
-        streams = []
-        for gateway in self.gateways:
-            events = subprocess.Popen(
-                self.nodes[gateway.name].command("events", "--json"), stdout=subprocess.PIPE
-            )
-            running.callback(end, events)
-            streams.append(events.stdout)
-        for number, lines in enumerate(streams):
-            # The first line says that no later event will be missed.
-            if not lines.readline():
-                raise CommandFailed(f"{self.gateways[number].name} could not be followed")
-            threading.Thread(target=self.follow, args=(number, lines), daemon=True).start()
+    def start_core(self):
+        self.connect([member.name for member in self.core])
+        self.start_all(self.core)
+
+    def start_gateways(self):
+        self.start_all(self.gateways)
+        side_by_side(self.follow, self.gateways, os.cpu_count())
+
+    def publish_history(self):
+        """Each gateway publishes its history on its own link, in a process that then ends."""
+
+        def publish(gateway):
+            self.connect([gateway.name])
+            self.start(gateway)
+            for first in range(0, gateway.history, self.plan.per_sync):
+                numbers = range(first, min(gateway.history, first + self.plan.per_sync))
+                self.save(gateway.name, "history", self.files(gateway, "history", numbers))
+                node = self.nodes[gateway.name]
+                wait_until(f"{gateway.name} to sync", lambda: node.sync(MEETING_S), MEETING_S, POLL_S)
+            self.nodes[gateway.name].stop()
+            self.disconnect([gateway.name])
+
+        writers = [gateway for gateway in self.gateways if gateway.history]
+        side_by_side(publish, writers, PUBLISHERS_PER_CORE * os.cpu_count())
 
     def save_backlog(self, gateway):
-        node, digests = self.nodes[gateway.name], {}
+        if gateway.backlog:
+            self.save(gateway.name, "backlog", self.files(gateway, "backlog", range(gateway.backlog)))
 
-        def files():
-            for name, content in workload.files(
-                self.plan.seed, gateway.name, gateway.backlog, self.plan.size
-            ):
-                digests[name] = digest(content)
-                yield name, content
+    def files(self, gateway, phase, numbers):
+        return workload.files(self.plan.seed, gateway.name, phase, numbers, self.plan.sizes[phase])
 
-        lines = node.put_all(files()) if gateway.backlog else []
-        sealed = {
-            id: digest_of_get(node, "--raw", id) for id in self.plan.sample(line["id"] for line in lines)
-        }
-        objects = {
-            short(line["id"]): dict(
-                size=line["size"],
-                plain=digests[line["name"].removeprefix(f"{node.name}/")],
-                sealed=sealed.get(line["id"]),
-            )
-            for line in lines
-        }
-        self.recorder.write("saved", gateway.name, objects=objects)
-
-    def follow(self, number, lines):
-        for line in lines:
-            at, event = time.time(), json.loads(line)
-            if event["event"] == "replicated":
-                self.recorder.write(
-                    "replicated",
-                    self.gateways[number].name,
-                    at,
-                    ids=list(map(short, event["ids"])),
-                    holders=event["holders"],
-                    link_bytes=self.shaper.carried()[number],
-                    **cost_of(self.nodes[self.gateways[number].name]),
-                )
-
-    def run(self, running):
+    def run(self, greeting, is_resumed):
+        script, start_time = Script(self, self.running), self.arguments.data / START_TIME_FILE
         exit_on_sigterm(0)
-        links_up_at = float((self.arguments.data / START_TIME_FILE).read_text())
-        trigger = self.arm_nudges(running)
-        time.sleep(max(0, links_up_at - time.time()))
-        if self.gateways:
-            self.bring_links_up(trigger, links_up_at)
-        filling = [member for member in self.members if member.role != "gateway"]
+        has_ended = threading.Event()
+        self.running.callback(has_ended.set)
+        threading.Thread(target=self.keep_records, args=[has_ended], daemon=True).start()
+        self.recorder.make_durable()
+        print(greeting, flush=True)
+        while not start_time.exists():
+            time.sleep(POLL_S)
+        self.record_disks("began", [member.name for member in self.core if member.role == "archive"])
+        script.play(float(start_time.read_text()), is_resumed)
+        self.record_meters(self.gateways)
+        filling = self.core
         while True:
-            filling = [member for member in filling if not self.note_if_complete(member)]
-            self.recorder.make_durable()
-            self.note_crashes()
+            filling = [it for it in filling if self.nodes[it.name].process and not self.note_if_complete(it)]
             time.sleep(POLL_S)
 
-    def arm_nudges(self, running):
-        """Each gateway is nudged, as by a modem's link-up hook, once the file that this returns is closed.
-
-        Starting hundreds of processes in turn would add a second to the wait of the last.
-        """
-        reading, writing = os.pipe()
-        for gateway in self.gateways:
-            nudge = self.nodes[gateway.name].command("sync", "--timeout", "1h")
-            armed = ["sh", "-c", 'read -r _; exec "$@" >/dev/null 2>&1', "sh", *nudge]
-            running.callback(end, subprocess.Popen(armed, stdin=reading))
-        os.close(reading)
-        return running.enter_context(open(writing, "w"))
-
-    def bring_links_up(self, trigger, agreed_at):
-        at = time.time()
-        self.shaper.up()
-        trigger.close()
-        for gateway in self.gateways:
-            self.recorder.write("up", gateway.name, at, agreed_at=agreed_at)
+    def keep_records(self, has_ended):
+        while True:
+            self.record_meters(self.core)
+            for _ in range(POLLS_PER_METER):
+                if has_ended.wait(POLL_S):
+                    return
+                self.record_crashes()
+                self.recorder.make_durable()
 
     def note_if_complete(self, member):
         try:
@@ -189,9 +141,3 @@ class Host:
         if is_complete:
             self.recorder.write("complete", member.name, **cost_of(self.nodes[member.name]))
         return is_complete
-
-    def note_crashes(self):
-        for node in self.nodes.values():
-            if node.process and node.process.poll() is not None:
-                self.recorder.write("exited", node.name, code=node.process.returncode)
-                node.process = None

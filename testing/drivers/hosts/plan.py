@@ -20,6 +20,10 @@ class Member:
     rtt_s: float = 0
     bits_per_s: int = 0
     backlog: int = 0
+    history: int = 0
+    bits_per_s_up: int = 0
+    # The rest of its link, in the shaper's words.
+    shape: list[str] = field(default_factory=list)
 
 
 @dataclass
@@ -27,9 +31,17 @@ class Plan:
     workload: str
     members: list[Member]
     seed: int = 0
-    size: dict = field(default_factory=dict)
+    sizes: dict = field(default_factory=dict)
     not_applied: list[str] = field(default_factory=list)
     sampled: int = SAMPLED
+    copies: int = 0
+    per_sync: int = 1
+    # On packet links, the UDP port of each host's shaper.
+    trunks: dict[str, int] = field(default_factory=dict)
+    # Each entry of these three begins with its seconds from the clock's start.
+    events: list = field(default_factory=list)
+    writes: list = field(default_factory=list)
+    reads: list = field(default_factory=list)
 
     @classmethod
     def load(cls, folder):
@@ -48,7 +60,18 @@ class Plan:
         return [member for member in self.members if member.role == role]
 
     def objects(self):
-        return sum(member.backlog for member in self.members)
+        return sum(member.history + member.backlog for member in self.members) + len(self.writes)
+
+    def lasts_s(self):
+        return max((entry[0] for entry in self.events + self.writes + self.reads), default=0)
+
+    def destroyed(self):
+        return {name for _, verb, nodes in self.events if verb == "destroy" for name in nodes}
+
+    def stations_read_by(self, analyst):
+        """The gateways of which this analyst reads every file."""
+        analysts = [member.name for member in self.of("analyst")]
+        return [gateway.name for gateway in self.of("gateway")[analysts.index(analyst) :: len(analysts)]]
 
     def sample(self, ids):
         """Those of `ids` whose bytes are checked. Every host picks the same ones by itself."""

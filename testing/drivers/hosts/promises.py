@@ -1,6 +1,6 @@
 """Checks the merged records against the promises. Each check yields the ways in which it was broken."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from signal import SIGKILL
 
 COPIES = 3
@@ -11,21 +11,23 @@ CLOCK_ERROR_S = 0.2
 class Evidence:
     def __init__(self, plan, records, lost_hosts):
         self.plan, self.records = plan, records
-        self.survivors = [member for member in plan.members if member.host not in lost_hosts]
-        self.lost = {member.name for member in plan.members if member.host in lost_hosts}
+        self.lost = {member.name for member in plan.members if member.host in lost_hosts} | plan.destroyed()
+        self.survivors = [member for member in plan.members if member.name not in self.lost]
         self.surveys = {
             name: survey for name, survey in records.last("survey").items() if name not in self.lost
         }
         self.saved = {
-            id: dict(facts, gateway=record["node"])
+            id: dict(facts, gateway=record["node"], phase=record["phase"], at=record["at"])
             for record in records.every("saved")
             for id, facts in record["objects"].items()
         }
+        self.new = {id: facts for id, facts in self.saved.items() if facts["phase"] != "history"}
         self.held = {
             name: self.really_held(survey) for name, survey in self.surveys.items() if "held" in survey
         }
         self.anywhere = set().union(*self.held.values())
         self.archive_names = {key: a.name for a in plan.of("archive") for key in (a.name, a.id)}
+        self.copies = Counter(id for a in plan.of("archive") for id in self.held.get(a.name, ()))
 
     def really_held(self, survey):
         """What a node lists, less what it could not produce byte for byte."""
@@ -42,15 +44,20 @@ class Evidence:
 
     def gaps(self):
         """Evidence that is missing, without which a check could pass by default."""
-        saved = self.records.last("saved")
+        saved = Counter(facts["gateway"] for facts in self.saved.values() if facts["phase"] != "live")
+        written = Counter(facts["gateway"] for facts in self.new.values() if facts["phase"] == "live")
+        for gateway in (Counter(gateway for _, gateway in self.plan.writes) - written).keys() - self.interrupted():
+            yield f"{gateway} has no record of some of its live writes"
         for member in self.survivors:
             if member.name not in self.surveys:
                 yield f"{member.name} on {member.host} was not surveyed"
-            if (
-                member.role == "gateway"
-                and len(saved.get(member.name, {}).get("objects", ())) != member.backlog
-            ):
-                yield f"{member.name} on {member.host} has no record of saving its {member.backlog} objects"
+            if saved[member.name] != (planned := member.history + member.backlog):
+                yield f"{member.name} on {member.host} has no record of saving its {planned} objects"
+
+    def interrupted(self):
+        """The nodes that were lost, and the gateways that were restarted."""
+        starts = Counter(record["node"] for record in self.records.every("up"))
+        return self.lost | {name for name, count in starts.items() if count > 1}
 
 
 def saved(evidence):
@@ -78,9 +85,7 @@ def converges(evidence):
     for digest in ("roster", "objects"):
         if len(views := {survey[digest] for survey in evidence.surveys.values()}) > 1:
             yield f"members have {len(views)} different digests of the {digest}"
-    for archive in evidence.plan.of("archive"):
-        if missing := evidence.anywhere - evidence.held.get(archive.name, evidence.anywhere):
-            yield f"{archive.name} lacks {len(missing)} objects"
+    yield from short_of_copies(evidence) if evidence.plan.copies else short_of_everything(evidence)
     # SIGTERM, after which a node exits with 0, and SIGKILL are faults that the operator may inflict.
     for record in evidence.records.every("exited"):
         if record["code"] not in (0, -SIGKILL):
@@ -88,14 +93,29 @@ def converges(evidence):
     yield from never_replicated(evidence)
 
 
+def short_of_everything(evidence):
+    for archive in evidence.plan.of("archive"):
+        if missing := evidence.anywhere - evidence.held.get(archive.name, evidence.anywhere):
+            yield f"{archive.name} lacks {len(missing)} objects"
+
+
+def short_of_copies(evidence):
+    """The others wait for a lost archive for longer than a run lasts, unless that leaves fewer than three."""
+    lost = sum(archive.name in evidence.lost for archive in evidence.plan.of("archive"))
+    fewest = max(COPIES, evidence.plan.copies - lost)
+    for id in evidence.anywhere:
+        if evidence.copies[id] < fewest:
+            yield f"{id} is on {evidence.copies[id]} archives, and not {fewest}"
+
+
 def never_replicated(evidence):
     """A gateway that was stopped may have taken an event with it. Any other must report every object."""
     if sum(member.role == "archive" for member in evidence.survivors) < COPIES:
         return
-    starts = Counter(record["node"] for record in evidence.records.every("up"))
+    interrupted = evidence.interrupted()
     reported = {id for claim in evidence.records.every("replicated") for id in claim["ids"]}
-    for id, facts in evidence.saved.items():
-        if id not in reported and facts["gateway"] not in evidence.lost and starts[facts["gateway"]] <= 1:
+    for id, facts in evidence.new.items():
+        if id not in reported and facts["gateway"] not in interrupted:
             yield f"{facts['gateway']} never reported {id} replicated"
 
 
@@ -105,6 +125,24 @@ def reads(evidence):
             got = evidence.surveys[analyst]["plain"].get(id)
             if got != evidence.saved[id]["plain"]:
                 yield f"{analyst} {'read other bytes for' if got else 'could not read'} {id}"
+    yield from reads_by_name(evidence)
+
+
+def reads_by_name(evidence):
+    """A fault may cost a live read its answer, but may not give it a wrong one."""
+    expected, owed = {}, defaultdict(set)
+    for id, facts in evidence.saved.items():
+        expected[facts["name"]] = facts["plain"]
+        if id in evidence.anywhere:
+            owed[facts["gateway"]].add(facts["name"])
+    for analyst in evidence.surveys.keys() & {member.name for member in evidence.plan.of("analyst")}:
+        files = evidence.surveys[analyst]["files"]
+        for name in set(files).union(*(owed[station] for station in evidence.plan.stations_read_by(analyst))):
+            if files.get(name) != expected.get(name):
+                yield f"{analyst} {'read other bytes for' if name in files else 'could not read'} {name}"
+    for read in evidence.records.every("read"):
+        if read["plain"] not in (None, expected.get(read["name"])):
+            yield f"a live read by {read['node']} gave other bytes for {read['name']}"
 
 
 def check(evidence):

@@ -1,13 +1,17 @@
 """The last step on each host: what its nodes have, once the faults are over."""
 
 import os
+import sys
+import tempfile
 import time
+from pathlib import Path
 
-from common.node import Node
+from common import usage
+from common.node import CommandFailed, Node
 from common.waiting import holds_within, side_by_side
 
 from .plan import Plan
-from .records import Recorder, digest_of_get, short
+from .records import Recorder, digest, digest_of_get, short
 
 SYNC_S = 10
 DAMAGE_FOUND = 3
@@ -18,7 +22,8 @@ READS_AT_ONCE = 8
 def survey(arguments):
     """Waits for this host's nodes to converge, then records what they hold and what they can read."""
     plan, recorder = Plan.load(arguments.plan), Recorder(arguments.out)
-    members = plan.on(arguments.host)
+    destroyed = plan.destroyed()
+    members = [member for member in plan.on(arguments.host) if member.name not in destroyed]
     nodes = {member.name: Node(arguments.binary, arguments.data / member.name) for member in members}
     deadline = time.monotonic() + arguments.settle
 
@@ -27,14 +32,19 @@ def survey(arguments):
             deadline - time.monotonic(), lambda: is_settled(plan, member, nodes[member.name]), poll_s=1
         )
 
-    settled = side_by_side(settle, members)
-    for member in members:
+    def record(member):
         recorder.write("survey", member.name, **examine(plan, member, nodes[member.name]))
+
+    settled = side_by_side(settle, members, READS_AT_ONCE * os.cpu_count())
+    side_by_side(record, members, os.cpu_count())
     recorder.make_durable()
     print(f"surveyed {len(members)} nodes, of which {sum(settled)} had everything")
 
 
 def has_everything(plan, member, status):
+    if member.role == "archive" and plan.copies:
+        has_its_share = status["state"] == "ready" and status["shares"]["to_fetch"] == 0
+        return has_its_share and status["objects"]["known"] >= plan.objects()
     return status["objects"]["held" if member.role == "archive" else "known"] >= plan.objects()
 
 
@@ -50,6 +60,17 @@ def held(node):
     return [line["id"] for line in node.lines("ls") if line["held"]]
 
 
+def files_of(node, station):
+    """The digest of each file that an analyst reads by the station's prefix. A read that fails gives none."""
+    with tempfile.TemporaryDirectory() as folder:
+        try:
+            lines = node.lines("get", "-r", f"{station}/", "-o", folder)
+        except CommandFailed as error:
+            print(error, file=sys.stderr)
+            return {}
+        return {line["name"]: digest(Path(folder, line["name"]).read_bytes()) for line in lines}
+
+
 def examine(plan, member, node):
     def digests(ids, flags, at_once):
         return dict(
@@ -58,9 +79,12 @@ def examine(plan, member, node):
 
     status = node.status()
     facts = dict(roster=status["roster"]["digest"], objects=status["objects"]["digest"])
+    facts |= dict(alerts=[alert["code"] for alert in status["alerts"]], disk_bytes=usage.disk_bytes(node))
     if member.role == "analyst":
         share = plan.shared_out(line["id"] for line in node.lines("ls"))[member.name]
-        return dict(facts, plain=digests(share, [], READS_AT_ONCE))
+        stations = side_by_side(lambda it: files_of(node, it), plan.stations_read_by(member.name), READS_AT_ONCE)
+        files = {name: plain for station in stations for name, plain in station.items()}
+        return dict(facts, plain=digests(share, [], READS_AT_ONCE), files=files)
     ids = held(node)
     sealed = digests(plan.sample(ids), ["--raw"], os.cpu_count()) if member.role == "archive" else {}
     return dict(facts, held=list(map(short, ids)), sealed=sealed)

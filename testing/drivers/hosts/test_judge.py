@@ -3,10 +3,11 @@
 import math
 import tempfile
 import unittest
+from dataclasses import replace
 from pathlib import Path
 
 from . import promises
-from .figures import figures
+from .figures import drains, figures
 from .plan import Member, Plan
 from .records import Records
 
@@ -31,9 +32,9 @@ class JudgeTest(unittest.TestCase):
         def survey(node, **facts):
             return record("survey", node, 200, roster="same", objects="same", **facts)
 
-        self.records = []
-        objects = {id: dict(size=1_000, plain=f"plain {id}", sealed=f"sealed {id}") for id in (ONE, TWO)}
-        record("saved", "gateway-0", 90, objects=objects)
+        self.plan, self.records = PLAN, []
+        objects = {id: dict(name=f"name {id}", size=1_000, plain=f"plain {id}", sealed=f"sealed {id}") for id in (ONE, TWO)}
+        record("saved", "gateway-0", 90, phase="backlog", objects=objects)
         record("up", "gateway-0", 100, agreed_at=100)
         self.claims = [
             record("replicated", "gateway-0", at, ids=[id], holders=ARCHIVES[:3], link_bytes=meter)
@@ -44,10 +45,11 @@ class JudgeTest(unittest.TestCase):
             survey(name, held=[ONE, TWO], sealed={id: f"sealed {id}" for id in objects}) for name in ARCHIVES
         ]
         self.analyst = survey("analyst-0", plain={id: f"plain {id}" for id in objects})
+        self.analyst["files"] = {f"name {id}": f"plain {id}" for id in objects}
         self.gateway = survey("gateway-0", held=[ONE, TWO], sealed={})
 
     def evidence(self, lost=()):
-        return promises.Evidence(PLAN, Records(self.records), lost)
+        return promises.Evidence(self.plan, Records(self.records), lost)
 
     def assert_broken(self, *names, lost=()):
         expected = {
@@ -82,6 +84,33 @@ class JudgeTest(unittest.TestCase):
     def test_every_archive_must_end_with_everything(self):
         self.archives[3]["held"].remove(ONE)
         self.assert_broken("converges")
+
+    def test_with_shares_an_object_needs_its_copies_less_the_archives_that_were_lost(self):
+        self.archives[3]["held"].remove(ONE)
+        self.plan = replace(PLAN, copies=3)
+        self.assert_broken()
+        self.assert_broken("converges", lost=["archive-0"])
+        self.plan = replace(PLAN, copies=4)
+        self.assert_broken("converges")
+        self.assert_broken(lost=["archive-3"])
+
+    def test_every_file_must_be_read_by_its_name_and_no_other(self):
+        right = self.analyst["files"]
+        for wrong in ({}, right | {f"name {ONE}": "other bytes"}, right | {"never saved": "bytes"}):
+            self.analyst["files"] = wrong
+            self.assert_broken("reads")
+
+    def test_a_live_read_may_fail_but_may_not_give_other_bytes(self):
+        self.records.append(dict(kind="read", node="analyst-0", at=110, name=f"name {ONE}", plain=None))
+        self.assert_broken()
+        self.records[-1]["plain"] = "other bytes"
+        self.assert_broken("reads")
+
+    def test_a_live_write_waits_from_its_save_and_owes_nothing_to_a_backlog_that_has_left(self):
+        objects = {"3" * 16: dict(name="live", size=500, plain="", sealed=None)}
+        self.records.append(dict(kind="saved", node="gateway-0", at=110, phase="live", objects=objects))
+        self.records.append(dict(self.claims[0], at=115, ids=list(objects)))
+        self.assertEqual(list(drains(self.evidence(), path_rtt_s=0)), [[(3, 3), (6, 4), (5, 2.5)]])
 
     def test_members_must_agree(self):
         self.gateway["roster"] = "another"

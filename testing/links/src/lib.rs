@@ -24,4 +24,5 @@ pub use disk::{Disk, Stall};
 pub use error::Error;
 pub use link::{Link, Traffic};
 pub use network::{Kind, Network, Node};
+pub use packet::Hosts;
 pub use privilege::skip_test;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::error::during;
 use crate::fabric::Fabric;
-use crate::packet::{Namespace, Switch};
+use crate::packet::{Hosts, Namespace, Switch};
 use crate::port::Port;
 use crate::stream::{Endpoint, Proxy};
 use crate::threads::Threads;
@@ -44,9 +44,19 @@ impl Network {
         let fabric = Arc::new(Fabric::default());
         let carrier = match kind {
             Kind::Stream => Carrier::Stream(Proxy::new(Arc::clone(&fabric))),
-            Kind::Packet => Carrier::Packet(Switch::new(Arc::clone(&fabric), seed)?),
+            Kind::Packet => Carrier::Packet(Arc::new(Switch::new(Arc::clone(&fabric), seed)?)),
         };
         Ok(Self { threads: Threads::start()?, fabric, carrier, ports: Mutex::default() })
+    }
+
+    /// Starts this host's part of a network of packet links. A partition holds only within a host.
+    pub fn join(hosts: &Hosts, seed: u64) -> Result<Self, Error> {
+        let (threads, fabric) = (Threads::start()?, Arc::new(Fabric::default()));
+        let switch = {
+            let _runtime = threads.handle().enter();
+            Switch::new(Arc::clone(&fabric), seed)?.join(hosts)?
+        };
+        Ok(Self { threads, fabric, carrier: Carrier::Packet(switch), ports: Mutex::default() })
     }
 
     /// Adds a node, at any time. It starts connected, unshaped and on no side of a partition.

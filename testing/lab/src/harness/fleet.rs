@@ -207,6 +207,7 @@ fn request(node: &Node) -> Result<String> {
     args.extend(address.iter().flat_map(|address| ["--address", address]));
     args.extend(site.iter().flat_map(|site| ["--site", site]));
     args.extend(room.iter().flat_map(|room| ["--room", room]));
+    args.extend(node.is_fast().then_some("--fast"));
     Ok(node.json::<Requested>(&args)?.request + "\n")
 }
 

@@ -26,6 +26,7 @@ pub struct Node {
     launcher: Arc<Launcher>,
     site: Mutex<Option<String>>,
     room_bytes: Mutex<Option<u64>>,
+    is_fast: Mutex<bool>,
     flags: Mutex<Vec<String>>,
     env: Mutex<Vec<(String, String)>>,
     process: Mutex<Option<Child>>,
@@ -40,8 +41,8 @@ impl Node {
         address: Option<SocketAddr>,
     ) -> Self {
         let (dir, log) = (root.join(&name), root.join(format!("{name}.log")));
-        let (site, room_bytes, flags, env, process) = Default::default();
-        Self { name, role, dir, log, address, launcher, site, room_bytes, flags, env, process }
+        let (site, room_bytes, is_fast, flags, env, process) = Default::default();
+        Self { name, role, dir, log, address, launcher, site, room_bytes, is_fast, flags, env, process }
     }
 
     /// Its name in the roster.
@@ -87,6 +88,16 @@ impl Node {
     /// Gives it room to declare, before it is admitted.
     pub fn set_room(&self, bytes: u64) {
         *self.room_bytes.lock() = Some(bytes);
+    }
+
+    /// Whether it declares a fast line when it asks to join.
+    pub fn is_fast(&self) -> bool {
+        *self.is_fast.lock()
+    }
+
+    /// Has it declare a fast line, before it is admitted.
+    pub fn set_fast(&self) {
+        *self.is_fast.lock() = true;
     }
 
     /// Adds flags to every later `run`.

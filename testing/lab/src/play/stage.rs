@@ -229,6 +229,9 @@ fn machine(
     if let Some(room) = workload.room_of(name) {
         node.set_room(room.0);
     }
+    if workload.is_fast(name) {
+        node.set_fast();
+    }
     let loses_power = done_to_it().any(|action| matches!(action, Action::Kill { lose_unsynced: true, .. }));
     let mount = || Disk::check_available().and_then(|()| Disk::create(node.dir(), POWER_CUT_DISK_BYTES));
     let disk = match loses_power.then(mount) {

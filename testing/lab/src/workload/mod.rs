@@ -147,6 +147,7 @@ pub struct Link {
     pub declared: Option<Rate>,
     pub site: Option<String>,
     pub room: Option<Bytes>,
+    pub fast: Option<bool>,
 }
 
 /// Open-loop load from the clock's start.
@@ -230,6 +231,11 @@ impl Workload {
         self.entries_of(name).find_map(|link| link.room).filter(|_| name.role == Role::Archive)
     }
 
+    /// Whether an archive declares that its line is fast.
+    pub fn is_fast(&self, name: Name) -> bool {
+        name.role == Role::Archive && self.entries_of(name).find_map(|link| link.fast) == Some(true)
+    }
+
     /// Whether others can dial a node.
     pub fn listens(&self, name: Name) -> bool {
         name.role == Role::Archive && self.entries_of(name).find_map(|link| link.dial_only) != Some(true)
@@ -262,12 +268,13 @@ impl Workload {
 }
 
 impl Link {
-    /// Whether it says where archives are or what room they have, and nothing of their links.
+    /// Whether it says where archives are or what they offer, and nothing of their links.
     fn only_describes(&self) -> bool {
-        let Self { nodes: _, rtt, rate, rate_up, queue, loss, burst, dial_only, declared, site, room } = self;
+        let Self { nodes: _, rtt, rate, rate_up, queue, loss, burst, dial_only, declared, site, room, fast } =
+            self;
         let is_shaped = rtt.or(*queue).is_some() || rate.or(*rate_up).is_some();
         let is_lossy = loss.is_some() || burst.is_some();
-        let describes = site.is_some() || room.is_some();
+        let describes = site.is_some() || room.is_some() || fast.is_some();
         describes && !is_shaped && !is_lossy && dial_only.is_none() && declared.is_none()
     }
 }

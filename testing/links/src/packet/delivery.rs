@@ -1,11 +1,13 @@
 //! Holds the packets that are on their way to a node until each is due.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+use super::trunk::Trunk;
 use super::tun::Tun;
 use crate::fabric::Connection;
 use crate::port::Port;
@@ -21,7 +23,23 @@ pub(super) struct Packet {
     pub bytes: Option<Vec<u8>>,
 }
 
-/// The way into a node.
+/// Where packets go once they are due.
+#[derive(Clone)]
+pub(super) enum Destination {
+    Node(Arc<Tun>),
+    Host(Arc<Trunk>, SocketAddr),
+}
+
+impl Destination {
+    fn send(&self, frame: &[u8]) {
+        match self {
+            Self::Node(tun) => tun.send(frame),
+            Self::Host(trunk, address) => trunk.send(frame, *address),
+        }
+    }
+}
+
+/// The way into a node, or to another host.
 pub(super) struct Inlet {
     door: Door,
     /// The links' queues and the senders' TCP windows bound this channel.
@@ -31,12 +49,12 @@ pub(super) struct Inlet {
 #[derive(Clone)]
 struct Door {
     port: Arc<Port>,
-    tun: Arc<Tun>,
+    destination: Destination,
 }
 
 impl Inlet {
-    pub fn start(port: Arc<Port>, tun: Arc<Tun>) -> Self {
-        let door = Door { port, tun };
+    pub fn start(port: Arc<Port>, destination: Destination) -> Self {
+        let door = Door { port, destination };
         let (expected, receiver) = mpsc::unbounded_channel();
         tokio::spawn(door.clone().deliver_when_due(receiver));
         Self { door, expected }
@@ -47,7 +65,7 @@ impl Inlet {
     }
 
     pub fn hand_over(&self, bytes: &[u8]) {
-        self.door.tun.send(bytes);
+        self.door.destination.send(bytes);
     }
 
     pub fn expect(&self, packet: Packet) {
@@ -83,7 +101,7 @@ impl Door {
         }
         if cut_at.is_none() {
             self.port.inbound.count(packet.wire_bytes);
-            packet.bytes.inspect(|bytes| self.tun.send(bytes));
+            packet.bytes.inspect(|bytes| self.destination.send(bytes));
         }
     }
 }

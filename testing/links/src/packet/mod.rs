@@ -4,6 +4,7 @@
 mod delivery;
 mod frame;
 mod namespace;
+mod trunk;
 mod tun;
 
 use std::collections::HashMap;
@@ -19,12 +20,13 @@ use crate::error::{Error, during};
 use crate::fabric::{Connection, Fabric};
 use crate::port::Port;
 use crate::route::Route;
-use delivery::{Inlet, Packet};
+use delivery::{Destination, Inlet, Packet};
 use frame::Frame;
 pub(crate) use namespace::Namespace;
+pub use trunk::Hosts;
+use trunk::{Trunk, first_address, host_of};
 use tun::Tun;
 
-const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 /// From this rate up, the kernel's 64 KiB bursts last too short a time to be worth taking apart.
 const BURST_BYTES_PER_S: f64 = 50e6;
 
@@ -32,7 +34,9 @@ const BURST_BYTES_PER_S: f64 = 50e6;
 pub(crate) struct Switch {
     fabric: Arc<Fabric>,
     seed: u64,
+    first_address: Ipv4Addr,
     inlets: RwLock<HashMap<Ipv4Addr, Arc<Inlet>>>,
+    other_hosts: HashMap<u8, Arc<Inlet>>,
     flows: RwLock<HashMap<[SocketAddrV4; 2], Flow>>,
 }
 
@@ -43,23 +47,42 @@ struct Flow {
 }
 
 impl Switch {
-    pub fn new(fabric: Arc<Fabric>, seed: u64) -> Result<Arc<Self>, Error> {
-        Namespace::create(FIRST_ADDRESS).map_err(|error| Error::CannotApply {
+    pub fn new(fabric: Arc<Fabric>, seed: u64) -> Result<Self, Error> {
+        let first_address = first_address(0);
+        Namespace::create(first_address).map_err(|error| Error::CannotApply {
             what: "packet links",
             why: format!("they need root, /dev/net/tun and `ip` ({error})"),
         })?;
-        Ok(Arc::new(Self { fabric, seed, inlets: RwLock::default(), flows: RwLock::default() }))
+        let (inlets, other_hosts, flows) = Default::default();
+        Ok(Self { fabric, seed, first_address, inlets, other_hosts, flows })
+    }
+
+    /// Makes this the switch of one host among several, served by the current runtime.
+    pub fn join(mut self, hosts: &Hosts) -> Result<Arc<Self>, Error> {
+        let trunk = Arc::new(Trunk::open(hosts).map_err(during("listen for the other hosts"))?);
+        // Their nodes' links are applied over there, so here they all stand behind one that is unshaped.
+        let elsewhere = Arc::new(Port::default());
+        self.first_address = first_address(hosts.this);
+        for (host, &address) in (0..=u8::MAX).zip(&hosts.addresses).filter(|&(host, _)| host != hosts.this) {
+            let destination = Destination::Host(Arc::clone(&trunk), address);
+            self.other_hosts.insert(host, Arc::new(Inlet::start(Arc::clone(&elsewhere), destination)));
+        }
+        let draws = SmallRng::seed_from_u64(self.seed ^ (u64::from(hosts.this) << 32));
+        let switch = Arc::new(self);
+        let outlet = Outlet { switch: Arc::clone(&switch), port: elsewhere, draws };
+        tokio::spawn(outlet.run(Source::OtherHosts(trunk)));
+        Ok(switch)
     }
 
     /// Makes a namespace for `port`, served by the current runtime.
     pub fn attach(self: &Arc<Self>, port: Arc<Port>) -> Result<Namespace, Error> {
         let mut inlets = self.inlets.write();
-        let ip = unused_address(&inlets);
+        let ip = self.unused_address(&inlets);
         let (namespace, device) = Namespace::create(ip).map_err(during("make a network namespace"))?;
         let tun = Arc::new(Tun::new(device).map_err(during("watch a TUN device"))?);
-        inlets.insert(ip, Arc::new(Inlet::start(Arc::clone(&port), Arc::clone(&tun))));
+        inlets.insert(ip, Arc::new(Inlet::start(Arc::clone(&port), Destination::Node(Arc::clone(&tun)))));
         let draws = SmallRng::seed_from_u64(self.seed ^ (u64::from(ip.to_bits()) << 32));
-        tokio::spawn(Outlet { switch: Arc::clone(self), port, draws }.run(tun));
+        tokio::spawn(Outlet { switch: Arc::clone(self), port, draws }.run(Source::Node(tun)));
         Ok(namespace)
     }
 
@@ -67,7 +90,7 @@ impl Switch {
     /// and its kernel drops what comes that way.
     pub fn readdress(&self, namespace: &Namespace) -> Result<(), Error> {
         let mut inlets = self.inlets.write();
-        let (old, new) = (namespace.ip(), unused_address(&inlets));
+        let (old, new) = (namespace.ip(), self.unused_address(&inlets));
         let inlet = Arc::clone(&inlets[&old]);
         inlets.insert(new, inlet);
         drop(inlets);
@@ -90,13 +113,32 @@ impl Switch {
         self.flows.write().insert(sockets, Flow { first_sequence, connection: Arc::clone(&connection) });
         Some(connection)
     }
+
+    fn unused_address(&self, inlets: &HashMap<Ipv4Addr, Arc<Inlet>>) -> Ipv4Addr {
+        Ipv4Addr::from_bits(self.first_address.to_bits() + inlets.len() as u32)
+    }
+
+    fn way_to(&self, node: Ipv4Addr) -> Option<Arc<Inlet>> {
+        self.inlets.read().get(&node).or_else(|| self.other_hosts.get(&host_of(node))).cloned()
+    }
 }
 
-fn unused_address(inlets: &HashMap<Ipv4Addr, Arc<Inlet>>) -> Ipv4Addr {
-    Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + inlets.len() as u32)
+/// Where packets come from.
+enum Source {
+    Node(Arc<Tun>),
+    OtherHosts(Arc<Trunk>),
 }
 
-/// Takes the packets that one node sends.
+impl Source {
+    async fn receive(&self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        match self {
+            Self::Node(tun) => tun.receive(buffer).await,
+            Self::OtherHosts(trunk) => trunk.receive(buffer).await,
+        }
+    }
+}
+
+/// Takes the packets of one source.
 struct Outlet {
     switch: Arc<Switch>,
     port: Arc<Port>,
@@ -104,9 +146,9 @@ struct Outlet {
 }
 
 impl Outlet {
-    async fn run(mut self, tun: Arc<Tun>) {
+    async fn run(mut self, source: Source) {
         let mut buffer = vec![0; frame::MAX_BYTES];
-        while let Ok(length) = tun.receive(&mut buffer).await {
+        while let Ok(length) = source.receive(&mut buffer).await {
             if let Some(frame) = Frame::parse(&buffer[..length]) {
                 self.forward(&frame);
             }
@@ -115,7 +157,7 @@ impl Outlet {
     }
 
     fn forward(&mut self, frame: &Frame) {
-        let Some(inlet) = self.switch.inlets.read().get(frame.destination().ip()).cloned() else { return };
+        let Some(inlet) = self.switch.way_to(*frame.destination().ip()) else { return };
         let Some(connection) = self.switch.connection(frame, &self.port, inlet.port()) else { return };
         if connection.cut_at().is_some() {
             // A link that is up charges for a packet that goes nowhere.

@@ -1,0 +1,7 @@
+# The national storm, on separate machines
+
+## The question
+
+Do 10,000 gateways and 120 archives that keep six copies drain a storm near its floor, with a fifth of the archives dark and a region lost at the peak?
+One machine cannot say. Ours has 32,768 process ids and 32 cores, and the fleet needs about 100,000 ids and a core for each busy archive.
+`national-small` has all the archives but a twentieth of the producers, and what we most suspect (the census, have-lists, the book, the roster) grows with the producers.
