@@ -57,6 +57,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [The scarcest first](scarcest-first.md) | Taking back a long request that keeps scarcer objects waiting |
 | [The census](census.md) | Counting runs, on heartbeats that answer our own question |
 | [What archives say](chatter.md) | Pledges as claims, and heartbeats that do not grow with the mesh |
+| [The national storm](national-storm.md) | 10,000 gateways and 120 archives on separate machines, and what broke |
 | [Lost to the others](lost-to-the-others.md) | Calling an archive dark on two facts, before its heartbeat runs out |
 | [Lazy laptops](lazy-laptops.md) | Listing only the stations that are read, and all that had rested on listing everything |
 | [Skipping](skipping.md) | A catalog for one read, and when the rest of a log cannot matter |
