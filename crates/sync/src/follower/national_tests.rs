@@ -1,0 +1,91 @@
+//! The follower of one archive in a national network, whose other archives have told it of their shares.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+use std::time::{Duration, Instant};
+
+use blindmesh_roster::{Offer, Role};
+use blindmesh_seal::{BatchId, MachineId};
+use blindmesh_store::Run;
+
+use super::Follower;
+use crate::kit::{ADMIN, ARCHIVES, Kit, id, key, request};
+use crate::peers::Peer;
+use crate::wire::{Message, ProducerRuns};
+use crate::{Keepers, Shares};
+
+struct Node {
+    kit: Kit,
+    follower: Follower,
+    producers: Vec<MachineId>,
+    peers: BTreeMap<MachineId, Peer>,
+}
+
+impl Node {
+    /// The `dark` archives have never been heard.
+    fn among(producers: usize, archives: usize, dark: usize) -> Self {
+        let (mut kit, mut follower) = (Kit::new(ARCHIVES[0]), Follower::default());
+        let offer = Offer { room: NonZeroU64::new(1 << 40), ..Offer::default() };
+        let archives = Vec::from_iter((0..archives).map(|n| format!("archive-{n}")));
+        let producers = Vec::from_iter((0..producers).map(|n| format!("gauge-{n}")));
+        let offering = |name: &String| request(name, Role::Archive).offering(&key(name), offer).unwrap();
+        kit.set_copies(6);
+        kit.admit_beyond_limits(ADMIN, archives[ARCHIVES.len()..].iter().map(offering));
+        kit.admit_beyond_limits(ADMIN, producers.iter().map(|name| request(name, Role::Gateway)));
+        kit.shares = Shares::of(&kit.roster);
+        follower.start(&mut kit.cx());
+        kit.shares = follower.survey_shares(&mut kit.cx()).unwrap();
+        let peers = archives[1 + dark..].iter().map(|name| (id(name), kit.peer(name))).collect();
+        let mut node = Self { kit, follower, producers: producers.iter().map(|it| id(it)).collect(), peers };
+        node.write(0..node.producers.len(), 10);
+        node
+    }
+
+    /// Five seconds pass, in which the keepers of some producers come to have their logs up to `end`.
+    fn write(&mut self, producers: std::ops::Range<usize>, end: u64) {
+        self.kit.advance(Duration::from_secs(5));
+        let run = Run { start: 0, end, base: None, tip: BatchId::from_bytes([end as u8; 32]) };
+        for &producer in &self.producers[producers] {
+            let Keepers::These(keepers) = self.kit.shares.keepers(producer) else { unreachable!() };
+            for peer in keepers.iter().filter_map(|it| self.peers.get(it)) {
+                let changes = vec![ProducerRuns { producer, runs: vec![run] }];
+                self.follower.on_have(&mut self.kit.cx(), peer.conn, changes, false, None).unwrap();
+            }
+        }
+        for peer in self.peers.values() {
+            self.follower.ping(&mut self.kit.cx(), peer.conn);
+            for sent in self.kit.sent(peer.conn) {
+                if let Message::Ping(number) | Message::Beat { number, .. } = sent {
+                    self.follower.on_pong(&mut self.kit.cx(), peer.conn, number, false).unwrap();
+                }
+            }
+        }
+    }
+
+    fn time<T>(&mut self, work: impl FnOnce(&mut Follower, &mut crate::cx::Cx) -> T) -> Duration {
+        let began = Instant::now();
+        work(&mut self.follower, &mut self.kit.cx());
+        began.elapsed()
+    }
+}
+
+/// `cargo test --release -p blindmesh-sync national -- --ignored --nocapture`
+#[test]
+#[ignore = "a benchmark"]
+fn time_what_holds_the_engines_lock() {
+    for dark in [0, 24] {
+        let mut node = Node::among(10_000, 120, dark);
+        for (end, writers) in (11..).zip([55, 55, 55, 55, 3_000, 3_000]) {
+            node.write(0..writers, end);
+            let review = node.time(Follower::review_share);
+            let watch = node.time(Follower::watch_copies);
+            let summary = node.time(|it, cx| it.summary_for_visitors(cx));
+            println!("{dark} dark, {writers} writing: {review:.1?} review, {watch:.1?} watch, {summary:.1?} summary");
+        }
+        let darkness = node.time(Follower::announce_darkness);
+        let census = node.time(Follower::take_census);
+        let outlook = node.time(|it, cx| it.outlook_of_shares(cx));
+        let saving = node.time(Follower::remember_runs);
+        println!("{darkness:.1?} darkness, {census:.1?} whole census, {outlook:.1?} outlook, {saving:.1?} saving");
+    }
+}
