@@ -1,16 +1,18 @@
 //! What each archive says that it holds, and whether that counts right now.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchId, BatchRef, MachineId};
 use blindmesh_store::{Band, Layers, Run};
+use indexmap::IndexMap;
+use indexmap::map::Entry;
 use minicbor::{Decode, Encode};
 use rangemap::RangeSet;
 
 use super::HaveList;
+use super::claimers::Claimers;
 use super::have::{Pool, is_well_formed, is_within};
 use super::heartbeat::Asked;
 use super::pledged::Pledged;
@@ -27,7 +29,9 @@ use crate::wire::{Overlaps, ProducerRuns};
 /// One entry for each current archive. An archive's own is among them, and states only what is durable.
 #[derive(Default)]
 pub(crate) struct Claims {
-    holders: BTreeMap<MachineId, Claimant>,
+    /// In order of id.
+    holders: IndexMap<MachineId, Claimant, foldhash::fast::RandomState>,
+    claimers: Claimers,
     pool: Pool,
     /// Our own list, while we are an archive that is out. The disk is still there when we return.
     set_aside: Option<(MachineId, HaveList)>,
@@ -162,7 +166,9 @@ impl Claims {
         if is_archive && roster.member(me).is_none() && self.set_aside.is_none() {
             self.set_aside = Some((me, self.list_of(me).cloned().unwrap_or_default()));
         }
+        let before = Vec::from_iter(self.holders.keys().copied());
         self.holders.retain(|&id, _| roster.member(id).is_some());
+        self.holders.reserve_exact(roster.archives().len().saturating_sub(self.holders.len()));
         for archive in roster.archives() {
             let Entry::Vacant(entry) = self.holders.entry(archive.id) else { continue };
             let is_me = archive.id == me;
@@ -190,6 +196,35 @@ impl Claims {
             });
         }
         self.version += 1;
+        if !self.holders.keys().eq(&before) {
+            self.holders.sort_unstable_keys();
+            self.claimers = Claimers::default();
+            roster.archives().for_each(|archive| self.note_all_changed(archive.id));
+        }
+    }
+
+    /// An archive's runs of these producers have changed, or what they count for. Every such change must come here.
+    fn note_changed(&mut self, archive: MachineId, producers: impl IntoIterator<Item = MachineId>) {
+        let Some((place, _, holder)) = self.holders.get_full(&archive) else { return };
+        self.version += 1;
+        for producer in producers {
+            self.claimers.note(producer, place, !holder.list.runs(producer).is_empty(), self.version);
+        }
+    }
+
+    fn note_all_changed(&mut self, archive: MachineId) {
+        let producers = Vec::from_iter(self.list_of(archive).into_iter().flat_map(HaveList::producers));
+        self.note_changed(archive, producers);
+    }
+
+    /// Whether a count of a producer's copies could come out differently than at some [version](Self::version).
+    pub fn may_have_changed(&self, producer: MachineId, since_version: u64) -> bool {
+        self.claimers.may_have_changed(producer, since_version)
+    }
+
+    /// The archives that claim anything of a producer, in order of id.
+    pub fn claimers_of(&self, producer: MachineId) -> impl Iterator<Item = (MachineId, &Claimant)> {
+        self.claimers.of(producer).filter_map(|place| self.holders.get_index(place)).map(|(&id, it)| (id, it))
     }
 
     #[cfg(test)]
@@ -217,10 +252,15 @@ impl Claims {
         self.get(archive).map(|holder| &holder.list)
     }
 
-    pub fn list_mut(&mut self, archive: MachineId) -> Option<&mut HaveList> {
-        self.version += 1;
-        let set_aside = self.set_aside.as_mut().filter(|(me, _)| *me == archive).map(|(_, list)| list);
-        self.holders.get_mut(&archive).map(|holder| &mut holder.list).or(set_aside)
+    /// Sets our own runs of a producer. Gives those that we claimed before, and how many we claim now. `None` unless we are an archive.
+    pub fn set_own(&mut self, me: MachineId, producer: MachineId, runs: Vec<Run>) -> Option<(Vec<Run>, usize)> {
+        let set_aside = self.set_aside.as_mut().filter(|(of, _)| *of == me).map(|(_, list)| list);
+        let list = self.holders.get_mut(&me).map(|holder| &mut holder.list).or(set_aside)?;
+        let before = list.runs(producer).to_vec();
+        list.set(producer, runs);
+        let claimed = list.runs(producer).len();
+        self.note_changed(me, [producer]);
+        Some((before, claimed))
     }
 
     /// An archive's own changes to its list.
@@ -233,14 +273,15 @@ impl Claims {
             let mut told = BTreeSet::from_iter(changes.iter().map(|change| change.producer));
             if fresh {
                 told.extend(holder.pledged.producers());
+                told.extend(holder.list.producers());
             }
             holder.list.apply(changes, fresh);
-            for producer in told {
+            for &producer in &told {
                 holder.pledged.on_told(&mut holder.list, producer);
                 self.pool.share(&mut holder.list, producer);
             }
             holder.end_hearsay();
-            self.version += 1;
+            self.note_changed(archive, told);
         }
     }
 
@@ -248,7 +289,7 @@ impl Claims {
     pub fn add_pledge(&mut self, now: Now, archive: MachineId, producer: MachineId, run: Run) {
         if let Some(holder) = self.holders.get_mut(&archive).filter(|holder| holder.is_live) {
             holder.pledged.add(&mut holder.list, now, producer, run);
-            self.version += 1;
+            self.note_changed(archive, [producer]);
         }
     }
 
@@ -274,7 +315,7 @@ impl Claims {
             let rivals = overlaps.rivals.iter().copied().filter(Band::is_possible);
             overlaps.rivals = rivals.take(Overlaps::most_rivals(runs)).collect();
             holder.overlaps.insert(producer, overlaps);
-            self.version += 1;
+            self.note_changed(archive, [producer]);
         }
     }
 
@@ -291,7 +332,9 @@ impl Claims {
         if named.filter(|(_, it)| it.witness != word.witness).count() < WITNESSES {
             let told = holder.hearsay.entry((producer, word)).or_default();
             *told = with_hearsay(told, heard);
-            self.version += u64::from(holder.add_to_list(producer, heard));
+            if holder.add_to_list(producer, heard) {
+                self.note_changed(archive, [producer]);
+            }
         }
     }
 
@@ -320,10 +363,12 @@ impl Claims {
     }
 
     fn retain_hearsay(&mut self, cx: &Cx, stands: impl Fn(&Word) -> bool) {
+        let mut changed = Vec::new();
         for (&archive, holder) in &mut self.holders {
             if holder.hearsay.keys().all(|(_, word)| stands(word)) || cx.conns.to_archive(archive).is_some() {
                 continue;
             }
+            changed.push((archive, Vec::from_iter(holder.hearsay.keys().map(|&(producer, _)| producer))));
             holder.hearsay.retain(|(_, word), _| stands(word));
             for (producer, runs) in std::mem::take(&mut holder.before_hearsay) {
                 holder.list.set(producer, runs);
@@ -331,8 +376,8 @@ impl Claims {
             for ((producer, _), heard) in holder.hearsay.clone() {
                 holder.add_to_list(producer, &heard);
             }
-            self.version += 1;
         }
+        changed.into_iter().for_each(|(archive, producers)| self.note_changed(archive, producers));
     }
 
     /// If lists that are much longer than ours take too much memory between them, forgets the longest, and says whose
@@ -355,23 +400,23 @@ impl Claims {
         let is_too_much = others().map(|(extra, _)| extra).sum::<usize>() > EXTRA_CLAIMS;
         let (_, archive) = others().max().filter(|_| is_too_much)?;
         let holder = self.holders.get_mut(&archive)?;
+        let producers = Vec::from_iter(holder.list.producers());
         (holder.list, holder.first_list, holder.placed, holder.overlaps) = Default::default();
         holder.pledged = Pledged::default();
         holder.end_hearsay();
         (holder.live_until, holder.is_live) = (Now::ZERO, false);
         self.pool.drop_unused();
-        self.version += 1;
+        self.note_changed(archive, producers);
         Some(archive)
     }
 
     /// Remembers each live archive's runs of a producer, if they `are_placed` on our own.
-    pub fn note_placed(&mut self, are_placed: impl Fn(MachineId, &[Run]) -> bool) {
+    pub fn note_placed(&mut self, producer: MachineId, are_placed: impl Fn(&[Run]) -> bool) {
         for Claimant { list, placed, .. } in self.holders.values_mut().filter(|holder| holder.is_live) {
-            for change in list.changes_since(placed) {
-                if are_placed(change.producer, &change.runs) {
-                    placed.set(change.producer, change.runs);
-                    self.pool.share(placed, change.producer);
-                }
+            let runs = list.runs(producer);
+            if runs != placed.runs(producer) && are_placed(runs) {
+                placed.set(producer, runs.to_vec());
+                self.pool.share(placed, producer);
             }
         }
     }
@@ -387,15 +432,15 @@ impl Claims {
 
     /// The runs of one producer that live archives claim.
     pub fn live_runs(&self, producer: MachineId) -> impl Iterator<Item = (MachineId, &[Run])> {
-        self.iter()
+        self.claimers_of(producer)
             .filter(|(_, holder)| holder.counts())
             .map(move |(id, holder)| (id, holder.list.runs(producer)))
     }
 
     /// The runs of one producer that live or dark archives claim, but for those that failed our audits.
     pub fn believed_runs(&self, producer: MachineId) -> impl Iterator<Item = &Run> {
-        let believed = self.holders.values().filter(|holder| !holder.is_discounted);
-        believed.flat_map(move |holder| holder.list.runs(producer))
+        let believed = self.claimers_of(producer).filter(|(_, holder)| !holder.is_discounted);
+        believed.flat_map(move |(_, holder)| holder.list.runs(producer))
     }
 
     /// Whether an archive claims a batch's positions. Across a fork that is only a guess.
@@ -411,8 +456,7 @@ impl Claims {
 
     /// Whether each of these positions is on an archive whose copies count.
     pub fn has_live_copies(&self, producer: MachineId, positions: &Range<u64>) -> bool {
-        let live = self.holders.values().filter(|holder| holder.counts());
-        let held = live.flat_map(|holder| holder.list.runs(producer)).map(Run::positions);
+        let held = self.live_runs(producer).flat_map(|(_, runs)| runs).map(Run::positions);
         positions.is_empty() || RangeSet::from_iter(held).gaps(positions).next().is_none()
     }
 
@@ -421,8 +465,8 @@ impl Claims {
         if band.layer() == 0 {
             return self.has_live_copies(producer, &band.positions());
         }
-        let (live, mut held) = (self.holders.values().filter(|holder| holder.counts()), Layers::default());
-        live.for_each(|holder| held.extend(Layers::at_most(holder.list.runs(producer)).bands()));
+        let mut held = Layers::default();
+        self.live_runs(producer).for_each(|(_, runs)| held.extend(Layers::at_most(runs).bands()));
         held.has(band)
     }
 
@@ -445,7 +489,7 @@ impl Claims {
     }
 
     pub fn set_discounted(&mut self, archive: MachineId, is_discounted: bool) {
-        self.version += 1;
+        self.note_all_changed(archive);
         if let Some(holder) = self.holders.get_mut(&archive) {
             holder.is_discounted = is_discounted;
         }
@@ -460,8 +504,7 @@ impl Claims {
     pub(super) fn heartbeat(&mut self, archive: MachineId, asked: Asked, until_closed: bool) {
         if let Some(holder) = self.holders.get_mut(&archive) {
             holder.end_hearsay();
-            self.version +=
-                u64::from(holder.pledged.end_unconfirmed(&mut holder.list, asked.tells_all_before()));
+            let unconfirmed = holder.pledged.end_unconfirmed(&mut holder.list, asked.tells_all_before());
             if holder.heard_at.is_none() {
                 holder.first_list = holder.list.clone();
             }
@@ -470,6 +513,9 @@ impl Claims {
             holder.listed_at = holder.listed_at.max(asked.is_afresh().then_some(asked.at));
             holder.awaited_until = Now::ZERO;
             holder.live_until = if until_closed { Now::MAX } else { holder.live_until.max(asked.runs_out()) };
+            if !unconfirmed.is_empty() {
+                self.note_changed(archive, unconfirmed);
+            }
         }
     }
 
@@ -498,10 +544,10 @@ impl Claims {
             let is_live = now < holder.live_until;
             if is_live != holder.is_live {
                 holder.is_live = is_live;
-                self.version += 1;
                 changed.push(archive);
             }
         }
+        changed.iter().for_each(|&archive| self.note_all_changed(archive));
         changed
     }
 }

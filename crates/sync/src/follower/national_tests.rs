@@ -10,6 +10,7 @@ use blindmesh_store::Run;
 
 use super::Follower;
 use crate::kit::{ADMIN, ARCHIVES, Kit, id, key, request};
+use crate::limits::LIVE_AFTER_CLOSE;
 use crate::peers::Peer;
 use crate::wire::{Message, ProducerRuns};
 use crate::{Keepers, Shares};
@@ -67,6 +68,31 @@ impl Node {
         work(&mut self.follower, &mut self.kit.cx());
         began.elapsed()
     }
+}
+
+#[test]
+fn a_census_counts_again_only_what_has_changed_and_still_notices_a_loss_at_once() {
+    let mut node = Node::among(100, 20, 0);
+    let recounted = |node: &mut Node| {
+        let mut due = node.follower.alarm.to_recount(&node.kit.cx(), &node.follower.claims);
+        node.follower.watch_copies(&mut node.kit.cx());
+        due.retain(|it| node.producers.contains(it));
+        due
+    };
+    assert_eq!(recounted(&mut node).len(), 100);
+    node.write(7..8, 11);
+    assert_eq!(recounted(&mut node), node.producers[7..8]);
+
+    let quiet = node.producers[0];
+    for archive in Vec::from_iter(node.follower.claims.live_runs(quiet).skip(2).map(|(archive, _)| archive)) {
+        let lost = node.peers.remove(&archive).unwrap();
+        node.kit.disconnect(lost.conn);
+        node.follower.on_closed(&node.kit.cx(), lost.conn, archive);
+    }
+    node.kit.advance(LIVE_AFTER_CLOSE);
+    node.write(0..0, 12);
+    assert!(recounted(&mut node).contains(&quiet));
+    assert!(node.follower.alarm.below_three().any(|(producer, _)| producer == quiet));
 }
 
 /// `cargo test --release -p blindmesh-sync national -- --ignored --nocapture`

@@ -49,8 +49,8 @@ impl Pledged {
         self.0.keys().copied().collect()
     }
 
-    /// Takes back the pledges that we heard of before this time, and says whether there were any.
-    pub fn end_unconfirmed(&mut self, list: &mut HaveList, before: Now) -> bool {
+    /// Takes back the pledges that we heard of before this time, and gives their producers.
+    pub fn end_unconfirmed(&mut self, list: &mut HaveList, before: Now) -> Vec<MachineId> {
         let is_due = |&(_, at): &(Run, Now)| at < before;
         let mut due = Vec::new();
         for (&producer, pledges) in self.0.iter_mut().filter(|(_, it)| it.runs.iter().any(is_due)) {
@@ -58,7 +58,7 @@ impl Pledged {
             due.push(producer);
         }
         due.iter().for_each(|&producer| self.restate(list, producer));
-        !due.is_empty()
+        due
     }
 
     /// The `list` as the archive has told it.

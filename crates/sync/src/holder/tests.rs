@@ -250,7 +250,7 @@ fn a_batch_that_too_few_hold_is_pulled_from_the_first_signer_and_not_from_the_pu
     let (batch, gateway, partner) = (scene.sample.batch.reference(), scene.gateway.conn, scene.partners[0].0);
     let run = blindmesh_store::Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
     scene.claims.set_archives(&scene.kit.roster, crate::kit::id(ARCHIVES[0]), scene.kit.now);
-    scene.claims.list_mut(partner.id).unwrap().set(batch.producer, vec![run]);
+    scene.claims.set_own(partner.id, batch.producer, vec![run]);
     scene.call(|holder, cx, view| holder.on_publisher_attest(cx, view, gateway, batch).unwrap());
     scene.hear_receipt(partner.conn);
     assert!(

@@ -44,7 +44,7 @@ impl Snapshot<'_> {
     /// Every object that these archives claim.
     fn claimed(&self, producer: MachineId, is_meant: impl Fn(MachineId, &Claimant) -> bool) -> Layers {
         let (mut layers, mut seen) = (Layers::default(), BTreeSet::new());
-        for (_, holder) in self.claims.iter().filter(|&(archive, holder)| is_meant(archive, holder)) {
+        for (_, holder) in self.claims.claimers_of(producer).filter(|&(archive, holder)| is_meant(archive, holder)) {
             let (runs, rivals) = (holder.list.runs(producer), holder.rivals(producer));
             if seen.insert((runs, rivals)) {
                 let most = Layers::at_most(runs);
@@ -91,10 +91,14 @@ impl Snapshot<'_> {
 
     /// How many objects stand at a second position too. One archive may lie, so this is the second greatest count.
     fn repeated(&self, producer: MachineId) -> u64 {
-        let live = self.claims.iter().filter(|(_, holder)| holder.counts());
+        let live = self.claims.claimers_of(producer).filter(|(_, holder)| holder.counts());
         let mut counts = Vec::from_iter(live.map(|(_, holder)| holder.repeated(producer)));
         counts.sort_unstable();
-        counts.get(counts.len().saturating_sub(2)).copied().unwrap_or(0)
+        match counts[..] {
+            [.., second, _] => second,
+            [only] if only > 0 && self.claims.live() == 1 => only,
+            _ => 0,
+        }
     }
 
     /// Splits objects where the number of these live archives that claim them changes, and gives that number.

@@ -69,13 +69,13 @@ impl Snapshot<'_> {
 
 fn agreed(claims: &Claims, producer: MachineId) -> Vec<Run> {
     let mut claimers = BTreeMap::<Run, BTreeSet<MachineId>>::new();
-    for (archive, holder) in claims.iter().filter(|(_, holder)| !holder.is_discounted) {
+    for (archive, holder) in claims.claimers_of(producer).filter(|(_, holder)| !holder.is_discounted) {
         holder
             .first_hand(producer)
             .iter()
             .for_each(|&run| _ = claimers.entry(run).or_default().insert(archive));
     }
-    claimers.retain(|_, archives| archives.len() >= WITNESSES.min(claims.iter().count()));
+    claimers.retain(|_, archives| archives.len() >= claims.iter().take(WITNESSES).count());
     // Archives that lag have the start of a run that others have more of. Those that have a fork have both its sides.
     let lags = |run: &Run, by: &BTreeSet<MachineId>| {
         let mut longer = claimers.range(run..).take_while(|(other, _)| other.start == run.start);
@@ -87,7 +87,7 @@ fn agreed(claims: &Claims, producer: MachineId) -> Vec<Run> {
 /// Keepers come and go one at a time, so no two of a stretch's holders need have the same run. These are the runs that
 /// reach beyond the `agreed` ones, and whose every position another archive claims too.
 fn staggered(claims: &Claims, producer: MachineId, agreed: &[Run]) -> Vec<Run> {
-    let lists = || claims.iter().filter(|(_, it)| !it.is_discounted).map(|(_, it)| it.first_hand(producer));
+    let lists = || claims.claimers_of(producer).filter(|(_, it)| !it.is_discounted).map(|(_, it)| it.first_hand(producer));
     let positions = |runs: &[Run]| RangeSet::from_iter(runs.iter().map(Run::positions));
     let claimed = depths(0..u64::MAX, lists().flat_map(positions)).into_iter();
     let seconded = RangeSet::from_iter(claimed.filter(|&(_, by)| by >= WITNESSES).map(|(at, _)| at));

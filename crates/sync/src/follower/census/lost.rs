@@ -43,7 +43,7 @@ impl Lost {
     /// Remembers what a census has counted, in case it is lost before it is listed.
     pub fn observe(&mut self, cx: &mut Cx, census: &Census, is_alarming: bool) {
         self.unlisted.observe(census);
-        self.unlisted.forget_listed(cx);
+        self.unlisted.forget_listed(cx, census);
         if is_alarming {
             self.unlisted.save(cx);
         }

@@ -84,21 +84,22 @@ pub(crate) struct Snapshot<'a> {
     pub lost: &'a Lost,
 }
 
-/// Every producer's tally.
+/// The tally of each producer that was counted.
 pub(crate) type Census = BTreeMap<MachineId, Tally>;
 
 /// Takes a census.
-pub(super) fn take(cx: &mut Cx, claims: &mut Claims, lost: &Lost, previews: &Previews) -> Census {
+pub(super) fn take(cx: &mut Cx, claims: &mut Claims, lost: &Lost, previews: &Previews, producers: Vec<MachineId>) -> Census {
     if is_lazy(cx.role, cx.config) {
         let snapshot = Snapshot::of(cx, claims, lost);
         let tally =
             |producer| Tally { stretches: snapshot.stretches_by_runs(producer), contested: RangeSet::new() };
-        return producers(cx.roster).map(|producer| (producer, tally(producer))).collect();
+        return producers.into_iter().map(|producer| (producer, tally(producer))).collect();
     }
-    let has_tip = |producer, run: &Run| cx.store.cover(Shelf::Listed, producer, run).is_some();
-    claims.note_placed(|producer, runs| runs.iter().all(|run| has_tip(producer, run)));
-    let producers = producers(cx.roster);
     let tally = |producer| {
+        if !cx.store.runs(Shelf::Listed, producer).is_empty() {
+            let has_tip = |run: &Run| cx.store.cover(Shelf::Listed, producer, run).is_some();
+            claims.note_placed(producer, |runs| runs.iter().all(has_tip));
+        }
         let snapshot = Snapshot::of(cx, claims, lost);
         let (mut listed, unlisted) = (snapshot.listed(producer), snapshot.unlisted(producer));
         let contested = contested(claims, producer, &listed);
@@ -107,7 +108,7 @@ pub(super) fn take(cx: &mut Cx, claims: &mut Claims, lost: &Lost, previews: &Pre
         let stretches: Vec<_> = listed.into_iter().map(|(_, stretch)| stretch).chain(unlisted).collect();
         (producer, Tally { contested, stretches })
     };
-    producers.map(tally).collect()
+    producers.into_iter().map(tally).collect()
 }
 
 fn contested(claims: &Claims, producer: MachineId, listed: &[(Run, Stretch)]) -> RangeSet<u64> {
@@ -209,7 +210,7 @@ impl<'a> Snapshot<'a> {
     /// Like [`covers`](Self::covers), but a claim whose tip we have yet to fetch still counts as far as it did before it
     /// grew. That tip may be a twin of our newest batch, and says nothing against all the history behind them.
     fn covers_with_history(&self, producer: MachineId) -> Vec<Vec<Range<u64>>> {
-        let live = self.claims.iter().filter(|(_, holder)| holder.counts());
+        let live = self.claims.claimers_of(producer).filter(|(_, holder)| holder.counts());
         let lists: Vec<_> = live.map(|(_, holder)| self.with_history(holder, producer)).collect();
         self.covers_of(producer, lists.iter().map(AsRef::as_ref))
     }
@@ -348,7 +349,7 @@ impl<'a> Snapshot<'a> {
             })
         };
         let covering =
-            self.claims.iter().filter(|&(id, holder)| holder.counts() && self.claims.covers(id, batch));
+            self.claims.claimers_of(producer).filter(|&(id, holder)| holder.counts() && self.claims.covers(id, batch));
         covering
             .filter(|(_, holder)| branch.is_none_or(|branch| is_on(branch, holder)))
             .map(|(id, _)| id)

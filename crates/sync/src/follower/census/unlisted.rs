@@ -112,9 +112,14 @@ impl UnlistedObjects {
     }
 
     /// Lets go of what has been listed since, even if it had been written off.
-    pub fn forget_listed(&mut self, cx: &mut Cx) {
-        let left = self.by_producer.keys().map(|&producer| (producer, self.of(&cx.store, producer)));
-        self.by_producer = left.filter(|(_, positions)| !positions.is_empty()).collect();
+    pub fn forget_listed(&mut self, cx: &mut Cx, census: &Census) {
+        for &producer in census.keys() {
+            let Some(positions) = self.by_producer.get_mut(&producer) else { continue };
+            cx.store.runs(Shelf::Listed, producer).iter().for_each(|run| positions.remove(run));
+            if positions.is_empty() {
+                self.by_producer.remove(&producer);
+            }
+        }
         if self.by_producer.is_empty() {
             self.save(cx);
         }

@@ -16,7 +16,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{MAX_POSITION, MachineId};
+use blindmesh_seal::{MAX_POSITION, MachineId, saturating_u32};
 use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
@@ -35,9 +35,11 @@ use crate::{Now, Shares};
 
 const KEPT_FILE: &str = "kept";
 
-/// The pause between reviews. It grows with the lists, since a review holds up every connection.
+/// The pause between reviews. It grows with the producers that the last one looked at, since it holds up every connection.
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
-const REVIEW_PAUSE_PER_RUN: Duration = Duration::from_micros(30);
+const REVIEW_PAUSE_PER_PRODUCER: Duration = Duration::from_micros(200);
+/// A review looks at the producers that have news, and at so many of the others in turn.
+const REVIEWED_IN_TURN: usize = 500;
 
 static NOTHING: LazyLock<RangeSet<u64>> = LazyLock::new(RangeSet::new);
 
@@ -53,6 +55,8 @@ pub(crate) struct Share {
     /// How many reviews there have been since the start. The first waits until each archive is heard, or is dark.
     reviews: u64,
     next_review: Now,
+    /// The version of the claims at the last, or 0 if every producer has yet to be looked at.
+    reviewed_version: u64,
 }
 
 /// Whether this node is an archive that is not meant to have everything.
@@ -127,26 +131,46 @@ impl Share {
         if !cx.has_quorum || claims.live() < cx.roster.archives().len().min(COPIES - 1) {
             return None;
         }
-        let runs: usize = claims.iter().map(|(_, it)| it.list.total_runs()).sum();
-        self.next_review = cx.now + REVIEW_EVERY + REVIEW_PAUSE_PER_RUN * runs.try_into().unwrap_or(u32::MAX);
-        self.reviews += 1;
-
-        let mut wanted = BTreeMap::new();
+        let mut due = Vec::new();
         if is_partial(cx) {
-            let mut claimed = stretches::by_producer(claims);
-            for producer in producers(cx.roster) {
-                let stretches =
-                    stretches::of(&claimed.remove(&producer).unwrap_or_default(), |it| cx.shares.is_full(it));
-                wanted.insert(producer, self.choose(cx, claims, producer, &stretches));
-            }
-            leave_out_what_is_too_large(cx, &mut wanted);
-            wanted.retain(|_, positions| !positions.is_empty());
+            due = self.due_for_review(cx, claims);
         } else {
-            (self.old, self.repairs) = Default::default();
+            (self.old, self.repairs, self.wanted) = Default::default();
+        }
+        self.next_review = cx.now + REVIEW_EVERY + REVIEW_PAUSE_PER_PRODUCER * saturating_u32(due.len());
+        self.reviews += 1;
+        self.reviewed_version = if is_partial(cx) { claims.version() } else { 0 };
+
+        let (too_large, mut changed) = (too_large(cx), Vec::new());
+        for producer in due {
+            let stretches = stretches::of(&stretches::claimed(claims, producer), |it| cx.shares.is_full(it));
+            let mut wanted = self.choose(cx, claims, producer, &stretches);
+            too_large.get(&producer).into_iter().flat_map(RangeSet::iter).for_each(|it| wanted.remove(it.clone()));
+            if wanted.is_empty() {
+                self.wanted.remove(&producer);
+            } else if self.wanted.get(&producer) != Some(&wanted) {
+                self.wanted.insert(producer, wanted);
+                changed.push(producer);
+            }
+        }
+        if !cx.store.is_within_quota(0) {
+            (self.wanted, changed) = Default::default();
         }
         cx.save_state_if_changed(KEPT_FILE, &self.old);
-        let before = std::mem::replace(&mut self.wanted, wanted);
-        Some(self.wanted.iter().filter(|&(id, now)| before.get(id) != Some(now)).map(|(&id, _)| id).collect())
+        Some(changed)
+    }
+
+    /// The producers whose claims have changed, and those that are in danger or that we repair. What else can change a plan
+    /// takes minutes or days, and so can wait for the producer's turn.
+    fn due_for_review(&self, cx: &Cx, claims: &Claims) -> Vec<MachineId> {
+        let turns = producers(cx.roster).count().div_ceil(REVIEWED_IN_TURN) as u64;
+        let is_due = |&(place, producer): &(u64, MachineId)| {
+            self.reviewed_version == 0
+                || place % turns == self.reviews % turns
+                || claims.may_have_changed(producer, self.reviewed_version) && claims.claimers_of(producer).next().is_some()
+                || self.repairs.get(&producer).is_some_and(Repair::is_pressing)
+        };
+        (0..).zip(producers(cx.roster)).filter(is_due).map(|(_, producer)| producer).collect()
     }
 
     fn choose(
@@ -194,13 +218,12 @@ fn all_but(old: &[Range<u64>]) -> RangeSet<u64> {
 }
 
 /// An object that exceeds the room which is left is no part of our share. The next in line takes it.
-fn leave_out_what_is_too_large(cx: &Cx, wanted: &mut BTreeMap<MachineId, RangeSet<u64>>) {
-    if !cx.store.is_within_quota(0) {
-        return wanted.clear();
-    }
+fn too_large(cx: &Cx) -> BTreeMap<MachineId, RangeSet<u64>> {
+    let mut positions = BTreeMap::<_, RangeSet<u64>>::new();
     for (batch, _) in cx.store.unfit().filter(|&(_, bytes)| !cx.store.is_within_quota(bytes)) {
-        wanted.entry(batch.producer).and_modify(|positions| positions.remove(batch.positions()));
+        positions.entry(batch.producer).or_default().insert(batch.positions());
     }
+    positions
 }
 
 /// The run from which to answer for a position of `asked`. An archive that keeps a share may have that position, and not

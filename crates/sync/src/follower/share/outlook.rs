@@ -10,7 +10,7 @@ use super::memory::BRAKED_COPIES;
 use super::reports::are_of_use;
 use super::{Share, stretches};
 use crate::cx::Cx;
-use crate::follower::{Claims, HaveList};
+use crate::follower::{Claims, HaveList, producers};
 use crate::limits::COPIES;
 use crate::wire::{Fill, Fullness, Notices};
 use crate::{ArchiveShare, SharesStatus};
@@ -100,8 +100,8 @@ impl Share {
         let most = if self.notices(claims).is_braked { BRAKED_COPIES } else { usize::MAX };
         let target = copies.unwrap_or(COPIES).min(most).min(archives.keys().copied().filter(counts).count());
         let mut short = 0u64;
-        for (_, claimed) in stretches::by_producer(claims).into_iter().filter(|&(id, _)| cx.is_writer(id)) {
-            for stretch in stretches::of(&claimed, |it| cx.shares.is_full(it)) {
+        for producer in producers(cx.roster) {
+            for stretch in stretches::of(&stretches::claimed(claims, producer), |it| cx.shares.is_full(it)) {
                 if stretch.holders.iter().copied().filter(counts).count() < target.max(COPIES) {
                     let objects = stretch.positions.end.min(LOSS_LOG).saturating_sub(stretch.positions.start);
                     short = short.saturating_add(objects);

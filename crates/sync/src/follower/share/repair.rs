@@ -46,6 +46,11 @@ impl Repair {
     pub fn has_new_turn(&self) -> bool {
         self.turn != self.ours
     }
+
+    /// Whether seconds matter: some of it is in danger, or falls to us.
+    pub fn is_pressing(&self) -> bool {
+        !self.danger.watched.is_empty() || !self.turn.is_empty()
+    }
 }
 
 /// The oldest positions that still lack copies, and how often the line has moved up for them.

@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
-use foldhash::HashMap;
 
 use crate::follower::Claims;
 
@@ -16,18 +15,10 @@ pub(super) struct Stretch {
     pub holders: Vec<MachineId>,
 }
 
-/// Each archive that claims anything of one producer, with its runs.
-pub(super) type Claimed<'a> = Vec<(MachineId, &'a [Run])>;
-
-/// All claims but those of archives that have failed our audits. The work follows the runs, not producers times archives.
-pub(super) fn by_producer(claims: &Claims) -> HashMap<MachineId, Claimed<'_>> {
-    let mut claimed = HashMap::<_, Claimed>::default();
-    for (archive, holder) in claims.iter().filter(|(_, holder)| !holder.is_discounted) {
-        for (producer, runs) in holder.list.iter() {
-            claimed.entry(producer).or_default().push((archive, runs));
-        }
-    }
-    claimed
+/// The runs of each archive that claims anything of a producer, and has not failed our audits.
+pub(super) fn claimed(claims: &Claims, producer: MachineId) -> Vec<(MachineId, &[Run])> {
+    let believed = claims.claimers_of(producer).filter(|(_, holder)| !holder.is_discounted);
+    believed.map(|(archive, holder)| (archive, holder.list.runs(producer))).collect()
 }
 
 /// The stretches, in order. A holder that `is_full` may never take a fork's other side, so it is left out where two others have

@@ -121,7 +121,7 @@ fn three_receipts_span_two_sites_even_if_our_neighbours_have_the_batch_already()
     let batch = scene.sample.batch.reference();
     let run = Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
     for neighbour in &ARCHIVES[1..4] {
-        scene.claims.list_mut(id(neighbour)).unwrap().set(batch.producer, vec![run]);
+        scene.claims.set_own(id(neighbour), batch.producer, vec![run]);
     }
     scene.store_from(scene.gateway);
     assert_eq!(scene.pushed(), [scene.partners[3].0.conn]);
