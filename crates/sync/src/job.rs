@@ -40,6 +40,8 @@ pub(crate) enum Outcome {
     VerifiedParcel(Result<VerifiedParcel, Refusal>),
     Hashed(Hashed),
     PartnerReceipt(Result<PartnerReceipt, Refusal>),
+    /// `None` if its signature is false.
+    Answer(ConnId, Option<crate::Answer>),
     Signed(Signed),
     Reread(RereadOutcome),
     /// The bodies, if they match the batch.

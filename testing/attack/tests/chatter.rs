@@ -258,6 +258,40 @@ fn an_archive_that_lacks_the_batches_drops_the_announcement_that_it_had_before_a
 }
 
 #[test]
+fn an_archive_that_returns_passes_its_stale_announcement_to_none_that_lacks_the_batches() {
+    let mut mesh = Mesh::of(12);
+    mesh.tap(|_, it| matches!(it, Message::Want(_)));
+    mesh.write(1, 9 * SECOND);
+    let holders = mesh.holders_of_all(1);
+    let absent = *mesh.archives.iter().find(|who| !holders.contains(who)).unwrap();
+    mesh.ring.stop(absent);
+    mesh.write(3, 9 * SECOND);
+    mesh.ring.resume(absent);
+    for _ in 0..10 {
+        mesh.ring.run_for(SECOND);
+        for &who in mesh.archives.iter().filter(|&&who| who != absent) {
+            assert_eq!(mesh.ring.engine(who).announced(id(GATEWAY)).len(), 1);
+        }
+    }
+}
+
+#[test]
+fn a_witness_does_not_tell_every_archive_that_a_gateway_has_called() {
+    let mut mesh = Mesh::of(8);
+    let heard = mesh.tap(|_, _| false);
+    mesh.ring.break_in(STOLEN_GATEWAY, ARCHIVES[0]);
+    let names_it = |message: &Message| matches!(message, Message::Sightings(all) if all.iter().any(|it| it.machine == id(STOLEN_GATEWAY)));
+    mesh.ring.run_for(2 * HEARTBEAT);
+    assert_eq!(count(&heard, names_it), 0);
+
+    mesh.ring.start(STOLEN_GATEWAY, |_| {});
+    mesh.ring.save(STOLEN_GATEWAY);
+    mesh.ring.run_for(2 * HEARTBEAT);
+    // The archive that it visits tells the seven others, and the laptop.
+    assert_eq!(count(&heard, names_it), 8);
+}
+
+#[test]
 fn in_a_large_fleet_a_new_laptop_asks_few_archives_for_reports_and_misses_no_alarm_that_those_hide() {
     let request = |number: u8| {
         let key = MachineKey::from_seed([number; 32]);

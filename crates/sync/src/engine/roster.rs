@@ -5,10 +5,10 @@ use blindmesh_seal::{Heads, RecordId};
 use bytes::Bytes;
 
 use super::Side;
+use crate::job::Outcome;
 use crate::membership::{Embargo, Share};
-use crate::refusal::Handled;
 use crate::wire::Message;
-use crate::{Answer, ConnId, Engine, Event, Nonce, Now, Refusal};
+use crate::{Answer, ConnId, Engine, Event, Nonce, Now};
 
 impl Engine {
     /// Adds records that this machine was handed by its operator. Returns how many were new.
@@ -113,7 +113,13 @@ impl Engine {
         let Some(open) = self.conns.get_mut(conn) else { return };
         open.their_heads = Some(heads.clone());
         let peer = open.peer;
-        self.sightings.sight(cx!(self), peer, heads);
+        let is_witness_call = open.role == Some(Role::Gateway)
+            && matches!(&self.side, Side::Archive { holder, .. } if !holder.was_visited_on(conn));
+        if is_witness_call {
+            self.sightings.glimpse(cx!(self), peer, heads);
+        } else {
+            self.sightings.sight(cx!(self), peer, heads);
+        }
         self.side.with_publisher(|it| it.on_declared(cx!(self)));
     }
 
@@ -124,10 +130,13 @@ impl Engine {
     }
 
     /// Hands an answer to whichever part asked.
-    pub(super) fn on_answer(&mut self, conn: ConnId, answer: Answer) -> Handled {
-        if !answer.is_signed(self.roster.mesh()) {
-            return Err(Refusal::BadStatement);
-        }
+    pub(super) fn on_answer(&mut self, conn: ConnId, answer: Answer) {
+        // Each gateway that starts has dozens of them checked, which is too much to do under the lock.
+        let mesh = self.roster.mesh();
+        cx!(self).check(conn, move || Outcome::Answer(conn, answer.is_signed(mesh).then_some(answer)));
+    }
+
+    pub(super) fn on_signed_answer(&mut self, conn: ConnId, answer: Answer) {
         if self.follower.has_probed(answer.nonce) {
             self.follower.on_answer(cx!(self), conn, answer);
         } else if let Side::Archive { holder, challenges, .. } = &mut self.side {
@@ -139,7 +148,6 @@ impl Engine {
                 None => {}
             }
         }
-        Ok(())
     }
 
     pub(super) fn on_share(&mut self, share: Share) {

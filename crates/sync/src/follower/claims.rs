@@ -99,6 +99,15 @@ impl Claimant {
         self.hearsay.iter().map(|(&(producer, word), runs)| (word, producer, runs.as_slice()))
     }
 
+    /// The same, of one producer.
+    pub fn hearsay_of(&self, producer: MachineId) -> impl Iterator<Item = (Word, &[Run])> {
+        let least = MachineId::from_bytes([0; 32]);
+        let onwards = self.hearsay.range((producer, Word { sender: least, witness: least })..);
+        onwards
+            .take_while(move |((of, _), _)| *of == producer)
+            .map(|(&(_, word), runs)| (word, runs.as_slice()))
+    }
+
     fn add_to_list(&mut self, producer: MachineId, heard: &[Run]) -> bool {
         let known = self.list.runs(producer).to_vec();
         let runs = with_hearsay(&known, heard);
@@ -253,7 +262,12 @@ impl Claims {
     }
 
     /// Sets our own runs of a producer. Gives those that we claimed before, and how many we claim now. `None` unless we are an archive.
-    pub fn set_own(&mut self, me: MachineId, producer: MachineId, runs: Vec<Run>) -> Option<(Vec<Run>, usize)> {
+    pub fn set_own(
+        &mut self,
+        me: MachineId,
+        producer: MachineId,
+        runs: Vec<Run>,
+    ) -> Option<(Vec<Run>, usize)> {
         let set_aside = self.set_aside.as_mut().filter(|(of, _)| *of == me).map(|(_, list)| list);
         let list = self.holders.get_mut(&me).map(|holder| &mut holder.list).or(set_aside)?;
         let before = list.runs(producer).to_vec();

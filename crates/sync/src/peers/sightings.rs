@@ -73,6 +73,19 @@ impl Sightings {
         self.seen.insert(machine, sighting);
     }
 
+    /// A gateway has called on us as its witness. It calls dozens, so only the archive that it visits reports it.
+    pub fn glimpse(&mut self, cx: &Cx, machine: MachineId, heads: Heads) {
+        match self.seen.get_mut(&machine).filter(|old| old.heads == heads) {
+            Some(old) => (old.learned_at, old.age_then) = (cx.now, Duration::ZERO),
+            None if heads.len() > HEADS => {}
+            None => {
+                let sighting =
+                    Sighting { learned_at: cx.now, age_then: Duration::ZERO, heads, reported_at: None };
+                self.seen.insert(machine, sighting);
+            }
+        }
+    }
+
     pub fn on_sightings(&mut self, cx: &Cx, sightings: Vec<wire::Sighting>) {
         for wire::Sighting { machine, age_s, heads } in sightings {
             let age_then = Duration::from_secs(age_s.into());

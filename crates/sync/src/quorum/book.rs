@@ -177,6 +177,10 @@ impl Book {
         }
     }
 
+    pub(super) fn is_tangled(&self) -> bool {
+        !self.tangled.is_empty()
+    }
+
     pub(super) fn take_tangled(&mut self) -> BTreeSet<MachineId> {
         std::mem::take(&mut self.tangled)
     }

@@ -39,6 +39,7 @@ pub(super) struct CatchUp {
     to_compare: BTreeMap<MachineId, Now>,
     is_comparing: bool,
     compared_at: Now,
+    last_ended: Option<Now>,
 }
 
 enum Stage {
@@ -107,9 +108,17 @@ impl CatchUp {
         self.unheard.as_ref()
     }
 
-    /// The archive to compare books with now, if any.
-    pub fn next_comparison(&mut self, cx: &mut Cx, view: View, book: &Book) -> Option<MachineId> {
-        if self.is_comparing {
+    /// The archive to compare books with now, if any. A book that `is_untangling` differs from every other in all the parts
+    /// that it has just been sent, and would be sent them again by each.
+    pub fn next_comparison(
+        &mut self,
+        cx: &mut Cx,
+        view: View,
+        book: &Book,
+        is_untangling: impl FnOnce() -> bool,
+    ) -> Option<MachineId> {
+        let is_resting = self.last_ended.is_some_and(|at| cx.now < at + pause_for(book)) && is_untangling();
+        if self.is_comparing || is_resting {
             return None;
         }
         let is_apart = |(archive, it): (MachineId, &Claimant)| {
@@ -130,7 +139,7 @@ impl CatchUp {
     }
 
     pub fn on_compared(&mut self, cx: &mut Cx) {
-        self.is_comparing = false;
+        (self.is_comparing, self.last_ended) = (false, Some(cx.now));
         cx.wake_by(cx.now);
     }
 }

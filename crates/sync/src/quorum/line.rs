@@ -312,7 +312,8 @@ impl Line {
         let State::Answered(mut question, response) = std::mem::take(&mut self.state) else { return None };
         // A digest leaves out who signed. So these would pass for a part that honest archives name, and add nothing to our book.
         question.received.retain(|it| it.has_rightful_signers(cx.roster));
-        let news = question.received.iter().filter(|it| knowledge.is_news(cx, it)).cloned().collect();
+        let is_news = |it: &&Announcement| knowledge.is_news(cx, it) && aim.wants(&knowledge.book, it);
+        let news = question.received.iter().filter(is_news).cloned().collect();
         let nonce = question.nonce;
         self.state = State::Checking(question, response);
         Some((nonce, news))

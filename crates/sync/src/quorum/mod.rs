@@ -269,7 +269,8 @@ impl RollCalls {
         if let Some(id) = self.catch_up.next_read(cx) {
             self.begin_as(cx, (id, Caller::CatchUp), (Aim::Quorum(Purpose::Read), Scope::All), None);
         }
-        if let Some(archive) = self.catch_up.next_comparison(cx, view, &self.knowledge.book) {
+        let is_untangling = || self.links.is_untangling(&self.knowledge);
+        if let Some(archive) = self.catch_up.next_comparison(cx, view, &self.knowledge.book, is_untangling) {
             let id = CallId(cx.next_number());
             self.begin_as(
                 cx,

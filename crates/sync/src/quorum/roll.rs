@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 
+use super::announcement::Announcement;
+use super::book::Book;
 use super::{Certainty, LiveLists, Purpose, Tally};
 use crate::limits::COPIES;
 use crate::wire::Stage;
@@ -41,6 +43,15 @@ impl Aim {
             Self::Quorum(purpose) => lists.counts(purpose, theirs),
             Self::Compare(_) => true,
         }
+    }
+
+    /// Whether an announcement that the book does not cover is worth adding. One that the book outgrows is nearly always stale.
+    /// It would take three pledges to drop, and meanwhile pass to all who compare with us. No promise rests on a comparison,
+    /// and whoever fetches the shorter side of a true fork announces it again.
+    pub fn wants(self, book: &Book, announcement: &Announcement) -> bool {
+        let is_outgrown =
+            || book.of(announcement.producer()).iter().any(|it| it.outgrows(&announcement.run()));
+        matches!(self, Self::Quorum(_)) || !is_outgrown()
     }
 
     pub fn judge(self, lists: &LiveLists, tally: &Tally) -> Certainty {

@@ -341,9 +341,9 @@ impl Reports {
         let latest = known.visits().max_by_key(|visit| visit.rank(now));
         let figures = known.reported.and_then(|visit| visit.report).unwrap_or_default();
         let backlogs = latest.and_then(|visit| visit.report).into_iter().flat_map(|report| report.backlogs());
-        let listed = &runs(gateway);
-        let (waiting_objects, waiting_bytes) =
-            backlogs.map(|it| unlisted(it, listed)).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        let (waiting_objects, waiting_bytes) = backlogs
+            .map(|it| unlisted(it, &runs(gateway)))
+            .fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
         Some(GatewayReport {
             ago_s: latest.and_then(|visit| visit.age_ms(now)).map(|age_ms| age_ms / 1_000),
             alerts: self

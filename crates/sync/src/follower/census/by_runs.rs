@@ -44,7 +44,9 @@ impl Snapshot<'_> {
     /// Every object that these archives claim.
     fn claimed(&self, producer: MachineId, is_meant: impl Fn(MachineId, &Claimant) -> bool) -> Layers {
         let (mut layers, mut seen) = (Layers::default(), BTreeSet::new());
-        for (_, holder) in self.claims.claimers_of(producer).filter(|&(archive, holder)| is_meant(archive, holder)) {
+        for (_, holder) in
+            self.claims.claimers_of(producer).filter(|&(archive, holder)| is_meant(archive, holder))
+        {
             let (runs, rivals) = (holder.list.runs(producer), holder.rivals(producer));
             if seen.insert((runs, rivals)) {
                 let most = Layers::at_most(runs);

@@ -88,7 +88,13 @@ pub(crate) struct Snapshot<'a> {
 pub(crate) type Census = BTreeMap<MachineId, Tally>;
 
 /// Takes a census.
-pub(super) fn take(cx: &mut Cx, claims: &mut Claims, lost: &Lost, previews: &Previews, producers: Vec<MachineId>) -> Census {
+pub(super) fn take(
+    cx: &mut Cx,
+    claims: &mut Claims,
+    lost: &Lost,
+    previews: &Previews,
+    producers: Vec<MachineId>,
+) -> Census {
     if is_lazy(cx.role, cx.config) {
         let snapshot = Snapshot::of(cx, claims, lost);
         let tally =
@@ -348,8 +354,10 @@ impl<'a> Snapshot<'a> {
                     .is_some_and(|placed| placed.contains(&batch.first))
             })
         };
-        let covering =
-            self.claims.claimers_of(producer).filter(|&(id, holder)| holder.counts() && self.claims.covers(id, batch));
+        let covering = self
+            .claims
+            .claimers_of(producer)
+            .filter(|&(id, holder)| holder.counts() && self.claims.covers(id, batch));
         covering
             .filter(|(_, holder)| branch.is_none_or(|branch| is_on(branch, holder)))
             .map(|(id, _)| id)

@@ -145,7 +145,11 @@ impl Share {
         for producer in due {
             let stretches = stretches::of(&stretches::claimed(claims, producer), |it| cx.shares.is_full(it));
             let mut wanted = self.choose(cx, claims, producer, &stretches);
-            too_large.get(&producer).into_iter().flat_map(RangeSet::iter).for_each(|it| wanted.remove(it.clone()));
+            too_large
+                .get(&producer)
+                .into_iter()
+                .flat_map(RangeSet::iter)
+                .for_each(|it| wanted.remove(it.clone()));
             if wanted.is_empty() {
                 self.wanted.remove(&producer);
             } else if self.wanted.get(&producer) != Some(&wanted) {
@@ -167,7 +171,8 @@ impl Share {
         let is_due = |&(place, producer): &(u64, MachineId)| {
             self.reviewed_version == 0
                 || place % turns == self.reviews % turns
-                || claims.may_have_changed(producer, self.reviewed_version) && claims.claimers_of(producer).next().is_some()
+                || claims.may_have_changed(producer, self.reviewed_version)
+                    && claims.claimers_of(producer).next().is_some()
                 || self.repairs.get(&producer).is_some_and(Repair::is_pressing)
         };
         (0..).zip(producers(cx.roster)).filter(is_due).map(|(_, producer)| producer).collect()
