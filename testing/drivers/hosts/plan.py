@@ -77,11 +77,3 @@ class Plan:
         """Those of `ids` whose bytes are checked. Every host picks the same ones by itself."""
         one_in = max(1, -(-self.objects() // self.sampled))
         return [object_id for object_id in ids if int(object_id[:8], 16) % one_in == 0]
-
-    def shared_out(self, ids):
-        """The sampled objects that each analyst reads, by its name."""
-        analysts, sample = self.of("analyst"), self.sample(ids)
-        return {
-            analyst.name: [object_id for object_id in sample if int(object_id[8:16], 16) % len(analysts) == n]
-            for n, analyst in enumerate(analysts)
-        }

@@ -120,26 +120,18 @@ def never_replicated(evidence):
 
 
 def reads(evidence):
-    for analyst, share in evidence.plan.shared_out(evidence.saved.keys() & evidence.anywhere).items():
-        for id in share if analyst in evidence.surveys else ():
-            got = evidence.surveys[analyst]["plain"].get(id)
-            if got != evidence.saved[id]["plain"]:
-                yield f"{analyst} {'read other bytes for' if got else 'could not read'} {id}"
-    yield from reads_by_name(evidence)
-
-
-def reads_by_name(evidence):
     """A fault may cost a live read its answer, but may not give it a wrong one."""
-    expected, owed = {}, defaultdict(set)
+    expected, by_station = {}, defaultdict(list)
     for id, facts in evidence.saved.items():
-        expected[facts["name"]] = facts["plain"]
+        expected[id] = expected[facts["name"]] = facts["plain"]
         if id in evidence.anywhere:
-            owed[facts["gateway"]].add(facts["name"])
+            by_station[facts["gateway"]].append(id)
     for analyst in evidence.surveys.keys() & {member.name for member in evidence.plan.of("analyst")}:
-        files = evidence.surveys[analyst]["files"]
-        for name in set(files).union(*(owed[station] for station in evidence.plan.stations_read_by(analyst))):
-            if files.get(name) != expected.get(name):
-                yield f"{analyst} {'read other bytes for' if name in files else 'could not read'} {name}"
+        got = evidence.surveys[analyst]["files"] | evidence.surveys[analyst]["plain"]
+        ids = [id for station in evidence.plan.stations_read_by(analyst) for id in by_station[station]]
+        for asked in {*got, *evidence.plan.sample(ids), *(evidence.saved[id]["name"] for id in ids)}:
+            if got.get(asked) != expected.get(asked):
+                yield f"{analyst} {'read other bytes for' if got.get(asked) else 'could not read'} {asked}"
     for read in evidence.records.every("read"):
         if read["plain"] not in (None, expected.get(read["name"])):
             yield f"a live read by {read['node']} gave other bytes for {read['name']}"

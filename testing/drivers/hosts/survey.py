@@ -60,15 +60,17 @@ def held(node):
     return [line["id"] for line in node.lines("ls") if line["held"]]
 
 
-def files_of(node, station):
-    """The digest of each file that an analyst reads by the station's prefix. A read that fails gives none."""
+def read_station(plan, node, station):
+    """The digests of all its files by their names, and of a sample by their ids. A read that fails gives none."""
     with tempfile.TemporaryDirectory() as folder:
         try:
-            lines = node.lines("get", "-r", f"{station}/", "-o", folder)
+            ids = [line["id"] for line in node.lines("ls", f"{station}/")]
+            lines = node.lines("get", "-r", f"{station}/", "-o", folder) if ids else []
         except CommandFailed as error:
             print(error, file=sys.stderr)
-            return {}
-        return {line["name"]: digest(Path(folder, line["name"]).read_bytes()) for line in lines}
+            return {}, {}
+        files = {line["name"]: digest(Path(folder, line["name"]).read_bytes()) for line in lines}
+    return files, {short(id): digest_of_get(node, id) for id in plan.sample(ids)}
 
 
 def examine(plan, member, node):
@@ -81,10 +83,11 @@ def examine(plan, member, node):
     facts = dict(roster=status["roster"]["digest"], objects=status["objects"]["digest"])
     facts |= dict(alerts=[alert["code"] for alert in status["alerts"]], disk_bytes=usage.disk_bytes(node))
     if member.role == "analyst":
-        share = plan.shared_out(line["id"] for line in node.lines("ls"))[member.name]
-        stations = side_by_side(lambda it: files_of(node, it), plan.stations_read_by(member.name), READS_AT_ONCE)
-        files = {name: plain for station in stations for name, plain in station.items()}
-        return dict(facts, plain=digests(share, [], READS_AT_ONCE), files=files)
+        stations, files, plain = plan.stations_read_by(member.name), {}, {}
+        for by_name, by_id in side_by_side(lambda it: read_station(plan, node, it), stations, READS_AT_ONCE):
+            files |= by_name
+            plain |= by_id
+        return dict(facts, plain=plain, files=files)
     ids = held(node)
     sealed = digests(plan.sample(ids), ["--raw"], os.cpu_count()) if member.role == "archive" else {}
     return dict(facts, held=list(map(short, ids)), sealed=sealed)

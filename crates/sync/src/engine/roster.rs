@@ -115,7 +115,7 @@ impl Engine {
         let peer = open.peer;
         let is_witness_call = open.role == Some(Role::Gateway)
             && matches!(&self.side, Side::Archive { holder, .. } if !holder.was_visited_on(conn));
-        if is_witness_call {
+        if is_witness_call && !cx!(self).is_small_mesh() {
             self.sightings.glimpse(cx!(self), peer, heads);
         } else {
             self.sightings.sight(cx!(self), peer, heads);

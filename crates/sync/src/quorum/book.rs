@@ -177,10 +177,6 @@ impl Book {
         }
     }
 
-    pub(super) fn is_tangled(&self) -> bool {
-        !self.tangled.is_empty()
-    }
-
     pub(super) fn take_tangled(&mut self) -> BTreeSet<MachineId> {
         std::mem::take(&mut self.tangled)
     }

@@ -29,6 +29,10 @@ fn pause_for(book: &Book) -> Duration {
     COMPARE_IF_APART.saturating_mul(saturating_u32(book.bytes() / BYTES_PER_PAUSE)).min(COMPARE_EVERY)
 }
 
+fn first_rest(book: &Book) -> Duration {
+    pause_for(book) / 16
+}
+
 #[derive(Default)]
 pub(super) struct CatchUp {
     stage: Stage,
@@ -39,7 +43,9 @@ pub(super) struct CatchUp {
     to_compare: BTreeMap<MachineId, Now>,
     is_comparing: bool,
     compared_at: Now,
-    last_ended: Option<Now>,
+    /// The pause after the last comparison, and when it ends.
+    rest: Duration,
+    rested_at: Now,
 }
 
 enum Stage {
@@ -66,6 +72,9 @@ impl CatchUp {
     pub fn on_new_archive(&mut self, cx: &Cx, book: &Book, archive: MachineId) {
         let has_most = 2 * cx.conns.archive_count() > cx.roster.archives().len();
         self.to_compare.entry(archive).or_insert(if has_most { cx.now + pause_for(book) } else { cx.now });
+        if !has_most {
+            (self.rest, self.rested_at) = (Duration::ZERO, self.rested_at.min(cx.now + first_rest(book)));
+        }
         self.hurry();
     }
 
@@ -108,17 +117,9 @@ impl CatchUp {
         self.unheard.as_ref()
     }
 
-    /// The archive to compare books with now, if any. A book that `is_untangling` differs from every other in all the parts
-    /// that it has just been sent, and would be sent them again by each.
-    pub fn next_comparison(
-        &mut self,
-        cx: &mut Cx,
-        view: View,
-        book: &Book,
-        is_untangling: impl FnOnce() -> bool,
-    ) -> Option<MachineId> {
-        let is_resting = self.last_ended.is_some_and(|at| cx.now < at + pause_for(book)) && is_untangling();
-        if self.is_comparing || is_resting {
+    /// The archive to compare books with now, if any.
+    pub fn next_comparison(&mut self, cx: &mut Cx, view: View, book: &Book) -> Option<MachineId> {
+        if self.is_comparing || cx.now < self.rested_at {
             return None;
         }
         let is_apart = |(archive, it): (MachineId, &Claimant)| {
@@ -138,8 +139,12 @@ impl CatchUp {
         Some(archive)
     }
 
-    pub fn on_compared(&mut self, cx: &mut Cx) {
-        (self.is_comparing, self.last_ended) = (false, Some(cx.now));
+    /// A large book that has just caught up differs from every other until its old announcements are dropped, and each
+    /// would send nearly all of its own again. So comparisons that follow each other have ever longer rests between them.
+    pub fn on_compared(&mut self, cx: &mut Cx, book: &Book) {
+        let longest = if self.to_compare.is_empty() { Duration::ZERO } else { pause_for(book) };
+        self.rest = (2 * self.rest).max(first_rest(book)).min(longest);
+        (self.is_comparing, self.rested_at) = (false, cx.now + self.rest);
         cx.wake_by(cx.now);
     }
 }

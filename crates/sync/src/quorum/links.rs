@@ -67,12 +67,6 @@ impl Links {
         }
     }
 
-    /// Whether the book has old announcements that are likely to be dropped in a moment.
-    pub fn is_untangling(&self, knowledge: &Knowledge) -> bool {
-        let is_untried = |&(_, pause): &(Now, Duration)| pause == FIRST_PAUSE;
-        knowledge.book.is_tangled() || !self.open.is_empty() || self.due.values().any(is_untried)
-    }
-
     pub fn on_pledged(
         &mut self,
         cx: &Cx,

@@ -269,8 +269,7 @@ impl RollCalls {
         if let Some(id) = self.catch_up.next_read(cx) {
             self.begin_as(cx, (id, Caller::CatchUp), (Aim::Quorum(Purpose::Read), Scope::All), None);
         }
-        let is_untangling = || self.links.is_untangling(&self.knowledge);
-        if let Some(archive) = self.catch_up.next_comparison(cx, view, &self.knowledge.book, is_untangling) {
+        if let Some(archive) = self.catch_up.next_comparison(cx, view, &self.knowledge.book) {
             let id = CallId(cx.next_number());
             self.begin_as(
                 cx,
@@ -295,7 +294,7 @@ impl RollCalls {
         self.calls.remove(&id);
         match caller {
             Caller::CatchUp => self.catch_up.on_read(cx, &self.knowledge, id, roll),
-            Caller::Comparison => self.catch_up.on_compared(cx),
+            Caller::Comparison => self.catch_up.on_compared(cx, &self.knowledge.book),
             Caller::Check => self.confirmations.on_called(cx, view, &mut self.pledging, id, &roll),
             _ => cx.tell(News::Called(caller, id, roll)),
         }
