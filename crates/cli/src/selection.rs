@@ -68,6 +68,10 @@ impl Selection {
         Self { pattern: prefix.to_owned(), glob: None, period, wrong_clocks: 0, arrived: Default::default() }
     }
 
+    pub fn since(&self) -> Option<u64> {
+        self.period.since
+    }
+
     /// Whether it is more than a prefix.
     pub fn needs_names(&self) -> bool {
         self.glob.is_some() || !self.period.is_all_time()
@@ -185,11 +189,11 @@ impl Selection {
         if file.is_folder_marker() || !self.has_arrived(file.file.unwrap_or(file.id)) {
             return Ok(false);
         }
-        let is_too_old = self.is_too_old(file.time_ns);
-        let is_doubtful = is_time_doubtful(file.time_ns)
-            || is_too_old
-                && (reader.has_clock_gone_back(file).await?
-                    || !self.once_recent(reader, &file.name).await?.is_empty());
+        let is_doubtful = match self.period.since {
+            _ if is_time_doubtful(file.time_ns) => true,
+            Some(since) if file.time_ns < since => reader.has_clock_gone_back(file, since).await?,
+            _ => false,
+        };
         Ok(self.has_dated(&file.name, file.time_ns, is_doubtful))
     }
 

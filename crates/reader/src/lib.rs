@@ -55,6 +55,7 @@ mod open;
 mod opener;
 mod overlap;
 mod own;
+mod period;
 mod pins;
 mod pipeline;
 mod ranges;

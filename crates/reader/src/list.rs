@@ -2,10 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 
 use blindmesh_roster::StationName;
-use blindmesh_seal::{BatchRef, MachineId, ObjectId, name_before_aside};
+use blindmesh_seal::{BatchRef, MachineId, ObjectId};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +13,7 @@ use crate::evidence::Evidence;
 use crate::layout::Lookup;
 use crate::naming::{Files, Names, Reach};
 use crate::overlap::{Finding, Overlap};
+use crate::period::labelled;
 use crate::resolve::{Resolved, Which, resolve};
 use crate::visibility::Visibility;
 use crate::whole::{contest_over, producers_under};
@@ -67,6 +67,8 @@ pub struct Browse {
     pub after: Option<String>,
     /// At most this many files and folders together.
     pub limit: usize,
+    /// Only the names that may have been written since then, by any of their versions or under a wrong clock.
+    pub since_ns: Option<u64>,
 }
 
 /// One name in a listing.
@@ -145,41 +147,6 @@ impl Reader {
         .await
     }
 
-    /// The files that have had, under this name, a time that is possible and no earlier than this. `None` stands for
-    /// all that did not grow.
-    pub async fn files_dated_since(&self, name: &str, since_ns: u64) -> Result<BTreeSet<Option<ObjectId>>> {
-        let name = name.to_owned();
-        self.at(&name)
-            .query(move |snapshot, visibility| {
-                let mut files = BTreeSet::new();
-                snapshot.versions(&name, |it| {
-                    let time_ns = it.details.time_ns;
-                    if since_ns <= time_ns && !crate::is_time_doubtful(time_ns) && visibility.shows(&it) {
-                        files.insert(it.file_id());
-                    }
-                    Ok(true)
-                })?;
-                Ok(files)
-            })
-            .await
-    }
-
-    /// Whether a file's time is before that of the object before it under its name, whose own may be right.
-    pub async fn has_clock_gone_back(&self, file: &Stat) -> Result<bool> {
-        let (name, id, time_ns) = (labelled(file), file.id, file.time_ns);
-        self.at(&name)
-            .query(move |snapshot, _| {
-                let (mut is_passed, mut earlier_ns) = (false, None);
-                snapshot.versions(&name, |other| {
-                    earlier_ns = Some(other.details.time_ns).filter(|_| is_passed);
-                    is_passed |= other.key.id == id;
-                    Ok(earlier_ns.is_none())
-                })?;
-                Ok(earlier_ns.is_some_and(|earlier| time_ns < earlier && !crate::is_time_doubtful(earlier)))
-            })
-            .await
-    }
-
     /// The first full name with this prefix that sorts after `after`, even one whose versions are all hidden.
     pub async fn next_name(&self, prefix: &str, after: Option<&str>) -> Result<Option<String>> {
         let from = after.map(just_after).unwrap_or_default().max(prefix.to_owned());
@@ -230,11 +197,9 @@ impl Reader {
             }
             let (reader, within) =
                 (self.at(&station), std::cmp::max_by_key(request.prefix.clone(), station, String::len));
-            let view = reader.view().cloned();
-            let shows = Arc::new(move |name: &str| view.as_ref().is_none_or(|view| view.shows(name)));
             let request = Browse { limit, after: after.clone(), ..request.clone() };
             let Page { files, folders, next } =
-                request.list_among(Among { within, shows }, known.clone(), &reader).await?;
+                request.list_within(within, known.clone(), &reader).await?;
             limit -= folders.len() + files.iter().filter(|it| it.answer.value.is_some()).count();
             after = after.max(files.last().map(|it| it.name.clone())).max(folders.last().cloned());
             page.files.extend(files);
@@ -322,31 +287,24 @@ impl Reader {
     }
 }
 
-/// The names that a page is taken from, of all that were asked for.
-#[derive(Clone)]
-pub(crate) struct Among {
-    /// It starts with the request's prefix.
-    pub within: String,
-    pub shows: Arc<dyn Fn(&str) -> bool + Send + Sync>,
-}
-
 impl Browse {
     /// The page, without the files that are only the start of another.
     pub(crate) async fn list(self, known: Doubts, evidence: &impl Evidence) -> Result<Page> {
-        let all = Among { within: self.prefix.clone(), shows: Arc::new(|_| true) };
-        self.list_among(all, known, evidence).await
+        let all = self.prefix.clone();
+        self.list_within(all, known, evidence).await
     }
 
-    pub(crate) async fn list_among(
+    /// The same, of only the names that have a longer prefix.
+    async fn list_within(
         mut self,
-        among: Among,
+        within: String,
         known: Doubts,
         evidence: &impl Evidence,
     ) -> Result<Page> {
         loop {
-            let (request, known, among) = (self.clone(), known.clone(), among.clone());
+            let (request, known, within) = (self.clone(), known.clone(), within.clone());
             let query = evidence.query(move |snapshot, visibility| {
-                request.answer(&among, &known, Files { snapshot, visibility })
+                request.answer(&within, &known, Files { snapshot, visibility })
             });
             let (mut page, overlaps) = query.await?;
             let (mut findings, files_before) = (BTreeMap::new(), page.files.len());
@@ -372,13 +330,13 @@ impl Browse {
     }
 
     /// Seeks from name to name, so the cost follows the page, and not the versions or the folders' sizes.
-    fn answer(&self, among: &Among, known: &Doubts, files: Files) -> Result<(Page, Vec<Overlap>)> {
-        let (mut names, mut overlaps) = (Names::new(files, &among.within), Vec::new());
+    fn answer(&self, within: &str, known: &Doubts, files: Files) -> Result<(Page, Vec<Overlap>)> {
+        let (mut names, mut overlaps) = (Names::new(files, within), Vec::new());
         let (mut page, mut last, mut shown) = (Page::default(), self.after.clone().unwrap_or_default(), 0);
-        let mut from = self.after.as_deref().map(just_after).unwrap_or_default().max(among.within.clone());
+        let mut from = self.after.as_deref().map(just_after).unwrap_or_default().max(within.to_owned());
         while let Some(name) = names.first(&from)? {
             from = just_after(&name);
-            if !(among.shows)(&name) {
+            if let Some(since_ns) = self.since_ns && !files.may_be_since(&name, since_ns)? {
                 continue;
             }
             let folder = self.folder_of(&name);
@@ -426,11 +384,6 @@ impl Browse {
         let at = name[self.prefix.len()..].find(delimiter)?;
         Some(&name[..self.prefix.len() + at + delimiter.len()])
     }
-}
-
-/// The name under which a file's parts were saved, which differs if it is aside.
-fn labelled(file: &Stat) -> String {
-    name_before_aside(&file.name).map_or_else(|| file.name.clone(), |(name, _)| name)
 }
 
 /// The first string that sorts after this one.

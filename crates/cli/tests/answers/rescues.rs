@@ -78,6 +78,22 @@ fn a_second_folder_excuses_neither_a_lost_roster_nor_a_folder_that_is_no_archive
 }
 
 #[test]
+fn a_folder_with_no_roster_is_read_by_anothers() -> Result<()> {
+    let fleet = mesh()?;
+    fleet["gateway-0"].put_replicated("level", b"1.42")?;
+    stop_archives(&fleet);
+    for path in files_under(fleet["archive-0"].dir()) {
+        if path.file_name().unwrap().to_string_lossy().starts_with("roster") {
+            fs::remove_file(path)?;
+        }
+    }
+    fs::remove_dir_all(fleet["archive-1"].data_dir().join("segments"))?;
+    let (code, files, said) = rescue_with_second(&fleet)?;
+    assert!(code == UNHEALTHY && files["level"] == "1.42" && said.contains("holds no roster"), "{code}: {said}");
+    Ok(())
+}
+
+#[test]
 fn a_copy_that_rests_on_a_retracted_object_is_written_only_if_that_is_asked_for() -> Result<()> {
     let fleet = mesh()?;
     let text = String::from_iter(noise_bytes(1, 400_000).iter().map(|byte| char::from(32 + byte % 64)));

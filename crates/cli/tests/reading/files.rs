@@ -27,7 +27,7 @@ pub async fn read(reader: &Reader, name: &str, range: Option<Range<u64>>) -> Res
 /// Every file and folder, fetched `limit` at a time.
 async fn browse(reader: &Reader, prefix: &str, delimiter: Option<&str>, limit: usize) -> Result<Vec<String>> {
     let mut request =
-        Browse { prefix: prefix.into(), delimiter: delimiter.map(Into::into), after: None, limit };
+        Browse { prefix: prefix.into(), delimiter: delimiter.map(Into::into), limit, ..Browse::default() };
     let mut entries = Vec::new();
     reader.check(prefix).await?;
     loop {

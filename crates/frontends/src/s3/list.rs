@@ -141,7 +141,7 @@ impl Bucket {
         }
         // Only a slash is sure to lie in a name where it does in its key, and the order may differ too.
         let delimiter = request.delimiter.clone().filter(|delimiter| delimiter == "/");
-        let all = Browse { prefix: request.prefix.clone(), delimiter, after: None, limit: usize::MAX };
+        let all = Browse { prefix: request.prefix.clone(), delimiter, limit: usize::MAX, ..Browse::default() };
         let (mut keyed, mut after) = (KeyedPage::new(&request, &prefix, &own), None);
         loop {
             let mut page = browse(Browse { after, ..all.clone() }).await.map_err(to_s3)?.tell(warnings);
@@ -204,6 +204,7 @@ pub(super) fn browse_request(
         delimiter: delimiter.filter(given).map(str::to_owned),
         after: after.filter(given).map(name_of),
         limit,
+        since_ns: None,
     }
 }
 

@@ -36,18 +36,23 @@ pub fn roster_in(folder: &Folder, recovery: &RecoveryKey) -> Result<Roster> {
 
 /// Lists what archives' folders have under `prefix`, with no node. The catalog is kept under `scratch`.
 ///
-/// The function says why some of what had moved to a bucket has been left out so far, if any has.
+/// The errors are of the folders that have no roster, which are read by the others'. The function says why some of what had moved to a bucket has been left out so far, if any has.
 pub fn salvage(
     (first, others): (&Folder, &[Folder]),
     prefix: &str,
     recovery: RecoveryKey,
     scratch: &Path,
     including: super::Including,
-) -> Result<(Salvage, impl Fn() -> Option<String> + use<>)> {
-    let mut roster = roster_in(first, &recovery)?;
-    for other in others {
-        roster.absorb(&roster_in(other, &recovery)?)?;
+) -> Result<(Salvage, Vec<Error>, impl Fn() -> Option<String> + use<>)> {
+    let (mut merged, mut without_roster) = (None::<Roster>, Vec::new());
+    for archive in std::iter::once(first).chain(others) {
+        match (roster_in(archive, &recovery), &mut merged) {
+            (Ok(roster), Some(merged)) => _ = merged.absorb(&roster)?,
+            (Ok(roster), None) => merged = Some(roster),
+            (Err(error), _) => without_roster.push(error),
+        }
     }
+    let Some(roster) = merged else { return Err(without_roster.swap_remove(0)) };
     fs::create_dir_all(scratch).map_err(Error::at(scratch))?;
     let (mut folders, mut buckets) = (Vec::new(), Vec::new());
     for archive in std::iter::once(first).chain(others) {
@@ -56,7 +61,7 @@ pub fn salvage(
         buckets.push(bucket);
     }
     let salvage = Salvage::open(&folders, prefix, roster, recovery, scratch, including)?;
-    Ok((salvage, move || buckets.iter().find_map(|bucket| bucket.why_skipped())))
+    Ok((salvage, without_roster, move || buckets.iter().find_map(|bucket| bucket.why_skipped())))
 }
 
 /// Makes an empty folder an admin analyst, on the recovery key's authority. Any roster of the mesh

@@ -5,7 +5,7 @@
 //! none of this ever enters. Where a shortcut is in doubt, the station is listed whole instead.
 //!
 //! - `source` and `remote` fetch batches and sheets, and `outline` finds where a log's chains lie.
-//! - `station` reads a station's `log`s backwards, until `needs` says that the rest cannot matter. `holes` says what they lack.
+//! - `station` reads a station's `log`s backwards, until `needs` says that the rest cannot matter. `holes` says what they lack, and `times` where their clock went back.
 //! - `view` chooses the stations that are read so, and `unfold` reads the parts that a sheet has left out.
 
 mod holes;
@@ -15,6 +15,7 @@ mod outline;
 mod remote;
 mod source;
 mod station;
+mod times;
 mod unfold;
 mod view;
 

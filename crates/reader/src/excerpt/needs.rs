@@ -10,13 +10,14 @@ use blindmesh_seal::{Displaces, EraId, MachineId, ObjectId, name_before_aside};
 use rangemap::RangeSet;
 
 use super::log::{LIFE_POSITIONS, Log, Unread};
+use super::times::Times;
 use crate::catalog::{Object, displacement};
 use crate::layout::Layout;
 use crate::library::Line;
 use crate::naming::{Files, Reach};
 use crate::resolve::{Which, resolve};
 use crate::versions::Follow;
-use crate::{Doubt, Doubts, Flaw, Result, is_time_doubtful};
+use crate::{Doubt, Doubts, Flaw, Result};
 
 /// What a read wants of one station. Names are full ones.
 #[derive(Clone, Debug)]
@@ -30,12 +31,19 @@ pub enum Want {
     Listing { prefix: String, since_ns: Option<u64> },
 }
 
+impl Want {
+    pub(super) fn since_ns(&self) -> Option<u64> {
+        if let Self::Listing { since_ns, .. } = self { *since_ns } else { None }
+    }
+}
+
 /// What is known of a station, beside the rows in the excerpt.
 pub(super) struct Knowledge {
     pub logs: BTreeMap<MachineId, Log>,
     pub unread: Vec<Unread>,
     /// How far each era is known to reach.
     pub eras: BTreeMap<(MachineId, EraId), Line>,
+    pub times: Times,
     /// What its logs lack.
     pub holes: Doubts,
     pub has_deltas: bool,
@@ -49,8 +57,6 @@ pub(super) struct Needs {
     pub are_all_needed: bool,
     /// About how many more positions a file that is still short will take.
     pub positions: u64,
-    /// The names that a listing since some time may show. The excerpt may be wrong about any other.
-    pub shown: Option<BTreeSet<String>>,
     /// Whether a version or a base has not been found, and may be among the parts that sheets leave out.
     pub may_be_folded: bool,
 }
@@ -112,28 +118,31 @@ impl Knowledge {
         // A file that is aside has its key after a `~`, and no label has that.
         let start = own(prefix).split('~').next().unwrap_or_default();
         let stretches = self.those(|unread| {
-            unread.sheet().is_none_or(|it| it.summary.has_prefix(start) && it.summary.may_be_since(since_ns))
+            let Some(sheet) = unread.sheet() else { return true };
+            let has_prefix = sheet.summary.has_prefix(start);
+            let Some(since_ns) = since_ns else { return has_prefix };
+            // A file may have been moved under the prefix after its clock went back.
+            has_prefix && sheet.summary.may_be_since(since_ns) || self.times.may_be_crossed(unread.producer, sheet)
         });
         let mut needs = Needs { stretches, are_all_needed: true, ..Needs::default() };
         if !needs.stretches.is_empty() || self.unread.is_empty() && !self.has_deltas {
             return Ok(needs);
         }
         needs.are_all_needed = false;
-        let (mut shown, mut names) = (BTreeSet::new(), files.names(prefix, None)?);
+        let mut names = files.names(prefix, None)?;
         while let Some(last) = names.last().cloned() {
             for name in names {
-                if since_ns.map_or(Ok(true), |since_ns| may_be_since(&name, since_ns, files))? {
+                if since_ns.map_or(Ok(true), |since_ns| files.may_be_since(&name, since_ns))? {
                     self.add(
                         &self.grounds((&name, Which::Latest), None, Reach::Station, files)?,
                         files,
                         &mut needs,
                     )?;
-                    shown.extend(since_ns.map(|_| name));
                 }
             }
             names = files.names(prefix, Some(&last))?;
         }
-        Ok(Needs { shown: since_ns.map(|_| shown), ..needs })
+        Ok(needs)
     }
 
     fn those(&self, is_needed: impl Fn(&Unread) -> bool) -> BTreeSet<usize> {
@@ -317,22 +326,6 @@ impl Grounds {
             Ok(true)
         })
     }
-}
-
-/// Whether a name has an object that is recent enough, or whose clock cannot have been right.
-fn may_be_since(name: &str, since_ns: u64, files: Files) -> Result<bool> {
-    let mut is_found = false;
-    if let Some(end) = files.aside(name)? {
-        return Ok(since_ns <= end.details.time_ns || is_time_doubtful(end.details.time_ns));
-    }
-    let mut later_ns = u64::MAX;
-    files.snapshot.versions(name, |it| {
-        let time_ns = it.details.time_ns;
-        let went_back = std::mem::replace(&mut later_ns, time_ns) < time_ns;
-        is_found = it.key.is_named() && (since_ns <= time_ns || went_back || is_time_doubtful(time_ns));
-        Ok(!is_found)
-    })?;
-    Ok(is_found)
 }
 
 /// The names under which a file that is listed so may have been saved.

@@ -12,6 +12,7 @@ use super::holes::holes_of;
 use super::log::{Log, Reading, SHIFTED, Unread};
 use super::needs::{Knowledge, Needs, Want};
 use super::source::{NoShortcut, Source, Tried};
+use super::times::Times;
 use crate::Doubts;
 use crate::library::{Folded, Root};
 use crate::naming::Files;
@@ -41,8 +42,6 @@ pub(crate) struct Pace {
 /// What a station's part of an excerpt is good for.
 pub(crate) struct Excerpted {
     pub holes: Doubts,
-    /// See [`Needs::shown`].
-    pub shown: Option<BTreeSet<String>>,
     pub positions_read: u64,
 }
 
@@ -86,9 +85,12 @@ pub(crate) async fn excerpt_station(
         let chosen = take_latest(&mut known.unread, &needs.stretches, most);
         let positions = positions.min(MOST_POSITIONS);
         positions_read += chosen.iter().map(|it| of_batches(it, positions)).sum::<u64>();
-        let producers = Vec::from_iter(chosen.iter().map(|it| it.producer));
+        let origins = Vec::from_iter(chosen.iter().map(|it| (it.producer, it.sheet().is_some())));
         let reads = chosen.into_iter().map(|it| known.logs[&it.producer].read(source, it, positions));
-        for (producer, reading) in producers.into_iter().zip(try_join_all(Vec::from_iter(reads)).await?) {
+        for ((producer, is_covered), reading) in origins.into_iter().zip(try_join_all(Vec::from_iter(reads)).await?) {
+            if want.since_ns().is_some() {
+                reading.arrivals.iter().for_each(|batch| known.times.take_in(batch, is_covered));
+            }
             station.take_in(producer, reading, &mut known).await?;
         }
         station.unfold_loose_joints().await?;
@@ -97,7 +99,7 @@ pub(crate) async fn excerpt_station(
             return Err(NoShortcut::Unproved("no sheet has an object that is needed"));
         }
         if needs.stretches.is_empty() {
-            return Ok(Excerpted { holes: known.holes, shown: needs.shown, positions_read });
+            return Ok(Excerpted { holes: known.holes, positions_read });
         }
         step = step.saturating_mul(2);
     }
@@ -123,7 +125,8 @@ fn take_latest(unread: &mut Vec<Unread>, needed: &BTreeSet<usize>, most_sheets: 
 impl Station<'_> {
     async fn outline(&mut self, producers: &[Producer]) -> Tried<Knowledge> {
         let (logs, unread, eras) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
-        let mut known = Knowledge { logs, unread, eras, holes: Doubts::default(), has_deltas: false };
+        let times = Times::new(self.source.roster(), producers);
+        let mut known = Knowledge { logs, unread, eras, times, holes: Doubts::default(), has_deltas: false };
         for Producer { id, runs, root } in producers {
             if root.iter().flat_map(Root::pointers).any(|it| it.summary.may_be_shifted) {
                 return Err(SHIFTED);

@@ -40,8 +40,7 @@ pub(crate) struct View {
     pub remote: Arc<Remote>,
     /// Whose sheets it has.
     pub librarian: Option<MachineId>,
-    /// Its stations. If only some of one's names may be shown, it has those.
-    stations: BTreeMap<String, Option<BTreeSet<String>>>,
+    stations: BTreeSet<String>,
 }
 
 /// A station that is worth an excerpt.
@@ -94,7 +93,7 @@ impl Reader {
     pub(crate) fn at(&self, name: &str) -> Self {
         let station = name.split('/').next().unwrap_or_default();
         Self {
-            is_in_view: self.view.as_ref().is_some_and(|view| view.stations.contains_key(station)),
+            is_in_view: self.view.as_ref().is_some_and(|view| view.stations.contains(station)),
             ..self.clone()
         }
     }
@@ -159,7 +158,7 @@ impl Reader {
         } else {
             None
         });
-        let (excerpt, mut stations) = (Arc::new(excerpt.await?), BTreeMap::new());
+        let (excerpt, mut stations) = (Arc::new(excerpt.await?), BTreeSet::new());
         let take = |candidate: Candidate| {
             let (reader, remote, excerpt, library) =
                 (self.clone(), remote.clone(), excerpt.clone(), library.clone());
@@ -173,8 +172,8 @@ impl Reader {
         let mut taken = stream::iter(candidates).map(take).buffer_unordered(STATIONS_AT_ONCE).boxed();
         while let Some((name, ids, outcome)) = taken.next().await {
             match outcome {
-                Ok(Excerpted { holes: its_holes, shown, .. }) => {
-                    stations.insert(name.as_str().to_owned(), shown);
+                Ok(Excerpted { holes: its_holes, .. }) => {
+                    stations.insert(name.as_str().to_owned());
                     excerpted.extend(ids);
                     holes.extend(its_holes);
                 }
@@ -214,14 +213,6 @@ impl Reader {
             *self.parts.walked.lock().entry(name).or_default() += taken.positions_read;
         }
         Ok(taken)
-    }
-}
-
-impl View {
-    /// Whether a listing may show this name of one of its stations.
-    pub fn shows(&self, name: &str) -> bool {
-        let shown = self.stations.get(name.split('/').next().unwrap_or_default()).and_then(Option::as_ref);
-        shown.is_none_or(|shown| shown.contains(name))
     }
 }
 

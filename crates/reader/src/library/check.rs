@@ -2,6 +2,7 @@
 
 use blindmesh_seal::MachineId;
 
+use super::clocks::NewLeaves;
 use super::manifest::unplaced_among;
 use super::{Leaf, Pointer, Root};
 use crate::excerpt::{NoShortcut, Source, Tried, take_first};
@@ -23,7 +24,7 @@ impl Check<'_> {
             match skipped.checked_sub(pointer.run.end - pointer.run.start) {
                 Some(rest) => skipped = rest,
                 None if pointer.height > 0 => pointers = pointer.children(self.source).await?,
-                None => return self.leaf(&pointer, None).await,
+                None => return self.leaf(&pointer, None).await.map(drop),
             }
         }
         Ok(())
@@ -33,6 +34,11 @@ impl Check<'_> {
     pub async fn all_beyond(&self, checked: Option<&Root>) -> Tried<()> {
         let checked =
             checked.filter(|it| it.searched == self.root.searched && it.found.is_subset(&self.root.found));
+        let checked = checked.filter(|it| match (&it.crossed, &self.root.crossed) {
+            (Some(then), Some(now)) => then.is_subset(now),
+            (_, now) => now.is_none(),
+        });
+        let mut new = NewLeaves::default();
         let mut passed = Vec::from_iter(checked.into_iter().flat_map(Root::pointers).cloned());
         let mut pointers = Vec::from_iter(self.root.pointers().cloned());
         while let Some(pointer) = pointers.pop() {
@@ -54,17 +60,22 @@ impl Check<'_> {
                 (it.height, it.run.start, it.run.base) == (0, pointer.run.start, pointer.run.base)
                     && it.run.end < pointer.run.end
             };
-            match self.leaf(&pointer, passed.iter().find(is_its_start)).await {
+            new.add(&match self.leaf(&pointer, passed.iter().find(is_its_start)).await {
                 // That was the start of the other side of a fork.
                 Err(NoShortcut::Unproved(_)) => self.leaf(&pointer, None).await?,
                 outcome => outcome?,
-            }
+            });
         }
-        Ok(())
+        let Some(noted) = &self.root.crossed else { return Ok(()) };
+        if new.crossings(self.source, self.producer, self.root).await?.is_subset(noted) {
+            Ok(())
+        } else {
+            Err(NoShortcut::FalseSheet("it does not say where the station's clock went back"))
+        }
     }
 
     /// Makes the leaf again from its batches, or from those that follow a shorter one which has passed.
-    async fn leaf(&self, pointer: &Pointer, shorter: Option<&Pointer>) -> Tried<()> {
+    async fn leaf(&self, pointer: &Pointer, shorter: Option<&Pointer>) -> Tried<Leaf> {
         let Self { source, producer, root } = *self;
         let (theirs, mut honest, mut rest) =
             (pointer.leaf(source, producer).await?, Leaf::default(), pointer.run);
@@ -80,7 +91,7 @@ impl Check<'_> {
             honest.extend(batches);
         }
         if theirs.says_all_of(&honest) {
-            Ok(())
+            Ok(honest)
         } else {
             Err(NoShortcut::FalseSheet("it does not match the station's batches"))
         }

@@ -1,10 +1,13 @@
 //! Bringing one producer's manifest up to date.
 
+use std::collections::BTreeSet;
+
 use blindmesh_roster::Roster;
 use blindmesh_seal::{MachineId, Mark, ObjectId};
 use blindmesh_store::Run;
 use futures_util::future::{BoxFuture, try_join_all};
 
+use super::clocks::NewLeaves;
 use super::sheets::{Shelf, encode};
 use super::{Address, Leaf, Pointer, Root, Summary};
 use crate::excerpt::{Labelled, OpenBatch, Outline, Source, Tried, goes_on_from, take_first};
@@ -59,8 +62,9 @@ impl Manifest<'_> {
     /// The root that also covers these runs, and whether the round ended before it had covered them all.
     pub async fn extend(&self, root: Option<Root>, runs: &[Run]) -> Tried<(Root, bool)> {
         let roster = self.source.roster();
-        let afresh = || Root { searched: roster.unplaced_retractions().clone(), ..Root::default() };
-        let mut root = root.filter(|root| root.knows_retractions(roster)).unwrap_or_else(afresh);
+        let afresh = || Root { searched: roster.unplaced_retractions().clone(), crossed: Some(BTreeSet::new()), ..Root::default() };
+        let can_go_on = |root: &Root| root.knows_retractions(roster) && root.crossed.is_some();
+        let (mut root, mut new) = (root.filter(can_go_on).unwrap_or_else(afresh), NewLeaves::default());
         let outline = Outline::knowing(self.source, self.producer, root.runs(), root.twins.clone());
         let Outline { mut stretches, twins, .. } = outline.with(runs).await?;
         stretches.sort_by_key(|it| it.run);
@@ -69,7 +73,7 @@ impl Manifest<'_> {
             let before =
                 root.shelves.iter().position(|it| it.run().is_some_and(|it| goes_on_from(&run, &it)));
             let shelf = before.map_or_else(Shelf::default, |index| root.shelves.swap_remove(index));
-            let shelf = self.fill(shelf, &mut run, &mut left, &mut root).await?;
+            let shelf = self.fill(shelf, &mut run, &mut left, &mut root, &mut new).await?;
             root.shelves.extend(shelf.run().map(|_| shelf));
             is_cut_short |= run.start < run.end;
         }
@@ -78,11 +82,13 @@ impl Manifest<'_> {
             root.twins = twins;
         }
         root.shelves = self.join(root.shelves).await?;
+        let crossed = new.crossings(self.source, self.producer, &root).await?;
+        root.crossed.get_or_insert_default().extend(crossed);
         Ok((root, is_cut_short))
     }
 
     /// Moves batches from the start of a run to the end of a shelf, for as many positions as are `left`.
-    async fn fill(&self, mut shelf: Shelf, run: &mut Run, left: &mut u64, root: &mut Root) -> Tried<Shelf> {
+    async fn fill(&self, mut shelf: Shelf, run: &mut Run, left: &mut u64, root: &mut Root, new: &mut NewLeaves) -> Tried<Shelf> {
         if *left == 0 {
             return Ok(shelf);
         }
@@ -104,6 +110,7 @@ impl Manifest<'_> {
                 let is_bulky =
                     leaf.bytes() >= self.sizes.leaf_bytes && leaf.batches().count() >= LEAST_BATCHES;
                 if positions >= self.sizes.leaf_positions || is_bulky {
+                    new.add(&leaf);
                     full.push(self.publish_leaf(std::mem::take(&mut leaf), run_start, 0));
                 }
             }
@@ -111,6 +118,7 @@ impl Manifest<'_> {
                 closed.extend(try_join_all(std::mem::take(&mut full)).await?);
             }
         }
+        new.add(&leaf);
         let is_any_open = leaf.run().is_some();
         full.extend(is_any_open.then(|| self.publish_leaf(leaf, run_start, QUIET_POSITIONS)));
         closed.extend(try_join_all(full).await?);

@@ -5,10 +5,11 @@
 //! every manifest. These are all ordinary objects in the librarian's own log, which archives hold and cannot read.
 //!
 //! - `leaf`, `summary`, `sheets` and `repack` are what is stored, and `directory` finds it.
-//! - `manifest` writes one producer's, and `rounds` those of all.
+//! - `manifest` writes one producer's, and `rounds` those of all. `clocks` finds where its times are out of order.
 //! - `check` compares a manifest with its batches, and `trust` remembers who has failed that.
 
 mod check;
+mod clocks;
 mod directory;
 mod leaf;
 mod manifest;
@@ -19,6 +20,7 @@ mod summary;
 mod trust;
 
 pub(crate) use check::Check;
+pub(crate) use clocks::Uncompared;
 pub(crate) use directory::Library;
 pub(crate) use leaf::{Folded, Leaf};
 pub(crate) use manifest::{Manifest, Press, Sizes};

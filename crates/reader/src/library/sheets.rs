@@ -60,6 +60,8 @@ pub(crate) struct Root {
     #[n(2)] pub searched: BTreeSet<RecordId>,
     /// Where their objects were found.
     #[n(3)] pub found: BTreeSet<u64>,
+    /// Where each leaf starts that has an object which [crosses](super::clocks) another. `None` if nobody has looked.
+    #[n(4)] pub crossed: Option<BTreeSet<u64>>,
 }
 
 /// Where each producer's root is.

@@ -6,7 +6,7 @@ use blindmesh_seal::{Batch, Dot, EraId};
 use minicbor::{Decode, Encode};
 
 use crate::excerpt::OpenBatch;
-use crate::versions::EARLIEST_TIME;
+use crate::versions::{EARLIEST_TIME, is_time_doubtful};
 
 /// A station's names mostly fall into a few folders, each in order of date.
 const MOST_RANGES: usize = 8;
@@ -29,6 +29,8 @@ pub(crate) struct Summary {
     #[n(5)] pub may_be_shifted: bool,
     /// Set if one disk saved it all, in one era and under lives.
     #[n(6)] pub line: Option<Line>,
+    /// The earliest time at which anything was written, if its librarian noted that.
+    #[n(7)] pub earliest_ns: Option<u64>,
 }
 
 /// What one disk had saved in one era, up to some object.
@@ -66,12 +68,14 @@ impl Summary {
                 last_era: open.batch.era().map(|era| era.id),
                 may_be_shifted: open.batch.era().is_some_and(|era| era.may_be_shifted()),
                 line: Line::up_to(&open.batch),
+                earliest_ns: Some(u64::MAX),
             };
             for label in open.objects().map(|it| it.label) {
                 let time_ns = label.written_ns.unwrap_or(label.time_ns);
                 let went_back = times.insert(&label.name, time_ns).is_some_and(|before| time_ns < before);
                 summary.has_wrong_clock |= went_back || u128::from(time_ns) < EARLIEST_TIME.as_nanos();
                 summary.latest_ns = summary.latest_ns.max(time_ns);
+                summary.earliest_ns = summary.earliest_ns.min(Some(time_ns));
                 summary.names.push((label.name.clone(), label.name.clone()));
             }
             summary
@@ -96,6 +100,7 @@ impl Summary {
             names,
             files: files.map(|sets| sets.into_iter().flatten().copied().collect()),
             latest_ns: parts.iter().map(|it| it.latest_ns).max().unwrap_or(0),
+            earliest_ns: parts.iter().map(|it| it.earliest_ns).min().unwrap_or(Some(u64::MAX)),
             has_wrong_clock: parts.iter().any(|it| it.has_wrong_clock),
             last_era: parts.iter().filter_map(|it| it.last_era).max(),
             may_be_shifted: parts.iter().any(|it| it.may_be_shifted),
@@ -130,6 +135,7 @@ impl Summary {
         exact.names.iter().all(has_range)
             && self.files.as_ref().is_none_or(has_files)
             && self.latest_ns >= exact.latest_ns
+            && self.earliest_ns <= exact.earliest_ns
             && self.has_wrong_clock >= exact.has_wrong_clock
             && self.last_era >= exact.last_era
             && self.may_be_shifted >= exact.may_be_shifted
@@ -153,8 +159,12 @@ impl Summary {
     }
 
     /// What was saved under a wrong clock could be of any date.
-    pub fn may_be_since(&self, since_ns: Option<u64>) -> bool {
-        self.has_wrong_clock || since_ns.is_none_or(|since_ns| since_ns <= self.latest_ns)
+    pub fn may_be_since(&self, since_ns: u64) -> bool {
+        self.has_wrong_clock || since_ns <= self.latest_ns || is_time_doubtful(self.latest_ns)
+    }
+
+    pub fn may_be_before(&self, time_ns: u64) -> bool {
+        self.earliest_ns.unwrap_or(0) < time_ns
     }
 }
 

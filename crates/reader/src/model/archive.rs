@@ -22,7 +22,7 @@ use crate::excerpt::{
 use crate::labels::Digest;
 use crate::layout::{Layout, Lookup};
 use crate::library::{Address, Check, Manifest, Press, Root, Sizes};
-use crate::list::Among;
+use crate::naming::Files;
 use crate::resolve::{Resolved, Which, resolve};
 use crate::whole::{Fate, Log, all_holes, doubts_about};
 use crate::{Browse, Doubts, Entry, Result, Shortcuts, Want};
@@ -114,9 +114,8 @@ impl Archive {
     }
 
     async fn try_to_give(&self, want: &Want, shortcuts: Shortcuts) -> Tried<Given> {
-        let (excerpt, holes, shown) = if shortcuts == Shortcuts::None {
-            let (excerpt, holes) = self.whole.get_or_try_init(|| self.list_all()).await?.clone();
-            (excerpt, holes, None)
+        let (excerpt, holes) = if shortcuts == Shortcuts::None {
+            self.whole.get_or_try_init(|| self.list_all()).await?.clone()
         } else {
             let excerpt = Arc::new(Excerpt::new(self.roster.clone())?);
             let root = self
@@ -132,7 +131,7 @@ impl Archive {
                 Pace { first_step: 1, budget: u64::MAX / 2 },
             )
             .await?;
-            (excerpt, taken.holes, taken.shown)
+            (excerpt, taken.holes)
         };
         let ids = Vec::from_iter(self.bytes.keys().copied());
         let lacks = excerpt.query(move |snapshot, _| {
@@ -144,8 +143,7 @@ impl Archive {
             Want::File { name, .. } => reading.read(name, Which::Latest, holes, &mut given).await?,
             Want::Version { name, id } => reading.read(name, Which::Version(id), holes, &mut given).await?,
             Want::Listing { prefix, since_ns } => {
-                let shows = Arc::new(move |name: &str| shown.as_ref().is_none_or(|it| it.contains(name)));
-                reading.list(Among { within: prefix, shows }, since_ns, holes, &mut given).await?;
+                reading.list(prefix, since_ns, holes, &mut given).await?;
             }
         }
         Ok(given)
@@ -218,19 +216,22 @@ impl Reading<'_> {
 
     async fn list(
         &self,
-        among: Among,
+        prefix: String,
         since_ns: Option<u64>,
         holes: Doubts,
         given: &mut Given,
     ) -> Result<()> {
-        let request = Browse { prefix: among.within.clone(), limit: usize::MAX, ..Browse::default() };
+        let request = Browse { prefix, since_ns, limit: usize::MAX, ..Browse::default() };
         given.warn_of(&holes);
-        for Entry { name, answer } in request.list_among(among, Doubts::default(), self).await?.files {
-            if since_ns.is_none_or(|since_ns| answer.value.as_ref().is_some_and(|it| since_ns <= it.time_ns))
-            {
-                given.files.push(format!("{name} {:?}", answer.value.map(|it| (it.id, it.size, it.time_ns))));
-                given.warn_of(&answer.doubts);
-            }
+        for Entry { name, answer } in request.list(Doubts::default(), self).await?.files {
+            let went_back = match since_ns.zip(answer.value.clone()).filter(|(since_ns, it)| it.time_ns < *since_ns) {
+                Some((since_ns, file)) => {
+                    self.query(move |snapshot, visibility| Files { snapshot, visibility }.has_clock_gone_back(&file, since_ns)).await?
+                }
+                None => false,
+            };
+            given.files.push(format!("{name} {:?}", answer.value.map(|it| (it.id, it.size, it.time_ns, went_back))));
+            given.warn_of(&answer.doubts);
         }
         Ok(())
     }

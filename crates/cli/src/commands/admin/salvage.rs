@@ -60,7 +60,7 @@ impl Read {
         let including = Including { suspect: self.suspect, retracted: self.retracted };
         let folders = Vec::from_iter(self.from.iter().map(Folder::new));
         let archives = folders.split_first().expect("--from is required");
-        let (salvage, why_skipped) =
+        let (salvage, without_roster, why_skipped) =
             admin::salvage(archives, &self.prefix, recovery, &self.output, including)?;
         drop(spinner);
 
@@ -114,8 +114,11 @@ impl Read {
                 printable(why)
             ))?;
         }
+        for error in &without_roster {
+            remark(format!("{error}. Its data was read by the other folders' roster, which may lack a removal or a retraction."))?;
+        }
         doubts.iter().try_for_each(remark)?;
-        let is_short = doubts.any_lack() || why_skipped.is_some() || has_rot;
+        let is_short = doubts.any_lack() || why_skipped.is_some() || has_rot || !without_roster.is_empty();
         // A missing folder lists as an empty one, and only an archive is meant to have everything.
         let is_others = folders.iter().any(|folder| folder.role().is_ok_and(|role| role != Role::Archive));
         if failed == 0 && !is_short && (is_others || salvage.is_empty()) {

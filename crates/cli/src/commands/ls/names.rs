@@ -48,7 +48,7 @@ pub async fn list(
 ) -> Result<()> {
     for prefix in selection.prefixes(reader) {
         let delimiter = delimiter.map(str::to_owned);
-        let request = Browse { prefix, delimiter, after: None, limit: PAGE_FILES };
+        let request = Browse { prefix, delimiter, after: None, limit: PAGE_FILES, since_ns: selection.since() };
         let browse = |after| reader.browse_knowing(Browse { after, ..request.clone() }, losses.clone());
         let mut found = Some(browse(None).await);
         while let Some(answer) = found {

@@ -73,7 +73,7 @@ impl Sender<'_> {
         reader.demand().accept(doubts.of_the_mesh())?;
         let (mut names, mut spoilers) = (Vec::new(), Doubts::default());
         for prefix in selection.prefixes(&reader) {
-            let mut request = Some(Browse { prefix, limit: PAGE_FILES, ..Browse::default() });
+            let mut request = Some(Browse { prefix, limit: PAGE_FILES, since_ns: selection.since(), ..Browse::default() });
             while let Some(asked) = request {
                 let page = reader.browse(asked.clone()).await?.tell(self.output);
                 for entry in

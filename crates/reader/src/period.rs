@@ -1,0 +1,102 @@
+//! Which names bear on a listing of what was written since some time.
+//!
+//! Every laptop goes by this one rule, whether it has the whole catalog or an excerpt. A name that fails it has no line in
+//! the listing however its doubts are resolved, so the listing says nothing of it.
+
+use std::collections::BTreeSet;
+
+use blindmesh_seal::{ObjectId, name_before_aside};
+
+use crate::catalog::Object;
+use crate::layout::Lookup;
+use crate::naming::Files;
+use crate::{Reader, Result, Stat, is_time_doubtful};
+
+impl Reader {
+    /// The files of this name that have had a time which is possible and no earlier than this. `None` stands for all that
+    /// did not grow.
+    pub async fn files_dated_since(&self, name: &str, since_ns: u64) -> Result<BTreeSet<Option<ObjectId>>> {
+        let name = name.to_owned();
+        self.at(&name)
+            .query(move |snapshot, visibility| Files { snapshot, visibility }.dated_since(&name, since_ns))
+            .await
+    }
+
+    /// Whether a file that is dated before some time may have been written since, because its clock has gone back.
+    pub async fn has_clock_gone_back(&self, file: &Stat, since_ns: u64) -> Result<bool> {
+        let file = file.clone();
+        self.at(&file.name)
+            .query(move |snapshot, visibility| Files { snapshot, visibility }.has_clock_gone_back(&file, since_ns))
+            .await
+    }
+}
+
+impl Files<'_> {
+    /// Whether anything that a name could read as is recent enough, or has a time that cannot be believed.
+    pub fn may_be_since(self, name: &str, since_ns: u64) -> Result<bool> {
+        let may_be_recent = |it: &Object| since_ns <= it.details.time_ns || is_time_doubtful(it.details.time_ns);
+        let (mut is_found, mut later_ns) = (false, u64::MAX);
+        self.snapshot.versions(name, |it| {
+            let went_back = std::mem::replace(&mut later_ns, it.details.time_ns) < it.details.time_ns;
+            is_found = it.key.is_named() && (went_back || may_be_recent(&it));
+            Ok(!is_found)
+        })?;
+        if let Some(end) = self.aside(name)? {
+            is_found |= may_be_recent(&end);
+            self.snapshot.versions_below(&end.key.name, end.key.rank, end.ordinal(), |before| {
+                is_found |= end.details.time_ns < before.details.time_ns;
+                Ok(false)
+            })?;
+        }
+        Ok(is_found || self.moved_here_since(name, since_ns)?.is_some())
+    }
+
+    /// See [`Reader::has_clock_gone_back`]. Either the object before it under its name has a later time, or it was once recent.
+    pub fn has_clock_gone_back(self, file: &Stat, since_ns: u64) -> Result<bool> {
+        let (mut is_passed, mut earlier_ns) = (false, None);
+        self.snapshot.versions(&labelled(file), |other| {
+            earlier_ns = Some(other.details.time_ns).filter(|_| is_passed);
+            is_passed |= other.key.id == file.id;
+            Ok(earlier_ns.is_none())
+        })?;
+        let follows_a_later = earlier_ns.is_some_and(|it| file.time_ns < it && !is_time_doubtful(it));
+        Ok(follows_a_later || !self.dated_since(&file.name, since_ns)?.is_empty())
+    }
+
+    fn dated_since(self, name: &str, since_ns: u64) -> Result<BTreeSet<Option<ObjectId>>> {
+        let mut files = BTreeSet::from_iter(self.moved_here_since(name, since_ns)?.map(Some));
+        self.snapshot.versions(name, |it| {
+            files.extend(self.is_recent(&it, since_ns).then(|| it.file_id()));
+            Ok(true)
+        })?;
+        Ok(files)
+    }
+
+    /// The file that came to this name last, by a move or by going aside, if it had a recent part before that.
+    fn moved_here_since(self, name: &str, since_ns: u64) -> Result<Option<ObjectId>> {
+        let mut end = self.aside(name)?;
+        self.snapshot.versions(name, |last| {
+            end.get_or_insert(last);
+            Ok(false)
+        })?;
+        let Some((key, end)) = end.and_then(|end| Some((end.key_of_file()?, end))) else { return Ok(None) };
+        let mut is_found = false;
+        if self.snapshot.spans_of(key)?.iter().any(|span| span.name != name) {
+            self.snapshot.parts_backwards(&end, |part| {
+                is_found = part.key.name != name && self.is_recent(&part, since_ns);
+                !is_found
+            })?;
+        }
+        Ok(end.file_id().filter(|_| is_found))
+    }
+
+    fn is_recent(self, object: &Object, since_ns: u64) -> bool {
+        let time_ns = object.details.time_ns;
+        since_ns <= time_ns && !is_time_doubtful(time_ns) && self.visibility.shows(object)
+    }
+}
+
+/// The name under which a file's parts were saved, which differs if it is aside.
+pub(crate) fn labelled(file: &Stat) -> String {
+    name_before_aside(&file.name).map_or_else(|| file.name.clone(), |(name, _)| name)
+}
