@@ -84,7 +84,7 @@ pub use catalog::fuzz;
 pub use conflict::Conflict;
 pub use error::{Error, Hint, Result};
 pub use excerpt::{Shortcuts, Want};
-pub use feed::{Arrived, Bookmark, Feed, Joint};
+pub use feed::{Arrived, Bookmark, Feed, Joint, SavedAgain};
 pub use file::{Contents, File, Stat, Target};
 pub use flaw::Flaw;
 pub use host::{Host, KeyStore, Logs, Member, Network, Store};

@@ -422,3 +422,71 @@ fn a_log_that_a_backup_has_displaced_is_sent_though_the_backup_has_missed_many_c
     assert_eq!(mesh["analyst-0"].get("gateway-0/unsent")?, b"1.42");
     Ok(())
 }
+
+/// A gateway that lost the last version of `level`, and whose thief then signed that the lost position was never used.
+/// It comes with a time between the two.
+fn mesh_whose_thief_denies_a_loss() -> anyhow::Result<(Fleet, String)> {
+    use blindmesh_seal::{Account, MachineKey, Signer};
+    use blindmesh_store::{Bodies, FsDisk, IndexLocation, Options, Store};
+
+    let mut mesh = mesh()?;
+    let colleague = mesh.add(Role::Analyst);
+    mesh.admit(&mesh["analyst-0"], &[colleague], true)?;
+    mesh["analyst-0"].sync()?;
+    let (gateway, archive) = (&mesh["gateway-0"], &mesh["archive-0"]);
+    gateway.put_replicated("level", b"older")?;
+    gateway.stop();
+    gateway.put("level", b"lost")?;
+    fs::remove_file(outbox_log(gateway))?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    let theft = humantime::format_rfc3339_nanos(std::time::SystemTime::now()).to_string();
+
+    archive.stop();
+    let id = blindmesh_node::Folder::new(archive.dir()).profile()?.mesh.unwrap();
+    let batches = blindmesh_lab::disks::parcels(archive.dir(), id)?.into_iter().map(|it| it.batch);
+    let honest = batches.filter(|it| it.account().is_some()).max_by_key(|it| it.first()).unwrap();
+    let key = MachineKey::from_seed(fs::read(gateway.dir().join("identity/machine.key"))?[..].try_into()?);
+    let denial = Account { unused: honest.account().unwrap().lost.clone(), ..Account::default() };
+    let (thief, outbox_start) = (Signer::new(key, id), honest.outbox_start().unwrap() - blindmesh_seal::LOSS_LOG);
+    let options = Options { index: IndexLocation::File(archive.data_dir().join("index.db")), ..Options::default() };
+    let mut store = Store::open(std::sync::Arc::new(FsDisk::new(archive.data_dir())), id, options)?;
+    // So many push the true account out of those that a reader looks at.
+    let mut last = honest;
+    for _ in 0..64 {
+        last = denial.sign(&thief, outbox_start, Some(&last));
+        store.put(&last, Bodies::Small(last.check_bodies(Default::default())?))?;
+    }
+    store.commit()?;
+    drop(store);
+    archive.start()?;
+    for other in ["archive-1", "archive-2"] {
+        let parcels = || blindmesh_lab::disks::parcels(mesh[other].dir(), id).unwrap_or_default();
+        wait_until("the thief's account", || Ok(parcels().iter().any(|it| it.batch.id() == last.id())))?;
+    }
+    // Until the gateway is removed, its key is believed.
+    wait_until("the denial to be read", || Ok(exit_code(&mesh["analyst-0"], &["get", "gateway-0/level"])? == 0))?;
+    Ok((mesh, theft))
+}
+
+#[test]
+fn a_removal_with_a_cut_off_lets_no_thief_take_back_a_loss() -> anyhow::Result<()> {
+    let (mesh, theft) = mesh_whose_thief_denies_a_loss()?;
+    mesh["analyst-0"].remove("gateway-0", &["--trust-before", &theft])?;
+    assert_eq!(exit_code(&mesh["analyst-0"], &["get", "gateway-0/level"])?, UNHEALTHY);
+    Ok(())
+}
+
+#[test]
+fn nor_does_vouching_up_to_a_cut_off() -> anyhow::Result<()> {
+    let (mesh, theft) = mesh_whose_thief_denies_a_loss()?;
+    let (admin, colleague) = (&mesh["analyst-0"], &mesh["analyst-1"]);
+    // It has been away since before the theft, and so trusts nothing of the thief's.
+    fs::write(colleague.dir().join("config.toml"), format!("proxy = {:?}", OFFLINE[1]))?;
+    colleague.remove("gateway-0", &[])?;
+    fs::remove_file(colleague.dir().join("config.toml"))?;
+    attempt(colleague, &["sync"])?;
+    attempt(admin, &["sync"])?;
+    assert_eq!(exit_code(admin, &["vouch", "gateway-0", "--trust-before", &theft])?, 0);
+    assert_eq!(exit_code(admin, &["get", "gateway-0/level"])?, UNHEALTHY);
+    Ok(())
+}

@@ -122,3 +122,20 @@ fn a_log_whose_clock_went_back_is_counted_however_many_rows_have_followed() -> R
     }
     Ok(())
 }
+
+#[test]
+fn a_log_whose_clock_went_back_is_counted_after_it_has_been_moved() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    let mut rows = String::new();
+    for day in [30, 0, 1] {
+        rows += &format!("{day}\n");
+        write_dated(&station.logger.join("level.csv"), &rows, JUNE + DAY * day)?;
+        station.wait_to_read("level.csv", &rows)?;
+    }
+    fs::rename(station.logger.join("level.csv"), station.logger.join("done.csv"))?;
+    station.wait_to_read("done.csv", &rows)?;
+    let listing = attempt(station.analyst(), &["ls", "--names", "--since=2020-06-15"])?;
+    assert!(String::from_utf8_lossy(&listing.stderr).contains("Left out 1 file"), "{listing:?}");
+    Ok(())
+}

@@ -13,12 +13,12 @@ use crate::*;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// A command that goes on until it is dropped.
-struct Running(Child, Receiver<String>);
+pub struct Running(Child, Receiver<String>);
 
 impl Running {
-    fn start(mut command: Command) -> Result<Self> {
+    pub fn start(mut command: Command) -> Result<Self> {
         let (mut child, (sender, lines)) =
-            (command.stdout(Stdio::piped()).stderr(Stdio::inherit()).spawn()?, mpsc::channel());
+            (command.stdout(Stdio::piped()).spawn()?, mpsc::channel());
         let output = BufReader::new(child.stdout.take().unwrap());
         thread::spawn(move || {
             output.lines().map_while(|line| line.ok()).try_for_each(|line| sender.send(line))
@@ -30,7 +30,7 @@ impl Running {
         Ok(serde_json::from_str(&self.1.recv_timeout(PATIENCE)?)?)
     }
 
-    fn expect_rows(&self, rows: &[&str]) -> Result {
+    pub fn expect_rows(&self, rows: &[&str]) -> Result {
         for row in rows {
             assert_eq!(self.next()?["row"], *row);
         }

@@ -31,7 +31,7 @@ impl Desk for Tampering {
 }
 
 /// A second admin, which is a librarian.
-fn new_librarian(fleet: &mut Fleet) -> Result<Arc<Node>> {
+pub fn new_librarian(fleet: &mut Fleet) -> Result<Arc<Node>> {
     let librarian = fleet.add(Role::Analyst);
     fleet.admit(&fleet["analyst-0"], std::slice::from_ref(&librarian), true)?;
     run(&fleet["analyst-0"], &["librarian", "appoint", librarian.name()])?;

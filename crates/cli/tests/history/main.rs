@@ -1,5 +1,7 @@
 //! Reading a long history, against meshes of real processes.
 
+mod cards;
+mod clocks;
 mod following;
 mod librarians;
 mod skipping;

@@ -64,8 +64,12 @@ impl Admin {
         }
         let announced = self.hear_of(&[machine]).await;
         // Even a run that is trusted already is signed for, since that may rest on another admin's word.
-        let mut trusted =
-            vec![Trust { machine, tips: self.tips(machine, cutoff, &[], &announced).await?.into() }];
+        let mut tips = self.tips(machine, cutoff, &[], &announced).await?;
+        // Readers doubt an account that is named only if its machine was removed with a cut-off, and a thief may have signed any.
+        if *cutoff != Cutoff::Everything && roster.narrowest_cutoff(machine).is_none() {
+            tips.retain(|tip| tip.start < blindmesh_seal::LOSS_LOG);
+        }
+        let mut trusted = vec![Trust { machine, tips: tips.into() }];
         self.hear_from(&Vec::from_iter(roster.archives().map(|archive| archive.id)), timeout).await;
         self.add_landmarks(&mut trusted).await;
         self.sign(roster, |roster, signer| roster.vouch(signer, trusted)).await?;

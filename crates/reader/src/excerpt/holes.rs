@@ -20,6 +20,13 @@ struct Sampled {
     has_missed_a_capsule: Mutex<bool>,
 }
 
+/// What the log lacks that has these runs, of objects and of losses.
+pub(crate) async fn holes_among(source: &dyn Source, producer: MachineId, runs: &[Run]) -> Tried<Vec<Doubt>> {
+    let (of_losses, of_objects): (Vec<_>, Vec<_>) = runs.iter().partition(|run| run.is_of_losses());
+    let (log, _) = super::log::Log::outline(source, producer, &of_objects, None).await?;
+    holes_of(source, &log, &of_losses).await
+}
+
 /// `of_losses` are its runs of losses, as the archives gave them.
 pub(super) async fn holes_of(
     source: &dyn Source,

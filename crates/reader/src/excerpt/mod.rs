@@ -26,6 +26,7 @@ use blindmesh_roster::Roster;
 use blindmesh_seal::{BatchId, ObjectId};
 use parking_lot::{Mutex, RwLock};
 
+pub(crate) use self::holes::holes_among;
 pub(crate) use self::log::trusted_runs;
 pub use self::needs::Want;
 pub(crate) use self::outline::{Outline, goes_on_from, joined};

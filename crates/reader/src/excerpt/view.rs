@@ -116,7 +116,9 @@ impl Reader {
             let of_it =
                 [Some(name.as_str()), None].into_iter().filter_map(|it| by_station.get(&it)).flatten();
             let mut wanted = Vec::from_iter(of_it.filter_map(|want| want.of_station(&name)));
-            if wanted.len() > 1 || ids.iter().any(|&id| self.parts.logs.mirrors(id)) {
+            // Only the runs that are listed here show which files are later than what the archives have lost.
+            let must_be_listed = |&id: &MachineId| self.parts.logs.mirrors(id) || !self.parts.checker.vanished(id).is_empty();
+            if wanted.len() > 1 || ids.iter().any(must_be_listed) {
                 continue;
             }
             let producers = Vec::from_iter(ids.into_iter().map(|id| Producer {

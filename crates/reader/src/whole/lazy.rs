@@ -39,6 +39,11 @@ impl Checker {
         Doubts::from_iter(Doubt::of_roll(&self.store.roster(), roll, || self.network.list_trouble()))
     }
 
+    /// The objects that this node has seen the archives lose, and of which no run may be left to tell.
+    pub fn vanished(&self, producer: MachineId) -> Vec<Doubt> {
+        self.losses.vanished(producer)
+    }
+
     /// A producer's runs that are announced, that two archives claim, or that are listed here.
     pub fn runs_of(&self, roll: &Roll, producer: MachineId) -> Vec<Run> {
         let announced = roll.announced.get(&producer).into_iter().flatten().map(|it| it.run);

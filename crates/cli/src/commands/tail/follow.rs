@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::mem;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use blindmesh_node::{Arrived, Bookmark, Feed, Joint, ObjectId, ReadError, Reader, StationName};
+use blindmesh_node::{Arrived, Bookmark, Doubts, Feed, Joint, ObjectId, ReadError, Reader, SavedAgain, StationName};
 use futures_util::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
 
@@ -33,6 +34,10 @@ struct Follower {
     bookmarks: BTreeMap<String, Bookmark>,
     /// How each file's last line began, where that had no ending.
     ends: HashMap<Joint, Vec<u8>>,
+    /// Those of the ends at which a part may begin that repeats earlier rows.
+    repeating: HashSet<Joint>,
+    /// What each station was last said to lack.
+    losses: BTreeMap<StationName, Doubts>,
     /// The last rows that were sent at the start, which may be news too.
     sent: HashMap<ObjectId, Range<u64>>,
     /// The stations that have failed since the last roll call.
@@ -43,12 +48,29 @@ struct Follower {
     retry_at: Instant,
 }
 
+/// What one look at a station has found.
+enum Found {
+    /// The objects that match, and the warnings about them.
+    News(Vec<Arrived>, SavedAgain, Vec<String>),
+    /// With what the station lacks, if that may have changed.
+    NoNews(Option<Doubts>),
+}
+
+/// An object whose rows are to be sent.
+struct Due<'a> {
+    station: &'a StationName,
+    object: Arrived,
+    saved_again: Arc<SavedAgain>,
+}
+
 pub async fn follow(tail: &Tail, reader: &Reader, Caller { input, output, .. }: &mut Caller) -> Result<()> {
-    let (bookmarks, ends, sent, failed, said) = Default::default();
+    let (bookmarks, ends, repeating, losses, sent, failed, said) = Default::default();
     let mut follower = Follower {
         selection: Selection::new(&tail.pattern, tail.period)?,
         bookmarks,
         ends,
+        repeating,
+        losses,
         sent,
         failed,
         said,
@@ -151,32 +173,28 @@ impl Follower {
         for station in stations {
             let (mut bookmark, this) =
                 (self.bookmarks.get(station.as_str()).cloned().unwrap_or_default(), &*self);
-            asked.push(async move {
-                let news = if is_retry {
-                    Ok(feed.owed(&mut bookmark).await)
-                } else {
-                    feed.news(station, &mut bookmark).await
-                };
-                match news {
-                    Ok(Some(news)) => (Ok(Some(this.followed(feed, news).await)), bookmark),
-                    other => (other.map(|_| None), bookmark),
-                }
-            });
+            asked.push(async move { (this.look(feed, station, &mut bookmark, is_retry).await, bookmark) });
         }
         let (mut objects, mut moved) = (Vec::new(), BTreeMap::new());
         for (station, (news, bookmark)) in stations.iter().zip(futures_util::future::join_all(asked).await) {
             match news {
-                Ok(Some((news, warnings))) => {
-                    objects.extend(news.into_iter().map(|it| (station, it)));
+                Ok(Found::News(news, saved_again, warnings)) => {
+                    let saved_again = Arc::new(saved_again);
+                    objects.extend(news.into_iter().map(|object| Due { station, object, saved_again: saved_again.clone() }));
                     moved.insert(station, bookmark);
                     self.warn(warnings.join("\n"), output).await?;
                 }
-                Ok(None) => _ = self.bookmarks.insert(station.as_str().to_owned(), bookmark),
+                Ok(Found::NoNews(losses)) => {
+                    self.bookmarks.insert(station.as_str().to_owned(), bookmark);
+                    if let Some(losses) = losses {
+                        self.warn_of_losses(station, losses, output).await?;
+                    }
+                }
                 Err(error) => self.fail(station, &error, output).await?,
             }
         }
         for (index, error) in self.send_rows(feed, &objects, output).await? {
-            let (station, object) = &objects[index];
+            let Due { station, object, .. } = &objects[index];
             match error {
                 // Waiting would not mend these.
                 ReadError::Garbage(_) | ReadError::BadDelta(_) | ReadError::Hidden(_) => {
@@ -196,6 +214,21 @@ impl Follower {
             output.message(&Reply::Bookmark(place)).await?;
         }
         Ok(!moved.is_empty())
+    }
+
+    async fn look(&self, feed: &Feed, station: &StationName, bookmark: &mut Bookmark, is_retry: bool) -> Result<Found, ReadError> {
+        let news = if is_retry { feed.owed(bookmark).await } else { feed.news(station, bookmark).await? };
+        let (objects, mut warnings) = match news {
+            Some(news) => self.followed(feed, news).await,
+            None if is_retry => return Ok(Found::NoNews(None)),
+            None => return Ok(Found::NoNews(feed.losses(station, bookmark).await?)),
+        };
+        let coming: HashSet<_> = objects.iter().filter(|it| it.size > 0).filter_map(|it| Some(it.joints()?.1)).collect();
+        let is_a_last_end = |joint: &Joint| self.ends.contains_key(joint) && !self.repeating.contains(joint);
+        let only_adds = |it: &Arrived| it.joints().is_some_and(|(start, _)| coming.contains(&start) || is_a_last_end(&start));
+        let saved_again = feed.saved_again((station, bookmark), &objects, |it| !only_adds(it), |name| self.selection.has_name(name)).await?;
+        warnings.extend(saved_again.doubts.iter().map(ToString::to_string));
+        Ok(Found::News(objects, saved_again, warnings))
     }
 
     /// Those of the news that match, and any warnings. A file that has been moved to a name that matches brings its earlier rows.
@@ -229,14 +262,15 @@ impl Follower {
     async fn send_rows(
         &mut self,
         feed: &Feed,
-        objects: &[(&StationName, Arrived)],
+        objects: &[Due<'_>],
         output: &mut Output,
     ) -> Result<Vec<(usize, ReadError)>> {
         if self.ends.len() > MOST_ENDS {
             self.ends.clear();
+            self.repeating.clear();
         }
         let (mut coming, mut starts) = (HashSet::new(), Vec::new());
-        for (_, object) in objects {
+        for Due { object, .. } in objects {
             let is_known = object
                 .joints()
                 .is_none_or(|(start, _)| self.ends.contains_key(&start) || coming.contains(&start));
@@ -245,9 +279,9 @@ impl Follower {
         }
         let mut starts = stream::iter(starts).buffered(OBJECTS_AT_ONCE);
         let mut unread = Vec::new();
-        for (index, (_, object)) in objects.iter().enumerate() {
+        for (index, due) in objects.iter().enumerate() {
             let start = starts.next().await.expect("each object has one");
-            if let Err(error) = self.send_rows_of(feed, object, start, output).await {
+            if let Err(error) = self.send_rows_of(feed, due, start, output).await {
                 unread.push((index, error.downcast()?));
             }
         }
@@ -257,7 +291,7 @@ impl Follower {
     async fn send_rows_of(
         &mut self,
         feed: &Feed,
-        object: &Arrived,
+        Due { object, saved_again, .. }: &Due<'_>,
         start: Result<Vec<u8>, ReadError>,
         output: &mut Output,
     ) -> Result<()> {
@@ -270,28 +304,35 @@ impl Follower {
             }
             let (offset, unended) = (object.offset + read - bytes.len() as u64, start_of_unended(&bytes));
             let is_all = read == object.size && object.size > 0 && !object.is_cut_short();
-            for row in rows_in(
-                &object.name,
-                object.file,
-                offset,
-                &bytes[..if is_all { bytes.len() } else { unended }],
-            ) {
-                if !self
-                    .sent
-                    .get(&row.file)
-                    .is_some_and(|sent| sent.start <= row.offset && object.offset + object.size <= sent.end)
-                {
+            let text = &bytes[..if is_all { bytes.len() } else { unended }];
+            let mut rows = rows_in(&object.name, object.file, offset, text).peekable();
+            while let Some(row) = rows.next() {
+                let end = rows.peek().map_or(offset + text.len() as u64, |next| next.offset);
+                let was_among_the_last = self.sent.get(&row.file).is_some_and(|sent| sent.start <= row.offset && object.offset + object.size <= sent.end);
+                if !was_among_the_last && !saved_again.has(object, row.offset..end) {
                     output.message(&Reply::Row(row)).await?;
                 }
             }
+            drop(rows);
             bytes.drain(..unended);
             if read == object.size {
                 self.ends.extend(object.joints().map(|(_, end)| (end, bytes.to_vec())));
+                if let Some((start, end)) = object.joints() {
+                    // Only a copy of its card would go on from its start a second time.
+                    self.repeating.extend((start != end).then_some(start));
+                    self.repeating.extend(saved_again.may_go_on(object).then_some(end));
+                }
                 return Ok(());
             }
             let next = object.size.min(read + CHUNK_BYTES);
             bytes.extend(feed.read(object, mem::replace(&mut read, next)..next).await?);
         }
+    }
+
+    /// Says each loss once.
+    async fn warn_of_losses(&mut self, station: &StationName, losses: Doubts, output: &mut Output) -> Result<()> {
+        let said = self.losses.insert(station.clone(), losses.clone()).unwrap_or_default();
+        output.warn(&losses.only(|loss| !said.iter().any(|it| it == loss)).to_string()).await
     }
 
     /// Its bookmark stays where it was.

@@ -2,6 +2,11 @@
 //!
 //! A follower's *bookmark* has the runs that it has been through. Whatever is not on those is news, so a backlog that
 //! comes late is, and so is the other side of a fork.
+//!
+//! `losses` says what a station's logs lack, and `saved_again` finds the news that only repeats earlier rows.
+
+mod losses;
+mod saved_again;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -17,6 +22,7 @@ use blindmesh_store::Run;
 use bytes::Bytes;
 use futures_util::FutureExt;
 
+pub use self::saved_again::SavedAgain;
 use crate::excerpt::{
     Labelled, NoShortcut, OpenBatch, Outline, Placed, Remote, Source, Tried, batches_at, joined, parts_back,
     stations_of, take_first, trusted_runs,
@@ -52,6 +58,8 @@ pub struct Bookmark {
     owed: BTreeSet<(BatchRef, ObjectId)>,
     /// The archives' runs when there was last no more news, and those of their tips that are only twins'. These only save work.
     settled: BTreeMap<MachineId, (Vec<Run>, Vec<BatchId>)>,
+    /// What was last gone by in looking for losses. That too only saves work.
+    searched: losses::Searched,
 }
 
 /// An object that has reached the archives: a whole file, or some more of one.
@@ -80,8 +88,9 @@ impl Reader {
     /// Asks the archives what the stations have that may hold names under this prefix.
     pub async fn feed(&self, prefix: &str) -> Result<(Feed, Doubts)> {
         let (remote, producers) = self.hear_all_under(prefix).await?;
-        let (stations, doubts) =
+        let (mut stations, doubts) =
             (stations_of(remote.roster(), &producers), self.parts.checker.doubts_of(&remote.roll));
+        stations.values_mut().for_each(|gateways| gateways.sort_by_key(|&it| remote.roster().station_of(it).place));
         Ok((Feed { reader: self.clone(), remote, stations }, doubts))
     }
 
@@ -302,12 +311,18 @@ impl Feed {
         producer: MachineId,
         runs: &[Run],
     ) -> Tried<Outline<'a>> {
-        let mut held = self.remote.held_runs_of(producer);
-        held.retain(|run| !run.is_of_losses() && self.remote.roster().member(producer).is_some());
+        let held = self.held_runs_of(producer);
         match known.clone().with(runs).await {
             Err(NoShortcut::Unfetched) if !held.is_empty() => known.with(&held).await,
             outline => outline,
         }
+    }
+
+    /// They go round the batches that every archive has lost.
+    fn held_runs_of(&self, producer: MachineId) -> Vec<Run> {
+        let mut held = self.remote.held_runs_of(producer);
+        held.retain(|run| !run.is_of_losses() && self.remote.roster().member(producer).is_some());
+        held
     }
 
     /// Of a machine that is out, only what its removal trusts.
@@ -319,16 +334,31 @@ impl Feed {
     }
 
     async fn news_of(&self, producer: MachineId, bookmark: &mut Bookmark) -> Tried<Option<Vec<Arrived>>> {
-        let (present, (settled, twins)) =
-            (self.runs_of(producer)?, bookmark.settled.entry(producer).or_default());
-        if present == *settled {
+        let present = self.runs_of(producer)?;
+        if present == bookmark.settled.entry(producer).or_default().0 {
             return Ok(None);
         }
-        let known = bookmark.runs.entry(producer).or_default();
-        let outline = Outline::knowing(&*self.remote, producer, known.clone(), twins.clone());
-        let outline = self.beyond(outline, producer, &present).await?;
-        let Some(whole) = outline.stretches.iter().map(|it| it.run).min() else {
-            (*settled, *twins) = (present, outline.twins);
+        let held = self.held_runs_of(producer);
+        let news = match self.news_on(producer, &present, bookmark).await {
+            Err(NoShortcut::Unfetched) if !held.is_empty() => {
+                bookmark.searched.note_detour();
+                self.news_on(producer, &held, bookmark).await?
+            }
+            news => news?,
+        };
+        if news.is_none() {
+            bookmark.settled.entry(producer).or_default().0 = present;
+            bookmark.searched.note_news();
+        }
+        Ok(news)
+    }
+
+    async fn news_on(&self, producer: MachineId, runs: &[Run], bookmark: &mut Bookmark) -> Tried<Option<Vec<Arrived>>> {
+        let (known, (_, twins)) = (bookmark.runs.entry(producer).or_default(), bookmark.settled.entry(producer).or_default());
+        let outline = Outline::knowing(&*self.remote, producer, known.clone(), twins.clone()).with(runs).await?;
+        // An earlier card's objects come first, since a later one may have saved their rows again.
+        let Some((_, whole)) = outline.stretches.iter().map(|it| (it.first.era().map(|era| era.id), it.run)).min() else {
+            *twins = outline.twins;
             return Ok(None);
         };
         let mut rest = whole;
@@ -414,7 +444,7 @@ impl FromStr for Bookmark {
             bytes.split_last_chunk().filter(|(cbor, crc)| crc32fast::hash(cbor).to_le_bytes() == **crc);
         let (runs, owed) =
             intact.and_then(|(cbor, _)| minicbor::decode(cbor).ok()).ok_or(Error::BadBookmark)?;
-        let bookmark = Self { runs, owed, settled: BTreeMap::new() };
+        let bookmark = Self { runs, owed, ..Self::default() };
         let all = bookmark
             .runs
             .values()

@@ -1,0 +1,155 @@
+//! Following a station whose card is wiped, put back or rotten, or whose archives lose what it sent.
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use blindmesh_lab::harness::{copy_folder, wait_until};
+
+use crate::following::Running;
+use crate::*;
+
+/// A gateway that watches a folder, and a laptop that can follow it.
+struct Station {
+    fleet: Fleet,
+    logger: PathBuf,
+}
+
+impl Station {
+    fn new() -> Result<Self> {
+        let fleet = Fleet::running(BINARY, 1, 3, 1)?;
+        let (logger, gateway) = (fleet.root().join("logger"), &fleet["gateway-0"]);
+        fs::create_dir(&logger)?;
+        gateway.stop();
+        gateway.set_flags([&*format!("--watch={}", logger.display()), "--watch-interval=20ms", "--watch-gather-for=0s"]);
+        gateway.start()?;
+        Ok(Self { fleet, logger })
+    }
+
+    /// It goes on from where the last one ended.
+    fn follow(&self, bookmarks: &str) -> Result<Running> {
+        let mut command = self.fleet["analyst-0"].command(["tail", "--follow", "--all", "gateway-0/"]);
+        command.arg("--bookmarks").arg(self.fleet.root().join(bookmarks)).stderr(fs::File::create(self.fleet.root().join("warnings"))?);
+        Running::start(command)
+    }
+
+    fn log(&self, name: &str, minutes: Range<u32>) -> Result {
+        let text = String::from_iter(minutes.map(|minute| row(minute) + "\n"));
+        Ok(fs::File::options().create(true).append(true).open(self.logger.join(name))?.write_all(text.as_bytes())?)
+    }
+
+    fn wait_for_warning(&self, words: &str) -> Result {
+        Ok(wait_until(words, || Ok(fs::read_to_string(self.fleet.root().join("warnings"))?.contains(words)))?)
+    }
+}
+
+fn row(minute: u32) -> String {
+    format!("2026-01-01T00:{minute:02}:00Z,1.{minute}")
+}
+
+fn expect(follower: &Running, minutes: Range<u32>) -> Result {
+    minutes.into_iter().try_for_each(|minute| follower.expect_rows(&[&row(minute)]))
+}
+
+fn put_back(image: &Path, node: &Node) -> Result {
+    node.stop();
+    fs::remove_dir_all(node.dir())?;
+    Ok(copy_folder(image, node.dir())?)
+}
+
+#[test]
+fn the_rows_that_a_wiped_card_saves_again_are_given_once_even_from_a_file_that_was_moved_meanwhile() -> Result {
+    let station = Station::new()?;
+    let (gateway, follower) = (&station.fleet["gateway-0"], station.follow("bookmarks")?);
+    for (name, minutes) in [("level.csv", 0..2), ("level.csv", 2..4), ("rain.csv", 4..7)] {
+        station.log(name, minutes.clone())?;
+        expect(&follower, minutes)?;
+    }
+    gateway.sync()?;
+    gateway.wipe()?;
+    fs::rename(station.logger.join("rain.csv"), station.logger.join("old-rain.csv"))?;
+    station.log("level.csv", 7..9)?;
+    gateway.start()?;
+    expect(&follower, 7..9)?;
+    wait_until("the moved file", || Ok(station.fleet["analyst-0"].get("gateway-0/old-rain.csv").is_ok()))?;
+    station.log("level.csv", 9..10)?;
+    expect(&follower, 9..10)?;
+    expect(&station.follow("of-a-latecomer")?, 0..10)
+}
+
+#[test]
+fn the_rows_that_a_card_saves_again_after_it_is_put_back_are_given_once() -> Result {
+    let station = Station::new()?;
+    let (gateway, follower) = (&station.fleet["gateway-0"], station.follow("bookmarks")?);
+    station.log("level.csv", 0..2)?;
+    expect(&follower, 0..2)?;
+    gateway.sync()?;
+    gateway.stop();
+    copy_folder(gateway.dir(), &station.fleet.root().join("image"))?;
+    gateway.start()?;
+    for minutes in [2..3, 3..5] {
+        station.log("level.csv", minutes.clone())?;
+        expect(&follower, minutes)?;
+    }
+    gateway.sync()?;
+    put_back(&station.fleet.root().join("image"), gateway)?;
+    station.log("level.csv", 5..6)?;
+    gateway.start()?;
+    expect(&follower, 5..6)?;
+    station.log("level.csv", 6..7)?;
+    expect(&follower, 6..7)?;
+    expect(&station.follow("of-a-latecomer")?, 0..7)
+}
+
+#[test]
+fn a_follower_warns_of_rows_that_a_card_lost_before_it_sent_them() -> Result {
+    let station = Station::new()?;
+    let (gateway, follower) = (&station.fleet["gateway-0"], station.follow("bookmarks")?);
+    gateway.put_replicated("a.csv", b"first\n")?;
+    follower.expect_rows(&["first"])?;
+    gateway.stop();
+    gateway.put("b.csv", b"lost\n")?;
+    for file in fs::read_dir(gateway.data_dir().join("outbox"))? {
+        let file = file?;
+        if file.file_name().as_encoded_bytes().starts_with(b"0") {
+            fs::remove_file(file.path())?;
+        }
+    }
+    gateway.start()?;
+    gateway.put("c.csv", b"last\n")?;
+    follower.expect_rows(&["last"])?;
+    station.wait_for_warning("its disk damaged them before they were sent")
+}
+
+#[test]
+fn a_follower_warns_of_rows_that_every_archive_lost_while_it_was_off_and_goes_on() -> Result {
+    let station = Station::new()?;
+    let (fleet, gateway) = (&station.fleet, &station.fleet["gateway-0"]);
+    gateway.put_replicated("a.csv", b"first\n")?;
+    let follower = station.follow("bookmarks")?;
+    follower.expect_rows(&["first"])?;
+    wait_until("its bookmark", || Ok(fleet.root().join("bookmarks").exists()))?;
+    drop(follower);
+    fleet["analyst-0"].stop();
+
+    let backup = |archive: &Node| fleet.root().join(format!("backup-of-{}", archive.name()));
+    for archive in fleet.of(Role::Archive) {
+        archive.stop();
+        copy_folder(archive.dir(), &backup(archive))?;
+        archive.start()?;
+    }
+    gateway.put_replicated("b.csv", b"lost\n")?;
+    gateway.wipe()?;
+    fleet.of(Role::Archive).for_each(|archive| _ = archive.stop());
+    // They still know that it was announced, as those do that keep other shares.
+    for archive in fleet.of(Role::Archive) {
+        fs::remove_dir_all(backup(archive).join("data/announced"))?;
+        fs::rename(archive.data_dir().join("announced"), backup(archive).join("data/announced"))?;
+        put_back(&backup(archive), archive)?;
+    }
+    fleet.start_all()?;
+    gateway.put("c.csv", b"last\n")?;
+    let follower = station.follow("bookmarks")?;
+    follower.expect_rows(&["last"])?;
+    station.wait_for_warning("At least 1 object of gateway-0 is")
+}
