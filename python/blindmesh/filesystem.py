@@ -12,7 +12,7 @@ from fsspec.utils import glob_translate
 from .program import NotWhole, Program
 from .queries import Queries, arrow_handler, first_opened_by
 
-# Each block costs a process and a round trip to the archives, so blocks are large.
+# Each block costs a round trip to the archives, so blocks are large.
 BLOCK_BYTES = 16 << 20
 
 # For each name and second, the fingerprint of the version that `modified` has dated so.
@@ -109,6 +109,8 @@ class FileSystem(AbstractFileSystem):
         return self._type(path) == "directory"
 
     def size(self, path):
+        if _is_url(path) and (opened := self._queries.just_opened(self._strip_protocol(path))):
+            return opened["size"]
         details = self.info(path)
         return (self._queries.asked_about(details) if _is_url(path) else details)["size"]
 
@@ -130,8 +132,14 @@ class FileSystem(AbstractFileSystem):
             return File(self, first_opened_by(handler, self._open(path).details), BLOCK_BYTES, "readahead")
         if "duckdb" not in sys.modules or not _is_url(path) or arguments != ("rb",) or options:
             return super().open(path, *arguments, **options)
-        latest = self._open(path).details
-        return self._queries.open(latest, lambda details: File(self, details, BLOCK_BYTES, "readahead"))
+        lines, data = self._program.ask("open", "--", self._strip_protocol(path))
+        latest = _file(lines[0]) if lines else self._open(path).details
+        has_all = len(data) == latest["size"]
+
+        def make_file(details):
+            return File(self, details, BLOCK_BYTES, "readahead", data if has_all and details == latest else None)
+
+        return self._queries.open(latest, make_file)
 
     def cat_file(self, path, *arguments, **options):
         """fsspec's own would open a URL just as DuckDB does."""
@@ -196,10 +204,11 @@ class FileSystem(AbstractFileSystem):
 class File(AbstractBufferedFile):
     """One version of a name, as it was when it was opened, however the name grows or changes meanwhile."""
 
-    def __init__(self, filesystem, details, block_size, cache_type):
+    def __init__(self, filesystem, details, block_size, cache_type, data=None):
+        """`data` is all its bytes, if they came with its details."""
         self.details = details
         # As a method it would make a cycle with the cache, and DuckDB closes a file only by dropping it.
-        self._fetch_range = partial(filesystem._read, details)
+        self._fetch_range = partial(filesystem._read, details) if data is None else lambda start, end: data[start:end]
         super().__init__(filesystem, details["name"], block_size=block_size, cache_type=cache_type, size=details["size"])
 
     def __reduce__(self):

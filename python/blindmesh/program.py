@@ -1,14 +1,15 @@
-"""Running the `blindmesh` program, and turning how it ended into exceptions and warnings."""
+"""Asking the `blindmesh` program, and turning what it says into exceptions and warnings."""
 
+import functools
 import importlib.metadata
 import json
 import os
 import shutil
-import subprocess
 import time
 import warnings
 
-EXIT_NOT_WHOLE = 3
+from . import relays
+
 NO_ARCHIVE = "There is no archive in reach"
 
 # Where packets vanish, each command waits two seconds for the archives, and one query runs dozens of commands.
@@ -39,31 +40,38 @@ class Program:
     """The program, as one machine of a mesh."""
 
     def __init__(self, folder=None, stale=False):
-        self._command = [_locate(), *([] if folder is None else ["--dir", os.path.abspath(folder)])]
+        command = (_locate(), *([] if folder is None else ["--dir", os.path.abspath(folder)]))
+        self._setting = (command, frozenset(os.environ.items()), os.getcwd())
         self._stale, self._offline_until = stale, float("-inf")
         self._warned, self._idle_since = {}, time.monotonic()
 
     def output(self, verb, *arguments):
+        return self.ask(verb, *arguments)[1]
+
+    def lines(self, verb, *arguments):
+        return self.ask(verb, *arguments)[0]
+
+    def ask(self, verb, *arguments):
+        """The command's lines of JSON, and its bytes."""
         flags = ["--stale"] if self._stale else []
         if self._stale and time.monotonic() < self._offline_until:
             flags.append("--no-wait")
         if time.monotonic() - self._idle_since > QUERY_PAUSE_SECONDS:
             self._warned.clear()
-        ended = subprocess.run([*self._command, verb, *flags, *arguments], stdin=subprocess.DEVNULL, capture_output=True)
+        answer = relays.ask(self._setting, [verb, *flags, *arguments])
         self._idle_since = time.monotonic()
-        said = ended.stderr.decode(errors="replace").strip()
+        failure = [] if answer.ending == relays.END else [b"error: " + answer.failure]
+        said = b"\n".join([b"! " + line for line in answer.warnings] + failure).decode(errors="replace").strip()
         if NO_ARCHIVE in said:
             self._offline_until = time.monotonic() + OFFLINE_SECONDS
-        if ended.returncode != 0:
-            raise (NotWhole if ended.returncode == EXIT_NOT_WHOLE else Error)(said)
+        if failure:
+            raise (NotWhole if answer.ending == relays.LACK else Error)(said)
         if said:
             warnings.warn_explicit(said, Doubt, "blindmesh", 0, registry=self._warned)
-        return ended.stdout
-
-    def lines(self, verb, *arguments):
-        return [json.loads(line) for line in self.output(verb, "--json", *arguments).splitlines()]
+        return json.loads(b"[%s]" % b",".join(answer.lines)), b"".join(answer.data)
 
 
+@functools.cache
 def _locate():
     """The program that came in this wheel, whose folder may not be on the PATH; or else one that is."""
     try:

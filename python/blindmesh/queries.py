@@ -38,6 +38,7 @@ class _Opening:
     details: dict
     thread: int
     is_dated: bool = False
+    is_sized: bool = False
 
 
 class Queries:
@@ -55,6 +56,15 @@ class Queries:
             file = make_file(details)
             self._openings.append(_Opening(weakref.ref(file), details, threading.get_ident()))
             return file
+
+    def just_opened(self, name):
+        """The version that this thread has just opened, the first time that its size is asked for."""
+        with self._lock:
+            own = [opening for opening in self._openings if opening.thread == threading.get_ident()]
+            if not own or own[-1].is_sized or own[-1].details["name"] != name or getattr(own[-1].file(), "closed", True):
+                return None
+            own[-1].is_sized = True
+            return own[-1].details
 
     def asked_about(self, latest, is_dated=False):
         """The version that this thread opened last, if it is still open."""

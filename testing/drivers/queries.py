@@ -33,6 +33,9 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "python"))
 blindmesh, duckdb, httpfs = map(importlib.import_module, ["blindmesh", "duckdb", "duckdb_extension_httpfs"])
 
 FIRST_DAY = datetime.date(2026, 1, 1)
+# With the columns given, the time is that of reading the files, and not of guessing at each one's.
+QUERY = """SELECT count(*), sum(level) FROM read_csv(?, header = true, auto_detect = false,
+    columns = {day: 'DATE', number: 'INTEGER', level: 'INTEGER', volts: 'DOUBLE'})"""
 
 
 class Queries:
@@ -79,7 +82,7 @@ class Queries:
             with duckdb.connect(config=config) as database:
                 prepare(database)
                 began = time.monotonic()
-                found = database.sql(f"SELECT count(*), sum(level) FROM '{top}gauge-*/**/*.csv'").fetchall()
+                found = database.execute(QUERY, [f"{top}gauge-*/**/*.csv"]).fetchall()
                 seconds.append(round(time.monotonic() - began, 2))
             spent.append(cpu_s(laptops))
             if found != [self.expected]:

@@ -47,10 +47,6 @@ impl Period {
     pub fn is_all_time(self) -> bool {
         self.since.is_none() && self.until.is_none() && self.arrived_since.is_none()
     }
-
-    pub fn since(self) -> Option<u64> {
-        self.since
-    }
 }
 
 impl Selection {
@@ -102,11 +98,13 @@ impl Selection {
     }
 
     /// Brings the node up to date with what it selects, and says what an answer may lack. The reader that it gives
-    /// knows of that, and need not know of anything else, nor of any file that was last written before `since_ns`.
-    pub async fn check(&mut self, reader: &Reader, since_ns: Option<u64>) -> Result<(Reader, Doubts)> {
-        let wants = Vec::from_iter(
-            self.prefixes(reader).into_iter().map(|prefix| Want::Listing { prefix, since_ns }),
-        );
+    /// knows what is wanted of each of its prefixes, and need know no more.
+    pub async fn check(
+        &mut self,
+        reader: &Reader,
+        want: impl Fn(String) -> Want,
+    ) -> Result<(Reader, Doubts)> {
+        let wants = Vec::from_iter(self.prefixes(reader).into_iter().map(want));
         let (reader, doubts) = reader.check_for(self.start(), &wants).await?;
         self.find_arrivals(&reader).await?;
         let mut doubts = doubts.under(&self.prefixes(&reader));

@@ -13,6 +13,13 @@ use tokio::time::sleep;
 
 /// The usual pause between two lots.
 pub(crate) const PAUSE: Duration = Duration::from_millis(1);
+/// So many lots can be under way before any question has to wait for others. A database asks one in each of its threads.
+const LOTS_AT_ONCE: usize = 16;
+
+/// The pause after a lot, given how many are under way.
+pub(crate) fn pause_if_busy(under_way: usize) -> Duration {
+    if under_way < LOTS_AT_ONCE { Duration::ZERO } else { PAUSE }
+}
 
 /// A question, and where its answer goes. To drop that is to say that there is none.
 pub(crate) type Asked<Q, A> = (Q, oneshot::Sender<A>);
@@ -39,7 +46,7 @@ impl<Q, A> Coalescer<Q, A> {
     }
 
     /// Gives each lot of questions one answer, until this is dropped.
-    pub async fn serve_together<F>(&self, pause: impl Fn() -> Duration, answer: impl Fn(Vec<Q>) -> F)
+    pub async fn serve_together<F>(&self, pause: impl Fn(usize) -> Duration, answer: impl Fn(Vec<Q>) -> F)
     where
         F: Future<Output = A> + Send + 'static,
         A: Clone + Send + 'static,
@@ -65,7 +72,7 @@ impl<Q, A> Coalescer<Q, A> {
     /// Hands `plan` each lot of questions, and runs the work that it returns, until this is dropped.
     pub async fn serve<F: Future<Output = ()> + Send + 'static>(
         &self,
-        pause: impl Fn() -> Duration,
+        pause: impl Fn(usize) -> Duration,
         plan: impl Fn(Vec<Asked<Q, A>>) -> Vec<F>,
     ) {
         let Some(mut receiver) = self.receiver.lock().take() else { return };
@@ -75,7 +82,7 @@ impl<Q, A> Coalescer<Q, A> {
             for part in plan(std::mem::take(&mut lot)) {
                 work.spawn(part);
             }
-            let pause = pause();
+            let pause = pause(work.len());
             if pause >= PAUSE {
                 sleep(pause).await;
             }

@@ -100,6 +100,11 @@ impl File {
         Self { reader: reader.clone(), layout: layout.into() }
     }
 
+    /// The one that found it, which is at its station.
+    pub(crate) fn reader(&self) -> &Reader {
+        &self.reader
+    }
+
     pub(crate) fn is_same_as(&self, other: &Self) -> bool {
         self.stat().fingerprint == other.stat().fingerprint && self.layout.pieces == other.layout.pieces
     }
@@ -125,10 +130,23 @@ impl File {
         size: u64,
         is_wanted: impl Fn(&Fingerprint, u64) -> bool,
     ) -> Result<bool> {
+        Ok(self.version_ending_at(size, is_wanted).await?.is_some())
+    }
+
+    /// The same, and it gives the id that the file then had.
+    pub async fn version_ending_at(
+        &self,
+        size: u64,
+        is_wanted: impl Fn(&Fingerprint, u64) -> bool,
+    ) -> Result<Option<ObjectId>> {
         let is_it = |part: &Located| is_wanted(&self.layout.fingerprint_at(part.id, size), part.time_ns);
-        Ok(self.layout.part_ending_at(size, &self.reader).await?.as_ref().is_some_and(is_it)
-            || self.folded_part_ending_at(size).await?.as_ref().is_some_and(is_it)
-            || self.layout.empty_parts_at(size, &self.reader).await?.iter().any(is_it))
+        if let Some(part) = self.layout.part_ending_at(size, &self.reader).await?.filter(is_it) {
+            return Ok(Some(part.id));
+        }
+        if let Some(part) = self.folded_part_ending_at(size).await?.filter(is_it) {
+            return Ok(Some(part.id));
+        }
+        Ok(self.layout.empty_parts_at(size, &self.reader).await?.into_iter().find(is_it).map(|part| part.id))
     }
 
     async fn folded_part_ending_at(&self, size: u64) -> Result<Option<Located>> {

@@ -59,6 +59,8 @@ pub(crate) struct Indexer {
     writer: Mutex<Option<Writer>>,
     is_damaged: AtomicBool,
     rebuilds: AtomicU64,
+    /// Where the last round ended, unless it failed or another is under way.
+    caught_up_to: Mutex<Option<Cursor>>,
 }
 
 /// Batches in order of arrival, and where the store's arrivals go on after them.
@@ -91,10 +93,23 @@ impl Lookup for Arc<Indexer> {
 
 impl Indexer {
     pub fn new(host: &Arc<impl Store + KeyStore>, capsules: Arc<Capsules>, own: Own, folder: &Path) -> Self {
-        let (arrivals, retries, rotten, writer, is_damaged, rebuilds) = Default::default();
+        let (arrivals, retries, rotten, writer, is_damaged, rebuilds, caught_up_to) = Default::default();
         let (own, catalog) = (Arc::new(own), Catalog::new(folder));
         let (store, keys) = (host.clone(), host.clone());
-        Self { store, keys, capsules, own, catalog, arrivals, retries, rotten, writer, is_damaged, rebuilds }
+        Self {
+            store,
+            keys,
+            capsules,
+            own,
+            catalog,
+            arrivals,
+            retries,
+            rotten,
+            writer,
+            is_damaged,
+            rebuilds,
+            caught_up_to,
+        }
     }
 
     pub async fn run(self: &Arc<Self>) {
@@ -141,6 +156,8 @@ impl Indexer {
     pub async fn update(self: &Arc<Self>, prefix: &str) -> Result<Option<Doubt>> {
         let updated = if self.own.may_have(prefix) {
             self.update_own().await
+        } else if self.is_caught_up() {
+            Ok(None)
         } else {
             self.catch_up().await.map(|()| None)
         };
@@ -148,6 +165,14 @@ impl Indexer {
             Err(Error::CatalogStuck(why)) => Ok(Some(Doubt::Unindexed(why))),
             updated => updated,
         }
+    }
+
+    /// Whether a round would find nothing to do.
+    fn is_caught_up(&self) -> bool {
+        let Some(cursor) = *self.caught_up_to.lock() else { return false };
+        !self.is_damaged.load(SeqCst)
+            && self.store.is_current(cursor)
+            && self.store.arrivals(cursor, 1).is_ok_and(|(arrived, _)| arrived.is_empty())
     }
 
     /// The outbox comes first, and then the store. Objects move from the one to the other, so that order misses none.
@@ -235,6 +260,7 @@ impl Indexer {
     }
 
     async fn take_in_or_rebuild(self: &Arc<Self>) -> Result<()> {
+        *self.caught_up_to.lock() = None;
         let mut result = if self.is_damaged.load(SeqCst) {
             Err(Error::CatalogDamaged)
         } else {
@@ -246,10 +272,13 @@ impl Indexer {
         while result.as_ref().is_err_and(Error::is_full) && self.catalog.can_move() {
             result = self.rebuild(Catalog::move_on).await;
         }
-        result.inspect(|()| self.catalog.admit_readers())
+        let cursor = result?;
+        self.catalog.admit_readers();
+        *self.caught_up_to.lock() = Some(cursor);
+        Ok(())
     }
 
-    async fn rebuild(self: &Arc<Self>, leave: fn(&Catalog) -> Result<()>) -> Result<()> {
+    async fn rebuild(self: &Arc<Self>, leave: fn(&Catalog) -> Result<()>) -> Result<Cursor> {
         tracing::info!("rebuilding the catalog");
         let this = self.clone();
         blocking(move || {
@@ -265,7 +294,8 @@ impl Indexer {
         self.take_in_arrivals().await
     }
 
-    async fn take_in_arrivals(self: &Arc<Self>) -> Result<()> {
+    /// Returns how far it got.
+    async fn take_in_arrivals(self: &Arc<Self>) -> Result<Cursor> {
         let mut saved = self.saved_cursor().await?;
         let (mut arrivals, mut cursor, mut is_last) = self.open_page(saved).await?;
         while !is_last {
@@ -273,7 +303,10 @@ impl Indexer {
             saved = cursor;
             ((), (arrivals, cursor, is_last)) = try_join(written, self.open_page(cursor)).await?;
         }
-        if cursor == saved { Ok(()) } else { self.add(arrivals, Some(cursor)).await }
+        if cursor != saved {
+            self.add(arrivals, Some(cursor)).await?;
+        }
+        Ok(cursor)
     }
 
     /// Where the catalog got to. It counts as damaged if the roster has since renamed a producer.

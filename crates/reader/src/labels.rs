@@ -49,7 +49,7 @@ impl Reader {
         if !file.has_attributes {
             return None;
         }
-        Attributes::of(&self.open_label(file.id).await?.label)
+        Attributes::of(&self.at(&file.name).open_label(file.id).await?.label)
     }
 
     /// The same for each of many files. Their seeds are fetched together.

@@ -28,6 +28,7 @@
 
 mod answer;
 mod bases;
+mod cache;
 mod catalog;
 mod coalesce;
 mod conflict;

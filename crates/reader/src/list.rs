@@ -1,7 +1,6 @@
 //! Two views of the catalog: every object, and the files that their names make.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use blindmesh_roster::StationName;
 use blindmesh_seal::{BatchRef, MachineId, ObjectId};
@@ -13,7 +12,6 @@ use crate::evidence::Evidence;
 use crate::layout::Lookup;
 use crate::naming::{Files, Names, Reach};
 use crate::overlap::{Finding, Overlap};
-use crate::period::labelled;
 use crate::resolve::{Resolved, Which, resolve};
 use crate::visibility::Visibility;
 use crate::whole::{contest_over, producers_under};
@@ -126,41 +124,43 @@ impl Reader {
 
     /// Whether any name that starts with `prefix` has a U+FFFD, with which S3 spells the keys that are no names.
     pub async fn has_escaped_name(&self, prefix: &str) -> Result<bool> {
-        let prefix = prefix.to_owned();
-        self.query(move |snapshot, _| {
-            Ok(snapshot.first_escaped_name(&prefix)?.is_some_and(|name| name.starts_with(&prefix)))
-        })
-        .await
-    }
-
-    /// Whether any object under a file's name but its own last one has a time in this range.
-    pub async fn has_other_dated(&self, file: &Stat, times_ns: Range<u64>) -> Result<bool> {
-        let (name, id) = (labelled(file), file.id);
-        self.query(move |snapshot, _| {
-            let mut is_found = false;
-            snapshot.versions(&name, |other| {
-                is_found = other.key.id != id && times_ns.contains(&other.details.time_ns);
-                Ok(!is_found)
-            })?;
-            Ok(is_found)
-        })
-        .await
+        for within in self.by_catalog(prefix, "") {
+            let (reader, from) = (self.at(&within), within.clone());
+            let first = reader.query(move |snapshot, _| snapshot.first_escaped_name(&from)).await?;
+            if first.is_some_and(|name| name.starts_with(&within)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The first full name with this prefix that sorts after `after`, even one whose versions are all hidden.
     pub async fn next_name(&self, prefix: &str, after: Option<&str>) -> Result<Option<String>> {
-        let from = after.map(just_after).unwrap_or_default().max(prefix.to_owned());
-        let name = self.query(move |snapshot, _| snapshot.first_name(&from)).await?;
-        Ok(name.filter(|name| name.starts_with(prefix)))
+        let from = after.map(just_after).unwrap_or_default();
+        for within in self.by_catalog(prefix, &from) {
+            let (reader, from) = (self.at(&within), from.clone().max(within.clone()));
+            let first = reader.query(move |snapshot, _| snapshot.first_name(&from)).await?;
+            if first.as_ref().is_some_and(|name| name.starts_with(&within)) {
+                return Ok(first);
+            }
+        }
+        Ok(None)
     }
 
     /// The next few thousand full names with this prefix that may have versions: those in labels, and those of files aside.
     pub async fn names_after(&self, prefix: &str, after: Option<&str>) -> Result<Vec<String>> {
-        let (prefix, after) = (prefix.to_owned(), after.map(str::to_owned));
-        self.query(move |snapshot, visibility| {
-            Files { snapshot, visibility }.names(&prefix, after.as_deref())
-        })
-        .await
+        for within in self.by_catalog(prefix, after.unwrap_or_default()) {
+            let (reader, after) = (self.at(&within), after.map(str::to_owned));
+            let names = reader
+                .query(move |snapshot, visibility| {
+                    Files { snapshot, visibility }.names(&within, after.as_deref())
+                })
+                .await?;
+            if !names.is_empty() {
+                return Ok(names);
+            }
+        }
+        Ok(Vec::new())
     }
 
     /// Lists a page of files, as this node knows them. [`check`](Self::check) says whether that is whole.
@@ -171,7 +171,7 @@ impl Reader {
     /// The same, and each file has those of the `known` doubts that a read of it would.
     pub async fn browse_knowing(&self, request: Browse, known: Doubts) -> Result<Answer<Page>> {
         let prefix = request.prefix.clone();
-        let mut page = if self.view.is_some() {
+        let mut page = if !self.views.is_empty() {
             self.browse_by_station(request, known).await?
         } else {
             request.list(known, self).await?
@@ -186,20 +186,11 @@ impl Reader {
 
     /// Fills a page from one station after another, since some are in an excerpt and some may not be.
     async fn browse_by_station(&self, request: Browse, known: Doubts) -> Result<Page> {
-        let (roster, mut page, mut limit) = (self.parts.store.roster(), Page::default(), request.limit);
-        let stations = producers_under(&roster, &request.prefix)
-            .into_iter()
-            .map(|it| roster.station_of(it).name.prefix());
-        let mut after = request.after.clone();
-        for station in BTreeSet::from_iter(stations) {
-            if after.as_ref().is_some_and(|after| station < *after && !after.starts_with(&station)) {
-                continue;
-            }
-            let (reader, within) =
-                (self.at(&station), std::cmp::max_by_key(request.prefix.clone(), station, String::len));
+        let (mut page, mut limit, mut after) = (Page::default(), request.limit, request.after.clone());
+        for within in self.by_catalog(&request.prefix, request.after.as_deref().unwrap_or_default()) {
+            let reader = self.at(&within);
             let request = Browse { limit, after: after.clone(), ..request.clone() };
-            let Page { files, folders, next } =
-                request.list_within(within, known.clone(), &reader).await?;
+            let Page { files, folders, next } = request.list_within(within, known.clone(), &reader).await?;
             limit -= folders.len() + files.iter().filter(|it| it.answer.value.is_some()).count();
             after = after.max(files.last().map(|it| it.name.clone())).max(folders.last().cloned());
             page.files.extend(files);
@@ -219,16 +210,24 @@ impl Listing {
         if self.after.is_none() {
             self.reader.parts.indexer.update(&self.prefix).await?;
         }
-        let (reader, prefix) = (self.reader.clone(), self.prefix.clone());
-        let after = self.after.clone().unwrap_or_else(|| Key::before(&prefix));
-        let query = move |snapshot: &Snapshot, visibility: &Visibility| {
-            let objects = objects_after(snapshot, visibility, &after, &prefix)?;
-            let last = objects.last().map(|last| last.key.clone());
-            Ok((last, reader.describe(objects, visibility)))
-        };
-        let (Some(last), page) = self.reader.query(query).await? else { return Ok(None) };
-        self.after = Some(last);
-        Ok(Some(page))
+        for within in self.reader.by_catalog(&self.prefix, self.after.as_ref().map_or("", |key| &key.name)) {
+            let (reader, describer) = (self.reader.at(&within), self.reader.clone());
+            let after = self
+                .after
+                .clone()
+                .filter(|key| key.name.starts_with(&within))
+                .unwrap_or_else(|| Key::before(&within));
+            let query = move |snapshot: &Snapshot, visibility: &Visibility| {
+                let objects = objects_after(snapshot, visibility, &after, &within)?;
+                let last = objects.last().map(|last| last.key.clone());
+                Ok((last, describer.describe(objects, visibility)))
+            };
+            if let (Some(last), page) = reader.query(query).await? {
+                self.after = Some(last);
+                return Ok(Some(page));
+            }
+        }
+        Ok(None)
     }
 }
 
@@ -295,12 +294,7 @@ impl Browse {
     }
 
     /// The same, of only the names that have a longer prefix.
-    async fn list_within(
-        mut self,
-        within: String,
-        known: Doubts,
-        evidence: &impl Evidence,
-    ) -> Result<Page> {
+    async fn list_within(mut self, within: String, known: Doubts, evidence: &impl Evidence) -> Result<Page> {
         loop {
             let (request, known, within) = (self.clone(), known.clone(), within.clone());
             let query = evidence.query(move |snapshot, visibility| {
@@ -336,7 +330,9 @@ impl Browse {
         let mut from = self.after.as_deref().map(just_after).unwrap_or_default().max(within.to_owned());
         while let Some(name) = names.first(&from)? {
             from = just_after(&name);
-            if let Some(since_ns) = self.since_ns && !files.may_be_since(&name, since_ns)? {
+            if let Some(since_ns) = self.since_ns
+                && !files.may_be_since(&name, since_ns)?
+            {
                 continue;
             }
             let folder = self.folder_of(&name);

@@ -200,7 +200,9 @@ impl Opened {
     async fn fetch(&self, range: Range<u64>) -> Result<Bytes> {
         let (start, len) = (range.start, saturating_usize(range.end - range.start));
         match &self.body {
-            Body::Published(object, ranges, demand) => ranges.read(object, self.size, range, *demand).await,
+            Body::Published(object, ranges, demand) => {
+                ranges.read_through_cache(object, self.size, range, *demand).await
+            }
             Body::Local(CutBodies::Small(bytes)) | Body::Plaintext(bytes) => {
                 Ok(bytes.slice(saturating_usize(start)..saturating_usize(range.end)))
             }

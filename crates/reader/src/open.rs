@@ -100,8 +100,8 @@ impl Reader {
     /// covered them. It takes as many as one query should.
     pub async fn open_some(&self, names: Vec<String>, known: &Doubts) -> Vec<Result<Answer<File>>> {
         let reader = self.at(names.first().map_or("", String::as_str));
-        let in_one_catalog =
-            names.into_iter().take_while(|name| self.at(name).is_in_view == reader.is_in_view);
+        let catalog = |reader: &Self| reader.view().map(|view| Arc::as_ptr(&view.excerpt).addr());
+        let in_one_catalog = names.into_iter().take_while(|name| catalog(&self.at(name)) == catalog(&reader));
         reader.open_together(in_one_catalog.take(FILES_AT_ONCE).collect(), known).await
     }
 

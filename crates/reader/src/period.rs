@@ -1,16 +1,18 @@
-//! Which names bear on a listing of what was written since some time.
+//! Questions about the times of files.
 //!
-//! Every laptop goes by this one rule, whether it has the whole catalog or an excerpt. A name that fails it has no line in
+//! [`Files::may_be_since`] says which names bear on a listing since some time. Every laptop goes by that one rule,
+//! whether it has the whole catalog or an excerpt. A name that fails it has no line in
 //! the listing however its doubts are resolved, so the listing says nothing of it.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use blindmesh_seal::{ObjectId, name_before_aside};
 
 use crate::catalog::Object;
 use crate::layout::Lookup;
 use crate::naming::Files;
-use crate::{Reader, Result, Stat, is_time_doubtful};
+use crate::{File, Reader, Result, Stat, Want, is_time_doubtful};
 
 impl Reader {
     /// The files of this name that have had a time which is possible and no earlier than this. `None` stands for all that
@@ -26,15 +28,50 @@ impl Reader {
     pub async fn has_clock_gone_back(&self, file: &Stat, since_ns: u64) -> Result<bool> {
         let file = file.clone();
         self.at(&file.name)
-            .query(move |snapshot, visibility| Files { snapshot, visibility }.has_clock_gone_back(&file, since_ns))
+            .query(move |snapshot, visibility| {
+                Files { snapshot, visibility }.has_clock_gone_back(&file, since_ns)
+            })
             .await
+    }
+}
+
+impl File {
+    /// Whether any object under its name but its own last one has a time in this range.
+    pub async fn has_other_dated(&self, times_ns: Range<u64>) -> Result<bool> {
+        let (name, id, mut reader) = (labelled(self.stat()), self.stat().id, self.reader().clone());
+        let every_version = Want::Listing { prefix: name.clone(), since_ns: None };
+        if reader.view().is_some_and(|view| !view.want.takes_in(&every_version)) {
+            reader = reader.check_for(&name, &[every_version]).await?.0.at(&name);
+        }
+        let search = || {
+            let (name, times_ns) = (name.clone(), times_ns.clone());
+            reader.query(move |snapshot, _| {
+                let (mut has_itself, mut has_other) = (false, false);
+                snapshot.versions(&name, |it| {
+                    has_itself |= it.key.id == id;
+                    has_other = it.key.id != id && times_ns.contains(&it.details.time_ns);
+                    Ok(!has_other)
+                })?;
+                // The link may have gone since the file was opened.
+                Ok(has_other || !has_itself)
+            })
+        };
+        if search().await? {
+            return Ok(true);
+        }
+        let Range { start, end } = times_ns.clone();
+        reader
+            .unfold_where(&name, move |fold| fold.times_ns.start < end && start < fold.times_ns.end)
+            .await?;
+        Ok(reader.view().is_some() && search().await?)
     }
 }
 
 impl Files<'_> {
     /// Whether anything that a name could read as is recent enough, or has a time that cannot be believed.
     pub fn may_be_since(self, name: &str, since_ns: u64) -> Result<bool> {
-        let may_be_recent = |it: &Object| since_ns <= it.details.time_ns || is_time_doubtful(it.details.time_ns);
+        let may_be_recent =
+            |it: &Object| since_ns <= it.details.time_ns || is_time_doubtful(it.details.time_ns);
         let (mut is_found, mut later_ns) = (false, u64::MAX);
         self.snapshot.versions(name, |it| {
             let went_back = std::mem::replace(&mut later_ns, it.details.time_ns) < it.details.time_ns;

@@ -13,6 +13,7 @@ use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::cache::Cache;
 use crate::coalesce::{self, Asked, Coalescer};
 use crate::hedge::{Hedger, ROUND_TRIPS, Verdict};
 use crate::object::Located;
@@ -32,6 +33,8 @@ const BUCKET_TIMEOUT: Duration = Duration::from_secs(300);
 const SLOWEST_BUCKET: Duration = Duration::from_secs(90 * 60);
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
+/// A larger object would push many small ones out of the cache, and those gain most from it.
+const LARGEST_CACHED_BYTES: u64 = 1 << 20;
 
 /// An object's bytes, in one of its batches.
 #[derive(Clone, Copy)]
@@ -54,6 +57,7 @@ pub(crate) struct Ranges {
     /// When an archive last said that some bytes were on their way. A query that is still queued has yet to hear that.
     put_off_at: Mutex<Option<Instant>>,
     wanted: Coalescer<(Ciphertext, Range<u64>), Bytes>,
+    cache: Cache<(ObjectId, Range<u64>), Bytes>,
 }
 
 /// How long to go on asking for bytes that archives say are on their way, and of which none has come.
@@ -79,7 +83,7 @@ impl Patience {
 
 impl Ranges {
     pub fn new(host: &Arc<impl Network + Store>, hedger: Arc<Hedger>, locker: Arc<Locker>) -> Self {
-        let (window, throttle, put_off_at, wanted) = Default::default();
+        let (window, throttle, put_off_at, wanted, cache) = Default::default();
         Self {
             network: host.clone(),
             store: host.clone(),
@@ -89,6 +93,7 @@ impl Ranges {
             throttle,
             put_off_at,
             wanted,
+            cache,
         }
     }
 
@@ -100,11 +105,30 @@ impl Ranges {
                 .map(|wanted| self.clone().fetch_together(wanted))
                 .collect()
         };
-        self.wanted.serve(|| coalesce::PAUSE, plan).await;
+        self.wanted.serve(coalesce::pause_if_busy, plan).await;
     }
 
     pub fn window(&self) -> &Window {
         &self.window
+    }
+
+    /// As [`read`](Self::read), but a small object that was read lately is not fetched again. Its key still must be.
+    pub async fn read_through_cache(
+        &self,
+        object: &Located,
+        size: u64,
+        range: Range<u64>,
+        demand: Demand,
+    ) -> Result<Bytes> {
+        if let Some(bytes) = self.cache.get(&(object.id, range.clone())) {
+            return Ok(bytes);
+        }
+        let bytes = self.read(object, size, range.clone(), demand).await?;
+        if size <= LARGEST_CACHED_BYTES {
+            // They may be a slice of a whole reply.
+            self.cache.insert((object.id, range), Bytes::copy_from_slice(&bytes), bytes.len());
+        }
+        Ok(bytes)
     }
 
     /// A range of an object of this size, from a pin or from any of its batches.

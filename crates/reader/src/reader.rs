@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use crate::catalog;
 use crate::catalog::Snapshot;
 use crate::evidence::Verdicts;
-use crate::excerpt::{Fetched, Shortcuts, View};
+use crate::excerpt::{Fetched, Kept, Shortcuts, View};
 use crate::hedge::Hedger;
 use crate::indexer::Indexer;
 use crate::keys::{KeyDuties, Keyring};
@@ -33,9 +33,9 @@ pub struct Reader {
     pub(crate) parts: Arc<Parts>,
     pub(crate) demand: Demand,
     pub(crate) followed: Arc<Followed>,
-    /// The stations that this read has from an excerpt, and whether it is [at](Self::at) one of them.
+    /// The stations that this read has from an excerpt, and the one of those that it is [at](Self::at).
+    pub(crate) views: Arc<BTreeMap<String, Arc<View>>>,
     pub(crate) view: Option<Arc<View>>,
-    pub(crate) is_in_view: bool,
     pub(crate) shortcuts: Shortcuts,
 }
 
@@ -52,6 +52,7 @@ pub(crate) struct Parts {
     keys: KeyDuties,
     pub verdicts: Verdicts,
     pub fetched: Fetched,
+    pub kept: Kept,
     pub librarians: Arc<Librarians>,
     /// How many positions of each station reads have walked through, for want of a manifest.
     pub walked: Mutex<BTreeMap<StationName, u64>>,
@@ -79,6 +80,7 @@ impl Reader {
         let verdicts = Verdicts::new(catalog.join("verdicts"));
         let parts = Parts {
             fetched: Fetched::default(),
+            kept: Kept::default(),
             librarians: Arc::new(Librarians::new(host.clone())),
             walked: Mutex::default(),
             store: host.clone(),
@@ -97,7 +99,7 @@ impl Reader {
             demand: Demand::Whole,
             followed: Arc::default(),
             view: None,
-            is_in_view: false,
+            views: Arc::default(),
             shortcuts: Shortcuts::None,
         }
     }
@@ -121,7 +123,7 @@ impl Reader {
     pub fn run(&self) -> impl Future<Output = ()> + Send + use<> {
         let running = Running(self.parts.clone());
         async move {
-            let Parts { capsules, ranges, indexer, checker, pins, keys, librarians, .. } = &*running.0;
+            let Parts { capsules, ranges, indexer, checker, pins, keys, librarians, kept, .. } = &*running.0;
             let keys = keys.run(|| indexer.try_sealed_soon());
             tokio::join!(
                 capsules.run(),
@@ -130,7 +132,8 @@ impl Reader {
                 checker.run(),
                 pins.run(),
                 keys,
-                librarians.run()
+                librarians.run(),
+                kept.run()
             );
         }
     }

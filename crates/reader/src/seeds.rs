@@ -20,7 +20,7 @@ use crate::tasks::blocking;
 use crate::{KeyStore, Network};
 
 /// Long enough to serve a burst of reads. A laptop that is stolen asleep holds no more than that.
-const SEED_LIFETIME: Duration = Duration::from_secs(30);
+pub(crate) const SEED_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_CACHED_SEEDS: usize = 4096;
 
 const PARALLEL_QUERIES: usize = 4;
@@ -119,7 +119,7 @@ impl Capsules {
                 self.cache.lock().retain(|_, (_, since)| since.elapsed() < SEED_LIFETIME);
             }
         };
-        tokio::join!(self.wanted.serve_together(|| coalesce::PAUSE, fetch), wipe);
+        tokio::join!(self.wanted.serve_together(|_| coalesce::PAUSE, fetch), wipe);
     }
 
     pub fn can_fetch(&self) -> bool {

@@ -42,8 +42,8 @@ struct Search {
 impl Reader {
     /// The versions of one full name, as this node knows them.
     pub async fn versions(&self, name: &str) -> Result<Answer<VersionPages>> {
-        let wanted = name.to_owned();
-        let first_page = self.query(move |snapshot, visibility| {
+        let (reader, wanted) = (self.at(name), name.to_owned());
+        let first_page = reader.query(move |snapshot, visibility| {
             let latest = resolve(&wanted, Which::Latest, snapshot, visibility)?.found();
             let renamed = latest.as_ref().and_then(Choice::stand_in);
             let (latest, doubts) =
@@ -69,8 +69,7 @@ impl Reader {
         });
         let ((search, found), mut doubts) = first_page.await?;
         self.confirm_conflicts(name, &mut doubts).await;
-        let pages =
-            VersionPages { reader: self.clone(), doubts: doubts.clone(), search, found, given: Vec::new() };
+        let pages = VersionPages { reader, doubts: doubts.clone(), search, found, given: Vec::new() };
         Ok(Answer { value: pages, doubts })
     }
 }

@@ -13,6 +13,7 @@ mod monitor;
 mod passphrase;
 mod pin;
 mod put;
+mod relay;
 mod run;
 #[cfg(feature = "full")]
 mod s3_credentials;
@@ -110,6 +111,9 @@ pub enum Command {
     Passphrase(passphrase::Args),
     /// Print a shell's completions
     Completions(manual::Completions),
+    /// Answer the Python package's reads
+    #[command(hide = true)]
+    Relay,
     /// Write the man pages
     #[command(hide = true)]
     ManPages(manual::ManPages),
@@ -174,6 +178,7 @@ impl Command {
             Self::S3Credentials => s3_credentials::run(context),
             Self::Passphrase(args) => args.run(context),
             Self::Completions(args) => args.run(),
+            Self::Relay => relay::run(context),
             Self::ManPages(args) => args.run(),
             #[cfg(not(feature = "full"))]
             Self::LeftOut(args) => args.run(),
@@ -218,6 +223,7 @@ macro_rules! with_every_call {
             pin::Unpin,
             put::HasSaved,
             put::Save,
+            relay::Open,
             #[cfg(feature = "full")]
             s3_credentials::S3Credentials,
             status::Report,

@@ -29,7 +29,7 @@ const SILENT_WAIT: Duration = Duration::from_secs(5);
 const GIVE_WAY: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(5);
 /// How often a command that waits on a stand-in looks for a `run`.
-const LOOK_FOR_RUN: Duration = Duration::from_millis(100);
+pub const LOOK_FOR_RUN: Duration = Duration::from_millis(100);
 
 /// A way to call a folder's node, running or not.
 pub struct Client(Reach);
@@ -307,6 +307,18 @@ impl<R: DeserializeOwned, S: Read> Receiver<R, S> {
         Ok(out.flush()?)
     }
 
+    /// Passes on each frame as it is, up to the first that ends a stream.
+    pub fn relay(mut self, to: &mut impl Write) -> Result<()> {
+        loop {
+            let kind = self.read_frame()?;
+            to.write_all(&frame::header(kind, self.payload.len())?)?;
+            to.write_all(&self.payload)?;
+            if matches!(kind, Kind::End | Kind::Failure | Kind::Lack) {
+                return Ok(());
+            }
+        }
+    }
+
     /// Whether the next reply has yet to arrive whole.
     fn may_wait(&self) -> bool {
         let Some((header, rest)) = self.socket.buffer().split_first_chunk() else { return true };
@@ -341,6 +353,14 @@ impl<R: DeserializeOwned, S: Read> Receiver<R, S> {
             _ => bail!(frame::out_of_step()),
         }
     }
+}
+
+/// Ends what is being [relayed](Receiver::relay), for a failure that is not the node's.
+pub fn relay_failure(error: &anyhow::Error, to: &mut impl Write) -> Result<()> {
+    let words = crate::describe(error);
+    to.write_all(&frame::header(Kind::Failure, words.len())?)?;
+    to.write_all(words.as_bytes())?;
+    Ok(to.flush()?)
 }
 
 fn parse<R: DeserializeOwned>(json: &[u8]) -> Result<R> {

@@ -16,7 +16,7 @@ use blindmesh_node::Node;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use client::{Client, Failure, Receiver, Sender};
+pub use client::{Client, Failure, LOOK_FOR_RUN, Receiver, Sender, relay_failure};
 pub use frame::CHUNK_BYTES;
 pub use host::{Close, GoOnline, Hold};
 pub use lease::{close_stand_in, see_off_others};

@@ -447,8 +447,10 @@ fn mesh_whose_thief_denies_a_loss() -> anyhow::Result<(Fleet, String)> {
     let honest = batches.filter(|it| it.account().is_some()).max_by_key(|it| it.first()).unwrap();
     let key = MachineKey::from_seed(fs::read(gateway.dir().join("identity/machine.key"))?[..].try_into()?);
     let denial = Account { unused: honest.account().unwrap().lost.clone(), ..Account::default() };
-    let (thief, outbox_start) = (Signer::new(key, id), honest.outbox_start().unwrap() - blindmesh_seal::LOSS_LOG);
-    let options = Options { index: IndexLocation::File(archive.data_dir().join("index.db")), ..Options::default() };
+    let (thief, outbox_start) =
+        (Signer::new(key, id), honest.outbox_start().unwrap() - blindmesh_seal::LOSS_LOG);
+    let options =
+        Options { index: IndexLocation::File(archive.data_dir().join("index.db")), ..Options::default() };
     let mut store = Store::open(std::sync::Arc::new(FsDisk::new(archive.data_dir())), id, options)?;
     // So many push the true account out of those that a reader looks at.
     let mut last = honest;
@@ -464,7 +466,9 @@ fn mesh_whose_thief_denies_a_loss() -> anyhow::Result<(Fleet, String)> {
         wait_until("the thief's account", || Ok(parcels().iter().any(|it| it.batch.id() == last.id())))?;
     }
     // Until the gateway is removed, its key is believed.
-    wait_until("the denial to be read", || Ok(exit_code(&mesh["analyst-0"], &["get", "gateway-0/level"])? == 0))?;
+    wait_until("the denial to be read", || {
+        Ok(exit_code(&mesh["analyst-0"], &["get", "gateway-0/level"])? == 0)
+    })?;
     Ok((mesh, theft))
 }
 

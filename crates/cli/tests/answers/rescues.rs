@@ -89,7 +89,10 @@ fn a_folder_with_no_roster_is_read_by_anothers() -> Result<()> {
     }
     fs::remove_dir_all(fleet["archive-1"].data_dir().join("segments"))?;
     let (code, files, said) = rescue_with_second(&fleet)?;
-    assert!(code == UNHEALTHY && files["level"] == "1.42" && said.contains("holds no roster"), "{code}: {said}");
+    assert!(
+        code == UNHEALTHY && files["level"] == "1.42" && said.contains("holds no roster"),
+        "{code}: {said}"
+    );
     Ok(())
 }
 

@@ -21,7 +21,11 @@ impl Station {
         let (logger, gateway) = (fleet.root().join("logger"), &fleet["gateway-0"]);
         fs::create_dir(&logger)?;
         gateway.stop();
-        gateway.set_flags([&*format!("--watch={}", logger.display()), "--watch-interval=20ms", "--watch-gather-for=0s"]);
+        gateway.set_flags([
+            &*format!("--watch={}", logger.display()),
+            "--watch-interval=20ms",
+            "--watch-gather-for=0s",
+        ]);
         gateway.start()?;
         Ok(Self { fleet, logger })
     }
@@ -29,13 +33,20 @@ impl Station {
     /// It goes on from where the last one ended.
     fn follow(&self, bookmarks: &str) -> Result<Running> {
         let mut command = self.fleet["analyst-0"].command(["tail", "--follow", "--all", "gateway-0/"]);
-        command.arg("--bookmarks").arg(self.fleet.root().join(bookmarks)).stderr(fs::File::create(self.fleet.root().join("warnings"))?);
+        command
+            .arg("--bookmarks")
+            .arg(self.fleet.root().join(bookmarks))
+            .stderr(fs::File::create(self.fleet.root().join("warnings"))?);
         Running::start(command)
     }
 
     fn log(&self, name: &str, minutes: Range<u32>) -> Result {
         let text = String::from_iter(minutes.map(|minute| row(minute) + "\n"));
-        Ok(fs::File::options().create(true).append(true).open(self.logger.join(name))?.write_all(text.as_bytes())?)
+        Ok(fs::File::options()
+            .create(true)
+            .append(true)
+            .open(self.logger.join(name))?
+            .write_all(text.as_bytes())?)
     }
 
     fn wait_for_warning(&self, words: &str) -> Result {
@@ -58,7 +69,8 @@ fn put_back(image: &Path, node: &Node) -> Result {
 }
 
 #[test]
-fn the_rows_that_a_wiped_card_saves_again_are_given_once_even_from_a_file_that_was_moved_meanwhile() -> Result {
+fn the_rows_that_a_wiped_card_saves_again_are_given_once_even_from_a_file_that_was_moved_meanwhile() -> Result
+{
     let station = Station::new()?;
     let (gateway, follower) = (&station.fleet["gateway-0"], station.follow("bookmarks")?);
     for (name, minutes) in [("level.csv", 0..2), ("level.csv", 2..4), ("rain.csv", 4..7)] {

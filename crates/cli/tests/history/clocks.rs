@@ -32,7 +32,10 @@ fn a_clock_that_went_back_is_seen_across_two_logs_two_rounds_and_the_end_of_a_ma
     let expect = |count: &str| {
         let words = ["ls", "gateway-0/", "--since", "2026-03-01"];
         let (bytes, said) = (cost_of(&laptop, &words)?.1, failure(&laptop, &words, 0)?);
-        assert!(said.contains(&format!("Left out {count} saved under a wrong clock")) && bytes < DAY_BYTES / 2, "{bytes}: {said}");
+        assert!(
+            said.contains(&format!("Left out {count} saved under a wrong clock")) && bytes < DAY_BYTES / 2,
+            "{bytes}: {said}"
+        );
         assert_eq!(said, failure(&fleet["analyst-0"], &[&words[..], &["--from-batches"]].concat(), 0)?);
         anyhow::Ok(())
     };

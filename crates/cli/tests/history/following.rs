@@ -17,8 +17,7 @@ pub struct Running(Child, Receiver<String>);
 
 impl Running {
     pub fn start(mut command: Command) -> Result<Self> {
-        let (mut child, (sender, lines)) =
-            (command.stdout(Stdio::piped()).spawn()?, mpsc::channel());
+        let (mut child, (sender, lines)) = (command.stdout(Stdio::piped()).spawn()?, mpsc::channel());
         let output = BufReader::new(child.stdout.take().unwrap());
         thread::spawn(move || {
             output.lines().map_while(|line| line.ok()).try_for_each(|line| sender.send(line))

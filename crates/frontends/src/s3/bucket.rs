@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use blindmesh_node::{Demand, Node, Reader, StationName};
+use blindmesh_node::{Demand, Node, Reader, Shortcuts, StationName};
 use s3s::dto::*;
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use super::BUCKET;
 use super::doubt::Warnings;
 use super::error::to_s3;
+use super::growing::SteadyTags;
 use super::multipart::Uploads;
 use super::read::target;
 use super::spool::Spools;
@@ -20,6 +21,7 @@ pub(super) struct Bucket {
     pub uploads: Arc<Uploads>,
     pub spools: Spools,
     pub turns: Turns,
+    pub steady_tags: Arc<SteadyTags>,
     /// The kinds of doubt for which nothing is refused.
     pub despite: Vec<String>,
 }
@@ -34,7 +36,7 @@ impl Bucket {
 
     /// It leaves all doubts but lacks to [`Warnings`].
     pub fn reader(&self) -> S3Result<Reader> {
-        Ok(self.node.reader().map_err(to_s3)?.demanding(Demand::NoLack))
+        Ok(self.node.reader().map_err(to_s3)?.demanding(Demand::NoLack).taking(Shortcuts::Manifests))
     }
 
     /// This machine's own.
@@ -70,21 +72,11 @@ impl S3 for Bucket {
     }
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Answer<ListObjectsOutput> {
-        let prefix = request.input.prefix.clone();
-        self.warned(async |warnings| {
-            let page = self.list_v1(request.input, warnings).await?;
-            self.expect_folder(prefix.as_deref(), &request.headers, warnings).await.map(|()| page)
-        })
-        .await
+        self.warned(async |warnings| self.list_v1(request.input, &request.headers, warnings).await).await
     }
 
     async fn list_objects_v2(&self, request: S3Request<ListObjectsV2Input>) -> Answer<ListObjectsV2Output> {
-        let prefix = request.input.prefix.clone();
-        self.warned(async |warnings| {
-            let page = self.list(request.input, warnings).await?;
-            self.expect_folder(prefix.as_deref(), &request.headers, warnings).await.map(|()| page)
-        })
-        .await
+        self.warned(async |warnings| self.list(request.input, &request.headers, warnings).await).await
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {

@@ -27,10 +27,10 @@ impl Conditions {
     /// A date alone shows nothing: two versions can share a second, a clock can go back, and a name falls back to an
     /// older version when the latest is hidden. So a date counts only if it cannot be another version's.
     pub async fn is_known(&self, opened: &Opened, warnings: &Warnings) -> S3Result<bool> {
-        let Opened { reader, file, tag, .. } = opened;
+        let Opened { file, tag, .. } = opened;
         // A retraction changes a file, and leaves its date as it was. So does undoing one.
         let has_true_date = !warnings.has("retracted") && !file.may_have_been_cut();
-        let has_other = async |times_ns| reader.has_other_dated(file.stat(), times_ns).await.map_err(to_s3);
+        let has_other = async |times_ns| file.has_other_dated(times_ns).await.map_err(to_s3);
         let is_expected = match (&self.if_match, &self.if_unmodified_since) {
             (Some(condition), _) => matches(tag, condition),
             (None, Some(since)) => {

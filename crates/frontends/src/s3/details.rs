@@ -154,6 +154,7 @@ impl Details {
     pub fn tag(&self, file: &Stat) -> ETag {
         match self.md5 {
             Some(md5) => md5_tag(md5),
+            None if file.file.is_some() => super::growing::tag_at(file.size, &file.fingerprint),
             None => ETag::Strong(format!("{}-1", hex::encode(&file.fingerprint[..16]))),
         }
     }

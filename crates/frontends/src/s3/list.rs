@@ -2,7 +2,9 @@
 
 use std::time::UNIX_EPOCH;
 
-use blindmesh_node::{Browse, Doubt, Doubts, Entry, Page, Stat, Warn};
+use blindmesh_node::{Browse, Doubt, Doubts, Entry, Page, Reader, Stat, Want, Warn};
+use futures_util::future::join_all;
+use hyper::HeaderMap;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::*;
 use s3s::{S3Response, S3Result, s3_error};
@@ -11,6 +13,7 @@ use super::bucket::{Answer, Bucket};
 use super::details::Details;
 use super::doubt::Warnings;
 use super::error::to_s3;
+use super::growing::wants_steady_tags;
 use super::key::{key_of, key_of_prefix, name_of, name_of_prefix};
 use super::keyed_page::KeyedPage;
 use super::read::{modified, signed, signed_count};
@@ -42,6 +45,7 @@ impl Bucket {
     pub(super) async fn list(
         &self,
         input: ListObjectsV2Input,
+        headers: &HeaderMap,
         warnings: &mut Warnings,
     ) -> Answer<ListObjectsV2Output> {
         let encoding = Encoding::new(input.encoding_type.as_ref());
@@ -53,21 +57,20 @@ impl Bucket {
             request.after = Some(from_token(token)?);
         }
         let own = self.station();
-        let known = self.expect_whole(&request, warnings).await?;
-        let Page { files, folders, next } = self.browse(request, &prefix, &known, warnings).await?;
+        let (reader, known) = self.expect_whole(&request, warnings).await?;
+        let Page { files, folders, next } = self.browse(&reader, request, &prefix, &known, warnings).await?;
         let (files, are_doubtful) = Self::listed(files, warnings)?;
-        let attributes = self.reader()?.attributes_of_each(&files).await;
+        if files.is_empty() && folders.is_empty() {
+            self.expect_folder(&prefix, headers, warnings).await?;
+        }
+        let tags = join_all(files.iter().map(|file| self.tag_of(&reader, file, headers))).await;
         let next = next.filter(|_| limit > 0);
         let folder = |name: String| CommonPrefix { prefix: Some(encoding.apply(key_of_prefix(&name, &own))) };
         // A listing cannot warn. But a client that finds no date and another ETag fetches the file, and is then told why.
-        let describe = |((file, attributes), is_doubtful): ((Stat, _), bool)| Object {
+        let describe = |((file, tag), is_doubtful): ((Stat, _), bool)| Object {
             // Nobody fetches a file that has no bytes.
             size: Some(signed(file.size.max(u64::from(is_doubtful)))),
-            e_tag: Some(if is_doubtful {
-                ETag::Strong(DOUBTFUL_TAG.into())
-            } else {
-                Details::of(&file, attributes).tag(&file)
-            }),
+            e_tag: Some(if is_doubtful { ETag::Strong(DOUBTFUL_TAG.into()) } else { tag }),
             last_modified: Some(if is_doubtful { UNIX_EPOCH.into() } else { modified(&file) }),
             storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
             owner: (input.fetch_owner == Some(true)).then(|| owner_of(&file.name)),
@@ -85,22 +88,35 @@ impl Bucket {
             key_count: Some(signed_count(files.len() + folders.len())),
             is_truncated: Some(next.is_some()),
             next_continuation_token: next.map(hex::encode),
-            contents: Some(files.into_iter().zip(attributes).zip(are_doubtful).map(describe).collect()),
+            contents: Some(files.into_iter().zip(tags).zip(are_doubtful).map(describe).collect()),
             common_prefixes: Some(folders.into_iter().map(folder).collect()),
             request_charged: None,
         };
         Ok(S3Response::new(output))
     }
 
+    async fn tag_of(&self, reader: &Reader, file: &Stat, headers: &HeaderMap) -> ETag {
+        if wants_steady_tags(headers)
+            && let Some(tag) = self.steady_tags.of(reader, file).await
+        {
+            return tag;
+        }
+        Details::of(file, reader.attributes(file).await).tag(file)
+    }
+
     /// Later pages are checked like the first, since a client may keep a token for as long as it likes. Returns the
-    /// doubts that are told only of the files on which they bear.
-    pub(super) async fn expect_whole(&self, request: &Browse, warnings: &mut Warnings) -> S3Result<Doubts> {
-        let reader = self.reader()?;
-        let doubts = reader.check(&request.prefix).await.map_err(to_s3)?;
+    /// reader that knows the names, and the doubts that are told only of the files on which they bear.
+    pub(super) async fn expect_whole(
+        &self,
+        request: &Browse,
+        warnings: &mut Warnings,
+    ) -> S3Result<(Reader, Doubts)> {
+        let want = Want::Listing { prefix: request.prefix.clone(), since_ns: None };
+        let (reader, doubts) = self.reader()?.check_for(&request.prefix, &[want]).await.map_err(to_s3)?;
         reader.note_told(&doubts);
         let doubts = reader.demand().accept(doubts).map_err(to_s3)?;
         warnings.expect_whole_listing(&doubts.for_listing())?;
-        Ok(doubts.written_off())
+        Ok((reader, doubts.written_off()))
     }
 
     /// The files, and for each whether its read would be refused. Fails if a doubt about one of them spoils the listing.
@@ -119,12 +135,13 @@ impl Bucket {
     /// A page of names, less any that begin as they should only because of their suffixes.
     pub(super) async fn browse(
         &self,
+        reader: &Reader,
         request: Browse,
         prefix: &str,
         known: &Doubts,
         warnings: &mut Warnings,
     ) -> S3Result<Page> {
-        let (reader, own) = (self.reader()?, self.station());
+        let own = self.station();
         // As a listing would spell it, which may not be how the client did.
         let prefix = key_of_prefix(&name_of_prefix(prefix), &own);
         let has_odd_marker =
@@ -141,7 +158,8 @@ impl Bucket {
         }
         // Only a slash is sure to lie in a name where it does in its key, and the order may differ too.
         let delimiter = request.delimiter.clone().filter(|delimiter| delimiter == "/");
-        let all = Browse { prefix: request.prefix.clone(), delimiter, limit: usize::MAX, ..Browse::default() };
+        let all =
+            Browse { prefix: request.prefix.clone(), delimiter, limit: usize::MAX, ..Browse::default() };
         let (mut keyed, mut after) = (KeyedPage::new(&request, &prefix, &own), None);
         loop {
             let mut page = browse(Browse { after, ..all.clone() }).await.map_err(to_s3)?.tell(warnings);
@@ -156,6 +174,7 @@ impl Bucket {
     pub(super) async fn list_v1(
         &self,
         input: ListObjectsInput,
+        headers: &HeaderMap,
         warnings: &mut Warnings,
     ) -> Answer<ListObjectsOutput> {
         let ListObjectsInput { bucket, prefix, delimiter, marker, max_keys, encoding_type, .. } = input;
@@ -172,7 +191,7 @@ impl Bucket {
             fetch_owner: Some(true),
             ..Default::default()
         };
-        let page = self.list(input, warnings).await?.output;
+        let page = self.list(input, headers, warnings).await?.output;
         let next = page.next_continuation_token.as_deref().map(from_token).transpose()?;
         let output = ListObjectsOutput {
             name: page.name,

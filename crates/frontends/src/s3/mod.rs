@@ -15,6 +15,7 @@ mod error;
 #[cfg(feature = "testing")]
 #[doc(hidden)]
 pub mod fuzz;
+mod growing;
 mod guard;
 mod key;
 mod keyed_page;
@@ -97,7 +98,14 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
         Role::Gateway => (Turns::new(GATEWAY_TURNS), GATEWAY_READ_BYTES),
         _ => (Turns::new(MAX_CONNECTIONS), MAX_BUFFER_BYTES),
     };
-    let mut service = S3ServiceBuilder::new(Bucket { node: node.clone(), uploads, spools, turns, despite });
+    let mut service = S3ServiceBuilder::new(Bucket {
+        node: node.clone(),
+        uploads,
+        spools,
+        turns,
+        steady_tags: Arc::default(),
+        despite,
+    });
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
     service.set_auth(credentials);
     service.set_access(guard::Policy { can_read: node.role() == Role::Analyst });

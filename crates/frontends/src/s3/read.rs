@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use blindmesh_node::{Contents, File, ReadError, Reader, Stat, Target, Warn};
+use blindmesh_node::{Contents, File, ReadError, Reader, Stat, Target, Want, Warn};
 use futures_util::{StreamExt, stream};
 use hyper::header::{
     ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_TYPE, ETAG, HeaderName, HeaderValue, IF_RANGE, LAST_MODIFIED,
@@ -19,12 +19,12 @@ use super::conditions::{Conditions, SECOND_NS, may_resume, not_modified};
 use super::details::{CONTENT_HEADERS, Details, KeptPart};
 use super::doubt::Warnings;
 use super::error::to_s3;
+use super::growing::{version_tagged, wants_steady_tags};
 use super::key::name_of;
 use super::list::{DOUBTFUL_TAG, page_size};
 
 /// A file that has been opened, with all that its label says.
 pub(super) struct Opened {
-    pub reader: Reader,
     pub file: File,
     pub details: Details,
     pub tag: ETag,
@@ -37,6 +37,7 @@ struct Asked {
     part: Option<PartNumber>,
     wants_checksum: bool,
     is_rclone: bool,
+    wants_steady_tag: bool,
     uri: Uri,
 }
 
@@ -54,6 +55,7 @@ macro_rules! asked {
             part: $request.input.part_number,
             wants_checksum: $request.input.checksum_mode.is_some(),
             is_rclone: is_rclone(&$request.headers),
+            wants_steady_tag: wants_steady_tags(&$request.headers),
             uri: $request.uri,
         }
     };
@@ -80,21 +82,48 @@ impl Bucket {
     async fn open_even_if_doubtful(&self, target: &Target, warnings: &mut Warnings) -> S3Result<Opened> {
         let reader = self.reader()?;
         let file = look_up(target, warnings, reader.open(target).await)?;
-        Opened::new(reader, file).await
+        Opened::new(&reader, file).await
+    }
+
+    /// See [`super::growing`].
+    async fn steady(&self, opened: Opened, asked: &Asked) -> S3Result<Opened> {
+        if !asked.wants_steady_tag {
+            return Ok(opened);
+        }
+        let tag = self.steady_tags.of(&self.reader()?, opened.file.stat()).await;
+        Ok(Opened { tag: tag.unwrap_or(opened.tag), ..opened })
+    }
+
+    /// The file as it was when it had the tag that a request for a range expects, if it has only grown since.
+    async fn as_expected(&self, opened: &Opened, asked: &Asked) -> S3Result<Option<Opened>> {
+        let expected = asked.conditions.if_match.as_ref().and_then(ETagCondition::as_etag);
+        let Some(expected) = expected.filter(|it| asked.range.is_some() && !it.weak_cmp(&opened.tag)) else {
+            return Ok(None);
+        };
+        let Some(id) = version_tagged(&opened.file, expected).await? else { return Ok(None) };
+        let reader = self.reader()?;
+        match reader.open(&Target::Version(opened.file.stat().name.clone(), id)).await {
+            // It had another name then.
+            Err(ReadError::NotFound { .. }) => Ok(None),
+            // The doubts about the whole file have been told of.
+            earlier => Opened::new(&reader, earlier.map_err(to_s3)?.despite_doubts()).await.map(Some),
+        }
     }
 
     /// rclone takes any failed `HEAD` to mean that the key is a folder. It would list that, find nothing to copy, and succeed.
-    /// So that listing fails as a read of the key does.
+    /// So that empty listing fails as a read of the key does.
     pub(super) async fn expect_folder(
         &self,
-        prefix: Option<&str>,
+        prefix: &str,
         headers: &HeaderMap,
         warnings: &mut Warnings,
     ) -> S3Result<()> {
-        let Some(key) = prefix.and_then(|it| it.strip_suffix('/')).filter(|_| is_rclone(headers)) else {
+        let Some(key) = prefix.strip_suffix('/').filter(|it| it.contains('/') && is_rclone(headers)) else {
             return Ok(());
         };
-        let (reader, name) = (self.reader()?, name_of(key));
+        let name = name_of(key);
+        let want = Want::Listing { prefix: name.clone(), since_ns: None };
+        let (reader, _) = self.reader()?.check_for(&name, &[want]).await.map_err(to_s3)?;
         let first = async |prefix: &str| reader.next_name(prefix, None).await.map_err(to_s3);
         if first(&name).await?.as_ref() != Some(&name) || first(&format!("{name}/")).await?.is_some() {
             return Ok(());
@@ -112,7 +141,7 @@ impl Bucket {
     ) -> Answer<HeadObjectOutput> {
         let (target, asked) =
             (target(&request.input.key, request.input.version_id.as_deref())?, asked!(request));
-        let opened = self.open_even_if_doubtful(&target, warnings).await?;
+        let opened = self.steady(self.open_even_if_doubtful(&target, warnings).await?, &asked).await?;
         let will_get_follow = opened.file.stat().size > 0 && !asked.conditions.may_be_known();
         let version_id = match opened.doubt(&target, warnings) {
             None => Some(opened.file.stat().id.to_string()),
@@ -143,10 +172,13 @@ impl Bucket {
             is_plain.then_some(range)
         };
         let reader = self.reader()?;
-        let (file, contents) = look_up(&target, warnings, reader.read(&target, &choose).await)?;
-        let opened = Opened::new(reader, file).await?;
+        let (file, mut contents) = look_up(&target, warnings, reader.read(&target, &choose).await)?;
+        let mut opened = self.steady(Opened::new(&reader, file).await?, &asked).await?;
         if let Some(refusal) = opened.doubt(&target, warnings) {
             return Err(refusal);
+        }
+        if let Some(earlier) = self.as_expected(&opened, &asked).await? {
+            (opened, contents) = (earlier, None);
         }
         if !may_resume(&opened.tag, if_range) {
             asked.range = None;
@@ -208,9 +240,9 @@ pub(super) fn with_bare_tag(mut response: HttpResponse) -> HttpResponse {
 }
 
 impl Opened {
-    async fn new(reader: Reader, file: File) -> S3Result<Self> {
-        let details = Details::read(&reader, file.stat()).await?;
-        Ok(Self { tag: details.tag(file.stat()), reader, file, details })
+    async fn new(reader: &Reader, file: File) -> S3Result<Self> {
+        let details = Details::read(reader, file.stat()).await?;
+        Ok(Self { tag: details.tag(file.stat()), file, details })
     }
 
     /// Whoever names a version has chosen it, and is refused nothing.

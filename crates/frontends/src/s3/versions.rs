@@ -29,7 +29,8 @@ impl Bucket {
         let request =
             browse_request(&prefix, input.delimiter.as_deref(), input.key_marker.as_deref(), limit + 1);
         let after_version = input.version_id_marker.as_deref().filter(|id| !id.is_empty());
-        let mut entries = self.entries(request, &prefix, after_version, warnings).await?;
+        let (reader, known) = self.expect_whole(&request, warnings).await?;
+        let mut entries = self.entries((&reader, &known), request, &prefix, after_version, warnings).await?;
         let is_truncated = entries.len() > limit && limit > 0;
         entries.truncate(limit);
         let (next_key, next_version) = match entries.last().filter(|_| is_truncated) {
@@ -50,7 +51,7 @@ impl Bucket {
         }
         let encode = |text: Option<String>| text.map(|text| encoding.apply(text));
         Ok(S3Response::new(ListObjectVersionsOutput {
-            versions: Some(self.describe(versions, encoding).await?),
+            versions: Some(self.describe(&reader, versions, encoding).await?),
             common_prefixes: Some(folders),
             is_truncated: Some(is_truncated),
             next_key_marker: encode(next_key),
@@ -69,24 +70,24 @@ impl Bucket {
     /// At least as many entries as the request's limit, if there are so many.
     async fn entries(
         &self,
+        (reader, known): (&Reader, &Doubts),
         mut request: Browse,
         prefix: &str,
         after_version: Option<&str>,
         warnings: &mut Warnings,
     ) -> S3Result<Vec<Entry>> {
-        let (reader, mut entries) = (self.reader()?, Vec::new());
-        let known = self.expect_whole(&request, warnings).await?;
+        let mut entries = Vec::new();
         if let Some(id) = after_version {
             let unknown = || s3_error!(InvalidArgument, "The markers name no version.");
             let name = request.after.as_deref().ok_or_else(unknown)?;
-            let marked = marked_by(&reader, name, id).await?.ok_or_else(unknown)?;
+            let marked = marked_by(reader, name, id).await?.ok_or_else(unknown)?;
             entries.extend(
-                versions_of(&reader, name, Some(marked), request.limit, Doubts::default(), warnings).await?,
+                versions_of(reader, name, Some(marked), request.limit, Doubts::default(), warnings).await?,
             );
         }
         loop {
             let Page { files, folders, next } =
-                self.browse(request.clone(), prefix, &known, warnings).await?;
+                self.browse(reader, request.clone(), prefix, known, warnings).await?;
             let files = files.into_iter().map(|file| (file.name, Some(file.answer)));
             let mut names = Vec::from_iter(files.chain(folders.into_iter().map(|name| (name, None))));
             let own = self.station();
@@ -99,7 +100,7 @@ impl Bucket {
                 } else if let Some(file) = file {
                     let mut doubts = Doubts::default();
                     file.tell(&mut doubts);
-                    entries.extend(versions_of(&reader, &name, None, request.limit, doubts, warnings).await?);
+                    entries.extend(versions_of(reader, &name, None, request.limit, doubts, warnings).await?);
                 } else {
                     entries.push(Entry::Folder(name));
                 }
@@ -111,10 +112,15 @@ impl Bucket {
         }
     }
 
-    async fn describe(&self, versions: Vec<Version>, encoding: Encoding) -> S3Result<Vec<ObjectVersion>> {
+    async fn describe(
+        &self,
+        reader: &Reader,
+        versions: Vec<Version>,
+        encoding: Encoding,
+    ) -> S3Result<Vec<ObjectVersion>> {
         let (files, own) =
             (Vec::from_iter(versions.iter().map(|version| version.stat.clone())), self.station());
-        let attributes = self.reader()?.attributes_of_each(&files).await;
+        let attributes = reader.attributes_of_each(&files).await;
         let describe = |(Version { stat, latest, .. }, attributes)| ObjectVersion {
             version_id: Some(stat.id.to_string()),
             is_latest: Some(latest),

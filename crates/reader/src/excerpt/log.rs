@@ -8,6 +8,7 @@ use blindmesh_seal::{BatchId, CHAIN_LINKS, Head, MachineId};
 use blindmesh_store::Run;
 use rangemap::RangeSet;
 
+use super::needs::Want;
 use super::outline::{Outline, Stretch};
 use super::source::{NoShortcut, Source, Tried, run_of, walk_back};
 use crate::catalog::Arrival;
@@ -145,7 +146,13 @@ impl Log {
     }
 
     /// Reads a sheet, or about so many of the last positions of any other stretch.
-    pub async fn read(&self, source: &dyn Source, unread: Unread, positions: u64) -> Tried<Reading> {
+    pub async fn read(
+        &self,
+        source: &dyn Source,
+        unread: Unread,
+        want: &Want,
+        positions: u64,
+    ) -> Tried<Reading> {
         let Unread { producer, run, known_by, .. } = unread;
         let (first, from) = match known_by {
             KnownBy::FirstHead(first) => (Some(first), run.end.saturating_sub(positions)),
@@ -154,7 +161,11 @@ impl Log {
                 let rest = children.map(|it| Unread::of_sheet(producer, it)).collect();
                 return Ok(Reading { rest, ..Reading::default() });
             }
-            KnownBy::Sheet(_) if self.needs_every_batch(&run) => (None, run.start),
+            KnownBy::Sheet(pointer)
+                if self.needs_every_batch(&run) || want.needs_parts_of(&pointer.summary) =>
+            {
+                (None, run.start)
+            }
             KnownBy::Sheet(pointer) => {
                 let leaf = pointer.leaf(source, producer).await?;
                 let lines = leaf.batches().filter_map(|it| Line::up_to(&it.batch)).collect();

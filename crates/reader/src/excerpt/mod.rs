@@ -1,6 +1,6 @@
 //! Reading a station with a long history, at a cost that follows what is read.
 //!
-//! An *excerpt* is a catalog that is made for one read, and thrown away after it. It has the last batches of each log, and
+//! An *excerpt* is a catalog that is made for one read, and `kept` for half a minute. It has the last batches of each log, and
 //! whichever of a librarian's sheets bear on the answer. The same rules judge it as judge the laptop's own catalog, which
 //! none of this ever enters. Where a shortcut is in doubt, the station is listed whole instead.
 //!
@@ -9,6 +9,7 @@
 //! - `view` chooses the stations that are read so, and `unfold` reads the parts that a sheet has left out.
 
 mod holes;
+mod kept;
 mod log;
 mod needs;
 mod outline;
@@ -27,6 +28,7 @@ use blindmesh_seal::{BatchId, ObjectId};
 use parking_lot::{Mutex, RwLock};
 
 pub(crate) use self::holes::holes_among;
+pub(crate) use self::kept::Kept;
 pub(crate) use self::log::trusted_runs;
 pub use self::needs::Want;
 pub(crate) use self::outline::{Outline, goes_on_from, joined};

@@ -13,14 +13,14 @@ use super::log::{LIFE_POSITIONS, Log, Unread};
 use super::times::Times;
 use crate::catalog::{Object, displacement};
 use crate::layout::Layout;
-use crate::library::Line;
+use crate::library::{Line, Summary};
 use crate::naming::{Files, Reach};
 use crate::resolve::{Which, resolve};
 use crate::versions::Follow;
 use crate::{Doubt, Doubts, Flaw, Result};
 
 /// What a read wants of one station. Names are full ones.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Want {
     /// What one name reads as: all of it, or so many of its last bytes.
@@ -29,11 +29,23 @@ pub enum Want {
     Version { name: String, id: ObjectId },
     /// Every file under a prefix, or only those that may have been written since some time.
     Listing { prefix: String, since_ns: Option<u64> },
+    /// The same, with each of their parts, which a manifest leaves out.
+    Objects { prefix: String, since_ns: Option<u64> },
 }
 
 impl Want {
+    /// Whether it is after parts that this sheet may have left out.
+    pub(super) fn needs_parts_of(&self, sheet: &Summary) -> bool {
+        let Self::Objects { prefix, since_ns } = self else { return false };
+        sheet.has_prefix(own(prefix)) && since_ns.is_none_or(|since_ns| sheet.may_be_since(since_ns))
+    }
+
     pub(super) fn since_ns(&self) -> Option<u64> {
-        if let Self::Listing { since_ns, .. } = self { *since_ns } else { None }
+        if let Self::Listing { since_ns, .. } | Self::Objects { since_ns, .. } = self {
+            *since_ns
+        } else {
+            None
+        }
     }
 }
 
@@ -86,7 +98,9 @@ impl Knowledge {
         match want {
             Want::File { name, last_bytes } => self.of_file(name, *last_bytes, files),
             Want::Version { name, id } => self.of_version(name, Which::Version(*id), files),
-            Want::Listing { prefix, since_ns } => self.of_listing(prefix, *since_ns, files),
+            Want::Listing { prefix, since_ns } | Want::Objects { prefix, since_ns } => {
+                self.of_listing(prefix, *since_ns, files)
+            }
         }
     }
 
@@ -122,7 +136,8 @@ impl Knowledge {
             let has_prefix = sheet.summary.has_prefix(start);
             let Some(since_ns) = since_ns else { return has_prefix };
             // A file may have been moved under the prefix after its clock went back.
-            has_prefix && sheet.summary.may_be_since(since_ns) || self.times.may_be_crossed(unread.producer, sheet)
+            has_prefix && sheet.summary.may_be_since(since_ns)
+                || self.times.may_be_crossed(unread.producer, sheet)
         });
         let mut needs = Needs { stretches, are_all_needed: true, ..Needs::default() };
         if !needs.stretches.is_empty() || self.unread.is_empty() && !self.has_deltas {

@@ -1,7 +1,6 @@
 //! The archives, as one read's [`Source`]. No batch or sheet that is fetched here is written to the disk.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::hash::Hash;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use blindmesh_roster::Roster;
@@ -12,9 +11,9 @@ use blindmesh_sync::{Certainty, Query, Roll};
 use blindmesh_unseal::object_keys;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join, try_join_all};
-use parking_lot::Mutex;
 
 use super::source::{NoShortcut, OpenBatch, Source, Tried};
+use crate::cache::Cache;
 use crate::library::Address;
 use crate::object::{Located, Opened};
 use crate::reader::Parts;
@@ -25,12 +24,8 @@ use crate::{Demand, Reader};
 
 /// No sheet or repack is longer, packed or not.
 const MAX_SHEET_BYTES: u64 = 4 << 20;
-/// Each cache has between one and two times this much.
-const CACHED_BYTES: usize = 16 << 20;
-/// What an entry takes beside its bytes.
-const ENTRY_BYTES: usize = 512;
 
-/// What reads have lately fetched. It is all signed or encrypted, so a thief learns no more from it than from an archive.
+/// The batches and sheets that reads have lately fetched.
 #[derive(Default)]
 pub(crate) struct Fetched {
     batches: Cache<BatchId, Batch>,
@@ -38,11 +33,6 @@ pub(crate) struct Fetched {
     heads: Cache<(BatchId, u64), Head>,
     ciphertexts: Cache<ObjectId, Bytes>,
 }
-
-/// The newer entries, with their bytes, and the older, which all go at once.
-type Halves<K, V> = (HashMap<K, V>, usize, HashMap<K, V>);
-
-struct Cache<K, V>(Mutex<Halves<K, V>>);
 
 pub(crate) struct Remote {
     parts: Arc<Parts>,
@@ -255,27 +245,4 @@ impl Source for Remote {
 /// Stands for a run's last batch, where only its position matters.
 fn last_of(producer: MachineId, run: &Run) -> BatchRef {
     BatchRef { producer, first: run.end - 1, count: 1, id: run.tip }
-}
-
-impl<K, V> Default for Cache<K, V> {
-    fn default() -> Self {
-        Self(Mutex::default())
-    }
-}
-
-impl<K: Eq + Hash, V: Clone> Cache<K, V> {
-    fn get(&self, key: &K) -> Option<V> {
-        let (newer, _, older) = &*self.0.lock();
-        newer.get(key).or_else(|| older.get(key)).cloned()
-    }
-
-    fn insert(&self, key: K, value: V, bytes: usize) {
-        let (newer, newer_bytes, older) = &mut *self.0.lock();
-        if *newer_bytes >= CACHED_BYTES {
-            (*older, *newer_bytes) = (std::mem::take(newer), 0);
-        }
-        if newer.insert(key, value).is_none() {
-            *newer_bytes += ENTRY_BYTES + bytes;
-        }
-    }
 }

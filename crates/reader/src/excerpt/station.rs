@@ -86,8 +86,10 @@ pub(crate) async fn excerpt_station(
         let positions = positions.min(MOST_POSITIONS);
         positions_read += chosen.iter().map(|it| of_batches(it, positions)).sum::<u64>();
         let origins = Vec::from_iter(chosen.iter().map(|it| (it.producer, it.sheet().is_some())));
-        let reads = chosen.into_iter().map(|it| known.logs[&it.producer].read(source, it, positions));
-        for ((producer, is_covered), reading) in origins.into_iter().zip(try_join_all(Vec::from_iter(reads)).await?) {
+        let reads = chosen.into_iter().map(|it| known.logs[&it.producer].read(source, it, want, positions));
+        for ((producer, is_covered), reading) in
+            origins.into_iter().zip(try_join_all(Vec::from_iter(reads)).await?)
+        {
             if want.since_ns().is_some() {
                 reading.arrivals.iter().for_each(|batch| known.times.take_in(batch, is_covered));
             }

@@ -29,7 +29,8 @@ impl Times {
         let place = |producer: &Producer| roster.station_of(producer.id).place;
         let of_one = |producer: &Producer| {
             let earlier = producers.iter().filter(|it| place(it) < place(producer)).flat_map(|it| &it.root);
-            let inherited_ns = earlier.flat_map(Root::pointers).map(|it| it.summary.latest_ns).max().unwrap_or(0);
+            let inherited_ns =
+                earlier.flat_map(Root::pointers).map(|it| it.summary.latest_ns).max().unwrap_or(0);
             let crossed = producer.root.as_ref()?.crossed.clone();
             Some((producer.id, Compared { place: place(producer), crossed, inherited_ns }))
         };

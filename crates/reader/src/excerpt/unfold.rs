@@ -152,15 +152,19 @@ impl Reader {
         Ok(parts.into_iter().next().filter(|it| it.end() == end).map(|it| it.object))
     }
 
-    /// Adds to the excerpt the parts of a name that a sheet has left out around this offset.
-    pub(crate) async fn unfold_around(&self, name: &str, offset: u64) -> Result<()> {
+    /// Adds to the excerpt the parts of a name that a sheet has left out, where they are wanted.
+    pub(crate) async fn unfold_where(
+        &self,
+        name: &str,
+        is_wanted: impl Fn(&Folded) -> bool + Send + Sync + 'static,
+    ) -> Result<()> {
         let Some(view) = self.view() else { return Ok(()) };
         let (excerpt, name) = (view.excerpt.clone(), name.to_owned());
         let folds = crate::layout::Lookup::query(self, move |snapshot, _| {
             let mut folds = Vec::new();
             for name in super::needs::labelled_names(&name) {
                 snapshot.versions(&name, |it| {
-                    folds.extend(excerpt.fold_of(&it.key.id).filter(|it| it.bytes.contains(&offset)));
+                    folds.extend(excerpt.fold_of(&it.key.id).filter(&is_wanted));
                     Ok(true)
                 })?;
             }

@@ -9,6 +9,7 @@ use blindmesh_store::Run;
 use futures_util::{StreamExt, stream};
 use rangemap::RangeSet;
 
+use super::kept::{Taken, Tips};
 use super::source::{NEAR_POSITIONS, NoShortcut, Source, Tried};
 use super::station::Excerpted;
 use super::{Excerpt, Pace, Producer, Remote, Want, excerpt_station};
@@ -34,13 +35,13 @@ pub enum Shortcuts {
     Manifests,
 }
 
-/// An excerpt, and what it is good for.
+/// An excerpt, and what it is good for of one station.
 pub(crate) struct View {
     pub excerpt: Arc<Excerpt>,
     pub remote: Arc<Remote>,
     /// Whose sheets it has.
     pub librarian: Option<MachineId>,
-    stations: BTreeSet<String>,
+    pub want: Want,
 }
 
 /// A station that is worth an excerpt.
@@ -61,55 +62,89 @@ impl Reader {
     /// station. A long history is then fetched only as far as that takes. The reader that this gives answers
     /// [`browse`](Self::browse) and [`open_some`](Self::open_some) for what was wanted, and knows no more.
     pub async fn check_for(&self, prefix: &str, wants: &[Want]) -> Result<(Self, Doubts)> {
-        let (roster, mut reader) =
-            (self.parts.store.roster(), Self { view: None, is_in_view: false, ..self.clone() });
-        let under_prefix = producers_under(&roster, prefix);
-        let asked = under_prefix.iter().copied().chain(roster.librarians()).collect();
-        let is_lazy =
-            self.shortcuts != Shortcuts::None && !under_prefix.iter().all(|&id| self.parts.logs.mirrors(id));
-        let roll = if is_lazy { self.parts.checker.call_roll(&asked, self.demand()).await } else { None };
-        let Some(roll) = roll else {
+        let mut reader = Self { views: Arc::default(), view: None, ..self.clone() };
+        let Some((remote, under_prefix, asked)) = self.hear_lazily(prefix).await else {
             return Ok((reader, self.check(prefix).await?));
         };
-        let (mut heard, mut holes) = (Heard { roll, asked, excerpted: BTreeSet::new() }, Doubts::default());
-        let remote = Arc::new(Remote::new(self, heard.roll.clone(), &heard.asked).await);
-        // The answers may have come behind the admission of a producer that we did not ask about.
-        let is_current =
-            producers_under(remote.roster(), prefix) == under_prefix && !heard.roll.answered.is_empty();
-        let candidates = if is_current { self.candidates(&remote, &under_prefix, wants) } else { Vec::new() };
-        if !candidates.is_empty() {
-            match self.view_of(remote, candidates, &mut heard.excerpted, &mut holes).await {
-                Ok(view) => reader.view = Some(view.into()),
-                Err(error) => tracing::debug!(%error, "an excerpt could not be begun"),
-            }
+        let (mut views, mut holes, mut excerpted) = (BTreeMap::new(), Doubts::default(), BTreeSet::new());
+        let mut candidates = self.candidates(&remote, &under_prefix, wants);
+        candidates.retain(|_| !remote.roll.answered.is_empty());
+        let stations = stations_of(remote.roster(), &under_prefix);
+        for (name, Taken { excerpt, librarian, want, holes: its_holes, .. }) in
+            self.take_all(&remote, candidates).await
+        {
+            views.insert(
+                name.as_str().to_owned(),
+                Arc::new(View { excerpt, remote: remote.clone(), librarian, want }),
+            );
+            excerpted.extend(&stations[&name]);
+            holes.extend(its_holes);
         }
+        reader.views = Arc::new(views);
+        let heard = Heard { roll: remote.roll.clone(), asked, excerpted };
         let mut doubts =
             self.parts.checker.check_after(Some(&heard), prefix, self.demand(), &self.followed).await?;
         doubts.extend(holes);
         Ok((reader, doubts))
     }
 
+    /// Calls the roll, unless no station could be excerpted. Returns the producers under the prefix, and all that it asked about.
+    async fn hear_lazily(
+        &self,
+        prefix: &str,
+    ) -> Option<(Arc<Remote>, BTreeSet<MachineId>, BTreeSet<MachineId>)> {
+        while self.shortcuts != Shortcuts::None {
+            let roster = self.parts.store.roster();
+            let under_prefix = producers_under(&roster, prefix);
+            if under_prefix.iter().all(|&id| self.parts.logs.mirrors(id)) {
+                break;
+            }
+            let asked = under_prefix.iter().copied().chain(roster.librarians()).collect();
+            let remote =
+                Remote::new(self, self.parts.checker.call_roll(&asked, self.demand()).await?, &asked).await;
+            // The answers may have come behind the admission of a producer, or the appointment of a librarian.
+            let has_asked_all = Arc::ptr_eq(remote.roster(), &roster)
+                || producers_under(remote.roster(), prefix) == under_prefix
+                    && remote.roster().librarians().all(|it| asked.contains(&it));
+            if has_asked_all {
+                return Some((Arc::new(remote), under_prefix, asked));
+            }
+        }
+        None
+    }
+
     /// The same reader, for questions about the station of this name.
     pub(crate) fn at(&self, name: &str) -> Self {
-        let station = name.split('/').next().unwrap_or_default();
-        Self {
-            is_in_view: self.view.as_ref().is_some_and(|view| view.stations.contains(station)),
-            ..self.clone()
-        }
+        Self { view: self.views.get(name.split('/').next().unwrap_or_default()).cloned(), ..self.clone() }
     }
 
     /// The view that has the station which this reader is [at](Self::at), unless the laptop's own catalog has.
     pub(crate) fn view(&self) -> Option<&Arc<View>> {
-        self.view.as_ref().filter(|_| self.is_in_view)
+        self.view.as_ref()
+    }
+
+    /// Cuts a prefix into longer ones, in order, each of which one catalog has. It leaves out those whose names are all below `from`.
+    pub(crate) fn by_catalog(&self, prefix: &str, from: &str) -> Vec<String> {
+        if self.views.is_empty() {
+            return vec![prefix.to_owned()];
+        }
+        let roster = self.parts.store.roster();
+        let stations =
+            producers_under(&roster, prefix).into_iter().map(|it| roster.station_of(it).name.prefix());
+        let ahead = BTreeSet::from_iter(stations.filter(|it| from <= it.as_str() || from.starts_with(it)));
+        ahead
+            .into_iter()
+            .map(|station| std::cmp::max_by_key(prefix.to_owned(), station, String::len))
+            .collect()
     }
 
     fn candidates(&self, remote: &Remote, producers: &BTreeSet<MachineId>, wants: &[Want]) -> Vec<Candidate> {
         let mut by_station = BTreeMap::<_, Vec<_>>::new();
         for want in wants {
-            let (Want::File { name: start, .. }
-            | Want::Version { name: start, .. }
-            | Want::Listing { prefix: start, .. }) = want;
-            by_station.entry(start.split_once('/').map(|(station, _)| station)).or_default().push(want);
+            by_station
+                .entry(want.start().split_once('/').map(|(station, _)| station))
+                .or_default()
+                .push(want);
         }
         let mut candidates = Vec::new();
         for (name, ids) in stations_of(remote.roster(), producers) {
@@ -117,7 +152,8 @@ impl Reader {
                 [Some(name.as_str()), None].into_iter().filter_map(|it| by_station.get(&it)).flatten();
             let mut wanted = Vec::from_iter(of_it.filter_map(|want| want.of_station(&name)));
             // Only the runs that are listed here show which files are later than what the archives have lost.
-            let must_be_listed = |&id: &MachineId| self.parts.logs.mirrors(id) || !self.parts.checker.vanished(id).is_empty();
+            let must_be_listed =
+                |&id: &MachineId| self.parts.logs.mirrors(id) || !self.parts.checker.vanished(id).is_empty();
             if wanted.len() > 1 || ids.iter().any(must_be_listed) {
                 continue;
             }
@@ -130,12 +166,15 @@ impl Reader {
             let is_worth_it = |want: &Want| {
                 unlisted > if want.is_for_last_bytes() { NEAR_POSITIONS } else { FEW_POSITIONS }
             };
-            candidates.extend(wanted.pop().filter(is_worth_it).map(|want| Candidate {
-                name,
-                producers,
-                want,
-                unlisted,
-            }));
+            let wants_every_batch = |want: &Want| matches!(want, Want::Objects { prefix, since_ns: None } if *prefix == name.prefix());
+            candidates.extend(
+                wanted.pop().filter(|it| is_worth_it(it) && !wants_every_batch(it)).map(|want| Candidate {
+                    name,
+                    producers,
+                    want,
+                    unlisted,
+                }),
+            );
         }
         candidates
     }
@@ -146,38 +185,71 @@ impl Reader {
         unlisted.iter().map(|positions| positions.end - positions.start).sum()
     }
 
-    async fn view_of(
+    /// A station that is left out must be listed whole.
+    async fn take_all(
         &self,
-        remote: Arc<Remote>,
+        remote: &Arc<Remote>,
+        mut candidates: Vec<Candidate>,
+    ) -> BTreeMap<StationName, Taken> {
+        let mut taken = BTreeMap::new();
+        candidates.retain(|candidate| {
+            let kept = self.kept_for(remote.roster(), candidate);
+            kept.map(|kept| taken.insert(candidate.name.clone(), kept)).is_none()
+        });
+        if !candidates.is_empty() {
+            match self.take_afresh(remote, candidates).await {
+                Ok(new) => {
+                    self.parts.kept.add(new.clone());
+                    taken.extend(new);
+                }
+                Err(error) => tracing::debug!(%error, "an excerpt could not be begun"),
+            }
+        }
+        taken
+    }
+
+    fn kept_for(&self, roster: &Roster, candidate: &Candidate) -> Option<Taken> {
+        let tips = Tips::of(&candidate.producers);
+        let believed = if self.shortcuts == Shortcuts::Manifests {
+            self.parts.librarians.trusted(roster)
+        } else {
+            Vec::new()
+        };
+        self.parts.kept.find(&candidate.name, |kept| {
+            let is_current = kept.tips == tips && kept.excerpt.roster.heads() == roster.heads();
+            is_current
+                && kept.want.takes_in(&candidate.want)
+                && kept.librarian.is_none_or(|it| believed.contains(&it))
+        })
+    }
+
+    async fn take_afresh(
+        &self,
+        remote: &Arc<Remote>,
         candidates: Vec<Candidate>,
-        excerpted: &mut BTreeSet<MachineId>,
-        holes: &mut Doubts,
-    ) -> Result<View> {
+    ) -> Result<BTreeMap<StationName, Taken>> {
         let roster = remote.roster().clone();
         let excerpt = blocking(move || Excerpt::new(roster));
         let library = Arc::new(if self.shortcuts == Shortcuts::Manifests {
-            Library::best(self, &remote).await
+            Library::best(self, remote).await
         } else {
             None
         });
-        let (excerpt, mut stations) = (Arc::new(excerpt.await?), BTreeSet::new());
+        let (excerpt, mut stations) = (Arc::new(excerpt.await?), BTreeMap::new());
         let take = |candidate: Candidate| {
             let (reader, remote, excerpt, library) =
                 (self.clone(), remote.clone(), excerpt.clone(), library.clone());
-            let (name, ids) =
-                (candidate.name.clone(), Vec::from_iter(candidate.producers.iter().map(|it| it.id)));
+            let asked = (candidate.name.clone(), candidate.want.clone(), Tips::of(&candidate.producers));
             ahead(async move {
-                (name, ids, reader.take_excerpt(&remote, &excerpt, (*library).as_ref(), candidate).await)
+                (asked, reader.take_excerpt(&remote, &excerpt, (*library).as_ref(), candidate).await)
             })
         };
         let librarian = (*library).as_ref().map(|it| it.librarian);
         let mut taken = stream::iter(candidates).map(take).buffer_unordered(STATIONS_AT_ONCE).boxed();
-        while let Some((name, ids, outcome)) = taken.next().await {
+        while let Some(((name, want, tips), outcome)) = taken.next().await {
             match outcome {
-                Ok(Excerpted { holes: its_holes, .. }) => {
-                    stations.insert(name.as_str().to_owned());
-                    excerpted.extend(ids);
-                    holes.extend(its_holes);
+                Ok(Excerpted { holes, .. }) => {
+                    stations.insert(name, Taken { excerpt: excerpt.clone(), librarian, want, tips, holes });
                 }
                 Err(why) => {
                     tracing::debug!(station = %name, %why, "a read lists a whole station");
@@ -185,8 +257,7 @@ impl Reader {
                 }
             }
         }
-        drop(taken);
-        Ok(View { excerpt, remote, librarian, stations })
+        Ok(stations)
     }
 
     async fn take_excerpt(
@@ -204,7 +275,7 @@ impl Reader {
         let has_manifest = producers.iter().any(|it| it.root.is_some());
         let walked = self.parts.walked.lock().get(&name).copied().unwrap_or(0);
         let is_counted = !has_manifest && !want.is_for_last_bytes();
-        if is_counted && (walked >= unlisted || matches!(want, Want::Listing { .. })) {
+        if is_counted && (walked >= unlisted || matches!(want, Want::Listing { .. } | Want::Objects { .. })) {
             return Err(NoShortcut::TooLong);
         }
         let budget = if has_manifest { u64::MAX / 2 } else { LEAST_BUDGET.max(unlisted / 4) };
@@ -223,17 +294,34 @@ impl Want {
         matches!(self, Self::File { last_bytes: Some(_), .. })
     }
 
+    /// What each name that it is about starts with.
+    fn start(&self) -> &str {
+        match self {
+            Self::File { name, .. } | Self::Version { name, .. } => name,
+            Self::Listing { prefix, .. } | Self::Objects { prefix, .. } => prefix,
+        }
+    }
+
+    /// Whether an excerpt that was made for it answers another.
+    pub(crate) fn takes_in(&self, other: &Self) -> bool {
+        match (self, other) {
+            (
+                Self::Listing { prefix, since_ns: None },
+                Self::File { .. } | Self::Listing { since_ns: None, .. },
+            ) => other.start().starts_with(prefix),
+            _ => self == other,
+        }
+    }
+
     /// What it comes to for one station, if anything.
     fn of_station(&self, station: &StationName) -> Option<Self> {
-        match self {
-            Self::File { name, .. } | Self::Version { name, .. } => {
-                name.starts_with(&station.prefix()).then(|| self.clone())
-            }
-            Self::Listing { prefix, since_ns } => {
-                let longer = std::cmp::max_by_key(prefix.clone(), station.prefix(), String::len);
-                station.may_hold(prefix).then_some(Self::Listing { prefix: longer, since_ns: *since_ns })
-            }
+        let mut want = self.clone();
+        if let Self::Listing { prefix, .. } | Self::Objects { prefix, .. } = &mut want
+            && station.prefix().starts_with(prefix.as_str())
+        {
+            *prefix = station.prefix();
         }
+        want.start().starts_with(&station.prefix()).then_some(want)
     }
 }
 

@@ -90,7 +90,9 @@ impl Reader {
         let (remote, producers) = self.hear_all_under(prefix).await?;
         let (mut stations, doubts) =
             (stations_of(remote.roster(), &producers), self.parts.checker.doubts_of(&remote.roll));
-        stations.values_mut().for_each(|gateways| gateways.sort_by_key(|&it| remote.roster().station_of(it).place));
+        stations
+            .values_mut()
+            .for_each(|gateways| gateways.sort_by_key(|&it| remote.roster().station_of(it).place));
         Ok((Feed { reader: self.clone(), remote, stations }, doubts))
     }
 
@@ -353,11 +355,20 @@ impl Feed {
         Ok(news)
     }
 
-    async fn news_on(&self, producer: MachineId, runs: &[Run], bookmark: &mut Bookmark) -> Tried<Option<Vec<Arrived>>> {
-        let (known, (_, twins)) = (bookmark.runs.entry(producer).or_default(), bookmark.settled.entry(producer).or_default());
-        let outline = Outline::knowing(&*self.remote, producer, known.clone(), twins.clone()).with(runs).await?;
+    async fn news_on(
+        &self,
+        producer: MachineId,
+        runs: &[Run],
+        bookmark: &mut Bookmark,
+    ) -> Tried<Option<Vec<Arrived>>> {
+        let (known, (_, twins)) =
+            (bookmark.runs.entry(producer).or_default(), bookmark.settled.entry(producer).or_default());
+        let outline =
+            Outline::knowing(&*self.remote, producer, known.clone(), twins.clone()).with(runs).await?;
         // An earlier card's objects come first, since a later one may have saved their rows again.
-        let Some((_, whole)) = outline.stretches.iter().map(|it| (it.first.era().map(|era| era.id), it.run)).min() else {
+        let Some((_, whole)) =
+            outline.stretches.iter().map(|it| (it.first.era().map(|era| era.id), it.run)).min()
+        else {
             *twins = outline.twins;
             return Ok(None);
         };

@@ -88,9 +88,13 @@ impl Feed {
         let (reader, files) = (reader.at(&prefix), BTreeSet::from_iter(doubted.iter().map(|it| it.file)));
         let mut copies = Vec::new();
         for Pair { names: [one, other], doubt } in reader.pairs_under(&prefix).await? {
-            let Some((one, other)) = reader.as_written(one).await?.zip(reader.as_written(other).await?) else { continue };
+            let Some((one, other)) = reader.as_written(one).await?.zip(reader.as_written(other).await?)
+            else {
+                continue;
+            };
             for (copy, original) in [(one.clone(), other.clone()), (other, one)] {
-                if copy.stat.file.is_some_and(|it| files.contains(&it)) && followed(&labelled(&original.stat)) {
+                if copy.stat.file.is_some_and(|it| files.contains(&it)) && followed(&labelled(&original.stat))
+                {
                     found.doubts.extend(doubt.clone());
                     // Two gauges can have the same rows under two names.
                     let is_a_copy = doubt.is_none() || labelled(&copy.stat) == labelled(&original.stat);
@@ -100,11 +104,14 @@ impl Feed {
         }
         let passed = self.passed(station, bookmark, news).await?;
         for some in copies.chunks(FILES_AT_ONCE) {
-            let compared = join_all(Vec::from_iter(some.iter().map(|it| reader.compare(&it.0, &it.1, &passed)))).await;
+            let compared =
+                join_all(Vec::from_iter(some.iter().map(|it| reader.compare(&it.0, &it.1, &passed)))).await;
             for ((copy, original), repeated) in some.iter().zip(compared) {
                 let repeated = repeated?;
                 let agrees_to_its_end = repeated.last().is_some_and(|it| it.end == copy.stat.size);
-                found.unfinished.extend(copy.stat.file.filter(|_| agrees_to_its_end && copy.stat.size < original.stat.size));
+                found.unfinished.extend(
+                    copy.stat.file.filter(|_| agrees_to_its_end && copy.stat.size < original.stat.size),
+                );
                 for (part, _) in reader.parts_of(copy).await? {
                     found.repeated.entry(part.id).or_default().extend(repeated.iter().cloned());
                 }
@@ -144,7 +151,10 @@ impl Feed {
             }
             positions.insert(producer, passed);
         }
-        Ok(Passed { positions, but: news.iter().map(Arrived::id).chain(bookmark.owed.iter().map(|it| it.1)).collect() })
+        Ok(Passed {
+            positions,
+            but: news.iter().map(Arrived::id).chain(bookmark.owed.iter().map(|it| it.1)).collect(),
+        })
     }
 }
 
@@ -155,7 +165,8 @@ impl Reader {
         loop {
             let prefix = prefix.to_owned();
             let page = self.query(move |snapshot, visibility| {
-                let (mut names, mut overlaps) = (Files { snapshot, visibility }.names(&prefix, after.as_deref())?, Vec::new());
+                let (mut names, mut overlaps) =
+                    (Files { snapshot, visibility }.names(&prefix, after.as_deref())?, Vec::new());
                 for name in &names {
                     if let Some(choice) = resolve(name, Which::Latest, snapshot, visibility)?.found() {
                         overlaps.extend(choice.overlap(Reach::Station)?);
@@ -165,10 +176,14 @@ impl Reader {
             });
             let (Some(last), overlaps) = page.await? else { return Ok(pairs) };
             for some in overlaps.chunks(FILES_AT_ONCE) {
-                for (overlap, finding) in some.iter().zip(join_all(Vec::from_iter(some.iter().map(|it| it.judge(self)))).await) {
+                for (overlap, finding) in
+                    some.iter().zip(join_all(Vec::from_iter(some.iter().map(|it| it.judge(self)))).await)
+                {
                     let (other, doubt) = match finding {
                         Finding::Repeated(Some(heir)) => (heir, None),
-                        Finding::Shared(conflict) => (conflict.other_name.clone(), Some(Doubt::Conflict(conflict))),
+                        Finding::Shared(conflict) => {
+                            (conflict.other_name.clone(), Some(Doubt::Conflict(conflict)))
+                        }
                         Finding::Repeated(None) | Finding::Apart => continue,
                     };
                     pairs.push(Pair { names: [overlap.name.clone(), other], doubt });
@@ -182,7 +197,8 @@ impl Reader {
     async fn as_written(&self, name: String) -> Result<Option<Layout>> {
         self.query(move |snapshot, visibility| {
             let last = resolve(&name, Which::Latest, snapshot, visibility)?.found().map(|it| it.into_last());
-            last.map(|last| Parts::new(last, snapshot, visibility).with_retracted().layout().cloned()).transpose()
+            last.map(|last| Parts::new(last, snapshot, visibility).with_retracted().layout().cloned())
+                .transpose()
         })
         .await
     }
@@ -207,8 +223,12 @@ impl Reader {
         'files: for mut rest in in_both.into_iter().filter(|_| !given.is_empty()) {
             while !rest.is_empty() {
                 let stretch = rest.start..rest.end.min(rest.start + STRETCH_BYTES);
-                let (ours, theirs) = tokio::join!(self.bytes_of(copy, stretch.clone()), self.bytes_of(original, stretch.clone()));
-                let same = ours.iter().flatten().zip(theirs.iter().flatten()).take_while(|(a, b)| a == b).count();
+                let (ours, theirs) = tokio::join!(
+                    self.bytes_of(copy, stretch.clone()),
+                    self.bytes_of(original, stretch.clone())
+                );
+                let same =
+                    ours.iter().flatten().zip(theirs.iter().flatten()).take_while(|(a, b)| a == b).count();
                 rest.start += same as u64;
                 agreed.extend((same > 0).then_some(stretch.start..rest.start));
                 if rest.start < stretch.end {
@@ -224,7 +244,8 @@ impl Passed {
     fn has(&self, object: &Located) -> bool {
         let mut batches = object.places.iter().map(|(batch, _)| batch);
         !self.but.contains(&object.id)
-            && batches.any(|it| self.positions.get(&it.producer).is_some_and(|passed| passed.contains(&it.first)))
+            && batches
+                .any(|it| self.positions.get(&it.producer).is_some_and(|passed| passed.contains(&it.first)))
     }
 }
 
@@ -235,15 +256,23 @@ impl Arrived {
 
     /// A card that is put back does not know that it was, and goes on with its files from where they were.
     fn may_be_a_copy(&self) -> bool {
-        self.part.is_some_and(|part| displacement(part) == Displaces::Unknown || part.offset > 0 && self.is_among_the_first())
+        self.part.is_some_and(|part| {
+            displacement(part) == Displaces::Unknown || part.offset > 0 && self.is_among_the_first()
+        })
     }
 }
 
 /// What the names start with of the files that these could be copies of, aside or not. `None` if there are none.
 fn prefix_of(station: &StationName, objects: &[&Arrived]) -> Option<String> {
     let stem = |it: &&Arrived| {
-        if it.is_among_the_first() { station.prefix() } else { it.name[..blindmesh_seal::ending_start(&it.name)].to_owned() }
+        if it.is_among_the_first() {
+            station.prefix()
+        } else {
+            it.name[..blindmesh_seal::ending_start(&it.name)].to_owned()
+        }
     };
-    let shared = |one: String, other: String| one.chars().zip(other.chars()).take_while(|(a, b)| a == b).map(|it| it.0).collect();
+    let shared = |one: String, other: String| {
+        one.chars().zip(other.chars()).take_while(|(a, b)| a == b).map(|it| it.0).collect()
+    };
     objects.iter().map(stem).reduce(shared)
 }

@@ -55,9 +55,12 @@ pub(super) struct NewLeaves {
 impl Uncompared {
     /// Adds those of a batch's objects that are dated before some time.
     pub fn add(&mut self, batch: &Arrival, before_ns: u64) {
-        for (thread, Dated { place, rank, ordinal, time_ns }) in dated_in(batch).filter(|it| it.1.time_ns < before_ns) {
+        for (thread, Dated { place, rank, ordinal, time_ns }) in
+            dated_in(batch).filter(|it| it.1.time_ns < before_ns)
+        {
             let first = (place, rank.era(), ordinal);
-            let extent = self.0.entry(thread).or_insert(Extent { first, earliest_ns: time_ns, latest_ns: time_ns });
+            let extent =
+                self.0.entry(thread).or_insert(Extent { first, earliest_ns: time_ns, latest_ns: time_ns });
             extent.first = extent.first.min(first);
             extent.earliest_ns = extent.earliest_ns.min(time_ns);
             extent.latest_ns = extent.latest_ns.max(time_ns);
@@ -72,9 +75,10 @@ impl Uncompared {
                 || sheet.line.is_some_and(|line| (place, Some(line.era), line.end) <= extent.first);
             extent.earliest_ns < sheet.latest_ns || !is_before && sheet.may_be_before(extent.latest_ns)
         };
-        let mut named = sheet.names.iter().filter(|(first, last)| first <= last).flat_map(|(first, last)| {
-            self.0.range(Thread::Name(first.clone())..=Thread::Name(last.clone()))
-        });
+        let mut named =
+            sheet.names.iter().filter(|(first, last)| first <= last).flat_map(|(first, last)| {
+                self.0.range(Thread::Name(first.clone())..=Thread::Name(last.clone()))
+            });
         let has_file = |thread: &Thread| matches!(thread, Thread::File(file) if sheet.has_file(*file));
         named.any(|(_, extent)| may_cross(extent))
             || self.0.range(Thread::File(0)..).any(|(thread, extent)| may_cross(extent) && has_file(thread))
@@ -94,7 +98,12 @@ impl NewLeaves {
     }
 
     /// The starts of the leaves that cross these, and of those of these that they cross.
-    pub async fn crossings(mut self, source: &dyn Source, producer: MachineId, root: &Root) -> Tried<BTreeSet<u64>> {
+    pub async fn crossings(
+        mut self,
+        source: &dyn Source,
+        producer: MachineId,
+        root: &Root,
+    ) -> Tried<BTreeSet<u64>> {
         let place = source.roster().station_of(producer).place;
         let mut pointers = Vec::from_iter(root.pointers().cloned());
         while let Some(pointer) = pointers.pop() {
@@ -134,10 +143,12 @@ fn crossed_among(mut objects: Vec<(Dated, u64)>) -> Vec<u64> {
 fn dated_in(batch: &Arrival) -> impl Iterator<Item = (Thread, Dated)> {
     let (place, era) = (batch.station.place, batch.era.map(|era| era.id));
     let ordinals = batch.batch.first.saturating_add_signed(batch.lead)..;
-    let labelled = ordinals.zip(&batch.objects).filter_map(|(ordinal, it)| Some((ordinal, it.size, it.label.as_ref()?)));
+    let labelled =
+        ordinals.zip(&batch.objects).filter_map(|(ordinal, it)| Some((ordinal, it.size, it.label.as_ref()?)));
     labelled.filter(|(.., label)| label.filing.is_none()).flat_map(move |(ordinal, size, label)| {
         let (rank, time_ns) = (Rank::new(place, era, label, size), label.written_ns.unwrap_or(label.time_ns));
-        let threads = [Thread::Name(label.name.clone())].into_iter().chain(label.part.map(|it| Thread::File(it.file)));
+        let threads =
+            [Thread::Name(label.name.clone())].into_iter().chain(label.part.map(|it| Thread::File(it.file)));
         threads.map(move |thread| (thread, Dated { place, rank, ordinal, time_ns }))
     })
 }

@@ -51,6 +51,8 @@ pub(crate) struct Folded {
     /// The bytes of the file that they have together, and the marks at both ends of those.
     pub bytes: Range<u64>,
     pub marks: Marks,
+    /// All their times are among these.
+    pub times_ns: Range<u64>,
     /// It ends with the part's batch, and has all of theirs.
     pub run: Run,
     pub repack: Option<Arc<Repack>>,
@@ -204,6 +206,7 @@ impl Leaf {
                     file: part.file,
                     bytes,
                     marks: Marks { before: first.after, ..last },
+                    times_ns: written_ns(before)..written_ns(object).saturating_add(1),
                     run: Run { start: before.position + 1, base: None, ..run_of(&open.batch) },
                     repack,
                 });
@@ -229,6 +232,10 @@ impl Leaf {
 /// Two objects of one name, each with its batch.
 type Pair<'a> = ((&'a OpenBatch, Labelled<'a>), (&'a OpenBatch, Labelled<'a>));
 
+fn written_ns(object: Labelled) -> u64 {
+    object.label.written_ns.unwrap_or(object.label.time_ns)
+}
+
 fn is_one_life(one: &OpenBatch, other: &OpenBatch) -> bool {
     (one.batch.capsule(), one.batch.era()) == (other.batch.capsule(), other.batch.era())
 }
@@ -236,7 +243,6 @@ fn is_one_life(one: &OpenBatch, other: &OpenBatch) -> bool {
 /// Whether two parts differ only in which rows they have, so that no rule of reading could tell those between them apart.
 fn may_follow(((first_batch, first), (last_batch, last)): Pair) -> bool {
     let Some((earlier, later)) = plain_part(first).zip(plain_part(last)) else { return false };
-    let written_ns = |it: Labelled| it.label.written_ns.unwrap_or(it.label.time_ns);
     is_one_life(first_batch, last_batch)
         && earlier == Part { offset: earlier.offset, marks: earlier.marks, ..later }
         && (earlier.offset + first.size < later.offset || is_next(first, last))

@@ -62,7 +62,11 @@ impl Manifest<'_> {
     /// The root that also covers these runs, and whether the round ended before it had covered them all.
     pub async fn extend(&self, root: Option<Root>, runs: &[Run]) -> Tried<(Root, bool)> {
         let roster = self.source.roster();
-        let afresh = || Root { searched: roster.unplaced_retractions().clone(), crossed: Some(BTreeSet::new()), ..Root::default() };
+        let afresh = || Root {
+            searched: roster.unplaced_retractions().clone(),
+            crossed: Some(BTreeSet::new()),
+            ..Root::default()
+        };
         let can_go_on = |root: &Root| root.knows_retractions(roster) && root.crossed.is_some();
         let (mut root, mut new) = (root.filter(can_go_on).unwrap_or_else(afresh), NewLeaves::default());
         let outline = Outline::knowing(self.source, self.producer, root.runs(), root.twins.clone());
@@ -88,7 +92,14 @@ impl Manifest<'_> {
     }
 
     /// Moves batches from the start of a run to the end of a shelf, for as many positions as are `left`.
-    async fn fill(&self, mut shelf: Shelf, run: &mut Run, left: &mut u64, root: &mut Root, new: &mut NewLeaves) -> Tried<Shelf> {
+    async fn fill(
+        &self,
+        mut shelf: Shelf,
+        run: &mut Run,
+        left: &mut u64,
+        root: &mut Root,
+        new: &mut NewLeaves,
+    ) -> Tried<Shelf> {
         if *left == 0 {
             return Ok(shelf);
         }

@@ -142,7 +142,7 @@ impl Archive {
         match want.clone() {
             Want::File { name, .. } => reading.read(name, Which::Latest, holes, &mut given).await?,
             Want::Version { name, id } => reading.read(name, Which::Version(id), holes, &mut given).await?,
-            Want::Listing { prefix, since_ns } => {
+            Want::Listing { prefix, since_ns } | Want::Objects { prefix, since_ns } => {
                 reading.list(prefix, since_ns, holes, &mut given).await?;
             }
         }
@@ -224,13 +224,19 @@ impl Reading<'_> {
         let request = Browse { prefix, since_ns, limit: usize::MAX, ..Browse::default() };
         given.warn_of(&holes);
         for Entry { name, answer } in request.list(Doubts::default(), self).await?.files {
-            let went_back = match since_ns.zip(answer.value.clone()).filter(|(since_ns, it)| it.time_ns < *since_ns) {
-                Some((since_ns, file)) => {
-                    self.query(move |snapshot, visibility| Files { snapshot, visibility }.has_clock_gone_back(&file, since_ns)).await?
-                }
-                None => false,
-            };
-            given.files.push(format!("{name} {:?}", answer.value.map(|it| (it.id, it.size, it.time_ns, went_back))));
+            let went_back =
+                match since_ns.zip(answer.value.clone()).filter(|(since_ns, it)| it.time_ns < *since_ns) {
+                    Some((since_ns, file)) => {
+                        self.query(move |snapshot, visibility| {
+                            Files { snapshot, visibility }.has_clock_gone_back(&file, since_ns)
+                        })
+                        .await?
+                    }
+                    None => false,
+                };
+            given
+                .files
+                .push(format!("{name} {:?}", answer.value.map(|it| (it.id, it.size, it.time_ns, went_back))));
             given.warn_of(&answer.doubts);
         }
         Ok(())

@@ -115,7 +115,9 @@ impl Read {
             ))?;
         }
         for error in &without_roster {
-            remark(format!("{error}. Its data was read by the other folders' roster, which may lack a removal or a retraction."))?;
+            remark(format!(
+                "{error}. Its data was read by the other folders' roster, which may lack a removal or a retraction."
+            ))?;
         }
         doubts.iter().try_for_each(remark)?;
         let is_short = doubts.any_lack() || why_skipped.is_some() || has_rot || !without_roster.is_empty();

@@ -105,8 +105,9 @@ impl Args {
         if self.follow { client.giving_way(&context.folder, run) } else { run(&client) }
     }
 
-    fn get_one(&self, client: &Client, path: Option<&Path>) -> Result<()> {
-        let mut replies = client.call(&Read {
+    /// What it asks the node, for one file.
+    pub fn read(&self) -> Read {
+        Read {
             target: self.target.clone(),
             raw: self.raw,
             demand: self.stale.demand(),
@@ -114,7 +115,11 @@ impl Args {
             range: self.range,
             version: self.version,
             fingerprint: self.fingerprint.clone(),
-        })?;
+        }
+    }
+
+    fn get_one(&self, client: &Client, path: Option<&Path>) -> Result<()> {
+        let mut replies = client.call(&self.read())?;
         let heading = replies.expect()?;
         let Some(path) = path else {
             return copy(&mut replies, &mut io::stdout().lock(), &ProgressBar::hidden());

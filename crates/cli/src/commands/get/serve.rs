@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use blindmesh_node::{
-    Answer, Browse, Doubt, Doubts, Entry, File, Node, ReadError, Reader, Stat, Step, Warn, Whereabouts,
+    Answer, Browse, Doubt, Doubts, Entry, File, Node, ReadError, Reader, Stat, Step, Want, Warn, Whereabouts,
 };
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
@@ -67,7 +67,10 @@ impl Call for Mirror {
             source.spoilers = Doubts::default();
             // The folder may have copies of any date, whose files may have moved.
             let doubts;
-            (source.reader, doubts) = source.selection.check(&source.reader, None).await?;
+            (source.reader, doubts) = source
+                .selection
+                .check(&source.reader, |prefix| Want::Listing { prefix, since_ns: None })
+                .await?;
             let (verdict, began) = (source.reader.demand().accept(doubts.clone()), Instant::now());
             source.warnings.warn_of(&doubts.for_listing());
             if verdict.is_err() && !self.follow {

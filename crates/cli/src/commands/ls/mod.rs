@@ -8,10 +8,11 @@ use std::io::{self, Write};
 use std::mem;
 
 use anyhow::Result;
-use blindmesh_node::{Absence, Demand, Doubt, Doubts, Node, ObjectId, Role, Shortcuts, Target, Warn};
+use blindmesh_node::{Absence, Demand, Doubt, Doubts, Node, ObjectId, Role, Shortcuts, Target, Want, Warn};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::names::{Line, tell_if_absent};
 use super::{Context, usage};
 use crate::local::{Call, Caller, Receiver};
 use crate::output::{DIM, count, paint, remark};
@@ -81,39 +82,42 @@ struct Flaws {
 }
 
 impl Args {
-    pub fn run(self, context: &Context) -> Result<()> {
+    /// What it asks the node. `prefers_names` says which view it takes if none is given.
+    pub fn into_call(self, is_for_people: bool, prefers_names: bool) -> Result<List> {
         let Self { pattern, period, stale, version, .. } = self;
-        let is_analyst = context.folder.role()? == Role::Analyst;
         let view = if self.shallow {
             View::Shallow
         } else if self.exact {
             View::Exact
         } else if self.versions {
             View::Versions
-        } else if self.names || is_analyst && !context.json && !self.objects {
+        } else if self.names || prefers_names && !self.objects {
             View::Names
         } else {
             View::Objects
         };
-        // A manifest leaves out most parts, and these two views show them.
-        let shortcuts =
-            if matches!(view, View::Versions | View::Objects) { Shortcuts::None } else { stale.shortcuts() };
         let list = List {
             pattern,
             period,
             view,
             version,
             demand: stale.demand(),
-            shortcuts,
-            is_for_people: !context.json,
+            shortcuts: stale.shortcuts(),
+            is_for_people,
         };
         list.selection().map_err(|error| usage(&error.to_string()))?;
+        Ok(list)
+    }
+
+    pub fn run(self, context: &Context) -> Result<()> {
+        let is_analyst = context.folder.role()? == Role::Analyst;
+        let list = self.into_call(!context.json, is_analyst && !context.json)?;
         let client = context.client()?;
         if is_analyst {
             client.go_online()?;
         }
         let replies = client.call(&list)?;
-        match view {
+        match list.view {
             View::Names | View::Exact => print(replies, context, names::HEADING, names::Line::describe),
             View::Shallow => print(replies, context, names::HEADING, names::Entry::describe),
             View::Versions => print(replies, context, versions::HEADING, versions::Line::describe),
@@ -186,7 +190,14 @@ impl Call for List {
             };
             return names::list_one(&reader, &target, output).await;
         }
-        let (reader, doubts) = selection.check(&reader, self.period.since()).await?;
+        let since_ns = selection.since();
+        let want = |prefix| match self.view {
+            View::Objects => Want::Objects { prefix, since_ns },
+            // It tells of every name's doubts, whatever the dates.
+            View::Versions => Want::Listing { prefix, since_ns: None },
+            View::Names | View::Exact | View::Shallow => Want::Listing { prefix, since_ns },
+        };
+        let (reader, doubts) = selection.check(&reader, want).await?;
         let (losses, doubts) = (doubts.written_off(), doubts.for_listing());
         let verdict = reader.demand().accept(self.lacks(&selection, doubts.clone()));
         let mut flaws = Flaws::default();

@@ -48,7 +48,8 @@ pub async fn list(
 ) -> Result<()> {
     for prefix in selection.prefixes(reader) {
         let delimiter = delimiter.map(str::to_owned);
-        let request = Browse { prefix, delimiter, after: None, limit: PAGE_FILES, since_ns: selection.since() };
+        let request =
+            Browse { prefix, delimiter, after: None, limit: PAGE_FILES, since_ns: selection.since() };
         let browse = |after| reader.browse_knowing(Browse { after, ..request.clone() }, losses.clone());
         let mut found = Some(browse(None).await);
         while let Some(answer) = found {
@@ -95,14 +96,21 @@ pub async fn list_one(reader: &Reader, target: &Target, output: &mut Output) -> 
             let file = answer.tell(output);
             output.message(&Line::of(file.stat().clone())).await
         }
-        Err(ReadError::NotFound { doubts, .. }) => output.warn(&doubts.to_string()).await,
-        Err(why @ (ReadError::Hidden(_) | ReadError::NotAtHand(_))) => output.warn(&why.to_string()).await,
-        Err(error) => Err(error.into()),
+        Err(error) => tell_if_absent(error, output).await,
+    }
+}
+
+/// A name that is not there has no line, and that is no failure.
+pub async fn tell_if_absent(error: ReadError, output: &mut Output) -> Result<()> {
+    match error {
+        ReadError::NotFound { doubts, .. } => output.warn(&doubts.to_string()).await,
+        ReadError::Hidden(_) | ReadError::NotAtHand(_) => output.warn(&error.to_string()).await,
+        error => Err(error.into()),
     }
 }
 
 impl Line {
-    fn of(Stat { name, size, time_ns, id, fingerprint, .. }: Stat) -> Self {
+    pub fn of(Stat { name, size, time_ns, id, fingerprint, .. }: Stat) -> Self {
         Self {
             name,
             size,

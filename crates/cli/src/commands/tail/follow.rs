@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use blindmesh_node::{Arrived, Bookmark, Doubts, Feed, Joint, ObjectId, ReadError, Reader, SavedAgain, StationName};
+use blindmesh_node::{
+    Arrived, Bookmark, Doubts, Feed, Joint, ObjectId, ReadError, Reader, SavedAgain, StationName,
+};
 use futures_util::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
 
@@ -180,7 +182,11 @@ impl Follower {
             match news {
                 Ok(Found::News(news, saved_again, warnings)) => {
                     let saved_again = Arc::new(saved_again);
-                    objects.extend(news.into_iter().map(|object| Due { station, object, saved_again: saved_again.clone() }));
+                    objects.extend(news.into_iter().map(|object| Due {
+                        station,
+                        object,
+                        saved_again: saved_again.clone(),
+                    }));
                     moved.insert(station, bookmark);
                     self.warn(warnings.join("\n"), output).await?;
                 }
@@ -216,17 +222,33 @@ impl Follower {
         Ok(!moved.is_empty())
     }
 
-    async fn look(&self, feed: &Feed, station: &StationName, bookmark: &mut Bookmark, is_retry: bool) -> Result<Found, ReadError> {
+    async fn look(
+        &self,
+        feed: &Feed,
+        station: &StationName,
+        bookmark: &mut Bookmark,
+        is_retry: bool,
+    ) -> Result<Found, ReadError> {
         let news = if is_retry { feed.owed(bookmark).await } else { feed.news(station, bookmark).await? };
         let (objects, mut warnings) = match news {
             Some(news) => self.followed(feed, news).await,
             None if is_retry => return Ok(Found::NoNews(None)),
             None => return Ok(Found::NoNews(feed.losses(station, bookmark).await?)),
         };
-        let coming: HashSet<_> = objects.iter().filter(|it| it.size > 0).filter_map(|it| Some(it.joints()?.1)).collect();
+        let coming: HashSet<_> =
+            objects.iter().filter(|it| it.size > 0).filter_map(|it| Some(it.joints()?.1)).collect();
         let is_a_last_end = |joint: &Joint| self.ends.contains_key(joint) && !self.repeating.contains(joint);
-        let only_adds = |it: &Arrived| it.joints().is_some_and(|(start, _)| coming.contains(&start) || is_a_last_end(&start));
-        let saved_again = feed.saved_again((station, bookmark), &objects, |it| !only_adds(it), |name| self.selection.has_name(name)).await?;
+        let only_adds = |it: &Arrived| {
+            it.joints().is_some_and(|(start, _)| coming.contains(&start) || is_a_last_end(&start))
+        };
+        let saved_again = feed
+            .saved_again(
+                (station, bookmark),
+                &objects,
+                |it| !only_adds(it),
+                |name| self.selection.has_name(name),
+            )
+            .await?;
         warnings.extend(saved_again.doubts.iter().map(ToString::to_string));
         Ok(Found::News(objects, saved_again, warnings))
     }
@@ -308,7 +330,10 @@ impl Follower {
             let mut rows = rows_in(&object.name, object.file, offset, text).peekable();
             while let Some(row) = rows.next() {
                 let end = rows.peek().map_or(offset + text.len() as u64, |next| next.offset);
-                let was_among_the_last = self.sent.get(&row.file).is_some_and(|sent| sent.start <= row.offset && object.offset + object.size <= sent.end);
+                let was_among_the_last = self
+                    .sent
+                    .get(&row.file)
+                    .is_some_and(|sent| sent.start <= row.offset && object.offset + object.size <= sent.end);
                 if !was_among_the_last && !saved_again.has(object, row.offset..end) {
                     output.message(&Reply::Row(row)).await?;
                 }
@@ -330,7 +355,12 @@ impl Follower {
     }
 
     /// Says each loss once.
-    async fn warn_of_losses(&mut self, station: &StationName, losses: Doubts, output: &mut Output) -> Result<()> {
+    async fn warn_of_losses(
+        &mut self,
+        station: &StationName,
+        losses: Doubts,
+        output: &mut Output,
+    ) -> Result<()> {
         let said = self.losses.insert(station.clone(), losses.clone()).unwrap_or_default();
         output.warn(&losses.only(|loss| !said.iter().any(|it| it == loss)).to_string()).await
     }

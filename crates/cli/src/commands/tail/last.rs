@@ -69,11 +69,12 @@ pub async fn send_last_rows(tail: &Tail, reader: &Reader, output: &mut Output) -
 impl Sender<'_> {
     /// The inner error says that the listing was not whole.
     async fn send_listed(&mut self, reader: &Reader, selection: &mut Selection) -> Result<Result<()>> {
-        let (reader, doubts) = selection.check(reader, self.tail.period.since()).await?;
+        let since_ns = selection.since();
+        let (reader, doubts) = selection.check(reader, |prefix| Want::Listing { prefix, since_ns }).await?;
         reader.demand().accept(doubts.of_the_mesh())?;
         let (mut names, mut spoilers) = (Vec::new(), Doubts::default());
         for prefix in selection.prefixes(&reader) {
-            let mut request = Some(Browse { prefix, limit: PAGE_FILES, since_ns: selection.since(), ..Browse::default() });
+            let mut request = Some(Browse { prefix, limit: PAGE_FILES, since_ns, ..Browse::default() });
             while let Some(asked) = request {
                 let page = reader.browse(asked.clone()).await?.tell(self.output);
                 for entry in
