@@ -341,6 +341,41 @@ class Reading(unittest.TestCase):
         self.assertEqual(self.mesh.cat_file(name, version=version), b"level\n1.42\n")
         self.assertRaises(FileNotFoundError, self.mesh.info, STORM, version)
 
+    def test_no_process_is_started_for_each_call(self):
+        import pandas
+
+        with unittest.mock.patch("subprocess.Popen", wraps=subprocess.Popen) as started:
+            for _ in range(20):
+                pandas.read_csv(f"blindmesh://{STORM}")
+        self.assertLess(started.call_count, 10)
+
+    def test_a_relay_that_is_killed_is_replaced_and_a_fork_has_its_own(self):
+        import multiprocessing
+
+        expected = self.mesh.cat_file(STORM)
+        with multiprocessing.get_context("fork").Pool(3) as forks:
+            self.assertEqual(set(forks.map(self.mesh.cat_file, [STORM] * 12)), {expected})
+        for idle in sys.modules["blindmesh.relays"]._IDLE.values():
+            for relay in idle:
+                relay._process.kill()
+        self.assertEqual(self.mesh.cat_file(STORM), expected)
+
+    def test_reads_go_on_while_the_node_is_started_and_once_it_is_stopped(self):
+        import blindmesh
+
+        laptop, expected = self.enrol("analyst", "desk"), self.mesh.cat_file(STORM)
+        mesh, deadline = blindmesh.FileSystem(laptop), time.monotonic() + 120
+        self.assertEqual(mesh.cat_file(STORM), expected)
+        with subprocess.Popen([self.program, "--dir", laptop, "run"], stderr=subprocess.DEVNULL) as node:
+            try:
+                while not (laptop / "run/socket").exists():
+                    self.assertEqual(mesh.cat_file(STORM), expected)
+                    self.assertLess(time.monotonic(), deadline, "the node never got its folder")
+                self.assertEqual(mesh.cat_file(STORM), expected)
+            finally:
+                node.terminate()
+        self.assertEqual(mesh.cat_file(STORM), expected)
+
     def test_many_threads_read_at_once(self):
         with ThreadPoolExecutor(8) as threads:
             self.assertEqual(len(set(threads.map(self.mesh.cat_file, [STORM] * 16))), 1)

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
-use blindmesh_node::{Doubt, Doubts, Mirrored, ObjectId, Reader, Stat, StationName, Want, is_time_doubtful};
+use blindmesh_node::{Doubt, Doubts, KeptUp, ObjectId, Reader, Stat, StationName, Want, is_time_doubtful};
 use blindmesh_seal::Label;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -156,8 +156,8 @@ impl Selection {
             .collect()
     }
 
-    /// Has the node list what it selects as that reaches the archives, for as long as the result is kept.
-    pub fn keep_up(&self, reader: &Reader) -> Mirrored {
+    /// For a command that goes on as more of what it selects reaches the archives.
+    pub fn keep_up(&self, reader: &Reader) -> KeptUp {
         reader.keep_up_with(literal_start(&self.pattern))
     }
 

@@ -43,27 +43,18 @@ impl File {
         if reader.view().is_some_and(|view| !view.want.takes_in(&every_version)) {
             reader = reader.check_for(&name, &[every_version]).await?.0.at(&name);
         }
-        let search = || {
-            let (name, times_ns) = (name.clone(), times_ns.clone());
-            reader.query(move |snapshot, _| {
-                let (mut has_itself, mut has_other) = (false, false);
-                snapshot.versions(&name, |it| {
-                    has_itself |= it.key.id == id;
-                    has_other = it.key.id != id && times_ns.contains(&it.details.time_ns);
-                    Ok(!has_other)
-                })?;
-                // The link may have gone since the file was opened.
-                Ok(has_other || !has_itself)
-            })
-        };
-        if search().await? {
-            return Ok(true);
-        }
-        let Range { start, end } = times_ns.clone();
-        reader
-            .unfold_where(&name, move |fold| fold.times_ns.start < end && start < fold.times_ns.end)
-            .await?;
-        Ok(reader.view().is_some() && search().await?)
+        let (wanted, times) = (name.clone(), times_ns.clone());
+        let is_listed = reader.query(move |snapshot, _| {
+            let (mut has_itself, mut has_other) = (false, false);
+            snapshot.versions(&wanted, |it| {
+                has_itself |= it.key.id == id;
+                has_other = it.key.id != id && times.contains(&it.details.time_ns);
+                Ok(!has_other)
+            })?;
+            // If the link has gone since the file was opened, nothing shows that there is none.
+            Ok(has_other || !has_itself)
+        });
+        Ok(is_listed.await? || reader.has_folded_dated(&name, &times_ns).await?)
     }
 }
 

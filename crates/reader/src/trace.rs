@@ -35,7 +35,7 @@ impl Reader {
         is_it: impl Fn(&Stat) -> bool + Send + Sync + 'static,
     ) -> Result<Whereabouts> {
         let (reader, name) = (self.at(name), name.to_owned());
-        reader.unfold_where(&name, move |fold| fold.bytes.contains(&size)).await?;
+        reader.unfold_around(&name, size).await?;
         let mut found = reader
             .query(move |snapshot, visibility| {
                 let files = Files { snapshot, visibility };

@@ -25,7 +25,7 @@ impl Running {
         Ok(Self(child, lines))
     }
 
-    fn next(&self) -> Result<Value> {
+    pub fn next(&self) -> Result<Value> {
         Ok(serde_json::from_str(&self.1.recv_timeout(PATIENCE)?)?)
     }
 

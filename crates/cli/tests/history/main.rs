@@ -4,6 +4,7 @@ mod cards;
 mod clocks;
 mod following;
 mod librarians;
+mod queries;
 mod skipping;
 
 use std::ops::Range;
@@ -102,8 +103,12 @@ fn failure(node: &Node, args: &[&str], code: i32) -> Result<String> {
 
 /// What a command prints, and how many bytes the node received meanwhile.
 fn cost_of(node: &Node, args: &[&str]) -> Result<(String, u64)> {
+    received_during(node, || run(node, args))
+}
+
+fn received_during<T>(node: &Node, work: impl FnOnce() -> Result<T>) -> Result<(T, u64)> {
     let received = || anyhow::Ok(status(node)?["link"]["received"].as_u64().unwrap());
-    let (before, printed) = (received()?, run(node, args)?);
+    let (before, printed) = (received()?, work()?);
     Ok((printed, received()? - before))
 }
 

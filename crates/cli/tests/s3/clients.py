@@ -982,9 +982,62 @@ def versions_are_listed_newest_first_on_pages_of_any_size():
     assert doubt(analyst.list_object_versions(Bucket=BUCKET)) == "hidden"
 
 
-def duckdb_and_pandas_query_across_gateways():
+def duckdb_on_the_analyst():
     import duckdb
     import duckdb_extension_httpfs
+
+    s3, database = NODES["analyst-0"]["s3"], duckdb.connect()
+    httpfs = next(Path(duckdb_extension_httpfs.__file__).parent.rglob("*.duckdb_extension"))
+    database.sql(f"LOAD '{httpfs}'")
+    database.sql(f"""CREATE SECRET (TYPE s3, KEY_ID '{s3["access_key"]}', SECRET '{s3["secret_key"]}',
+        ENDPOINT '{s3["url"].removeprefix("http://")}', URL_STYLE 'path', USE_SSL false)""")
+    return database
+
+
+def a_query_goes_on_while_its_files_grow_and_fails_if_one_is_replaced():
+    import duckdb
+    import s3fs
+
+    def write(name, text, mode="ab"):
+        with open(f"logger/{name}", mode) as file:
+            file.write(text)
+        deadline, key = time.monotonic() + 120, f"gateway-0/{name}"
+        while [it["size"] for it in blindmesh("analyst-0", "ls", "--exact", key)] != [os.path.getsize(f"logger/{name}")]:
+            assert time.monotonic() < deadline
+
+    def query(meanwhile):
+        """DuckDB has asked about both files by the time that it reads a row of the first."""
+        pending[:] = [meanwhile]
+        return database.execute(f"SELECT sum(pause(level)) FROM 's3://{BUCKET}/gateway-0/*.csv'").fetchall()
+
+    def pause(level: int) -> int:
+        while pending:
+            pending.pop()()
+        return level
+
+    Path("logger").mkdir()
+    os.kill(NODES["gateway-0"]["pid"], signal.SIGKILL)
+    s3, database, pending = NODES["analyst-0"]["s3"], duckdb_on_the_analyst(), []
+    database.create_function("pause", pause, side_effects=True).execute("SET threads = 1; SET http_retries = 0")
+    with started("gateway-0", "--watch=logger", "--watch-interval=20ms", "--watch-gather-for=0s"):
+        write("a.csv", b"level\n1\n")
+        write("b.csv", b"level\n10\n")
+        assert query(lambda: write("b.csv", b"100\n")) == [(11,)]
+        assert query(lambda: None) == [(111,)]
+
+        files = s3fs.S3FileSystem(key=s3["access_key"], secret=s3["secret_key"], endpoint_url=s3["url"])
+        with files.open(f"{BUCKET}/gateway-0/b.csv", cache_type="none") as file:
+            write("b.csv", b"1000\n")
+            assert file.read() == b"level\n10\n100\n"
+            try:
+                assert not query(lambda: write("b.csv", b"level\n" + b"7\n" * 20, "wb")), "it read a part of another file"
+            except duckdb.Error as error:
+                assert "ETag" in str(error), error
+            earlier = {"Key": "gateway-0/b.csv", "Range": "bytes=0-5", "IfMatch": file.details["ETag"]}
+            assert refusal(client("analyst-0").get_object, **earlier) == "PreconditionFailed"
+
+
+def duckdb_and_pandas_query_across_gateways():
     import pandas
 
     gateways, frames = [node for node in NODES if node.startswith("gateway")], []
@@ -997,11 +1050,7 @@ def duckdb_and_pandas_query_across_gateways():
     settle()
     expected = pandas.concat(frames).groupby("gauge")["level_mm"].sum().to_dict()
 
-    s3, database = NODES["analyst-0"]["s3"], duckdb.connect()
-    httpfs = next(Path(duckdb_extension_httpfs.__file__).parent.rglob("*.duckdb_extension"))
-    database.sql(f"LOAD '{httpfs}'")
-    database.sql(f"""CREATE SECRET (TYPE s3, KEY_ID '{s3["access_key"]}', SECRET '{s3["secret_key"]}',
-        ENDPOINT '{s3["url"].removeprefix("http://")}', URL_STYLE 'path', USE_SSL false)""")
+    s3, database = NODES["analyst-0"]["s3"], duckdb_on_the_analyst()
     for kind in ["csv", "parquet"]:
         query = f"SELECT gauge, sum(level_mm) FROM 's3://{BUCKET}/*/{kind}/*.{kind}' GROUP BY gauge"
         assert dict(database.sql(query).fetchall()) == expected

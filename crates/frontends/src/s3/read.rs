@@ -303,7 +303,7 @@ impl Opened {
         let stat = self.file.stat();
         let start_ns = stat.time_ns - stat.time_ns % SECOND_NS;
         let second = start_ns..start_ns.saturating_add(SECOND_NS);
-        if stat.has_attributes || !self.reader.has_other_dated(stat, second).await.map_err(to_s3)? {
+        if stat.has_attributes || !self.file.has_other_dated(second).await.map_err(to_s3)? {
             return Ok(None);
         }
         let [a, b, c, d, ..] = *stat.id.as_bytes();

@@ -4,7 +4,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use blindmesh_roster::StationName;
 use blindmesh_seal::{BatchId, MachineId};

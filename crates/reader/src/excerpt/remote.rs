@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchId, BatchRef, Head, MAX_POSITION, MachineId, ObjectId};
@@ -41,6 +42,8 @@ pub(crate) struct Remote {
     /// What single archives claim, if the roll call was not certain.
     claimed: BTreeMap<MachineId, BTreeSet<Run>>,
     demand: Demand,
+    /// The bytes of the batches and sheets that were not at hand.
+    pub fetched_bytes: AtomicU64,
 }
 
 impl Remote {
@@ -53,6 +56,7 @@ impl Remote {
             roster: reader.parts.store.roster(),
             roll,
             demand: reader.demand(),
+            fetched_bytes: AtomicU64::default(),
         }
     }
 
@@ -110,6 +114,7 @@ impl Remote {
                     break;
                 }
                 self.remember(&batch);
+                self.fetched_bytes.fetch_add(batch.bytes().len() as u64, Relaxed);
                 batches.push(batch);
             }
             if !batches.is_empty() {
@@ -185,6 +190,7 @@ impl Remote {
         let bytes = Bytes::from(
             try_join_all(Vec::from_iter((0..size.div_ceil(QUERY_RANGE_BYTES)).map(read))).await?.concat(),
         );
+        self.fetched_bytes.fetch_add(size, Relaxed);
         self.parts.fetched.ciphertexts.insert(id, bytes.clone(), bytes.len());
         Ok(bytes)
     }

@@ -10,6 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::source::{Labelled, NoShortcut, OpenBatch, Source, Tried, walk_back};
 use super::{Remote, View};
+use crate::layout::Lookup;
 use crate::library::Folded;
 use crate::object::{Located, Opened};
 use crate::rebuild::Plaintext;
@@ -152,29 +153,42 @@ impl Reader {
         Ok(parts.into_iter().next().filter(|it| it.end() == end).map(|it| it.object))
     }
 
-    /// Adds to the excerpt the parts of a name that a sheet has left out, where they are wanted.
-    pub(crate) async fn unfold_where(
-        &self,
-        name: &str,
-        is_wanted: impl Fn(&Folded) -> bool + Send + Sync + 'static,
-    ) -> Result<()> {
+    /// Adds to the excerpt the parts of a name that a sheet has left out around this offset.
+    pub(crate) async fn unfold_around(&self, name: &str, offset: u64) -> Result<()> {
         let Some(view) = self.view() else { return Ok(()) };
-        let (excerpt, name) = (view.excerpt.clone(), name.to_owned());
-        let folds = crate::layout::Lookup::query(self, move |snapshot, _| {
-            let mut folds = Vec::new();
-            for name in super::needs::labelled_names(&name) {
-                snapshot.versions(&name, |it| {
-                    folds.extend(excerpt.fold_of(&it.key.id).filter(&is_wanted));
-                    Ok(true)
-                })?;
-            }
-            Ok(folds)
-        });
-        for fold in folds.await? {
-            let added = view.excerpt.add_parts_of(&*view.remote, &fold).await;
-            added.map_err(|why| self.failure_to_unfold(view, &fold, why))?;
+        for fold in view.excerpt.folds_of(name).await?.iter().filter(|it| it.bytes.contains(&offset)) {
+            let added = view.excerpt.add_parts_of(&*view.remote, fold).await;
+            added.map_err(|why| self.failure_to_unfold(view, fold, why))?;
         }
         Ok(())
+    }
+
+    /// Whether a part of a name that a sheet has left out has a time in this range.
+    pub(crate) async fn has_folded_dated(&self, name: &str, times_ns: &Range<u64>) -> Result<bool> {
+        let Some(view) = self.view() else { return Ok(false) };
+        let mut folds = view.excerpt.folds_of(name).await?;
+        folds.retain(|it| it.times_ns.start < times_ns.end && times_ns.start < it.times_ns.end);
+        for fold in folds {
+            // Its times are in order, and it is mostly the last that are asked about.
+            let mut from = fold.bytes.end - 1;
+            loop {
+                let parts = parts_of(&*view.remote, &fold, from)
+                    .await
+                    .map_err(|why| self.failure_to_unfold(view, &fold, why))?;
+                if parts.iter().any(|it| it.object.id != fold.id && times_ns.contains(&it.object.time_ns)) {
+                    return Ok(true);
+                }
+                let may_follow_one =
+                    |it: &&Placed| fold.bytes.start < it.part.offset && times_ns.start <= it.object.time_ns;
+                let Some(first) = parts.first().filter(may_follow_one) else { break };
+                from = first
+                    .part
+                    .offset
+                    .saturating_sub(fold.bytes.end - first.part.offset)
+                    .max(fold.bytes.start);
+            }
+        }
+        Ok(false)
     }
 
     async fn unfold(&self, view: &Arc<View>, fold: &Folded, wanted: Range<u64>) -> Tried<Bytes> {
@@ -205,6 +219,21 @@ impl Reader {
 }
 
 impl super::Excerpt {
+    async fn folds_of(self: &Arc<Self>, name: &str) -> Result<Vec<Folded>> {
+        let (this, name) = (self.clone(), name.to_owned());
+        self.query(move |snapshot, _| {
+            let mut folds = Vec::new();
+            for name in super::needs::labelled_names(&name) {
+                snapshot.versions(&name, |it| {
+                    folds.extend(this.fold_of(&it.key.id));
+                    Ok(true)
+                })?;
+            }
+            Ok(folds)
+        })
+        .await
+    }
+
     /// Adds the batches of the parts that a fold stands for. The fold stays, as another way to the same bytes.
     pub(super) async fn add_parts_of(self: &Arc<Self>, source: &dyn Source, fold: &Folded) -> Tried<()> {
         let batches = source.open(walk_back(source, fold.producer, fold.run, fold.run.start).await?).await?;

@@ -162,7 +162,7 @@ impl Reader {
                 runs: remote.runs_of(id),
                 root: None,
             }));
-            let unlisted = producers.iter().map(|it| self.unlisted_of(it)).sum();
+            let unlisted = producers.iter().map(|it| self.unlisted_of(it.id, &it.runs)).sum();
             let is_worth_it = |want: &Want| {
                 unlisted > if want.is_for_last_bytes() { NEAR_POSITIONS } else { FEW_POSITIONS }
             };
@@ -179,9 +179,10 @@ impl Reader {
         candidates
     }
 
-    fn unlisted_of(&self, Producer { id, runs, .. }: &Producer) -> u64 {
+    /// How many positions of these runs are not listed here.
+    pub(crate) fn unlisted_of(&self, producer: MachineId, runs: &[Run]) -> u64 {
         let mut unlisted: RangeSet<_> = runs.iter().map(Run::positions).collect();
-        self.parts.logs.trusted_runs(*id).iter().for_each(|run| unlisted.remove(run.positions()));
+        self.parts.logs.trusted_runs(producer).iter().for_each(|run| unlisted.remove(run.positions()));
         unlisted.iter().map(|positions| positions.end - positions.start).sum()
     }
 

@@ -47,8 +47,12 @@ impl Checker {
     /// A producer's runs that are announced, that two archives claim, or that are listed here.
     pub fn runs_of(&self, roll: &Roll, producer: MachineId) -> Vec<Run> {
         let announced = roll.announced.get(&producer).into_iter().flatten().map(|it| it.run);
-        let seconded = self.network.seconded(producer).into_iter().map(|(run, _)| run);
-        announced.chain(seconded).chain(self.logs.trusted_runs(producer)).collect()
+        announced.chain(self.seconded(producer)).chain(self.logs.trusted_runs(producer)).collect()
+    }
+
+    /// Those that two archives claim, and that are not listed here.
+    pub fn seconded(&self, producer: MachineId) -> impl Iterator<Item = Run> + use<> {
+        self.network.seconded(producer).into_iter().map(|(run, _)| run)
     }
 
     /// What each archive that answered holds of these producers, if so few did that it may never have been announced.

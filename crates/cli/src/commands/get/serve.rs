@@ -60,7 +60,7 @@ impl Call for Mirror {
             warnings: Warnings::default(),
             spoilers: Doubts::default(),
         };
-        let _kept_up_with = self.follow.then(|| source.selection.keep_up(&source.reader));
+        let mut kept_up = source.selection.keep_up(&source.reader);
         let mut changes = node.changes();
         loop {
             changes.mark_unchanged();
@@ -92,9 +92,16 @@ impl Call for Mirror {
                 return Ok(());
             }
             caller.output.flush().await?;
+            if !doubts.is_cut_off() {
+                kept_up.note_pass(&source.reader);
+            }
             tokio::time::sleep(SHORTEST_PAUSE.max(began.elapsed() * PAUSE_FACTOR).min(LONGEST_PAUSE)).await;
-            // With no news it looks again all the same.
-            let _ = tokio::time::timeout(LONGEST_PAUSE, changes.changed()).await;
+            tokio::select! {
+                _ = changes.changed() => {}
+                () = kept_up.news() => {}
+                // With no news it looks again all the same.
+                () = tokio::time::sleep(LONGEST_PAUSE) => {}
+            }
         }
     }
 }
