@@ -61,6 +61,8 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Lazy laptops](lazy-laptops.md) | Listing only the stations that are read, and all that had rested on listing everything |
 | [Skipping](skipping.md) | A catalog for one read, and when the rest of a log cannot matter |
 | [Manifests and repacks](manifests.md) | A librarian that can only leave things out |
+| [Listing since some time](since.md) | One rule for every laptop, and a librarian that notes where clocks went back |
+| [Queries](queries.md) | Files that grow under a query, a relay for Python, and what is cached |
 | [Following rows](following-rows.md) | `tail --follow` goes by the log, and archives note when things arrived |
 | [Audits](audits.md) | Checking claims, scrubbing, and salvaging what rotted everywhere |
 | [Long copies](long-copies.md) | An object that takes minutes to copy goes once, and a slow archive is not accused |

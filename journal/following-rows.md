@@ -31,6 +31,28 @@ A model that had not written it then tried it as a user, and broke it in six way
 | With no station yet, there was no bookmark, and so a restart began afresh. | An empty one is saved. |
 | A card that was put back gave other rows the same file and offset, and the example replaced the first. | The row is part of its key. |
 
+## Rows that are saved again
+
+A wiped card saves every file again under a new key, so the key of file and offset did not help, and the example had every row twice.
+
+| Option | Why it lost, or won |
+|---|---|
+| The bookmark keeps each file's length and hash | It would grow with history, and let a thief check guesses at rows. It knows nothing of files from before the follower began. |
+| Walk back to the last file of the same name | A logger's folder has a year of files, and one may have been moved meanwhile. It would be a second set of rules beside the listing's. |
+| The gateway says what it repeats | It cannot read what the last card sent. |
+| **List the station, and compare the files that a listing would** | Chosen. It runs only for a station whose runs show a second card, and only for a part that does not simply follow the last one. |
+
+My first rule was to skip whatever the other file has. But both sides of a fork have the same rows, so each would have skipped them for the other's sake. Bytes now count as repeated only where the bookmark has *passed* the other file's part.
+Positions alone cannot say that beside a fork, so any position that some unpassed run covers counts as unpassed. Every error therefore repeats a row, and none drops one.
+
+I also took the logs of one card to start near each other, and told cards apart by that. Each log has a random start of its own. It now goes by the eras of the runs' last batches.
+
+## Losses
+
+The follower went round what the archives had lost, and said nothing. It now judges a station's holes as any read does, whenever a run begins, an account arrives or it has had to go round something. A run that only grows costs nothing.
+
+That showed one more fault: a read from an excerpt left out the losses that only the laptop's own census had seen. Such a station is now listed whole.
+
 ## When something arrived
 
 `--since` goes by a file's own time, so it misses a week-old backlog that came this morning.

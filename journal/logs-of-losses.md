@@ -61,6 +61,9 @@ A later account can take back an earlier one in three ways: it calls the positio
 | Ignore `unused` for every machine that is out | It mends one way of three, and retiring an honest gateway could stop reads. |
 | **Read each account that could be a thief's by itself, without its `unused`** | Chosen. No account can then weaken another. The first 64 are read, since a thief's come after the gateway's own, and the last. After a cut-off an admin may have to write off a gap that never held an object. |
 
+That was later tried on real processes, with a thief's 64 accounts and an online `remove --trust-before`, and it held. But `vouch --trust-before` after a *plain* removal named the thief's accounts too, and readers doubt named accounts only after a cut-off.
+The loss was then hidden. Such a vouching now names no account.
+
 ## A sync waits for a loss to be announced
 
 A test failed once under load: a gateway's `sync` had exited 0 after a loss, and the next read gave the older version in silence. The gateway waited for the announcement of its objects, and not of its accounts, so the read won a race of a few milliseconds.

@@ -70,5 +70,5 @@ I did not profile it. The listing's 1.8 s come before the first row is asked for
 ## What was left out
 
 - Rows that have no checkpoint are never repacked. The plan let an admin opt in, which would let a librarian forge them.
-- S3 still lists whole stations. It asks whether any other part has a file's second, which a widened part cannot say.
+- S3 listed whole stations at first. It asks whether any other part has a file's second, which a widened part cannot say. [That is mended](queries.md#a-long-history).
 - A bare id still lists every station.
