@@ -205,6 +205,10 @@ impl File {
 pub struct Contents(BoxStream<'static, Result<Bytes>>);
 
 impl Contents {
+    pub(crate) fn at_hand(bytes: Bytes) -> Self {
+        Self(stream::iter([Ok(bytes)]).boxed())
+    }
+
     /// The next bytes, or `None` at the end.
     pub async fn next(&mut self) -> Result<Option<Bytes>> {
         self.0.try_next().await

@@ -386,3 +386,9 @@ impl Browse {
 fn just_after(name: &str) -> String {
     format!("{name}\0")
 }
+
+/// The longest prefix of two names.
+pub(crate) fn common_start<'a>(one: &'a str, other: &str) -> &'a str {
+    let shared = one.chars().zip(other.chars()).take_while(|(ours, theirs)| ours == theirs);
+    &one[..shared.map(|(letter, _)| letter.len_utf8()).sum()]
+}

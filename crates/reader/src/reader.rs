@@ -21,6 +21,7 @@ use crate::library::Librarians;
 use crate::opener::Opener;
 use crate::own::Own;
 use crate::pins::{Locker, Pins};
+use crate::prefetch::Prefetcher;
 use crate::ranges::Ranges;
 use crate::seeds::Capsules;
 use crate::visibility::Visibility;
@@ -53,6 +54,7 @@ pub(crate) struct Parts {
     pub verdicts: Verdicts,
     pub fetched: Fetched,
     pub kept: Kept,
+    pub prefetcher: Prefetcher,
     pub librarians: Arc<Librarians>,
     /// How many positions of each station reads have walked through, for want of a manifest.
     pub walked: Mutex<BTreeMap<StationName, u64>>,
@@ -81,6 +83,7 @@ impl Reader {
         let parts = Parts {
             fetched: Fetched::default(),
             kept: Kept::default(),
+            prefetcher: Prefetcher::default(),
             librarians: Arc::new(Librarians::new(host.clone())),
             walked: Mutex::default(),
             store: host.clone(),
@@ -123,7 +126,7 @@ impl Reader {
     pub fn run(&self) -> impl Future<Output = ()> + Send + use<> {
         let running = Running(self.parts.clone());
         async move {
-            let Parts { capsules, ranges, indexer, checker, pins, keys, librarians, kept, .. } = &*running.0;
+            let Parts { capsules, ranges, indexer, checker, pins, keys, librarians, kept, prefetcher, .. } = &*running.0;
             let keys = keys.run(|| indexer.try_sealed_soon());
             tokio::join!(
                 capsules.run(),
@@ -133,7 +136,8 @@ impl Reader {
                 pins.run(),
                 keys,
                 librarians.run(),
-                kept.run()
+                kept.run(),
+                prefetcher.run()
             );
         }
     }
@@ -259,5 +263,6 @@ impl Drop for Running {
     fn drop(&mut self) {
         self.0.indexer.close();
         self.0.pins.close();
+        self.0.prefetcher.close();
     }
 }

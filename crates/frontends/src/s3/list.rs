@@ -63,6 +63,7 @@ impl Bucket {
         if files.is_empty() && folders.is_empty() {
             self.expect_folder(&prefix, headers, warnings).await?;
         }
+        reader.note_listed(&files);
         let tags = join_all(files.iter().map(|file| self.tag_of(&reader, file, headers))).await;
         let next = next.filter(|_| limit > 0);
         let folder = |name: String| CommonPrefix { prefix: Some(encoding.apply(key_of_prefix(&name, &own))) };

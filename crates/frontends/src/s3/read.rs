@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use blindmesh_node::{Contents, File, ReadError, Reader, Stat, Target, Want, Warn};
+use blindmesh_node::{AsOf, Contents, File, ReadError, Reader, Stat, Target, Want, Warn};
 use futures_util::{StreamExt, stream};
 use hyper::header::{
     ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_TYPE, ETAG, HeaderName, HeaderValue, IF_RANGE, LAST_MODIFIED,
@@ -142,6 +142,7 @@ impl Bucket {
         let (target, asked) =
             (target(&request.input.key, request.input.version_id.as_deref())?, asked!(request));
         let opened = self.steady(self.open_even_if_doubtful(&target, warnings).await?, &asked).await?;
+        self.reader()?.note_described(opened.file.stat());
         let will_get_follow = opened.file.stat().size > 0 && !asked.conditions.may_be_known();
         let version_id = match opened.doubt(&target, warnings) {
             None => Some(opened.file.stat().id.to_string()),
@@ -172,7 +173,9 @@ impl Bucket {
             is_plain.then_some(range)
         };
         let reader = self.reader()?;
-        let (file, mut contents) = look_up(&target, warnings, reader.read(&target, &choose).await)?;
+        // DuckDB asks for ranges of the version that it was last told of, and checks the tag.
+        let as_of = if asked.wants_steady_tag && asked.range.is_some() { AsOf::Listing } else { AsOf::Now };
+        let (file, mut contents) = look_up(&target, warnings, reader.read_listed(&target, as_of, &choose).await)?;
         let mut opened = self.steady(Opened::new(&reader, file).await?, &asked).await?;
         if let Some(refusal) = opened.doubt(&target, warnings) {
             return Err(refusal);

@@ -17,6 +17,7 @@ use crate::catalog::displacement;
 use crate::evidence::Evidence;
 use crate::excerpt::{Outline, walk_back};
 use crate::layout::{Layout, Lookup, Parts};
+use crate::list::common_start;
 use crate::naming::{Files, Reach};
 use crate::object::Located;
 use crate::overlap::Finding;
@@ -271,8 +272,5 @@ fn prefix_of(station: &StationName, objects: &[&Arrived]) -> Option<String> {
             it.name[..blindmesh_seal::ending_start(&it.name)].to_owned()
         }
     };
-    let shared = |one: String, other: String| {
-        one.chars().zip(other.chars()).take_while(|(a, b)| a == b).map(|it| it.0).collect()
-    };
-    objects.iter().map(stem).reduce(shared)
+    objects.iter().map(stem).reduce(|one, other| common_start(&one, &other).to_owned())
 }

@@ -68,8 +68,16 @@ pub struct List {
     version: Option<ObjectId>,
     demand: Demand,
     shortcuts: Shortcuts,
-    /// A program that looks for a name is not told that it may have mistyped it.
-    is_for_people: bool,
+    asker: Asker,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Asker {
+    /// Only a person is told of a name that may have been mistyped.
+    Person,
+    Script,
+    /// It is likely to read the files next.
+    Query,
 }
 
 /// The doubts about single names. A removal can leave thousands, so only the first few are spelled out.
@@ -83,7 +91,7 @@ struct Flaws {
 
 impl Args {
     /// What it asks the node. `prefers_names` says which view it takes if none is given.
-    pub fn into_call(self, is_for_people: bool, prefers_names: bool) -> Result<List> {
+    pub fn into_call(self, asker: Asker, prefers_names: bool) -> Result<List> {
         let Self { pattern, period, stale, version, .. } = self;
         let view = if self.shallow {
             View::Shallow
@@ -103,7 +111,7 @@ impl Args {
             version,
             demand: stale.demand(),
             shortcuts: stale.shortcuts(),
-            is_for_people,
+            asker,
         };
         list.selection().map_err(|error| usage(&error.to_string()))?;
         Ok(list)
@@ -111,7 +119,8 @@ impl Args {
 
     pub fn run(self, context: &Context) -> Result<()> {
         let is_analyst = context.folder.role()? == Role::Analyst;
-        let list = self.into_call(!context.json, is_analyst && !context.json)?;
+        let asker = if context.json { Asker::Script } else { Asker::Person };
+        let list = self.into_call(asker, is_analyst && !context.json)?;
         let client = context.client()?;
         if is_analyst {
             client.go_online()?;
@@ -204,7 +213,7 @@ impl Call for List {
         match self.view {
             View::Names | View::Exact | View::Shallow => {
                 let delimiter = (self.view == View::Shallow).then_some("/");
-                names::list(&reader, &mut selection, delimiter, &losses, &mut flaws, output).await?
+                names::list(&reader, &mut selection, delimiter, self.asker, &losses, &mut flaws, output).await?
             }
             View::Versions => versions::list(&reader, &mut selection, &mut flaws, output).await?,
             View::Objects => objects::list_named(node, &reader, &mut selection, output).await?,
@@ -217,7 +226,7 @@ impl Call for List {
         verdict?;
         output.warn_of(&doubts);
         reader.demand().accept(spoilers)?;
-        if self.is_for_people && !selection.has_station(&reader) {
+        if self.asker == Asker::Person && !selection.has_station(&reader) {
             let station = self.pattern.split('/').next().unwrap_or_default();
             output
                 .warn(&format!("No station is known as {station}: `blindmesh members` lists them."))

@@ -7,7 +7,7 @@ use blindmesh_node::{Browse, Doubts, ObjectId, Page, ReadError, Reader, Stat, Ta
 use futures_util::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 
-use super::Flaws;
+use super::{Asker, Flaws};
 use crate::local::Output;
 use crate::output::{BAD, paint, printable, size, time};
 use crate::selection::Selection;
@@ -42,6 +42,7 @@ pub async fn list(
     reader: &Reader,
     selection: &mut Selection,
     delimiter: Option<&str>,
+    asker: Asker,
     losses: &Doubts,
     flaws: &mut Flaws,
     output: &mut Output,
@@ -57,7 +58,7 @@ pub async fn list(
             let next = page.next.take().map(|last| browse(Some(last)));
             // The next page is looked up while this one is printed.
             let (next, sent) =
-                tokio::join!(OptionFuture::from(next), send_page(reader, page, selection, flaws, output));
+                tokio::join!(OptionFuture::from(next), send_page(reader, page, asker, selection, flaws, output));
             sent?;
             found = next;
         }
@@ -68,6 +69,7 @@ pub async fn list(
 async fn send_page(
     reader: &Reader,
     page: Page,
+    asker: Asker,
     selection: &mut Selection,
     flaws: &mut Flaws,
     output: &mut Output,
@@ -83,6 +85,9 @@ async fn send_page(
         if let Some(file) = entry.answer.tell(flaws)
             && selection.has_file(reader, &file).await?
         {
+            if asker == Asker::Query {
+                reader.note_listed([&file]);
+            }
             output.message(&Line::of(file)).await?;
         }
     }
