@@ -103,6 +103,8 @@ impl RosterCopy {
 
     pub fn set(&self, roster: Roster) {
         *self.snapshot.write() = Arc::new(roster);
+        // The frames that brought its records would stay as spare blocks, and the old roster as holes in the heap.
+        crate::memory::make_room();
     }
 
     /// Saves the copy again after each failure, as when a change found the disk full.

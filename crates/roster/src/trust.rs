@@ -56,7 +56,9 @@ impl Decisions {
 
     /// The decisions as they would be if just these admins were in office.
     pub(crate) fn heeding(view: &View<'_>, is_in_office: impl Fn(MachineId) -> bool) -> Self {
-        let mut heeded: Machines = view.graph.records().map(|(_, record)| record.author()).collect();
+        // Collecting would first make a list with an id for each record.
+        let mut heeded = Machines::new();
+        heeded.extend(view.graph.records().map(|(_, record)| record.author()));
         heeded.retain(|&admin| is_in_office(admin) || was_removed_in_version_1(view, admin, &is_in_office));
         let mut decisions = Self::default();
         // A record overrides only what it had seen, so any order with parents first gives one result.

@@ -7,7 +7,7 @@ pub const MAX_HEADS: usize = 1024;
 
 /// The latest roster records that someone had seen, and so their whole past. Sorted and distinct.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Heads(Vec<RecordId>);
+pub struct Heads(Box<[RecordId]>);
 
 impl Heads {
     /// Keeps the lowest [`MAX_HEADS`] ids: claiming to have seen less than one has is always safe.
@@ -16,7 +16,7 @@ impl Heads {
         ids.sort_unstable();
         ids.dedup();
         ids.truncate(MAX_HEADS);
-        Self(ids)
+        Self(ids.as_slice().into())
     }
 
     /// Takes ids as they were stored, which must be the one way that [`Heads::new`] would order them.
@@ -27,7 +27,7 @@ impl Heads {
         if !ids.is_sorted_by(|a, b| a < b) {
             return Err(Error::Malformed("heads"));
         }
-        Ok(Self(ids))
+        Ok(Self(ids.as_slice().into()))
     }
 
     /// The ids, lowest first.

@@ -21,20 +21,21 @@ type PublicKey = <XWing as Kem>::PublicKey;
 /// The public key of an analyst, a generation or the recovery key.
 ///
 /// It keeps only the checked bytes: parsed, a key is several times larger, and few are ever used.
+/// It is one word long, since each gateway's profile has room for one.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SealingKey(Arc<[u8]>);
+pub struct SealingKey(Arc<Box<[u8]>>);
 
 impl SealingKey {
     /// Checks that `bytes` are an X-Wing public key.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Error> {
         PublicKey::from_bytes(bytes).map_err(|_| Error::BadSealingKey)?;
-        Ok(Self(bytes.into()))
+        Ok(Self(Arc::new(bytes.into())))
     }
 
     /// The public half of the key with this secret seed. Tests that open nothing need no more.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         let secret = Deserializable::from_bytes(seed).expect("any 32 bytes are an X-Wing secret");
-        Self(XWing::sk_to_pk(&secret).to_bytes().as_slice().into())
+        Self(Arc::new(XWing::sk_to_pk(&secret).to_bytes().as_slice().into()))
     }
 
     /// Its 1,216 bytes.

@@ -969,6 +969,7 @@ list(ThreadPoolExecutor(32).map(lambda _: s3.put_object(**file, Body=body), rang
     gateway.start()?;
     with_s3(gateway, UPLOADS)?;
     let own = kib_of(gateway, "VmHWM:")?.saturating_sub(kib_of(gateway, "RssFile:")?);
+    println!("the gateway has taken {own} KiB, besides its code");
     assert!(own <= 12 << 10, "they took {own} KiB");
     Ok(())
 }
@@ -1013,6 +1014,7 @@ list(ThreadPoolExecutor(100).map(upload, range(100)))";
     gateway.start()?;
     with_s3(gateway, &format!("folder = {:?}\n{UPLOADS}", sent.path()))?;
     let own = kib_of(gateway, "VmHWM:")?.saturating_sub(kib_of(gateway, "RssFile:")?);
+    println!("the gateway has taken {own} KiB, besides its code");
     assert!(own <= 12 << 10, "they took {own} KiB");
     gateway.sync()?;
     for name in (0..100).map(|number| number.to_string()) {

@@ -178,8 +178,9 @@ fn fill_and_restate(count: usize, deed: impl Fn(usize) -> Deed) -> Result<()> {
     mesh["analyst-1"].start()?;
     wait_for_alert(gateway, "roster_flooded")?;
     mesh["analyst-1"].stop();
-    assert_publishes_nothing(gateway)?;
     for _life in 0..2 {
+        // This also has it map again the code that it shed after its start, which would pass for its own memory.
+        assert_publishes_nothing(gateway)?;
         let peak = peak_bytes(gateway);
         println!("the gateway has taken {} KiB", peak >> 10);
         assert!(peak < 32 * MIB as u64, "the gateway took {} KiB", peak >> 10);
