@@ -85,3 +85,31 @@ With each page that runs, Linux maps 64 KiB of its neighbours, but none beyond t
 | Pieces of 16 KiB | 15,844 | 25,044 |
 
 This brings the resident size nearer to what a gateway needs, and does not make it need less: the kernel could always have taken those pages back. It costs about 2,000 mappings, for which the kernel should take about half a megabyte.
+
+## A margin with 20,000 gateways
+
+`the_largest_honest_roster_and_a_removal_fit_a_gateway` passed every run on our machine and then failed in CI, with 32,952 KiB where it allows 32,768. We had looked only at whether it passed. Its figure had been within 0.3 to 1.2 MiB
+of the limit all along, and two other tests were as close. **Read a bound's margin over ten runs before trusting it.**
+
+`massif` put the roster at 7.2 MB: 2.5 in decoded profiles, 1.8 in members, 1.3 in the records' bytes, 0.8 in names and 0.7 in indexes. What varied from run to run was not the roster, but the spare blocks in which its records had come.
+
+| The tests' figure, MiB, in the gateway's first life | Before | After (six runs) |
+|---|--:|--:|
+| The largest honest roster | 30.8 to 31.7 (seven runs) | 29.7 to 30.4 |
+| Full of made-up machines | 31.5 (two runs) | 29.7 to 29.8 |
+| Full of small records | 30.2 (two runs) | 28.4 to 28.5 |
+
+The changes were measured together. By their sizes, names and keys of one word save 0.8 MB with 20,000 machines, heads with no spare room save 0.7 MB with 7,700 records, and giving back spare blocks after a change of the roster removes up to 1 MB of variation.
+Decoding profiles only when they are read would save 2 MB more, but changes every use of them, and was not built.
+
+The tests subtract the code that is mapped at their end from the process's peak. After a restart, a gateway sheds code, and up to 2 MiB of that passed for its own memory. They now give it the same work in both lives, with the same limit.
+
+The two tests of many S3 uploads allow 12,288 KiB, and one run in ten took 12,336. Deltas had added to each upload's buffers. We guessed at the spare blocks, wrongly.
+
+| `a_hundred_slow_uploads…`, KiB, on a busy machine | Runs | Least | Median | Most |
+|---|--:|--:|--:|--:|
+| Two uploads have buffers at once | 20 | 9,616 | 10,740 | 11,728 |
+| The same, with no spare blocks | 20 | 9,520 | 10,570 | 11,468 |
+| **One has** | 30 | 8,824 | 9,940 | 11,372 |
+
+A gateway packs on one thread, so a second turn only let one upload's encryption overlap another's packing or fsync. What that costs in speed was not timed.

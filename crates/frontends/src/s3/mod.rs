@@ -54,8 +54,8 @@ pub const BUCKET: &str = "blindmesh";
 
 /// Each may hold a few megabytes of an upload or a read.
 const MAX_CONNECTIONS: usize = 128;
-/// A gateway has memory for only so many uploads' buffers.
-const GATEWAY_TURNS: usize = 2;
+/// A gateway has memory for one upload's buffers, and one thread to pack them on.
+const GATEWAY_TURNS: usize = 1;
 /// Anyone can fill this on every connection, with no credentials. S3 itself allows 8 KiB of headers.
 const MAX_BUFFER_BYTES: usize = 32 << 10;
 /// Just too little to make `hyper` enlarge the buffer that it reads into.
