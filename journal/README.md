@@ -27,6 +27,8 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [A cheaper failover](cheaper-failover.md) | Resuming any batch, TCP Fast Open, and what each rule buys |
 | [A standby that watches](watching-standby.md) | A second connection that is told when the first archive stops, and what else was tried |
 | [Bodies before the check](bodies-before-the-check.md) | Where `churn` lost its time, parking, and the wait that has to stay |
+| [Earlier runs of the drain](earlier-runs.md) | Each release's figures |
+| [What the fixes cost](cost-of-the-fixes.md) | The price of mending 400 bugs one by one |
 | [Overload](overload.md) | Staying with an archive when all are busy |
 | [Two at once](two-at-once.md) | Why a gateway uploads to one archive at a time |
 | [The newest first](newest-first.md) | Overtaking a backlog without splitting the log |
