@@ -126,7 +126,9 @@ impl Reader {
     pub fn run(&self) -> impl Future<Output = ()> + Send + use<> {
         let running = Running(self.parts.clone());
         async move {
-            let Parts { capsules, ranges, indexer, checker, pins, keys, librarians, kept, prefetcher, .. } = &*running.0;
+            let Parts {
+                capsules, ranges, indexer, checker, pins, keys, librarians, kept, prefetcher, ..
+            } = &*running.0;
             let keys = keys.run(|| indexer.try_sealed_soon());
             tokio::join!(
                 capsules.run(),

@@ -105,7 +105,9 @@ impl Relay {
     fn pass_on(&mut self, request: &str, client: &Client) -> Result<()> {
         let words: Vec<String> = serde_json::from_str(request)?;
         match Request::from_arg_matches(&self.parser.try_get_matches_from_mut(words)?)? {
-            Request::Ls(args) => client.call(&args.into_call(ls::Asker::Query, false)?)?.relay(&mut self.answers)?,
+            Request::Ls(args) => {
+                client.call(&args.into_call(ls::Asker::Query, false)?)?.relay(&mut self.answers)?
+            }
             Request::Get(args) => client.call(&args.read())?.relay(&mut self.answers)?,
             Request::Open { name, stale } => client
                 .call(&Open { name, demand: stale.demand(), shortcuts: stale.shortcuts() })?
@@ -124,10 +126,11 @@ impl Call for Open {
         let all_if_small = |file: &File| {
             Some(0..file.stat().size).filter(|all| all.end <= SMALL_BYTES && file.gaps().next().is_none())
         };
-        let (file, contents) = match reader.read_listed(&Target::Name(self.name), AsOf::Now, all_if_small).await {
-            Ok(answer) => answer.tell(output),
-            Err(error) => return ls::tell_if_absent(error, output).await,
-        };
+        let (file, contents) =
+            match reader.read_listed(&Target::Name(self.name), AsOf::Now, all_if_small).await {
+                Ok(answer) => answer.tell(output),
+                Err(error) => return ls::tell_if_absent(error, output).await,
+            };
         output.message(&ls::Line::of(file.stat().clone())).await?;
         // If they cannot be read now, the read that needs them says why.
         if let Some(contents) = contents

@@ -9,6 +9,7 @@ fn reads_pass_over_dead_frozen_and_lying_archives() -> Result {
     for (name, bytes) in &objects {
         fleet["gateway-0"].put_replicated(name, bytes)?;
     }
+    fleet["gateway-0"].put_replicated("unread", &noise_bytes(4, 300))?;
     fleet.converge()?;
     for liar in [&fleet["archive-0"], &fleet["archive-1"]] {
         liar.stop();
@@ -28,6 +29,6 @@ fn reads_pass_over_dead_frozen_and_lying_archives() -> Result {
     fleet["archive-4"].kill();
     fleet["archive-3"].kill();
     assert!(complaint(&fleet["analyst-0"], "gateway-0/small").contains("3 archives are dark"));
-    assert!(fleet["analyst-0"].get_stale("gateway-0/small").is_err(), "only liars are left");
+    assert!(fleet["analyst-0"].get_stale("gateway-0/unread").is_err(), "only liars are left");
     Ok(())
 }

@@ -175,7 +175,8 @@ impl Bucket {
         let reader = self.reader()?;
         // DuckDB asks for ranges of the version that it was last told of, and checks the tag.
         let as_of = if asked.wants_steady_tag && asked.range.is_some() { AsOf::Listing } else { AsOf::Now };
-        let (file, mut contents) = look_up(&target, warnings, reader.read_listed(&target, as_of, &choose).await)?;
+        let (file, mut contents) =
+            look_up(&target, warnings, reader.read_listed(&target, as_of, &choose).await)?;
         let mut opened = self.steady(Opened::new(&reader, file).await?, &asked).await?;
         if let Some(refusal) = opened.doubt(&target, warnings) {
             return Err(refusal);

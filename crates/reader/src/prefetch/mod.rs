@@ -134,7 +134,8 @@ impl Reader {
             AsOf::Now => heard?.runs == then.runs,
             AsOf::Listing => file.stat().fingerprint == listed_as,
         };
-        (is_the_version && then.roster.heads() == self.parts.store.roster().heads()).then(|| (file.clone(), bytes.clone()))
+        (is_the_version && then.roster.heads() == self.parts.store.roster().heads())
+            .then(|| (file.clone(), bytes.clone()))
     }
 
     fn fetch_after(&self, name: &str, state: &mut State) {
@@ -142,7 +143,8 @@ impl Reader {
         let wanted = state.plan.read(name);
         let by_station = wanted.chunk_by(|one, next| one.0.split('/').next() == next.0.split('/').next());
         for files in by_station.flat_map(|files| files.chunks(LOT_FILES)) {
-            let (reader, names) = (self.for_another_read(), files.iter().map(|(name, _)| name.clone()).collect());
+            let (reader, names) =
+                (self.for_another_read(), files.iter().map(|(name, _)| name.clone()).collect());
             let lot = Arc::new(Lot {
                 begun_at: Instant::now(),
                 bytes: files.iter().map(|(_, size)| size + OVERHEAD_BYTES).sum(),
@@ -163,9 +165,15 @@ impl Reader {
         let (roster, checker) = (self.parts.store.roster(), &self.parts.checker);
         let producers = producers_under(&roster, name);
         let roll = checker.call_roll(&producers, self.demand()).await?;
-        let is_all_announced = roll.certainty == Certainty::Certain && !self.parts.indexer.own().may_have(name);
-        let runs = producers.iter().flat_map(|&it| checker.runs_of(&roll, it)).map(|run| (run.start, run.tip)).collect();
-        (is_all_announced && roster.archives().len() >= blindmesh_sync::limits::COPIES).then_some(Heard { roster, runs })
+        let is_all_announced =
+            roll.certainty == Certainty::Certain && !self.parts.indexer.own().may_have(name);
+        let runs = producers
+            .iter()
+            .flat_map(|&it| checker.runs_of(&roll, it))
+            .map(|run| (run.start, run.tip))
+            .collect();
+        (is_all_announced && roster.archives().len() >= blindmesh_sync::limits::COPIES)
+            .then_some(Heard { roster, runs })
     }
 
     /// The names are of one station, and in order.
@@ -181,8 +189,10 @@ impl Reader {
             sure.extend(opened.into_iter().flatten().filter(|it| it.doubts.is_empty()).map(|it| it.value));
         }
         sure.retain(|file| file.stat().size <= LARGEST_BYTES);
-        let whole = |file: File| (file.clone(), Ok((file.clone(), Vec::from_iter(Some(0..file.stat().size)))));
-        let (mut steps, mut read) = (reader.read_many(stream::iter(sure).map(whole)), Vec::<(File, Vec<u8>)>::new());
+        let whole =
+            |file: File| (file.clone(), Ok((file.clone(), Vec::from_iter(Some(0..file.stat().size)))));
+        let (mut steps, mut read) =
+            (reader.read_many(stream::iter(sure).map(whole)), Vec::<(File, Vec<u8>)>::new());
         while let Some(step) = steps.next().await {
             match step {
                 Step::Begin(file) => read.push((file, Vec::new())),
@@ -190,7 +200,8 @@ impl Reader {
                 Step::More(Err(_)) => _ = read.pop(),
             }
         }
-        let files = read.into_iter().map(|(file, bytes)| (file.stat().name.clone(), (file, bytes.into()))).collect();
+        let files =
+            read.into_iter().map(|(file, bytes)| (file.stat().name.clone(), (file, bytes.into()))).collect();
         Some(Fetched { heard, files })
     }
 }

@@ -56,7 +56,8 @@ impl<L> Plan<L> {
 
     /// Notes that a file is being read, and returns those to fetch now, with their sizes.
     pub fn read(&mut self, name: &str) -> Vec<(String, u64)> {
-        let Some(read) = self.listed.get_mut(name).filter(|it| !it.was_read && it.size <= LARGEST_BYTES) else {
+        let Some(read) = self.listed.get_mut(name).filter(|it| !it.was_read && it.size <= LARGEST_BYTES)
+        else {
             return Vec::new();
         };
         read.was_read = true;

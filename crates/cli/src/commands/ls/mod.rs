@@ -213,7 +213,8 @@ impl Call for List {
         match self.view {
             View::Names | View::Exact | View::Shallow => {
                 let delimiter = (self.view == View::Shallow).then_some("/");
-                names::list(&reader, &mut selection, delimiter, self.asker, &losses, &mut flaws, output).await?
+                names::list(&reader, &mut selection, delimiter, self.asker, &losses, &mut flaws, output)
+                    .await?
             }
             View::Versions => versions::list(&reader, &mut selection, &mut flaws, output).await?,
             View::Objects => objects::list_named(node, &reader, &mut selection, output).await?,

@@ -57,8 +57,10 @@ pub async fn list(
             let mut page = answer?.tell(flaws);
             let next = page.next.take().map(|last| browse(Some(last)));
             // The next page is looked up while this one is printed.
-            let (next, sent) =
-                tokio::join!(OptionFuture::from(next), send_page(reader, page, asker, selection, flaws, output));
+            let (next, sent) = tokio::join!(
+                OptionFuture::from(next),
+                send_page(reader, page, asker, selection, flaws, output)
+            );
             sent?;
             found = next;
         }
