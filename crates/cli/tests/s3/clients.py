@@ -1037,6 +1037,34 @@ def a_query_goes_on_while_its_files_grow_and_fails_if_one_is_replaced():
             assert refusal(client("analyst-0").get_object, **earlier) == "PreconditionFailed"
 
 
+def a_file_that_was_fetched_ahead_is_not_given_once_it_is_replaced_or_retracted():
+    def put(day, text):
+        Path(f"{day}.csv").write_text(text)
+        blindmesh("gateway-0", "put", "--wait", f"{day}.csv")
+
+    def get(day, headers=None, call="get_object", method="GET"):
+        url = analyst.generate_presigned_url(call, {"Bucket": BUCKET, "Key": f"gateway-0/{day}.csv"})
+        return send(url, headers=headers, method=method)
+
+    def begin_a_query():
+        """After two files, the next four are fetched together."""
+        analyst.list_objects_v2(Bucket=BUCKET)
+        assert [get(day) for day in range(3)] == [(200, "old")] * 3
+
+    analyst, as_duckdb = client("analyst-0"), {"User-Agent": "duckdb/v1", "Range": "bytes=0-2"}
+    for day in range(6):
+        put(day, "old")
+    begin_a_query()
+    put(3, "new")
+    assert [get(3), get(3, as_duckdb)] == [(200, "new"), (206, "old")], "only DuckDB reads as of its listing"
+    get(3, as_duckdb, "head_object", "HEAD")
+    assert get(3, as_duckdb) == (206, "new")
+
+    begin_a_query()
+    blindmesh("analyst-0", "retract", "gateway-0/4.csv")
+    assert [get(4)[0], get(4, as_duckdb)[0]] == [404, 404]
+
+
 def duckdb_and_pandas_query_across_gateways():
     import pandas
 

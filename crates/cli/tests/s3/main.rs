@@ -77,6 +77,7 @@ tests! {
     a_doubtful_file_that_is_empty_is_not_read_from_its_listing: 1,
     a_list_of_versions_goes_on_after_a_file_that_has_grown: 1,
     a_query_goes_on_while_its_files_grow_and_fails_if_one_is_replaced: 1,
+    a_file_that_was_fetched_ahead_is_not_given_once_it_is_replaced_or_retracted: 1,
     an_upload_is_completed_though_its_client_has_given_up: 1,
     a_put_that_was_given_up_does_not_pass_the_next: 1,
     a_completion_that_was_given_up_does_not_pass_a_later_write: 1,

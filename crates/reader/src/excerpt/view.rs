@@ -93,11 +93,14 @@ impl Reader {
         &self,
         prefix: &str,
     ) -> Option<(Arc<Remote>, BTreeSet<MachineId>, BTreeSet<MachineId>)> {
-        while self.shortcuts != Shortcuts::None {
+        if self.shortcuts == Shortcuts::None {
+            return None;
+        }
+        loop {
             let roster = self.parts.store.roster();
             let under_prefix = producers_under(&roster, prefix);
             if under_prefix.iter().all(|&id| self.parts.logs.mirrors(id)) {
-                break;
+                return None;
             }
             let asked = under_prefix.iter().copied().chain(roster.librarians()).collect();
             let remote =
@@ -110,7 +113,6 @@ impl Reader {
                 return Some((Arc::new(remote), under_prefix, asked));
             }
         }
-        None
     }
 
     /// The same reader, for questions about the station of this name.
