@@ -1314,6 +1314,8 @@ fn an_emptied_signer_takes_back_what_two_others_claim_whatever_the_allowance() -
     absent.iter().chain([&emptied]).try_for_each(|archive| archive.start())?;
     wait_until("it to hear the three", || Ok(emptied.status()?.holders.live == 4))?;
     holders.iter().try_for_each(|archive| archive.start())?;
+    // The write was never announced, so a `sync` that has heard only the other three may rightly end without it.
+    wait_until("it to hear the holders", || Ok(emptied.status()?.holders.live == 6))?;
     assert_eq!(emptied.sync()?.objects.held, 1);
     Ok(())
 }
