@@ -47,7 +47,7 @@ pub fn salvage(
     let (mut merged, mut without_roster) = (None::<Roster>, Vec::new());
     for archive in std::iter::once(first).chain(others) {
         match (roster_in(archive, &recovery), &mut merged) {
-            (Ok(roster), Some(merged)) => _ = merged.absorb(&roster)?,
+            (Ok(roster), Some(merged)) => merged.absorb(&roster)?,
             (Ok(roster), None) => merged = Some(roster),
             (Err(error), _) => without_roster.push(error),
         }
