@@ -1,11 +1,9 @@
 //! Two views of the catalog: every object, and the files that their names make.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
-use std::sync::Arc;
 
 use blindmesh_roster::StationName;
-use blindmesh_seal::{BatchRef, MachineId, ObjectId, name_before_aside};
+use blindmesh_seal::{BatchRef, MachineId, ObjectId};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +65,8 @@ pub struct Browse {
     pub after: Option<String>,
     /// At most this many files and folders together.
     pub limit: usize,
+    /// Only the names that may have been written since then, by any of their versions or under a wrong clock.
+    pub since_ns: Option<u64>,
 }
 
 /// One name in a listing.
@@ -124,76 +124,43 @@ impl Reader {
 
     /// Whether any name that starts with `prefix` has a U+FFFD, with which S3 spells the keys that are no names.
     pub async fn has_escaped_name(&self, prefix: &str) -> Result<bool> {
-        let prefix = prefix.to_owned();
-        self.query(move |snapshot, _| {
-            Ok(snapshot.first_escaped_name(&prefix)?.is_some_and(|name| name.starts_with(&prefix)))
-        })
-        .await
-    }
-
-    /// Whether any object under a file's name but its own last one has a time in this range.
-    pub async fn has_other_dated(&self, file: &Stat, times_ns: Range<u64>) -> Result<bool> {
-        let (name, id) = (labelled(file), file.id);
-        self.query(move |snapshot, _| {
-            let mut is_found = false;
-            snapshot.versions(&name, |other| {
-                is_found = other.key.id != id && times_ns.contains(&other.details.time_ns);
-                Ok(!is_found)
-            })?;
-            Ok(is_found)
-        })
-        .await
-    }
-
-    /// The files that have had, under this name, a time that is possible and no earlier than this. `None` stands for
-    /// all that did not grow.
-    pub async fn files_dated_since(&self, name: &str, since_ns: u64) -> Result<BTreeSet<Option<ObjectId>>> {
-        let name = name.to_owned();
-        self.at(&name)
-            .query(move |snapshot, visibility| {
-                let mut files = BTreeSet::new();
-                snapshot.versions(&name, |it| {
-                    let time_ns = it.details.time_ns;
-                    if since_ns <= time_ns && !crate::is_time_doubtful(time_ns) && visibility.shows(&it) {
-                        files.insert(it.file_id());
-                    }
-                    Ok(true)
-                })?;
-                Ok(files)
-            })
-            .await
-    }
-
-    /// Whether a file's time is before that of the object before it under its name, whose own may be right.
-    pub async fn has_clock_gone_back(&self, file: &Stat) -> Result<bool> {
-        let (name, id, time_ns) = (labelled(file), file.id, file.time_ns);
-        self.at(&name)
-            .query(move |snapshot, _| {
-                let (mut is_passed, mut earlier_ns) = (false, None);
-                snapshot.versions(&name, |other| {
-                    earlier_ns = Some(other.details.time_ns).filter(|_| is_passed);
-                    is_passed |= other.key.id == id;
-                    Ok(earlier_ns.is_none())
-                })?;
-                Ok(earlier_ns.is_some_and(|earlier| time_ns < earlier && !crate::is_time_doubtful(earlier)))
-            })
-            .await
+        for within in self.by_catalog(prefix, "") {
+            let (reader, from) = (self.at(&within), within.clone());
+            let first = reader.query(move |snapshot, _| snapshot.first_escaped_name(&from)).await?;
+            if first.is_some_and(|name| name.starts_with(&within)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The first full name with this prefix that sorts after `after`, even one whose versions are all hidden.
     pub async fn next_name(&self, prefix: &str, after: Option<&str>) -> Result<Option<String>> {
-        let from = after.map(just_after).unwrap_or_default().max(prefix.to_owned());
-        let name = self.query(move |snapshot, _| snapshot.first_name(&from)).await?;
-        Ok(name.filter(|name| name.starts_with(prefix)))
+        let from = after.map(just_after).unwrap_or_default();
+        for within in self.by_catalog(prefix, &from) {
+            let (reader, from) = (self.at(&within), from.clone().max(within.clone()));
+            let first = reader.query(move |snapshot, _| snapshot.first_name(&from)).await?;
+            if first.as_ref().is_some_and(|name| name.starts_with(&within)) {
+                return Ok(first);
+            }
+        }
+        Ok(None)
     }
 
     /// The next few thousand full names with this prefix that may have versions: those in labels, and those of files aside.
     pub async fn names_after(&self, prefix: &str, after: Option<&str>) -> Result<Vec<String>> {
-        let (prefix, after) = (prefix.to_owned(), after.map(str::to_owned));
-        self.query(move |snapshot, visibility| {
-            Files { snapshot, visibility }.names(&prefix, after.as_deref())
-        })
-        .await
+        for within in self.by_catalog(prefix, after.unwrap_or_default()) {
+            let (reader, after) = (self.at(&within), after.map(str::to_owned));
+            let names = reader
+                .query(move |snapshot, visibility| {
+                    Files { snapshot, visibility }.names(&within, after.as_deref())
+                })
+                .await?;
+            if !names.is_empty() {
+                return Ok(names);
+            }
+        }
+        Ok(Vec::new())
     }
 
     /// Lists a page of files, as this node knows them. [`check`](Self::check) says whether that is whole.
@@ -204,7 +171,7 @@ impl Reader {
     /// The same, and each file has those of the `known` doubts that a read of it would.
     pub async fn browse_knowing(&self, request: Browse, known: Doubts) -> Result<Answer<Page>> {
         let prefix = request.prefix.clone();
-        let mut page = if self.view.is_some() {
+        let mut page = if !self.views.is_empty() {
             self.browse_by_station(request, known).await?
         } else {
             request.list(known, self).await?
@@ -219,22 +186,11 @@ impl Reader {
 
     /// Fills a page from one station after another, since some are in an excerpt and some may not be.
     async fn browse_by_station(&self, request: Browse, known: Doubts) -> Result<Page> {
-        let (roster, mut page, mut limit) = (self.parts.store.roster(), Page::default(), request.limit);
-        let stations = producers_under(&roster, &request.prefix)
-            .into_iter()
-            .map(|it| roster.station_of(it).name.prefix());
-        let mut after = request.after.clone();
-        for station in BTreeSet::from_iter(stations) {
-            if after.as_ref().is_some_and(|after| station < *after && !after.starts_with(&station)) {
-                continue;
-            }
-            let (reader, within) =
-                (self.at(&station), std::cmp::max_by_key(request.prefix.clone(), station, String::len));
-            let view = reader.view().cloned();
-            let shows = Arc::new(move |name: &str| view.as_ref().is_none_or(|view| view.shows(name)));
+        let (mut page, mut limit, mut after) = (Page::default(), request.limit, request.after.clone());
+        for within in self.by_catalog(&request.prefix, request.after.as_deref().unwrap_or_default()) {
+            let reader = self.at(&within);
             let request = Browse { limit, after: after.clone(), ..request.clone() };
-            let Page { files, folders, next } =
-                request.list_among(Among { within, shows }, known.clone(), &reader).await?;
+            let Page { files, folders, next } = request.list_within(within, known.clone(), &reader).await?;
             limit -= folders.len() + files.iter().filter(|it| it.answer.value.is_some()).count();
             after = after.max(files.last().map(|it| it.name.clone())).max(folders.last().cloned());
             page.files.extend(files);
@@ -254,16 +210,24 @@ impl Listing {
         if self.after.is_none() {
             self.reader.parts.indexer.update(&self.prefix).await?;
         }
-        let (reader, prefix) = (self.reader.clone(), self.prefix.clone());
-        let after = self.after.clone().unwrap_or_else(|| Key::before(&prefix));
-        let query = move |snapshot: &Snapshot, visibility: &Visibility| {
-            let objects = objects_after(snapshot, visibility, &after, &prefix)?;
-            let last = objects.last().map(|last| last.key.clone());
-            Ok((last, reader.describe(objects, visibility)))
-        };
-        let (Some(last), page) = self.reader.query(query).await? else { return Ok(None) };
-        self.after = Some(last);
-        Ok(Some(page))
+        for within in self.reader.by_catalog(&self.prefix, self.after.as_ref().map_or("", |key| &key.name)) {
+            let (reader, describer) = (self.reader.at(&within), self.reader.clone());
+            let after = self
+                .after
+                .clone()
+                .filter(|key| key.name.starts_with(&within))
+                .unwrap_or_else(|| Key::before(&within));
+            let query = move |snapshot: &Snapshot, visibility: &Visibility| {
+                let objects = objects_after(snapshot, visibility, &after, &within)?;
+                let last = objects.last().map(|last| last.key.clone());
+                Ok((last, describer.describe(objects, visibility)))
+            };
+            if let (Some(last), page) = reader.query(query).await? {
+                self.after = Some(last);
+                return Ok(Some(page));
+            }
+        }
+        Ok(None)
     }
 }
 
@@ -322,31 +286,19 @@ impl Reader {
     }
 }
 
-/// The names that a page is taken from, of all that were asked for.
-#[derive(Clone)]
-pub(crate) struct Among {
-    /// It starts with the request's prefix.
-    pub within: String,
-    pub shows: Arc<dyn Fn(&str) -> bool + Send + Sync>,
-}
-
 impl Browse {
     /// The page, without the files that are only the start of another.
     pub(crate) async fn list(self, known: Doubts, evidence: &impl Evidence) -> Result<Page> {
-        let all = Among { within: self.prefix.clone(), shows: Arc::new(|_| true) };
-        self.list_among(all, known, evidence).await
+        let all = self.prefix.clone();
+        self.list_within(all, known, evidence).await
     }
 
-    pub(crate) async fn list_among(
-        mut self,
-        among: Among,
-        known: Doubts,
-        evidence: &impl Evidence,
-    ) -> Result<Page> {
+    /// The same, of only the names that have a longer prefix.
+    async fn list_within(mut self, within: String, known: Doubts, evidence: &impl Evidence) -> Result<Page> {
         loop {
-            let (request, known, among) = (self.clone(), known.clone(), among.clone());
+            let (request, known, within) = (self.clone(), known.clone(), within.clone());
             let query = evidence.query(move |snapshot, visibility| {
-                request.answer(&among, &known, Files { snapshot, visibility })
+                request.answer(&within, &known, Files { snapshot, visibility })
             });
             let (mut page, overlaps) = query.await?;
             let (mut findings, files_before) = (BTreeMap::new(), page.files.len());
@@ -372,13 +324,15 @@ impl Browse {
     }
 
     /// Seeks from name to name, so the cost follows the page, and not the versions or the folders' sizes.
-    fn answer(&self, among: &Among, known: &Doubts, files: Files) -> Result<(Page, Vec<Overlap>)> {
-        let (mut names, mut overlaps) = (Names::new(files, &among.within), Vec::new());
+    fn answer(&self, within: &str, known: &Doubts, files: Files) -> Result<(Page, Vec<Overlap>)> {
+        let (mut names, mut overlaps) = (Names::new(files, within), Vec::new());
         let (mut page, mut last, mut shown) = (Page::default(), self.after.clone().unwrap_or_default(), 0);
-        let mut from = self.after.as_deref().map(just_after).unwrap_or_default().max(among.within.clone());
+        let mut from = self.after.as_deref().map(just_after).unwrap_or_default().max(within.to_owned());
         while let Some(name) = names.first(&from)? {
             from = just_after(&name);
-            if !(among.shows)(&name) {
+            if let Some(since_ns) = self.since_ns
+                && !files.may_be_since(&name, since_ns)?
+            {
                 continue;
             }
             let folder = self.folder_of(&name);
@@ -428,12 +382,13 @@ impl Browse {
     }
 }
 
-/// The name under which a file's parts were saved, which differs if it is aside.
-fn labelled(file: &Stat) -> String {
-    name_before_aside(&file.name).map_or_else(|| file.name.clone(), |(name, _)| name)
-}
-
 /// The first string that sorts after this one.
 fn just_after(name: &str) -> String {
     format!("{name}\0")
+}
+
+/// The longest prefix of two names.
+pub(crate) fn common_start<'a>(one: &'a str, other: &str) -> &'a str {
+    let shared = one.chars().zip(other.chars()).take_while(|(ours, theirs)| ours == theirs);
+    &one[..shared.map(|(letter, _)| letter.len_utf8()).sum()]
 }

@@ -15,6 +15,7 @@ mod error;
 #[cfg(feature = "testing")]
 #[doc(hidden)]
 pub mod fuzz;
+mod growing;
 mod guard;
 mod key;
 mod keyed_page;
@@ -54,8 +55,8 @@ pub const BUCKET: &str = "blindmesh";
 
 /// Each may hold a few megabytes of an upload or a read.
 const MAX_CONNECTIONS: usize = 128;
-/// A gateway has memory for only so many uploads' buffers.
-const GATEWAY_TURNS: usize = 2;
+/// A gateway has memory for one upload's buffers, and one thread to pack them on.
+const GATEWAY_TURNS: usize = 1;
 /// Anyone can fill this on every connection, with no credentials. S3 itself allows 8 KiB of headers.
 const MAX_BUFFER_BYTES: usize = 32 << 10;
 /// Just too little to make `hyper` enlarge the buffer that it reads into.
@@ -97,7 +98,14 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
         Role::Gateway => (Turns::new(GATEWAY_TURNS), GATEWAY_READ_BYTES),
         _ => (Turns::new(MAX_CONNECTIONS), MAX_BUFFER_BYTES),
     };
-    let mut service = S3ServiceBuilder::new(Bucket { node: node.clone(), uploads, spools, turns, despite });
+    let mut service = S3ServiceBuilder::new(Bucket {
+        node: node.clone(),
+        uploads,
+        spools,
+        turns,
+        steady_tags: Arc::default(),
+        despite,
+    });
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
     service.set_auth(credentials);
     service.set_access(guard::Policy { can_read: node.role() == Role::Analyst });
