@@ -123,6 +123,11 @@ fn run(arguments: Vec<OsString>) -> Result<()> {
 
 /// Parses the command line again, with each flag of `config.toml` that it did not give itself.
 fn with_config_file(folder: &Folder, arguments: Vec<OsString>, given: &ArgMatches) -> Result<Cli> {
+    if given.value_source("on_receive") == Some(ValueSource::CommandLine) {
+        return Err(commands::usage(
+            "on-receive must be a line of config.toml, so that `sync` and `import` run it too",
+        ));
+    }
     // On its own first, so that a mistake in the file is blamed on the file.
     Settings::from_file(folder)?;
     let flags = settings::file_flags(folder)?.into_iter();

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, anyhow, bail};
 #[cfg(feature = "full")]
 use blindmesh_frontends::monitor::{Notify, Target};
 use blindmesh_frontends::watch;
+use blindmesh_node::orders::StationOptions;
 #[cfg(feature = "full")]
 use blindmesh_node::{BucketLocation, ColdStore};
 use blindmesh_node::{Folder, Keep, NetOptions, Options, Pattern, Priorities, Priority};
@@ -144,6 +145,16 @@ pub struct Settings {
 
     #[command(flatten)]
     order: Order,
+
+    /// Where a gateway puts the files that admins send it [default: inbox, in the node's folder]
+    #[arg(long, value_name = "DIR", help_heading = "Orders")]
+    inbox: Option<PathBuf>,
+    // Loads a sent program into a logger with no visit; there is no figure for that. Off, since every admin, and so the
+    // thief of an admin's laptop, then chooses what that command is given. Set it where a visit costs more than that
+    // risk. See journal/orders.md.
+    /// A line for a shell, run with BLINDMESH_FILE set whenever such a file has arrived. It trusts every admin. Only config.toml can have it
+    #[arg(long, value_name = "LINE", help_heading = "Orders")]
+    on_receive: Option<String>,
 }
 
 // These override the order by size; there is no figure for that. Empty, since small before bulky suits most stations.
@@ -256,6 +267,13 @@ impl Settings {
             uplink_bytes_per_s: self.uplink,
             no_compress: self.no_compress,
             priorities: self.order.priorities(),
+            station: StationOptions {
+                inbox: self.inbox.clone(),
+                on_receive: self.on_receive.clone(),
+                watched: self.watch.watch.clone(),
+                timing: self.watch.options().map(|it| it.timing()),
+                monthly_bytes: self.monthly_budget,
+            },
             disk_budget_bytes: self.disk_budget,
             #[cfg(feature = "full")]
             cold_store: self

@@ -63,7 +63,7 @@ pub fn date(unix_s: u64) -> String {
 }
 
 /// `weir, ford and 7 more`.
-pub(crate) fn some_of(names: &[String], at_most: usize) -> String {
+pub fn some_of(names: &[String], at_most: usize) -> String {
     match names.split_at_checked(at_most) {
         Some((first, rest)) if !rest.is_empty() => format!("{} and {} more", first.join(", "), rest.len()),
         _ => names.join(", "),

@@ -135,11 +135,15 @@ pub(crate) struct Budget {
     /// What the file says. Held while that is written.
     saved: Mutex<Spending>,
     has_save_failed: AtomicBool,
+    has_new_limit: tokio::sync::Notify,
     cx: Arc<Context>,
 }
 
 struct Account {
     spending: Spending,
+    /// The limit that the node was started with, and any that an order has put in its place.
+    own_limit: Option<u64>,
+    ordered_limit: Option<Option<u64>>,
     /// The meter's total when it was last read.
     counted_bytes: u64,
     /// The same for the engine's count of what it has sent of bulky files.
@@ -169,6 +173,8 @@ impl Budget {
         let spending: Spending = serde_json::from_slice(&json).unwrap_or_default();
         let account = Mutex::new(Account {
             spending: spending.clone(),
+            own_limit: None,
+            ordered_limit: None,
             counted_bytes: 0,
             counted_bulky_bytes: 0,
             asked_at: None,
@@ -178,6 +184,7 @@ impl Budget {
             account,
             saved: Mutex::new(spending),
             has_save_failed: false.into(),
+            has_new_limit: tokio::sync::Notify::new(),
             cx,
         }
     }
@@ -185,7 +192,25 @@ impl Budget {
     /// Call it before the engine can use the link.
     pub fn start(&self, meter: Arc<Meter>, monthly_bytes: Option<u64>, driver: &Arc<Driver>) {
         self.meter.get_or_init(|| meter);
-        self.account.lock().spending.budget = monthly_bytes;
+        self.account.lock().own_limit = monthly_bytes;
+        self.take_up_limit(driver);
+    }
+
+    /// With `None`, the node's own limit holds again.
+    pub fn set_ordered(&self, driver: &Arc<Driver>, limit: Option<Option<u64>>) {
+        self.account.lock().ordered_limit = limit;
+        if self.meter.get().is_some() {
+            self.take_up_limit(driver);
+            self.has_new_limit.notify_one();
+        } else if let Some(limit) = limit {
+            self.account.lock().spending.budget = limit;
+        }
+    }
+
+    fn take_up_limit(&self, driver: &Arc<Driver>) {
+        let mut account = self.account.lock();
+        account.spending.budget = account.ordered_limit.unwrap_or(account.own_limit);
+        drop(account);
         self.enforce(driver);
     }
 
@@ -233,6 +258,7 @@ impl Budget {
             while Instant::now() < save_at {
                 tokio::select! {
                     () = meter.reaches(total.saturating_add(step)) => break,
+                    () = self.has_new_limit.notified() => break,
                     () = driver.tick_after(CHECK_EVERY) => {}
                     Ok(()) = times.changed() => {
                         let time = *times.borrow_and_update();
@@ -293,8 +319,10 @@ impl Budget {
             self.count_bulky(engine.bulky_bytes_sent());
             let (spending, total) = self.count();
             let Spending { spent, budget, spared, .. } = spending;
-            if let Some((meter, budget)) = self.meter.get().zip(budget) {
-                meter.set_spent_at(total.saturating_add(budget.saturating_sub(spent)));
+            if let Some(meter) = self.meter.get() {
+                meter.set_spent_at(
+                    budget.map_or(u64::MAX, |it| total.saturating_add(it.saturating_sub(spent))),
+                );
             }
             // What the engine has sent may have yet to reach the meter.
             let used = spent.max(spending.spent_on_bulky);

@@ -131,6 +131,8 @@ pub enum Error {
     #[error(transparent)]
     Admin(#[from] crate::admin::AdminError),
     #[error(transparent)]
+    Order(#[from] crate::orders::OrderError),
+    #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]
     Seal(#[from] blindmesh_seal::Error),

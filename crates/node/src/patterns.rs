@@ -55,6 +55,10 @@ impl Priorities {
         self.0.iter().any(|&(priority, _)| priority == Priority::HeldBack)
     }
 
+    pub(crate) fn patterns_of(&self, priority: Priority) -> impl Iterator<Item = &Pattern> {
+        self.0.iter().filter(move |it| it.0 == priority).map(|it| &it.1)
+    }
+
     /// That of the most urgent pattern which matches this name or a folder that it is in. A file keeps it when it goes aside.
     pub fn priority_of(&self, name: &str) -> Option<Priority> {
         let former = name_before_aside(name);

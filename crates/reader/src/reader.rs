@@ -195,6 +195,11 @@ impl Reader {
         pins.make_durable().await
     }
 
+    /// A generation's secret, if this analyst has been granted it. It opens the transcripts of orders.
+    pub fn generation_key(&self, generation: blindmesh_seal::GenerationId) -> Option<OpeningKey> {
+        self.parts.keys.generation_key(generation)
+    }
+
     /// Grants the generations that other analysts lack, and returns whether there were any.
     pub fn grant_what_is_lacking(&self) -> bool {
         self.parts.keys.grant_now()

@@ -76,7 +76,7 @@ impl<C> Decode<'_, C> for SealingKey {
 }
 
 /// [`Entropy`] in the shape that `hpke` asks for.
-struct Rng<'a>(&'a mut dyn Entropy);
+pub(crate) struct Rng<'a>(pub &'a mut dyn Entropy);
 
 impl TryRng for Rng<'_> {
     type Error = Infallible;

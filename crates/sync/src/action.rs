@@ -92,6 +92,8 @@ pub enum Event {
         /// What it said.
         seconds_since_2020: u32,
     },
+    /// Something has happened that the node's orders may have been waiting for.
+    Orders,
     /// The roster gained records.
     RosterChanged,
     /// A member connected.

@@ -39,6 +39,7 @@ pub(crate) enum Outcome {
     RosterSaved(blindmesh_store::Result<usize>),
     VerifiedParcel(Result<VerifiedParcel, Refusal>),
     Hashed(Hashed),
+    Orders(crate::orders::Finished),
     PartnerReceipt(Result<PartnerReceipt, Refusal>),
     Signed(Signed),
     Reread(RereadOutcome),

@@ -335,3 +335,24 @@ pub const RELAYED_ENVELOPES: usize = blindmesh_roster::limits::MAX_ANALYSTS + 1;
 
 /// How many reports from couriers' files a gateway passes on in one message.
 pub const CARRIED_REPORTS: usize = 16;
+
+// Orders.
+
+/// The largest description, order or transcript.
+pub const MAIL_BYTES: usize = 12 * KIB;
+/// The largest seal of an order. With all else that an order causes, that stays under 2 kB of radio.
+pub const SEALED_ORDER_BYTES: usize = 800;
+/// The most mail in one message, whose signatures are checked while the engine is held.
+pub const MAIL_PER_MESSAGE: usize = 64;
+/// How many parts mailbags are compared in.
+pub const MAILBAG_PARTS: usize = 64;
+/// The most that one part's orders and transcripts may take. That is about twenty open orders for each of 10,000 gateways.
+pub const ORDER_BYTES_PER_PART: usize = MIB;
+/// The most orders that a gateway is sent before it has said what became of them.
+pub const ORDERS_AT_ONCE: usize = 16;
+/// The largest spool of an order's file. A file of 64 MiB fits.
+pub const ATTACHMENT_BYTES: u64 = 66 << 20;
+/// The most files that open orders may have. Every archive and laptop keeps them.
+pub const ATTACHMENTS: usize = 256;
+/// The most that those may take together.
+pub const ALL_ATTACHMENT_BYTES: u64 = 1 << 30;

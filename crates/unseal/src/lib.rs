@@ -29,11 +29,13 @@ mod error;
 mod notes;
 mod object;
 mod opening_key;
+mod order_secret;
 mod recovery;
 mod seed;
 
 pub use error::Error;
 pub use object::{Decryptor, RangeDecryptor, decrypt, open_label, open_plaintext};
 pub use opening_key::OpeningKey;
+pub use order_secret::OrderSecret;
 pub use recovery::RecoveryKey;
 pub use seed::{Seed, object_key, object_keys};

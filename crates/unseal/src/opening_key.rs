@@ -69,7 +69,8 @@ impl OpeningKey {
         into_secret(self.open_bytes(seal, context))
     }
 
-    pub(crate) fn open_bytes(&self, seal: &[u8], context: &[u8; 32]) -> Option<Vec<u8>> {
+    /// Undoes [`SealingKey::seal`].
+    pub fn open_bytes(&self, seal: &[u8], context: &[u8; 32]) -> Option<Vec<u8>> {
         let (encapsulation, ciphertext) = seal.split_at_checked(Encapsulation::size())?;
         let encapsulation = Encapsulation::from_bytes(encapsulation).ok()?;
         let opened = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, XWing>(

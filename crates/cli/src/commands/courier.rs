@@ -61,7 +61,13 @@ pub enum Unpacking {
 
 impl Export {
     pub fn run(self, context: &Context) -> Result<()> {
-        let Exported { lost, .. } = self.export(context)?;
+        let Exported { lost, missing_files, .. } = self.export(context)?;
+        if missing_files > 0 {
+            let files = count(missing_files, "file");
+            output::remark(format!(
+                "Left out: {files} that admins have sent to gateways. Run `blindmesh sync`, and export again."
+            ))?;
+        }
         if lost == 0 {
             return Ok(());
         }
@@ -96,6 +102,9 @@ impl Export {
             self.file.display(),
             size(exported.bytes)
         )?;
+        if exported.orders > 0 {
+            say!("  It also has {} for gateways.", count(exported.orders, "order"))?;
+        }
         Ok(exported)
     }
 
@@ -173,7 +182,8 @@ fn read_past_bad_sectors(file: &mut (impl Read + Seek), buffer: &mut [u8]) -> io
 }
 
 fn describe(imported: &Imported, path: &Path) -> io::Result<()> {
-    let Imported { from, records, delivered, replicated, unreplicated, out_of_turn, problems } = imported;
+    let Imported { from, records, delivered, replicated, unreplicated, out_of_turn, orders, problems } =
+        imported;
     let from = from.as_deref().map_or(String::new(), |name| format!(", from {}", printable(name)));
     let outcome = if problems.is_empty() { paint(GOOD, "Imported") } else { paint(BAD, "Imported part of") };
     say!("{outcome} {}{from}: {}.", path.display(), count(*records, "new roster record"))?;
@@ -184,6 +194,10 @@ fn describe(imported: &Imported, path: &Path) -> io::Result<()> {
     if *replicated > 0 {
         let (objects, rest) = (count(*replicated, "object"), output::number(*unreplicated));
         say!("  Receipts show {objects} from here to be replicated, which leaves {rest}.")?;
+    }
+    if *orders > 0 {
+        let (orders, next) = (count(*orders, "new order"), paint(COMMAND, "blindmesh orders"));
+        say!("  It had {orders} for this gateway: see {next}")?;
     }
     if *out_of_turn > 0 {
         let (objects, next) = (count(*out_of_turn, "object"), paint(COMMAND, "blindmesh export FILE"));

@@ -4,13 +4,16 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use blindmesh_node::{GatewayReport, Machine, Node, Role};
+use blindmesh_node::orders::{Errand, MachineFacts};
+use blindmesh_node::{GatewayReport, Machine, Node, Role, blocking};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, sync};
 use crate::local::{Call, Caller, Client};
-use crate::output::{self, BAD, DIM, WARN, paint, printable, say_json, short};
+use crate::output::{self, BAD, DIM, WARN, paint, printable, say, say_json, short, size};
 use crate::settings;
+
+const MAIL_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,6 +31,8 @@ pub struct Line {
     machine: Machine,
     #[serde(skip_serializing_if = "Option::is_none")]
     report: Option<GatewayReport>,
+    #[serde(flatten)]
+    facts: MachineFacts,
 }
 
 impl Args {
@@ -45,8 +50,21 @@ impl Args {
         if context.json {
             return Ok(machines.iter().try_for_each(say_json)?);
         }
-        let rows: Vec<_> = machines.iter().map(|line| row(&line.machine)).collect();
-        Ok(output::table(["NAME", "ROLE", "STANDING", "ID", "ADMITTED BY", "ADDRESS", "SITE"], &rows)?)
+        let rows: Vec<_> = machines.iter().map(row).collect();
+        output::table(
+            ["NAME", "ROLE", "STANDING", "ID", "ADMITTED BY", "ADDRESS", "SITE", "VERSION", "PLATFORM"],
+            &rows,
+        )?;
+        let stations: Vec<_> =
+            machines.iter().filter(|it| !it.facts.settings.is_empty()).map(station_row).collect();
+        if !stations.is_empty() {
+            say!("")?;
+            output::table(
+                ["STATION", "STORED", "FREE", "RADIO THIS MONTH", "SETTINGS (* BY ORDER)"],
+                &stations,
+            )?;
+        }
+        Ok(())
     }
 
     /// Whether the node got in step with the archives. Only a laptop tries: a gateway's link is metered, and an
@@ -57,7 +75,7 @@ impl Args {
     }
 }
 
-fn row(machine: &Machine) -> [String; 7] {
+fn row(Line { machine, facts, .. }: &Line) -> [String; 9] {
     let standing = match machine {
         Machine { void: true, .. } => paint(WARN, "void").to_string(),
         Machine { removed: true, .. } => paint(BAD, "removed").to_string(),
@@ -74,6 +92,33 @@ fn row(machine: &Machine) -> [String; 7] {
         machine.admitted_by.clone(),
         optional(&machine.address),
         optional(&machine.site),
+        optional(&facts.version),
+        optional(&facts.platform),
+    ]
+}
+
+fn station_row(Line { machine, report, facts }: &Line) -> [String; 5] {
+    let spending = report.as_ref().map(|report| match report.budget {
+        Some(budget) => format!("{} of {}", size(report.spent), size(budget)),
+        None => size(report.spent),
+    });
+    let mut settings = Vec::new();
+    for (name, setting) in &facts.settings {
+        match (setting.value.as_deref(), &setting.order) {
+            (None, _) | (Some("none"), None) => {}
+            (Some(value), None) => settings.push(format!("{name}={value}")),
+            (Some(value), Some(_)) => settings.push(format!("*{name}={value}")),
+        }
+    }
+    if facts.settings.values().any(|it| it.value.is_none()) {
+        settings.push("*under an order that this machine cannot read".to_owned());
+    }
+    [
+        printable(machine.station.as_str()),
+        facts.storage.map(|it| size(it.used_bytes)).unwrap_or_default(),
+        facts.storage.map(|it| size(it.free_bytes)).unwrap_or_default(),
+        spending.unwrap_or_default(),
+        printable(&settings.join(", ")),
     ]
 }
 
@@ -83,8 +128,17 @@ impl Call for Members {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         caller.warn_if_behind(node).await?;
+        if let Some(office) = node.office() {
+            office.settle(Errand::Mail, MAIL_PATIENCE).await;
+        }
+        let handle = node.clone();
+        let fleet = blocking(move || handle.fleet()).await;
         let mut reports: HashMap<_, _> = node.contacts().into_iter().map(|it| (it.id, it.report)).collect();
-        let line = |machine: Machine| Line { report: reports.remove(&machine.id).flatten(), machine };
+        let line = |machine: Machine| Line {
+            report: reports.remove(&machine.id).flatten(),
+            facts: fleet.facts(machine.id),
+            machine,
+        };
         caller.output.message(&node.members().into_iter().map(line).collect::<Vec<_>>()).await
     }
 }

@@ -10,6 +10,7 @@ mod manual;
 mod members;
 #[cfg(feature = "full")]
 mod monitor;
+mod orders;
 mod passphrase;
 mod pin;
 mod put;
@@ -72,6 +73,12 @@ pub enum Command {
     /// Have the running node send a test message to its --notify target
     #[cfg(feature = "full")]
     TestNotify,
+    /// Change gateways' settings, for good or for a while, even if they are offline
+    Set(orders::give::Set),
+    /// Deliver a file to gateways, even if they are offline
+    Send(orders::give::Send),
+    /// Show which orders are waiting, applied or refused, or cancel one
+    Orders(orders::list::Args),
     /// Remove a stolen or retired machine, offline if need be
     Remove(admin::remove::Remove),
     /// Keep machines that a removed admin admitted, or that are otherwise in doubt
@@ -155,6 +162,9 @@ impl Command {
             Self::Expect(args) => args.run(context),
             #[cfg(feature = "full")]
             Self::TestNotify => monitor::test_notify(context),
+            Self::Set(args) => args.run(context),
+            Self::Send(args) => args.run(context),
+            Self::Orders(args) => args.run(context),
             Self::Remove(args) => args.run(context),
             Self::Keep(args) => args.run(context),
             Self::Allow(args) => args.run(context),
@@ -214,6 +224,8 @@ macro_rules! with_every_call {
             monitor::Stations,
             #[cfg(feature = "full")]
             monitor::TestNotify,
+            orders::give::Give,
+            orders::list::List,
             pin::Pin,
             pin::Unpin,
             put::HasSaved,
@@ -261,6 +273,6 @@ impl Context {
 }
 
 /// The error for arguments that cannot go together, which exits 2 like any other bad usage.
-fn usage(message: &str) -> anyhow::Error {
+pub fn usage(message: &str) -> anyhow::Error {
     clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, format!("{message}\n")).into()
 }

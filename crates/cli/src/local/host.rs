@@ -70,7 +70,10 @@ impl Host {
         let listener = runtime.block_on(async { claim.as_ref().map(Claim::listen).transpose() });
         // Where there can be no socket, a command's own node still serves that command.
         let listener = if is_forked { listener? } else { listener.unwrap_or_default() };
-        let node = runtime.block_on(Node::open(folder, settings.options()))?;
+        let mut options = settings.options();
+        // `run` may have been given them as flags.
+        options.station.watched.extend(watch::last_folders(folder).into_iter().flatten());
+        let node = runtime.block_on(Node::open(folder, options))?;
         watch::stand_in(&node);
 
         let network = NetOptions { listen: None, ..settings.network() };

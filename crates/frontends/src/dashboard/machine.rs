@@ -5,7 +5,7 @@ use maud::{Markup, html};
 
 use super::overview::{Archive, Overview};
 use super::page::{archive_table, link_to, with_code};
-use super::{chart, stations};
+use super::{chart, fleet, stations};
 use crate::monitor::{Flow, StationView};
 use crate::words::{ago_s, number, size, span_s};
 
@@ -66,6 +66,7 @@ pub fn page(overview: &Overview, name: &str) -> Markup {
         }
         @if let Some(it) = overview.station(name) { (station(it)) }
         @if let Some(it) = overview.archive(name) { (archive(it)) }
+        (fleet::of_machine(overview, machine))
     }
 }
 

@@ -2,7 +2,8 @@
 
 use std::fmt::Display;
 
-use blindmesh_node::{ArchiveShare, GatewayReport, State, Status};
+use blindmesh_node::orders::OrderState;
+use blindmesh_node::{ArchiveShare, GatewayReport, Machine, State, Status};
 
 use super::overview::Overview;
 use crate::monitor::{DAY_S, Flow, StationView};
@@ -18,6 +19,7 @@ pub fn render(overview: &Overview) -> String {
     metrics.machines(overview);
     metrics.shares(overview);
     metrics.stations(&overview.stations);
+    metrics.fleet(overview);
     metrics.this_node(&overview.status);
     metrics.0
 }
@@ -141,6 +143,48 @@ impl Metrics {
         for view @ StationView { station, .. } in stations {
             for code in view.alerts() {
                 self.0 += &format!("blindmesh_station_alert{{station=\"{station}\",code=\"{code}\"}} 1\n");
+            }
+        }
+    }
+
+    /// A version and a platform have no character that needs escaping: a description that has one is refused.
+    fn fleet(&mut self, overview: &Overview) {
+        let all =
+            Vec::from_iter(overview.members().map(|machine| (machine, overview.fleet.facts(machine.id))));
+        self.describe("machine_info", "What each machine has said that it runs.");
+        for (Machine { name, role, .. }, facts) in &all {
+            if let Some((version, platform)) = facts.version.as_ref().zip(facts.platform.as_ref()) {
+                let labels =
+                    format!(r#"machine="{name}",role="{role}",version="{version}",platform="{platform}""#);
+                self.0 += &format!("blindmesh_machine_info{{{labels}}} 1\n");
+            }
+        }
+        let cards = || all.iter().filter_map(|(machine, facts)| Some((&machine.station, facts.storage?)));
+        let used = cards().map(|(station, card)| (station, card.used_bytes));
+        self.each("station_stored_bytes", "What its objects take of a gateway's card.", "station", used);
+        let free = cards().map(|(station, card)| (station, card.free_bytes));
+        self.each("station_free_bytes", "Room on a gateway's card.", "station", free);
+
+        self.describe(
+            "station_setting",
+            "A setting that a gateway runs with, in bytes, seconds or patterns.",
+        );
+        for (Machine { station, .. }, facts) in &all {
+            for (name, value) in facts.settings.iter().filter_map(|(name, it)| Some((name, it.number?))) {
+                self.0 += &format!(
+                    "blindmesh_station_setting{{station=\"{station}\",setting=\"{name}\"}} {value}\n"
+                );
+            }
+        }
+        self.describe("station_orders", "A station's open orders and its latest others, by how they stand.");
+        for (Machine { id, station, .. }, _) in &all {
+            let mut states = Vec::from_iter(overview.fleet.orders_to(*id).iter().map(|it| it.state));
+            states.sort();
+            for alike in states.chunk_by(OrderState::eq) {
+                let (state, orders) = (alike[0].word(), alike.len());
+                self.0 += &format!(
+                    "blindmesh_station_orders{{station=\"{station}\",state=\"{state}\"}} {orders}\n"
+                );
             }
         }
     }

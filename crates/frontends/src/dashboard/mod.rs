@@ -3,6 +3,7 @@
 //! None of them shows a secret or an object's name, so an archive can serve all three.
 
 mod chart;
+mod fleet;
 mod history;
 mod machine;
 mod metrics;
@@ -121,6 +122,7 @@ impl Dashboard {
         let view = match form_urlencoded::parse(query.as_bytes()).next() {
             Some((key, text)) if key == "q" => View::Search(text.into_owned()),
             Some((key, name)) if key == "machine" => View::Machine(name.into_owned()),
+            Some((key, _)) if key == "fleet" => View::Fleet,
             Some((key, span)) if key == "span" && span == "day" => front(Span::Day),
             _ => front(Span::Recent),
         };

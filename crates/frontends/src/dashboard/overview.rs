@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use blindmesh_node::orders::Fleet;
 use blindmesh_node::{ArchiveShare, ArchiveStatus, Fault, Machine, Node, Role, State, Status};
 
 use crate::monitor::{Disks, Flow, Forecast, Monitor, StationView};
@@ -19,6 +20,7 @@ pub struct Overview {
     pub stations: Vec<StationView>,
     /// By name.
     pub machines: Vec<Machine>,
+    pub fleet: Fleet,
 }
 
 pub struct Archive {
@@ -93,7 +95,11 @@ impl Overview {
             (it.state != Flow::Overdue, it.alerts().is_empty(), it.state, Reverse(silent_h))
         };
         stations.sort_by(|a, b| concern(a).cmp(&concern(b)).then_with(|| in_order(&a.station, &b.station)));
-        Self { status, archives, stations, machines }
+        Self { status, archives, stations, machines, fleet: node.fleet() }
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Machine> {
+        self.machines.iter().filter(|machine| !machine.removed)
     }
 
     pub fn machine(&self, name: &str) -> Option<&Machine> {

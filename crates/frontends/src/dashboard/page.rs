@@ -18,6 +18,7 @@ pub enum View {
     Front(Span, Vec<Sample>),
     Search(String),
     Machine(String),
+    Fleet,
 }
 
 pub fn render(overview: &Overview, view: &View) -> Markup {
@@ -58,6 +59,7 @@ fn sections(overview: &Overview, view: &View) -> Markup {
         @match view {
             View::Search(text) => section #found data-live { (machine::search(overview, text)) },
             View::Machine(name) => section #machine data-live { (machine::page(overview, name)) },
+            View::Fleet => section #found data-live { (super::fleet::page(overview)) },
             View::Front(span, samples) => {
                 (verdict(overview))
                 section #stations data-live { (stations::summary(overview)) }
@@ -67,6 +69,7 @@ fn sections(overview: &Overview, view: &View) -> Markup {
                 section #shares data-live { (super::shares::summary(overview)) }
                 section #archives data-live { (archives(overview)) }
                 section #copies data-live { (copies(overview)) }
+                section #fleet data-live { (super::fleet::summary(overview)) }
             }
         }
     }

@@ -55,6 +55,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
+use blindmesh_node::orders::WatchTiming;
 use blindmesh_node::{Fault, Gatherer, Node, OutboxMarks, blocking, replace_file};
 use blindmesh_platform::files::path_from_bytes;
 use tokio::runtime::Handle;
@@ -67,6 +68,7 @@ use self::round::{gather, round};
 use self::tracker::{CURSORS, Surroundings, Tracker};
 use self::trouble::Trouble;
 
+const STATE_DIR: &str = "watch";
 /// Beside the cursors: the paths of the folders that they are of, with a zero between each two.
 const FOLDER_FILE: &str = "folder";
 /// Between attempts to open the cursors.
@@ -97,6 +99,11 @@ pub struct Options {
 }
 
 impl Options {
+    /// What an order can change.
+    pub fn timing(&self) -> WatchTiming {
+        WatchTiming { interval: self.interval, gather_for: self.gather_for }
+    }
+
     /// For folders that are looked at only when asked, and in which no file is ever finished.
     pub fn new(folders: Vec<PathBuf>) -> Self {
         let (never, policy) = (Duration::MAX, Policy::default());
@@ -176,7 +183,7 @@ fn take_up(node: &Node, options: &Options, at_start: OutboxMarks) -> Option<Trac
             return None;
         }
     };
-    if last_folders(node).as_ref() != Some(&options.folders) {
+    if last_folders(node.folder()).as_ref() != Some(&options.folders) {
         let paths = Vec::from_iter(options.folders.iter().map(|it| it.as_os_str().as_encoded_bytes()));
         // Without this, only a node that is watching can gather.
         let _ = replace_file(&state_dir(node).join(FOLDER_FILE), &paths.join(&0));
@@ -198,7 +205,7 @@ async fn watch_once_possible(node: Node, options: Options, at_start: OutboxMarks
 ///
 /// It checks the cursors against the outbox while it still can, and gathers any rows that were left held.
 pub fn stand_in(node: &Node) {
-    let Some(folders) = last_folders(node) else { return };
+    let Some(folders) = last_folders(node.folder()) else { return };
     let options = Options::new(folders);
     let at_start = node.outbox_marks();
     // Cursors that cannot be written must not stop a command. The next watcher raises the alert.
@@ -215,7 +222,7 @@ pub fn stand_in(node: &Node) {
 
 /// For a node that is run with no folder to watch. Other files may then be saved under the names of the last one's.
 pub fn stand_down(node: &Node) {
-    if last_folders(node).is_some() {
+    if last_folders(node.folder()).is_some() {
         // Without this those names are only refused still, and the refusal says what to do.
         let _ = claimed::release(&state_dir(node));
     }
@@ -227,13 +234,14 @@ fn open_tracker(node: &Node, options: Options, at_start: OutboxMarks) -> io::Res
     Tracker::open(&state_dir(node), options, at_start, surroundings)
 }
 
-fn last_folders(node: &Node) -> Option<Vec<PathBuf>> {
-    let paths = fs::read(state_dir(node).join(FOLDER_FILE)).ok()?;
+/// The folders that were last watched, if any ever were.
+pub fn last_folders(folder: &blindmesh_node::Folder) -> Option<Vec<PathBuf>> {
+    let paths = fs::read(folder.data_dir().join(STATE_DIR).join(FOLDER_FILE)).ok()?;
     Some(paths.split(|&byte| byte == 0).map(|path| path_from_bytes(path.to_vec())).collect())
 }
 
 fn state_dir(node: &Node) -> PathBuf {
-    node.folder().data_dir().join("watch")
+    node.folder().data_dir().join(STATE_DIR)
 }
 
 fn own_folders(node: &Node) -> Vec<PathBuf> {
@@ -273,7 +281,9 @@ async fn raise_if_hung(node: Node, Options { folders, interval, .. }: Options) {
 /// Makes a round at every interval, and gathers whenever it is asked to, until the node shuts down.
 fn make_rounds(node: &Node, mut tracker: Tracker, asked: &Receiver<()>) {
     let mut last_outcome = None;
+    let own_timing = tracker.options().timing();
     loop {
+        tracker.set_timing(node.watch_timing(own_timing));
         // A row that is saved and not yet in its cursor would keep all held rows from being gathered.
         finish(node, node.unbroken(round(node, &mut tracker)));
         let trouble = std::mem::take(tracker.trouble());

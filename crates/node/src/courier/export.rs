@@ -5,12 +5,14 @@ use std::sync::Arc;
 use blindmesh_seal::{Entropy, OsEntropy};
 use blindmesh_store::{Cut, CutBodies, LargeFile, Outbox, OutboxCursor};
 use blindmesh_sync::courier::{Entry, Letter, last_batches};
+use blindmesh_sync::orders::{Mail, spool};
 use blindmesh_sync::{Embargo, Engine, Now};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use super::Courier;
 use super::dir::CourierDir;
+use crate::orders::{Office, Orders};
 use crate::threads::blocking;
 use crate::walk::{OutboxWalk, if_intact};
 use crate::{Error, Result};
@@ -24,6 +26,12 @@ pub struct Exported {
     pub objects: u64,
     /// Other machines' batches, each with three receipts.
     pub receipts: u64,
+    /// Open orders, each to one gateway.
+    #[serde(default)]
+    pub orders: u64,
+    /// Files of those that this machine does not have whole, and so are left out.
+    #[serde(default)]
+    pub missing_files: u64,
     /// The file's length.
     pub bytes: u64,
     /// This machine's objects that have rotted here, and so are in no file, until they are written off.
@@ -47,8 +55,11 @@ impl Courier {
         let heads = self.dir.run(CourierDir::heads_of_receipts).await?;
         let count_lost = || self.store.count_in_outboxes(Outbox::lost_not_written_off);
         let lost_before = count_lost();
-        let (cursors, letter) =
+        let (cursors, mut letter) =
             self.unless_embargoed(|engine, now| (engine.begin_export(now), engine.letter(&heads))).await?;
+        if let Orders::Station(station) = &self.orders {
+            letter.description = station.description().await.map(|it| it.bytes().to_vec().into());
+        }
         let mut export = Export { courier: self, file, done: Exported::default() };
         // Twice, since nothing else in the file matters as much.
         let mut number = [0; 4];
@@ -62,6 +73,9 @@ impl Courier {
         export.write(&letter).await?;
         export.write_proofs().await?;
         export.write_frontiers().await?;
+        if let Orders::Office(office) = &self.orders {
+            export.write_orders(office).await?;
+        }
         for cursor in cursors {
             export.write_outbox(cursor, enough_bytes).await?;
         }
@@ -108,6 +122,28 @@ impl Export<'_> {
             let listed = || store.read_here(|store| last_batches(store, producer)).unwrap_or_default();
             for proof in saved.remove(&producer).unwrap_or_else(listed) {
                 self.write(&Entry::Proof(proof)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn write_orders(&mut self, office: &Office) -> Result<()> {
+        office.seal_what_awaits_keys().await;
+        let bag = office.bag();
+        self.done.orders = bag.iter().filter_map(Mail::order).count() as u64;
+        for entry in super::orders::entries_of(&bag) {
+            self.write(&entry).await?;
+        }
+        for file in Vec::from_iter(bag.attachments()) {
+            for offset in (0..file.size).step_by(spool::MOST_PIECES as usize * spool::PIECE_BYTES) {
+                let disk = self.courier.store.disk().clone();
+                let Some(pieces) =
+                    blocking(move || spool::read(&*disk, file, offset, spool::MOST_PIECES)).await
+                else {
+                    self.done.missing_files += 1;
+                    break;
+                };
+                self.write(&Entry::Attached { file, offset, pieces }).await?;
             }
         }
         Ok(())

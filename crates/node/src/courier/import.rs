@@ -59,6 +59,7 @@ impl Import {
         self.scanner.end();
         self.take_entries().await?;
         self.join_a_run().await;
+        self.courier.finish_orders().await;
         self.deliverer.finish().await?;
         self.tally.is_loss_untold = !self.deliverer.accounts.is_empty()
             || self.tells_of_loss && !self.deliverer.pass_on_report().await?;
@@ -85,6 +86,7 @@ impl Import {
                 Found::Entry(Entry::Letter(letter)) => {
                     self.take_letter(letter.clone()).await?;
                     self.courier.driver.with_engine(|engine, now| engine.take_alarms(now, &letter));
+                    self.courier.take_description(&letter);
                     if let Some(loss) = letter.earlier_loss() {
                         self.take_parcel(loss).await?;
                     }
@@ -101,6 +103,10 @@ impl Import {
                 }
                 Found::Entry(Entry::Parcel(parcel)) => self.take_parcel(parcel).await?,
                 Found::Entry(Entry::Proof(proof)) => self.take_proof(proof),
+                Found::Entry(Entry::Mail(mail)) => self.tally.orders += self.courier.take_mail(mail).await,
+                Found::Entry(Entry::Attached { file, offset, pieces }) => {
+                    self.courier.take_pieces(file, offset, pieces).await
+                }
                 Found::Entry(Entry::End { .. }) | Found::Damage(_) => {}
             }
         }

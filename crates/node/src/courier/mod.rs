@@ -5,6 +5,7 @@ pub(crate) mod dir;
 mod export;
 mod frontiers;
 mod import;
+mod orders;
 mod report;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ pub use report::{Imported, Problem};
 use crate::Saver;
 use crate::driver::Driver;
 use crate::local_store::LocalStore;
+use crate::orders::Orders;
 
 /// A node's side of the courier's trip.
 #[derive(Clone)]
@@ -24,12 +26,18 @@ pub struct Courier {
     importing: Arc<tokio::sync::Mutex<()>>,
     dir: dir::CourierDir,
     saver: Option<Arc<Saver>>,
+    orders: Orders,
     store: LocalStore,
     driver: Arc<Driver>,
 }
 
 impl Courier {
-    pub(crate) fn new(saver: Option<Arc<Saver>>, store: LocalStore, driver: Arc<Driver>) -> Self {
-        Self { importing: Arc::default(), dir: dir::CourierDir::of(&store), saver, store, driver }
+    pub(crate) fn new(
+        saver: Option<Arc<Saver>>,
+        orders: Orders,
+        store: LocalStore,
+        driver: Arc<Driver>,
+    ) -> Self {
+        Self { importing: Arc::default(), dir: dir::CourierDir::of(&store), saver, orders, store, driver }
     }
 }

@@ -28,6 +28,9 @@ pub struct Imported {
     pub unreplicated: u64,
     /// Those of them whose receipts are good, but come after an object that has none yet. The next trip mends that.
     pub out_of_turn: u64,
+    /// Orders to this gateway that were new here.
+    #[serde(default)]
+    pub orders: u64,
     /// Empty if all of it was taken.
     pub problems: Vec<Problem>,
 }
@@ -49,6 +52,7 @@ pub(super) struct Tally {
     pub for_archives: u64,
     pub replicated: u64,
     pub out_of_turn: u64,
+    pub orders: u64,
     pub is_loss_untold: bool,
     has_entries: bool,
     from: Option<String>,
@@ -148,7 +152,16 @@ impl Tally {
         problems.extend(self.problems_of_objects(delivered));
         let Self { records, replicated, out_of_turn, .. } = *self;
         let from = self.from.clone();
-        Ok(Imported { from, records, delivered, replicated, unreplicated, out_of_turn, problems })
+        Ok(Imported {
+            orders: self.orders,
+            from,
+            records,
+            delivered,
+            replicated,
+            unreplicated,
+            out_of_turn,
+            problems,
+        })
     }
 
     fn problems_of_the_file(&self) -> Vec<Problem> {

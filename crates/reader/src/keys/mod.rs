@@ -60,6 +60,14 @@ pub(crate) struct KeyDuties {
 }
 
 impl KeyDuties {
+    pub fn generation_key(
+        &self,
+        generation: blindmesh_seal::GenerationId,
+    ) -> Option<blindmesh_unseal::OpeningKey> {
+        self.keyring.refresh();
+        self.keyring.key(generation)
+    }
+
     pub fn new(
         host: &Arc<impl Network + KeyStore>,
         hedger: Arc<Hedger>,

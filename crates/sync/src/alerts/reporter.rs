@@ -38,6 +38,8 @@ pub(crate) struct Reporter {
     /// The sum of the outboxes' ends when that was last seen to grow, and when that was.
     last_save: Option<(u64, Now)>,
     has_saved_since_report: bool,
+    /// Whether an order has changed the budget since the last report. `None` until the first costs are known.
+    has_new_budget: Option<bool>,
     /// The alerts that stood at the last visit.
     told: Option<Faults>,
     /// What the last report said had been spent.
@@ -48,6 +50,8 @@ pub(crate) struct Reporter {
 
 impl Reporter {
     pub fn set_costs(&mut self, costs: LinkCosts) {
+        self.has_new_budget =
+            Some(self.has_new_budget.is_some_and(|had| had || costs.budget != self.costs.budget));
         self.costs = costs;
     }
 
@@ -91,7 +95,8 @@ impl Reporter {
         let is_news =
             self.has_saved_since_report || report.spent_kb.abs_diff(self.told_kb) >= NOTABLE_SPENDING_KB;
         (self.has_saved_since_report, self.told) = (false, Some(faults));
-        let is_due = is_news || alarm.is_some() || report.backlogs().next().is_some();
+        let has_new_budget = self.has_new_budget.as_mut().is_some_and(std::mem::take);
+        let is_due = is_news || has_new_budget || alarm.is_some() || report.backlogs().next().is_some();
         if is_due {
             self.told_kb = report.spent_kb;
         }

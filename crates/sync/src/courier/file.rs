@@ -12,7 +12,8 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use minicbor::{Decode, Encode};
 
 use super::{Letter, Parcel, Proof};
-use crate::limits::COURIER_ENTRY_BYTES;
+use crate::limits::{COURIER_ENTRY_BYTES, MAIL_PER_MESSAGE};
+use crate::orders::Attachment;
 use crate::wire::blob;
 
 /// Its last byte is the format's version.
@@ -31,6 +32,10 @@ pub enum Entry {
     #[n(3)] Proof(#[n(0)] Proof),
     /// The last entry, with how many objects the parcels had.
     #[n(4)] End { #[n(0)] objects: u64 },
+    /// Open orders, after the descriptions of their gateways.
+    #[n(5)] Mail(#[cbor(n(0), encode_with = "blob::list::encode", decode_with = "blob::list::at_most::<_, MAIL_PER_MESSAGE>")] Vec<Bytes>),
+    /// Pieces of the file of some of those.
+    #[n(6)] Attached { #[n(0)] file: Attachment, #[n(1)] offset: u64, #[cbor(n(2), with = "blob")] pieces: Bytes },
 }
 
 /// What a [`Scanner`] comes to next.

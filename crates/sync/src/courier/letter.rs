@@ -48,6 +48,9 @@ pub struct Letter {
     /// The same as `waiting`, for each of its other logs.
     #[n(10)]
     other_waiting: Option<Box<[Range<u64>]>>,
+    /// A gateway's description, which has a signature of its own.
+    #[n(11)]
+    pub description: Option<minicbor::bytes::ByteVec>,
 }
 
 /// The generations that a laptop leaves out of its letter's roster, for a machine that can keep their envelopes too.
@@ -104,6 +107,7 @@ impl Letter {
             report: None,
             alarms: None,
             export: None,
+            description: None,
             other_waiting: Some(others).filter(|it| !it.is_empty()),
         }
     }

@@ -229,6 +229,7 @@ impl Engine {
         self.dialler.on_closed(cx!(self), &conn);
         self.transfer.on_closed(id);
         self.speeds.on_closed(id);
+        self.end_post(id);
         self.uplink.on_closed(cx!(self), id);
         self.side.with_publisher(|it| it.on_closed(cx!(self), id));
         self.side.with_holder(|it| it.on_closed(cx!(self), holder_view!(self), id));

@@ -94,12 +94,16 @@ impl Engine {
         // News must not sit in a connection that died silently.
         self.conns.archive_ids().into_iter().for_each(|conn| self.follower.ping(cx!(self), conn));
         self.side.with_keys(|it| it.on_roster_changed(cx!(self)));
+        self.postal.with_office(|it| it.on_roster_changed(cx!(self)));
         cx!(self).emit(Event::RosterChanged);
         self.out.wake_by(self.now);
     }
 
     pub(super) fn on_greeted(&mut self, conn: ConnId) {
         self.side.with_keys(|it| it.on_greeted(cx!(self), conn));
+        if let Some(peer) = self.conns.peer(conn) {
+            self.postal.with_office(|it| it.on_greeted(cx!(self), peer));
+        }
         if self.conns.get(conn).is_some_and(|open| open.is_archive()) {
             // It may have come back with an empty disk.
             self.side.with_holder(|it| it.on_consulted());

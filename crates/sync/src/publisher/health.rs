@@ -4,7 +4,7 @@ use blindmesh_seal::{MachineId, PerPriority, Priority};
 
 use super::Publisher;
 use crate::cx::Cx;
-use crate::wire::{Alarm, RelayedReport, Report};
+use crate::wire::{Alarm, Message, Post, RelayedReport, Report};
 use crate::{ConnId, Faults};
 
 impl Publisher {
@@ -33,6 +33,30 @@ impl Publisher {
         self.carried_alarms.add(cx, author, alarm);
         self.tell_carried_alarms(cx);
         self.stir(cx);
+    }
+
+    /// Takes the short hash of a gateway's new description, and the connection on which that is being sent whole, if any.
+    pub fn set_description(&mut self, short_hash: u32, told_on: Option<ConnId>) {
+        self.description = Some((short_hash, told_on));
+    }
+
+    /// Goes ahead of a visit, so that whatever the archive says to it has come by the welcome.
+    pub(super) fn name_description(&mut self, cx: &mut Cx) {
+        if let Some(((short_hash, told_on), session)) = self.description.as_mut().zip(self.session.as_ref())
+            && told_on.replace(session.conn()) != Some(session.conn())
+        {
+            cx.send(session.conn(), &Message::Post(Post::Described(*short_hash)));
+        }
+    }
+
+    /// The session's connection, and whether it has shown a fresh roster.
+    pub fn session_state(&self) -> Option<(ConnId, bool)> {
+        self.session.as_ref().map(|session| (session.conn(), session.has_fresh_roster()))
+    }
+
+    /// Has the session's archive visited after this point of the engine's counter.
+    pub fn visit_after(&mut self, cx: &mut Cx, number: u64) {
+        self.visit_unless_since(cx, number);
     }
 
     pub(super) fn tell_carried_alarms(&mut self, cx: &mut Cx) -> Option<u64> {

@@ -276,6 +276,10 @@ impl Tracker {
         self.has_deferred
     }
 
+    pub(super) fn set_timing(&mut self, timing: blindmesh_node::orders::WatchTiming) {
+        (self.options.interval, self.options.gather_for) = (timing.interval, timing.gather_for);
+    }
+
     /// How long to wait before the next scan.
     pub fn pause(&self) -> Duration {
         if self.has_backlog || self.has_deferred && self.room() > 0 {

@@ -1,0 +1,223 @@
+//! The orders that a gateway has, and what they amount to. There is no disk, link or clock here.
+//!
+//! What is in force follows from the open orders, the roster and the time, and never from the order of arrival. An order
+//! that another admin has overridden stays open, since it is in force again if that admin is removed.
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::MachineId;
+use blindmesh_sync::orders::{Attachment, Docket, Mail, Order, OrderId, Outcome, Reason, Stage};
+use blindmesh_unseal::OrderSecret;
+use minicbor::{Decode, Encode};
+
+use super::instruction::{Instruction, Rival, SentFile, Task, winner};
+use super::setting::Value;
+use super::{MAX_FILE_BYTES, SETTING_NAMES, check_file_name};
+
+/// The most open orders that a gateway keeps for settings, and again for files.
+pub const MOST_OPEN_OF_A_KIND: usize = 32;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub(super) struct Standing {
+    #[n(0)] docket: Docket,
+    /// By their ids.
+    #[n(1)] open: Vec<OpenOrder>,
+    /// The latest files that were delivered, without their keys. An order that they beat must not overwrite them.
+    #[n(2)] delivered: Vec<(OrderId, Vec<OrderId>, String)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub(super) struct OpenOrder {
+    #[n(0)] pub id: OrderId,
+    #[n(1)] pub instruction: Instruction,
+    #[n(2)] pub attachment: Option<Attachment>,
+}
+
+/// Who takes an order, and under which roster.
+pub(super) struct Addressee<'a> {
+    pub id: MachineId,
+    pub secret: &'a OrderSecret,
+    pub roster: &'a Roster,
+    /// Says whether the inbox can take files of these sizes.
+    pub check_inbox: &'a dyn Fn(&[u64]) -> Result<(), Reason>,
+}
+
+impl OpenOrder {
+    fn as_rival(&self) -> Rival<'_> {
+        (self.id, &self.instruction.after)
+    }
+
+    pub fn file(&self) -> Option<(&SentFile, Attachment)> {
+        self.instruction.file().zip(self.attachment)
+    }
+}
+
+impl Standing {
+    pub fn docket(&self) -> &Docket {
+        &self.docket
+    }
+
+    pub fn open(&self) -> &[OpenOrder] {
+        &self.open
+    }
+
+    /// Takes an order, and says whether it was genuine and new. Any other leaves no trace.
+    pub fn take(&mut self, to: &Addressee, mail: &Mail) -> bool {
+        let Some(order) = mail.order() else { return false };
+        let is_ours = order.gateway == to.id && to.roster.is_admin(order.id.author);
+        let is_next = self.docket.lacks(order) && self.docket.missing_before(order).is_none();
+        if !is_ours || !is_next || !mail.is_signed(to.roster.mesh()) {
+            return false;
+        }
+        let Stage::Sealed(sealed) = &order.stage else {
+            self.end(order.id, Outcome::Cancelled);
+            return true;
+        };
+        let opened = to.secret.open(sealed, &order.id.context_for(to.roster.mesh(), to.id)).ok();
+        let instruction = opened.and_then(|bytes| minicbor::decode(&bytes).ok()).ok_or(Reason::Unreadable);
+        match instruction.and_then(|instruction| self.with(to, order, instruction)) {
+            Ok(next) => *self = next,
+            Err(reason) => self.end(order.id, Outcome::Refused(reason)),
+        }
+        true
+    }
+
+    /// How things would stand with one more order. One that is refused must have replaced nothing.
+    fn with(&self, to: &Addressee, order: &Order, instruction: Instruction) -> Result<Self, Reason> {
+        let is_sound = match &instruction.task {
+            Task::Set { settings, .. } => {
+                order.attachment.is_none()
+                    && settings.len() <= SETTING_NAMES.len()
+                    && settings.iter().all(|it| it.check().is_ok())
+            }
+            Task::Send(file) => {
+                order.attachment.is_some()
+                    && file.size <= MAX_FILE_BYTES
+                    && check_file_name(&file.name).is_ok()
+            }
+        };
+        if !is_sound {
+            return Err(Reason::BadValue);
+        }
+        let mut next = self.clone();
+        next.open.push(OpenOrder { id: order.id, instruction, attachment: order.attachment });
+        next.open.sort_by_key(|it| it.id);
+        next.docket.note(
+            order.id,
+            if order.attachment.is_some() { Outcome::Receiving } else { Outcome::InForce(0) },
+        );
+        next.end_all(Outcome::Replaced, Self::is_replaced);
+
+        let of_its_kind = next.open.iter().filter(|it| it.attachment.is_some() == order.attachment.is_some());
+        if of_its_kind.count() > MOST_OPEN_OF_A_KIND {
+            return Err(Reason::TooMany);
+        }
+        if order.attachment.is_some() {
+            let sizes =
+                next.open.iter().filter_map(OpenOrder::file).map(|(file, spool)| file.size.max(spool.size));
+            (to.check_inbox)(&Vec::from_iter(sizes))?;
+        }
+        Ok(next)
+    }
+
+    /// Takes in what another card of this gateway has signed.
+    pub fn remind(&mut self, docket: &Docket) {
+        self.docket.merge(docket);
+        self.open.retain(|it| !self.docket.has_ended(it.id));
+    }
+
+    pub fn end(&mut self, id: OrderId, outcome: Outcome) {
+        debug_assert!(!outcome.is_open());
+        self.docket.note(id, outcome);
+        self.open.retain(|it| it.id != id);
+    }
+
+    /// The same, for an order whose file is now in the inbox.
+    pub fn end_delivered(&mut self, order: &OpenOrder, outcome: Outcome) {
+        self.end(order.id, outcome);
+        let name = order.instruction.file().map(|file| file.name.clone());
+        self.delivered.extend(name.map(|name| (order.id, order.instruction.after.clone(), name)));
+        self.delivered.drain(..self.delivered.len().saturating_sub(MOST_OPEN_OF_A_KIND));
+    }
+
+    fn end_all(&mut self, outcome: Outcome, is_over: impl Fn(&Self, &OpenOrder) -> bool) {
+        for id in Vec::from_iter(self.open.iter().filter(|it| is_over(self, it)).map(|it| it.id)) {
+            self.end(id, outcome);
+        }
+    }
+
+    /// Ends the orders that have lapsed or expired.
+    pub fn weed(&mut self, roster: &Roster, has_expired: impl Fn(&OpenOrder) -> bool) {
+        self.end_all(Outcome::Lapsed, |_, it| !roster.is_admin(it.id.author));
+        self.end_all(Outcome::Expired, |_, it| has_expired(it));
+        self.delivered.retain(|(id, ..)| roster.is_admin(id.author));
+        self.docket.trim(|author| roster.is_admin(author));
+    }
+
+    /// Has the docket say how each open order stands.
+    pub fn update_docket(&mut self, awaits_budget: impl Fn(Attachment) -> bool) {
+        for order in &self.open {
+            let outcome = match order.attachment {
+                Some(file) if awaits_budget(file) => Outcome::AwaitsBudget,
+                Some(_) => Outcome::Receiving,
+                None => {
+                    let wins = order
+                        .instruction
+                        .settings()
+                        .iter()
+                        .map(|it| self.winner_of(it.key) == Some(order.id));
+                    Outcome::InForce(wins.enumerate().map(|(place, wins)| u16::from(wins) << place).sum())
+                }
+            };
+            self.docket.note(order.id, outcome);
+        }
+    }
+
+    /// A file is replaced by any that beats it. Settings are only by their own author's, which lapse with them, and last as long.
+    fn is_replaced(&self, order: &OpenOrder) -> bool {
+        if let Some(SentFile { name, .. }) = order.instruction.file() {
+            let open =
+                self.open.iter().filter(|it| it.instruction.file().is_some_and(|file| file.name == *name));
+            let delivered =
+                self.delivered.iter().filter(|it| it.2 == *name).map(|(id, after, _)| (*id, &after[..]));
+            return winner(&Vec::from_iter(open.map(OpenOrder::as_rival).chain(delivered))) != Some(order.id);
+        }
+        let end_s = |it: &OpenOrder| it.instruction.until_s().unwrap_or(u64::MAX);
+        let later = self
+            .open
+            .iter()
+            .filter(|it| it.id.author == order.id.author && it.id > order.id && end_s(it) >= end_s(order));
+        order
+            .instruction
+            .settings()
+            .iter()
+            .all(|setting| later.clone().any(|it| it.instruction.sets(setting.key)))
+    }
+
+    fn winner_of(&self, key: u8) -> Option<OrderId> {
+        winner(&Vec::from_iter(
+            self.open.iter().filter(|it| it.instruction.sets(key)).map(OpenOrder::as_rival),
+        ))
+    }
+
+    /// What is in force, by key.
+    pub fn values(&self) -> Vec<Value> {
+        let value_of = |key| {
+            let winner = self.winner_of(key)?;
+            let settings = self.open.iter().find(|it| it.id == winner)?.instruction.settings();
+            Some(settings.iter().find(|it| it.key == key)?.value.clone())
+        };
+        (0..).take(SETTING_NAMES.len()).map(|key| value_of(key).unwrap_or(Value::Own)).collect()
+    }
+
+    /// The files that may be delivered next: each admin's earliest.
+    pub fn next_files(&self) -> impl Iterator<Item = &OpenOrder> {
+        let by_author = self.open.chunk_by(|a, b| a.id.author == b.id.author);
+        by_author.filter_map(|orders| orders.iter().find(|it| it.attachment.is_some()))
+    }
+
+    pub fn attachments(&self) -> Vec<Attachment> {
+        self.open.iter().filter_map(|it| it.attachment).collect()
+    }
+}

@@ -1,0 +1,377 @@
+//! A gateway acting on its orders: it takes those that have come, applies them, delivers their files, and describes itself.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use blindmesh_store::{Outbox, files};
+use blindmesh_sync::START_OF_2020;
+use blindmesh_sync::orders::{Description, Mail, OrderId, Outcome, Paper, Reason, StationFacts, Storage};
+use blindmesh_unseal::OrderSecret;
+use minicbor::bytes::ByteVec;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::attachment::{self, Failure};
+use super::controls::Controls;
+use super::inbox::{self, Inbox};
+use super::standing::{Addressee, OpenOrder, Standing};
+use super::{Fleet, StationOptions, clock, this_program};
+use crate::driver::Driver;
+use crate::local_store::LocalStore;
+use crate::threads::blocking;
+
+const FILE: &str = "orders";
+/// How often an idle gateway looks at its card, and at its clock.
+const LOOK_EVERY: Duration = Duration::from_secs(600);
+const POLL: Duration = Duration::from_millis(20);
+/// Storage is worth a new description once it has changed by this much, and by this part of what it was.
+const NOTABLE_BYTES: u64 = 1_000_000;
+const NOTABLE_PART: u64 = 10;
+
+pub(crate) struct Station {
+    /// It is held while the card is written, so only threads that may block take it.
+    state: Mutex<State>,
+    /// The time in the courier's file that is being read, in seconds since 1970.
+    carried_time_s: AtomicU64,
+    /// Held from before a file is put in the inbox until its command has ended.
+    delivery: Arc<tokio::sync::Mutex<()>>,
+    secret: OrderSecret,
+    inbox: Inbox,
+    pub controls: Controls,
+    store: LocalStore,
+    driver: Arc<Driver>,
+}
+
+#[derive(Default)]
+struct State {
+    standing: Standing,
+    description: Option<Mail>,
+    is_unsaved: bool,
+    /// That of a description by another card, which has just been taken in.
+    serial_to_outdo: Option<u64>,
+    /// When this process first had each order. One that is for a while lasts no longer from then, even with no clock.
+    seen_at: BTreeMap<OrderId, Instant>,
+}
+
+/// What a review has found, and leaves to be done.
+struct Outlook {
+    /// How many of a courier's orders were new.
+    taken: u64,
+    description: Option<Mail>,
+    /// An order whose file is here, and is next.
+    deliverable: Option<OpenOrder>,
+    next_expiry: Option<Duration>,
+}
+
+impl Station {
+    /// Puts the orders on the card in force. It blocks.
+    pub fn open(
+        options: &StationOptions,
+        controls: Controls,
+        store: LocalStore,
+        driver: Arc<Driver>,
+    ) -> Arc<Self> {
+        // A file that cannot be read is as a wiped card's: the archives have all that it had.
+        let file = files::load(&**store.disk(), FILE).ok().flatten().unwrap_or_default();
+        let (standing, description): (Standing, Option<ByteVec>) =
+            minicbor::decode(&file).unwrap_or_default();
+        let description = description.and_then(|bytes| Mail::parse(Vec::from(bytes).into()));
+        let mut state = State { standing, description, ..State::default() };
+        if state.description.as_ref().is_some_and(|it| it.author() != driver.cx().signer.id()) {
+            state = State::default();
+        }
+        driver.with_engine(|engine, now| {
+            engine.open_for_orders(state.standing.attachments());
+            state.description.iter().for_each(|it| engine.describe_station(now, it.clone(), false));
+        });
+        let station = Self {
+            state: Mutex::default(),
+            carried_time_s: AtomicU64::new(0),
+            delivery: Arc::default(),
+            secret: OrderSecret::of(&driver.cx().signer),
+            inbox: Inbox::new(&driver.cx().folder, options),
+            controls,
+            store,
+            driver,
+        };
+        station.weed(&mut state);
+        station.controls.apply(&station.driver, state.standing.values());
+        station.controls.take_change();
+        *station.state.lock() = state;
+        Arc::new(station)
+    }
+
+    /// Call it before the engine can use the link. A node that stands in for one command delivers no file unless that
+    /// command waits for it, or it would be gone before the file's own command had ended.
+    pub async fn start(self: &Arc<Self>, stays_running: bool) {
+        let (mut news, mut times, station) = (self.driver.order_news(), self.driver.times(), self.clone());
+        let mut outlook = self.review(Vec::new()).await;
+        self.driver.cx().tasks.spawn(async move {
+            loop {
+                tokio::select! {
+                    _ = news.changed() => {}
+                    _ = times.changed(), if outlook.next_expiry.is_some() => {}
+                    () = station.driver.tick_after(LOOK_EVERY) => {}
+                    () = sleep(outlook.next_expiry.unwrap_or_default().min(LOOK_EVERY)), if outlook.next_expiry.is_some() => {}
+                }
+                outlook = station.review(Vec::new()).await;
+                if stays_running && outlook.deliverable.is_some() {
+                    station.start_delivering();
+                }
+            }
+        });
+    }
+
+    /// Waits until all that has come or is coming has been carried out, and, `over_link`, until an archive knows.
+    pub async fn settle(self: &Arc<Self>, over_link: bool) {
+        let is_busy = || {
+            self.delivery.try_lock().is_err()
+                || self.driver.with_engine(|engine, now| {
+                    if over_link { engine.is_taking_orders(now) } else { engine.is_spooling() }
+                })
+        };
+        loop {
+            if !is_busy() {
+                match self.review(Vec::new()).await.deliverable {
+                    Some(_) => self.start_delivering(),
+                    None if is_busy() => {}
+                    None => return,
+                }
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Takes what a courier's file has for this gateway, and says how many orders were new.
+    pub async fn take_carried(self: &Arc<Self>, mail: Vec<Mail>) -> u64 {
+        self.review(mail).await.taken
+    }
+
+    pub fn note_carried_time(&self, seconds_since_2020: Option<u32>) {
+        self.carried_time_s.store(seconds_since_2020.map_or(0, |it| START_OF_2020 + u64::from(it)), Relaxed);
+    }
+
+    /// What this gateway knows of itself. It blocks.
+    pub fn fleet(&self) -> Fleet {
+        let state = self.state.lock();
+        let instructions = state.standing.open().iter().map(|it| (it.id, it.instruction.clone())).collect();
+        Fleet::of_gateway(
+            self.driver.cx().signer.id(),
+            self.driver.roster(),
+            state.description.clone(),
+            instructions,
+        )
+    }
+
+    /// For a courier's file.
+    pub async fn description(self: &Arc<Self>) -> Option<Mail> {
+        self.review(Vec::new()).await.description
+    }
+
+    async fn review(self: &Arc<Self>, carried: Vec<Mail>) -> Outlook {
+        let station = self.clone();
+        blocking(move || station.review_here(&mut station.state.lock(), &carried)).await
+    }
+
+    /// Every change goes through here, so that the settings, the card and the description all follow from the same orders.
+    fn review_here(&self, state: &mut State, carried: &[Mail]) -> Outlook {
+        let arrived = self.driver.with_engine(|engine, _| engine.take_arrived_mail());
+        self.weed(state);
+        let taken = self.take(state, carried).into_iter().filter_map(Mail::order).count() as u64;
+        let new_bytes = self.take(state, &arrived).into_iter().map(|mail| 2 * mail.bytes().len()).sum();
+        self.weed(state);
+        self.controls.apply(&self.driver, state.standing.values());
+
+        let wanted = state.standing.attachments();
+        let (whole, may_fetch) = self.driver.with_engine(|engine, now| {
+            // Twice their size covers the frames and the words that go with them.
+            engine.credit_mail(new_bytes);
+            engine.want_attachments(now, wanted.clone());
+            (
+                Vec::from_iter(wanted.into_iter().filter(|&it| engine.has_attachment(it))),
+                engine.may_fetch_attachments(),
+            )
+        });
+        state.standing.update_docket(|file| !may_fetch && !whole.contains(&file));
+        self.describe(state);
+        Outlook {
+            taken,
+            description: state.description.clone(),
+            deliverable: state
+                .standing
+                .next_files()
+                .find(|it| it.attachment.is_some_and(|it| whole.contains(&it)))
+                .cloned(),
+            next_expiry: state
+                .standing
+                .open()
+                .iter()
+                .filter_map(|it| self.time_left(&state.seen_at, it))
+                .min(),
+        }
+    }
+
+    /// Returns what was genuine and new.
+    fn take<'a>(&self, state: &mut State, mail: &'a [Mail]) -> Vec<&'a Mail> {
+        let (roster, mut new) = (self.driver.roster(), Vec::new());
+        let check_inbox = |sizes: &[u64]| self.inbox.check(sizes);
+        let me = Addressee {
+            id: self.driver.cx().signer.id(),
+            secret: &self.secret,
+            roster: &roster,
+            check_inbox: &check_inbox,
+        };
+        // Reminders first, since they may say that some of these orders have been carried out.
+        for (mail, reminder) in
+            mail.iter().filter_map(|it| Some((it, it.description().filter(|it| it.machine == me.id)?)))
+        {
+            let is_news = state
+                .description
+                .as_ref()
+                .is_none_or(|ours| mail.is_reminder_for(ours, |id| roster.is_admin(id)));
+            if is_news && mail.is_signed(roster.mesh()) {
+                state.standing.remind(&reminder.docket);
+                state.serial_to_outdo = state.serial_to_outdo.max(Some(reminder.serial));
+                new.push(mail);
+            }
+        }
+        new.extend(mail.iter().filter(|mail| state.standing.take(&me, mail)));
+        new
+    }
+
+    fn weed(&self, State { standing, seen_at, .. }: &mut State) {
+        let since = |it: &OpenOrder| (it.id, seen_at.get(&it.id).copied().unwrap_or_else(Instant::now));
+        *seen_at = standing.open().iter().map(since).collect();
+        standing.weed(&self.driver.roster(), |order| self.time_left(seen_at, order) == Some(Duration::ZERO));
+    }
+
+    /// It goes by whichever clock is furthest on: ours, or the last that we were told of. So no wrong or lying one prolongs an order.
+    fn time_left(
+        &self,
+        seen_at: &BTreeMap<OrderId, Instant>,
+        OpenOrder { id, instruction, .. }: &OpenOrder,
+    ) -> Option<Duration> {
+        let archives_s =
+            self.driver.times().borrow().map_or(0, |(_, since_2020)| START_OF_2020 + u64::from(since_2020));
+        let told = Duration::from_secs(archives_s.max(self.carried_time_s.load(Relaxed)));
+        let at_least = Duration::from_secs(instruction.given_at_s).saturating_add(seen_at.get(id)?.elapsed());
+        Some(Duration::from_secs(instruction.until_s()?).saturating_sub(clock().max(told).max(at_least)))
+    }
+
+    /// Signs a new description if the last is no longer true, and has the card keep it with the orders.
+    fn describe(&self, state: &mut State) {
+        let (signer, to_outdo) = (&self.driver.cx().signer, state.serial_to_outdo.take());
+        let last = state.description.as_ref().and_then(Mail::description);
+        let last_storage = last.and_then(|it| it.station?.storage);
+        let storage = self
+            .storage()
+            .filter(|&now| last_storage.is_none_or(|last| is_notable(last, now)))
+            .or(last_storage);
+        let mut next = Description {
+            machine: signer.id(),
+            serial: last.map_or(0, |it| it.serial),
+            program: this_program(),
+            station: Some(StationFacts {
+                key: self.secret.key(),
+                settings: self.controls.own_settings(),
+                storage,
+            }),
+            docket: state.standing.docket().clone(),
+        };
+        if last == Some(&next) && to_outdo.is_none() {
+            return self.save(state);
+        }
+        let is_urgent =
+            to_outdo.is_some() || next.docket != last.map(|it| it.docket.clone()).unwrap_or_default();
+        // The clock only spares a new card from being shown its predecessor's.
+        let by_clock = clock().as_secs().saturating_sub(START_OF_2020);
+        next.serial = next.serial.max(to_outdo.unwrap_or(0)).saturating_add(1).max(by_clock);
+        let mail = Mail::sign(signer, Paper::Description(next.into()));
+        (state.description, state.is_unsaved) = (Some(mail.clone()), true);
+        self.save(state);
+        self.driver.with_engine(|engine, now| engine.describe_station(now, mail, is_urgent));
+    }
+
+    /// A card that takes no write stops no order, which may be the one that helps. The archives then remind it after a restart.
+    fn save(&self, state: &mut State) {
+        if state.is_unsaved {
+            let description = state.description.as_ref().map(|it| ByteVec::from(it.bytes().to_vec()));
+            let bytes = minicbor::to_vec((&state.standing, description)).expect("a Vec takes any write");
+            state.is_unsaved = files::save(&**self.store.disk(), FILE, &bytes).is_err();
+        }
+    }
+
+    fn storage(&self) -> Option<Storage> {
+        let stored_bytes = self.store.look(|store| store.stored_bytes());
+        let used_bytes = stored_bytes + self.store.count_in_outboxes(Outbox::pending_bytes);
+        Some(Storage { used_bytes, free_bytes: self.store.disk().free_bytes().ok()? })
+    }
+}
+
+/// Delivering files. That is a task of its own, so that a slow command holds up no other order, nor its lapse.
+impl Station {
+    fn start_delivering(self: &Arc<Self>) {
+        let (Ok(turn), station) = (self.delivery.clone().try_lock_owned(), self.clone()) else { return };
+        self.driver.cx().tasks.spawn(async move {
+            while let Some(order) = station.review(Vec::new()).await.deliverable {
+                let worker = station.clone();
+                let delivered = station
+                    .driver
+                    .cx()
+                    .tasks
+                    .long_job(move || worker.deliver(&order).map(|path| (order.id, path)))
+                    .await;
+                if let Some((id, path)) = delivered {
+                    let (outcome, worker) = (station.inbox.run_command(&path).await, station.clone());
+                    blocking(move || worker.state.lock().standing.end(id, outcome)).await;
+                }
+            }
+            // A file may have come just as this was ending.
+            drop(turn);
+            station.driver.note_order_news();
+        });
+    }
+
+    /// Returns the file's path, if it is there now and its command is to be run. It blocks.
+    fn deliver(&self, order: &OpenOrder) -> Option<std::path::PathBuf> {
+        let (file, spool) = order.file()?;
+        let author = (self.driver.cx().signer.mesh(), order.id.author);
+        let fill =
+            |out: &mut std::fs::File| attachment::open(&**self.store.disk(), author, (file, spool), out);
+        let put = self.inbox.place().map(|inbox| inbox::put(&inbox, &file.name, fill));
+        let state = &mut *self.state.lock();
+        self.weed(state);
+        if state.standing.docket().has_ended(order.id) {
+            return None;
+        }
+        let reason = match put {
+            Ok(Ok(path)) => {
+                let outcome =
+                    if self.inbox.has_command() { Outcome::CommandBegun } else { Outcome::Delivered };
+                state.standing.end_delivered(order, outcome);
+                // The card has this before the command runs, so no crash runs that twice.
+                self.describe(state);
+                return Some(path);
+            }
+            Ok(Err(Failure::Rotten)) => {
+                self.driver.with_engine(|engine, _| engine.doubt_attachment(spool));
+                return None;
+            }
+            Ok(Err(Failure::Unreadable)) => Reason::Unreadable,
+            Ok(Err(Failure::Unwritable(error))) if error.kind() == std::io::ErrorKind::StorageFull => {
+                Reason::NoRoom
+            }
+            Ok(Err(Failure::Unwritable(_))) => Reason::Unwritable,
+            Err(reason) => reason,
+        };
+        state.standing.end(order.id, Outcome::Refused(reason));
+        None
+    }
+}
+
+fn is_notable(last: Storage, now: Storage) -> bool {
+    let differs = |last: u64, now: u64| last.abs_diff(now) >= NOTABLE_BYTES.max(last / NOTABLE_PART);
+    differs(last.used_bytes, now.used_bytes) || differs(last.free_bytes, now.free_bytes)
+}
