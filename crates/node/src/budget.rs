@@ -19,10 +19,12 @@ use tokio::time::Instant;
 use crate::context::Context;
 use crate::driver::Driver;
 use crate::net::Meter;
-use crate::{Fault, LinkStatus, replace_file};
+use crate::{Fault, LinkStatus, Role, replace_file};
 
 /// How often the calendar is looked at, and a save that failed is tried again.
 const CHECK_EVERY: Duration = Duration::from_secs(20);
+/// The engine is told the count whenever it has grown by this much, so that the visit after an upload reports it.
+const TELL_EVERY_BYTES: u64 = 250_000;
 /// The count is saved this often. Each save costs the card two fsyncs.
 const SAVE_EVERY: Duration = Duration::from_secs(3600);
 /// It is also saved this many times in the course of a budget, so a crash forgets 1% of it at most.
@@ -244,6 +246,7 @@ impl Budget {
         let meter = &driver.network().await.meter;
         let mut times = driver.times();
         times.mark_changed();
+        let tell_every_bytes = if self.cx.role == Role::Gateway { TELL_EVERY_BYTES } else { u64::MAX };
         loop {
             let total = meter.total();
             let step = match self.enforce(&driver) {
@@ -255,9 +258,14 @@ impl Budget {
             let budget = self.clone();
             driver.cx().tasks.spawn_blocking(move || budget.save());
             let save_at = Instant::now() + SAVE_EVERY;
+            let save_at_bytes = total.saturating_add(step);
             while Instant::now() < save_at {
                 tokio::select! {
-                    () = meter.reaches(total.saturating_add(step)) => break,
+                    () = meter.reaches(save_at_bytes.min(meter.total().saturating_add(tell_every_bytes))) => {
+                        if meter.total() >= save_at_bytes {
+                            break;
+                        }
+                    }
                     () = self.has_new_limit.notified() => break,
                     () = driver.tick_after(CHECK_EVERY) => {}
                     Ok(()) = times.changed() => {

@@ -1,6 +1,6 @@
 //! What an order says. It is the same for every gateway of one command, and for its transcript.
 
-use blindmesh_sync::orders::OrderId;
+use blindmesh_seal::MachineId;
 use minicbor::{Decode, Encode};
 
 use super::Setting;
@@ -10,8 +10,8 @@ use super::Setting;
 pub(super) struct Instruction {
     /// In seconds since 1970, by its author's clock.
     #[n(0)] pub given_at_s: u64,
-    /// Each other admin's last order to any of those gateways, as far as its author knew.
-    #[n(1)] pub after: Vec<OrderId>,
+    /// Above that of every order that its author knew of, whatever the clocks said. Otherwise it goes by the time.
+    #[n(1)] pub precedence: u64,
     #[n(2)] pub task: Task,
 }
 
@@ -51,18 +51,7 @@ impl Instruction {
     }
 }
 
-/// An order, and the orders that its author knew of.
-pub(super) type Rival<'a> = (OrderId, &'a [OrderId]);
-
-/// Which of some orders for one setting, or for one file's name, stands. It follows from those orders alone.
+/// Of the orders for one setting, or for one file's name, that with the greatest rank stands.
 ///
-/// An order beats all that its author had given or knew of, whatever the clocks said. Of those that are left, which
-/// were given without knowing of each other, the greatest serial stands, and that is as a rule the later.
-pub(super) fn winner(rivals: &[Rival]) -> Option<OrderId> {
-    let is_beaten = |id: OrderId| {
-        let mut known =
-            rivals.iter().filter(|rival| rival.0 != id).flat_map(|rival| rival.1.iter().chain([&rival.0]));
-        known.any(|known| known.author == id.author && known.serial >= id.serial)
-    };
-    rivals.iter().map(|rival| rival.0).max_by_key(|&id| (!is_beaten(id), id.serial, id.author))
-}
+/// If a thief has used up the precedences, the serials decide, and so the clocks do.
+pub(super) type Rank = (u64, u64, MachineId);

@@ -26,8 +26,6 @@ use crate::{Error, Result, Role};
 const POLL: Duration = Duration::from_millis(5);
 /// What sealing to a gateway adds.
 const SEAL_BYTES: usize = 48;
-/// How many other admins' orders an order names as earlier: those of the latest to have given any.
-const MOST_PREDECESSORS: usize = 8;
 
 /// A laptop's or an archive's side of orders.
 pub struct Office {
@@ -142,14 +140,15 @@ impl Office {
         let readers = roster.generation_key(generation).ok_or(OrderError::NoGeneration)?;
 
         let id = OrderId { author: signer.id(), serial: next_serial(&bag, signer.id()) };
-        let after = predecessors(&bag, &gateways, |other| other != id.author && roster.is_admin(other));
-        let said = minicbor::to_vec(Instruction { given_at_s: clock().as_secs(), after, task })
+        let precedence = next_precedence(&bag).max(id.serial);
+        let said = minicbor::to_vec(Instruction { given_at_s: clock().as_secs(), precedence, task })
             .expect("a Vec takes any write");
         if said.len() + SEAL_BYTES > SEALED_ORDER_BYTES {
             return Err(OrderError::TooLong.into());
         }
         let sealed = readers.seal(&said, &id.transcript_context(signer.mesh()), &mut OsEntropy).into();
-        let transcript = Mail::sign(&signer, Paper::Transcript(Transcript { id, generation, sealed }));
+        let transcript =
+            Mail::sign(&signer, Paper::Transcript(Transcript { id, generation, sealed, precedence }));
 
         let disk = self.store.disk().clone();
         let sign_all = move || {
@@ -298,7 +297,7 @@ fn sealed_order(bag: &Mailbag, signer: &blindmesh_seal::Signer, order: &Order, s
 }
 
 fn open_transcript(reader: &LazyReader, mesh: blindmesh_seal::MeshId, mail: &Mail) -> Option<Vec<u8>> {
-    let Paper::Transcript(Transcript { id, generation, sealed }) = mail.paper() else { return None };
+    let Paper::Transcript(Transcript { id, generation, sealed, .. }) = mail.paper() else { return None };
     reader.get().ok()?.generation_key(*generation)?.open_bytes(sealed, &id.transcript_context(mesh))
 }
 
@@ -318,23 +317,7 @@ fn next_serial(bag: &Mailbag, author: MachineId) -> u64 {
     bag.iter().map(serial_in).fold(by_clock, u64::max).saturating_add(1 + u64::from(random[0]))
 }
 
-/// The last order that each of some admins is known to have given, of those admins who have dealt with these gateways.
-fn predecessors(
-    bag: &Mailbag,
-    gateways: &[MachineId],
-    is_other_admin: impl Fn(MachineId) -> bool,
-) -> Vec<OrderId> {
-    let listed =
-        |gateway| bag.description(gateway).into_iter().flat_map(|it| it.docket.lines()).map(|it| it.0);
-    let named =
-        gateways.iter().flat_map(|&gateway| bag.orders_to(gateway).map(|it| it.0.id).chain(listed(gateway)));
-    let mut last = BTreeMap::new();
-    // A stolen gateway may list an order that was never given, and that has no transcript.
-    for id in named.filter(|&id| is_other_admin(id.author) && bag.get(Slot::Transcript(id)).is_some()) {
-        last.entry(id.author).and_modify(|known: &mut OrderId| *known = id.max(*known)).or_insert(id);
-    }
-    let mut last = Vec::from_iter(last.into_values());
-    last.sort_by_key(|id| std::cmp::Reverse(id.serial));
-    last.truncate(MOST_PREDECESSORS);
-    last
+fn next_precedence(bag: &Mailbag) -> u64 {
+    let precedence = |mail: &Mail| if let Paper::Transcript(it) = mail.paper() { it.precedence } else { 0 };
+    bag.iter().map(precedence).max().unwrap_or(0).saturating_add(1)
 }

@@ -9,7 +9,7 @@ use blindmesh_sync::orders::{Attachment, Docket, Mail, Order, OrderId, Outcome, 
 use blindmesh_unseal::OrderSecret;
 use minicbor::{Decode, Encode};
 
-use super::instruction::{Instruction, Rival, SentFile, Task, winner};
+use super::instruction::{Instruction, Rank, SentFile, Task};
 use super::setting::Value;
 use super::{MAX_FILE_BYTES, SETTING_NAMES, check_file_name};
 
@@ -22,8 +22,8 @@ pub(super) struct Standing {
     #[n(0)] docket: Docket,
     /// By their ids.
     #[n(1)] open: Vec<OpenOrder>,
-    /// The latest files that were delivered, without their keys. An order that they beat must not overwrite them.
-    #[n(2)] delivered: Vec<(OrderId, Vec<OrderId>, String)>,
+    /// The latest files that were delivered. An order of lower rank must not overwrite them.
+    #[n(2)] delivered: Vec<(Rank, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -44,8 +44,8 @@ pub(super) struct Addressee<'a> {
 }
 
 impl OpenOrder {
-    fn as_rival(&self) -> Rival<'_> {
-        (self.id, &self.instruction.after)
+    fn rank(&self) -> Rank {
+        (self.instruction.precedence, self.id.serial, self.id.author)
     }
 
     pub fn file(&self) -> Option<(&SentFile, Attachment)> {
@@ -137,7 +137,7 @@ impl Standing {
     pub fn end_delivered(&mut self, order: &OpenOrder, outcome: Outcome) {
         self.end(order.id, outcome);
         let name = order.instruction.file().map(|file| file.name.clone());
-        self.delivered.extend(name.map(|name| (order.id, order.instruction.after.clone(), name)));
+        self.delivered.extend(name.map(|name| (order.rank(), name)));
         self.delivered.drain(..self.delivered.len().saturating_sub(MOST_OPEN_OF_A_KIND));
     }
 
@@ -151,7 +151,7 @@ impl Standing {
     pub fn weed(&mut self, roster: &Roster, has_expired: impl Fn(&OpenOrder) -> bool) {
         self.end_all(Outcome::Lapsed, |_, it| !roster.is_admin(it.id.author));
         self.end_all(Outcome::Expired, |_, it| has_expired(it));
-        self.delivered.retain(|(id, ..)| roster.is_admin(id.author));
+        self.delivered.retain(|&((.., author), _)| roster.is_admin(author));
         self.docket.trim(|author| roster.is_admin(author));
     }
 
@@ -174,20 +174,17 @@ impl Standing {
         }
     }
 
-    /// A file is replaced by any that beats it. Settings are only by their own author's, which lapse with them, and last as long.
+    /// A file is replaced by any of higher rank. Settings are only by their own author's, which lapse with them, and last as long.
     fn is_replaced(&self, order: &OpenOrder) -> bool {
         if let Some(SentFile { name, .. }) = order.instruction.file() {
-            let open =
-                self.open.iter().filter(|it| it.instruction.file().is_some_and(|file| file.name == *name));
-            let delivered =
-                self.delivered.iter().filter(|it| it.2 == *name).map(|(id, after, _)| (*id, &after[..]));
-            return winner(&Vec::from_iter(open.map(OpenOrder::as_rival).chain(delivered))) != Some(order.id);
+            let open = self.open.iter().filter_map(|it| Some((it.rank(), &it.instruction.file()?.name)));
+            let delivered = self.delivered.iter().map(|(rank, name)| (*rank, name));
+            return open.chain(delivered).any(|(rank, other)| other == name && rank > order.rank());
         }
         let end_s = |it: &OpenOrder| it.instruction.until_s().unwrap_or(u64::MAX);
-        let later = self
-            .open
-            .iter()
-            .filter(|it| it.id.author == order.id.author && it.id > order.id && end_s(it) >= end_s(order));
+        let later = self.open.iter().filter(|it| {
+            it.id.author == order.id.author && it.rank() > order.rank() && end_s(it) >= end_s(order)
+        });
         order
             .instruction
             .settings()
@@ -196,9 +193,7 @@ impl Standing {
     }
 
     fn winner_of(&self, key: u8) -> Option<OrderId> {
-        winner(&Vec::from_iter(
-            self.open.iter().filter(|it| it.instruction.sets(key)).map(OpenOrder::as_rival),
-        ))
+        self.open.iter().filter(|it| it.instruction.sets(key)).max_by_key(|it| it.rank()).map(|it| it.id)
     }
 
     /// What is in force, by key.

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use blindmesh_store::{Outbox, files};
-use blindmesh_sync::START_OF_2020;
 use blindmesh_sync::orders::{Description, Mail, OrderId, Outcome, Paper, Reason, StationFacts, Storage};
+use blindmesh_sync::{Engine, START_OF_2020};
 use blindmesh_unseal::OrderSecret;
 use minicbor::bytes::ByteVec;
 use parking_lot::Mutex;
@@ -134,7 +134,11 @@ impl Station {
         };
         loop {
             if !is_busy() {
-                match self.review(Vec::new()).await.deliverable {
+                let outlook = self.review(Vec::new()).await;
+                if over_link {
+                    self.driver.with_engine(Engine::tell_description);
+                }
+                match outlook.deliverable {
                     Some(_) => self.start_delivering(),
                     None if is_busy() => {}
                     None => return,

@@ -97,6 +97,14 @@ impl Engine {
         self.postal.with_recipient(|it| it.describe(cx!(self), session, description, is_urgent));
     }
 
+    /// Sends a description that was waiting for the next visit, since the link is known to be up.
+    pub fn tell_description(&mut self, now: Now) {
+        self.now = now;
+        if let Some(conn) = self.side.with_publisher(|it| it.take_untold_description().map(|it| it.0)) {
+            self.postal.with_recipient(|it| it.tell(cx!(self), conn));
+        }
+    }
+
     /// Takes the orders and reminders that have come. Nothing about them has been checked but their address.
     pub fn take_arrived_mail(&mut self) -> Vec<Mail> {
         let session = self.session();

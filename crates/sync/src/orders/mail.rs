@@ -130,6 +130,8 @@ pub struct Transcript {
     #[n(0)] pub id: OrderId,
     #[n(1)] pub generation: GenerationId,
     #[cbor(n(2), with = "blob")] pub sealed: Bytes,
+    /// That of the order, so that a laptop can outdo it without opening this.
+    #[n(3)] pub precedence: u64,
 }
 
 impl Mail {

@@ -74,9 +74,10 @@ impl Recipient {
         cx.wake_by(cx.now);
     }
 
-    fn tell(&mut self, cx: &mut Cx, conn: ConnId) {
+    pub fn tell(&mut self, cx: &mut Cx, conn: ConnId) {
         send_mail(cx, &[conn], &self.description);
         self.unanswered = self.description.as_ref().map(|_| (conn, cx.now));
+        cx.wake_by(cx.now + ANSWER_TIMEOUT);
     }
 
     pub fn carry(&mut self, cx: &mut Cx, mail: &[Mail]) {

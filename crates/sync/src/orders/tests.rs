@@ -1,1 +1,269 @@
+//! The rules for mail, and what a lying peer gets out of them.
 
+use blindmesh_roster::{Role, Trust};
+use blindmesh_seal::OrderKey;
+use bytes::Bytes;
+
+use super::mailbag::Verdict;
+use super::*;
+use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, id, request, signer};
+use crate::limits::ORDERS_AT_ONCE;
+use crate::peers::Peer;
+use crate::wire::{Message, Post};
+use crate::{ConnId, Refusal, job};
+
+const WEIR: &str = GATEWAYS[0];
+
+fn order_id(serial: u64) -> OrderId {
+    OrderId { author: id(ADMIN), serial }
+}
+
+fn order_by(author: &str, serial: u64, attachment: Option<Attachment>) -> Mail {
+    let (stage, prev) = (Stage::Sealed(vec![0; 60].into()), Some(serial - 1).filter(|&it| it > 0));
+    let order =
+        Order { id: OrderId { author: id(author), serial }, gateway: id(WEIR), stage, prev, attachment };
+    Mail::sign(&signer(author), Paper::Order(order))
+}
+
+fn order(serial: u64) -> Mail {
+    order_by(ADMIN, serial, None)
+}
+
+fn docket(lines: impl IntoIterator<Item = (u64, Outcome)>) -> Docket {
+    let mut docket = Docket::default();
+    for (serial, outcome) in lines {
+        docket.note(order_id(serial), outcome);
+        docket.trim(|_| true);
+    }
+    docket
+}
+
+fn description_of(version: &str, serial: u64, docket: Docket) -> Mail {
+    let program = Program { version: version.into(), platform: "linux-arm".into() };
+    let station =
+        Some(StationFacts { key: OrderKey([9; 32]), settings: OwnSettings::default(), storage: None });
+    Mail::sign(
+        &signer(WEIR),
+        Paper::Description(Description { machine: id(WEIR), serial, program, station, docket }.into()),
+    )
+}
+
+fn description(serial: u64, docket: Docket) -> Mail {
+    description_of("0.1.0", serial, docket)
+}
+
+fn mail_of<'a>(all: impl IntoIterator<Item = &'a Mail>) -> Post {
+    Post::Mail(all.into_iter().map(|it| it.bytes().clone()).collect())
+}
+
+fn posts(kit: &mut Kit, conn: ConnId) -> Vec<Post> {
+    kit.sent(conn)
+        .into_iter()
+        .filter_map(|it| if let Message::Post(post) = it { Some(post) } else { None })
+        .collect()
+}
+
+struct Machine {
+    kit: Kit,
+    office: PostOffice,
+}
+
+impl Machine {
+    fn new(name: &str, mail: &[Mail]) -> Self {
+        let mut kit = Kit::new(name);
+        let mut office = PostOffice::open(&mut kit.cx());
+        office.take_carried(&mut kit.cx(), mail);
+        Self { kit, office }
+    }
+
+    fn finish_jobs(&mut self) {
+        for outcome in self.kit.run_jobs() {
+            let job::Outcome::Orders(finished) = outcome else { unreachable!() };
+            self.office.on_finished(&mut self.kit.cx(), finished);
+        }
+    }
+
+    /// Returns the hashes of the mail that it sends in answer.
+    fn hear(&mut self, peer: Peer, post: Post) -> Vec<u64> {
+        self.office.on_post(&mut self.kit.cx(), peer, post).unwrap();
+        let mail = posts(&mut self.kit, peer.conn)
+            .into_iter()
+            .flat_map(|it| if let Post::Mail(mail) = it { mail } else { vec![] });
+        mail.map(|bytes| Mail::parse(bytes).unwrap().hash()).collect()
+    }
+}
+
+#[test]
+fn mailbags_that_have_had_the_same_mail_are_alike_in_whatever_order_it_came() {
+    let mut kit = Kit::new(ARCHIVES[0]);
+    let cancelled = Order { stage: Stage::Cancelled, ..*order(3).order().unwrap() };
+    let later = description(5, docket([(1, Outcome::Delivered), (2, Outcome::InForce(1))]));
+    let mut all = vec![order(1), order(2), order(3), Mail::sign(&signer(ADMIN), Paper::Order(cancelled))];
+    all.extend([later.clone(), description(4, docket([])), description(9, docket([]))]);
+    let expected = [later.hash(), all[1].hash(), all[3].hash()];
+    for _ in 0..200 {
+        all.sort_by_cached_key(|_| kit.cx().random_u32());
+        let mut bag = Mailbag::default();
+        all.iter().for_each(|mail| _ = bag.add(&kit.roster, mail, || true));
+        assert_eq!(Vec::from_iter(bag.iter().map(Mail::hash)), expected);
+    }
+}
+
+#[test]
+fn a_docket_does_not_grow_with_the_orders_and_forgets_no_end() {
+    let lines =
+        |count| [(1, Outcome::InForce(1))].into_iter().chain((2..count).map(|it| (it, Outcome::Delivered)));
+    let [early, late] = [1_000, 50_000].map(|count| docket(lines(count)));
+    assert_eq!(minicbor::to_vec(&early).unwrap().len(), minicbor::to_vec(&late).unwrap().len());
+
+    let mut old_card = docket([(2, Outcome::Receiving)]);
+    assert!(!old_card.knows_all_ends_in(&late, |_| true));
+    old_card.merge(&late);
+    assert!(old_card.knows_all_ends_in(&late, |_| true));
+    assert_eq!(old_card.outcome(order_id(1)), Some(Outcome::Mislaid));
+    assert!((2..50_000).all(|serial| old_card.has_ended(order_id(serial))));
+}
+
+#[test]
+fn a_gateway_that_lacks_no_order_is_sent_nothing_and_one_that_lacks_many_gets_them_in_turn() {
+    let (fresh, orders) = (description(1, docket([])), Vec::from_iter((1..=20).map(order)));
+    let mut archive = Machine::new(ARCHIVES[0], std::slice::from_ref(&fresh));
+    let gateway = archive.kit.peer(WEIR);
+    archive.office.on_post(&mut archive.kit.cx(), gateway, Post::Described(fresh.short_hash())).unwrap();
+    archive.office.on_visit(&mut archive.kit.cx(), gateway);
+    archive.office.take_carried(&mut archive.kit.cx(), &orders[1..]);
+    assert!(archive.kit.sent(gateway.conn).is_empty(), "all wait for the first");
+
+    archive.office.take_carried(&mut archive.kit.cx(), &orders[..1]);
+    let hashes = Vec::from_iter(orders.iter().map(Mail::hash));
+    assert_eq!(archive.hear(gateway, mail_of([&fresh])), hashes[..ORDERS_AT_ONCE]);
+    let later = description(2, docket((1..=16).map(|serial| (serial, Outcome::Replaced))));
+    assert_eq!(archive.hear(gateway, mail_of([&later])), hashes[ORDERS_AT_ONCE..]);
+
+    // Its card is put back, and has a later clock.
+    assert_eq!(archive.hear(gateway, mail_of([&description(3, docket([]))])), [later.hash()]);
+}
+
+#[test]
+fn no_archive_or_gateway_forges_mail_and_a_removed_admins_is_dropped() {
+    let mut archive = Machine::new(ARCHIVES[0], &[]);
+    archive.kit.roster.admit(&signer(ADMIN), &[request("thief", Role::Analyst)], true).unwrap();
+    let liar = archive.kit.peer(ARCHIVES[1]);
+    for mail in [order(1), description(1, docket([]))] {
+        let forged = Mail::sign(&signer(ARCHIVES[1]), mail.paper().clone());
+        let taken = archive.office.on_post(&mut archive.kit.cx(), liar, mail_of([&forged]));
+        assert_eq!(taken, Err(Refusal::BadStatement));
+    }
+    let thiefs = order_by("thief", 1, Some(Attachment { hash: [1; 32], size: 9 }));
+    let markup = description_of("1\"} <b>", 1, docket([]));
+    archive.hear(
+        liar,
+        mail_of([&order_by(ARCHIVES[1], 1, None), &order_by(GATEWAYS[1], 1, None), &markup, &thiefs]),
+    );
+    assert_eq!(Vec::from_iter(archive.office.bag().iter().map(Mail::hash)), [thiefs.hash()]);
+
+    archive
+        .kit
+        .roster
+        .remove(&signer(ADMIN), vec![Trust { machine: id("thief"), tips: Default::default() }])
+        .unwrap();
+    archive.office.on_roster_changed(&mut archive.kit.cx());
+    archive.hear(liar, mail_of([&thiefs]));
+    assert_eq!((archive.office.bag().iter().count(), archive.office.bag().attachments().count()), (0, 0));
+}
+
+#[test]
+fn a_flood_of_orders_or_files_takes_bounded_room() {
+    let (kit, mut bag) = (Kit::new(ARCHIVES[0]), Mailbag::default());
+    let large = |serial: u64| Attachment { hash: [serial as u8; 32], size: 64 << 20 };
+    let mut count_taken = |mail: &mut dyn Iterator<Item = Mail>| {
+        mail.take_while(|it| bag.add(&kit.roster, it, || true) == Verdict::New).count()
+    };
+    assert_eq!(count_taken(&mut (1..99).map(|serial| order_by(ADMIN, serial, Some(large(serial))))), 16);
+    assert!((4_000..6_000).contains(&count_taken(&mut (99..9_999).map(order))));
+}
+
+#[test]
+fn an_archive_says_that_it_keeps_mail_only_once_its_disk_has_it() {
+    let mut archive = Machine::new(ARCHIVES[0], &[]);
+    let laptop = archive.kit.peer(ADMIN);
+    archive.hear(laptop, mail_of([&order(1)]));
+    archive.office.on_post(&mut archive.kit.cx(), laptop, Post::WantKept(7)).unwrap();
+    assert!(posts(&mut archive.kit, laptop.conn).is_empty());
+    archive.finish_jobs();
+    assert!(matches!(posts(&mut archive.kit, laptop.conn)[..], [Post::Kept(7, true)]));
+    assert_eq!(PostOffice::open(&mut archive.kit.cx()).bag().iter().count(), 1);
+}
+
+#[test]
+fn a_liar_that_tells_an_honest_digest_and_gives_nothing_keeps_no_mail_away() {
+    for liar_first in [true, false] {
+        let mut honest = Machine::new(ARCHIVES[1], &[order(1), description(1, docket([]))]);
+        let mut puller = Machine::new(ARCHIVES[0], &[]);
+        let (to_honest, to_liar) = (puller.kit.peer(ARCHIVES[1]), puller.kit.peer(ARCHIVES[2]));
+        let to_puller = honest.kit.peer(ARCHIVES[0]);
+        let digest = honest.office.bag().clone().digest();
+        for peer in if liar_first { [to_liar, to_honest] } else { [to_honest, to_liar] } {
+            puller.office.on_post(&mut puller.kit.cx(), peer, Post::BagDigest(digest)).unwrap();
+        }
+        for _ in 0..9 {
+            for post in posts(&mut puller.kit, to_honest.conn) {
+                honest.office.on_post(&mut honest.kit.cx(), to_puller, post).unwrap();
+            }
+            for post in posts(&mut honest.kit, to_puller.conn) {
+                puller.office.on_post(&mut puller.kit.cx(), to_honest, post).unwrap();
+            }
+            puller.kit.advance(std::time::Duration::from_millis(200));
+            puller.hear(to_liar, Post::BagsDiffer(vec![]));
+        }
+        assert_eq!(puller.office.bag().clone().digest(), digest);
+    }
+}
+
+#[test]
+fn a_gateway_refuses_a_changed_piece_at_once_and_keeps_those_before_it() {
+    let (file, pieces) = spool::chain(&[7; 20_000]);
+    let mut kit = Kit::new(WEIR);
+    let session = Session { conn: kit.connect(ARCHIVES[0]), has_fresh_roster: true };
+    let start = |kit: &mut Kit| {
+        let mut gateway = Recipient::open(&kit.cx(), vec![file]);
+        gateway
+            .on_post(&mut kit.cx(), session.conn, Post::HasFiles(vec![crate::statement::prefix(&file.hash)]))
+            .unwrap();
+        gateway
+    };
+    let next_request = |kit: &mut Kit, gateway: &mut Recipient| {
+        gateway.advance(&mut kit.cx(), Some(session));
+        for outcome in kit.run_jobs() {
+            let job::Outcome::Orders(Finished::Spool(finished)) = outcome else { unreachable!() };
+            gateway.on_finished(&mut kit.cx(), finished);
+        }
+        gateway.advance(&mut kit.cx(), Some(session));
+        let [Post::WantPieces { offset, .. }] = posts(kit, session.conn)[..] else { panic!("it asks once") };
+        offset
+    };
+    let mut gateway = start(&mut kit);
+    assert_eq!(next_request(&mut kit, &mut gateway), 0);
+    let first = Post::Pieces(Bytes::copy_from_slice(&pieces[..4096]));
+    assert_eq!(gateway.on_post(&mut kit.cx(), session.conn, first), Ok(4096));
+    assert_eq!(next_request(&mut kit, &mut gateway), 4096);
+    let mut second = pieces[4096..8192].to_vec();
+    second[9] ^= 1;
+    assert_eq!(
+        gateway.on_post(&mut kit.cx(), session.conn, Post::Pieces(second.into())),
+        Err(Refusal::BadHash)
+    );
+    let mut restarted = start(&mut kit);
+    assert_eq!(next_request(&mut kit, &mut restarted), 4096);
+}
+
+#[test]
+fn a_gateway_takes_no_order_before_it_has_the_roster_of_three_archives() {
+    let mut kit = Kit::new(WEIR);
+    let (conn, mut gateway) = (kit.connect(ARCHIVES[0]), Recipient::open(&kit.cx(), vec![]));
+    gateway.on_post(&mut kit.cx(), conn, mail_of([&order(1)])).unwrap();
+    let taken = [false, true].map(|has_fresh_roster| {
+        gateway.take_arrived(&kit.cx(), Some(Session { conn, has_fresh_roster })).len()
+    });
+    assert_eq!(taken, [0, 1]);
+}

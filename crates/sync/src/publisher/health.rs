@@ -42,11 +42,15 @@ impl Publisher {
 
     /// Goes ahead of a visit, so that whatever the archive says to it has come by the welcome.
     pub(super) fn name_description(&mut self, cx: &mut Cx) {
-        if let Some(((short_hash, told_on), session)) = self.description.as_mut().zip(self.session.as_ref())
-            && told_on.replace(session.conn()) != Some(session.conn())
-        {
-            cx.send(session.conn(), &Message::Post(Post::Described(*short_hash)));
+        if let Some((conn, short_hash)) = self.take_untold_description() {
+            cx.send(conn, &Message::Post(Post::Described(short_hash)));
         }
+    }
+
+    /// The session's connection and that hash, unless its archive has been told. From now on it is taken to have been.
+    pub fn take_untold_description(&mut self) -> Option<(ConnId, u32)> {
+        let (conn, (short_hash, told_on)) = (self.session.as_ref()?.conn(), self.description.as_mut()?);
+        (told_on.replace(conn) != Some(conn)).then_some((conn, *short_hash))
     }
 
     /// The session's connection, and whether it has shown a fresh roster.

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 
 use blindmesh_seal::Batch;
 use blindmesh_sync::courier::{Entry, Found, Scanner};
+use blindmesh_sync::orders::Mail;
 use blindmesh_sync::wire::{self, Frame};
 use blindmesh_sync::{Engine, Now};
 use bytes::{Bytes, BytesMut};
@@ -71,6 +72,10 @@ fn import(now: Now, engine: &mut Engine, entry: Entry) {
                 _ = engine.take_receipts(now, &batch, proof.receipts);
             }
         }
+        Entry::Mail(mail) => {
+            mail.into_iter().filter_map(Mail::parse).for_each(|it| _ = it.is_reminder_for(&it, |_| true))
+        }
+        Entry::Attached { file, offset, pieces } => _ = engine.take_carried_pieces(file, offset, &pieces),
         Entry::Piece { .. } | Entry::End { .. } => {}
     }
 }

@@ -1,0 +1,104 @@
+//! Couriers, and cards that are put back or wiped.
+
+use anyhow::Result;
+use blindmesh_lab::harness::{Fleet, Node, Role};
+use serde_json::Value;
+
+use crate::field::Image;
+use crate::office::*;
+use crate::support::{bytes, enrolled, start_all_but_gateways};
+
+fn export(fleet: &Fleet, from: &Node, name: &str) -> Result<String> {
+    let path = file(fleet, name, b"")?;
+    assert_eq!(from.json::<Value>(&["export", &path])?["missing_files"], 0);
+    Ok(path)
+}
+
+/// Returns how many orders were new.
+fn import(to: &Node, path: &str) -> Result<Value> {
+    Ok(to.json::<Value>(&["import", path])?["orders"].take())
+}
+
+#[test]
+fn a_courier_carries_orders_to_a_gateway_that_never_has_a_link_and_its_answers_back() -> Result<()> {
+    let mut fleet = enrolled(1, 3)?;
+    let courier = fleet.add(Role::Analyst);
+    fleet.admit(&fleet[ADA], std::slice::from_ref(&courier), false)?;
+    let (ada, gateway) = (&fleet[ADA], &fleet[WEIR]);
+    note_arrivals(&fleet, WEIR)?;
+    start_all_but_gateways(&fleet)?;
+    courier.stop();
+    let come_home = || -> Result<()> {
+        import(&courier, &export(&fleet, gateway, "homeward")?)?;
+        Ok(courier.sync().map(drop)?)
+    };
+    come_home()?;
+
+    let program = [&b"BeginProg of a logger"[..], &bytes(1, 700_000)].concat();
+    let set = give(ada, &["set", WEIR, "monthly-budget=1GB"])?;
+    let sent = give(ada, &["send", WEIR, &file(&fleet, "logger.cr1", &program)?])?;
+    courier.sync()?;
+    let (first_trip, old_card) = (export(&fleet, &courier, "first")?, Image::of(gateway)?);
+    assert_eq!(import(gateway, &first_trip)?, 2);
+    assert!(inbox(gateway, "logger.cr1") == Some(program));
+    assert_eq!(budget(gateway)?, Some(1_000_000_000));
+    come_home()?;
+    [&set, &sent].into_iter().try_for_each(|order| wait_for_state(ada, WEIR, order, "applied"))?;
+
+    // An old stick brings nothing back, and nor does an old card.
+    give(ada, &["set", WEIR, "monthly-budget=2GB"])?;
+    courier.sync()?;
+    let second_trip = export(&fleet, &courier, "second")?;
+    assert_eq!([import(gateway, &second_trip)?, import(gateway, &first_trip)?], [1, 0]);
+    old_card.restore(gateway)?;
+    come_home()?;
+    import(gateway, &export(&fleet, &courier, "third")?)?;
+    assert_eq!(import(gateway, &first_trip)?, 0);
+    assert_eq!(budget(gateway)?, Some(2_000_000_000));
+    assert_eq!(arrivals(&fleet, WEIR).len(), 1);
+    Ok(())
+}
+
+#[test]
+fn a_card_that_is_put_back_or_wiped_gets_the_standing_orders_and_replays_none() -> Result<()> {
+    let fleet = enrolled(1, 3)?;
+    let (ada, gateway) = (&fleet[ADA], &fleet[WEIR]);
+    note_arrivals(&fleet, WEIR)?;
+    start_all_but_gateways(&fleet)?;
+    gateway.sync()?;
+    let held = give(ada, &["set", WEIR, "hold-back=*.csv"])?;
+    give(ada, &["set", WEIR, "monthly-budget=1GB"])?;
+    gateway.sync()?;
+    let old_card = Image::of(gateway)?;
+
+    give(ada, &["send", WEIR, &file(&fleet, "logger.cr1", b"first")?])?;
+    // An archive is put back too, to when it had all of those open.
+    fleet["archive-0"].stop();
+    let old_archive = Image::of(&fleet["archive-0"])?;
+    fleet["archive-0"].start()?;
+    fleet.converge()?;
+    give(ada, &["orders", "--cancel", &held])?;
+    let standing = give(ada, &["set", WEIR, "monthly-budget=2GB"])?;
+    gateway.sync()?;
+    assert_eq!(arrivals(&fleet, WEIR), ["logger.cr1:first"]);
+    fleet.of(Role::Archive).try_for_each(|archive| wait_for_state(archive, WEIR, &held, "cancelled"))?;
+    old_archive.restore(&fleet["archive-0"])?;
+    fleet["archive-0"].start()?;
+
+    for is_wiped in [false, true] {
+        if is_wiped {
+            gateway.wipe()?
+        } else {
+            old_card.restore(gateway)?
+        }
+        gateway.put("level.csv", b"1.42")?;
+        assert_eq!(gateway.sync()?.objects.unreplicated, 0);
+        assert_eq!(budget(gateway)?, Some(2_000_000_000));
+        wait_for_state(ada, WEIR, &standing, "applied")?;
+    }
+    fleet.converge()?;
+    give(ada, &["send", WEIR, &file(&fleet, "logger.cr1", b"second")?])?;
+    gateway.sync()?;
+    assert_eq!(arrivals(&fleet, WEIR), ["logger.cr1:first", "logger.cr1:second"]);
+    Ok(())
+}
