@@ -73,7 +73,7 @@ impl World {
         Self { shell, network: format!("127.{}.{b}", 0xf2 | a & 0x05), root }
     }
 
-    /// News takes time to travel, so `status` may be asked again. Anything else must work at once.
+    /// News takes time to travel, so `status` and `orders` may be asked again. Anything else must work at once.
     fn take(&self, step: &Step) {
         let machines =
             Command::new("bash").args(["-c", &format!("echo {}", step.machines)]).output().unwrap();
@@ -84,7 +84,8 @@ impl World {
                 (succeeded, said) = self.run(machine, &step.command);
                 succeeded && step.expected.iter().all(|line| said.contains(line))
             };
-            let is_a_question = step.command.contains("blindmesh status");
+            let is_a_question =
+                ["blindmesh status", "blindmesh orders"].iter().any(|it| step.command.contains(it));
             let worked = if is_a_question { wait_until("it", || Ok(works())).is_ok() } else { works() };
             assert!(worked, "on {machine}, {step:#?} printed:\n{said}");
         }

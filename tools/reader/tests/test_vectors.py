@@ -5,7 +5,7 @@ import json
 import unittest
 from pathlib import Path
 
-from blindmesh_reader import deltas, labels, lines, objects, packing
+from blindmesh_reader import deltas, labels, lines, objects, orders, packing
 from blindmesh_reader.batches import Batch, read_batch, read_head
 from blindmesh_reader.capsules import Capsule, Note
 from blindmesh_reader.conventions import OpeningKey, Refused, hashed
@@ -156,6 +156,15 @@ def run_line(request=None, ticket=None):
     return {"envelopes": [note.id for note in envelopes], "heads": roster.state().heads(), "mesh": roster.mesh}
 
 
+def run_order(mesh, signing_seed, mail, spool=b""):
+    order, key = orders.read_order(mesh, mail), orders.order_key(mesh, signing_seed)
+    return pick(order, "author serial gateway prev") | {
+        "order_key": key.public_key().public_bytes_raw(),
+        "instruction": orders.open_order(mesh, order, key),
+        "ciphertext_blake3": order.attachment and hashed(orders.ciphertext_in(spool, order.attachment)),
+    }
+
+
 RUNNERS = {
     "phrases": run_phrase,
     "delta-labels": run_delta_label,
@@ -166,6 +175,7 @@ RUNNERS = {
     "batches": run_batch,
     "reads": run_read,
     "notes": run_note,
+    "orders": run_order,
     "rosters": run_roster,
     "lines": run_line,
     "labels-2": run_label_2,

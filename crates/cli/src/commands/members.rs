@@ -98,7 +98,8 @@ fn row(Line { machine, facts, .. }: &Line) -> [String; 9] {
 }
 
 fn station_row(Line { machine, report, facts }: &Line) -> [String; 5] {
-    let spending = report.as_ref().map(|report| match report.budget {
+    // A visit with nothing to say has no figures.
+    let spending = report.as_ref().filter(|it| it.spent > 0).map(|report| match report.budget {
         Some(budget) => format!("{} of {}", size(report.spent), size(budget)),
         None => size(report.spent),
     });

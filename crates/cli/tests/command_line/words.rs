@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use blindmesh_lab::harness::Fleet;
+use blindmesh_lab::harness::{Fleet, wait_until};
 
 use crate::BINARY;
 
@@ -29,7 +29,10 @@ fn assert_transcript(name: &str, folder: &Path, lines: &[&str]) {
         (r"(?m)^    ([a-z]+ ){5}[a-z]+$", "    [SIX WORDS]"),
         (r"(?m)^(  (link|this month)) .*$", "$1 [BYTES]"),
         (r"127\.\d+\.\d+\.\d+:7411 *", "[ADDRESS]"),
-        (r"(?m)(ADDRESS) +(SITE)$", "$1 $2"),
+        (r"(ADDRESS) +(SITE)", "$1 $2"),
+        (r"(?m) *\d+\.\d+\.\d+ +linux-\w+$", " [VERSION] [PLATFORM]"),
+        (r"STORED +FREE +RADIO THIS MONTH +", "STORED FREE RADIO THIS MONTH "),
+        (r"(?m)^(gateway-0) +([\d.]+ [kMGTP]?B +)+", "$1 [SIZES] "),
     ];
     insta::with_settings!({filters => filters, prepend_module_to_snapshot => false, omit_expression => true}, {
         insta::assert_snapshot!(name, transcript);
@@ -99,6 +102,13 @@ fn a_healthy_mesh_reads_at_a_glance() {
             .wait_for("three copies", |status| status.holders.live == 3 && status.objects.below_three == 0)
             .unwrap();
     }
+    wait_until("every machine's version", || {
+        let mut are_told = true;
+        fleet["archive-0"]
+            .each_line(&["members"], |it: serde_json::Value| are_told &= it["version"].is_string())?;
+        Ok(are_told)
+    })
+    .unwrap();
     let lines = [
         "blindmesh --dir analyst-0 status --check",
         "blindmesh --dir analyst-0 get gateway-0/2027/01/04.csv",

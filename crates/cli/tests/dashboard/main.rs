@@ -167,6 +167,61 @@ fn the_metrics_say_whether_reads_are_certain_and_how_many_archives_can_be_spared
 }
 
 #[test]
+fn the_fleet_and_its_orders_show_in_a_browser_and_to_prometheus_with_no_files_name() -> anyhow::Result<()> {
+    let fleet = Fleet::running(BINARY, 2, 3, 1)?;
+    let (laptop, archive) = (serve(&fleet["analyst-0"]), serve(&fleet["archive-0"]));
+    let (version, platform) = (env!("CARGO_PKG_VERSION"), format!("linux-{}", std::env::consts::ARCH));
+    let mut page = Browser::open(&format!("http://{laptop}/"));
+    page.wait_for("#fleet", &format!("{version} on {platform}: 6 machines"));
+
+    fleet["gateway-1"].stop();
+    let (admin, file) = (&fleet["analyst-0"], fleet.root().join("telltale.cr1"));
+    fs::write(&file, "BeginProg")?;
+    admin.output(admin.command(["set", "*", "monthly-budget=2GB", "hold-back=telltale/*"]))?;
+    admin.output(admin.command(["send", "gateway-0", file.to_str().unwrap()]))?;
+    page.wait_for("#fleet", "1 order waiting 2 orders applied");
+    page.assert_fits("fleet-front");
+    page.eval("document.querySelector('#fleet nav a').click()");
+    page.wait_for(
+        "#found",
+        "gateway-0 monthly-budget 2GB, by order sync-interval 1h hold-back 1 pattern, by order",
+    );
+    page.wait_for(
+        "#found",
+        &format!("gateway-1 sync-interval 1h 1 order waiting {version} on {platform} 0 kB"),
+    );
+    page.wait_for("#found", "of 2.0 GB");
+    page.assert_fits("fleet");
+    page.eval("document.querySelector('#found td a').click()");
+    page.wait_for("#program", &format!("Version {version} Platform {platform} Stored"));
+    page.wait_for("#settings", "monthly-budget 2GB by order");
+    page.wait_for("#orders", "applied from analyst-0");
+    page.assert_fits("fleet-station");
+
+    wait_until("the archive to hear", || Ok(get(&archive, "/metrics").1.contains(r#"state="applied"} 2"#)))?;
+    let metrics = get(&laptop, "/metrics").1;
+    for line in [
+        &format!(
+            r#"machine_info{{machine="archive-2",role="archive",version="{version}",platform="{platform}"}} 1"#
+        ),
+        r#"station_setting{station="gateway-0",setting="monthly-budget"} 2000000000"#,
+        r#"station_orders{station="gateway-1",state="waiting"} 1"#,
+        r#"station_free_bytes{station="gateway-1"}"#,
+    ] {
+        assert!(metrics.contains(line), "{line} is not in {metrics}");
+    }
+    fs::write(&file, &metrics)?;
+    assert_passes(Command::new("promtool").args(["check", "metrics"]).stdin(File::open(file)?));
+    for path in ["/", "/?fleet", "/?machine=gateway-0", "/metrics"] {
+        assert!(
+            [&laptop, &archive].iter().all(|address| !get(address, path).1.contains("telltale")),
+            "{path}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
 fn it_only_reads_and_only_for_this_machine() {
     let fleet = Fleet::found(BINARY).unwrap();
     let address = serve(&fleet["analyst-0"]);

@@ -88,11 +88,7 @@ impl Inbox {
     pub async fn run_command(&self, file: &Path) -> Outcome {
         let Some(line) = &self.command else { return Outcome::Delivered };
         let mut shell = blindmesh_platform::process::shell(line);
-        shell
-            .env("BLINDMESH_FILE", file)
-            .env_remove("BLINDMESH_PASSPHRASE")
-            .stdin(Stdio::null())
-            .stdout(Stdio::null());
+        shell.env("BLINDMESH_FILE", file).stdin(Stdio::null()).stdout(Stdio::null());
         let Ok(mut child) = shell.spawn() else { return Outcome::CommandFailed(None) };
         let deadline = Instant::now() + COMMAND_TIMEOUT;
         // It is polled, since a gateway has no thread to spare for waiting.

@@ -220,3 +220,17 @@ fn a_file_of_any_size_comes_out_as_it_went_in_and_text_is_packed() {
         assert!(attachment::open(&disk, (ada.mesh(), ada.id()), (&file, spool), &mut out).is_err());
     }
 }
+
+#[test]
+fn the_instruction_of_the_frozen_vector_still_says_the_same() {
+    let cases: serde_json::Value =
+        serde_json::from_str(include_str!("../../../../testing/vectors/frozen/orders.json")).unwrap();
+    let bytes = hex::decode(cases[0]["gives"]["instruction"].as_str().unwrap()).unwrap();
+    let settings = Setting::parse_all(["monthly-budget=2GB", "hold-back=*.raw"]).unwrap();
+    let expected = Instruction {
+        given_at_s: 1_800_000_000,
+        precedence: 8,
+        task: Task::Set { settings, for_s: Some(259_200) },
+    };
+    assert_eq!(minicbor::decode::<Instruction>(&bytes).unwrap(), expected);
+}

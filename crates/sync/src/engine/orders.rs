@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use blindmesh_roster::Role;
 use bytes::Bytes;
 
 use super::Engine;
@@ -193,8 +192,9 @@ impl Engine {
 
 impl Engine {
     fn session(&self) -> Option<Session> {
-        let (conn, has_fresh_roster) = self.side.publisher()?.session_state()?;
-        Some(Session { conn, has_fresh_roster })
+        let publisher = self.side.publisher()?;
+        let (conn, has_fresh_roster) = publisher.session_state()?;
+        Some(Session { conn, has_fresh_roster, is_uploading: publisher.sendable() > 0 })
     }
 
     pub(super) fn on_post(&mut self, peer: Peer, post: Post) -> Handled {
@@ -236,15 +236,15 @@ impl Engine {
     }
 
     pub(super) fn advance_recipient(&mut self) {
-        if self.role != Role::Gateway {
+        if !matches!(self.postal, Postal::Recipient(_)) {
             return;
         }
+        let session = self.session();
         if let Some(slow) =
-            self.postal.with_recipient(|it| it.overdue(cx!(self))).and_then(|it| self.conns.peer(it))
+            self.postal.with_recipient(|it| it.overdue(cx!(self), session)).and_then(|it| self.conns.peer(it))
         {
             return self.side.with_publisher(|it| it.move_on_from(cx!(self), slow.id));
         }
-        let session = self.session();
         if self.postal.with_recipient(|it| it.advance(cx!(self), session)) {
             self.side.with_publisher(|it| it.find_an_archive(cx!(self)));
         }

@@ -151,6 +151,13 @@ impl Attachments {
         self.is_changing
     }
 
+    /// Whether some file is unfinished, and nobody has offered it.
+    pub fn lacks_a_source(&self) -> bool {
+        let mut unfinished =
+            self.wanted.iter().filter(|(file, reach)| reach.is_some_and(|it| it.bytes < file.size));
+        unfinished.any(|(&file, _)| self.sources(file).next().is_none())
+    }
+
     pub fn is_reading_spools(&self) -> bool {
         self.wanted.values().any(Option::is_none)
     }

@@ -1,6 +1,6 @@
 //! An archive's or a laptop's part: its mailbag, and who hears of what comes into it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::Role;
@@ -22,6 +22,9 @@ use crate::{ConnId, Event, Now, Refusal};
 
 /// In a large mesh, an archive passes on what it was the first to hear no more often than this.
 const GATHER_FOR: Duration = Duration::from_secs(1);
+/// That takes no more of its line than this, beyond a burst. So neither a fleet's upgrade nor a thief can fill it.
+const NEWS_BYTES_PER_S: u32 = 8_000;
+const NEWS_BURST: Duration = Duration::from_secs(15);
 /// A laptop offers a file to further archives once none has asked for a piece for this long.
 const OFFER_PATIENCE: Duration = Duration::from_secs(2);
 const SWEEP_EVERY: Duration = Duration::from_secs(3600);
@@ -31,7 +34,7 @@ const LAPSED: usize = 20_000;
 pub(crate) struct PostOffice {
     bag: Mailbag,
     /// On a laptop: the orders and transcripts of admins who are out. They are only listed, and never passed on.
-    lapsed: VecDeque<Mail>,
+    lapsed: Vec<Mail>,
     file: BagFile,
     /// The edition of the mailbag that has what was last posted here.
     posted_edition: u64,
@@ -42,6 +45,8 @@ pub(crate) struct PostOffice {
     /// What this archive was the first to hear, and has yet to pass on.
     news: BTreeSet<Slot>,
     next_news: Now,
+    /// When all the news so far will have been paid for.
+    news_paid_at: Now,
     next_offer: Now,
     next_sweep: Now,
     /// It grows with each piece that this laptop serves.
@@ -81,13 +86,14 @@ impl PostOffice {
     pub fn open(cx: &mut Cx) -> Self {
         let mut office = Self {
             bag: BagFile::load(cx).collect(),
-            lapsed: VecDeque::new(),
+            lapsed: Vec::new(),
             file: BagFile::default(),
             posted_edition: 0,
             askers: BTreeMap::new(),
             turned_away: BTreeSet::new(),
             news: BTreeSet::new(),
             next_news: Now::ZERO,
+            news_paid_at: Now::ZERO,
             next_offer: Now::ZERO,
             next_sweep: Now::ZERO,
             pieces_served: 0,
@@ -335,7 +341,10 @@ impl PostOffice {
         let dropped = self.bag.drop_lapsed(cx.roster);
         if cx.role == Role::Analyst {
             self.lapsed.extend(dropped.into_iter().filter(|mail| mail.description().is_none()));
-            self.lapsed.retain(|mail| !cx.roster.is_admin(mail.author()));
+            // A restatement may have brought their author back.
+            for mail in self.lapsed.extract_if(.., |mail| cx.roster.is_admin(mail.author())) {
+                self.bag.add(cx.roster, &mail, || true);
+            }
             self.lapsed.drain(..self.lapsed.len().saturating_sub(LAPSED));
         }
     }
@@ -382,15 +391,20 @@ impl PostOffice {
         !cx.frugal && !cx.store.is_full()
     }
 
-    /// More than a message's worth is left for the others to pull, from each other too.
+    /// What is too much is left for the others to pull, from each other too.
     fn pass_on_news(&mut self, cx: &mut Cx) {
         if self.news.is_empty() || cx.now < self.next_news && !cx.is_small_mesh() {
             return;
         }
         self.next_news = cx.now + GATHER_FOR;
         let news = std::mem::take(&mut self.news);
-        if news.len() < MAIL_PER_MESSAGE {
-            send_mail(cx, &self.exchange.listeners(), news.iter().filter_map(|&slot| self.bag.get(slot)));
+        if news.len() < MAIL_PER_MESSAGE && self.news_paid_at <= cx.now + NEWS_BURST {
+            let (mail, listeners) =
+                (news.iter().filter_map(|&slot| self.bag.get(slot)), self.exchange.listeners());
+            let bytes = listeners.len() * mail.clone().map(|it| it.bytes().len()).sum::<usize>();
+            self.news_paid_at =
+                self.news_paid_at.max(cx.now) + Duration::from_secs(bytes as u64) / NEWS_BYTES_PER_S;
+            send_mail(cx, &listeners, mail);
         }
     }
 

@@ -17,6 +17,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 /// A gateway dials again for work that was cut off, after a pause that doubles up to this while it gets no further.
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+/// An archive that has not offered a file within this long is left for another. It doubles, since none may have it.
+const FIRST_OFFER_PATIENCE: Duration = Duration::from_secs(300);
 /// Two lots, since a reminder or a cancellation may follow one before the node has looked.
 const MOST_ARRIVED: usize = 2 * ORDERS_AT_ONCE;
 const MOST_CARRIED: usize = 16;
@@ -32,6 +34,9 @@ pub(crate) struct Recipient {
     /// When to dial, if something is unfinished and there is no session. It stays until an archive has welcomed us.
     dial_at: Option<Now>,
     pause: Duration,
+    /// Since when the session has lacked an offer, and how many archives have been left for that.
+    unoffered_since: Option<Now>,
+    archives_left: u32,
     has_bulky_room: bool,
     fetched_bytes: u64,
     pub files: Attachments,
@@ -43,6 +48,7 @@ pub(crate) struct Session {
     pub conn: ConnId,
     /// Whether it has shown the roster of three archives. Until then an order's author may be out, unknown to us.
     pub has_fresh_roster: bool,
+    pub is_uploading: bool,
 }
 
 impl Recipient {
@@ -57,6 +63,8 @@ impl Recipient {
             carried: Vec::new(),
             dial_at: None,
             pause: Duration::ZERO,
+            unoffered_since: None,
+            archives_left: 0,
             has_bulky_room: true,
             fetched_bytes: 0,
             files,
@@ -104,7 +112,7 @@ impl Recipient {
                 let bytes = self.files.on_pieces(cx, conn, &pieces)?;
                 self.fetched_bytes += bytes as u64;
                 if bytes > 0 {
-                    self.pause = Duration::ZERO;
+                    (self.pause, self.archives_left) = (Duration::ZERO, 0);
                 }
                 return Ok(bytes);
             }
@@ -176,15 +184,28 @@ impl Recipient {
         false
     }
 
-    /// The connection of an archive that has kept us waiting for a piece for too long.
-    pub fn overdue(&mut self, cx: &mut Cx) -> Option<ConnId> {
+    /// The connection of an archive that has kept us waiting for a file for too long.
+    pub fn overdue(&mut self, cx: &mut Cx, session: Option<Session>) -> Option<ConnId> {
         // That alone is no reason to leave an archive that may be taking a backlog. The next session tells it again.
         if let Some((conn, at)) = self.unanswered
             && cx.is_due(at + ANSWER_TIMEOUT + 3 * cx.conns.get(conn).map_or(Duration::ZERO, |open| open.rtt))
         {
             self.unanswered = None;
         }
-        self.files.expire(cx).inspect(|_| self.dial_at = Some(cx.now))
+        let overdue = self.files.expire(cx).or_else(|| self.without_offer(cx, session));
+        overdue.inspect(|_| self.dial_at = Some(cx.now))
+    }
+
+    fn without_offer(&mut self, cx: &mut Cx, session: Option<Session>) -> Option<ConnId> {
+        let since = self.unoffered_since.take().unwrap_or(cx.now);
+        let session =
+            session.filter(|it| !it.is_uploading && self.may_fetch(cx) && self.files.lacks_a_source())?;
+        if !cx.is_due(since + FIRST_OFFER_PATIENCE * (1 << self.archives_left.min(8))) {
+            self.unoffered_since = Some(since);
+            return None;
+        }
+        self.archives_left += 1;
+        Some(session.conn)
     }
 
     pub fn on_session_ended(&mut self, cx: &Cx, conn: ConnId) {

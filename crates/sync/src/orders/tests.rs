@@ -224,7 +224,7 @@ fn a_liar_that_tells_an_honest_digest_and_gives_nothing_keeps_no_mail_away() {
 fn a_gateway_refuses_a_changed_piece_at_once_and_keeps_those_before_it() {
     let (file, pieces) = spool::chain(&[7; 20_000]);
     let mut kit = Kit::new(WEIR);
-    let session = Session { conn: kit.connect(ARCHIVES[0]), has_fresh_roster: true };
+    let session = Session { conn: kit.connect(ARCHIVES[0]), has_fresh_roster: true, is_uploading: false };
     let start = |kit: &mut Kit| {
         let mut gateway = Recipient::open(&kit.cx(), vec![file]);
         gateway
@@ -263,7 +263,29 @@ fn a_gateway_takes_no_order_before_it_has_the_roster_of_three_archives() {
     let (conn, mut gateway) = (kit.connect(ARCHIVES[0]), Recipient::open(&kit.cx(), vec![]));
     gateway.on_post(&mut kit.cx(), conn, mail_of([&order(1)])).unwrap();
     let taken = [false, true].map(|has_fresh_roster| {
-        gateway.take_arrived(&kit.cx(), Some(Session { conn, has_fresh_roster })).len()
+        gateway.take_arrived(&kit.cx(), Some(Session { conn, has_fresh_roster, is_uploading: false })).len()
     });
     assert_eq!(taken, [0, 1]);
+}
+
+#[test]
+fn a_gateway_leaves_archives_that_never_offer_its_file_but_ever_more_seldom() {
+    let (mut kit, (file, _)) = (Kit::new(WEIR), spool::chain(&[7; 99]));
+    let session = Session { conn: kit.connect(ARCHIVES[0]), has_fresh_roster: true, is_uploading: false };
+    let mut gateway = Recipient::open(&kit.cx(), vec![file]);
+    gateway.on_finished(&mut kit.cx(), attachments::Finished::Reached(file, spool::Reach::start_of(file)));
+    let moves_in_a_day = (0..24 * 60).filter(|_| {
+        kit.advance(std::time::Duration::from_secs(60));
+        gateway.overdue(&mut kit.cx(), Some(session)).is_some()
+    });
+    assert_eq!(moves_in_a_day.count(), 8);
+}
+
+#[test]
+fn a_stolen_gateway_that_describes_itself_without_end_does_not_fill_its_archives_line() {
+    let mut archive = Machine::new(ARCHIVES[0], &[]);
+    let (thief, other) = (archive.kit.peer(WEIR), archive.kit.peer(ARCHIVES[1]));
+    archive.office.on_greeted(&mut archive.kit.cx(), other);
+    (0..2_000).for_each(|serial| _ = archive.hear(thief, mail_of([&description(serial, docket([]))])));
+    assert!((100..1_000).contains(&posts(&mut archive.kit, other.conn).len()));
 }

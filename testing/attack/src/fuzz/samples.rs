@@ -136,6 +136,7 @@ fn rare_messages() -> Vec<Message> {
         Message::WantEnvelopes,
         Message::Room(1, Default::default()),
         Message::Fill(Box::default(), None),
+        Message::Post(blindmesh_sync::wire::Post::WantMail { parts: vec![1], have: vec![7] }),
         Message::Withdraw(1),
         Message::Frontier(Thief::of(GATEWAY).forge(7, None, 10).batch.bytes().clone()),
         Message::Time(7),

@@ -9,6 +9,7 @@ mod keys;
 mod labels;
 mod lives;
 mod objects;
+mod orders;
 mod packing;
 mod rosters;
 mod rosters_2;
@@ -26,7 +27,7 @@ pub use objects::three_chunks;
 use crate::{Case, Judge, Verdict};
 
 /// What makes each kind of case, in the order of [`crate::KINDS`].
-pub const MAKERS: [fn() -> Cases; 20] = [
+pub const MAKERS: [fn() -> Cases; 21] = [
     keys::phrases,
     objects::objects,
     objects::labels,
@@ -45,6 +46,7 @@ pub const MAKERS: [fn() -> Cases; 20] = [
     heads::batches,
     heads::heads,
     heads::accounts,
+    orders::orders,
     deltas::labels,
     deltas::deltas,
 ];
