@@ -68,3 +68,9 @@ Every archive keeps every open file, so a gateway needs no second archive, and i
 A budget of 0 and `hold-back=*` are allowed. They only delay data, they show in `members`, and they end with their author.
 
 A gateway's own patterns are files' names, so its description only counts them. To seal them to a generation would add 1.2 kB to every answer.
+
+## What the tests changed
+
+- An archive handed out orders as soon as it had started. One that was put back could then give an old card a file again, though neither lied. It now first has the mail of two others, as it does their rosters.
+- A gateway hangs up when its budget runs out, and dialled again only if an upload had been cut. So the order that would raise the budget could wait for an hour. It now dials once more.
+- A report gave the spending as of up to 20 s before, so the visit that followed a quick upload told none of it. The engine is now told at every 250 kB.

@@ -28,7 +28,7 @@ def read_order(mesh: bytes, mail: bytes) -> Order:
     body, signature = mail[:-64], mail[-64:]
     kind, [fields] = cbor2.loads(body)
     require(kind == 1, "malformed")
-    (author, serial), gateway, (stage, sealed), prev, attachment = [*fields, None, None][:5]
+    (author, serial), gateway, (stage, sealed), prev, attachment = (fields + 2 * [None])[:5]
     seal = sealed[0] if stage == 1 else None
     require(len(seal or b"") <= 800, "malformed")
     signed_id("mail", mesh, author, body, signature)

@@ -171,6 +171,7 @@ fn the_fleet_and_its_orders_show_in_a_browser_and_to_prometheus_with_no_files_na
     let fleet = Fleet::running(BINARY, 2, 3, 1)?;
     let (laptop, archive) = (serve(&fleet["analyst-0"]), serve(&fleet["archive-0"]));
     let (version, platform) = (env!("CARGO_PKG_VERSION"), format!("linux-{}", std::env::consts::ARCH));
+    fleet.of(Role::Gateway).try_for_each(|gateway| gateway.sync().map(drop))?;
     let mut page = Browser::open(&format!("http://{laptop}/"));
     page.wait_for("#fleet", &format!("{version} on {platform}: 6 machines"));
 
@@ -179,6 +180,7 @@ fn the_fleet_and_its_orders_show_in_a_browser_and_to_prometheus_with_no_files_na
     fs::write(&file, "BeginProg")?;
     admin.output(admin.command(["set", "*", "monthly-budget=2GB", "hold-back=telltale/*"]))?;
     admin.output(admin.command(["send", "gateway-0", file.to_str().unwrap()]))?;
+    fleet["gateway-0"].sync()?;
     page.wait_for("#fleet", "1 order waiting 2 orders applied");
     page.assert_fits("fleet-front");
     page.eval("document.querySelector('#fleet nav a').click()");

@@ -98,7 +98,7 @@ impl Weir {
 
     fn remove(&mut self, admin: &str) {
         self.roster
-            .remove(&signer("ada"), vec![Trust { machine: key(admin).id(), tips: Default::default() }])
+            .remove(&signer("ada"), vec![Trust { machine: key(admin).id(), tips: Vec::new().into() }])
             .unwrap();
         self.standing.weed(&self.roster, |_| false);
     }

@@ -227,6 +227,13 @@ impl Engine {
         }
     }
 
+    /// The session is about to be ended for the budget's sake. Another is to follow, since an order may raise that.
+    pub(super) fn stay_in_reach_of_orders(&mut self) {
+        if self.session().is_some() {
+            self.postal.with_recipient(|it| it.dial_again(self.now));
+        }
+    }
+
     /// Call it while the publisher still has its session.
     pub(super) fn end_post(&mut self, conn: ConnId) {
         self.postal.with_office(|it| it.on_closed(conn));

@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::saturating_u32;
+use blindmesh_seal::{MachineId, saturating_u32};
 
 use super::{Mail, Mailbag, Slot};
 use crate::cx::Cx;
-use crate::limits::MAIL_PER_MESSAGE;
+use crate::limits::{COPIES, MAIL_PER_MESSAGE};
 use crate::wire::{Message, Post};
 use crate::{ConnId, Now};
 
@@ -39,6 +39,8 @@ pub(super) struct Exchange {
     /// The archives whose last digest has not been ours since, and whether we have pulled since.
     differing: BTreeMap<ConnId, (u64, bool)>,
     pull: Option<Pull>,
+    /// The first archives of which we have had all the mail since our start.
+    consulted: BTreeSet<MachineId>,
     next_pull: Now,
     next_retry: Now,
     refresh: Option<Refresh>,
@@ -135,9 +137,13 @@ impl Exchange {
             return;
         }
         let ours = bag.digest();
-        self.differing.retain(|_, theirs| theirs.0 != ours);
-        let is_awaited = self.refresh.as_ref().is_some_and(|it| it.pulls < PULLS_PER_REFRESH);
-        if self.pull.is_some() || cx.frugal || cx.now < self.next_pull && !is_awaited {
+        for (conn, _) in Vec::from_iter(self.differing.extract_if(.., |_, theirs| theirs.0 == ours)) {
+            self.note_consulted(cx, conn);
+        }
+        let is_awaited =
+            self.refresh.as_ref().is_some_and(|it| it.pulls < PULLS_PER_REFRESH) || !self.has_caught_up(cx);
+        let is_sparing = cx.frugal && (cx.role != Role::Archive || self.has_caught_up(cx));
+        if self.pull.is_some() || is_sparing || cx.now < self.next_pull && !is_awaited {
             return;
         }
         let due = Vec::from_iter(self.due());
@@ -147,6 +153,17 @@ impl Exchange {
         let digests = bag.part_digests();
         self.pay(cx.now, digests.len() * HASH_BYTES);
         send(cx, conn, Post::CompareBags(digests));
+    }
+
+    fn note_consulted(&mut self, cx: &Cx, conn: ConnId) {
+        if self.consulted.len() < COPIES - 1 {
+            self.consulted.extend(cx.conns.get(conn).map(|open| open.peer));
+        }
+    }
+
+    /// Any start may be from an old disk. As for the roster, it takes three archives or a majority, this one included.
+    pub fn has_caught_up(&self, cx: &Cx) -> bool {
+        self.consulted.len() >= (COPIES - 1).min(cx.roster.archives().len() / 2)
     }
 
     fn due(&self) -> impl Iterator<Item = ConnId> {
@@ -190,6 +207,7 @@ impl Exchange {
             theirs = theirs.saturating_add(count);
         }
         if parts.is_empty() {
+            self.note_consulted(cx, conn);
             return self.refresh.iter_mut().for_each(|refresh| refresh.pulls += 1);
         }
         self.refresh

@@ -42,6 +42,8 @@ pub(crate) struct PostOffice {
     askers: BTreeMap<ConnId, (u64, u64)>,
     /// Those of which some mail was unfit, since they last asked.
     turned_away: BTreeSet<ConnId>,
+    /// The descriptions of the gateways that are kept waiting until this archive has caught up.
+    early: BTreeMap<ConnId, Mail>,
     /// What this archive was the first to hear, and has yet to pass on.
     news: BTreeSet<Slot>,
     next_news: Now,
@@ -91,6 +93,7 @@ impl PostOffice {
             posted_edition: 0,
             askers: BTreeMap::new(),
             turned_away: BTreeSet::new(),
+            early: BTreeMap::new(),
             news: BTreeSet::new(),
             next_news: Now::ZERO,
             news_paid_at: Now::ZERO,
@@ -225,6 +228,11 @@ impl PostOffice {
         use Role::{Analyst, Archive, Gateway};
         let conn = peer.conn;
         match (cx.role, peer.role, post) {
+            (Archive, Gateway, Post::Described(_))
+                if !self.exchange.has_caught_up(cx) && self.bag.orders_to(peer.id).next().is_some() =>
+            {
+                send(cx, conn, Post::WantDescription)
+            }
             (Archive, Gateway, Post::Described(hash)) => {
                 self.counter.on_described(cx, &self.bag, &self.files, peer, hash)
             }
@@ -277,6 +285,10 @@ impl PostOffice {
         let Some(mail) = Mail::parse(bytes) else { return Ok(()) };
         let slot = Slot::of(&mail);
         let is_customers = sender.role == Role::Gateway && slot == Slot::Description(sender.id);
+        if is_customers && !self.exchange.has_caught_up(cx) {
+            self.early.insert(sender.conn, mail);
+            return Ok(());
+        }
         let is_reminder =
             |ours: &&Mail| is_customers && ours.is_reminder_for(&mail, |id| cx.roster.is_admin(id));
         if let Some(reminder) = self.bag.get(slot).filter(is_reminder) {
@@ -322,6 +334,7 @@ impl PostOffice {
 
     pub fn on_closed(&mut self, conn: ConnId) {
         self.askers.remove(&conn);
+        self.early.remove(&conn);
         self.turned_away.remove(&conn);
         self.exchange.on_closed(conn);
         self.posting.on_closed(conn);
@@ -377,13 +390,26 @@ impl PostOffice {
 
     /// Does whatever has become due.
     pub fn advance(&mut self, cx: &mut Cx) {
-        self.pass_on_news(cx);
         self.exchange.advance(cx, &mut self.bag);
+        self.answer_the_early(cx);
+        self.pass_on_news(cx);
         self.posting.advance(cx, &self.bag);
         self.files.want(self.bag.attachments());
         self.files.advance(cx, self.may_fetch(cx));
         self.offer_files(cx);
         self.save(cx);
+    }
+
+    fn answer_the_early(&mut self, cx: &mut Cx) {
+        while self.exchange.has_caught_up(cx)
+            && let Some((conn, description)) = self.early.pop_first()
+        {
+            if let Some(Err(refusal)) =
+                cx.conns.peer(conn).map(|it| self.on_mail(cx, it, description.bytes().clone()))
+            {
+                cx.refuse(conn, refusal);
+            }
+        }
     }
 
     /// Files must not take the last of a disk. Their room is not counted in an archive's share, which may be full.

@@ -208,6 +208,10 @@ impl Recipient {
         Some(session.conn)
     }
 
+    pub fn dial_again(&mut self, now: Now) {
+        self.dial_at = Some(now);
+    }
+
     pub fn on_session_ended(&mut self, cx: &Cx, conn: ConnId) {
         if self.needs_link(cx) || self.dial_at.is_some() {
             self.dial_at = Some(cx.now + self.pause);

@@ -69,7 +69,19 @@ struct Machine {
 }
 
 impl Machine {
+    /// One that has caught up.
     fn new(name: &str, mail: &[Mail]) -> Self {
+        let mut machine = Self::just_started(name, mail);
+        ARCHIVES[3..].iter().for_each(|other| machine.find_alike(other));
+        machine
+    }
+
+    fn find_alike(&mut self, other: &str) {
+        let (other, digest) = (self.kit.peer(other), self.office.bag().clone().digest());
+        self.hear(other, Post::BagDigest(digest));
+    }
+
+    fn just_started(name: &str, mail: &[Mail]) -> Self {
         let mut kit = Kit::new(name);
         let mut office = PostOffice::open(&mut kit.cx());
         office.take_carried(&mut kit.cx(), mail);
@@ -165,7 +177,7 @@ fn no_archive_or_gateway_forges_mail_and_a_removed_admins_is_dropped() {
     archive
         .kit
         .roster
-        .remove(&signer(ADMIN), vec![Trust { machine: id("thief"), tips: Default::default() }])
+        .remove(&signer(ADMIN), vec![Trust { machine: id("thief"), tips: Vec::new().into() }])
         .unwrap();
     archive.office.on_roster_changed(&mut archive.kit.cx());
     archive.hear(liar, mail_of([&thiefs]));
@@ -288,4 +300,18 @@ fn a_stolen_gateway_that_describes_itself_without_end_does_not_fill_its_archives
     archive.office.on_greeted(&mut archive.kit.cx(), other);
     (0..2_000).for_each(|serial| _ = archive.hear(thief, mail_of([&description(serial, docket([]))])));
     assert!((100..1_000).contains(&posts(&mut archive.kit, other.conn).len()));
+}
+
+#[test]
+fn an_archive_that_may_have_an_old_disk_hands_over_no_order_until_it_has_caught_up() {
+    let (old_card, later) = (description(1, docket([])), description(2, docket([(1, Outcome::Delivered)])));
+    let mut archive = Machine::just_started(ARCHIVES[0], &[old_card.clone(), order(1)]);
+    let (gateway, honest) = (archive.kit.peer(WEIR), archive.kit.peer(ARCHIVES[2]));
+    archive.find_alike(ARCHIVES[1]);
+    assert!(archive.hear(gateway, Post::Described(old_card.short_hash())).is_empty());
+    assert!(archive.hear(gateway, mail_of([&old_card])).is_empty());
+    archive.hear(honest, mail_of([&later]));
+    archive.find_alike(ARCHIVES[2]);
+    let answer = posts(&mut archive.kit, gateway.conn);
+    assert!(matches!(&answer[..], [Post::Mail(mail), Post::Noted(_)] if mail[..] == [later.bytes().clone()]));
 }
