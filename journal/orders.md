@@ -74,3 +74,8 @@ A gateway's own patterns are files' names, so its description only counts them. 
 - An archive handed out orders as soon as it had started. One that was put back could then give an old card a file again, though neither lied. It now first has the mail of two others, as it does their rosters.
 - A gateway hangs up when its budget runs out, and dialled again only if an upload had been cut. So the order that would raise the budget could wait for an hour. It now dials once more.
 - A report gave the spending as of up to 20 s before, so the visit that followed a quick upload told none of it. The engine is now told at every 250 kB.
+
+## What was measured
+
+In `one_command_sets_ten_thousand_gateways_for_under_two_kilobytes_each_and_others_pay_nothing`, an order of two settings cost a connected gateway 755 bytes of TCP payload, both ways and with its answer.
+A gateway that it did not name paid 0. That mesh has 10,001 gateways and four archives, but only two of its gateways are processes.

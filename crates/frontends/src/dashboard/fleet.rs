@@ -30,7 +30,7 @@ pub fn summary(overview: &Overview) -> Markup {
         h2 { "The fleet" nav { a href="?fleet" { "Versions, cards and settings" } } }
         div.tags {
             @for (program, machines) in programs.iter().take(PROGRAMS_SHOWN) {
-                span.tag.unknown { (program) ": " (count(*machines, "machine")) }
+                span.tag.wraps.unknown { (program) ": " (count(*machines, "machine")) }
             }
             @for (state, orders) in states { span.tag .(tone(state)) { (count(orders, "order")) " " (state.word()) } }
         }
@@ -139,8 +139,8 @@ fn settings_in_brief(facts: &MachineFacts) -> Markup {
         @for (name, setting) in settings(facts) {
             @match (setting.without_names(name).as_deref(), &setting.order) {
                 (None, _) | (Some("none"), None) => {},
-                (Some(value), None) => { span.tag.unknown { (name) " " (value) } " " },
-                (Some(value), Some(_)) => { span.tag.flow { (name) " " (value) ", by order" } " " },
+                (Some(value), None) => { span.tag.wraps.unknown { (name) " " (value) } " " },
+                (Some(value), Some(_)) => { span.tag.wraps.flow { (name) " " (value) ", by order" } " " },
             }
         }
         @if facts.settings.values().any(|it| it.value.is_none()) { span.tag.flow { "under orders" } " " }
