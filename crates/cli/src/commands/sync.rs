@@ -31,6 +31,10 @@ pub struct Synced {
     pub status: Status,
     /// Whether every certain read has all that was saved.
     pub is_announced: bool,
+    /// The positions among which every archive has lost something of this gateway's.
+    pub gone: Vec<std::ops::Range<u64>>,
+    /// How many of the files that this sync sent are deltas that may rest on that.
+    orphans: u64,
 }
 
 /// Fails with the exit code 3 for what is replicated, and not known to be announced.
@@ -51,7 +55,7 @@ impl Args {
         }
         let spinner = output::spinner("Syncing");
         let began = Instant::now();
-        let Synced { status, is_announced } = client.giving_way(&context.folder, |client| {
+        let Synced { status, is_announced, orphans, .. } = client.giving_way(&context.folder, |client| {
             let spent = Duration::from_secs(began.elapsed().as_secs());
             Self { timeout: self.timeout.map(|timeout| timeout.saturating_sub(spent)), ..self }.wait(client)
         })?;
@@ -68,6 +72,12 @@ impl Args {
             !status.has_alert(Fault::SavedLost),
             "an object may have rotted on this disk before it was sent, and the rest are replicated: check the disk, \
              and then run `blindmesh write-off`"
+        );
+        ensure!(
+            orphans == 0,
+            "{} went as changes to what every archive may have lost, and the rest are replicated: a watched file is \
+             now sent whole without you, and any other once you put it again",
+            count(orphans, "file")
         );
         expect_announced(is_announced)
     }
@@ -114,6 +124,7 @@ impl Call for Args {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let timeout = self.timeout.unwrap_or(Duration::MAX);
+        let memos = node.saver().ok().and_then(|saver| saver.memos()).map(|it| (it, node.outbox_marks()));
         let sync = async {
             if self.follows_write.is_some() && node.role() == Role::Analyst {
                 // A laptop's write is safe before the laptop has caught up, for which it gives frozen archives a while.
@@ -143,6 +154,10 @@ impl Call for Args {
             Ok(synced?)
         };
         let (status, is_announced) = tokio::try_join!(syncing, announcing)?;
-        caller.output.message(&Synced { status, is_announced }).await
+        let (gone, orphans) = match memos {
+            Some((memos, before)) => (memos.gone(), memos.orphans_since(before).await),
+            None => Default::default(),
+        };
+        caller.output.message(&Synced { status, is_announced, gone, orphans }).await
     }
 }

@@ -9,7 +9,7 @@ use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use blindmesh_lab::harness::{Fleet, Node, files_under, noise_bytes, wait_until};
+use blindmesh_lab::harness::{Fleet, Node, Role, files_under, noise_bytes, wait_until};
 
 type Result<T = ()> = anyhow::Result<T>;
 
@@ -60,6 +60,16 @@ impl Site {
         Ok(self.gateway().get_raw(id)?.len())
     }
 
+    /// The folder in which `recover read` has put all that one archive has.
+    fn rescue(&self) -> Result<PathBuf> {
+        let (phrase, out) = (self.fleet.root().join("phrase"), self.fleet.root().join("out"));
+        fs::write(&phrase, self.fleet.recovery_phrase())?;
+        let mut rescue = self.analyst().plain_command(["recover", "read", "--from"]);
+        rescue.arg(self.fleet["archive-0"].dir()).arg("-o").arg(&out).arg("--phrase-file").arg(phrase);
+        self.analyst().output(rescue)?;
+        Ok(out)
+    }
+
     fn memos(&self) -> Vec<PathBuf> {
         files_under(&self.gateway().data_dir().join("memos"))
     }
@@ -91,6 +101,28 @@ impl Site {
         file.write_all_at(&(end + len as u64).to_be_bytes(), 0)?;
         file.write_all_at(&noise_bytes(end, len), end.max(8))?;
         Ok(fs::read(self.folder.join(name))?)
+    }
+
+    /// Spoils every copy of every large object that is replicated, and waits until each archive knows that none is left.
+    fn lose_large_objects(&self) -> Result {
+        self.fleet.converge()?;
+        let archives = Vec::from_iter(self.fleet.of(Role::Archive).map(|it| &**it));
+        self.gateway().stop();
+        for node in archives.iter().copied().chain([self.gateway()]) {
+            for path in files_under(&node.data_dir().join("large")) {
+                fs::File::options().write(true).open(path)?.write_all_at(b"rotten", 100_000)?;
+            }
+        }
+        for archive in &archives {
+            archive.command(["verify"]).output()?;
+        }
+        for archive in archives {
+            wait_until("an archive to know of the loss", || {
+                let status = archive.output(archive.plain_command(["status"]))?;
+                Ok(String::from_utf8_lossy(&status).contains("are on none"))
+            })?;
+        }
+        Ok(())
     }
 
     /// Spoils every large object that waits to be sent. Says whether there was any.

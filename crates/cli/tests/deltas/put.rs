@@ -33,12 +33,7 @@ fn a_long_run_of_changes_is_cheap_and_reads_in_every_way() -> Result {
     assert!(analyst.get(id)? == then);
     assert!(site.ask(&["get", "gateway-0/a.db", "--version", &id.to_string()])? == then);
 
-    let (phrase, out) = (site.fleet.root().join("phrase"), site.fleet.root().join("out"));
-    fs::write(&phrase, site.fleet.recovery_phrase())?;
-    let mut rescue = analyst.plain_command(["recover", "read", "--from"]);
-    rescue.arg(site.fleet["archive-0"].dir()).arg("-o").arg(&out).arg("--phrase-file").arg(phrase);
-    analyst.output(rescue)?;
-    assert!(fs::read(out.join("gateway-0/a.db"))? == file);
+    assert!(fs::read(site.rescue()?.join("gateway-0/a.db"))? == file);
     Ok(())
 }
 
@@ -72,30 +67,32 @@ fn files_that_share_only_a_header_do_not_rest_on_each_other() -> Result {
 }
 
 #[test]
-fn a_retraction_hides_what_rests_on_it_and_says_so_and_the_next_version_goes_whole() -> Result {
+fn a_retraction_hides_no_correction_or_copy_that_rests_on_what_it_names() -> Result {
     let site = Site::new()?;
     let (gateway, analyst) = (site.gateway(), site.analyst());
     let first = noise_bytes(0, 50_000);
     let second = with_insertion(&first, 10);
     let third = with_insertion(&second, 20);
-    let ids =
-        [&first, &second, &third].map(|file| gateway.put_replicated("a.db", file).unwrap().id.to_string());
-    site.ask(&["retract", &ids[1]])?;
-
-    let Err(Error::Failed { stderr, .. }) = analyst.get("gateway-0/a.db") else {
-        panic!("an old version, in silence")
-    };
-    assert!(stderr.contains(&format!("retract --undo {}", ids[2])), "{stderr}");
-    assert!(analyst.get_stale("gateway-0/a.db")? == first);
-    assert!(analyst.get_with_warnings(&ids[2])?.1.contains("retracted"));
-    site.ask(&["retract", "--undo", &ids[2]])?;
-    assert!(analyst.get_with_warnings("gateway-0/a.db")? == (third.clone(), String::new()));
-
-    site.ask(&["retract", &ids[2]])?;
+    gateway.put_replicated("a.db", &first)?;
+    let mistake = gateway.put_replicated("a.db", &second)?.id.to_string();
+    let copy = gateway.put_replicated("copy.db", &second)?.id;
+    gateway.stop();
+    site.ask(&["retract", "gateway-0/a.db"])?;
     assert!(analyst.get("gateway-0/a.db")? == first);
-    gateway.sync()?;
-    assert!(site.cost_of(gateway.put_replicated("a.db", &third)?.id)? > third.len());
-    assert!(analyst.get("gateway-0/a.db")? == third);
+
+    let correction = gateway.put_replicated("a.db", &third)?.id;
+    assert!(site.cost_of(copy)? + site.cost_of(correction)? < CHANGE_BYTES);
+    let rescued = site.rescue()?;
+    for (name, id, bytes) in [("gateway-0/a.db", correction, third), ("gateway-0/copy.db", copy, second)] {
+        assert!(fs::read(rescued.join(name))? == bytes);
+        let in_silence = (bytes, String::new());
+        assert!(analyst.get_with_warnings(name)? == in_silence);
+        assert!(analyst.get_with_warnings(id.to_string())? == in_silence);
+    }
+    assert!(analyst.get_with_warnings(mistake)?.1.contains("retracted"));
+
+    site.ask(&["retract", "gateway-0/a.db"])?;
+    assert!(analyst.get("gateway-0/a.db")? == first);
     Ok(())
 }
 
@@ -183,5 +180,37 @@ fn a_delta_whose_base_is_lost_is_no_rival_of_the_version_before() -> Result {
         panic!("it read in silence")
     };
     assert!(stderr.contains("has a later version") && !stderr.contains("conflicting"), "{stderr}");
+    Ok(())
+}
+
+#[test]
+fn a_delta_whose_base_every_archive_has_lost_is_not_confirmed_and_the_next_version_goes_whole() -> Result {
+    let site = Site::new()?;
+    let (gateway, one, other) = (site.gateway(), noise_bytes(0, 300_000), noise_bytes(1, 300_000));
+    gateway.put_replicated("a.db", &one)?;
+    site.lose_large_objects()?;
+    let changed = with_insertion(&one, 10);
+    let Err(Error::Failed { stderr, .. }) = gateway.put_replicated("a.db", &changed) else {
+        panic!("it was confirmed, and cannot be read")
+    };
+    assert!(stderr.contains("every archive may have lost"), "{stderr}");
+    gateway.put_replicated("a.db", &changed)?;
+    assert!(site.analyst().get("gateway-0/a.db")? == changed);
+
+    gateway.put_replicated("b.db", &other)?;
+    assert!(site.cost_of(gateway.put_replicated("b.db", &with_insertion(&other, 10))?.id)? < CHANGE_BYTES);
+    Ok(())
+}
+
+#[test]
+fn a_sync_fails_once_if_it_has_sent_a_delta_whose_base_every_archive_has_lost() -> Result {
+    let site = Site::new()?;
+    let (gateway, file) = (site.gateway(), noise_bytes(0, 300_000));
+    gateway.put_replicated("a.db", &file)?;
+    site.lose_large_objects()?;
+    gateway.put("a.db", &with_insertion(&file, 10))?;
+    let Err(Error::Failed { stderr, .. }) = gateway.sync() else { panic!("it was confirmed, and cannot be read") };
+    assert!(stderr.contains("every archive may have lost"), "{stderr}");
+    gateway.sync()?;
     Ok(())
 }

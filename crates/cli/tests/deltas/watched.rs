@@ -29,7 +29,7 @@ fn a_reading_costs_little_and_the_memo_goes_with_the_file() -> Result {
 }
 
 #[test]
-fn a_live_file_is_sent_whole_when_an_old_version_is_retracted_and_not_when_its_latest_is() -> Result {
+fn a_live_file_still_reads_when_an_old_version_is_retracted_and_no_retraction_has_it_sent_again() -> Result {
     let site = Site::new()?;
     site.wait_to_read("a.nc", &site.record("a.nc", 300_000)?)?;
     let first = site.versions("a.nc")?.remove(0);
@@ -37,10 +37,8 @@ fn a_live_file_is_sent_whole_when_an_old_version_is_retracted_and_not_when_its_l
     site.wait_to_read("a.nc", &second)?;
     site.gateway().stop();
     site.ask(&["retract", &first])?;
-    assert!(site.analyst().get("gateway-0/a.nc").is_err());
+    assert!(site.analyst().get_with_warnings("gateway-0/a.nc")? == (second, String::new()));
     site.gateway().start()?;
-    site.wait_to_read("a.nc", &second)?;
-    assert_eq!(site.analyst().get_with_warnings("gateway-0/a.nc")?.1, "");
 
     site.wait_to_read("a.nc", &site.record("a.nc", 20)?)?;
     site.ask(&["retract", "gateway-0/a.nc"])?;
@@ -121,4 +119,18 @@ fn a_file_is_saved_again_before_it_is_deleted_if_its_base_has_rotted_and_its_mem
     site.analyst().sync()?;
     assert!(site.ask(&["get", "--stale", "gateway-0/b.bin"])? == file);
     Ok(())
+}
+
+#[test]
+fn a_file_whose_base_every_archive_has_lost_is_sent_whole_though_it_never_changes_again() -> Result {
+    let site = Site::new()?;
+    site.wait_to_read("a.nc", &site.record("a.nc", 300_000)?)?;
+    let file = site.record("a.nc", 20)?;
+    site.wait_to_read("a.nc", &file)?;
+    let orphan = site.versions("a.nc")?.remove(0);
+    site.lose_large_objects()?;
+    site.gateway().start()?;
+    wait_until("it to be saved again", || Ok(site.versions("a.nc").is_ok_and(|ids| ids[0] != orphan)))?;
+    site.analyst().stop();
+    site.wait_to_read("a.nc", &file)
 }

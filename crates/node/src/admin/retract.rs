@@ -68,7 +68,7 @@ impl Admin {
     /// Undoes retractions: of an id, or of every version of a name. Those that have lapsed count too.
     pub async fn restore(&self, targets: &[String]) -> Result<Vec<ObjectId>> {
         let roster = self.authority.roster()?;
-        let (mut objects, mut named, mut spared) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut objects, mut named) = (Vec::new(), Vec::new());
         for target in targets {
             let mut found = match target.parse() {
                 Ok(id) => vec![id],
@@ -81,26 +81,12 @@ impl Admin {
                 named.len() > before
             });
             if found.is_empty() {
-                let delta = self.hidden_by_its_base(target).await;
-                let delta = delta.ok_or_else(|| AdminError::NotRetracted(target.clone()))?;
-                spared.push(delta.as_spared());
-                objects.push(delta);
+                return Err(AdminError::NotRetracted(target.clone()).into());
             }
             objects.append(&mut found);
         }
-        self.sign(roster, |roster, signer| {
-            roster.restore(signer, &named)?;
-            roster.retract_at(signer, &placeless(&spared))
-        })
-        .await?;
+        self.sign(roster, |roster, signer| roster.restore(signer, &named)).await?;
         Ok(objects)
-    }
-
-    /// The id that this is, if that is not retracted itself and yet reads as retracted.
-    async fn hidden_by_its_base(&self, target: &str) -> Option<ObjectId> {
-        let (id, reader, mut doubts) = (target.parse().ok()?, self.reader.get().ok()?, Doubts::default());
-        reader.demanding(Demand::AtHand).open(&Target::Id(id)).await.ok()?.tell(&mut doubts);
-        doubts.iter().any(|doubt| matches!(doubt, Doubt::Flaw(_, Flaw::Retracted))).then_some(id)
     }
 
     /// Ends the warnings that name these versions or joins, or with `undo` brings them back. Nothing is hidden.

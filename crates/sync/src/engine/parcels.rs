@@ -144,7 +144,9 @@ impl Engine {
             let summary = self.follower.summary_for_visitors(cx!(self));
             let over_allowance = self.follower.over_allowance(cx!(self));
             let needs_mending_by = |cx: &mut Cx, visitor| self.follower.needs_mending_by(cx, visitor);
-            self.side.with_holder(|it| it.welcome(cx!(self), summary, &over_allowance, needs_mending_by));
+            let book = &self.roll_calls.knowledge.book;
+            let gone_of = |cx: &Cx, visitor| self.follower.gone_of(cx, visitor, book.positions(visitor));
+            self.side.with_holder(|it| it.welcome(cx!(self), summary, &over_allowance, needs_mending_by, gone_of));
         }
     }
 }

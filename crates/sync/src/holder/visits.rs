@@ -183,6 +183,7 @@ impl Holder {
         summary: Summary,
         over_allowance: &[MachineId],
         needs_mending_by: impl Fn(&mut Cx, MachineId) -> bool,
+        gone_of: impl Fn(&Cx, MachineId) -> Vec<std::ops::Range<u64>>,
     ) {
         self.visits.next_welcome =
             cx.now + WELCOME_PER_MACHINE * saturating_u32(cx.roster.machines().count());
@@ -190,7 +191,9 @@ impl Holder {
             let Some(visitor) = cx.conns.get(conn).map(|open| open.peer) else { continue };
             let has_room = cx.has_room() && !over_allowance.contains(&visitor);
             let needs_mending = (has_room && needs_mending_by(cx, visitor)).then_some(true);
-            let welcome = Message::Welcome { summary, has_room, needs_mending };
+            // What the visitor can send again is not lost yet.
+            let gone = needs_mending.is_none().then(|| gone_of(cx, visitor)).filter(|gone| !gone.is_empty());
+            let welcome = Message::Welcome { summary, has_room, needs_mending, gone };
             (0..visits).for_each(|_| cx.send(conn, &welcome));
         }
     }

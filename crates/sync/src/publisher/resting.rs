@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use blindmesh_seal::{BatchRef, Draft, MachineId, ObjectId, Priority};
 
+use super::Publisher;
 use super::outbox::ShiftedOutbox;
 use crate::Event;
 use crate::cx::Cx;
@@ -70,5 +71,17 @@ impl RestingDeltas {
         let ends =
             self.0.iter().map(|it| it.awaits.end).filter(|&end| Priority::at(end) == outbox.priority());
         ends.filter(|&end| end > outbox.to_outbox(front)).count() as u64
+    }
+}
+
+impl Publisher {
+    /// A welcome says that no archive has some of the objects in these stretches of our logs.
+    pub fn on_gone(&self, gone: Vec<Range<u64>>) {
+        for log in self.flights.logs() {
+            let outbox = self.flights.outbox(log);
+            if let Some(gone) = gone.iter().find(|it| Priority::at(it.start) == log) {
+                outbox.unshifted().note_gone(outbox.to_outbox(gone.start)..outbox.to_outbox(gone.end));
+            }
+        }
     }
 }

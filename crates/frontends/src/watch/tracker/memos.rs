@@ -9,7 +9,7 @@ use crate::watch::cursors::resting::key_of;
 use crate::watch::cursors::{Cursor, NameHash, Origin};
 
 impl Tracker {
-    /// Forgets the memos of the files that have gone. Any file that a retraction of an earlier version hides is saved again.
+    /// Forgets the memos of the files that have gone. Any file that rests on what the archives have lost is saved again.
     pub(in crate::watch) fn tend(&mut self, memos: &Memos) {
         let cursors = &mut self.cursors;
         let present = cursors.iter().filter(|(_, cursor)| !cursor.is_gone);
@@ -24,7 +24,7 @@ impl Tracker {
             };
             !is_here
         });
-        for number in memos.undermined_files() {
+        for number in memos.take_orphaned_files() {
             cursors.resting.key_of(number).and_then(|key| cursors.wake(key));
             cursors.update(number, Cursor::save_again);
         }

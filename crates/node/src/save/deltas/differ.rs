@@ -70,6 +70,8 @@ pub(in crate::save) struct Resting {
     pub awaits: Option<u64>,
     /// As much of it as may only be sent again, and is no change.
     pub repeated_bytes: u64,
+    /// The positions of its whole chain.
+    pub bases: Vec<u64>,
 }
 
 impl Differ {
@@ -152,8 +154,9 @@ impl Differ {
     }
 
     pub fn resting(&self) -> Resting {
-        let awaits = self.chain.iter().map(|it| it.base.position).find(|&it| !self.memos.is_released(it));
-        Resting { awaits, repeated_bytes: self.passed_over_bytes }
+        let bases = Vec::from_iter(self.chain.iter().map(|it| it.base.position));
+        let awaits = bases.iter().copied().find(|&it| !self.memos.is_released(it));
+        Resting { awaits, repeated_bytes: self.passed_over_bytes, bases }
     }
 
     /// The memo of the object that has [`end`](Self::end)ed, unless no window could lock it.

@@ -1,5 +1,7 @@
 //! What a gateway remembers of one object, so that the next can rest on it.
 
+use std::ops::Range;
+
 use blindmesh_pack::delta::{Map, Sketch};
 use blindmesh_seal::{Base, Entropy, OsEntropy, Priority, leaving_no_plaintext};
 use minicbor::{Decode, Encode};
@@ -98,6 +100,16 @@ pub struct Secrets {
 impl Memo {
     pub fn latest(&self) -> &Base {
         &self.chain.last().expect("a chain ends with the object itself").base
+    }
+
+    /// Whether its object, or any that it rests on, is at one of these positions.
+    pub fn has_any_among(&self, positions: &[Range<u64>]) -> bool {
+        self.chain.iter().any(|it| positions.iter().any(|positions| positions.contains(&it.base.position)))
+    }
+
+    /// Whether its object is a delta whose chain the archives may have lost some of. Nothing opens such a memo.
+    pub fn is_orphan(&self) -> bool {
+        self.locks.is_empty()
     }
 
     /// How many bytes of its object lie in this stretch of a file of the same name.

@@ -1,9 +1,9 @@
 //! The memos that a gateway has, and the one place that says whether a delta may still rest on one.
 
-use std::sync::{Arc, OnceLock, Weak};
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
-use blindmesh_roster::Roster;
-use blindmesh_seal::{MachineId, ObjectId};
+use blindmesh_seal::MachineId;
 use blindmesh_store::{Outbox, Outboxes};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -11,6 +11,7 @@ use tokio::sync::{Notify, Semaphore};
 use super::locks::{Key, Window};
 use super::memo::{Losses, Memo, Prospect, Subject};
 use super::shelf::Shelf;
+use crate::OutboxMarks;
 use crate::context::Context;
 use crate::roster_copy::RosterCopy;
 use crate::threads::blocking;
@@ -47,8 +48,6 @@ struct Entry {
     bytes: u64,
     /// The encrypted part, unless it is on the shelf.
     unwritten: Option<Vec<u8>>,
-    /// The roster by which [`Memos::undermined_files`] last judged it.
-    judged_by: Weak<Roster>,
 }
 
 /// The memo of an object that is not saved yet, and so has no position.
@@ -117,23 +116,21 @@ impl Memos {
         }
     }
 
+    /// See [`Outbox::gone`].
+    pub fn gone(&self) -> Vec<Range<u64>> {
+        self.outboxes.iter().filter_map(|outbox| outbox.gone()).collect()
+    }
+
     /// Whether an object may be saved as a delta of this memo's.
     pub(super) fn may_rest_on(&self, memo: &Memo, subject: &Subject) -> bool {
-        let roster = self.roster.get();
         // What is set aside is behind the cursor, and yet not replicated.
         let has_strays = self.outboxes.total(|outbox| outbox.aside().strays) > 0;
-        let may_be_lost = memo.losses != self.losses() || has_strays;
-        let is_hidden =
-            roster.is_base_retracted(self.me, memo.latest()) || self.retracted_base(memo, &roster).is_some();
+        let may_be_lost = memo.losses != self.losses() || has_strays || memo.has_any_among(&self.gone());
         let may_be_an_old_card = self.outboxes.normal().with_trail(|trail| trail.has_news());
         // It would have to follow its base into another log than the settings give it.
         let would_change_logs =
             memo.subject.priority != subject.priority && !self.is_released(memo.latest().position);
-        !(may_be_lost || is_hidden || may_be_an_old_card || would_change_logs)
-    }
-
-    fn retracted_base(&self, memo: &Memo, roster: &Roster) -> Option<ObjectId> {
-        roster.retracted_base(memo.latest().id, self.me, memo.chain.iter().rev().skip(1).map(|it| &it.base))
+        !(memo.is_orphan() || may_be_lost || may_be_an_old_card || would_change_logs)
     }
 
     /// The memos of this name, and those that any of these windows fits, the newest first. It waits for any of those that
@@ -175,7 +172,7 @@ impl Memos {
 
     fn entries(&self) -> &Mutex<Vec<Entry>> {
         let entry =
-            |(memo, bytes)| Entry { memo: Arc::new(memo), bytes, unwritten: None, judged_by: Weak::new() };
+            |(memo, bytes)| Entry { memo: Arc::new(memo), bytes, unwritten: None };
         self.entries.get_or_init(|| Mutex::new(self.shelf.load().into_iter().map(entry).collect()))
     }
 }
@@ -209,24 +206,55 @@ impl Memos {
         });
     }
 
-    /// The keys of the files that are hidden only because an earlier object is retracted. Each is given once for a roster.
-    pub fn undermined_files(&self) -> Vec<u64> {
-        let (roster, mut files) = (self.roster.get(), Vec::new());
-        for Entry { memo, judged_by, .. } in self.entries().lock().iter_mut() {
-            let is_judged = std::mem::replace(judged_by, Arc::downgrade(&roster)).ptr_eq(judged_by);
-            if !is_judged
-                && !roster.is_base_retracted(self.me, memo.latest())
-                && self.retracted_base(memo, &roster).is_some()
-            {
-                files.extend(memo.latest().file);
+    /// The keys of the watched files whose latest part is an [orphan](Memo::is_orphan). Each is given once.
+    pub fn take_orphaned_files(&self) -> Vec<u64> {
+        self.note_orphans();
+        let mut files = Vec::new();
+        self.retain(|Entry { memo, .. }| {
+            let file = memo.latest().file.filter(|_| memo.is_orphan());
+            files.extend(file);
+            file.is_none()
+        });
+        files
+    }
+
+    /// How many of the objects that were unsent at these marks are orphans, and are still their files' latest.
+    pub async fn orphans_since(self: &Arc<Self>, marks: OutboxMarks) -> u64 {
+        if self.gone().is_empty() {
+            return 0;
+        }
+        let memos = self.clone();
+        blocking(move || memos.note_orphans()).await;
+        let was_unsent = |memo: &Memo| !marks.is_released_through(memo.latest().position + 1);
+        self.entries().lock().iter().filter(|it| it.memo.is_orphan() && was_unsent(&it.memo)).count() as u64
+    }
+
+    /// Writes down what is [`gone`](Self::gone), since the next process may save before it meets an archive.
+    ///
+    /// An object that went whole is only forgotten. So an archive that lies costs no more radio than if there were no deltas.
+    fn note_orphans(&self) {
+        let (gone, mut orphans) = (self.gone(), Vec::new());
+        if gone.is_empty() {
+            return;
+        }
+        self.add_those_let_go();
+        self.retain(|Entry { memo, .. }| memo.chain.len() > 1 || !memo.has_any_among(&gone));
+        for entry in self.entries().lock().iter_mut() {
+            if !entry.memo.is_orphan() && entry.memo.has_any_among(&gone) {
+                let memo = Arc::new(Memo { locks: Vec::new(), ..Memo::clone(&entry.memo) });
+                orphans.push(memo.clone());
+                *entry = Entry { memo, bytes: 0, unwritten: None };
             }
         }
-        files
+        for memo in orphans {
+            self.shelf.write(&memo, &[]);
+        }
     }
 
     /// Writes the memos that are only in memory.
     pub(crate) fn write_all(&self) {
         let take = |entry: &mut Entry| Some((entry.memo.clone(), entry.unwritten.take()?));
+        self.note_orphans();
         let Some(entries) = self.entries.get() else { return };
         self.add_those_let_go();
         let unwritten = Vec::from_iter(entries.lock().iter_mut().filter_map(take));
@@ -253,7 +281,7 @@ impl Memos {
             return;
         }
         let unwritten = Some(sealed).filter(|_| !is_worth_a_write);
-        self.entries().lock().push(Entry { memo: Arc::new(memo), bytes, unwritten, judged_by: Weak::new() });
+        self.entries().lock().push(Entry { memo: Arc::new(memo), bytes, unwritten });
 
         let ((most, most_bytes), mut count, mut bytes) = (prospect.room(), 0, 0);
         self.retain(|entry| {

@@ -1,0 +1,34 @@
+//! What the archives once had of a producer, and none has now. A gateway is told, so that it rests no delta on that.
+
+use std::ops::Range;
+
+use blindmesh_seal::{LOSS_LOG, MachineId, Priority};
+use blindmesh_store::{Run, Shelf};
+use rangemap::RangeSet;
+
+use super::Follower;
+use crate::cx::Cx;
+
+impl Follower {
+    /// For each log that has lost any object, the stretch from the first such to the last. A dark archive's claim
+    /// still counts, since an outage is no loss.
+    pub fn gone_of(&self, cx: &Cx, producer: MachineId, announced: RangeSet<u64>) -> Vec<Range<u64>> {
+        let mut gone = announced;
+        gone.extend(cx.store.runs(Shelf::Listed, producer).iter().map(Run::positions));
+        gone.extend(cx.store.no_longer_held_of(producer).bands().map(|band| band.positions()));
+        gone.remove(LOSS_LOG..u64::MAX);
+        let mut kept = cx.store.runs(Shelf::Held, producer).iter().chain(self.claims.believed_runs(producer));
+        while !gone.is_empty()
+            && let Some(run) = kept.next()
+        {
+            gone.remove(run.positions());
+        }
+        let has_heard_all = || self.claims.iter().all(|(_, it)| it.is_live || it.is_dark(cx.now));
+        if gone.is_empty() || cx.store.is_indexing() || !has_heard_all() {
+            return Vec::new();
+        }
+        let gone = Vec::from_iter(gone);
+        let logs = gone.chunk_by(|one, next| Priority::at(one.start) == Priority::at(next.start));
+        logs.map(|log| log[0].start..log[log.len() - 1].end).collect()
+    }
+}
