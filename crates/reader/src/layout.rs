@@ -1,6 +1,7 @@
 //! One version of a name, as the catalog has it: which bytes of which objects, and in what order.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -291,7 +292,7 @@ impl<'a> Parts<'a> {
         };
         let (mut stitcher, mut first_suspect) = (Stitcher::new(), u64::MAX);
         let (mut is_unsent, mut was_ever_cut, mut last_join) = (true, false, 0);
-        let mut settled_until = 0;
+        let (mut settled_until, mut anchors) = (0, BTreeSet::new());
         self.each_part(0..=end.end(), |row, part| {
             let offset = row.details.part.map_or(0, |part| part.offset);
             let Some(part) = part else {
@@ -314,9 +315,17 @@ impl<'a> Parts<'a> {
                 settled_until = settled_until.max(part.end());
             }
             is_unsent &= row.is_unsent();
+            anchors.extend(part.anchor());
             stitcher.add(part);
         })?;
-        let Stitched { pieces, cuts, ambiguous } = stitcher.file_up_to(&end);
+        let mut file = stitcher.file_up_to(&end);
+        // An anchor is met only after the joint that it names has been passed.
+        if !anchors.is_empty() && file.pieces.first().is_some_and(|first| first.content == Content::Gap) {
+            let mut stitcher = Stitcher::new().with_anchors(anchors);
+            self.each_part(0..=end.end(), |_, part| part.into_iter().for_each(|part| stitcher.add(part)))?;
+            file = stitcher.file_up_to(&end);
+        }
+        let Stitched { pieces, cuts, ambiguous } = file;
         let size = size_of(&pieces);
         let stat = Stat { size, fingerprint: fingerprint(stat.id, size, &cuts), ..stat };
         let cut_before_join: u64 =

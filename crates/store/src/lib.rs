@@ -54,7 +54,7 @@ pub mod scan;
 mod segment;
 mod store;
 
-pub use disk::{Disk, File, FsDisk, MemDisk, QueuedIo, Snapshot};
+pub use disk::{Disk, File, FsDisk, MemDisk, QueuedIo, Snapshot, WaryDisk};
 pub use error::{Error, Result};
 pub use index::{IndexLocation, LendThread};
 pub use large::{LargeFile, LargeWriter, VerifiedFile};

@@ -67,13 +67,7 @@ impl Logger {
 
     pub fn append(&mut self, name: &'static str, more: &[u8], record: &mut Record) -> io::Result<()> {
         let before = self.files.get(name).map_or(&[][..], |file| &file.bytes);
-        let bytes = [before, more].concat();
-        if let Some(scanned_as) =
-            self.files.get(name).and_then(|file| file.scanned_as).filter(|&it| it != name)
-        {
-            record.note_contents(scanned_as, &bytes);
-        }
-        self.rewrite(name, bytes, record)
+        self.rewrite(name, [before, more].concat(), record)
     }
 
     /// In place, so that the file keeps its inode.
@@ -99,6 +93,7 @@ impl Logger {
     pub fn rename(&mut self, from: &'static str, to: &'static str, record: &mut Record) -> io::Result<()> {
         let Some(file) = self.files.get(from).filter(|_| from != to).cloned() else { return Ok(()) };
         self.files.remove(from);
+        self.remove(to, record);
         record.note_contents(to, &file.bytes);
         self.files.insert(to, LoggedFile { changed_at: record.next_moment(), ..file });
         record.tell(format_args!("{from} is renamed to {to}"));
@@ -107,17 +102,24 @@ impl Logger {
 
     pub fn delete(&mut self, name: &'static str, record: &mut Record) -> io::Result<()> {
         record.tell(format_args!("{name} is deleted"));
-        self.files.remove(name).map_or(Ok(()), |_| fs::remove_file(self.folder.join(name)))
+        self.remove(name, record).map_or(Ok(()), |_| fs::remove_file(self.folder.join(name)))
     }
 
     /// As logrotate does with `olddir`.
     pub fn move_out(&mut self, name: &'static str, record: &mut Record) -> io::Result<()> {
         record.tell(format_args!("{name} is moved out of the folder"));
-        self.files.remove(name);
+        self.remove(name, record);
         fs::rename(
             self.folder.join(name),
             self.folder.with_file_name(format!("old-{}", record.next_moment())),
         )
+    }
+
+    /// Only a file that leaves the folder may have its last rows saved under a name that it no longer had.
+    fn remove(&mut self, name: &str, record: &mut Record) -> Option<LoggedFile> {
+        let file = self.files.remove(name)?;
+        file.scanned_as.inspect(|scanned_as| record.note_contents(scanned_as, &file.bytes));
+        Some(file)
     }
 
     /// A scan finds the files, and the one before had found them as in `seen`.

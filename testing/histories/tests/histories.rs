@@ -47,6 +47,16 @@ fn an_old_copy_that_a_card_brings_back_is_compared_with_its_later_self() {
 }
 
 #[test]
+fn an_old_copy_is_found_under_the_name_that_its_file_had_before_it_was_moved_unseen() {
+    assert_each_row_once(&[4647]);
+}
+
+#[test]
+fn a_file_whose_first_part_an_old_card_signs_again_is_not_listed_aside_as_well() {
+    assert_each_row_once(&[4338, 4828]);
+}
+
+#[test]
 fn a_rotated_log_is_not_overwritten_by_another_cards() {
     assert_each_row_once(&[1036]);
 }

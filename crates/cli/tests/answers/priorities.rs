@@ -245,3 +245,39 @@ fn a_log_that_is_wholly_suspect_is_not_called_unsent() -> Result<()> {
     assert_eq!(station.read("level")?, Read::plainly("1.42"));
     Ok(())
 }
+
+#[test]
+fn a_logs_start_can_be_read_while_a_bulky_part_in_its_middle_waits() -> Result<()> {
+    let (station, name) = (Station::new()?, "gateway-0/level.csv");
+    let analyst = station.analyst();
+    let read = |flags: &[&str]| analyst.output(analyst.plain_command([&["get", name], flags].concat()));
+    let mut all = String::new();
+    for (rows, held_back) in [("1\n", "-"), ("2\n", "*"), ("3\n", "-"), ("4\n", "*"), ("5\n", "*"), ("6\n", "-")] {
+        station.watch(&[&format!("--hold-back={held_back}")])?;
+        station.log("level.csv", rows)?;
+        station.sync_and_kill()?;
+        all += rows;
+    }
+    assert!(read(&[]).unwrap_err().to_string().contains("has a gap: bytes 2 to 4"));
+    assert_eq!(read(&["--stale"])?, b"1\n3\n6\n");
+    assert_eq!(read(&["--range", "0-1"])?, b"1\n");
+    carry(&station)?;
+    assert_eq!(station.read("level.csv")?, Read::plainly(&all));
+    Ok(())
+}
+
+#[test]
+fn a_file_that_is_held_back_and_then_moved_out_of_its_pattern_is_listed_only_once_it_has_come() -> Result<()> {
+    let station = Station::new()?;
+    let (gateway, copy) = (station.gateway(), station.mesh.root().join("copy"));
+    station.watch(&["--hold-back=*.new"])?;
+    station.log("level.csv", "1\n")?;
+    station.log("photo.new", &bulky(0))?;
+    let before = gateway.sync()?.objects.held;
+    fs::rename(station.logger.join("photo.new"), station.logger.join("photo.old"))?;
+    gateway.wait_for("the move", |status| status.objects.held > before)?;
+    gateway.sync()?;
+    run(station.analyst(), &["get", "-r", "gateway-0/", "-o", &copy.to_string_lossy()])?;
+    carry(&station)?;
+    station.wait_to_list(&[("level.csv", "1\n"), ("photo.old", &bulky(0))]).map(drop)
+}

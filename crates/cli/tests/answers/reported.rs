@@ -388,11 +388,40 @@ fn a_sector_that_hangs_in_a_log_that_is_set_aside_holds_up_no_later_log() -> Res
     wait_until("the later log", || {
         Ok(attempt(analyst, &["get", "--stale", "gateway-0/fourth"])?.stdout == b"4")
     })?;
+    wait_until("the rest of its own log", || {
+        Ok(attempt(analyst, &["get", "--stale", "gateway-0/third"])?.stdout == b"3")
+    })?;
     assert!(String::from_utf8_lossy(&attempt(gateway, &["write-off"])?.stderr).contains("hangs"));
     fs::remove_file(hang)?;
     wait_for_no_alert(gateway, "saved_lost")?;
     gateway.sync()?;
     assert_eq!(analyst.get("gateway-0/third")?, b"3");
+    Ok(())
+}
+
+#[test]
+fn a_sector_that_hangs_in_the_last_log_holds_up_only_the_object_that_lies_on_it() -> Result<()> {
+    let fleet = mesh()?;
+    let (gateway, analyst, hang) = (&fleet["gateway-0"], &fleet["analyst-0"], fleet.root().join("hang"));
+    let photos = [noise_bytes(0, 70_000), noise_bytes(1, 70_000)];
+    gateway.put("0.jpg", &photos[0])?;
+    gateway.put("1.jpg", &photos[1])?;
+    let mut files = blindmesh_lab::harness::files_under(&gateway.data_dir().join("outbox")).into_iter();
+    let log = files.find(|it| fs::metadata(it).is_ok_and(|it| it.len() > 140_000)).expect("both are in one");
+    preload(gateway, &HANGING_SECTOR.replace("NAME", log.file_name().unwrap().to_str().unwrap()))?;
+    gateway.set_env("HANG", hang.to_str().unwrap());
+    fs::write(&hang, "")?;
+
+    gateway.start()?;
+    gateway.put("2.jpg", &noise_bytes(2, 70_000))?;
+    for name in ["gateway-0/1.jpg", "gateway-0/2.jpg"] {
+        wait_until(name, || Ok(attempt(analyst, &["get", "--stale", name])?.stdout.len() == 70_000))?;
+    }
+    wait_for_alert(gateway, "saved_lost")?;
+    fs::remove_file(hang)?;
+    wait_for_no_alert(gateway, "saved_lost")?;
+    gateway.sync()?;
+    assert!(analyst.get("gateway-0/0.jpg")? == photos[0]);
     Ok(())
 }
 

@@ -248,14 +248,22 @@ def no_form_of_signature_outlives_its_date():
 
 
 def a_backlog_stops_no_read_and_no_listing():
+    """None is bulky, so all share a log, and the newer level waits in their midst."""
+    read_beside_a_backlog(60_000, b"newer")
+
+
+def a_bulky_backlog_stops_no_read_and_no_listing():
+    read_beside_a_backlog(100_000, os.urandom(100_000))
+
+
+def read_beside_a_backlog(photo_bytes, newer):
     analyst, level = client("analyst-0"), "gateway-0/level"
     client("gateway-0").put_object(Bucket=BUCKET, Key="level", Body=b"older")
     settle()
     os.kill(NODES["gateway-0"]["pid"], signal.SIGKILL)
     with started("gateway-0", "--proxy=socks5://127.0.0.1:1") as gateway:
-        # None is bulky, so all share a log, and the newer level waits in their midst.
         for number in range(100):
-            key, body = ("level", b"newer") if number == 50 else (f"photo-{number}", os.urandom(60_000))
+            key, body = ("level", newer) if number == 50 else (f"photo-{number}", os.urandom(photo_bytes))
             gateway.put_object(Bucket=BUCKET, Key=key, Body=body)
         gateway.put_object(Bucket=BUCKET, Key="newest", Body=b"1.42")
     with started("gateway-0", "--rate-limit=20kB"):

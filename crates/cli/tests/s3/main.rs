@@ -72,6 +72,7 @@ tests! {
     keys_with_tabs_are_listed_in_order_and_any_delimiter_cuts_the_key_itself: 0,
     no_form_of_signature_outlives_its_date: 0,
     a_backlog_stops_no_read_and_no_listing: 1,
+    a_bulky_backlog_stops_no_read_and_no_listing: 1,
     no_listing_lets_a_copy_of_a_doubtful_file_pass_for_current: 1,
     no_head_lets_a_copy_of_a_doubtful_file_pass_for_current: 1,
     a_doubtful_file_that_is_empty_is_not_read_from_its_listing: 1,

@@ -63,6 +63,7 @@ impl Cursor {
 
     /// Notes a piece that has been saved at `position`.
     pub fn note_saved(&mut self, piece: &Piece, position: u64, held: &Range<u64>) {
+        self.note_log_of(piece, blindmesh_seal::Priority::at(position));
         let &Piece { from, before, written_ns, displaces, .. } = piece;
         let name = hash_name(&piece.name);
         let displaces = Some(displaces);

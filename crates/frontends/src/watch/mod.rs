@@ -26,6 +26,7 @@ mod landmarks;
 mod losses;
 mod matching;
 mod outlet;
+mod overtaking;
 mod piece;
 mod policy;
 mod presence;
@@ -39,6 +40,7 @@ mod succession;
 mod tests;
 mod tracker;
 mod trouble;
+mod unpacking;
 mod upgrade;
 
 /// The model test's way in. The program never uses it.

@@ -3,7 +3,7 @@
 use std::io;
 
 use blindmesh_node::Meta;
-use blindmesh_seal::{Displaces, Mark, Marks, Part};
+use blindmesh_seal::{Anchor, Displaces, Mark, Marks, Part, Priority};
 
 use super::cards::Place;
 use super::cursors::{Earlier, Origin};
@@ -36,6 +36,9 @@ pub struct Piece {
     /// Once it is saved: how much of it is copied from an earlier object.
     pub(super) copied_bytes: u64,
     pub(super) displaces: Displaces,
+    pub(super) anchor: Option<Anchor>,
+    /// The log that it goes in, whatever its name and size.
+    pub(super) log: Option<Priority>,
 }
 
 /// Where a piece is read from. A scan can find more pieces than a process may have open files.
@@ -76,10 +79,10 @@ impl Piece {
         let follows_unmarked = self.earlier.is_unmarked_up_to(self.from.len, self.origin);
         let marks = Some(Marks { before: self.before, after: self.after, follows_unmarked });
         let (more_follows, displaces) = (self.more_follows, Some(self.displaces));
-        let part = Part { file: self.number, offset, marks, more_follows, displaces, ..Part::default() };
+        let part = Part { file: self.number, offset, marks, more_follows, displaces, anchor: self.anchor, takeover: None };
         // The mark stands in for the bytes that an earlier build joined it to.
         let digest = (!self.to.is_blank()).then(|| self.to.digest(key) ^ self.earlier.mark);
-        Meta { part: Some(part), written_ns: self.written_ns, digest, ..Meta::named(&self.name) }
+        Meta { part: Some(part), written_ns: self.written_ns, digest, priority: self.log, ..Meta::named(&self.name) }
     }
 
     /// Starts to read it.

@@ -135,6 +135,7 @@ impl Files<'_> {
     pub fn strangers(&self, end: &Object, is_aside: bool) -> Result<Vec<u64>> {
         let (mut found, mut spans) = (Vec::new(), self.spans_beside(end.key_of_file(), end)?);
         spans.dedup_by(|one, other| one.name == other.name);
+        spans.extend(self.spans_before_it_was_found(end, &spans)?);
         for span in &spans {
             let files = self.snapshot.next_unknowns(&span.name, span.rank, span.first, MAX_STRANGERS)?;
             let (mut recent, mut too_late) = (0, files.len());
@@ -174,6 +175,32 @@ impl Files<'_> {
             }
         }
         found.retain(|&file| Some(file) != end.key_of_file());
+        Ok(found)
+    }
+
+    /// Stand-ins for its first span, under the names that it had on earlier disks before it was moved unseen. It has kept
+    /// its time and size since, and an old copy can come back under one of those names too.
+    fn spans_before_it_was_found(&self, end: &Object, own: &[Span]) -> Result<Vec<Span>> {
+        let (station, mut found) = (station_of(&end.key.name), Vec::<Span>::new());
+        let Some(first) = own.iter().min_by_key(|it| (it.rank, it.first)) else { return Ok(found) };
+        if self.snapshot.next_rank_with_files(station, first.rank)?.is_none() {
+            return Ok(found);
+        }
+        let is_unknown = |it: &Object| it.details.part.is_some_and(|it| it.displaces == Some(Displaces::Unknown));
+        let Some(start) = self.first_in(first)?.filter(is_unknown) else { return Ok(found) };
+        let (written, mut rank) = (Written::Just(start.details.time_ns, start.details.size), Rank::LEAST);
+        while let Some(next) = self.snapshot.next_rank_with_files(station, rank)?.filter(|&it| it < first.rank) {
+            rank = next;
+            let alike = self.snapshot.files_begun(station, rank, written, MAX_HEIRS_ELSEWHERE)?;
+            // So many show only that the clock is stuck.
+            for &file in alike.iter().filter(|_| alike.len() < MAX_HEIRS_ELSEWHERE) {
+                for Span { name, .. } in self.spans_beside(Some(file), end)? {
+                    if own.iter().chain(&found).all(|it| it.name != name) {
+                        found.push(Span { name, ..*first });
+                    }
+                }
+            }
+        }
         Ok(found)
     }
 

@@ -7,6 +7,7 @@ use blindmesh_seal::{Displaces, Marks, Part, Takeover, aside_name, merged_name};
 use super::Files;
 use crate::Result;
 use crate::catalog::{Object, displacement};
+use crate::conflict::Rivals;
 use crate::layout::{Parts, joints_of};
 use crate::versions::Rank;
 
@@ -145,6 +146,9 @@ impl Files<'_> {
         let said = |it: &Object| it.details.part.map_or(Displaces::Version, displacement);
         let is_other = |it: &Object| it.file_id() != end.file_id();
         let Some(first) = self.after(end, is_other)? else { return Ok(None) };
+        if first.key.rank != end.key.rank && self.has_won_back_its_name(end)? {
+            return Ok(None);
+        }
         let word = self.word_on(end, &first)?;
         if !self.visibility.is_retracted(&first) || said(&first) == Displaces::Log {
             return Ok(Some((first, word)));
@@ -154,6 +158,24 @@ impl Files<'_> {
         let Some(next) = self.after(end, |it| is_other(it) && counts(it))? else { return Ok(None) };
         let word = if word == Displaces::Version { self.word_on(end, &next)? } else { word };
         Ok(Some((next, word)))
+    }
+
+    /// Whether its name reads as this part because it is proved later than the one that ranks highest. An old card may sign
+    /// that one again in a new era. What ranks between the two is then later than this part only by rank, and takes nothing from it.
+    fn has_won_back_its_name(&self, end: &Object) -> Result<bool> {
+        let (Self { snapshot, visibility }, mut highest) = (*self, None);
+        snapshot.versions_below(&end.key.name, Rank::GREATEST, 0, |it| {
+            highest = Some(it).filter(|it| it.key.is_named() && visibility.shows(it));
+            Ok(highest.is_none())
+        })?;
+        let Some(mut latest) = highest.filter(|it| it.key.rank > end.key.rank) else { return Ok(false) };
+        if !self.is_later(end, &latest)? {
+            return Ok(false);
+        }
+        while let Some(later) = (Rivals { latest: &latest, is_alone: false, snapshot, visibility }).proved_later()? {
+            latest = later;
+        }
+        Ok(latest.key.id == end.key.id)
     }
 
     /// What the next file under a name says of the one that ends so. It counts only if its gateway knew that one.

@@ -42,7 +42,7 @@ use crate::seeds::Seeds;
 use crate::slices::{Joiner, plannable};
 use crate::tasks::at_once;
 use crate::visibility::Visibility;
-use crate::{Answer, Doubt, Doubts, Error, Flaw, Result, Stat};
+use crate::{Answer, Doubt, Doubts, Error, Result, Stat};
 
 /// Objects that share one transaction of the catalog.
 const PAGE_OBJECTS: usize = 1 << 16;

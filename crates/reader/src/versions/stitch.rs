@@ -7,7 +7,7 @@
 //! A year's file can have half a million parts. So they pass through in order of offset, and a route remembers each
 //! full page of them only by its two ends. A read finds a page's parts again when it gets there.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::mem;
 use std::ops::Range;
 use std::rc::Rc;
@@ -41,6 +41,10 @@ impl<T> FilePart<T> {
     /// Its start and its end, unless it is of the first format.
     pub fn joints(&self) -> Option<Range<Joint>> {
         self.part.marks.map(|marks| (self.part.offset, marks.before)..(self.end(), marks.after))
+    }
+
+    pub fn anchor(&self) -> Option<Joint> {
+        self.part.anchor.map(|anchor| (anchor.offset, anchor.mark))
     }
 
     fn follows_unmarked(&self) -> bool {
@@ -112,12 +116,15 @@ struct Cost {
     parts: u64,
 }
 
-/// Parts that follow each other. Marks prove nothing across a gap, so whatever lies before one is a version of its own.
+/// Parts that follow each other. Marks prove nothing across a gap, so what lies before one is a version of its own,
+/// unless an anchor names it.
 #[derive(Clone)]
 struct Route<T> {
     cost: Cost,
     /// Where its first part starts, and whether unmarked parts come before that.
     origin: (u64, bool),
+    /// That of its first part.
+    anchor: Option<Joint>,
     file: Stitched<T>,
     /// Where the page that is being filled starts: its joint, and the index of its first piece.
     page: (Joint, usize),
@@ -127,7 +134,7 @@ impl<T> Route<T> {
     fn starting_at(joint: Joint, follows_unmarked: bool) -> Self {
         let cost = Cost { missing_bytes: if follows_unmarked { 0 } else { joint.0 }, ..Cost::default() };
         let file = Stitched { pieces: Vec::new(), cuts: Vec::new(), ambiguous: Vec::new() };
-        Self { cost, origin: (joint.0, follows_unmarked), file, page: (joint, 0) }
+        Self { cost, origin: (joint.0, follows_unmarked), anchor: None, file, page: (joint, 0) }
     }
 
     fn cost_with(&self, part: &FilePart<T>) -> Cost {
@@ -161,21 +168,29 @@ pub(crate) struct Stitcher<T> {
     /// Those that end further on. Each one's last part is added only there, by when it seldom has to be copied.
     ahead: BTreeMap<Joint, (Rc<Route<T>>, FilePart<T>)>,
     unmarked: Vec<FilePart<T>>,
+    /// The joints whose routes are kept once they are passed, and those routes.
+    anchors: BTreeSet<Joint>,
+    to_anchors: BTreeMap<Joint, Route<T>>,
     /// Whether routes start at one joint only.
-    is_anchored: bool,
+    has_one_start: bool,
     page_parts: usize,
 }
 
 impl<T: Clone> Stitcher<T> {
     pub fn new() -> Self {
-        let (here, ahead, unmarked) = Default::default();
-        Self { here, ahead, unmarked, is_anchored: false, page_parts: PAGE_PARTS }
+        let (here, ahead, unmarked, anchors, to_anchors) = Default::default();
+        Self { here, ahead, unmarked, anchors, to_anchors, has_one_start: false, page_parts: PAGE_PARTS }
     }
 
     /// Ignores every part that does not lead on from this joint.
     pub fn starting_at(joint: Joint) -> Self {
         let here = BTreeMap::from([(joint, Rc::new(Route::starting_at(joint, false)))]);
-        Self { here, is_anchored: true, ..Self::new() }
+        Self { here, has_one_start: true, ..Self::new() }
+    }
+
+    /// Lets a file have what leads up to these joints, before a gap.
+    pub fn with_anchors(self, anchors: BTreeSet<Joint>) -> Self {
+        Self { anchors, ..self }
     }
 
     pub fn without_pages(self) -> Self {
@@ -190,9 +205,9 @@ impl<T: Clone> Stitcher<T> {
             return;
         }
         let route = match self.here.get(&start) {
-            Some(route) if self.is_anchored || !part.follows_unmarked() => route.clone(),
-            None if self.is_anchored => return,
-            _ => Rc::new(Route::starting_at(start, part.follows_unmarked())),
+            Some(route) if self.has_one_start || !part.follows_unmarked() => route.clone(),
+            None if self.has_one_start => return,
+            _ => Rc::new(Route { anchor: part.anchor(), ..Route::starting_at(start, part.follows_unmarked()) }),
         };
         if self.ahead.get(&end).is_none_or(|(known, last)| route.cost_with(&part) < known.cost_with(last)) {
             self.ahead.insert(end, (route, part));
@@ -203,6 +218,11 @@ impl<T: Clone> Stitcher<T> {
         self.here.retain(|joint, _| joint.0 == offset);
         while let Some(entry) = self.ahead.first_entry().filter(|entry| entry.key().0 <= offset) {
             let (joint, (mut route, part)) = entry.remove_entry();
+            if self.anchors.contains(&joint) {
+                let mut to_anchor = Route::clone(&route);
+                to_anchor.push(part.clone(), joint, self.page_parts);
+                self.to_anchors.insert(joint, to_anchor);
+            }
             if joint.0 == offset
                 && self.here.get(&joint).is_none_or(|known| route.cost_with(&part) < known.cost)
             {
@@ -224,10 +244,18 @@ impl<T: Clone> Stitcher<T> {
 
     /// The whole file that ends with `last`. No part that starts beyond its end may have been added.
     pub fn file_up_to(mut self, last: &FilePart<T>) -> Stitched<T> {
-        let route = match last.joints() {
+        let mut route = match last.joints() {
             Some(Range { end, .. }) => self.route_to(end).unwrap_or_else(|| Route::starting_at(end, false)),
             None => Route::starting_at((last.end(), Mark::default()), true),
         };
+        // Each with the length of the gap before it, the last first.
+        let mut stretches = Vec::new();
+        while let Some(anchor) = route.anchor.filter(|anchor| anchor.0 < route.origin.0 && !route.origin.1)
+            && let Some(earlier) = self.to_anchors.remove(&anchor)
+        {
+            stretches.push((route.origin.0 - anchor.0, mem::replace(&mut route, earlier).file));
+        }
+        stretches.push((0, route.file));
         let (origin, follows_unmarked) = route.origin;
         let mut file = Stitched { pieces: Vec::new(), cuts: Vec::new(), ambiguous: Vec::new() };
         if follows_unmarked {
@@ -240,10 +268,13 @@ impl<T: Clone> Stitcher<T> {
         } else {
             Piece::push(&mut file.pieces, Content::Gap, 0..origin);
         }
-        let before = size_of(&file.pieces);
-        file.cuts.extend(route.file.cuts.into_iter().map(|(at, bytes)| (before.saturating_add(at), bytes)));
-        for piece in route.file.pieces {
-            Piece::push(&mut file.pieces, piece.content, piece.range);
+        for (gap, stretch) in stretches.into_iter().rev() {
+            Piece::push(&mut file.pieces, Content::Gap, 0..gap);
+            let before = size_of(&file.pieces);
+            file.cuts.extend(stretch.cuts.into_iter().map(|(at, bytes)| (before.saturating_add(at), bytes)));
+            for piece in stretch.pieces {
+                Piece::push(&mut file.pieces, piece.content, piece.range);
+            }
         }
         file
     }
@@ -372,6 +403,20 @@ pub(super) mod tests {
         assert_eq!(read(&["|ab", "abcd|e", "abcdef|g", "abcdefg|h"]), "??????gh");
         assert_eq!(read(&["|ab", "abcd|"]), "????");
         assert_eq!(read(&["|xy", "abcd|e"]), "????e");
+    }
+
+    #[test]
+    fn an_anchor_gives_its_own_history_before_a_gap_and_no_other() {
+        let anchored = |story, to| {
+            let (mut anchored, (offset, mark)) = (part(story), part(to).joints().unwrap().end);
+            anchored.part.anchor = Some(blindmesh_seal::Anchor { offset, mark });
+            anchored
+        };
+        for (start, expected) in [("|ab", "ab??e??h"), ("|xy", "????e??h")] {
+            let parts = [part(start), part("ab|x"), anchored("abcd|e", "|ab"), anchored("abcdefg|h", "abcd|e")];
+            let stitcher = Stitcher::new().with_anchors(parts.iter().filter_map(Text::anchor).collect());
+            assert_eq!(text(&fed(stitcher, &parts, 0..9).file_up_to(&parts[3]).pieces, 0..99), expected);
+        }
     }
 
     #[test]

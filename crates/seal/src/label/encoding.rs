@@ -1,7 +1,7 @@
 //! A label's plaintext.
 
 use super::{
-    Checkpoint, Checksum, Delta, Displaces, Filing, Label, LabelVersion, Marks, Part, Takeover, check_headers,
+    Anchor, Checkpoint, Checksum, Delta, Displaces, Filing, Label, LabelVersion, Marks, Part, Takeover, check_headers,
 };
 use crate::Error;
 use crate::layout::{Fields, flag, put_varint};
@@ -27,6 +27,7 @@ const ALL_FLAGS: u64 = 8191;
 const DELTA: u64 = 1;
 const CHECKPOINT: u64 = 8;
 const FILING: u64 = 10;
+const ANCHOR: u64 = 12;
 
 /// A takeover is written as a part's first header. Earlier builds ignore that, and would refuse a label with a new flag.
 const TAKEOVERS: [(Takeover, (&str, &str)); 2] =
@@ -86,6 +87,7 @@ impl Label {
         fields.extend(self.delta.map(|delta| (DELTA, delta.to_bytes())));
         fields.extend(self.checkpoint.map(|checkpoint| (CHECKPOINT, checkpoint.to_bytes())));
         fields.extend(self.filing.map(|filing| (FILING, filing.to_bytes())));
+        fields.extend(self.part.and_then(|part| part.anchor).map(|anchor| (ANCHOR, anchor.to_bytes())));
         fields
     }
 
@@ -95,6 +97,7 @@ impl Label {
             DELTA => self.delta = Some(Delta::parse(bytes)?),
             CHECKPOINT => self.checkpoint = Some(Checkpoint::parse(bytes)?),
             FILING => self.filing = Some(Filing::parse(bytes)?),
+            ANCHOR => self.part.as_mut().ok_or(Error::Malformed("anchor"))?.anchor = Some(Anchor::parse(bytes)?),
             _ if number % 2 == 1 => _ = self.unknown_field.get_or_insert(number),
             _ => {}
         }
@@ -228,7 +231,7 @@ fn read_part(fields: &mut Fields, flags: u64) -> Result<Part, Error> {
         _ => Some(Displaces::Unknown),
     };
     let more_follows = flags & MORE_FOLLOWS != 0;
-    Ok(Part { file, offset, marks: Some(marks), more_follows, takeover: None, displaces })
+    Ok(Part { file, offset, marks: Some(marks), more_follows, takeover: None, displaces, anchor: None })
 }
 
 fn read_optional_fields(fields: &mut Fields, label: &mut Label) -> Result<(), Error> {
@@ -272,6 +275,21 @@ fn utf8(bytes: &[u8], what: &'static str) -> Result<String, Error> {
 
 fn read_name(fields: &Fields) -> Result<String, Error> {
     String::from_utf8(fields.0.into()).map_err(|_| Error::BadName("must be UTF-8"))
+}
+
+impl Anchor {
+    fn to_bytes(self) -> Vec<u8> {
+        let mut out = Vec::new();
+        put_varint(&mut out, self.offset);
+        out.extend(self.mark.to_le_bytes());
+        out
+    }
+
+    fn parse(bytes: &[u8]) -> Result<Self, Error> {
+        let mut fields = Fields(bytes);
+        let anchor = Self { offset: fields.varint()?, mark: fields.u64()? };
+        fields.finish().map(|()| anchor)
+    }
 }
 
 impl Checksum {

@@ -104,6 +104,20 @@ pub struct Part {
     /// What becomes of the file that had its name before. Labels from before this field have none.
     #[n(5)]
     pub displaces: Option<Displaces>,
+    /// Set if it may overtake a less urgent part of its file, which would leave a gap before it for long.
+    #[n(6)]
+    pub anchor: Option<Anchor>,
+}
+
+/// An earlier place in a part's own history. It proves across a gap what marks prove between neighbours.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Anchor {
+    /// Where the part that is overtaken begins.
+    #[n(0)]
+    pub offset: u64,
+    /// Of the file up to there.
+    #[n(1)]
+    pub mark: Mark,
 }
 
 /// What a file says of the one that had its name before. Each of its parts under that name says the same.

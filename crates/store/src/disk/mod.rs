@@ -8,6 +8,7 @@ mod identity;
 mod mem;
 mod nonblocking;
 mod random;
+mod wary;
 
 use std::io;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ pub use identity::Gone;
 pub use mem::{MemDisk, Snapshot};
 pub(crate) use nonblocking::NonBlocking;
 pub use nonblocking::QueuedIo;
+pub use wary::WaryDisk;
 
 /// A folder of files.
 pub trait Disk: Send + Sync {
@@ -48,6 +50,10 @@ pub trait Disk: Send + Sync {
     fn nonce(&self) -> io::Result<u64>;
     /// Says that a file is durable and will never change, so that it may move to slower storage.
     fn finish(&self, _path: &str) {}
+    /// Whether some bytes fail to read only because an earlier read of them has yet to return.
+    fn has_hung_read(&self) -> bool {
+        false
+    }
     /// Fails with [`Gone`] if a folder that was asked of [`create_dir`](Self::create_dir) has since been
     /// deleted, moved or replaced. So does all other work there: its files do not merely seem to be missing.
     fn check_in_place(&self) -> io::Result<()>;

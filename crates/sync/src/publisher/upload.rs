@@ -12,6 +12,7 @@ use blindmesh_store::CutBodies;
 use super::cutter::Cutters;
 use super::flight::{Flight, Stage};
 use super::flights::Flights;
+use super::patience::Patience;
 use super::ranges::SendRange;
 use super::route::Route;
 use super::session::Session;
@@ -33,6 +34,7 @@ pub(super) struct Upload<'a> {
     pub flights: &'a mut Flights,
     pub cutter: &'a mut Cutters,
     pub route: &'a mut Route,
+    pub patience: &'a mut Patience,
     pub out: &'a mut Vec<u8>,
 }
 
@@ -95,7 +97,7 @@ impl Upload<'_> {
     /// The ranges in the order in which they may send.
     fn turns(&self) -> Vec<(Priority, usize)> {
         let mut turns = Vec::new();
-        for log in self.flights.active_logs() {
+        for log in self.patience.order(self.flights) {
             let ranges = self.urgent_range(log).into_iter().chain(self.flights.ranges().indices(log).rev());
             turns.extend(ranges.map(|range| (log, range)));
         }
@@ -104,6 +106,7 @@ impl Upload<'_> {
 
     fn count(&mut self, log: Priority, range: usize, bytes: usize) {
         self.session.count_share(range == self.flights.ranges().indices(log).start, bytes);
+        self.patience.on_sent(self.flights, log, bytes as u64);
         if log.spares_budget() {
             self.flights.pace_mut().count_bulky(bytes);
         }

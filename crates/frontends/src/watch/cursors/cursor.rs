@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use std::io;
 
-use blindmesh_seal::{Displaces, Mark};
+use blindmesh_seal::{Anchor, Displaces, Mark};
 use minicbor::{Decode, Encode};
 
 use super::NameHash;
@@ -100,6 +100,9 @@ pub struct Cursor {
     /// Set from when its rows are found in another file until a part has said so.
     #[n(36)]
     pub merge: Option<Merge>,
+    /// Where its last stretch of less urgent parts begins, unless that is at its start.
+    #[n(41)]
+    pub anchor: Option<Anchor>,
 }
 
 /// How the start of a file was saved.
@@ -242,6 +245,7 @@ impl Cursor {
             forerunner: None,
             is_overwritten: false,
             merge: None,
+            anchor: None,
         }
     }
 

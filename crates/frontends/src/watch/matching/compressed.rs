@@ -1,11 +1,10 @@
 //! A log that a rotation has compressed. The log stays listed, so that a pattern finds it, and its copy is not sent.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, Read};
 
 use blindmesh_seal::leaving_no_plaintext;
-use flate2::read::MultiGzDecoder;
 
 use super::following::MAX_CANDIDATES;
 use super::{Matcher, Remnant, Scan};
@@ -15,29 +14,32 @@ use crate::watch::found::{Found, ToSave};
 use crate::watch::landmarks::Landmarks;
 use crate::watch::records::{SAMPLE_BYTES, unrotated};
 use crate::watch::source::{Copy, Source};
+use crate::watch::unpacking::Compression;
 
 /// A copy that has more than this beyond what is saved of its log is saved as it is. That much is held in memory.
 const MAX_UNSAVED_BYTES: u64 = 2 << 20;
 
-/// Reads a file from its start.
-struct Stream<'a>(&'a Source, u64);
-
 impl Matcher {
     pub(super) fn leave_out_compressed(&mut self, scan: &mut Scan, found: &mut BTreeMap<String, Found>) {
         let mut remnants = Vec::new();
+        let is_beside_its_original = |name: &&String| Compression::of(name).is_some_and(|it| found.contains_key(it.1));
+        let beside_originals = BTreeSet::from_iter(found.keys().filter(is_beside_its_original).cloned());
         for (name, file) in found.iter_mut() {
-            let (Some(stem), Some(own)) = (name.strip_suffix(".gz"), file.number) else { continue };
+            let (Some((compression, stem)), Some(own)) = (Compression::of(name), file.number) else { continue };
             let is_new = scan.cursors.get(own).is_some_and(|it| it.is_arriving && it.known_len() == 0);
-            if !is_new || self.lately_gone(scan).next().is_none() {
+            let has_original = beside_originals.contains(name);
+            if !is_new || !has_original && self.lately_gone(scan).next().is_none() {
                 continue;
             }
-            // It would otherwise be saved as it grows.
-            if !file.holds_still() && !file.is_overdue() {
+            // A compressor can write nothing for long, and deletes its original only once it has closed the copy.
+            let is_open = || scan.open(name, file).is_ok_and(|it| it.has_a_writer() == Some(true));
+            let is_whole = if has_original { file.has_paused() } else { file.holds_still() } && !is_open();
+            if !is_whole && !file.is_overdue() {
                 file.to_save = ToSave::Nothing;
                 continue;
             }
             // One that cannot be unpacked is a file like any other.
-            let search = |copy| leaving_no_plaintext(|| self.original_of(scan, stem, &copy));
+            let search = |copy| leaving_no_plaintext(|| self.original_of(scan, stem, compression, &copy));
             let Ok(Some((number, unsaved))) = scan.open(name, file).and_then(search) else { continue };
             file.to_save = ToSave::Nothing;
             if let Some(remnant) = unsaved {
@@ -55,7 +57,7 @@ impl Matcher {
         let lost = self.unclaimed.iter().filter_map(|&number| Some((number, scan.cursors.get(number)?)));
         lost.filter(|(number, it)| {
             let is_recent = !it.is_gone || self.missing.contains_key(number);
-            is_recent && it.is_log() && it.is_distinct() && it.has_parts_of_its_own()
+            is_recent && it.merge.is_none() && it.is_log() && it.is_distinct() && it.has_parts_of_its_own()
         })
     }
 
@@ -64,17 +66,18 @@ impl Matcher {
         &self,
         scan: &Scan,
         stem: &str,
+        compression: Compression,
         copy: &Source,
     ) -> io::Result<Option<(u64, Option<Remnant>)>> {
-        let unpacked = || MultiGzDecoder::new(Stream(copy, 0));
+        let unpacked = || compression.unpack(copy);
         let (mut start, mut hashes) = (Vec::new(), HashMap::new());
-        unpacked().take(SAMPLE_BYTES).read_to_end(&mut start)?;
+        unpacked()?.take(SAMPLE_BYTES).read_to_end(&mut start)?;
         let mut logs = Vec::from_iter(self.lately_gone(scan).filter(|(_, it)| {
             it.landmarks.and_then(Landmarks::opening).is_some_and(|it| it.opens(&start, &mut hashes))
         }));
         logs.sort_by_key(|(_, it)| Reverse(it.saved.len));
         for (number, &Cursor { saved: from, .. }) in logs.into_iter().take(MAX_CANDIDATES) {
-            let (mut stream, mut unsaved) = (unpacked(), Vec::new());
+            let (mut stream, mut unsaved) = (unpacked()?, Vec::new());
             if Fingerprint::of_stream(&mut stream, from.len)? != Some(from) {
                 continue;
             }
@@ -83,7 +86,7 @@ impl Matcher {
                 return Ok(Some((number, None)));
             }
             if more < MAX_UNSAVED_BYTES
-                && let Some(to) = Fingerprint::of_stream(unpacked(), from.len + more)?
+                && let Some(to) = Fingerprint::of_stream(unpacked()?, from.len + more)?
             {
                 let (name, copy) = (unrotated(stem).to_owned(), Copy::of(unsaved, scan.scratch)?);
                 return Ok(Some((number, Some(Remnant { name, from, to, copy }))));
@@ -128,14 +131,5 @@ impl Cursor {
     /// A repeat has no part, so none need give its name.
     pub fn note_repeat(&mut self) {
         (self.is_announced, self.is_arriving) = (true, false);
-    }
-}
-
-impl Read for Stream<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let bytes = self.0.read(self.1, buffer.len() as u64)?;
-        buffer[..bytes.len()].copy_from_slice(&bytes);
-        self.1 += bytes.len() as u64;
-        Ok(bytes.len())
     }
 }

@@ -7,7 +7,7 @@ use std::io;
 use blindmesh_seal::Displaces;
 
 use super::{Matcher, Scan, Stranger};
-use crate::watch::cursors::{Cursor, LONG_BYTES, Origin, hash_name};
+use crate::watch::cursors::{Cursor, LONG_BYTES, Merge, Origin, hash_name};
 use crate::watch::files::Stamp;
 use crate::watch::found::Found;
 use crate::watch::landmarks::{Landmarks, Likeness};
@@ -36,6 +36,11 @@ impl Cursor {
             || has_a_row && len >= DISTINCT_BYTES
             || self.has_grown
             || self.is_rotated && len > 0
+    }
+
+    /// Two logs that grew side by side can have the same rows, as two gauges do on a dry day.
+    fn may_be_a_copy_of(&self, original: &Self, file: &Source) -> io::Result<bool> {
+        Ok(!self.has_grown || file.stat()?.born.is_some_and(|born| original.stamp.was_written_by(born)))
     }
 }
 
@@ -120,7 +125,10 @@ impl Matcher {
             let Some(cursor) = scan.cursors.get(number).filter(|it| !it.is_gone && it.can_go_on()) else {
                 continue;
             };
-            let Some(at) = scan.copy_of(number, cursor, kept) else { continue };
+            let Some(at) = scan.copy_of(number, cursor, kept) else {
+                self.follow_into_lost_copy(scan, number);
+                continue;
+            };
             let (name, found) = &mut kept[at];
             let Some((own, copy)) = found.number.and_then(|own| Some((own, scan.cursors.get(own)?))) else {
                 continue;
@@ -138,6 +146,27 @@ impl Matcher {
             self.claim(Some(number), found);
             let checked = scan.still_fits(number, name, found);
             scan.trouble.attempt(name, checked);
+        }
+    }
+
+    /// A rotation that compresses at once may have deleted the copy too, by the look that finds the log truncated. The
+    /// copy is then still open, and may have later rows. So the log is merged into that.
+    fn follow_into_lost_copy(&self, scan: &mut Scan, number: u64) {
+        let is_log = |it: &&Cursor| it.is_log() && it.is_distinct() && it.has_parts_of_its_own();
+        let Some(log) = scan.cursors.get(number).filter(is_log).filter(|_| self.replaced.contains(&number)) else {
+            return;
+        };
+        let is_its_copy = |own: u64, file: &Source| -> io::Result<bool> {
+            let is_lost = own != number && self.unclaimed.contains(&own) && !self.missing.contains_key(&own);
+            let Some(copy) = scan.cursors.get(own).filter(|it| is_lost && it.merge.is_none()) else {
+                return Ok(false);
+            };
+            Ok(copy.may_be_a_copy_of(log, file)? && scan.is_in(number, log, file)?)
+        };
+        let copy = scan.handles.iter().find(|(own, it)| is_its_copy(*own, &it.file).unwrap_or(false));
+        if let Some((into, len)) = copy.map(|(own, _)| (own, log.known_len())) {
+            scan.cursors.update(number, |log| log.merge = Some(Merge { into, len }));
+            scan.cursors.update(into, |copy| copy.is_rotated = true);
         }
     }
 }
@@ -198,11 +227,8 @@ impl Scan<'_> {
         copies.into_iter().take(MAX_CANDIDATES).find(|&at| {
             let (name, found) = (kept[at].0, &*kept[at].1);
             let is_its_copy = |file: Source| {
-                // Two logs that grew side by side can have the same rows, as two gauges do on a dry day.
-                let has_grown =
-                    found.number.and_then(|own| self.cursors.get(own)).is_some_and(|it| it.has_grown);
-                let is_made_since = file.stat()?.born.is_some_and(|born| cursor.stamp.was_written_by(born));
-                let may_be_copy = !has_grown || is_made_since || self.may_be_at(number, cursor, found);
+                let Some(copy) = found.number.and_then(|own| self.cursors.get(own)) else { return Ok(false) };
+                let may_be_copy = copy.may_be_a_copy_of(cursor, &file)? || self.may_be_at(number, cursor, found);
                 Ok(may_be_copy && self.is_in(number, cursor, &file)?)
             };
             self.open(name, found).and_then(is_its_copy).unwrap_or(false)

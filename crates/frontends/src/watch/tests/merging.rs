@@ -2,9 +2,11 @@
 
 use super::*;
 
-fn gzip(logger: &Logger, arguments: &[&str]) {
-    let mut gzip = std::process::Command::new("gzip");
-    assert!(gzip.args(arguments).current_dir(logger.path("")).status().unwrap().success());
+const COMPRESSORS: [(&str, &str); 4] = [("gzip", "gz"), ("bzip2", "bz2"), ("xz", "xz"), ("zstd -q --rm", "zst")];
+
+fn shell(logger: &Logger, command: &str) {
+    let mut shell = std::process::Command::new("sh");
+    assert!(shell.args(["-c", command]).current_dir(logger.path("")).status().unwrap().success());
 }
 
 #[test]
@@ -64,18 +66,19 @@ fn a_log_is_not_taken_to_be_in_one_that_gained_the_same_rows_beside_it() {
 
 #[test]
 fn a_log_that_is_compressed_is_listed_once_and_is_not_sent_again() {
-    for (late, is_off) in [(0, false), (2, false), (0, true), (2, true)] {
+    let cases = [(0, false), (2, false), (0, true), (2, true)];
+    for ((late, is_off), (compress, ending)) in cases.into_iter().flat_map(|it| COMPRESSORS.map(|by| (it, by))) {
         let mut logger = Logger::new();
         logger.log("a.csv", &[&readings(0..5), &readings(5..10)]);
         logger.append("a.csv", &readings(10..10 + late));
         logger.rename("a.csv", "a.csv.1");
-        gzip(&logger, &["a.csv.1"]);
+        shell(&logger, &format!("{compress} a.csv.1"));
         logger.append("a.csv", &readings(20..22));
         if is_off {
             logger.restart();
         }
         logger.rest();
-        logger.rename("a.csv.1.gz", "a.csv.2.gz");
+        logger.rename(&format!("a.csv.1.{ending}"), &format!("a.csv.2.{ending}"));
         logger.restart();
         assert_eq!(logger.rest(), 0);
         logger.assert_lists(&[("a.csv~", &readings(0..10 + late)), ("a.csv", &readings(20..22))]);
@@ -88,12 +91,35 @@ fn a_compressed_file_is_saved_if_its_original_stays_or_was_never_saved_or_is_los
     logger.log("kept.csv", &[&readings(0..5)]);
     logger.log("lost.csv", &[&readings(5..10)]);
     logger.write("unseen.csv", readings(10..15));
-    gzip(&logger, &["-k", "kept.csv"]);
-    gzip(&logger, &["unseen.csv", "lost.csv"]);
+    shell(&logger, "gzip -k kept.csv && gzip unseen.csv lost.csv");
     let count = |logger: &Logger| logger.listed().iter().filter(|it| it.0.ends_with(".gz")).count();
     logger.rest();
     assert_eq!(count(&logger), 2);
     logger.outbox.lost += 1;
     logger.rest();
     assert_eq!(count(&logger), 3);
+}
+
+#[test]
+fn a_log_that_is_copied_truncated_and_compressed_is_listed_once_wherever_the_looks_fall() {
+    let steps = ["cp a.csv a.csv.1", ": > a.csv", ": > a.csv.1.gz", "gzip < a.csv.1 >> a.csv.1.gz", "rm a.csv.1"];
+    let rows = readings(0..12);
+    for late in ["", &readings(10..12), readings(10..12).trim_end()] {
+        for choice in 0..3_usize.pow(4) {
+            let (mut logger, saved) = (Logger::new(), readings(0..10));
+            logger.log("a.csv", &[&readings(0..5), &readings(5..10)]);
+            logger.append("a.csv", late);
+            let looks = [1, 3, 9, 27, 81].map(|digit| choice / digit % 3);
+            println!("{looks:?} looks, after {late:?}");
+            for (step, looks) in steps.into_iter().zip(looks) {
+                shell(&logger, step);
+                (0..looks).for_each(|_| _ = logger.round());
+            }
+            logger.append("a.csv", &readings(20..22));
+            logger.rest();
+            let mut texts = Vec::from_iter(logger.listed().into_iter().map(|(_, text)| text));
+            texts.sort_by_key(String::len);
+            assert_eq!(texts, [&readings(20..22), &rows[..saved.len() + late.len()]]);
+        }
+    }
 }

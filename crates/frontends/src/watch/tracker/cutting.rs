@@ -269,6 +269,9 @@ impl Tracker {
             is_on_allowance: false,
             copied_bytes: 0,
             displaces: cursor.displaces(),
+            anchor: cursor.anchor_for(from.len),
+            // A new name that came before the bytes would list a file that cannot be read.
+            log: cursor.slow_log().filter(|_| to.len == from.len),
         }
     }
 

@@ -239,6 +239,8 @@ impl Tracker {
                 is_on_allowance: false,
                 copied_bytes: 0,
                 displaces: rows.displaces.unwrap_or(Displaces::Log),
+                anchor: cursor.anchor_for(rows.from.len),
+                log: None,
             });
         }
         Some(pieces)

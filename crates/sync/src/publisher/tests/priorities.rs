@@ -153,3 +153,21 @@ fn pictures_do_not_use_up_the_window_that_a_crowded_archive_grants_for_readings(
     gateway.save_as(Priority::Normal, 50_000);
     assert_eq!(gateway.upload(conn).batches.len(), 1);
 }
+
+#[test]
+fn a_bulky_object_waits_for_the_backlog_of_readings_and_is_not_starved_by_those_that_keep_coming() {
+    const BACKLOG: usize = 100;
+    for size in [200_000, 400_000] {
+        let mut gateway = Gateway::new();
+        let bulky = gateway.save_as(Low, size);
+        gateway.save_backlog(BACKLOG);
+        let (conn, mut replicated) = (gateway.check_in(ARCHIVES[0]), Vec::new());
+        while !replicated.contains(&bulky) {
+            let more = gateway.replicate_one(conn).unwrap();
+            gateway.save_backlog(more.len());
+            replicated.extend(more);
+            assert!(replicated.len() * 20_000 < BACKLOG * 20_000 + 7 * size + (400 << 10));
+        }
+        assert!(replicated.len() > BACKLOG);
+    }
+}

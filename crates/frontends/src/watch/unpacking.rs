@@ -1,0 +1,88 @@
+//! Reading what a rotation has compressed.
+
+use std::io::{self, BufRead, BufReader, Read};
+
+use bzip2::bufread::MultiBzDecoder;
+use flate2::bufread::MultiGzDecoder;
+use lzma_rust2::XzReader;
+use zstd_safe::{DCtx, DParameter, InBuffer, OutBuffer};
+
+use super::source::Source;
+
+/// A gateway has memory for a window of 8 MiB, which is that of `xz -6` and of `zstd -19`.
+const WINDOW_LOG: u32 = 23;
+/// That window, and the decoder's own tables.
+const XZ_KIB: u32 = (1 << (WINDOW_LOG - 10)) + 256;
+
+#[derive(Clone, Copy)]
+pub enum Compression {
+    Gzip,
+    Bzip2,
+    Xz,
+    Zstd,
+}
+
+/// Reads a file from its start.
+struct Stream<'a>(&'a Source, u64);
+
+struct ZstdDecoder<R> {
+    packed: R,
+    context: DCtx<'static>,
+    is_between_frames: bool,
+}
+
+impl Compression {
+    /// What a name's ending says, and the name without that.
+    pub fn of(name: &str) -> Option<(Self, &str)> {
+        let all = [(Self::Gzip, ".gz"), (Self::Bzip2, ".bz2"), (Self::Xz, ".xz"), (Self::Zstd, ".zst")];
+        all.into_iter().find_map(|(kind, ending)| Some((kind, name.strip_suffix(ending)?)))
+    }
+
+    pub fn unpack(self, file: &Source) -> io::Result<Box<dyn Read + '_>> {
+        let packed = BufReader::new(Stream(file, 0));
+        Ok(match self {
+            Self::Gzip => Box::new(MultiGzDecoder::new(packed)),
+            Self::Bzip2 => Box::new(MultiBzDecoder::new(packed)),
+            Self::Xz => Box::new(XzReader::new_mem_limit(packed, true, XZ_KIB)),
+            Self::Zstd => {
+                let mut context = DCtx::try_create().ok_or(io::ErrorKind::OutOfMemory)?;
+                context.set_parameter(DParameter::WindowLogMax(WINDOW_LOG)).map_err(zstd_error)?;
+                Box::new(ZstdDecoder { packed, context, is_between_frames: false })
+            }
+        })
+    }
+}
+
+impl<R: BufRead> Read for ZstdDecoder<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut output = OutBuffer::around(buffer);
+        while output.pos() == 0 && output.capacity() > 0 {
+            let mut input = InBuffer::around(self.packed.fill_buf()?);
+            let has_ended = input.src.is_empty();
+            if has_ended && self.is_between_frames {
+                break;
+            }
+            let wanted = self.context.decompress_stream(&mut output, &mut input).map_err(zstd_error)?;
+            let taken = input.pos();
+            self.packed.consume(taken);
+            self.is_between_frames = wanted == 0;
+            if has_ended && output.pos() == 0 && !self.is_between_frames {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(output.pos())
+    }
+}
+
+fn zstd_error(code: usize) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, zstd_safe::get_error_name(code))
+}
+
+impl Read for Stream<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.0.read(self.1, buffer.len() as u64)?;
+        buffer[..bytes.len()].copy_from_slice(&bytes);
+        self.1 += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+}
