@@ -12,5 +12,5 @@
 
 **Attacked.** With spells of four to six seconds, and files of 70 to 210 kB among small ones, all 429 kB arrived in 13 spells.
 
-**Since 2027-01-08** an archive parks several cut parcels, so one no longer wipes out another. The test's name now ends in `is_resumed`, and it no longer checks their order.
+**Since 2027-01-08** an archive parks several cut parcels, so one no longer wipes out another. So others may fill the round trip in which the archive is asked. The test checks that the cut one is the next to be offered after that.
 The five-second spells that found this bug have not been played again.

@@ -15,8 +15,11 @@ Now a cut takes the log that the thread waits for as unreadable, and goes on to 
 
 **Cost.** Each review reads what is set aside twice. While a sector hangs there, each start takes 10 s more.
 
-**Still open,** with a script. The unsent objects of that same log are held up, though they lie elsewhere in it: a log is read from its start, and the kernel reads ahead too.
-If the hang begins after the start, sending can still meet it, and waits, and a node that has a job in such a read may not stop on SIGTERM. After a restart later logs are sent.
+**Scouts.** A hang in an outbox's last log still stopped a start, and priorities made that likelier, with four last logs. The unsent objects of a log that was set aside were held up too. Both had one cure: make a hung sector a bad one, with which the outbox already copes.
+A start first reads those logs on a thread that can be left behind (`store/disk/wary.rs`). If that hangs, a second goes by sectors, and while it waits any other read of its sector fails at once. That costs 20 s and two threads for a hung sector.
+`a_sector_that_hangs_in_the_last_log_holds_up_only_the_object_that_lies_on_it` has the case. The hang there is a preloaded `pread`, so the kernel's reading ahead is allowed for and not tested.
+
+**Still open,** with a script. Sending can meet a hang that no scout did: one that began after the start, or lies in a log in the middle, or in a large body. It then waits, and the node may not stop on SIGTERM.
 A time limit on every read of the outbox would end that. It was not made, since a card that is only slow would then be reported as failing, which stops reads of its station.
 
 **Attacked.** The change was read, and the script of what is still open was played. No other case was.

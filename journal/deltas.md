@@ -99,7 +99,7 @@ A retraction of one old version hides all that rests on it, since those have its
 retraction in its roster, and sends a watched file whole at once. It does not if the latest version itself was retracted, as that is what the admin meant. For a file that nobody will send again, `retract --undo` spares the delta.
 Forgetting every memo at any retraction would have been simpler, and would have had the whole fleet send its databases again.
 
-A gateway cannot see a loss at the archives, and a write-off's ids say nothing to it. So a write-off also names a counter of the producer's, and a memo is used only while that and the gateway's own counts of losses are as they were.
+A gateway now [hears of a loss at the archives](orphans.md), unless none of them remembers it. A write-off's ids say nothing to it. So a write-off also names a counter of the producer's, and a memo is used only while that and the gateway's own counts of losses are as they were.
 
 ## A week offline
 

@@ -37,7 +37,7 @@ and merges the log into that as below. A log that is trimmed in place, or during
 
 - **Added to another file, or written again slowly.** The gateway learns only later that a file's rows are elsewhere, and by then may know only a hash of its name. An empty version would need the name, and leave an empty file an hour that CSV readers refuse.
   Moving the key onto the other file's name would make that read wrongly for a moment. So the key moves to a name that nobody lists, once the other file is saved far enough. An added file is compared byte for byte, and must have come between two looks, since two gauges on a dry day gain the same rows one at a time.
-- **Compressed.** To list the `.gz` and hide the log would take rows from `*.csv` in silence, and send them twice. So the `.gz` is unpacked, compared, and left out. Rows that only it has are added to the log. It takes over the log's place in the outbox, so it is saved after all if that rots. Only gzip is read.
+- **Compressed.** To list the `.gz` and hide the log would take rows from `*.csv` in silence, and send them twice. So the `.gz` is unpacked, compared, and left out. Rows that only it has are added to the log. It takes over the log's place in the outbox, so it is saved after all if that rots.
 - **Reformatted.** A row is hashed by its words, and only by as many as it had.
 
 ## A last row that is truncated away
@@ -50,10 +50,16 @@ It now takes every column, and two of three signs.
 The new card saved `level.1.csv` before it had heard of the old card's, so the name was a conflict that no further row would end. The other file is listed, but that alone does not show which should have the name.
 The bytes do: the new card has the old one's live log, longer or rotated, so it saw the folder later.
 
-## What is left
+## The last three seeds
 
-Of the new seeds 3,000 to 4,999, five failed. Two are mended. **4338, 4647 and 4828 still have a row twice with no warning,** and have not been traced. 4647 passed before these changes.
+- **4338 and 4828** had one cause. An old card signed a file's first part again in a new era, so that ranked above another card's file, and its second part ranked below. Proof and rank then made a circle. The name read as the second part, which was also listed aside. A file that its name reads as now has no successor.
+- **4647** was moved while the card was wiped, and an image later brought it back under its first name, where it grew. Nothing linked the two. A file's names now include those of the earlier disks' files that have its first time and size.
 
-A rotation that copies, truncates and compresses can still list a log twice, if one look finds the copy and the next finds both gone. We saw that once in ten rotations, with a look every 0.3 s on an overloaded machine.
+## Copying, truncating and compressing
+
+If one look found the copy, and the next found the log truncated and the copy compressed, both stayed listed. The log is now merged into the copy, which is still open. A compressor that wrote nothing for one look also had its file saved, so that now waits while it is open or beside its original.
+The test tries none, one and two looks between each pair of steps.
+
+bzip2, xz and zstd are read too. Running the system's programs would have added nothing to our size, but a gateway's service may not find them. A window of more than 8 MiB is refused, for the gateway's memory.
 
 The watcher grew again. Each of these cases is a fact about bytes that something has to go and find.

@@ -42,3 +42,13 @@ A log's priority is in bits 56 and 57 of its positions. We had ruled that out be
 
 A fixed share fails a station whose readings need more than that. The reserve follows what they have needed, and is at least a fifth. Bulky bytes stop at the step that
 uses up their room, even inside an object. To begin only objects that fit would waste nothing, but one that is larger than a month's room would stop its log for ever, and retries could still eat the reserve.
+
+## What strict priority broke
+
+**A log's start could not be read while its bulky middle waited.** Marks prove nothing across a gap. Our first thought was to join parts that one disk saved under one key, but [the model had found wrong bytes that way](histories.md).
+Holding later rows behind the middle would make a flood's reading wait for the next month. So a part that may overtake another states an *anchor*: the offset and mark at which the slow stretch begins. That is about 14 bytes a part, only while one waits, and none if the slow part is the file's start.
+
+**A moved photograph was listed before its bytes.** The empty part that renames it was small, and so went first. It now goes in the log of the file's last bytes, while those wait.
+
+**Readings could starve bulky files for ever.** A fixed share would delay every storm's readings, and a timer would do so on slow links. So a log lets as many bytes pass as were waiting when it was first passed over, and 256 KiB more. Only then does it get one byte in eight.
+In the test, a bulky object goes after a backlog of 100 readings that never gets shorter, within seven times its size.

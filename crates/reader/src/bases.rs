@@ -1,8 +1,11 @@
 //! Finding and opening all that a delta rests on.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindmesh_seal::{MachineId, ObjectId};
 use futures_util::future::try_join_all;
 
-use crate::catalog::{Bases, Support};
+use crate::catalog::{Bases, Key, Support};
 use crate::layout::Lookup;
 use crate::object::{Located, Opened};
 use crate::{Error, Reader, Result};
@@ -20,7 +23,58 @@ pub(crate) async fn bases_of(object: &Opened, catalog: &impl Lookup) -> Result<B
     bases.missing().map_or(Ok(bases), |base| Err(Error::NoBase { delta: object.id, base: base.id }))
 }
 
+/// The versions that are shown, and that a retraction of some others would hide too.
+#[derive(Debug, Default)]
+pub struct Dependents {
+    /// Under each full name: how many, and the latest.
+    pub by_name: BTreeMap<String, (u64, ObjectId)>,
+    /// Those that rest directly on one. Sparing these spares them all.
+    pub nearest: Vec<ObjectId>,
+}
+
 impl Reader {
+    /// What rests on the objects or files of these producers that a retraction would name so. It lists their whole logs.
+    pub async fn dependents(
+        &self,
+        named: BTreeSet<ObjectId>,
+        producers: BTreeSet<MachineId>,
+    ) -> Result<Dependents> {
+        let roster = self.parts.store.roster();
+        let prefixes = BTreeSet::from_iter(producers.iter().map(|&it| roster.station_of(it).name.prefix()));
+        self.list_batches_of(producers).await;
+        for prefix in &prefixes {
+            self.parts.indexer.update(prefix).await?;
+        }
+        self.query(move |snapshot, visibility| {
+            let mut found = Dependents::default();
+            for prefix in &prefixes {
+                snapshot.scan(&Key::before(prefix), |it| {
+                    let is_named = |id: ObjectId, file: Option<u64>| {
+                        let file = file.map(|file| ObjectId::of_file(it.producer(), file));
+                        file.into_iter()
+                            .chain([id, id.as_listed_by(it.producer())])
+                            .any(|id| named.contains(&id))
+                    };
+                    if !it.key.name.starts_with(prefix) {
+                        return Ok(false);
+                    }
+                    if let Some(distance) = it.bases.iter().position(|it| is_named(it.base.id, it.base.file))
+                        && !is_named(it.key.id, it.key_of_file())
+                        && visibility.shows(&it)
+                    {
+                        let (count, latest) =
+                            found.by_name.entry(it.key.name.clone()).or_insert((0, it.key.id));
+                        (*count, *latest) = (*count + 1, it.key.id);
+                        found.nearest.extend((distance == 0).then_some(it.key.id));
+                    }
+                    Ok(true)
+                })?;
+            }
+            Ok(found)
+        })
+        .await
+    }
+
     /// The nearest first. They are opened together, so a long chain takes no more round trips than a short one.
     pub(crate) async fn open_bases(&self, object: &Opened) -> Result<Vec<Opened>> {
         let bases = bases_of(object, self).await?;

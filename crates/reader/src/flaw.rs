@@ -14,6 +14,13 @@ pub enum Flaw {
     SuspectParts,
     /// Parts of it are retracted, and were left out.
     RetractedParts,
+    /// A later version, or a part, was left out only because something that it rests on is retracted.
+    RestsOnRetracted {
+        /// What was left out.
+        delta: ObjectId,
+        /// What is retracted.
+        base: ObjectId,
+    },
     /// It, or a part of it, was retracted under this id by an admin who is out, and is read again.
     LapsedRetraction(ObjectId),
     /// A later version, or a part, was brought back under this id by an admin who is out, and is hidden again.
@@ -49,7 +56,7 @@ impl Flaw {
         match self {
             Self::Gap(_) => "gap",
             Self::SuspectParts | Self::LaterSuspect | Self::Suspect => "suspect",
-            Self::RetractedParts | Self::Retracted => "retracted",
+            Self::RetractedParts | Self::Retracted | Self::RestsOnRetracted { .. } => "retracted",
             Self::Unfinished | Self::LaterUnfinished(_) => "unfinished",
             Self::LapsedRetraction(_) | Self::LapsedRestoration(_) | Self::PastCutoff => "lapsed",
             Self::LaterNotKept => "behind",
@@ -74,6 +81,12 @@ impl Flaw {
             Self::RetractedParts => write!(
                 f,
                 "{name} has retracted parts, which were left out. An admin has hidden them as wrong."
+            ),
+            Self::RestsOnRetracted { delta, base } => write!(
+                f,
+                "The latest of {name} was saved as a change to {base}, which is retracted, so it counts as retracted too. \
+                 Its gateway sends a watched file again once it hears of that, and any other at its next `put`. \
+                 An admin can show it now with `blindmesh retract --undo {delta}`, or hide it too with `blindmesh retract {delta}`."
             ),
             Self::LapsedRetraction(id) => write!(
                 f,

@@ -77,6 +77,7 @@ mod whole;
 mod window;
 
 pub use answer::{Answer, Warn};
+pub use bases::Dependents;
 #[cfg(feature = "testing")]
 #[doc(hidden)]
 pub use catalog::fuzz;

@@ -169,6 +169,11 @@ impl ObjectId {
         Self(blake3::derive_key("blindmesh/7 write-offs", &material))
     }
 
+    /// What a retraction names to show this delta again, though something that it rests on is retracted.
+    pub fn as_spared(self) -> Self {
+        Self(blake3::derive_key("blindmesh/7 spared", self.as_bytes()))
+    }
+
     /// What stands for the join in the file that ends with this part, so that settling it settles nothing else.
     /// Taken twice, it gives the part again.
     pub fn as_join(self) -> Self {

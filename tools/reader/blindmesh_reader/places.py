@@ -196,11 +196,21 @@ class Places:
         named = self._named[self._is.station(end), end.label.name]
         others = [it for it in named if file_of(it) != file_of(end) and self._is.is_later(it, end)]
         counted = [it for it in others if not it.hidden or said(it) == "log"]
-        if not counted:
+        if not counted or self._has_won_back_its_name(end, named):
             return None, None
         first, after = self._earliest(others), self._earliest(counted)
         word = self._word_on(end, first)
         return after, self._word_on(end, after) if word == "version" else word
+
+    def _has_won_back_its_name(self, end: Part, named: list[Part]) -> bool:
+        """Whether its name reads as this part, because that is proved later than the one that ranks highest."""
+        shown = [it for it in named if not it.hidden]
+        latest = shown.pop() if shown else None
+        if latest is end:
+            return False
+        for it in reversed(shown):
+            latest = it if self._is.is_later(it, latest) else latest
+        return latest is end
 
     def _earliest(self, some: list[Part]) -> Part:
         found = some[0]

@@ -33,8 +33,8 @@ pub struct Synced {
     pub is_announced: bool,
     /// The positions among which every archive has lost something of this gateway's.
     pub gone: Vec<std::ops::Range<u64>>,
-    /// How many of the files that this sync sent are deltas that may rest on that.
-    orphans: u64,
+    /// The files that this sync sent as deltas of what may be lost, or is retracted.
+    pub orphans: Vec<blindmesh_node::ObjectId>,
 }
 
 /// Fails with the exit code 3 for what is replicated, and not known to be announced.
@@ -74,10 +74,10 @@ impl Args {
              and then run `blindmesh write-off`"
         );
         ensure!(
-            orphans == 0,
-            "{} went as changes to what every archive may have lost, and the rest are replicated: a watched file is \
-             now sent whole without you, and any other once you put it again",
-            count(orphans, "file")
+            orphans.is_empty(),
+            "{} went as a change to what is retracted, or every archive may have lost, and the rest are replicated: \
+             put the latest files again, and they go whole",
+            count(orphans.len() as u64, "file")
         );
         expect_announced(is_announced)
     }
@@ -124,7 +124,9 @@ impl Call for Args {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let timeout = self.timeout.unwrap_or(Duration::MAX);
-        let memos = node.saver().ok().and_then(|saver| saver.memos()).map(|it| (it, node.outbox_marks()));
+        let memos = node.saver().ok().and_then(|saver| saver.memos());
+        // What a `put` waits for may have been replicated before it asks.
+        let before = self.follows_write.is_none().then(|| node.outbox_marks());
         let sync = async {
             if self.follows_write.is_some() && node.role() == Role::Analyst {
                 // A laptop's write is safe before the laptop has caught up, for which it gives frozen archives a while.
@@ -155,7 +157,7 @@ impl Call for Args {
         };
         let (status, is_announced) = tokio::try_join!(syncing, announcing)?;
         let (gone, orphans) = match memos {
-            Some((memos, before)) => (memos.gone(), memos.orphans_since(before).await),
+            Some(memos) => (memos.gone(), memos.orphans_put_since(before).await),
             None => Default::default(),
         };
         caller.output.message(&Synced { status, is_announced, gone, orphans }).await

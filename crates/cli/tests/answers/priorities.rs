@@ -252,7 +252,9 @@ fn a_logs_start_can_be_read_while_a_bulky_part_in_its_middle_waits() -> Result<(
     let analyst = station.analyst();
     let read = |flags: &[&str]| analyst.output(analyst.plain_command([&["get", name], flags].concat()));
     let mut all = String::new();
-    for (rows, held_back) in [("1\n", "-"), ("2\n", "*"), ("3\n", "-"), ("4\n", "*"), ("5\n", "*"), ("6\n", "-")] {
+    for (rows, held_back) in
+        [("1\n", "-"), ("2\n", "*"), ("3\n", "-"), ("4\n", "*"), ("5\n", "*"), ("6\n", "-")]
+    {
         station.watch(&[&format!("--hold-back={held_back}")])?;
         station.log("level.csv", rows)?;
         station.sync_and_kill()?;
@@ -267,7 +269,8 @@ fn a_logs_start_can_be_read_while_a_bulky_part_in_its_middle_waits() -> Result<(
 }
 
 #[test]
-fn a_file_that_is_held_back_and_then_moved_out_of_its_pattern_is_listed_only_once_it_has_come() -> Result<()> {
+fn a_file_that_is_held_back_and_then_moved_out_of_its_pattern_is_listed_only_once_it_has_come() -> Result<()>
+{
     let station = Station::new()?;
     let (gateway, copy) = (station.gateway(), station.mesh.root().join("copy"));
     station.watch(&["--hold-back=*.new"])?;

@@ -67,32 +67,92 @@ fn files_that_share_only_a_header_do_not_rest_on_each_other() -> Result {
 }
 
 #[test]
-fn a_retraction_hides_no_correction_or_copy_that_rests_on_what_it_names() -> Result {
+fn a_retraction_hides_what_rests_on_it_and_says_so_and_the_next_version_goes_whole() -> Result {
     let site = Site::new()?;
     let (gateway, analyst) = (site.gateway(), site.analyst());
     let first = noise_bytes(0, 50_000);
     let second = with_insertion(&first, 10);
     let third = with_insertion(&second, 20);
-    gateway.put_replicated("a.db", &first)?;
-    let mistake = gateway.put_replicated("a.db", &second)?.id.to_string();
-    let copy = gateway.put_replicated("copy.db", &second)?.id;
+    let ids =
+        [&first, &second, &third].map(|file| gateway.put_replicated("a.db", file).unwrap().id.to_string());
+    site.ask(&["retract", &ids[1]])?;
+
+    let Err(Error::Failed { stderr, .. }) = analyst.get("gateway-0/a.db") else {
+        panic!("an old version, in silence")
+    };
+    assert!(stderr.contains(&format!("retract --undo {}", ids[2])), "{stderr}");
+    assert!(analyst.get_stale("gateway-0/a.db")? == first);
+    assert!(analyst.get_with_warnings(&ids[2])?.1.contains("retracted"));
+    site.ask(&["retract", "--undo", &ids[2]])?;
+    assert!(analyst.get_with_warnings("gateway-0/a.db")? == (third.clone(), String::new()));
+
+    site.ask(&["retract", &ids[2]])?;
+    assert!(analyst.get("gateway-0/a.db")? == first);
+    gateway.sync()?;
+    assert!(site.cost_of(gateway.put_replicated("a.db", &third)?.id)? > third.len());
+    assert!(analyst.get("gateway-0/a.db")? == third);
+    Ok(())
+}
+
+#[test]
+fn a_retraction_names_what_rests_on_it_and_can_keep_that() -> Result {
+    let site = Site::new()?;
+    let (gateway, analyst, file) = (site.gateway(), site.analyst(), noise_bytes(0, 50_000));
+    let changed = with_insertion(&file, 49_000);
+    let wrong = gateway.put_replicated("wrong.db", &file)?.id.to_string();
+    gateway.put_replicated("right.db", &file)?;
+    let latest = gateway.put_replicated("right.db", &changed)?.id;
+    let said = String::from_utf8(analyst.command(["retract", "gateway-0/wrong.db"]).output()?.stderr)?;
+    assert!(
+        said.contains("2 later versions of gateway-0/right.db") && said.contains(&latest.to_string()),
+        "{said}"
+    );
+
+    site.ask(&["retract", "--undo", &wrong])?;
+    site.ask(&["retract", "--keep-later", &wrong])?;
+    assert!(analyst.get("gateway-0/wrong.db").is_err());
+    assert!(fs::read(site.rescue()?.join("gateway-0/right.db"))? == changed);
+    assert!(analyst.get_with_warnings("gateway-0/right.db")? == (changed, String::new()));
+    Ok(())
+}
+
+#[test]
+fn a_correction_that_is_put_before_its_gateway_has_heard_of_the_retraction_is_confirmed_only_once_it_reads()
+-> Result {
+    let site = Site::new()?;
+    let (gateway, path) = (site.gateway(), site.fleet.root().join("a.db"));
     gateway.stop();
-    site.ask(&["retract", "gateway-0/a.db"])?;
-    assert!(analyst.get("gateway-0/a.db")? == first);
-
-    let correction = gateway.put_replicated("a.db", &third)?.id;
-    assert!(site.cost_of(copy)? + site.cost_of(correction)? < CHANGE_BYTES);
-    let rescued = site.rescue()?;
-    for (name, id, bytes) in [("gateway-0/a.db", correction, third), ("gateway-0/copy.db", copy, second)] {
-        assert!(fs::read(rescued.join(name))? == bytes);
-        let in_silence = (bytes, String::new());
-        assert!(analyst.get_with_warnings(name)? == in_silence);
-        assert!(analyst.get_with_warnings(id.to_string())? == in_silence);
+    for is_piped in [false, true] {
+        let mistake = noise_bytes(is_piped.into(), 300_000);
+        let correction = with_insertion(&mistake, 10);
+        gateway.put_replicated("a.db", &mistake)?;
+        site.ask(&["retract", "gateway-0/a.db"])?;
+        if is_piped {
+            assert!(
+                gateway
+                    .put_replicated("a.db", &correction)
+                    .is_err_and(|it| it.to_string().contains("is retracted"))
+            );
+        }
+        fs::write(&path, &correction)?;
+        let lines = gateway.output(gateway.command(["put", "--wait", &path.to_string_lossy()]))?;
+        assert_eq!(String::from_utf8(lines)?.lines().count(), 1);
+        assert!(site.analyst().get("gateway-0/a.db")? == correction);
     }
-    assert!(analyst.get_with_warnings(mistake)?.1.contains("retracted"));
+    Ok(())
+}
 
-    site.ask(&["retract", "gateway-0/a.db"])?;
-    assert!(analyst.get("gateway-0/a.db")? == first);
+#[test]
+fn the_memo_of_a_file_that_is_no_longer_put_goes() -> Result {
+    let site = Site::new()?;
+    site.gateway().put_replicated("a.db", &noise_bytes(0, 300_000))?;
+    for (days, kept) in [(7, 1), (9, 0)] {
+        site.gateway().stop();
+        let then = std::time::SystemTime::now() - std::time::Duration::from_secs(days * 86_400);
+        fs::File::open(&site.memos()[0])?.set_modified(then)?;
+        site.gateway().start()?;
+        assert_eq!(site.memos().len(), kept);
+    }
     Ok(())
 }
 
@@ -209,7 +269,9 @@ fn a_sync_fails_once_if_it_has_sent_a_delta_whose_base_every_archive_has_lost() 
     gateway.put_replicated("a.db", &file)?;
     site.lose_large_objects()?;
     gateway.put("a.db", &with_insertion(&file, 10))?;
-    let Err(Error::Failed { stderr, .. }) = gateway.sync() else { panic!("it was confirmed, and cannot be read") };
+    let Err(Error::Failed { stderr, .. }) = gateway.sync() else {
+        panic!("it was confirmed, and cannot be read")
+    };
     assert!(stderr.contains("every archive may have lost"), "{stderr}");
     gateway.sync()?;
     Ok(())

@@ -111,7 +111,8 @@ async fn a_long_file_whose_part_is_retracted_after_it_was_opened_fails_and_does_
     let reader = analyst.reader()?;
     let file = reader.open(&"gateway-0/log".into()).await?.despite_doubts();
 
-    analyst.admin().retract(&[ids[5].to_string()], &mut Doubts::default()).await?;
+    let retraction = analyst.admin().plan_retraction(&[ids[5].to_string()], &mut Doubts::default()).await?;
+    analyst.admin().retract(retraction, false).await?;
     let first = file.read(0..file.stat().size)?.next().await;
     assert!(matches!(first, Err(ReadError::Changed(_))), "{first:?}");
     assert!(read(&reader, "gateway-0/log", None).await? == (rows(0..5) + &rows(6..1500)).as_bytes());

@@ -6,9 +6,9 @@ use super::cursors::Cursor;
 use super::piece::Piece;
 
 impl Cursor {
-    /// The log of its last part, if that still waits there, behind the readings.
+    /// The log of its last bytes, if they still wait there, behind the readings.
     pub fn slow_log(&self) -> Option<Priority> {
-        self.unsent_until.map(Priority::at).filter(|&log| log > Priority::Normal)
+        self.last_slow_log.filter(|&log| self.unsent().any(|unsent| Priority::at(unsent.end) == log))
     }
 
     /// What a piece that begins at `offset` says, so that readers can have the bytes before those that it may overtake.
@@ -23,6 +23,9 @@ impl Cursor {
             self.anchor = None;
         } else if log > Priority::Normal && piece.size() > 0 && self.slow_log().is_none() {
             self.anchor = Some(Anchor { offset: piece.earlier.len + piece.from.len, mark: piece.before });
+        }
+        if piece.size() > 0 {
+            self.last_slow_log = Some(log).filter(|&log| log > Priority::Normal);
         }
     }
 }

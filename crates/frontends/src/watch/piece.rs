@@ -79,10 +79,24 @@ impl Piece {
         let follows_unmarked = self.earlier.is_unmarked_up_to(self.from.len, self.origin);
         let marks = Some(Marks { before: self.before, after: self.after, follows_unmarked });
         let (more_follows, displaces) = (self.more_follows, Some(self.displaces));
-        let part = Part { file: self.number, offset, marks, more_follows, displaces, anchor: self.anchor, takeover: None };
+        let part = Part {
+            file: self.number,
+            offset,
+            marks,
+            more_follows,
+            displaces,
+            anchor: self.anchor,
+            takeover: None,
+        };
         // The mark stands in for the bytes that an earlier build joined it to.
         let digest = (!self.to.is_blank()).then(|| self.to.digest(key) ^ self.earlier.mark);
-        Meta { part: Some(part), written_ns: self.written_ns, digest, priority: self.log, ..Meta::named(&self.name) }
+        Meta {
+            part: Some(part),
+            written_ns: self.written_ns,
+            digest,
+            priority: self.log,
+            ..Meta::named(&self.name)
+        }
     }
 
     /// Starts to read it.

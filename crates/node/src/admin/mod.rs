@@ -39,6 +39,7 @@ pub use log::Unclear;
 pub use recover::{Recovered, rejoin, roster_in, salvage};
 pub use remove::{Removal, RemovalOutline, RemovalPlan, Removed};
 pub use restate::{Restated, Restatement, RestatementOutline, RestatementPlan};
+pub use retract::Retraction;
 pub use shares::CopiesOutline;
 pub use trust::{Cutoff, Tally};
 

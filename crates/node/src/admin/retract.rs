@@ -2,17 +2,27 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_reader::{Doubt, Doubts, File, Flaw, Stat};
+use blindmesh_reader::{Dependents, Doubt, Doubts, File, Flaw, Stat};
+use blindmesh_roster::Role;
 use blindmesh_seal::{MachineId, ObjectId};
 
 use super::{Admin, AdminError};
 use crate::{Demand, Result, Target, Warn};
 
+/// A retraction that is yet to be signed.
+pub struct Retraction {
+    /// What it hides beyond what was asked for, unless that is spared.
+    pub dependents: Dependents,
+    objects: Vec<ObjectId>,
+    named: Vec<(ObjectId, Option<(MachineId, u64)>)>,
+    unplaced: Vec<ObjectId>,
+}
+
 impl Admin {
-    /// Retracts objects: each by its id, or by a name, which means its latest version. The version
+    /// Finds the objects to retract: each by its id, or by a name, which means its latest version. The version
     /// before it is then what that name reads. Of a file that grows, all parts go, even those still to come.
     /// The admin is told if that may not be the version that it means.
-    pub async fn retract(&self, targets: &[String], admin: &mut impl Warn) -> Result<Vec<ObjectId>> {
+    pub async fn plan_retraction(&self, targets: &[String], admin: &mut impl Warn) -> Result<Retraction> {
         let roster = self.authority.roster()?;
         let (mut objects, mut named, mut unplaced) = (Vec::new(), Vec::new(), Vec::new());
         for target in targets {
@@ -36,7 +46,22 @@ impl Admin {
                 unplaced.extend(positions.is_empty().then_some(id));
             }
         }
-        self.sign(roster, |roster, signer| {
+        // Only a gateway saves deltas.
+        let is_gateway =
+            |id: &MachineId| roster.machines().any(|it| it.id == *id && it.role == Role::Gateway);
+        let producers = named.iter().filter_map(|&(_, place)| Some(place?.0)).filter(is_gateway).collect();
+        let ids = named.iter().map(|&(id, _)| id).collect();
+        let dependents = self.reader.get()?.demanding(Demand::AtHand).dependents(ids, producers).await?;
+        Ok(Retraction { dependents, objects, named, unplaced })
+    }
+
+    /// Signs it. If it `keeps_later`, what rests on its objects goes on being shown.
+    pub async fn retract(&self, retraction: Retraction, keeps_later: bool) -> Result<Vec<ObjectId>> {
+        let Retraction { dependents, objects, mut named, unplaced } = retraction;
+        if keeps_later {
+            named.extend(dependents.nearest.iter().map(|delta| (delta.as_spared(), None)));
+        }
+        self.sign(self.authority.roster()?, |roster, signer| {
             roster.retract(signer, &unplaced)?;
             roster.retract_at(signer, &named)
         })
@@ -68,7 +93,7 @@ impl Admin {
     /// Undoes retractions: of an id, or of every version of a name. Those that have lapsed count too.
     pub async fn restore(&self, targets: &[String]) -> Result<Vec<ObjectId>> {
         let roster = self.authority.roster()?;
-        let (mut objects, mut named) = (Vec::new(), Vec::new());
+        let (mut objects, mut named, mut spared) = (Vec::new(), Vec::new(), Vec::new());
         for target in targets {
             let mut found = match target.parse() {
                 Ok(id) => vec![id],
@@ -81,12 +106,26 @@ impl Admin {
                 named.len() > before
             });
             if found.is_empty() {
-                return Err(AdminError::NotRetracted(target.clone()).into());
+                let delta = self.hidden_by_its_base(target).await;
+                let delta = delta.ok_or_else(|| AdminError::NotRetracted(target.clone()))?;
+                spared.push(delta.as_spared());
+                objects.push(delta);
             }
             objects.append(&mut found);
         }
-        self.sign(roster, |roster, signer| roster.restore(signer, &named)).await?;
+        self.sign(roster, |roster, signer| {
+            roster.restore(signer, &named)?;
+            roster.retract_at(signer, &placeless(&spared))
+        })
+        .await?;
         Ok(objects)
+    }
+
+    /// The id that this is, if that is not retracted itself and yet reads as retracted.
+    async fn hidden_by_its_base(&self, target: &str) -> Option<ObjectId> {
+        let (id, reader, mut doubts) = (target.parse().ok()?, self.reader.get().ok()?, Doubts::default());
+        reader.demanding(Demand::AtHand).open(&Target::Id(id)).await.ok()?.tell(&mut doubts);
+        doubts.iter().any(|doubt| matches!(doubt, Doubt::Flaw(_, Flaw::Retracted))).then_some(id)
     }
 
     /// Ends the warnings that name these versions or joins, or with `undo` brings them back. Nothing is hidden.

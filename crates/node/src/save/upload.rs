@@ -183,14 +183,16 @@ impl Upload {
         } else {
             SavedBody::Small(ciphertext.into_boxed_slice().into())
         };
-        let Resting { awaits, repeated_bytes, bases } = differ.as_ref().map(|it| it.resting()).unwrap_or_default();
+        let Resting { awaits, repeated_bytes, bases } =
+            differ.as_ref().map(|it| it.resting()).unwrap_or_default();
         let own_priority =
             saver.priority_of(priority, &label.name, sealed.item.size.saturating_sub(repeated_bytes));
         // A delta must not be replicated before its base, so it follows that into its log.
         let priority = awaits.map_or(own_priority, Priority::at);
         let memo = differ.and_then(|differ| differ.into_draft(&label, &sealed.item, priority > own_priority));
         let own_bytes = delta.map_or(size, |delta| delta.own_len);
-        let saved = Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns, position: 0, bases };
+        let saved =
+            Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns, position: 0, bases };
         Ok(Unsaved { sealed, body, saved, priority, awaits, memo, own_bytes, is_filed: filing.is_some() })
     }
 

@@ -5,7 +5,7 @@ use blindmesh_seal::Displaces;
 use super::{Files, Place, is_old};
 use crate::Result;
 use crate::catalog::{Object, Span, Written, displacement};
-use crate::versions::{Follow, Past};
+use crate::versions::{Follow, Past, Rank};
 
 /// Of each later disk, no more files than this are compared with one that they may have been moved from.
 const MAX_HEIRS_ELSEWHERE: usize = 64;
@@ -186,10 +186,13 @@ impl Files<'_> {
         if self.snapshot.next_rank_with_files(station, first.rank)?.is_none() {
             return Ok(found);
         }
-        let is_unknown = |it: &Object| it.details.part.is_some_and(|it| it.displaces == Some(Displaces::Unknown));
+        let is_unknown =
+            |it: &Object| it.details.part.is_some_and(|it| it.displaces == Some(Displaces::Unknown));
         let Some(start) = self.first_in(first)?.filter(is_unknown) else { return Ok(found) };
         let (written, mut rank) = (Written::Just(start.details.time_ns, start.details.size), Rank::LEAST);
-        while let Some(next) = self.snapshot.next_rank_with_files(station, rank)?.filter(|&it| it < first.rank) {
+        while let Some(next) =
+            self.snapshot.next_rank_with_files(station, rank)?.filter(|&it| it < first.rank)
+        {
             rank = next;
             let alike = self.snapshot.files_begun(station, rank, written, MAX_HEIRS_ELSEWHERE)?;
             // So many show only that the clock is stuck.

@@ -172,7 +172,9 @@ impl Files<'_> {
         if !self.is_later(end, &latest)? {
             return Ok(false);
         }
-        while let Some(later) = (Rivals { latest: &latest, is_alone: false, snapshot, visibility }).proved_later()? {
+        while let Some(later) =
+            (Rivals { latest: &latest, is_alone: false, snapshot, visibility }).proved_later()?
+        {
             latest = later;
         }
         Ok(latest.key.id == end.key.id)

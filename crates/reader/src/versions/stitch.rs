@@ -207,7 +207,9 @@ impl<T: Clone> Stitcher<T> {
         let route = match self.here.get(&start) {
             Some(route) if self.has_one_start || !part.follows_unmarked() => route.clone(),
             None if self.has_one_start => return,
-            _ => Rc::new(Route { anchor: part.anchor(), ..Route::starting_at(start, part.follows_unmarked()) }),
+            _ => {
+                Rc::new(Route { anchor: part.anchor(), ..Route::starting_at(start, part.follows_unmarked()) })
+            }
         };
         if self.ahead.get(&end).is_none_or(|(known, last)| route.cost_with(&part) < known.cost_with(last)) {
             self.ahead.insert(end, (route, part));
@@ -413,7 +415,8 @@ pub(super) mod tests {
             anchored
         };
         for (start, expected) in [("|ab", "ab??e??h"), ("|xy", "????e??h")] {
-            let parts = [part(start), part("ab|x"), anchored("abcd|e", "|ab"), anchored("abcdefg|h", "abcd|e")];
+            let parts =
+                [part(start), part("ab|x"), anchored("abcd|e", "|ab"), anchored("abcdefg|h", "abcd|e")];
             let stitcher = Stitcher::new().with_anchors(parts.iter().filter_map(Text::anchor).collect());
             assert_eq!(text(&fed(stitcher, &parts, 0..9).file_up_to(&parts[3]).pieces, 0..99), expected);
         }

@@ -105,6 +105,7 @@ impl Flaw {
             // Only an earlier build joined files. No row is missing, and no gateway can end the doubt any more.
             Self::Joined(..) => Weight::Accepted,
             Self::Hidden { is_suspect: true }
+            | Self::RestsOnRetracted { .. }
             | Self::LapsedRetraction(_)
             | Self::LapsedRestoration(_)
             | Self::PastCutoff

@@ -1,7 +1,8 @@
 //! A label's plaintext.
 
 use super::{
-    Anchor, Checkpoint, Checksum, Delta, Displaces, Filing, Label, LabelVersion, Marks, Part, Takeover, check_headers,
+    Anchor, Checkpoint, Checksum, Delta, Displaces, Filing, Label, LabelVersion, Marks, Part, Takeover,
+    check_headers,
 };
 use crate::Error;
 use crate::layout::{Fields, flag, put_varint};
@@ -97,7 +98,9 @@ impl Label {
             DELTA => self.delta = Some(Delta::parse(bytes)?),
             CHECKPOINT => self.checkpoint = Some(Checkpoint::parse(bytes)?),
             FILING => self.filing = Some(Filing::parse(bytes)?),
-            ANCHOR => self.part.as_mut().ok_or(Error::Malformed("anchor"))?.anchor = Some(Anchor::parse(bytes)?),
+            ANCHOR => {
+                self.part.as_mut().ok_or(Error::Malformed("anchor"))?.anchor = Some(Anchor::parse(bytes)?)
+            }
             _ if number % 2 == 1 => _ = self.unknown_field.get_or_insert(number),
             _ => {}
         }

@@ -48,7 +48,8 @@ impl WaryDisk {
         let mut hangs = Vec::new();
         for (log, path) in outbox::logs_read_at_a_start(&*disk) {
             let Ok(file) = disk.open(&path) else { continue };
-            let Some(Hang { bytes: Range { mut start, .. }, .. }) = scout(&file, 0, STRIDE_BYTES, patience) else {
+            let Some(Hang { bytes: Range { mut start, .. }, .. }) = scout(&file, 0, STRIDE_BYTES, patience)
+            else {
                 continue;
             };
             for skipped in SKIPPED_BYTES {
@@ -154,7 +155,8 @@ impl Disk for WaryDisk {
 
 impl File for WaryFile {
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes> {
-        let would_hang = |it: &Hang| it.lasts() && it.bytes.start < offset + len as u64 && offset < it.bytes.end;
+        let would_hang =
+            |it: &Hang| it.lasts() && it.bytes.start < offset + len as u64 && offset < it.bytes.end;
         if self.hangs.iter().any(would_hang) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a read of this sector hangs"));
         }

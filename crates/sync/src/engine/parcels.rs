@@ -146,7 +146,8 @@ impl Engine {
             let needs_mending_by = |cx: &mut Cx, visitor| self.follower.needs_mending_by(cx, visitor);
             let book = &self.roll_calls.knowledge.book;
             let gone_of = |cx: &Cx, visitor| self.follower.gone_of(cx, visitor, book.positions(visitor));
-            self.side.with_holder(|it| it.welcome(cx!(self), summary, &over_allowance, needs_mending_by, gone_of));
+            self.side
+                .with_holder(|it| it.welcome(cx!(self), summary, &over_allowance, needs_mending_by, gone_of));
         }
     }
 }

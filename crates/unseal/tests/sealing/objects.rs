@@ -72,6 +72,7 @@ fn part() -> impl Strategy<Value = Part> {
             more_follows,
             takeover,
             displaces,
+            anchor: (file % 2 == 0).then_some(blindmesh_seal::Anchor { offset: offset / 2, mark: !before }),
         },
     )
 }

@@ -18,6 +18,9 @@ pub struct Retract {
     /// Bring retracted objects back, or accept those that a removed admin had retracted
     #[arg(long)]
     undo: bool,
+    /// Go on showing the later versions and copies that were sent as changes to these. Without this, they are hidden too
+    #[arg(long, conflicts_with_all = ["undo", "dismiss"])]
+    keep_later: bool,
     /// Decide that all which this removed admin retracted, brought back or chose not to trust was a thief's doing, so that reads stop warning of it
     #[arg(long, value_name = "ADMIN", conflicts_with_all = ["objects", "undo"])]
     dismiss: Option<String>,
@@ -68,7 +71,18 @@ impl Call for Retract {
         } else if self.undo {
             (node.admin().restore(&self.objects).await?, false)
         } else {
-            (node.admin().retract(&self.objects, &mut caller.output).await?, true)
+            let retraction = node.admin().plan_retraction(&self.objects, &mut caller.output).await?;
+            for (name, &(versions, latest)) in
+                retraction.dependents.by_name.iter().filter(|_| !self.keep_later)
+            {
+                let warning = format!(
+                    "This hides {} of {name} too, which went as a change to it. Its gateway sends a watched file again. \
+                     To show the latest now, run `blindmesh retract --undo {latest}`.",
+                    count(versions, "later version")
+                );
+                caller.output.warn(&warning).await?;
+            }
+            (node.admin().retract(retraction, self.keep_later).await?, true)
         };
         let report = change.deliver(Changed { ids, retracted }).await;
         caller.output.message(&report).await

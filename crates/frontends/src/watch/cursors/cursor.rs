@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use std::io;
 
-use blindmesh_seal::{Anchor, Displaces, Mark};
+use blindmesh_seal::{Anchor, Displaces, Mark, Priority};
 use minicbor::{Decode, Encode};
 
 use super::NameHash;
@@ -103,6 +103,9 @@ pub struct Cursor {
     /// Where its last stretch of less urgent parts begins, unless that is at its start.
     #[n(41)]
     pub anchor: Option<Anchor>,
+    /// The log of its last bytes, if that is a less urgent one.
+    #[n(42)]
+    pub last_slow_log: Option<Priority>,
 }
 
 /// How the start of a file was saved.
@@ -246,6 +249,7 @@ impl Cursor {
             is_overwritten: false,
             merge: None,
             anchor: None,
+            last_slow_log: None,
         }
     }
 

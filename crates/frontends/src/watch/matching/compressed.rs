@@ -22,10 +22,13 @@ const MAX_UNSAVED_BYTES: u64 = 2 << 20;
 impl Matcher {
     pub(super) fn leave_out_compressed(&mut self, scan: &mut Scan, found: &mut BTreeMap<String, Found>) {
         let mut remnants = Vec::new();
-        let is_beside_its_original = |name: &&String| Compression::of(name).is_some_and(|it| found.contains_key(it.1));
+        let is_beside_its_original =
+            |name: &&String| Compression::of(name).is_some_and(|it| found.contains_key(it.1));
         let beside_originals = BTreeSet::from_iter(found.keys().filter(is_beside_its_original).cloned());
         for (name, file) in found.iter_mut() {
-            let (Some((compression, stem)), Some(own)) = (Compression::of(name), file.number) else { continue };
+            let (Some((compression, stem)), Some(own)) = (Compression::of(name), file.number) else {
+                continue;
+            };
             let is_new = scan.cursors.get(own).is_some_and(|it| it.is_arriving && it.known_len() == 0);
             let has_original = beside_originals.contains(name);
             if !is_new || !has_original && self.lately_gone(scan).next().is_none() {

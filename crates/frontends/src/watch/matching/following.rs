@@ -153,7 +153,8 @@ impl Matcher {
     /// copy is then still open, and may have later rows. So the log is merged into that.
     fn follow_into_lost_copy(&self, scan: &mut Scan, number: u64) {
         let is_log = |it: &&Cursor| it.is_log() && it.is_distinct() && it.has_parts_of_its_own();
-        let Some(log) = scan.cursors.get(number).filter(is_log).filter(|_| self.replaced.contains(&number)) else {
+        let Some(log) = scan.cursors.get(number).filter(is_log).filter(|_| self.replaced.contains(&number))
+        else {
             return;
         };
         let is_its_copy = |own: u64, file: &Source| -> io::Result<bool> {
@@ -228,7 +229,8 @@ impl Scan<'_> {
             let (name, found) = (kept[at].0, &*kept[at].1);
             let is_its_copy = |file: Source| {
                 let Some(copy) = found.number.and_then(|own| self.cursors.get(own)) else { return Ok(false) };
-                let may_be_copy = copy.may_be_a_copy_of(cursor, &file)? || self.may_be_at(number, cursor, found);
+                let may_be_copy =
+                    copy.may_be_a_copy_of(cursor, &file)? || self.may_be_at(number, cursor, found);
                 Ok(may_be_copy && self.is_in(number, cursor, &file)?)
             };
             self.open(name, found).and_then(is_its_copy).unwrap_or(false)

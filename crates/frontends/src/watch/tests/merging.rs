@@ -2,7 +2,8 @@
 
 use super::*;
 
-const COMPRESSORS: [(&str, &str); 4] = [("gzip", "gz"), ("bzip2", "bz2"), ("xz", "xz"), ("zstd -q --rm", "zst")];
+const COMPRESSORS: [(&str, &str); 4] =
+    [("gzip", "gz"), ("bzip2", "bz2"), ("xz", "xz"), ("zstd -q --rm", "zst")];
 
 fn shell(logger: &Logger, command: &str) {
     let mut shell = std::process::Command::new("sh");
@@ -67,7 +68,9 @@ fn a_log_is_not_taken_to_be_in_one_that_gained_the_same_rows_beside_it() {
 #[test]
 fn a_log_that_is_compressed_is_listed_once_and_is_not_sent_again() {
     let cases = [(0, false), (2, false), (0, true), (2, true)];
-    for ((late, is_off), (compress, ending)) in cases.into_iter().flat_map(|it| COMPRESSORS.map(|by| (it, by))) {
+    for ((late, is_off), (compress, ending)) in
+        cases.into_iter().flat_map(|it| COMPRESSORS.map(|by| (it, by)))
+    {
         let mut logger = Logger::new();
         logger.log("a.csv", &[&readings(0..5), &readings(5..10)]);
         logger.append("a.csv", &readings(10..10 + late));
@@ -102,7 +105,8 @@ fn a_compressed_file_is_saved_if_its_original_stays_or_was_never_saved_or_is_los
 
 #[test]
 fn a_log_that_is_copied_truncated_and_compressed_is_listed_once_wherever_the_looks_fall() {
-    let steps = ["cp a.csv a.csv.1", ": > a.csv", ": > a.csv.1.gz", "gzip < a.csv.1 >> a.csv.1.gz", "rm a.csv.1"];
+    let steps =
+        ["cp a.csv a.csv.1", ": > a.csv", ": > a.csv.1.gz", "gzip < a.csv.1 >> a.csv.1.gz", "rm a.csv.1"];
     let rows = readings(0..12);
     for late in ["", &readings(10..12), readings(10..12).trim_end()] {
         for choice in 0..3_usize.pow(4) {

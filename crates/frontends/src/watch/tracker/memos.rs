@@ -3,13 +3,15 @@
 use std::collections::HashSet;
 
 use blindmesh_node::Memos;
+use blindmesh_seal::Mark;
 
 use super::Tracker;
 use crate::watch::cursors::resting::key_of;
 use crate::watch::cursors::{Cursor, NameHash, Origin};
+use crate::watch::matching::random;
 
 impl Tracker {
-    /// Forgets the memos of the files that have gone. Any file that rests on what the archives have lost is saved again.
+    /// Forgets the memos of the files that have gone. Any file that rests on what is lost or retracted is saved again.
     pub(in crate::watch) fn tend(&mut self, memos: &Memos) {
         let cursors = &mut self.cursors;
         let present = cursors.iter().filter(|(_, cursor)| !cursor.is_gone);
@@ -26,14 +28,15 @@ impl Tracker {
         });
         for number in memos.take_orphaned_files() {
             cursors.resting.key_of(number).and_then(|key| cursors.wake(key));
-            cursors.update(number, Cursor::save_again);
+            cursors.update(number, |cursor| cursor.save_again(random(&mut *self.entropy)));
         }
     }
 }
 
 impl Cursor {
-    /// Unlike after a loss, readers have its parts, and know what it displaced.
-    fn save_again(&mut self) {
+    /// Unlike after a loss, readers have its parts, and know what it displaced. A new `mark` keeps them from taking those parts.
+    fn save_again(&mut self, mark: Mark) {
+        self.mark = mark;
         (self.origin, self.is_announced, self.held) = (Origin::Lost, false, None);
     }
 }

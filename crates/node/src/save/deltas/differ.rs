@@ -159,13 +159,10 @@ impl Differ {
         Resting { awaits, repeated_bytes: self.passed_over_bytes, bases }
     }
 
-    /// The memo of the object that has [`end`](Self::end)ed, unless no window could lock it.
+    /// The memo of the object that has [`end`](Self::end)ed. If no window could lock that, a delta gets a stub, and any other none.
     pub fn into_draft(mut self, label: &Label, item: &OwnedItem, is_demoted: bool) -> Option<Draft> {
-        let Notes { sketcher, picker, losses, changes_throughout } = self.notes?;
-        if picker.windows.is_empty()
-            || self.size > MAX_DELTA_BYTES / 2
-            || label.delta.is_none() && item.size <= CHEAP_BYTES
-        {
+        let notes = self.notes.filter(|it| !it.picker.windows.is_empty() && self.size <= MAX_DELTA_BYTES / 2);
+        if label.delta.is_none() && (notes.is_none() || item.size <= CHEAP_BYTES) {
             return None;
         }
         let (file, rests_on) = (label.part.map(|part| part.file), label.delta.map(|delta| delta.base.hash()));
@@ -179,12 +176,25 @@ impl Differ {
             Prospect::Dense
         };
         let is_scattered = |map: &Map| map.count() as u64 >= self.size / SCATTERED_BYTES;
-        let changes_throughout = changes_throughout && self.maps.last().is_none_or(is_scattered);
+        let changes_throughout = notes.as_ref().is_some_and(|it| it.changes_throughout)
+            && self.maps.last().is_none_or(is_scattered);
         let Self { subject, size, chain, maps, memos, .. } = self;
-        let (window_bytes, locks) = (picker.window_bytes, Vec::new());
-        let mut memo =
-            Memo { subject, size, chain, losses, prospect, window_bytes, changes_throughout, locks };
-        let sealed = memo.seal(Secrets { sketch: sketcher.finish(), maps }, &picker.windows);
+        let (losses, window_bytes) =
+            notes.as_ref().map_or_else(|| (memos.losses(), 0), |it| (it.losses, it.picker.window_bytes));
+        let (locks, is_bereft) = Default::default();
+        let mut memo = Memo {
+            subject,
+            size,
+            chain,
+            losses,
+            prospect,
+            window_bytes,
+            changes_throughout,
+            locks,
+            is_bereft,
+        };
+        let seal = |it: Notes| memo.seal(Secrets { sketch: it.sketcher.finish(), maps }, &it.picker.windows);
+        let sealed = notes.map(seal).unwrap_or_default();
         Some(Draft::new(memos, memo, sealed))
     }
 

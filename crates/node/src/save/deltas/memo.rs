@@ -32,6 +32,9 @@ pub struct Memo {
     pub changes_throughout: bool,
     #[n(7)]
     pub locks: Vec<Lock>,
+    /// Whether an archive has said that some of its chain may be lost.
+    #[cbor(n(8), default)]
+    pub is_bereft: bool,
 }
 
 /// What is known of an object before its bytes.
@@ -107,8 +110,8 @@ impl Memo {
         self.chain.iter().any(|it| positions.iter().any(|positions| positions.contains(&it.base.position)))
     }
 
-    /// Whether its object is a delta whose chain the archives may have lost some of. Nothing opens such a memo.
-    pub fn is_orphan(&self) -> bool {
+    /// A *stub* has no hashes, and nothing opens it. It only says what a delta rests on.
+    pub fn is_stub(&self) -> bool {
         self.locks.is_empty()
     }
 

@@ -27,6 +27,7 @@ fn memo_of(file: &[u8]) -> (Memo, Vec<u8>, Vec<u8>) {
         window_bytes: picker.window_bytes,
         changes_throughout: false,
         locks: Vec::new(),
+        is_bereft: false,
     };
     let sketch = sketcher.finish();
     let sealed = memo.seal(Secrets { sketch: sketch.clone(), maps: Vec::new() }, &picker.windows);

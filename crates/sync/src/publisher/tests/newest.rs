@@ -276,13 +276,16 @@ fn of_two_uploads_that_were_cut_the_one_that_the_archive_has_the_start_of_goes_f
     gateway.publisher.on_resume(conn, first, 10_000);
     gateway.answer(conn, nonce, &ARCHIVES);
     gateway.welcome(conn);
-    let mut offered = offers(&gateway.upload(conn));
-    upload
-        .batches
-        .iter()
-        .for_each(|batch| gateway.publisher.on_lack(&mut gateway.kit.cx(), conn, batch.id()));
-    offered.extend(offers(&gateway.upload(conn)));
+    // Others fill the round trip in which the archive is asked, since it keeps the starts of several.
+    let mut meanwhile = Upload::default();
+    while offers(&meanwhile).is_empty() {
+        assert!(gateway.turn(conn, &mut meanwhile));
+    }
+    assert!(offers(&meanwhile).iter().all(|&(contents, _)| contents != first));
+    for batch in &upload.batches {
+        gateway.publisher.on_lack(&mut gateway.kit.cx(), conn, batch.id());
+    }
+    let offered = offers(&gateway.upload(conn));
     assert_eq!(offered[0], (first, 10_000), "{offered:?}");
-    offered.retain(|&(contents, _)| contents == first);
-    assert_eq!(offered, [(first, 10_000)]);
+    assert!(offered.len() > 1 && offered[1..].iter().all(|&(contents, _)| contents != first));
 }

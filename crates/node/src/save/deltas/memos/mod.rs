@@ -1,9 +1,12 @@
 //! The memos that a gateway has, and the one place that says whether a delta may still rest on one.
 
-use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+mod orphans;
 
-use blindmesh_seal::MachineId;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::{Base, MachineId};
 use blindmesh_store::{Outbox, Outboxes};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -11,7 +14,6 @@ use tokio::sync::{Notify, Semaphore};
 use super::locks::{Key, Window};
 use super::memo::{Losses, Memo, Prospect, Subject};
 use super::shelf::Shelf;
-use crate::OutboxMarks;
 use crate::context::Context;
 use crate::roster_copy::RosterCopy;
 use crate::threads::blocking;
@@ -22,6 +24,13 @@ const ROOM_BYTES: usize = 6 << 20;
 const HELD_BYTES: usize = 1 << 20;
 /// The memo of a new file that is smaller than this is written only when the node stops. Thousands may come each second.
 const WORTH_A_WRITE_BYTES: u64 = 256 << 10;
+/// Once there are this many stubs, no further watched file begins a chain of deltas.
+const MAX_STUBS: usize = 1024;
+/// No more are kept of files that were put.
+const MAX_STUBS_OF_PUTS: usize = 256;
+const DAY: Duration = Duration::from_secs(86_400);
+/// How long the memo of a file that was put is kept, unless it is put again. A weekly file stays within this.
+const KEPT_FOR: Duration = DAY.saturating_mul(8);
 
 /// What a gateway remembers of its recent objects.
 pub struct Memos {
@@ -38,6 +47,8 @@ pub struct Memos {
     left_queue: Notify,
     /// Those of the objects that are held. Nothing may rest on one until it is let go, since it may be replaced instead.
     held: Mutex<Vec<(Memo, Vec<u8>)>>,
+    /// The roster by which the watched files were last judged.
+    judged_by: Mutex<Weak<Roster>>,
     me: MachineId,
     outboxes: Arc<Outboxes>,
     roster: Arc<RosterCopy>,
@@ -79,6 +90,7 @@ impl Memos {
             seed: u64::from_le_bytes(std::array::from_fn(|index| seed[index])),
             room: Arc::new(Semaphore::new(ROOM_BYTES)),
             shelf: Shelf { folder: cx.folder.data_dir().join("memos"), secret: derive("blindmesh/7 memos") },
+            judged_by: Mutex::default(),
             me: cx.signer.id(),
             entries,
             queued,
@@ -94,6 +106,7 @@ impl Memos {
             strange.into_iter().for_each(|position| memos.shelf.remove(position));
             memos.shelf.sync();
         }
+        memos.forget_unused();
         memos
     }
 
@@ -116,11 +129,6 @@ impl Memos {
         }
     }
 
-    /// See [`Outbox::gone`].
-    pub fn gone(&self) -> Vec<Range<u64>> {
-        self.outboxes.iter().filter_map(|outbox| outbox.gone()).collect()
-    }
-
     /// Whether an object may be saved as a delta of this memo's.
     pub(super) fn may_rest_on(&self, memo: &Memo, subject: &Subject) -> bool {
         // What is set aside is behind the cursor, and yet not replicated.
@@ -130,7 +138,17 @@ impl Memos {
         // It would have to follow its base into another log than the settings give it.
         let would_change_logs =
             memo.subject.priority != subject.priority && !self.is_released(memo.latest().position);
-        !(memo.is_orphan() || may_be_lost || may_be_an_old_card || would_change_logs)
+        let roster = self.roster.get();
+        let is_hidden = roster.is_base_retracted(self.me, memo.latest()) || self.is_undermined(memo, &roster);
+        let begins_a_chain = memo.chain.len() == 1 || memo.subject.name_hash != subject.name_hash;
+        let could_not_be_followed = begins_a_chain
+            && self.entries().lock().iter().filter(|it| it.memo.is_stub()).count() >= MAX_STUBS;
+        !(memo.is_stub()
+            || could_not_be_followed
+            || may_be_lost
+            || is_hidden
+            || may_be_an_old_card
+            || would_change_logs)
     }
 
     /// The memos of this name, and those that any of these windows fits, the newest first. It waits for any of those that
@@ -171,8 +189,7 @@ impl Memos {
     }
 
     fn entries(&self) -> &Mutex<Vec<Entry>> {
-        let entry =
-            |(memo, bytes)| Entry { memo: Arc::new(memo), bytes, unwritten: None };
+        let entry = |(memo, bytes)| Entry { memo: Arc::new(memo), bytes, unwritten: None };
         self.entries.get_or_init(|| Mutex::new(self.shelf.load().into_iter().map(entry).collect()))
     }
 }
@@ -206,55 +223,51 @@ impl Memos {
         });
     }
 
-    /// The keys of the watched files whose latest part is an [orphan](Memo::is_orphan). Each is given once.
-    pub fn take_orphaned_files(&self) -> Vec<u64> {
-        self.note_orphans();
-        let mut files = Vec::new();
-        self.retain(|Entry { memo, .. }| {
-            let file = memo.latest().file.filter(|_| memo.is_orphan());
-            files.extend(file);
-            file.is_none()
-        });
-        files
+    /// Nothing tells a gateway that a file which was put has gone, so its memo goes once it has not been put for long.
+    fn forget_unused(&self) {
+        let old = self.shelf.older_than(KEPT_FOR);
+        if !old.is_empty() {
+            let is_unused = |it: &Base| it.file.is_none() && old.contains(&it.position);
+            // One that is unsent may yet turn out to be an orphan.
+            self.make_stubs(
+                |memo| is_unused(memo.latest()) && !self.is_released(memo.latest().position),
+                false,
+            );
+            self.retain(|Entry { memo, .. }| {
+                !is_unused(memo.latest()) || !self.is_released(memo.latest().position)
+            });
+        }
     }
 
-    /// How many of the objects that were unsent at these marks are orphans, and are still their files' latest.
-    pub async fn orphans_since(self: &Arc<Self>, marks: OutboxMarks) -> u64 {
-        if self.gone().is_empty() {
-            return 0;
+    /// Does that daily, for as long as the node runs.
+    pub(crate) async fn keep_forgetting(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(DAY).await;
+            let memos = self.clone();
+            // A memo's age is that of its file.
+            blocking(move || (memos.write_all(), memos.forget_unused())).await;
         }
-        let memos = self.clone();
-        blocking(move || memos.note_orphans()).await;
-        let was_unsent = |memo: &Memo| !marks.is_released_through(memo.latest().position + 1);
-        self.entries().lock().iter().filter(|it| it.memo.is_orphan() && was_unsent(&it.memo)).count() as u64
     }
 
-    /// Writes down what is [`gone`](Self::gone), since the next process may save before it meets an archive.
-    ///
-    /// An object that went whole is only forgotten. So an archive that lies costs no more radio than if there were no deltas.
-    fn note_orphans(&self) {
-        let (gone, mut orphans) = (self.gone(), Vec::new());
-        if gone.is_empty() {
-            return;
-        }
-        self.add_those_let_go();
-        self.retain(|Entry { memo, .. }| memo.chain.len() > 1 || !memo.has_any_among(&gone));
-        for entry in self.entries().lock().iter_mut() {
-            if !entry.memo.is_orphan() && entry.memo.has_any_among(&gone) {
-                let memo = Arc::new(Memo { locks: Vec::new(), ..Memo::clone(&entry.memo) });
-                orphans.push(memo.clone());
-                *entry = Entry { memo, bytes: 0, unwritten: None };
+    /// Drops the hashes of some memos.
+    fn make_stubs(&self, is_chosen: impl Fn(&Memo) -> bool, is_bereft: bool) {
+        let mut stubs = Vec::new();
+        for entry in self.entries().lock().iter_mut().filter(|it| is_chosen(&it.memo)) {
+            if !entry.memo.is_stub() || is_bereft && !entry.memo.is_bereft {
+                entry.memo = Arc::new(Memo { locks: Vec::new(), is_bereft, ..Memo::clone(&entry.memo) });
+                (entry.bytes, entry.unwritten) = (0, None);
+                stubs.push(entry.memo.clone());
             }
         }
-        for memo in orphans {
-            self.shelf.write(&memo, &[]);
+        for stub in stubs {
+            self.shelf.write(&stub, &[]);
         }
     }
 
     /// Writes the memos that are only in memory.
     pub(crate) fn write_all(&self) {
         let take = |entry: &mut Entry| Some((entry.memo.clone(), entry.unwritten.take()?));
-        self.note_orphans();
+        self.note_the_bereft();
         let Some(entries) = self.entries.get() else { return };
         self.add_those_let_go();
         let unwritten = Vec::from_iter(entries.lock().iter_mut().filter_map(take));
@@ -270,6 +283,8 @@ impl Memos {
             let overlap = old.overlap_with(&subject, size);
             let is_replaced =
                 overlap > old.size / 2 || overlap > 0 && is_whole && old.subject.offset == subject.offset;
+            // A stub leaves the memo before it to serve the next version.
+            let is_replaced = is_replaced && (old.is_stub() || !memo.is_stub());
             if is_replaced {
                 memo.prospect = Prospect::Changing;
             }
@@ -283,14 +298,33 @@ impl Memos {
         let unwritten = Some(sealed).filter(|_| !is_worth_a_write);
         self.entries().lock().push(Entry { memo: Arc::new(memo), bytes, unwritten });
 
+        *self.judged_by.lock() = Weak::new();
+        self.make_room(prospect);
+    }
+
+    /// A delta that is crowded out leaves a stub, so that its file is still sent again if a base is lost or retracted.
+    fn make_room(&self, prospect: Prospect) {
         let ((most, most_bytes), mut count, mut bytes) = (prospect.room(), 0, 0);
+        let (mut crowded_deltas, mut stubs_of_puts) = (Vec::new(), 0);
         self.retain(|entry| {
-            if entry.memo.prospect != prospect {
+            let memo = &entry.memo;
+            if memo.is_stub() {
+                stubs_of_puts += usize::from(memo.latest().file.is_none());
+                return memo.latest().file.is_some() || stubs_of_puts <= MAX_STUBS_OF_PUTS;
+            }
+            if memo.prospect != prospect {
                 return true;
             }
             (count, bytes) = (count + 1, bytes + entry.bytes);
-            count <= most && bytes <= most_bytes
+            let (has_room, is_delta) = (count <= most && bytes <= most_bytes, memo.chain.len() > 1);
+            if is_delta && !has_room {
+                crowded_deltas.push(memo.latest().position);
+            }
+            has_room || is_delta
         });
+        if !crowded_deltas.is_empty() {
+            self.make_stubs(|memo| crowded_deltas.contains(&memo.latest().position), false);
+        }
     }
 
     /// Asks about the newest first.

@@ -1,0 +1,77 @@
+//! An *orphan* is a delta that cannot be read by name, since something that it rests on is lost or retracted.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::ObjectId;
+
+use super::{Entry, Memo, Memos};
+use crate::OutboxMarks;
+use crate::threads::blocking;
+
+impl Memos {
+    /// See [`blindmesh_store::Outbox::gone`].
+    pub fn gone(&self) -> Vec<Range<u64>> {
+        self.outboxes.iter().filter_map(|outbox| outbox.gone()).collect()
+    }
+
+    /// The keys of the watched files that have an orphan for a part. Each is given once. It may wait for the disk.
+    pub fn take_orphaned_files(&self) -> Vec<u64> {
+        let (roster, mut files) = (self.roster.get(), Vec::new());
+        let before = std::mem::replace(&mut *self.judged_by.lock(), Arc::downgrade(&roster));
+        if before.ptr_eq(&Arc::downgrade(&roster)) && self.gone().is_empty() {
+            return files;
+        }
+        self.note_the_bereft();
+        self.retain(|Entry { memo, .. }| {
+            let file = memo.latest().file.filter(|_| self.is_orphan(memo, &roster));
+            files.extend(file);
+            file.is_none()
+        });
+        files
+    }
+
+    /// The orphans that were put, and have not been put again. With `marks`, only those that were unsent then.
+    /// A watched file needs nobody's help.
+    pub async fn orphans_put_since(self: &Arc<Self>, marks: Option<OutboxMarks>) -> Vec<ObjectId> {
+        let (memos, roster) = (self.clone(), self.roster.get());
+        if self.gone().is_empty() && roster.retracted().next().is_none() {
+            return Vec::new();
+        }
+        blocking(move || {
+            memos.note_the_bereft();
+            let entries = memos.entries().lock();
+            let orphans =
+                entries.iter().filter(|it| memos.is_orphan(&it.memo, &roster)).map(|it| it.memo.latest());
+            let put = orphans.filter(|it| {
+                it.file.is_none() && marks.is_none_or(|marks| !marks.is_released_through(it.position + 1))
+            });
+            put.map(|it| it.id).collect()
+        })
+        .await
+    }
+
+    /// One that is retracted itself is meant to be hidden.
+    fn is_orphan(&self, memo: &Memo, roster: &Roster) -> bool {
+        (memo.is_bereft || self.is_undermined(memo, roster))
+            && !roster.is_base_retracted(self.me, memo.latest())
+    }
+
+    pub(super) fn is_undermined(&self, memo: &Memo, roster: &Roster) -> bool {
+        let bases = memo.chain.iter().rev().skip(1).map(|it| &it.base);
+        roster.retracted_base(memo.latest().id, self.me, bases).is_some()
+    }
+
+    /// Writes down what is [`gone`](Self::gone), since the next process may save before it meets an archive.
+    ///
+    /// An object that went whole is only forgotten. So an archive that lies costs little more radio than if there were no deltas.
+    pub(super) fn note_the_bereft(&self) {
+        let gone = self.gone();
+        if !gone.is_empty() {
+            self.add_those_let_go();
+            self.retain(|Entry { memo, .. }| memo.chain.len() > 1 || !memo.has_any_among(&gone));
+            self.make_stubs(|memo| memo.has_any_among(&gone), true);
+        }
+    }
+}
