@@ -149,8 +149,8 @@ impl Matcher {
         }
     }
 
-    /// A rotation that compresses at once may have deleted the copy too, by the look that finds the log truncated. The
-    /// copy is then still open, and may have later rows. So the log is merged into that.
+    /// A rotation that compresses at once may have deleted the copy too, before or during the look that finds the log truncated.
+    /// The copy is then still open, and may have later rows. So the log is merged into that.
     fn follow_into_lost_copy(&self, scan: &mut Scan, number: u64) {
         let is_log = |it: &&Cursor| it.is_log() && it.is_distinct() && it.has_parts_of_its_own();
         let Some(log) = scan.cursors.get(number).filter(is_log).filter(|_| self.replaced.contains(&number))
@@ -158,8 +158,7 @@ impl Matcher {
             return;
         };
         let is_its_copy = |own: u64, file: &Source| -> io::Result<bool> {
-            let is_lost = own != number && self.unclaimed.contains(&own) && !self.missing.contains_key(&own);
-            let Some(copy) = scan.cursors.get(own).filter(|it| is_lost && it.merge.is_none()) else {
+            let Some(copy) = scan.cursors.get(own).filter(|it| own != number && it.merge.is_none()) else {
                 return Ok(false);
             };
             Ok(copy.may_be_a_copy_of(log, file)? && scan.is_in(number, log, file)?)

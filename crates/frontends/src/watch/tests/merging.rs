@@ -127,3 +127,17 @@ fn a_log_that_is_copied_truncated_and_compressed_is_listed_once_wherever_the_loo
         }
     }
 }
+
+/// A listing takes time, so it can have the log as it was before the rotation, and lack the copy as after it.
+#[test]
+fn a_log_is_listed_once_if_its_copy_is_seen_to_go_before_it_is_seen_to_be_truncated() {
+    let mut logger = Logger::new();
+    logger.log("a.csv", &[&readings(0..5), &readings(5..10)]);
+    for step in ["cp a.csv a.csv.1", "gzip a.csv.1", ": > a.csv"] {
+        shell(&logger, step);
+        logger.round();
+    }
+    logger.append("a.csv", &readings(20..22));
+    logger.rest();
+    logger.assert_lists(&[("a.csv.1", &readings(0..10)), ("a.csv", &readings(20..22))]);
+}
