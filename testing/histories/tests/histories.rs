@@ -57,6 +57,11 @@ fn a_file_whose_first_part_an_old_card_signs_again_is_not_listed_aside_as_well()
 }
 
 #[test]
+fn an_old_copy_that_a_rotation_has_copied_before_any_look_is_compared_too() {
+    assert_each_row_once(&[5333]);
+}
+
+#[test]
 fn a_rotated_log_is_not_overwritten_by_another_cards() {
     assert_each_row_once(&[1036]);
 }

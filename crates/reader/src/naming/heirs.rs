@@ -161,6 +161,20 @@ impl Files<'_> {
             }
             next = self.snapshot.next_rank_with_files(station, rank)?;
         }
+        // The logger's folder may have been put back with the card, and a rotation have copied the old log before any look.
+        if is_aside
+            && let Some((next, Displaces::Unknown)) = self.successor(end)?
+            && next.key.rank.of_span() > end.key.rank.of_span()
+            && !is_old(end)
+        {
+            let since = Written::Between(end.details.time_ns, next.details.time_ns);
+            found.extend(self.snapshot.files_begun(
+                station,
+                next.key.rank.of_span(),
+                since,
+                MAX_HEIRS_ELSEWHERE,
+            )?);
+        }
         // A card that is put back may go on in the same era. Later eras give heirs already.
         if !is_aside && !is_old(end) && self.snapshot.history(end.producer())?.may_be_forked() {
             for file in
