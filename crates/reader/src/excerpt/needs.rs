@@ -10,16 +10,17 @@ use blindmesh_seal::{Displaces, EraId, MachineId, ObjectId, name_before_aside};
 use rangemap::RangeSet;
 
 use super::log::{LIFE_POSITIONS, Log, Unread};
+use super::times::Times;
 use crate::catalog::{Object, displacement};
 use crate::layout::Layout;
-use crate::library::Line;
+use crate::library::{Line, Summary};
 use crate::naming::{Files, Reach};
 use crate::resolve::{Which, resolve};
 use crate::versions::Follow;
-use crate::{Doubt, Doubts, Flaw, Result, is_time_doubtful};
+use crate::{Doubt, Doubts, Flaw, Result};
 
 /// What a read wants of one station. Names are full ones.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Want {
     /// What one name reads as: all of it, or so many of its last bytes.
@@ -28,6 +29,24 @@ pub enum Want {
     Version { name: String, id: ObjectId },
     /// Every file under a prefix, or only those that may have been written since some time.
     Listing { prefix: String, since_ns: Option<u64> },
+    /// The same, with each of their parts, which a manifest leaves out.
+    Objects { prefix: String, since_ns: Option<u64> },
+}
+
+impl Want {
+    /// Whether it is after parts that this sheet may have left out.
+    pub(super) fn needs_parts_of(&self, sheet: &Summary) -> bool {
+        let Self::Objects { prefix, since_ns } = self else { return false };
+        sheet.has_prefix(own(prefix)) && since_ns.is_none_or(|since_ns| sheet.may_be_since(since_ns))
+    }
+
+    pub(super) fn since_ns(&self) -> Option<u64> {
+        if let Self::Listing { since_ns, .. } | Self::Objects { since_ns, .. } = self {
+            *since_ns
+        } else {
+            None
+        }
+    }
 }
 
 /// What is known of a station, beside the rows in the excerpt.
@@ -36,6 +55,7 @@ pub(super) struct Knowledge {
     pub unread: Vec<Unread>,
     /// How far each era is known to reach.
     pub eras: BTreeMap<(MachineId, EraId), Line>,
+    pub times: Times,
     /// What its logs lack.
     pub holes: Doubts,
     pub has_deltas: bool,
@@ -49,8 +69,6 @@ pub(super) struct Needs {
     pub are_all_needed: bool,
     /// About how many more positions a file that is still short will take.
     pub positions: u64,
-    /// The names that a listing since some time may show. The excerpt may be wrong about any other.
-    pub shown: Option<BTreeSet<String>>,
     /// Whether a version or a base has not been found, and may be among the parts that sheets leave out.
     pub may_be_folded: bool,
 }
@@ -80,7 +98,9 @@ impl Knowledge {
         match want {
             Want::File { name, last_bytes } => self.of_file(name, *last_bytes, files),
             Want::Version { name, id } => self.of_version(name, Which::Version(*id), files),
-            Want::Listing { prefix, since_ns } => self.of_listing(prefix, *since_ns, files),
+            Want::Listing { prefix, since_ns } | Want::Objects { prefix, since_ns } => {
+                self.of_listing(prefix, *since_ns, files)
+            }
         }
     }
 
@@ -112,28 +132,32 @@ impl Knowledge {
         // A file that is aside has its key after a `~`, and no label has that.
         let start = own(prefix).split('~').next().unwrap_or_default();
         let stretches = self.those(|unread| {
-            unread.sheet().is_none_or(|it| it.summary.has_prefix(start) && it.summary.may_be_since(since_ns))
+            let Some(sheet) = unread.sheet() else { return true };
+            let has_prefix = sheet.summary.has_prefix(start);
+            let Some(since_ns) = since_ns else { return has_prefix };
+            // A file may have been moved under the prefix after its clock went back.
+            has_prefix && sheet.summary.may_be_since(since_ns)
+                || self.times.may_be_crossed(unread.producer, sheet)
         });
         let mut needs = Needs { stretches, are_all_needed: true, ..Needs::default() };
         if !needs.stretches.is_empty() || self.unread.is_empty() && !self.has_deltas {
             return Ok(needs);
         }
         needs.are_all_needed = false;
-        let (mut shown, mut names) = (BTreeSet::new(), files.names(prefix, None)?);
+        let mut names = files.names(prefix, None)?;
         while let Some(last) = names.last().cloned() {
             for name in names {
-                if since_ns.map_or(Ok(true), |since_ns| may_be_since(&name, since_ns, files))? {
+                if since_ns.map_or(Ok(true), |since_ns| files.may_be_since(&name, since_ns))? {
                     self.add(
                         &self.grounds((&name, Which::Latest), None, Reach::Station, files)?,
                         files,
                         &mut needs,
                     )?;
-                    shown.extend(since_ns.map(|_| name));
                 }
             }
             names = files.names(prefix, Some(&last))?;
         }
-        Ok(Needs { shown: since_ns.map(|_| shown), ..needs })
+        Ok(needs)
     }
 
     fn those(&self, is_needed: impl Fn(&Unread) -> bool) -> BTreeSet<usize> {
@@ -317,22 +341,6 @@ impl Grounds {
             Ok(true)
         })
     }
-}
-
-/// Whether a name has an object that is recent enough, or whose clock cannot have been right.
-fn may_be_since(name: &str, since_ns: u64, files: Files) -> Result<bool> {
-    let mut is_found = false;
-    if let Some(end) = files.aside(name)? {
-        return Ok(since_ns <= end.details.time_ns || is_time_doubtful(end.details.time_ns));
-    }
-    let mut later_ns = u64::MAX;
-    files.snapshot.versions(name, |it| {
-        let time_ns = it.details.time_ns;
-        let went_back = std::mem::replace(&mut later_ns, time_ns) < time_ns;
-        is_found = it.key.is_named() && (since_ns <= time_ns || went_back || is_time_doubtful(time_ns));
-        Ok(!is_found)
-    })?;
-    Ok(is_found)
 }
 
 /// The names under which a file that is listed so may have been saved.
