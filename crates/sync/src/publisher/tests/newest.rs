@@ -255,7 +255,7 @@ fn the_next_batch_fills_the_wait_to_hear_where_one_that_was_cut_short_resumes() 
 }
 
 #[test]
-fn of_two_uploads_that_were_cut_the_one_that_the_archive_has_the_start_of_is_resumed() {
+fn of_two_uploads_that_were_cut_the_one_that_the_archive_has_the_start_of_goes_first() {
     let offers = |upload: &Upload| {
         let offer = |message: &Message| match *message {
             Message::Offer { contents, offset, lane: Lane::Urgent, .. } => Some((contents, offset)),
@@ -276,12 +276,16 @@ fn of_two_uploads_that_were_cut_the_one_that_the_archive_has_the_start_of_is_res
     gateway.publisher.on_resume(conn, first, 10_000);
     gateway.answer(conn, nonce, &ARCHIVES);
     gateway.welcome(conn);
-    let mut offered = offers(&gateway.upload(conn));
-    upload
-        .batches
-        .iter()
-        .for_each(|batch| gateway.publisher.on_lack(&mut gateway.kit.cx(), conn, batch.id()));
-    offered.extend(offers(&gateway.upload(conn)));
-    offered.retain(|&(contents, _)| contents == first);
-    assert_eq!(offered, [(first, 10_000)]);
+    // Others fill the round trip in which the archive is asked, since it keeps the starts of several.
+    let mut meanwhile = Upload::default();
+    while offers(&meanwhile).is_empty() {
+        assert!(gateway.turn(conn, &mut meanwhile));
+    }
+    assert!(offers(&meanwhile).iter().all(|&(contents, _)| contents != first));
+    for batch in &upload.batches {
+        gateway.publisher.on_lack(&mut gateway.kit.cx(), conn, batch.id());
+    }
+    let offered = offers(&gateway.upload(conn));
+    assert_eq!(offered[0], (first, 10_000), "{offered:?}");
+    assert!(offered.len() > 1 && offered[1..].iter().all(|&(contents, _)| contents != first));
 }
