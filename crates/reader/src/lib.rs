@@ -28,6 +28,7 @@
 
 mod answer;
 mod bases;
+mod cache;
 mod catalog;
 mod coalesce;
 mod conflict;
@@ -55,8 +56,10 @@ mod open;
 mod opener;
 mod overlap;
 mod own;
+mod period;
 mod pins;
 mod pipeline;
+mod prefetch;
 mod ranges;
 mod reader;
 mod rebuild;
@@ -77,13 +80,14 @@ mod whole;
 mod window;
 
 pub use answer::{Answer, Warn};
+pub use bases::Dependents;
 #[cfg(feature = "testing")]
 #[doc(hidden)]
 pub use catalog::fuzz;
 pub use conflict::Conflict;
 pub use error::{Error, Hint, Result};
 pub use excerpt::{Shortcuts, Want};
-pub use feed::{Arrived, Bookmark, Feed, Joint};
+pub use feed::{Arrived, Bookmark, Feed, Joint, SavedAgain};
 pub use file::{Contents, File, Stat, Target};
 pub use flaw::Flaw;
 pub use host::{Host, KeyStore, Logs, Member, Network, Store};
@@ -92,10 +96,12 @@ pub use labels::Attributes;
 pub use layout::Fingerprint;
 pub use library::{Checked, Desk, Round};
 pub use list::{Browse, Entry, Listed, Listing, Page, Version};
-pub use mirrored::Mirrored;
+pub use mirrored::KeptUp;
+use mirrored::Mirrored;
 pub use overlap::RowTime;
 pub use pins::Pinned;
 pub use pipeline::Step;
+pub use prefetch::AsOf;
 pub use reader::Reader;
 pub use salvage::{ArchiveFolder, Including, Salvage, Salvaged, SalvagedFile};
 pub use survey::{Labels, LeftOut, SuspectFile, SuspectFiles};

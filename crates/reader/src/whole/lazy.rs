@@ -39,11 +39,20 @@ impl Checker {
         Doubts::from_iter(Doubt::of_roll(&self.store.roster(), roll, || self.network.list_trouble()))
     }
 
+    /// The objects that this node has seen the archives lose, and of which no run may be left to tell.
+    pub fn vanished(&self, producer: MachineId) -> Vec<Doubt> {
+        self.losses.vanished(producer)
+    }
+
     /// A producer's runs that are announced, that two archives claim, or that are listed here.
     pub fn runs_of(&self, roll: &Roll, producer: MachineId) -> Vec<Run> {
         let announced = roll.announced.get(&producer).into_iter().flatten().map(|it| it.run);
-        let seconded = self.network.seconded(producer).into_iter().map(|(run, _)| run);
-        announced.chain(seconded).chain(self.logs.trusted_runs(producer)).collect()
+        announced.chain(self.seconded(producer)).chain(self.logs.trusted_runs(producer)).collect()
+    }
+
+    /// Those that two archives claim, and that are not listed here.
+    pub fn seconded(&self, producer: MachineId) -> impl Iterator<Item = Run> + use<> {
+        self.network.seconded(producer).into_iter().map(|(run, _)| run)
     }
 
     /// What each archive that answered holds of these producers, if so few did that it may never have been announced.

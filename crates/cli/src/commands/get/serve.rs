@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use blindmesh_node::{
-    Answer, Browse, Doubt, Doubts, Entry, File, Node, ReadError, Reader, Stat, Step, Warn, Whereabouts,
+    Answer, Browse, Doubt, Doubts, Entry, File, Node, ReadError, Reader, Stat, Step, Want, Warn, Whereabouts,
 };
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
@@ -60,14 +60,17 @@ impl Call for Mirror {
             warnings: Warnings::default(),
             spoilers: Doubts::default(),
         };
-        let _kept_up_with = self.follow.then(|| source.selection.keep_up(&source.reader));
+        let mut kept_up = source.selection.keep_up(&source.reader);
         let mut changes = node.changes();
         loop {
             changes.mark_unchanged();
             source.spoilers = Doubts::default();
             // The folder may have copies of any date, whose files may have moved.
             let doubts;
-            (source.reader, doubts) = source.selection.check(&source.reader, None).await?;
+            (source.reader, doubts) = source
+                .selection
+                .check(&source.reader, |prefix| Want::Listing { prefix, since_ns: None })
+                .await?;
             let (verdict, began) = (source.reader.demand().accept(doubts.clone()), Instant::now());
             source.warnings.warn_of(&doubts.for_listing());
             if verdict.is_err() && !self.follow {
@@ -89,9 +92,16 @@ impl Call for Mirror {
                 return Ok(());
             }
             caller.output.flush().await?;
+            if !doubts.is_cut_off() {
+                kept_up.note_pass(&source.reader);
+            }
             tokio::time::sleep(SHORTEST_PAUSE.max(began.elapsed() * PAUSE_FACTOR).min(LONGEST_PAUSE)).await;
-            // With no news it looks again all the same.
-            let _ = tokio::time::timeout(LONGEST_PAUSE, changes.changed()).await;
+            tokio::select! {
+                _ = changes.changed() => {}
+                () = kept_up.news() => {}
+                // With no news it looks again all the same.
+                () = tokio::time::sleep(LONGEST_PAUSE) => {}
+            }
         }
     }
 }

@@ -8,10 +8,11 @@ use std::io::{self, Write};
 use std::mem;
 
 use anyhow::Result;
-use blindmesh_node::{Absence, Demand, Doubt, Doubts, Node, ObjectId, Role, Shortcuts, Target, Warn};
+use blindmesh_node::{Absence, Demand, Doubt, Doubts, Node, ObjectId, Role, Shortcuts, Target, Want, Warn};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::names::{Line, tell_if_absent};
 use super::{Context, usage};
 use crate::local::{Call, Caller, Receiver};
 use crate::output::{DIM, count, paint, remark};
@@ -67,8 +68,16 @@ pub struct List {
     version: Option<ObjectId>,
     demand: Demand,
     shortcuts: Shortcuts,
-    /// A program that looks for a name is not told that it may have mistyped it.
-    is_for_people: bool,
+    asker: Asker,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Asker {
+    /// Only a person is told of a name that may have been mistyped.
+    Person,
+    Script,
+    /// It is likely to read the files next.
+    Query,
 }
 
 /// The doubts about single names. A removal can leave thousands, so only the first few are spelled out.
@@ -81,39 +90,43 @@ struct Flaws {
 }
 
 impl Args {
-    pub fn run(self, context: &Context) -> Result<()> {
+    /// What it asks the node. `prefers_names` says which view it takes if none is given.
+    pub fn into_call(self, asker: Asker, prefers_names: bool) -> Result<List> {
         let Self { pattern, period, stale, version, .. } = self;
-        let is_analyst = context.folder.role()? == Role::Analyst;
         let view = if self.shallow {
             View::Shallow
         } else if self.exact {
             View::Exact
         } else if self.versions {
             View::Versions
-        } else if self.names || is_analyst && !context.json && !self.objects {
+        } else if self.names || prefers_names && !self.objects {
             View::Names
         } else {
             View::Objects
         };
-        // A manifest leaves out most parts, and these two views show them.
-        let shortcuts =
-            if matches!(view, View::Versions | View::Objects) { Shortcuts::None } else { stale.shortcuts() };
         let list = List {
             pattern,
             period,
             view,
             version,
             demand: stale.demand(),
-            shortcuts,
-            is_for_people: !context.json,
+            shortcuts: stale.shortcuts(),
+            asker,
         };
         list.selection().map_err(|error| usage(&error.to_string()))?;
+        Ok(list)
+    }
+
+    pub fn run(self, context: &Context) -> Result<()> {
+        let is_analyst = context.folder.role()? == Role::Analyst;
+        let asker = if context.json { Asker::Script } else { Asker::Person };
+        let list = self.into_call(asker, is_analyst && !context.json)?;
         let client = context.client()?;
         if is_analyst {
             client.go_online()?;
         }
         let replies = client.call(&list)?;
-        match view {
+        match list.view {
             View::Names | View::Exact => print(replies, context, names::HEADING, names::Line::describe),
             View::Shallow => print(replies, context, names::HEADING, names::Entry::describe),
             View::Versions => print(replies, context, versions::HEADING, versions::Line::describe),
@@ -186,14 +199,22 @@ impl Call for List {
             };
             return names::list_one(&reader, &target, output).await;
         }
-        let (reader, doubts) = selection.check(&reader, self.period.since()).await?;
+        let since_ns = selection.since();
+        let want = |prefix| match self.view {
+            View::Objects => Want::Objects { prefix, since_ns },
+            // It tells of every name's doubts, whatever the dates.
+            View::Versions => Want::Listing { prefix, since_ns: None },
+            View::Names | View::Exact | View::Shallow => Want::Listing { prefix, since_ns },
+        };
+        let (reader, doubts) = selection.check(&reader, want).await?;
         let (losses, doubts) = (doubts.written_off(), doubts.for_listing());
         let verdict = reader.demand().accept(self.lacks(&selection, doubts.clone()));
         let mut flaws = Flaws::default();
         match self.view {
             View::Names | View::Exact | View::Shallow => {
                 let delimiter = (self.view == View::Shallow).then_some("/");
-                names::list(&reader, &mut selection, delimiter, &losses, &mut flaws, output).await?
+                names::list(&reader, &mut selection, delimiter, self.asker, &losses, &mut flaws, output)
+                    .await?
             }
             View::Versions => versions::list(&reader, &mut selection, &mut flaws, output).await?,
             View::Objects => objects::list_named(node, &reader, &mut selection, output).await?,
@@ -206,7 +227,7 @@ impl Call for List {
         verdict?;
         output.warn_of(&doubts);
         reader.demand().accept(spoilers)?;
-        if self.is_for_people && !selection.has_station(&reader) {
+        if self.asker == Asker::Person && !selection.has_station(&reader) {
             let station = self.pattern.split('/').next().unwrap_or_default();
             output
                 .warn(&format!("No station is known as {station}: `blindmesh members` lists them."))
