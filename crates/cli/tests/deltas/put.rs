@@ -33,12 +33,7 @@ fn a_long_run_of_changes_is_cheap_and_reads_in_every_way() -> Result {
     assert!(analyst.get(id)? == then);
     assert!(site.ask(&["get", "gateway-0/a.db", "--version", &id.to_string()])? == then);
 
-    let (phrase, out) = (site.fleet.root().join("phrase"), site.fleet.root().join("out"));
-    fs::write(&phrase, site.fleet.recovery_phrase())?;
-    let mut rescue = analyst.plain_command(["recover", "read", "--from"]);
-    rescue.arg(site.fleet["archive-0"].dir()).arg("-o").arg(&out).arg("--phrase-file").arg(phrase);
-    analyst.output(rescue)?;
-    assert!(fs::read(out.join("gateway-0/a.db"))? == file);
+    assert!(fs::read(site.rescue()?.join("gateway-0/a.db"))? == file);
     Ok(())
 }
 
@@ -96,6 +91,68 @@ fn a_retraction_hides_what_rests_on_it_and_says_so_and_the_next_version_goes_who
     gateway.sync()?;
     assert!(site.cost_of(gateway.put_replicated("a.db", &third)?.id)? > third.len());
     assert!(analyst.get("gateway-0/a.db")? == third);
+    Ok(())
+}
+
+#[test]
+fn a_retraction_names_what_rests_on_it_and_can_keep_that() -> Result {
+    let site = Site::new()?;
+    let (gateway, analyst, file) = (site.gateway(), site.analyst(), noise_bytes(0, 50_000));
+    let changed = with_insertion(&file, 49_000);
+    let wrong = gateway.put_replicated("wrong.db", &file)?.id.to_string();
+    gateway.put_replicated("right.db", &file)?;
+    let latest = gateway.put_replicated("right.db", &changed)?.id;
+    let said = String::from_utf8(analyst.command(["retract", "gateway-0/wrong.db"]).output()?.stderr)?;
+    assert!(
+        said.contains("2 later versions of gateway-0/right.db") && said.contains(&latest.to_string()),
+        "{said}"
+    );
+
+    site.ask(&["retract", "--undo", &wrong])?;
+    site.ask(&["retract", "--keep-later", &wrong])?;
+    assert!(analyst.get("gateway-0/wrong.db").is_err());
+    assert!(fs::read(site.rescue()?.join("gateway-0/right.db"))? == changed);
+    assert!(analyst.get_with_warnings("gateway-0/right.db")? == (changed, String::new()));
+    Ok(())
+}
+
+#[test]
+fn a_correction_that_is_put_before_its_gateway_has_heard_of_the_retraction_is_confirmed_only_once_it_reads()
+-> Result {
+    let site = Site::new()?;
+    let (gateway, path) = (site.gateway(), site.fleet.root().join("a.db"));
+    gateway.stop();
+    for is_piped in [false, true] {
+        let mistake = noise_bytes(is_piped.into(), 300_000);
+        let correction = with_insertion(&mistake, 10);
+        gateway.put_replicated("a.db", &mistake)?;
+        site.ask(&["retract", "gateway-0/a.db"])?;
+        if is_piped {
+            assert!(
+                gateway
+                    .put_replicated("a.db", &correction)
+                    .is_err_and(|it| it.to_string().contains("is retracted"))
+            );
+        }
+        fs::write(&path, &correction)?;
+        let lines = gateway.output(gateway.command(["put", "--wait", &path.to_string_lossy()]))?;
+        assert_eq!(String::from_utf8(lines)?.lines().count(), 1);
+        assert!(site.analyst().get("gateway-0/a.db")? == correction);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_memo_of_a_file_that_is_no_longer_put_goes() -> Result {
+    let site = Site::new()?;
+    site.gateway().put_replicated("a.db", &noise_bytes(0, 300_000))?;
+    for (days, kept) in [(7, 1), (9, 0)] {
+        site.gateway().stop();
+        let then = std::time::SystemTime::now() - std::time::Duration::from_secs(days * 86_400);
+        fs::File::open(&site.memos()[0])?.set_modified(then)?;
+        site.gateway().start()?;
+        assert_eq!(site.memos().len(), kept);
+    }
     Ok(())
 }
 
@@ -183,5 +240,39 @@ fn a_delta_whose_base_is_lost_is_no_rival_of_the_version_before() -> Result {
         panic!("it read in silence")
     };
     assert!(stderr.contains("has a later version") && !stderr.contains("conflicting"), "{stderr}");
+    Ok(())
+}
+
+#[test]
+fn a_delta_whose_base_every_archive_has_lost_is_not_confirmed_and_the_next_version_goes_whole() -> Result {
+    let site = Site::new()?;
+    let (gateway, one, other) = (site.gateway(), noise_bytes(0, 300_000), noise_bytes(1, 300_000));
+    gateway.put_replicated("a.db", &one)?;
+    site.lose_large_objects()?;
+    let changed = with_insertion(&one, 10);
+    let Err(Error::Failed { stderr, .. }) = gateway.put_replicated("a.db", &changed) else {
+        panic!("it was confirmed, and cannot be read")
+    };
+    assert!(stderr.contains("every archive may have lost"), "{stderr}");
+    gateway.put_replicated("a.db", &changed)?;
+    assert!(site.analyst().get("gateway-0/a.db")? == changed);
+
+    gateway.put_replicated("b.db", &other)?;
+    assert!(site.cost_of(gateway.put_replicated("b.db", &with_insertion(&other, 10))?.id)? < CHANGE_BYTES);
+    Ok(())
+}
+
+#[test]
+fn a_sync_fails_once_if_it_has_sent_a_delta_whose_base_every_archive_has_lost() -> Result {
+    let site = Site::new()?;
+    let (gateway, file) = (site.gateway(), noise_bytes(0, 300_000));
+    gateway.put_replicated("a.db", &file)?;
+    site.lose_large_objects()?;
+    gateway.put("a.db", &with_insertion(&file, 10))?;
+    let Err(Error::Failed { stderr, .. }) = gateway.sync() else {
+        panic!("it was confirmed, and cannot be read")
+    };
+    assert!(stderr.contains("every archive may have lost"), "{stderr}");
+    gateway.sync()?;
     Ok(())
 }

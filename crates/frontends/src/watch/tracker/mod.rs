@@ -239,6 +239,8 @@ impl Tracker {
                 is_on_allowance: false,
                 copied_bytes: 0,
                 displaces: rows.displaces.unwrap_or(Displaces::Log),
+                anchor: cursor.anchor_for(rows.from.len),
+                log: None,
             });
         }
         Some(pieces)
@@ -274,6 +276,10 @@ impl Tracker {
     /// Whether the last scan left files for the next.
     pub fn has_deferred(&self) -> bool {
         self.has_deferred
+    }
+
+    pub(super) fn set_timing(&mut self, timing: blindmesh_node::orders::WatchTiming) {
+        (self.options.interval, self.options.gather_for) = (timing.interval, timing.gather_for);
     }
 
     /// How long to wait before the next scan.

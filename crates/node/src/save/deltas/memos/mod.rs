@@ -1,9 +1,12 @@
 //! The memos that a gateway has, and the one place that says whether a delta may still rest on one.
 
+mod orphans;
+
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{MachineId, ObjectId};
+use blindmesh_seal::{Base, MachineId};
 use blindmesh_store::{Outbox, Outboxes};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -21,6 +24,13 @@ const ROOM_BYTES: usize = 6 << 20;
 const HELD_BYTES: usize = 1 << 20;
 /// The memo of a new file that is smaller than this is written only when the node stops. Thousands may come each second.
 const WORTH_A_WRITE_BYTES: u64 = 256 << 10;
+/// Once there are this many stubs, no further watched file begins a chain of deltas.
+const MAX_STUBS: usize = 1024;
+/// No more are kept of files that were put.
+const MAX_STUBS_OF_PUTS: usize = 256;
+const DAY: Duration = Duration::from_secs(86_400);
+/// How long the memo of a file that was put is kept, unless it is put again. A weekly file stays within this.
+const KEPT_FOR: Duration = DAY.saturating_mul(8);
 
 /// What a gateway remembers of its recent objects.
 pub struct Memos {
@@ -37,6 +47,8 @@ pub struct Memos {
     left_queue: Notify,
     /// Those of the objects that are held. Nothing may rest on one until it is let go, since it may be replaced instead.
     held: Mutex<Vec<(Memo, Vec<u8>)>>,
+    /// The roster by which the watched files were last judged.
+    judged_by: Mutex<Weak<Roster>>,
     me: MachineId,
     outboxes: Arc<Outboxes>,
     roster: Arc<RosterCopy>,
@@ -47,8 +59,6 @@ struct Entry {
     bytes: u64,
     /// The encrypted part, unless it is on the shelf.
     unwritten: Option<Vec<u8>>,
-    /// The roster by which [`Memos::undermined_files`] last judged it.
-    judged_by: Weak<Roster>,
 }
 
 /// The memo of an object that is not saved yet, and so has no position.
@@ -80,6 +90,7 @@ impl Memos {
             seed: u64::from_le_bytes(std::array::from_fn(|index| seed[index])),
             room: Arc::new(Semaphore::new(ROOM_BYTES)),
             shelf: Shelf { folder: cx.folder.data_dir().join("memos"), secret: derive("blindmesh/7 memos") },
+            judged_by: Mutex::default(),
             me: cx.signer.id(),
             entries,
             queued,
@@ -95,6 +106,7 @@ impl Memos {
             strange.into_iter().for_each(|position| memos.shelf.remove(position));
             memos.shelf.sync();
         }
+        memos.forget_unused();
         memos
     }
 
@@ -119,21 +131,24 @@ impl Memos {
 
     /// Whether an object may be saved as a delta of this memo's.
     pub(super) fn may_rest_on(&self, memo: &Memo, subject: &Subject) -> bool {
-        let roster = self.roster.get();
         // What is set aside is behind the cursor, and yet not replicated.
         let has_strays = self.outboxes.total(|outbox| outbox.aside().strays) > 0;
-        let may_be_lost = memo.losses != self.losses() || has_strays;
-        let is_hidden =
-            roster.is_base_retracted(self.me, memo.latest()) || self.retracted_base(memo, &roster).is_some();
+        let may_be_lost = memo.losses != self.losses() || has_strays || memo.has_any_among(&self.gone());
         let may_be_an_old_card = self.outboxes.normal().with_trail(|trail| trail.has_news());
         // It would have to follow its base into another log than the settings give it.
         let would_change_logs =
             memo.subject.priority != subject.priority && !self.is_released(memo.latest().position);
-        !(may_be_lost || is_hidden || may_be_an_old_card || would_change_logs)
-    }
-
-    fn retracted_base(&self, memo: &Memo, roster: &Roster) -> Option<ObjectId> {
-        roster.retracted_base(memo.latest().id, self.me, memo.chain.iter().rev().skip(1).map(|it| &it.base))
+        let roster = self.roster.get();
+        let is_hidden = roster.is_base_retracted(self.me, memo.latest()) || self.is_undermined(memo, &roster);
+        let begins_a_chain = memo.chain.len() == 1 || memo.subject.name_hash != subject.name_hash;
+        let could_not_be_followed = begins_a_chain
+            && self.entries().lock().iter().filter(|it| it.memo.is_stub()).count() >= MAX_STUBS;
+        !(memo.is_stub()
+            || could_not_be_followed
+            || may_be_lost
+            || is_hidden
+            || may_be_an_old_card
+            || would_change_logs)
     }
 
     /// The memos of this name, and those that any of these windows fits, the newest first. It waits for any of those that
@@ -174,8 +189,7 @@ impl Memos {
     }
 
     fn entries(&self) -> &Mutex<Vec<Entry>> {
-        let entry =
-            |(memo, bytes)| Entry { memo: Arc::new(memo), bytes, unwritten: None, judged_by: Weak::new() };
+        let entry = |(memo, bytes)| Entry { memo: Arc::new(memo), bytes, unwritten: None };
         self.entries.get_or_init(|| Mutex::new(self.shelf.load().into_iter().map(entry).collect()))
     }
 }
@@ -209,24 +223,51 @@ impl Memos {
         });
     }
 
-    /// The keys of the files that are hidden only because an earlier object is retracted. Each is given once for a roster.
-    pub fn undermined_files(&self) -> Vec<u64> {
-        let (roster, mut files) = (self.roster.get(), Vec::new());
-        for Entry { memo, judged_by, .. } in self.entries().lock().iter_mut() {
-            let is_judged = std::mem::replace(judged_by, Arc::downgrade(&roster)).ptr_eq(judged_by);
-            if !is_judged
-                && !roster.is_base_retracted(self.me, memo.latest())
-                && self.retracted_base(memo, &roster).is_some()
-            {
-                files.extend(memo.latest().file);
+    /// Nothing tells a gateway that a file which was put has gone, so its memo goes once it has not been put for long.
+    fn forget_unused(&self) {
+        let old = self.shelf.older_than(KEPT_FOR);
+        if !old.is_empty() {
+            let is_unused = |it: &Base| it.file.is_none() && old.contains(&it.position);
+            // One that is unsent may yet turn out to be an orphan.
+            self.make_stubs(
+                |memo| is_unused(memo.latest()) && !self.is_released(memo.latest().position),
+                false,
+            );
+            self.retain(|Entry { memo, .. }| {
+                !is_unused(memo.latest()) || !self.is_released(memo.latest().position)
+            });
+        }
+    }
+
+    /// Does that daily, for as long as the node runs.
+    pub(crate) async fn keep_forgetting(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(DAY).await;
+            let memos = self.clone();
+            // A memo's age is that of its file.
+            blocking(move || (memos.write_all(), memos.forget_unused())).await;
+        }
+    }
+
+    /// Drops the hashes of some memos.
+    fn make_stubs(&self, is_chosen: impl Fn(&Memo) -> bool, is_bereft: bool) {
+        let mut stubs = Vec::new();
+        for entry in self.entries().lock().iter_mut().filter(|it| is_chosen(&it.memo)) {
+            if !entry.memo.is_stub() || is_bereft && !entry.memo.is_bereft {
+                entry.memo = Arc::new(Memo { locks: Vec::new(), is_bereft, ..Memo::clone(&entry.memo) });
+                (entry.bytes, entry.unwritten) = (0, None);
+                stubs.push(entry.memo.clone());
             }
         }
-        files
+        for stub in stubs {
+            self.shelf.write(&stub, &[]);
+        }
     }
 
     /// Writes the memos that are only in memory.
     pub(crate) fn write_all(&self) {
         let take = |entry: &mut Entry| Some((entry.memo.clone(), entry.unwritten.take()?));
+        self.note_the_bereft();
         let Some(entries) = self.entries.get() else { return };
         self.add_those_let_go();
         let unwritten = Vec::from_iter(entries.lock().iter_mut().filter_map(take));
@@ -242,6 +283,8 @@ impl Memos {
             let overlap = old.overlap_with(&subject, size);
             let is_replaced =
                 overlap > old.size / 2 || overlap > 0 && is_whole && old.subject.offset == subject.offset;
+            // A stub leaves the memo before it to serve the next version.
+            let is_replaced = is_replaced && (old.is_stub() || !memo.is_stub());
             if is_replaced {
                 memo.prospect = Prospect::Changing;
             }
@@ -253,16 +296,35 @@ impl Memos {
             return;
         }
         let unwritten = Some(sealed).filter(|_| !is_worth_a_write);
-        self.entries().lock().push(Entry { memo: Arc::new(memo), bytes, unwritten, judged_by: Weak::new() });
+        self.entries().lock().push(Entry { memo: Arc::new(memo), bytes, unwritten });
 
+        *self.judged_by.lock() = Weak::new();
+        self.make_room(prospect);
+    }
+
+    /// A delta that is crowded out leaves a stub, so that its file is still sent again if a base is lost or retracted.
+    fn make_room(&self, prospect: Prospect) {
         let ((most, most_bytes), mut count, mut bytes) = (prospect.room(), 0, 0);
+        let (mut crowded_deltas, mut stubs_of_puts) = (Vec::new(), 0);
         self.retain(|entry| {
-            if entry.memo.prospect != prospect {
+            let memo = &entry.memo;
+            if memo.is_stub() {
+                stubs_of_puts += usize::from(memo.latest().file.is_none());
+                return memo.latest().file.is_some() || stubs_of_puts <= MAX_STUBS_OF_PUTS;
+            }
+            if memo.prospect != prospect {
                 return true;
             }
             (count, bytes) = (count + 1, bytes + entry.bytes);
-            count <= most && bytes <= most_bytes
+            let (has_room, is_delta) = (count <= most && bytes <= most_bytes, memo.chain.len() > 1);
+            if is_delta && !has_room {
+                crowded_deltas.push(memo.latest().position);
+            }
+            has_room || is_delta
         });
+        if !crowded_deltas.is_empty() {
+            self.make_stubs(|memo| crowded_deltas.contains(&memo.latest().position), false);
+        }
     }
 
     /// Asks about the newest first.
