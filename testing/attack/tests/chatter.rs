@@ -265,7 +265,8 @@ fn an_archive_that_returns_passes_its_stale_announcement_to_none_that_lacks_the_
     let holders = mesh.holders_of_all(1);
     let absent = *mesh.archives.iter().find(|who| !holders.contains(who)).unwrap();
     mesh.ring.stop(absent);
-    mesh.write(3, 9 * SECOND);
+    // That is more than a book remembers having replaced.
+    mesh.write(6, 9 * SECOND);
     mesh.ring.resume(absent);
     for _ in 0..10 {
         mesh.ring.run_for(SECOND);

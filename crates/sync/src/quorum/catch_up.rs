@@ -29,8 +29,27 @@ fn pause_for(book: &Book) -> Duration {
     COMPARE_IF_APART.saturating_mul(saturating_u32(book.bytes() / BYTES_PER_PAUSE)).min(COMPARE_EVERY)
 }
 
-fn first_rest(book: &Book) -> Duration {
-    pause_for(book) / 16
+/// A large book that has just caught up differs from every other until its old announcements are dropped, and each would
+/// send nearly all of its own again. So comparisons that follow each other have ever longer rests between them.
+#[derive(Default)]
+struct Rest {
+    length: Duration,
+    ends_at: Now,
+}
+
+impl Rest {
+    /// The first is one part in this many of the longest.
+    const FIRST: u32 = 16;
+
+    fn begin(&mut self, now: Now, longest: Duration) {
+        self.length = (2 * self.length).clamp(longest / Self::FIRST, longest);
+        self.ends_at = now + self.length;
+    }
+
+    /// For an archive that has been cut off, and has much to learn.
+    fn cut_short(&mut self, now: Now, longest: Duration) {
+        *self = Self { length: Duration::ZERO, ends_at: self.ends_at.min(now + longest / Self::FIRST) };
+    }
 }
 
 #[derive(Default)]
@@ -43,9 +62,7 @@ pub(super) struct CatchUp {
     to_compare: BTreeMap<MachineId, Now>,
     is_comparing: bool,
     compared_at: Now,
-    /// The pause after the last comparison, and when it ends.
-    rest: Duration,
-    rested_at: Now,
+    rest: Rest,
 }
 
 enum Stage {
@@ -73,7 +90,7 @@ impl CatchUp {
         let has_most = 2 * cx.conns.archive_count() > cx.roster.archives().len();
         self.to_compare.entry(archive).or_insert(if has_most { cx.now + pause_for(book) } else { cx.now });
         if !has_most {
-            (self.rest, self.rested_at) = (Duration::ZERO, self.rested_at.min(cx.now + first_rest(book)));
+            self.rest.cut_short(cx.now, pause_for(book));
         }
         self.hurry();
     }
@@ -119,7 +136,7 @@ impl CatchUp {
 
     /// The archive to compare books with now, if any.
     pub fn next_comparison(&mut self, cx: &mut Cx, view: View, book: &Book) -> Option<MachineId> {
-        if self.is_comparing || cx.now < self.rested_at {
+        if self.is_comparing || cx.now < self.rest.ends_at {
             return None;
         }
         let is_apart = |(archive, it): (MachineId, &Claimant)| {
@@ -139,12 +156,28 @@ impl CatchUp {
         Some(archive)
     }
 
-    /// A large book that has just caught up differs from every other until its old announcements are dropped, and each
-    /// would send nearly all of its own again. So comparisons that follow each other have ever longer rests between them.
     pub fn on_compared(&mut self, cx: &mut Cx, book: &Book) {
         let longest = if self.to_compare.is_empty() { Duration::ZERO } else { pause_for(book) };
-        self.rest = (2 * self.rest).max(first_rest(book)).min(longest);
-        (self.is_comparing, self.rested_at) = (false, cx.now + self.rest);
+        self.rest.begin(cx.now, longest);
+        self.is_comparing = false;
         cx.wake_by(cx.now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rests_double_up_to_the_longest_and_are_short_again_after_an_outage() {
+        let (mut rest, longest) = (Rest::default(), Duration::from_secs(160));
+        for seconds in [10, 20, 40, 80, 160, 160] {
+            rest.begin(Now::ZERO, longest);
+            assert_eq!(rest.ends_at.as_secs(), seconds);
+        }
+        rest.cut_short(Now::ZERO, longest);
+        assert_eq!(rest.ends_at.as_secs(), 10);
+        rest.begin(rest.ends_at, longest);
+        assert_eq!(rest.ends_at.as_secs(), 20);
     }
 }
