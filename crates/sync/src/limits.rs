@@ -189,6 +189,12 @@ pub const PARTS_PER_LIST: usize = 4_096;
 pub const RUNS_PER_PRODUCER: usize = 2_048;
 /// Runs of one producer at one position. Each clone of it makes one more, and so can a removal.
 pub const RUNS_SIDE_BY_SIDE: usize = 32;
+/// How many pairs of runs one archive tells apart: of one producer, and in all.
+pub const DIVERGENCES_PER_PRODUCER: usize = 32;
+/// See [`DIVERGENCES_PER_PRODUCER`].
+pub const DIVERGENCES_PER_LIST: usize = 256;
+/// How many stretches an archive names as too large for it. With more, it counts as full.
+pub const UNFIT_STRETCHES: usize = 256;
 /// Runs of one producer that a have-list takes however full it is, so that others' forks cannot crowd it out.
 pub const RUNS_ASSURED: usize = 8;
 /// Runs in one have-list, beyond which it takes only those.

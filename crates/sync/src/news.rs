@@ -154,5 +154,11 @@ pub(crate) enum News {
     // From queries.
     AuditReply(MachineId, Option<Reply>),
     PreviewReply(MachineId, Option<Reply>),
+    ComparisonReply(MachineId, Option<Reply>),
+    AncestryReply {
+        producer: MachineId,
+        archive: MachineId,
+        reply: Option<Reply>,
+    },
     SalvageReply(Option<Reply>),
 }

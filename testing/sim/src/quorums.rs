@@ -40,6 +40,8 @@ pub struct Promises {
     pub parents: BTreeMap<BatchId, Option<BatchId>>,
     /// The runs that each publisher last asked about.
     pub awaited: BTreeMap<usize, Vec<Run>>,
+    /// How each publisher's last wait ended.
+    pub answers: BTreeMap<usize, bool>,
     /// Each wait, with the objects that its gateway had saved by then.
     waits: BTreeMap<(Process, SyncId), usize>,
     /// The batch of each replicated object, and the objects that each gateway has saved.
@@ -432,6 +434,7 @@ impl World {
         wait: SyncId,
         is_announced: bool,
     ) -> Result<(), Violation> {
+        self.promises.answers.insert(process.0, is_announced);
         let Some(&saved) = self.promises.waits.get(&(process, wait)) else { return Ok(()) };
         self.promises.waits.retain(|&(whose, id), _| whose != process || id > wait);
         let awaited = self.promises.saved[&process.0][..saved].iter();

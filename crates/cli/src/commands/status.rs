@@ -169,7 +169,7 @@ fn print_shares(status: &Status) -> io::Result<()> {
     }
     row("shares", with_counts(rule, &[(shares.short, "short of copies")]))?;
 
-    let archives = || status.archives.iter().filter_map(|it| Some((&it.name, it.share.as_ref()?)));
+    let archives = || status.archives.iter().filter_map(|it| Some((it, it.share.as_ref()?)));
     if shares.room_bytes > 0 {
         let used = format!("{} used of {}", size(shares.used_bytes), size(shares.room_bytes));
         let used = with_counts(used, &[(archives().filter(|(_, it)| it.full).count() as u64, "full")]);
@@ -180,13 +180,17 @@ fn print_shares(status: &Status) -> io::Result<()> {
         });
         row("room", used + &forecast)?;
     }
-    for (name, share) in archives() {
+    for (archive, share) in archives() {
+        let name = &archive.name;
+        let is_counted = archive.live && !archive.discounted && status.state == State::Ready;
         if let Some((used, room)) = share.used_bytes.zip(share.room_bytes).filter(|_| *name == status.name) {
             row("room here", format!("{} used of {}", size(used), size(room)))?;
         }
         match share.short {
             _ if !share.draining => {}
-            _ if share.used_bytes.is_none() => row("draining", format!("{name}, which has not been heard"))?,
+            _ if !is_counted => {
+                row("draining", format!("{name}, of which this node cannot tell what is left"))?
+            }
             0 => row("draining", format!("{name}, which can be removed now"))?,
             left => row("draining", format!("{name}, with {} still to copy", count(left, "object")))?,
         }

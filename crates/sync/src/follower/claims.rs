@@ -21,10 +21,11 @@ use crate::Now;
 use crate::alerts::Faults;
 use crate::cx::Cx;
 use crate::limits::{
-    EXTRA_CLAIMS, HEARSAY_RUNS, LIVE_AFTER_CLOSE, LIVE_FOR, ORDINARY_CLAIMS, STRANDED_RUNS, USUAL_VARIETY,
+    DIVERGENCES_PER_LIST, EXTRA_CLAIMS, HEARSAY_RUNS, LIVE_AFTER_CLOSE, LIVE_FOR, ORDINARY_CLAIMS,
+    STRANDED_RUNS, USUAL_VARIETY,
 };
 use crate::peers::Conn;
-use crate::wire::{Overlaps, ProducerRuns};
+use crate::wire::{Divergence, Overlaps, ProducerRuns};
 
 /// One entry for each current archive. An archive's own is among them, and states only what is durable.
 #[derive(Default)]
@@ -57,6 +58,8 @@ pub(crate) struct Claimant {
     pub placed: HaveList,
     /// What it has said of some producers' runs in `list`. Only laptops are told.
     overlaps: BTreeMap<MachineId, Overlaps>,
+    /// Where it has found its runs to have other objects than other archives' runs.
+    divergences: BTreeMap<MachineId, Vec<Divergence>>,
     /// Batches that it has shown to lie on the runs in `list`.
     pub shown: BTreeSet<BatchId>,
     pub is_live: bool,
@@ -130,6 +133,14 @@ impl Claimant {
         self.overlaps.get(&producer).map_or(0, |it| it.repeated)
     }
 
+    pub fn divergences(&self, producer: MachineId) -> &[Divergence] {
+        self.divergences.get(&producer).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn all_divergences(&self) -> impl Iterator<Item = (MachineId, &[Divergence])> {
+        self.divergences.iter().map(|(&producer, told)| (producer, told.as_slice()))
+    }
+
     pub fn has_unconfirmed_pledges(&self) -> bool {
         !self.pledged.producers().is_empty()
     }
@@ -181,6 +192,7 @@ impl Claims {
                 hearsay: BTreeMap::new(),
                 placed: HaveList::default(),
                 overlaps: BTreeMap::new(),
+                divergences: BTreeMap::new(),
                 shown: BTreeSet::new(),
                 is_live: is_me,
                 live_until: if is_me { Now::MAX } else { Now::ZERO },
@@ -253,7 +265,12 @@ impl Claims {
     }
 
     /// Sets our own runs of a producer. Gives those that we claimed before, and how many we claim now. `None` unless we are an archive.
-    pub fn set_own(&mut self, me: MachineId, producer: MachineId, runs: Vec<Run>) -> Option<(Vec<Run>, usize)> {
+    pub fn set_own(
+        &mut self,
+        me: MachineId,
+        producer: MachineId,
+        runs: Vec<Run>,
+    ) -> Option<(Vec<Run>, usize)> {
         let set_aside = self.set_aside.as_mut().filter(|(of, _)| *of == me).map(|(_, list)| list);
         let list = self.holders.get_mut(&me).map(|holder| &mut holder.list).or(set_aside)?;
         let before = list.runs(producer).to_vec();
@@ -317,6 +334,32 @@ impl Claims {
             holder.overlaps.insert(producer, overlaps);
             self.note_changed(archive, [producer]);
         }
+    }
+
+    /// Says whether that changed anything. What is beyond the bound is left out.
+    pub fn set_divergences(
+        &mut self,
+        archive: MachineId,
+        producer: MachineId,
+        mut told: Vec<Divergence>,
+    ) -> bool {
+        let Some(holder) = self.holders.get_mut(&archive) else { return false };
+        let before = holder.divergences.remove(&producer).unwrap_or_default();
+        told.retain(|it| is_well_formed(&Run { start: it.start, end: it.end, ..it.own }));
+        told.truncate(DIVERGENCES_PER_LIST - holder.divergences.values().map(Vec::len).sum::<usize>());
+        told.shrink_to_fit();
+        let is_news = told != before;
+        holder.divergences.extend((!told.is_empty()).then_some((producer, told)));
+        if is_news {
+            self.note_changed(archive, [producer]);
+        }
+        is_news
+    }
+
+    /// An archive is about to tell them all again.
+    pub fn forget_divergences(&mut self, archive: MachineId) {
+        let told = self.holders.get_mut(&archive).map(|holder| std::mem::take(&mut holder.divergences));
+        self.note_changed(archive, told.unwrap_or_default().into_keys());
     }
 
     pub fn note_shown(&mut self, archive: MachineId, batch: BatchId) {

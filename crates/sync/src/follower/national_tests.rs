@@ -106,12 +106,16 @@ fn time_what_holds_the_engines_lock() {
             let review = node.time(Follower::review_share);
             let watch = node.time(Follower::watch_copies);
             let summary = node.time(|it, cx| it.summary_for_visitors(cx));
-            println!("{dark} dark, {writers} writing: {review:.1?} review, {watch:.1?} watch, {summary:.1?} summary");
+            println!(
+                "{dark} dark, {writers} writing: {review:.1?} review, {watch:.1?} watch, {summary:.1?} summary"
+            );
         }
         let darkness = node.time(Follower::announce_darkness);
         let census = node.time(Follower::take_census);
         let outlook = node.time(|it, cx| it.outlook_of_shares(cx));
         let saving = node.time(Follower::remember_runs);
-        println!("{darkness:.1?} darkness, {census:.1?} whole census, {outlook:.1?} outlook, {saving:.1?} saving");
+        println!(
+            "{darkness:.1?} darkness, {census:.1?} whole census, {outlook:.1?} outlook, {saving:.1?} saving"
+        );
     }
 }

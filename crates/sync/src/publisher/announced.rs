@@ -108,6 +108,12 @@ impl Unconfirmed {
         false
     }
 
+    /// A run's base is worth its bytes only if it is the tip of another. It links the two for archives that hold neither.
+    fn to_name(&self) -> Vec<Run> {
+        let is_a_tip = |base: &BatchId| self.runs.iter().any(|(run, _)| run.tip == *base);
+        self.runs.iter().map(|&(run, _)| Run { base: run.base.filter(is_a_tip), ..run }).collect()
+    }
+
     fn confirm(&mut self, confirmed: &[Run]) {
         self.runs.retain(|(run, _)| !confirmed.iter().any(|it| (it.start, it.tip) == (run.start, run.tip)));
     }
@@ -141,9 +147,7 @@ impl Publisher {
                 }
             }
             (Some((conn, _, true)), None) => {
-                let runs = Vec::from_iter(
-                    announcing.unconfirmed.runs.iter().map(|&(run, _)| Run { base: None, ..run }),
-                );
+                let runs = announcing.unconfirmed.to_name();
                 cx.send(conn, &Message::AwaitAnnounced(runs.clone()));
                 announcing.asked = Some(Asked { conn, wait, runs, at: cx.now });
                 cx.wake_by(cx.now + 2 * ANNOUNCING);

@@ -46,6 +46,11 @@ pub(crate) enum Asker {
     Driver,
     Audit(MachineId),
     Preview(MachineId),
+    Comparison(MachineId),
+    Ancestry {
+        producer: MachineId,
+        archive: MachineId,
+    },
     Salvage,
     /// An analyst whose query we passed on, and its own number for that.
     Analyst(ConnId, u64),
@@ -216,6 +221,10 @@ impl Queries {
             Some(Asker::Driver) => cx.act(Action::Reply { query: QueryId(number), reply }),
             Some(Asker::Audit(archive)) => cx.tell(News::AuditReply(archive, reply)),
             Some(Asker::Preview(archive)) => cx.tell(News::PreviewReply(archive, reply)),
+            Some(Asker::Comparison(archive)) => cx.tell(News::ComparisonReply(archive, reply)),
+            Some(Asker::Ancestry { producer, archive }) => {
+                cx.tell(News::AncestryReply { producer, archive, reply })
+            }
             Some(Asker::Salvage) => cx.tell(News::SalvageReply(reply)),
             Some(Asker::Analyst(conn, number)) => {
                 cx.send(conn, &Message::Reply { number, reply: reply.unwrap_or(Reply::Unreached) });

@@ -9,6 +9,7 @@ use std::time::Duration;
 use blindmesh_seal::{Domain, MachineId, MeshId, Signature, Signer};
 use blindmesh_store::Run;
 
+use super::ancestry::Ancestry;
 use super::book::runs_as_bytes;
 use super::pledge::{Pledging, Wish};
 use super::sweep::wish_for;
@@ -32,9 +33,11 @@ const PAUSE: Duration = Duration::from_millis(400);
 pub struct Awaited([u8; 32]);
 
 impl Awaited {
-    /// For these runs, in this order.
+    /// For these runs, in this order. Their bases are signed too, since archives take the publisher's word for those.
     pub fn of(producer: MachineId, runs: &[Run]) -> Self {
-        Self(blake3::derive_key("blindmesh 1 awaited runs", &runs_as_bytes(producer, runs.iter().copied())))
+        let mut bytes = runs_as_bytes(producer, runs.iter().copied());
+        bytes.extend(runs.iter().flat_map(|run| run.base.map_or([0; 32], |base| *base.as_bytes())));
+        Self(blake3::derive_key("blindmesh 1 awaited runs", &bytes))
     }
 
     /// What names it in a message.
@@ -58,6 +61,7 @@ pub(super) struct Confirmations {
     waits: BTreeMap<ConnId, Wait>,
     /// What we are to check, for those and for other archives.
     checks: Vec<Check>,
+    pub ancestry: Ancestry,
 }
 
 struct Wait {
@@ -129,7 +133,12 @@ impl Confirmations {
     }
 
     /// The producers that a new roll call is to announce, if one is due. It must be begun at once, under this id.
-    pub fn next_call(&mut self, cx: &mut Cx, knowledge: &Knowledge) -> Option<(CallId, BTreeSet<MachineId>)> {
+    pub fn next_call(
+        &mut self,
+        cx: &mut Cx,
+        view: View,
+        knowledge: &Knowledge,
+    ) -> Option<(CallId, BTreeSet<MachineId>)> {
         let open = BTreeSet::from_iter(self.checks.iter().filter_map(|check| Some(check.call?.0)));
         if open.len() >= CALLS {
             return None;
@@ -139,7 +148,11 @@ impl Confirmations {
             if !cx.is_due(check.not_before) {
                 continue;
             }
-            let is_covered = are_covered(cx, knowledge, check.producer, &check.runs);
+            let is_covered =
+                self.ancestry.uncovered(cx, &knowledge.book, check.producer, &check.runs).is_empty();
+            if !is_covered {
+                self.ancestry.pursue(cx, view, &knowledge.book, check.producer, &check.runs);
+            }
             if (is_covered || cx.is_due(check.next_search)) && producers.len() < NAMED_PRODUCERS {
                 check.call = Some((*id.get_or_insert_with(|| CallId(cx.next_number())), is_covered));
                 producers.insert(check.producer);
@@ -209,7 +222,8 @@ impl Confirmations {
     pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge) {
         self.waits.retain(|&conn, wait| {
             if wait.signatures.len() < COPIES
-                && (!wait.asked.is_empty() || are_covered(cx, knowledge, wait.producer, &wait.runs))
+                && (!wait.asked.is_empty()
+                    || self.ancestry.uncovered(cx, &knowledge.book, wait.producer, &wait.runs).is_empty())
             {
                 wait.ask_others(cx, view, knowledge);
             }
@@ -285,10 +299,6 @@ impl Wait {
             &Message::Announced { awaited: Awaited::of(self.producer, &self.runs).prefix(), signatures },
         );
     }
-}
-
-fn are_covered(cx: &Cx, knowledge: &Knowledge, producer: MachineId, runs: &[Run]) -> bool {
-    runs.iter().all(|run| knowledge.book.covers(producer, run, cx.roster, &cx.store))
 }
 
 /// For runs that went through another archive, or whose announcement failed. Those that are announced cost nothing.

@@ -7,8 +7,10 @@
 //! - A roll `call` asks the archives what they know, or has them store what we do. It has a `line` to each, counts their
 //!   `rounds`, and ends in a `roll`. `respond` is the archives' side.
 //! - An archive calls the roll to `catch_up` after a start, and to `confirm` to a publisher that its runs are announced.
+//!   `ancestry` links those to announcements where it lacks the batches.
 
 mod absence;
+mod ancestry;
 mod announcement;
 mod book;
 mod book_file;
@@ -173,6 +175,7 @@ impl RollCalls {
         self.calls.values_mut().for_each(|call| call.expire(cx));
         if cx.role == Role::Archive {
             self.responses.expire(cx);
+            self.confirmations.ancestry.keep_house(cx.now);
             self.sweep.keep_house(cx, view, &mut self.knowledge, &mut self.pledging);
             self.links.keep_house(cx, view, &mut self.knowledge);
         }
@@ -278,7 +281,7 @@ impl RollCalls {
                 Some(QUERY_TIMEOUT / 6),
             );
         }
-        while let Some((id, producers)) = self.confirmations.next_call(cx, &self.knowledge) {
+        while let Some((id, producers)) = self.confirmations.next_call(cx, view, &self.knowledge) {
             self.begin_as(
                 cx,
                 (id, Caller::Check),
@@ -374,6 +377,16 @@ impl RollCalls {
 
     pub fn on_await(&mut self, cx: &mut Cx, view: View, publisher: Peer, runs: Vec<Run>) -> Handled {
         self.confirmations.on_await(cx, view, &mut self.pledging, publisher, runs)
+    }
+
+    pub fn on_ancestry_reply(
+        &mut self,
+        cx: &mut Cx,
+        producer: MachineId,
+        archive: MachineId,
+        reply: Option<wire::Reply>,
+    ) {
+        self.confirmations.ancestry.on_reply(cx, producer, archive, reply);
     }
 
     pub fn on_check(&mut self, cx: &mut Cx, archive: Peer, producer: MachineId, runs: Vec<Run>) -> Handled {

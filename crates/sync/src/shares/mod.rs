@@ -56,6 +56,8 @@ pub(crate) struct Archive {
     pub counts: bool,
     /// Whether it has only the room left that is kept for copies up to the third.
     pub is_full: bool,
+    /// Whether it has met an object that is too large for it.
+    pub has_unfit: bool,
 }
 
 impl Archive {
@@ -70,6 +72,7 @@ impl Archive {
             is_seasoned: true,
             counts: !roster.is_draining(member.id),
             is_full: false,
+            has_unfit: false,
         }
     }
 
@@ -142,10 +145,6 @@ impl Shares {
         }
     }
 
-    pub(crate) fn is_full(&self, archive: MachineId) -> bool {
-        self.archive(archive).is_some_and(|it| it.is_full)
-    }
-
     pub(crate) fn is_of(&self, copies: Option<usize>, archives: &[Archive]) -> bool {
         self.copies == copies && self.archives == archives
     }
@@ -153,7 +152,7 @@ impl Shares {
     /// Whether a machine is an archive that is not meant to have everything.
     pub(crate) fn is_partial(&self, machine: MachineId) -> bool {
         self.archive(machine)
-            .is_some_and(|it| !it.is_open() || self.copies.is_some() && it.offer.room.is_some())
+            .is_some_and(|it| !it.is_open() || it.has_unfit || self.copies.is_some() && it.offer.room.is_some())
     }
 
     /// Every archive, by its [rank](Self::rank).

@@ -24,6 +24,7 @@ fn shares(copies: usize, archives: usize, describe: impl Fn(usize, &mut Archive)
             is_seasoned: true,
             counts: true,
             is_full: false,
+            has_unfit: false,
         };
         describe(number, &mut archive);
         archive

@@ -55,6 +55,8 @@ impl Transfer {
         match self.choose_spool(cx, sender, lane, batch, (id, size)) {
             Some(owner) => {
                 let (contents, offset) = (Contents::Large { id, size }, self.staging.idle_bytes(owner, id));
+                // Of an object that exceeds our room we ask only for the batch, which proves its size.
+                let offset = if offset == 0 && !cx.store.is_within_quota(size) { size } else { offset };
                 cx.send(sender.conn, &Message::Resume { contents, offset, owner: Some(owner) });
             }
             None => decline(cx, sender.conn, lane, batch),

@@ -2,8 +2,13 @@
 
 #![allow(missing_docs, reason = "docs/PROTOCOL.md defines the plain fields")]
 
+use std::ops::Range;
+
 use blindmesh_seal::MachineId;
 use minicbor::{Decode, Encode};
+
+use super::bounded;
+use crate::limits::UNFIT_STRETCHES;
 
 /// How full an archive is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -18,6 +23,8 @@ pub struct Fill {
     #[n(4)] pub notices: Notices,
     /// Whether it is not meant to have everything.
     #[n(5)] pub is_partial: bool,
+    /// The objects that are too large for the room that it has left, by producer and positions.
+    #[cbor(n(6), decode_with = "bounded::list::<_, _, UNFIT_STRETCHES>")] pub unfit: Vec<(MachineId, Range<u64>)>,
 }
 
 /// Which copies an archive still takes.

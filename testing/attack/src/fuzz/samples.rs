@@ -136,6 +136,15 @@ fn rare_messages() -> Vec<Message> {
         Message::WantEnvelopes,
         Message::Room(1, Default::default()),
         Message::Fill(Box::default(), None),
+        Message::Divergences(
+            producer,
+            vec![blindmesh_sync::wire::Divergence {
+                own: run,
+                other: run.tip,
+                start: run.start,
+                end: run.end,
+            }],
+        ),
         Message::Withdraw(1),
         Message::Frontier(Thief::of(GATEWAY).forge(7, None, 10).batch.bytes().clone()),
         Message::Time(7),

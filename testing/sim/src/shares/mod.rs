@@ -3,6 +3,14 @@
 //! No archive has everything then, so the verdict goes by all their disks together. `scenes` has what takes days.
 
 #[cfg(test)]
+mod announcing;
+#[cfg(test)]
+mod benchmarks;
+#[cfg(test)]
+mod forks;
+#[cfg(test)]
+mod mesh;
+#[cfg(test)]
 mod scenes;
 
 use std::collections::{BTreeMap, BTreeSet};

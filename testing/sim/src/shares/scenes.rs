@@ -1,168 +1,10 @@
 //! Placement and repair, one rule at a time. Each is judged by the archives' disks.
 
-use std::ops::Range;
-use std::time::Duration;
-
-use blindmesh_roster::{Request, Roster, Trust};
-use blindmesh_seal::{MachineKey, Signer};
 use blindmesh_store::MemDisk;
-use blindmesh_sync::Config;
 
+use super::mesh::*;
 use super::*;
 use crate::liar::{Liar, Lie};
-use crate::line::Line;
-use crate::machine::Machine;
-
-const ADMIN: usize = 0;
-const MINUTE: Duration = Duration::from_secs(60);
-const DAY: Duration = Duration::from_secs(24 * 3600);
-
-type Holders = BTreeMap<ObjectId, BTreeSet<usize>>;
-type Outcome<T = ()> = Result<T, Violation>;
-
-fn offer(room: u64) -> Offer {
-    Offer { room: NonZeroU64::new(room), ..Offer::default() }
-}
-
-/// One admin, and then the archives and the gateways, on short links and with the usual settings.
-struct Mesh {
-    world: World,
-    gateways: Range<usize>,
-}
-
-impl Mesh {
-    fn of(copies: u8, archives: usize, gateways: usize) -> Outcome<Self> {
-        Self::on(
-            Terms { copies: Some(copies), archives: vec![(None, offer(AMPLE_ROOM)); archives] },
-            gateways,
-        )
-    }
-
-    fn on(terms: Terms, gateways: usize) -> Outcome<Self> {
-        let (mut dice, archives) = (Rng::with_seed(0), terms.archives.len());
-        let (recovery, mut machines) =
-            cast::found_on(&terms, Cast { analysts: 1, archives, gateways }, &mut dice);
-        for machine in &mut machines {
-            (machine.config, machine.line) = (Config::for_role(machine.role), Line::new(1, 1 << 24, 1 << 24));
-        }
-        let mut world = World::among(recovery, machines, dice, false);
-        (0..world.machines.len()).for_each(|machine| world.start(machine));
-        world.run_for(MINUTE / 2)?;
-        Ok(Self { world, gateways: 1 + archives..1 + archives + gateways })
-    }
-
-    fn running_archives(&self) -> Vec<usize> {
-        let is_one =
-            |&n: &usize| self.world.machines[n].role == Role::Archive && self.world.process(n).is_some();
-        (0..self.world.machines.len()).filter(is_one).collect()
-    }
-
-    fn holders(&self) -> Holders {
-        self.world.holders_among(self.running_archives())
-    }
-
-    fn keepers(&mut self, gateway: usize) -> BTreeSet<usize> {
-        let (archives, producer) = (self.running_archives(), self.world.machines[gateway].id());
-        let shares = self.world.call(self.world.process(archives[0]).unwrap(), |it, _| it.shares().clone());
-        (0..self.world.machines.len())
-            .filter(|&n| shares.is_keeper(producer, self.world.machines[n].id()))
-            .collect()
-    }
-
-    fn save(&mut self, gateway: usize, bytes: usize) -> Outcome<ObjectId> {
-        let world = &mut self.world;
-        let plaintext = Vec::from_iter(std::iter::repeat_with(|| world.dice.u8(..)).take(bytes));
-        let id = world.machines[gateway].save(std::slice::from_ref(&plaintext), &mut world.dice).unwrap()[0];
-        world.ledger.save(id, gateway, &plaintext, world.now);
-        world.nudge(gateway).map(|()| id)
-    }
-
-    /// Each gateway saves an object.
-    fn write(&mut self) -> Outcome<Vec<ObjectId>> {
-        let ids = self.gateways.clone().map(|gateway| self.save(gateway, 2000)).collect();
-        self.world.run_for(MINUTE)?;
-        ids
-    }
-
-    /// Each hears of the roster as it visits, and then starts afresh.
-    fn inform_gateways(&mut self) -> Outcome {
-        self.gateways.clone().try_for_each(|gateway| self.world.nudge(gateway))?;
-        self.world.run_for(MINUTE / 6)?;
-        for gateway in self.gateways.clone() {
-            self.world.stop(gateway, false)?;
-            self.world.start(gateway);
-        }
-        self.world.run_for(MINUTE / 6)
-    }
-
-    fn sign(&mut self, change: impl FnOnce(&Signer, &mut Roster)) -> Outcome {
-        let admin = self.world.process(ADMIN).unwrap();
-        self.world.mint_after(admin, |engine, roster| change(engine.signer(), roster))?;
-        self.world.run_for(MINUTE)
-    }
-
-    fn stop(&mut self, archives: &[usize]) -> Outcome {
-        archives.iter().try_for_each(|&archive| self.world.stop(archive, false))?;
-        self.world.run_for(MINUTE)
-    }
-
-    fn remove(&mut self, archives: &[usize]) -> Outcome {
-        let ids = Vec::from_iter(archives.iter().map(|&n| self.world.machines[n].id()));
-        self.world.ledger.removed.extend(&ids);
-        archives.iter().try_for_each(|&archive| self.world.stop(archive, false))?;
-        let targets = ids.into_iter().map(|machine| Trust { machine, tips: [].into() }).collect();
-        self.sign(|signer, roster| _ = roster.remove(signer, targets).unwrap())
-    }
-
-    fn admit(&mut self, count: usize, offer: Offer) -> Outcome<Range<usize>> {
-        let first = self.world.machines.len();
-        let keys = Vec::from_iter(
-            (0..count).map(|_| MachineKey::generate(&mut cast::entropy(&mut self.world.dice))),
-        );
-        let request = |(key, n): (&MachineKey, usize)| {
-            let request = Request::new(
-                key,
-                Role::Archive,
-                &format!("new-{n}"),
-                Some(&format!("new-{n}:1")),
-                None,
-                None,
-            );
-            request.unwrap().offering(key, offer).unwrap()
-        };
-        let requests = Vec::from_iter(keys.iter().zip(first..).map(request));
-        self.sign(|signer, roster| _ = roster.admit(signer, &requests, false).unwrap())?;
-        for (key, n) in keys.into_iter().zip(first..) {
-            let (roster, config) =
-                (self.world.machines[ADMIN].roster.clone(), Config::for_role(Role::Archive));
-            let (signer, dice) = (Signer::new(key, roster.mesh()), &mut self.world.dice);
-            let mut machine = Machine::new(format!("new-{n}"), Role::Archive, signer, config, roster, dice);
-            machine.line = Line::new(1, 1 << 24, 1 << 24);
-            self.world.machines.push(machine);
-            self.world.start(n);
-        }
-        self.world.run_for(MINUTE).map(|()| first..first + count)
-    }
-
-    fn skip(&mut self, time: Duration) -> Outcome {
-        for archive in self.running_archives() {
-            self.world.call(self.world.process(archive).unwrap(), |engine, _| engine.let_days_pass(time));
-        }
-        self.world.run_for(MINUTE)
-    }
-
-    fn alerts(&mut self, machine: usize) -> BTreeMap<String, String> {
-        self.world.status_of(machine).alerts.into_iter().map(|it| (it.code, it.message)).collect()
-    }
-}
-
-fn copies(holders: &Holders) -> BTreeSet<usize> {
-    holders.values().map(BTreeSet::len).collect()
-}
-
-fn some(archives: &BTreeSet<usize>, count: usize) -> Vec<usize> {
-    archives.iter().copied().take(count).collect()
-}
 
 #[test]
 fn new_data_goes_to_its_keepers_across_the_sites_and_a_new_archive_moves_no_history() -> Outcome {
@@ -263,8 +105,7 @@ fn a_draining_archive_is_replaced_and_takes_nothing_new() -> Outcome {
     let mut mesh = Mesh::of(4, 7, 6)?;
     let old = mesh.write()?;
     let leaving = some(&mesh.holders()[&old[0]], 1)[0];
-    let id = mesh.world.machines[leaving].id();
-    mesh.sign(|signer, roster| _ = roster.drain(signer, id, true).unwrap())?;
+    mesh.drain(leaving)?;
     mesh.inform_gateways()?;
     let new = mesh.write()?;
     let holders = mesh.holders();
@@ -443,7 +284,8 @@ fn a_scarce_side_that_no_archive_has_beside_the_other_is_counted_truly_and_a_laz
     mesh.world.run_for(MINUTE)?;
     let counted = mesh.world.call(mesh.world.process(1).unwrap(), |engine, now| engine.copies(now, &scarce));
     assert_eq!((mesh.holders()[&id].len(), counted), (2, 2));
-    assert!(mesh.alerts(ADMIN)["archive_below_three"].contains("archive-0"));
+    assert!(mesh.alerts(ADMIN).contains_key("below_three"));
+    assert_eq!(mesh.world.status_of(ADMIN).objects.below_three, 1);
     Ok(())
 }
 
@@ -463,5 +305,47 @@ fn a_laptop_knows_a_whole_log_though_its_keepers_have_left_one_by_one() -> Outco
     let producer = mesh.world.machines[gateway].id();
     let runs = mesh.world.call(mesh.world.process(ADMIN).unwrap(), |engine, _| engine.runs_of(producer));
     assert_eq!(BTreeSet::from_iter(runs.iter().flat_map(|run| run.positions())).len(), 7);
+    Ok(())
+}
+
+#[test]
+fn a_drain_is_not_over_while_the_other_holders_sleep() -> Outcome {
+    let archives = vec![(None, Offer { sleeps: true, ..offer(AMPLE_ROOM) }); 8];
+    let mut mesh = Mesh::on(Terms { copies: Some(3), archives }, 1)?;
+    let id = mesh.write()?[0];
+    let holders = some(&mesh.holders()[&id], 3);
+    mesh.stop(&holders[1..])?;
+    mesh.drain(holders[0])?;
+    assert_eq!(mesh.share_of(holders[0]).short, 1);
+    holders[1..].iter().for_each(|&sleeper| mesh.world.start(sleeper));
+    mesh.world.run_for(MINUTE)?;
+    assert_eq!(mesh.share_of(holders[0]).short, 0);
+    Ok(())
+}
+
+#[test]
+fn an_object_that_is_larger_than_an_archive_passes_it_by_and_leaves_it_open() -> Outcome {
+    const LARGE: usize = 6_000_000;
+    let mut archives = vec![(None, Offer { is_fast: true, ..offer(4_000_000) })];
+    archives.extend(vec![(None, offer(AMPLE_ROOM)); 6]);
+    let (mut mesh, small) = (Mesh::on(Terms { copies: Some(5), archives }, 1)?, 1);
+    mesh.write()?;
+    mesh.stop(&[small])?;
+    let large = mesh.save(mesh.gateways.start, LARGE)?;
+    mesh.world.run_for(MINUTE)?;
+    mesh.world.start(small);
+    mesh.world.run_for(MINUTE)?;
+    let later = mesh.write()?[0];
+    let holders = mesh.holders();
+    assert!(holders[&large].len() == 5 && holders[&later].contains(&small), "{holders:?}");
+    assert!(!mesh.share_of(small).full);
+
+    // After a start it finds that out afresh, without the object's bytes.
+    let received_bytes = mesh.world.machines[small].line.down.carried_bytes;
+    mesh.world.stop(small, false)?;
+    mesh.world.start(small);
+    mesh.world.run_for(MINUTE)?;
+    assert!(mesh.world.machines[small].line.down.carried_bytes - received_bytes < LARGE as u64 / 2);
+    assert_eq!(mesh.alerts(small), [].into());
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! The census of a lazy laptop, and of an archive outside its share. Each has the archives' runs and few of their batches.
 //!
 //! It counts by position and by [layer](Layers). Runs cannot tell a fork from twins, so each archive says which its own are
-//! ([`Overlaps`]). It cannot see a fork of which no archive has both sides. The archives do, as soon as two of them meet.
+//! ([`Overlaps`]). A fork of which no archive has both sides shows once its holders have compared their runs, and told of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -9,11 +9,12 @@ use std::ops::Range;
 use blindmesh_roster::Tip;
 use blindmesh_seal::{LOSS_LOG, MachineId};
 use blindmesh_store::{Band, Layers, Run, Shelf};
-use rangemap::RangeSet;
+use rangemap::{RangeMap, RangeSet};
 
 use super::{Snapshot, Stretch};
 use crate::follower::Claimant;
 use crate::follower::need::depths;
+use crate::follower::share::stretches;
 use crate::limits::COPIES;
 
 /// A run whose tip has yet to be found on enough of the other archives' chains.
@@ -44,13 +45,20 @@ impl Snapshot<'_> {
     /// Every object that these archives claim.
     fn claimed(&self, producer: MachineId, is_meant: impl Fn(MachineId, &Claimant) -> bool) -> Layers {
         let (mut layers, mut seen) = (Layers::default(), BTreeSet::new());
-        for (_, holder) in self.claims.claimers_of(producer).filter(|&(archive, holder)| is_meant(archive, holder)) {
+        let meant =
+            || self.claims.claimers_of(producer).filter(|&(archive, holder)| is_meant(archive, holder));
+        for (_, holder) in meant() {
             let (runs, rivals) = (holder.list.runs(producer), holder.rivals(producer));
             if seen.insert((runs, rivals)) {
                 let most = Layers::at_most(runs);
                 layers.extend(
                     Layers::flat(runs).bands().chain(rivals.iter().copied().filter(|&it| most.has(it))),
                 );
+            }
+            for told in holder.divergences(producer).iter().filter(|it| it.own_among(runs).is_some()) {
+                let others =
+                    meant().flat_map(|(_, it)| it.list.runs(producer)).filter(|it| it.tip == told.other);
+                layers.extend(others.map(|it| Band::new(told.start.max(it.start)..told.end.min(it.end), 1)));
             }
         }
         layers
@@ -122,9 +130,44 @@ impl Snapshot<'_> {
                     .extend(std::iter::repeat_n(band.positions(), archives));
             }
         }
-        let split =
-            |band: Band| depths(band.positions(), covers.get(&band.layer()).into_iter().flatten().cloned());
-        objects.bands().flat_map(split).collect()
+        let (sides, mut parts) = (self.copies_of_sides(producer, counts), Vec::new());
+        for band in objects.bands() {
+            let within = band.positions();
+            for gap in sides.gaps(&within) {
+                parts.extend(depths(gap, covers.get(&band.layer()).into_iter().flatten().cloned()));
+            }
+            for (positions, &(most, fewest)) in sides.overlapping(&within) {
+                let copies = if band.layer() == 0 { most } else { fewest };
+                parts.push((positions.start.max(within.start)..positions.end.min(within.end), copies));
+            }
+        }
+        parts
+    }
+
+    /// Where holders have told of a fork, the most and the fewest copies that a side has on these live archives.
+    /// An archive leaves out its own side, which it counts by its batches.
+    fn copies_of_sides(
+        &self,
+        producer: MachineId,
+        counts: impl Fn(MachineId) -> bool,
+    ) -> RangeMap<u64, (usize, usize)> {
+        let mut sides = RangeMap::new();
+        if self.claims.claimers_of(producer).all(|(_, it)| it.divergences(producer).is_empty()) {
+            return sides;
+        }
+        let ours = if self.is_partial { self.store.runs(Shelf::Listed, producer) } else { &[] };
+        for stretch in stretches::of(self.claims, producer) {
+            if stretch
+                .side
+                .is_some_and(|side| side.iter().all(|&(_, tip)| ours.iter().all(|it| it.tip != tip)))
+            {
+                let copies =
+                    stretch.holders.iter().filter(|&&it| self.claims.counts(it) && counts(it)).count();
+                let (most, fewest) = sides.get(&stretch.positions.start).copied().unwrap_or((0, usize::MAX));
+                sides.insert(stretch.positions, (copies.max(most), copies.min(fewest)));
+            }
+        }
+        sides
     }
 
     pub(super) fn stretches_by_runs(&self, producer: MachineId) -> Vec<Stretch> {

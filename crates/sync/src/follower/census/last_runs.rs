@@ -87,7 +87,12 @@ fn agreed(claims: &Claims, producer: MachineId) -> Vec<Run> {
 /// Keepers come and go one at a time, so no two of a stretch's holders need have the same run. These are the runs that
 /// reach beyond the `agreed` ones, and whose every position another archive claims too.
 fn staggered(claims: &Claims, producer: MachineId, agreed: &[Run]) -> Vec<Run> {
-    let lists = || claims.claimers_of(producer).filter(|(_, it)| !it.is_discounted).map(|(_, it)| it.first_hand(producer));
+    let lists = || {
+        claims
+            .claimers_of(producer)
+            .filter(|(_, it)| !it.is_discounted)
+            .map(|(_, it)| it.first_hand(producer))
+    };
     let positions = |runs: &[Run]| RangeSet::from_iter(runs.iter().map(Run::positions));
     let claimed = depths(0..u64::MAX, lists().flat_map(positions)).into_iter();
     let seconded = RangeSet::from_iter(claimed.filter(|&(_, by)| by >= WITNESSES).map(|(at, _)| at));

@@ -2,11 +2,12 @@
 //!
 //! `alarm` decides when too few is news, `lost` leaves out what an operator has written off, `unlisted`
 //! remembers what was counted before it could be listed, `twins` counts an object in two batches once,
-//! `previews` finds such before they are fetched, and `summary` digests the whole set.
+//! `previews` finds such before they are fetched, `comparisons` tells others of a fork, and `summary` digests the whole set.
 //! A lazy laptop counts `by_runs` alone, and keeps the `last_runs` for when it has no link.
 
 mod alarm;
 mod by_runs;
+mod comparisons;
 mod last_runs;
 mod lost;
 mod previews;
@@ -27,6 +28,7 @@ use rangemap::RangeSet;
 pub(super) use self::alarm::Alarm;
 pub use self::by_runs::Unplaced;
 pub(super) use self::by_runs::count as objects_in;
+pub(super) use self::comparisons::Comparisons;
 pub(crate) use self::lost::Lost;
 pub(super) use self::previews::Previews;
 pub(super) use self::summary::LastSummary;
@@ -36,6 +38,7 @@ use super::need::{Ours, depths, shelf};
 use super::{Claimant, Claims, is_lazy, is_partial, producers};
 use crate::cx::Cx;
 use crate::limits::COPIES;
+use crate::wire::Divergence;
 
 /// One producer's known objects, in stretches that have the same number of live copies.
 pub(crate) struct Tally {
@@ -88,7 +91,13 @@ pub(crate) struct Snapshot<'a> {
 pub(crate) type Census = BTreeMap<MachineId, Tally>;
 
 /// Takes a census.
-pub(super) fn take(cx: &mut Cx, claims: &mut Claims, lost: &Lost, previews: &Previews, producers: Vec<MachineId>) -> Census {
+pub(super) fn take(
+    cx: &mut Cx,
+    claims: &mut Claims,
+    lost: &Lost,
+    previews: &Previews,
+    producers: Vec<MachineId>,
+) -> Census {
     if is_lazy(cx.role, cx.config) {
         let snapshot = Snapshot::of(cx, claims, lost);
         let tally =
@@ -203,16 +212,18 @@ impl<'a> Snapshot<'a> {
     }
 
     fn covers_by(&self, producer: MachineId, counts: impl Fn(MachineId) -> bool) -> Vec<Vec<Range<u64>>> {
-        let live = self.claims.live_runs(producer).filter(|&(archive, _)| counts(archive));
-        self.covers_of(producer, live.map(|(_, runs)| runs))
+        let live = self.claims.claimers_of(producer).filter(|&(archive, it)| it.counts() && counts(archive));
+        self.covers_of(producer, live.map(|(_, it)| (it.list.runs(producer), it.divergences(producer))))
     }
 
     /// Like [`covers`](Self::covers), but a claim whose tip we have yet to fetch still counts as far as it did before it
     /// grew. That tip may be a twin of our newest batch, and says nothing against all the history behind them.
     fn covers_with_history(&self, producer: MachineId) -> Vec<Vec<Range<u64>>> {
         let live = self.claims.claimers_of(producer).filter(|(_, holder)| holder.counts());
-        let lists: Vec<_> = live.map(|(_, holder)| self.with_history(holder, producer)).collect();
-        self.covers_of(producer, lists.iter().map(AsRef::as_ref))
+        let lists: Vec<_> = live
+            .map(|(_, holder)| (self.with_history(holder, producer), holder.divergences(producer)))
+            .collect();
+        self.covers_of(producer, lists.iter().map(|(runs, told)| (runs.as_ref(), *told)))
     }
 
     fn with_history(&self, holder: &'a Claimant, producer: MachineId) -> Cow<'a, [Run]> {
@@ -229,16 +240,16 @@ impl<'a> Snapshot<'a> {
     fn covers_of<'r>(
         &self,
         producer: MachineId,
-        lists: impl Iterator<Item = &'r [Run]>,
+        lists: impl Iterator<Item = (&'r [Run], &'r [Divergence])>,
     ) -> Vec<Vec<Range<u64>>> {
         let mut covers = vec![Vec::new(); self.store.runs(Shelf::Listed, producer).len()];
         // Most archives say the same, and a census holds up every connection.
-        let mut claimers = BTreeMap::<&[Run], usize>::new();
-        for runs in lists {
-            *claimers.entry(runs).or_default() += 1;
+        let mut claimers = BTreeMap::<_, usize>::new();
+        for list in lists {
+            *claimers.entry(list).or_default() += 1;
         }
-        for (runs, archives) in claimers {
-            for (run, positions) in self.place_all(producer, runs) {
+        for ((runs, told), archives) in claimers {
+            for (run, positions) in self.place_as_told(producer, runs, told) {
                 covers[run]
                     .extend(std::iter::repeat_n(&positions, archives).flat_map(RangeSet::iter).cloned());
             }
@@ -325,6 +336,28 @@ impl<'a> Snapshot<'a> {
         placed
     }
 
+    /// The same, less what that archive has told apart from our runs. It can where its own run is the longer.
+    fn place_as_told(
+        &self,
+        producer: MachineId,
+        claims: &[Run],
+        told: &[Divergence],
+    ) -> BTreeMap<usize, RangeSet<u64>> {
+        let (mut placed, ours) = (self.place_all(producer, claims), self.store.runs(Shelf::Listed, producer));
+        for (&index, placed) in placed.iter_mut().filter(|_| !told.is_empty()) {
+            let about_it = told.iter().filter(|it| it.other == ours[index].tip);
+            let apart =
+                BTreeMap::from_iter(about_it.filter_map(|it| Some((it.own_among(claims)?, it.positions()))));
+            let others = |claim: &Run| {
+                Vec::from_iter(RangeSet::from_iter(apart.get(claim).cloned()).gaps(&claim.positions()))
+            };
+            if !apart.is_empty() {
+                *placed = &*placed & &claims.iter().flat_map(others).collect();
+            }
+        }
+        placed
+    }
+
     /// The live archives that hold a batch. If we list it, each claim is checked as a census would check it, since it may be
     /// of a side of a fork that we have yet to fetch.
     pub fn holders_of(&self, batch: &BatchRef) -> Vec<MachineId> {
@@ -341,15 +374,18 @@ impl<'a> Snapshot<'a> {
         };
         // Most archives say the same.
         let mut verdicts = BTreeMap::new();
-        let mut is_on = |branch, holder| {
-            *verdicts.entry(self.with_history(holder, producer)).or_insert_with_key(|runs| {
-                self.place_all(producer, runs)
+        let mut is_on = |branch, holder: &'a Claimant| {
+            let list = (self.with_history(holder, producer), holder.divergences(producer));
+            *verdicts.entry(list).or_insert_with_key(|(runs, told)| {
+                self.place_as_told(producer, runs, told)
                     .get(&branch)
                     .is_some_and(|placed| placed.contains(&batch.first))
             })
         };
-        let covering =
-            self.claims.claimers_of(producer).filter(|&(id, holder)| holder.counts() && self.claims.covers(id, batch));
+        let covering = self
+            .claims
+            .claimers_of(producer)
+            .filter(|&(id, holder)| holder.counts() && self.claims.covers(id, batch));
         covering
             .filter(|(_, holder)| branch.is_none_or(|branch| is_on(branch, holder)))
             .map(|(id, _)| id)

@@ -50,7 +50,17 @@ impl Fetcher {
         }
         let gaps = self.without_what_is_coming(cx.now, producer, gaps);
         let is_only_gap = gaps.len() == 1;
-        let gap = self.choose_gap(cx, view, producer, gaps.into_iter());
+        let mut gap = self.choose_gap(cx, view, producer, gaps.into_iter());
+        if let Some((positions, copies)) = &mut gap
+            && let Some(side) = view.share.side_to_repair(producer, positions)
+        {
+            let is_of_it = |&(conn, run): &(ConnId, Run)| {
+                cx.conns.get(conn).is_some_and(|open| side.contains(&(open.peer, run.tip)))
+            };
+            let sources = Vec::from_iter(claims.iter().copied().filter(is_of_it));
+            let (copies, need) = (sources.len().min(*copies), Need::Gap(positions.clone()));
+            return (!sources.is_empty()).then_some(Choice { copies, need, sources });
+        }
         let fewest_copies = gap.as_ref().map_or(COPIES, |&(_, copies)| copies);
         if let Some(fork) = self.choose_scarce_fork(cx, view, producer, &claims, fewest_copies) {
             return Some(fork);

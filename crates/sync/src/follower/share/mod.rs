@@ -8,7 +8,7 @@ mod memory;
 mod outlook;
 mod repair;
 mod reports;
-mod stretches;
+pub(super) mod stretches;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -22,8 +22,8 @@ use rangemap::RangeSet;
 
 use self::memory::Memory;
 use self::repair::{Repair, Scene};
-use self::reports::Reports;
-use self::stretches::Stretch;
+use self::reports::{Reports, Unfit, too_large};
+use self::stretches::{Claim, Stretch};
 use super::need::Ours;
 use super::{Claims, producers};
 use crate::cx::Cx;
@@ -98,6 +98,15 @@ impl Share {
             && self.repairs.get(&producer).is_some_and(|repair| repair.ours().contains(&position))
     }
 
+    /// Cuts a gap short where a fork that we repair begins or ends. If it then lies within that, gives the claims to fetch
+    /// it from. The other side could take the room that this one needs.
+    pub(super) fn side_to_repair(&self, producer: MachineId, gap: &mut Range<u64>) -> Option<&[Claim]> {
+        let (positions, side) = self.repairs.get(&producer)?.sides().overlapping(gap.clone()).next()?;
+        let is_within = positions.start <= gap.start;
+        gap.end = gap.end.min(if is_within { positions.end } else { positions.start });
+        is_within.then_some(side)
+    }
+
     #[cfg(feature = "testing")]
     pub fn let_time_pass(&mut self, cx: &Cx, claims: &Claims, time: Duration) {
         self.memory.let_time_pass(cx, claims, time);
@@ -109,6 +118,7 @@ impl Share {
             let mut archive = Archive::of(cx.roster, member);
             archive.counts &= !claims.is_discounted(archive.id);
             archive.is_full = self.reports.of(archive.id).is_some_and(|it| it.fullness > Fullness::Open);
+            archive.has_unfit = self.reports.of(archive.id).is_some_and(|it| !it.unfit.is_empty());
             archive
         };
         let mut archives = Vec::from_iter(cx.roster.archives().map(describe));
@@ -141,11 +151,15 @@ impl Share {
         self.reviews += 1;
         self.reviewed_version = if is_partial(cx) { claims.version() } else { 0 };
 
-        let (too_large, mut changed) = (too_large(cx), Vec::new());
+        let (too_large, mut unfit, mut changed) =
+            (too_large(cx), self.reports.unfit_by_producer(), Vec::new());
         for producer in due {
-            let stretches = stretches::of(&stretches::claimed(claims, producer), |it| cx.shares.is_full(it));
-            let mut wanted = self.choose(cx, claims, producer, &stretches);
-            too_large.get(&producer).into_iter().flat_map(RangeSet::iter).for_each(|it| wanted.remove(it.clone()));
+            let mut wanted = self.choose(cx, claims, producer, &unfit.remove(&producer).unwrap_or_default());
+            too_large
+                .get(&producer)
+                .into_iter()
+                .flat_map(RangeSet::iter)
+                .for_each(|it| wanted.remove(it.clone()));
             if wanted.is_empty() {
                 self.wanted.remove(&producer);
             } else if self.wanted.get(&producer) != Some(&wanted) {
@@ -167,28 +181,26 @@ impl Share {
         let is_due = |&(place, producer): &(u64, MachineId)| {
             self.reviewed_version == 0
                 || place % turns == self.reviews % turns
-                || claims.may_have_changed(producer, self.reviewed_version) && claims.claimers_of(producer).next().is_some()
+                || claims.may_have_changed(producer, self.reviewed_version)
+                    && claims.claimers_of(producer).next().is_some()
                 || self.repairs.get(&producer).is_some_and(Repair::is_pressing)
         };
         (0..).zip(producers(cx.roster)).filter(is_due).map(|(_, producer)| producer).collect()
     }
 
-    fn choose(
-        &mut self,
-        cx: &mut Cx,
-        claims: &Claims,
-        producer: MachineId,
-        stretches: &[Stretch],
-    ) -> RangeSet<u64> {
-        let mut wanted = RangeSet::new();
+    fn choose(&mut self, cx: &mut Cx, claims: &Claims, producer: MachineId, unfit: &Unfit) -> RangeSet<u64> {
+        let (stretches, mut wanted) = (&stretches::of(claims, producer), RangeSet::new());
         if cx.shares.is_keeper(producer, cx.me()) {
-            wanted = all_but(self.old.entry(producer).or_insert_with(|| old_positions(stretches)));
+            // With no number of copies, history is every open archive's too.
+            let old = || cx.shares.copies().map_or(Vec::new(), |_| old_positions(stretches));
+            wanted = all_but(self.old.entry(producer).or_insert_with(old));
         } else {
             self.old.remove(&producer);
         }
 
         let target = self.memory.target();
-        let scene = Scene { cx, claims, reports: &self.reports, memory: &self.memory, producer, target };
+        let scene =
+            Scene { cx, claims, reports: &self.reports, memory: &self.memory, producer, unfit, target };
         if let Some(repair) = scene.plan(self.repairs.remove(&producer), stretches) {
             // Other archives' lists may be a heartbeat old. They have until the next review to say what they have.
             if repair.has_new_turn() {
@@ -215,15 +227,6 @@ fn old_positions(stretches: &[Stretch]) -> Vec<Range<u64>> {
 
 fn all_but(old: &[Range<u64>]) -> RangeSet<u64> {
     RangeSet::from_iter(old.iter().filter(|it| !it.is_empty()).cloned()).gaps(&(0..MAX_POSITION)).collect()
-}
-
-/// An object that exceeds the room which is left is no part of our share. The next in line takes it.
-fn too_large(cx: &Cx) -> BTreeMap<MachineId, RangeSet<u64>> {
-    let mut positions = BTreeMap::<_, RangeSet<u64>>::new();
-    for (batch, _) in cx.store.unfit().filter(|&(_, bytes)| !cx.store.is_within_quota(bytes)) {
-        positions.entry(batch.producer).or_default().insert(batch.positions());
-    }
-    positions
 }
 
 /// The run from which to answer for a position of `asked`. An archive that keeps a share may have that position, and not

@@ -101,12 +101,16 @@ impl Share {
         let target = copies.unwrap_or(COPIES).min(most).min(archives.keys().copied().filter(counts).count());
         let mut short = 0u64;
         for producer in producers(cx.roster) {
-            for stretch in stretches::of(&stretches::claimed(claims, producer), |it| cx.shares.is_full(it)) {
-                if stretch.holders.iter().copied().filter(counts).count() < target.max(COPIES) {
-                    let objects = stretch.positions.end.min(LOSS_LOG).saturating_sub(stretch.positions.start);
-                    short = short.saturating_add(objects);
-                    for holder in stretch.holders {
-                        archives.entry(holder).and_modify(|it| it.short = it.short.saturating_add(objects));
+            for stretch in stretches::of(claims, producer) {
+                let objects = stretch.positions.end.min(LOSS_LOG).saturating_sub(stretch.positions.start);
+                let counting = || stretch.holders.iter().copied().filter(counts);
+                let is_short = counting().count() < target.max(COPIES);
+                // Copies on dark archives count, but `remove` wants three that are live.
+                let rests_on_the_draining = counting().filter(|&it| claims.counts(it)).count() < COPIES;
+                short = short.saturating_add(if is_short { objects } else { 0 });
+                for holder in stretch.holders.iter().filter(|_| is_short || rests_on_the_draining) {
+                    if let Some(share) = archives.get_mut(holder).filter(|it| is_short || it.draining) {
+                        share.short = share.short.saturating_add(objects);
                     }
                 }
             }

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindmesh_seal::MachineId;
-use rangemap::RangeSet;
+use rangemap::{RangeMap, RangeSet};
 
 use super::memory::{DAY, Memory};
-use super::reports::Reports;
-use super::stretches::Stretch;
+use super::reports::{Reports, Unfit};
+use super::stretches::{Claim, Stretch};
 use crate::Now;
 use crate::cx::Cx;
 use crate::follower::Claims;
@@ -36,11 +36,17 @@ pub(super) struct Repair {
     turn: RangeSet<u64>,
     /// The part of that which was so at the review before, too. Archives come back one by one, and lists are late.
     ours: RangeSet<u64>,
+    /// Where our turn is for one side of a fork, the claims that are of that side.
+    sides: RangeMap<u64, Vec<Claim>>,
 }
 
 impl Repair {
     pub fn ours(&self) -> &RangeSet<u64> {
         &self.ours
+    }
+
+    pub fn sides(&self) -> &RangeMap<u64, Vec<Claim>> {
+        &self.sides
     }
 
     pub fn has_new_turn(&self) -> bool {
@@ -93,17 +99,21 @@ pub(super) struct Scene<'a, 'cx> {
     pub reports: &'a Reports,
     pub memory: &'a Memory,
     pub producer: MachineId,
+    /// Its positions that each archive has found too large.
+    pub unfit: &'a Unfit,
     /// How many copies that count a stretch is repaired to, if archives keep shares.
     pub target: Option<usize>,
 }
 
 /// Stretches, each with how many copies it lacks.
 type Lacking<'a> = Vec<(&'a Stretch, usize)>;
+/// Stretches, each with the part that it is our turn to fetch.
+type Turn<'a> = Vec<(&'a Stretch, RangeSet<u64>)>;
 
 impl Scene<'_, '_> {
     /// `None` if nothing that could be fetched lacks a copy.
     pub fn plan(&self, earlier: Option<Repair>, stretches: &[Stretch]) -> Option<Repair> {
-        let has_source = |stretch: &&Stretch| stretch.holders.iter().any(|&it| self.claims.counts(it));
+        let has_source = |stretch: &&Stretch| stretch.sources().any(|it| self.claims.counts(it));
         let lacking = |wanted: usize, is_copy: &dyn Fn(MachineId) -> bool| -> Lacking {
             let copies = |stretch: &Stretch| stretch.holders.iter().filter(|&&it| is_copy(it)).count();
             let all = stretches.iter().filter(has_source).map(|it| (it, wanted.saturating_sub(copies(it))));
@@ -116,14 +126,22 @@ impl Scene<'_, '_> {
         }
         let mut repair = earlier.unwrap_or_default();
         let ranked = self.cx.shares.ranked(self.producer);
-        let turn = &self.turn_in_danger(&mut repair.danger, &in_danger, &ranked)
-            | &self.turn_in_shortage(&mut repair.shortage, &short, &ranked);
+        let (mut turn, mut sides) = (RangeSet::new(), RangeMap::new());
+        let in_danger = self.turn_in_danger(&mut repair.danger, &in_danger, &ranked);
+        // A side that is in danger comes last, and so takes the place of one that is only short.
+        for (stretch, ours) in
+            self.turn_in_shortage(&mut repair.shortage, &short, &ranked).into_iter().chain(in_danger)
+        {
+            sides
+                .extend(ours.iter().filter_map(|positions| Some((positions.clone(), stretch.side.clone()?))));
+            turn.extend(ours);
+        }
         repair.ours = &turn & &repair.turn;
-        Some(Repair { turn, ..repair })
+        Some(Repair { turn, sides, ..repair })
     }
 
     /// Any live archive with any room will do, at any site.
-    fn turn_in_danger(&self, wait: &mut Wait, lacking: &Lacking, ranked: &[&Archive]) -> RangeSet<u64> {
+    fn turn_in_danger<'s>(&self, wait: &mut Wait, lacking: &Lacking<'s>, ranked: &[&Archive]) -> Turn<'s> {
         let now = self.cx.now;
         wait.observe(now, positions_of(lacking));
         if now
@@ -132,39 +150,44 @@ impl Scene<'_, '_> {
             (wait.passes, wait.moved_at) = (wait.passes + 1, now);
         }
         let has_room = |id| self.reports.of(id).is_none_or(|it| it.fullness < Fullness::Brimful);
-        let mut turn = RangeSet::new();
+        let mut turn = Vec::new();
         for &(stretch, missing) in lacking {
             let mut line = ranked
                 .iter()
                 .filter(|it| self.claims.counts(it.id) && has_room(it.id) && self.can_fetch(it, stretch));
             if let Some(place) = line.position(|it| it.id == self.cx.me()) {
-                turn.extend(wait.turn_at(place, missing, stretch));
+                turn.push((stretch, wait.turn_at(place, missing, stretch)));
             }
         }
         turn
     }
 
     /// An archive keeps its place while it is dark, and has a day to do its work.
-    fn turn_in_shortage(&self, wait: &mut Wait, lacking: &Lacking, ranked: &[&Archive]) -> RangeSet<u64> {
+    fn turn_in_shortage<'s>(&self, wait: &mut Wait, lacking: &Lacking<'s>, ranked: &[&Archive]) -> Turn<'s> {
         let (cx, keepers) = (self.cx, self.cx.shares.keepers(self.producer));
         let now = self.memory.age();
         wait.observe(now, positions_of(lacking));
         wait.passes = ((now - wait.began).as_secs() / DAY.as_secs()).try_into().unwrap_or(u32::MAX);
-        let (mut turn, mut places) = (RangeSet::new(), BTreeMap::new());
+        let (mut turn, mut places) = (Vec::new(), BTreeMap::new());
         for &(stretch, missing) in lacking {
-            let place = places.entry(&stretch.holders).or_insert_with(|| {
+            let too_small =
+                Vec::from_iter(self.unfit.keys().filter(|&&it| self.is_too_large_for(it, stretch)));
+            let place = places.entry((&stretch.holders, too_small)).or_insert_with(|| {
                 self.line_for(stretch, ranked)
                     .take(missing + wait.passes as usize)
                     .position(|it| it.id == cx.me())
             });
             let Some(place) = *place else { continue };
             let ours = wait.turn_at(place, missing, stretch);
-            let lacking_keepers =
-                ranked.iter().filter(|it| keepers.contains(it.id) && !stretch.holders.contains(&it.id));
+            let lacking_keepers = ranked.iter().filter(|it| {
+                keepers.contains(it.id)
+                    && !stretch.holders.contains(&it.id)
+                    && !self.is_too_large_for(it.id, stretch)
+            });
             if keepers.contains(cx.me()) || lacking_keepers.count() < missing {
-                turn.extend(ours);
+                turn.push((stretch, ours));
             } else if now >= wait.began + LEFT_TO_KEEPERS {
-                turn.extend(&ours & &wait.watched);
+                turn.push((stretch, &ours & &wait.watched));
             }
         }
         turn
@@ -183,12 +206,20 @@ impl Scene<'_, '_> {
         line
     }
 
-    /// Whether an archive lacks a stretch, and could connect to a live archive that has it.
+    /// Whether an archive lacks a stretch, has not found it too large, and could connect to a live archive that has it.
     fn can_fetch(&self, archive: &Archive, stretch: &Stretch) -> bool {
-        let listens = |&id: &MachineId| {
-            self.claims.counts(id) && self.cx.shares.archive(id).is_some_and(|it| it.listens)
-        };
-        !stretch.holders.contains(&archive.id) && (archive.listens || stretch.holders.iter().any(listens))
+        let listens = |id| self.claims.counts(id) && self.cx.shares.archive(id).is_some_and(|it| it.listens);
+        !stretch.holders.contains(&archive.id)
+            && !self.is_too_large_for(archive.id, stretch)
+            && (archive.listens || stretch.sources().any(listens))
+    }
+
+    /// An archive takes what fits, which cuts the stretch. But a second side is fetched from its tip, and stops at what does not.
+    fn is_too_large_for(&self, archive: MachineId, stretch: &Stretch) -> bool {
+        self.unfit.get(&archive).is_some_and(|unfit| match stretch.side {
+            Some(_) => unfit.overlaps(&stretch.positions),
+            None => unfit.gaps(&stretch.positions).next().is_none(),
+        })
     }
 
     fn counting(&self, archive: MachineId) -> Option<&Archive> {

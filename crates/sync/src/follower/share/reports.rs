@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::MachineId;
+use rangemap::RangeSet;
 
 use super::memory::{DAY, Memory};
 use crate::cx::Cx;
 use crate::follower::{Claims, WRITES};
-use crate::limits::COPIES;
+use crate::limits::{COPIES, UNFIT_STRETCHES};
 use crate::peers::affinity;
 use crate::wire::{Fill, Fullness, Message};
 use crate::{ConnId, Now};
@@ -19,6 +20,9 @@ const KEPT_FREE: u64 = 20;
 /// Growth is told once it comes to one part in this many of what is used, and no more often than this.
 const WORTH_TELLING: u64 = 100;
 const LEAST_PAUSE: Duration = Duration::from_secs(5);
+
+/// One producer's positions that are too large for each archive.
+pub(super) type Unfit = BTreeMap<MachineId, RangeSet<u64>>;
 
 #[derive(Default)]
 pub(crate) struct Reports {
@@ -43,6 +47,16 @@ impl Reports {
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (MachineId, &Fill)> {
         self.fills.iter().map(|(&archive, fill)| (archive, fill))
+    }
+
+    pub(super) fn unfit_by_producer(&self) -> BTreeMap<MachineId, Unfit> {
+        let mut all = BTreeMap::<_, Unfit>::new();
+        for (archive, fill) in self.iter() {
+            for (producer, positions) in fill.unfit.iter().filter(|(_, positions)| !positions.is_empty()) {
+                all.entry(*producer).or_default().entry(archive).or_default().insert(positions.clone());
+            }
+        }
+        all
     }
 
     pub fn on_follow(&mut self, cx: &mut Cx, claims: &Claims, conn: ConnId) {
@@ -84,16 +98,30 @@ impl Reports {
         }
         let room = cx.roster.member(cx.me()).and_then(|it| it.offer.room).map(u64::from);
         let used_bytes = cx.store.writable(WRITES).set_quota(room);
+        let by_producer = too_large(cx).into_iter();
+        let mut unfit = Vec::from_iter(
+            by_producer.flat_map(|(producer, all)| all.into_iter().map(move |it| (producer, it))),
+        );
+        // An object that is larger than all we have says more of itself than of our room.
+        let is_cramped =
+            cx.store.unfit().any(|(_, bytes)| bytes <= used_bytes && !cx.store.is_within_quota(bytes));
         let fullness = match room {
             _ if !cx.has_room() => Fullness::Brimful,
             Some(room) if used_bytes >= room - room / KEPT_FREE => Fullness::Full,
-            // Otherwise it would keep its place in the line for what it cannot take.
-            _ if cx.store.has_met_its_quota() => Fullness::Full,
+            _ if is_cramped || unfit.len() > UNFIT_STRETCHES => Fullness::Full,
             _ => Fullness::Open,
         };
+        unfit.truncate(UNFIT_STRETCHES);
         let (bytes_a_day, copies, notices) = (memory.growth(used_bytes), memory.copies(), memory.notices(cx));
-        let fill =
-            Fill { used_bytes, fullness, bytes_a_day, copies, notices, is_partial: super::is_partial(cx) };
+        let fill = Fill {
+            used_bytes,
+            fullness,
+            bytes_a_day,
+            copies,
+            notices,
+            is_partial: super::is_partial(cx),
+            unfit,
+        };
         self.fills.insert(cx.me(), fill.clone());
         if self.told.as_ref().is_none_or(|(told, at)| is_news(&fill, told, cx.now - *at)) {
             self.told = Some((fill, cx.now));
@@ -119,6 +147,15 @@ impl Reports {
     }
 }
 
+/// An object that exceeds the room which is left is no part of our share. We say so, and the next in line takes it.
+pub(super) fn too_large(cx: &Cx) -> BTreeMap<MachineId, RangeSet<u64>> {
+    let mut positions = BTreeMap::<_, RangeSet<u64>>::new();
+    for (batch, _) in cx.store.unfit().filter(|&(_, bytes)| !cx.store.is_within_quota(bytes)) {
+        positions.entry(batch.producer).or_default().insert(batch.positions());
+    }
+    positions
+}
+
 fn listens(cx: &Cx, machine: MachineId) -> bool {
     cx.shares.archive(machine).is_some_and(|it| it.listens)
 }
@@ -126,8 +163,8 @@ fn listens(cx: &Cx, machine: MachineId) -> bool {
 fn is_news(fill: &Fill, told: &Fill, age: Duration) -> bool {
     let has_grown = fill.used_bytes.abs_diff(told.used_bytes) > told.used_bytes / WORTH_TELLING;
     let has_changed_pace = fill.bytes_a_day.abs_diff(told.bytes_a_day) > told.bytes_a_day / 2;
-    (fill.fullness, fill.copies, fill.is_partial, &fill.notices)
-        != (told.fullness, told.copies, told.is_partial, &told.notices)
+    (fill.fullness, fill.copies, fill.is_partial, &fill.notices, &fill.unfit)
+        != (told.fullness, told.copies, told.is_partial, &told.notices, &told.unfit)
         || (has_grown || has_changed_pace) && age >= LEAST_PAUSE
         || age >= DAY
 }
