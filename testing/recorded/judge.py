@@ -18,6 +18,7 @@ from .content import MARK, ROW
 from .evidence import KEY, digest
 from .judge_ending import ending
 from .judge_events import confirm_writes, receipts
+from .judge_shares import in_its_share
 
 SCAN_S = 4  # A watched row counts as saved once its gateway has run undisturbed for this long: twenty scans.
 MILD = "You still have all that was replicated"
@@ -489,12 +490,13 @@ class Judge:
                 self.check(
                     "P23", event["code"] == (3 if event["damage"] else 0), "`verify` is wrong about a folder", event
                 )
-        for event in [] if self.copies else self.of["refill"]:  # A share is judged by the disks at the end.
+        for event in self.of["refill"]:
             if not any(f["kind"] in ("rot", "hollow") for f in self.faults[event["who"]]) and not self.struck(
                 event["who"], event["t0"], event["t1"]
             ):
                 held = set(event["held"])
                 lacks = [w for w in self.by_id.values() if w["safe"] < event["t0"] and w["id"] not in held]
+                lacks = in_its_share(self, event, lacks) if self.copies else lacks
                 self.check(
                     "P4 B15",
                     not lacks or event["said"],

@@ -1010,8 +1010,9 @@ class Run:
         # A large object whose batch never came is not held, so its loss is no damage.
         large = set().union(*each(lambda a: self.examine(a, "end", self.record.now()), self.archives))
         source = dice.choice(self.archives)
-        if self.options.copies:
-            return self.rescue_from_all(source)
+        # No one archive has everything, if they keep shares. But any two can be done without.
+        others = [it for it in self.archives if it is not source]
+        others = dice.sample(others, len(others) - 2) if self.options.copies else []
         for damage in [None, *dice.choices(["flip", "zeros", "short", "gone"], k=0 if self.options.mild else 3)]:
             source.copy_to(copy := root / "rescue")
             paths = [
@@ -1031,9 +1032,10 @@ class Run:
                     os.truncate(path, dice.randrange(path.stat().st_size))
                 else:
                     path.unlink()
-            answer = source.call(
-                "recover", "read", "--phrase-file", root / "phrase", "--from", copy, "-o", root / "rescued", limit=300
-            )
+            with ExitStack() as stack:
+                folders = [copy, *(stack.enter_context(self.whole_folder(it)) for it in others)]
+                words = ["--phrase-file", root / "phrase", *(f"--from={it}" for it in folders), "-o", root / "rescued"]
+                answer = source.call("recover", "read", *words, limit=300)
             self.record.add(
                 "folder",
                 who=source.name,
@@ -1048,17 +1050,6 @@ class Run:
                 was, source.dir = source.dir, copy
                 self.record.add("verify", who=source.name, **source.call("verify", limit=120).facts, **facts)
                 source.dir = was
-        self.record.add("phase", phase="done")
-
-    def rescue_from_all(self, source: Machine) -> None:
-        """No one archive has everything, if they keep shares."""
-        root = self.fleet.root
-        with ExitStack() as stack:
-            folders = [f"--from={stack.enter_context(self.whole_folder(it))}" for it in self.archives]
-            words = ["recover", "read", "--phrase-file", root / "phrase", *folders, "-o", root / "rescued"]
-            facts = source.call(*words, limit=300).facts
-        files = self.do.files_in(root / "rescued")
-        self.record.add("folder", who=source.name, way="recover read", prefix="", files=files, damage=None, **facts)
         self.record.add("phase", phase="done")
 
 

@@ -23,8 +23,12 @@ struct Mesh {
 impl Mesh {
     /// Three archives with some history, all of which `archive-0` has moved to the bucket.
     fn start() -> Result<Self> {
+        Self::of(|fleet| Ok(fleet.enrol(Role::Archive, 3).map(drop)?))
+    }
+
+    fn of(enrol_archives: fn(&mut Fleet) -> Result<()>) -> Result<Self> {
         let (mut fleet, server) = (Fleet::found(env!("CARGO_BIN_EXE_blindmesh"))?, Server::start());
-        fleet.enrol(Role::Archive, 3)?;
+        enrol_archives(&mut fleet)?;
         fleet.enrol(Role::Gateway, 1)?;
         fleet["archive-0"].add_flags(["--cold-store", LOCATION, "--hot-bytes", "0"]);
         server.environment().iter().for_each(|(name, value)| fleet["archive-0"].set_env(name, value));
@@ -83,6 +87,26 @@ fn the_bucket_alone_refills_two_wiped_archives() -> Result<()> {
     wiped.iter().try_for_each(|archive| archive.start())?;
     for archive in wiped {
         archive.wait_for("the refill", |status| status.objects.held == 4)?;
+        mesh.assert_whole(archive)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_share_in_the_bucket_counts_against_the_room_and_is_repaired_from_there() -> Result<()> {
+    let mut mesh = Mesh::of(|fleet| Ok(fleet.enrol_sharing(&[1 << 30; 3], 3)?))?;
+    let is_counted =
+        |it: &Value| it["name"] == "archive-0" && it["share"]["used_bytes"].as_u64() > Some(12_600_000);
+    wait_until("the bucket's bytes to count", || {
+        Ok(mesh.cold().json::<Value>(&["status"])?["archives"].as_array().unwrap().iter().any(is_counted))
+    })?;
+    mesh.fleet["gateway-0"].wipe()?;
+    mesh.fleet.enrol_sharing(&[1 << 30; 2], 3)?;
+    let new = [&mesh.fleet["archive-3"], &mesh.fleet["archive-4"]];
+    new.iter().try_for_each(|archive| archive.start())?;
+    ["archive-1", "archive-2"].iter().for_each(|&name| mesh.fleet[name].kill());
+    for archive in new {
+        archive.wait_for("the repair", |status| status.objects.held == 4)?;
         mesh.assert_whole(archive)?;
     }
     Ok(())

@@ -15,7 +15,8 @@ use crate::{Error, Objects, Offer, Role, Text, Tips};
 
 /// The layout's version, which every release can read. A [`Sequel`] makes a record one of version 2.
 const LAYOUT: u8 = 1;
-/// The same layout, as 294150e wrote it: with no sequel, and with any deed in the open.
+/// The same layout, as 294150e wrote it: with no sequel, and with any deed in the open. It also marks an admission
+/// with an offer. The first release would call that forged, and at this number it asks for an upgrade instead.
 const LATER_LAYOUT: u8 = 2;
 
 /// What a record does.
@@ -162,6 +163,10 @@ impl Deed {
     /// How long its record may be.
     fn most_bytes(&self) -> usize {
         if matches!(self, Self::Restate { .. }) { MAX_RESTATEMENT_BYTES } else { MAX_RECORD_BYTES }
+    }
+
+    fn has_offer(&self) -> bool {
+        matches!(self, Self::Admit { machines, .. } if machines.iter().any(|it| it.offer.is_some()))
     }
 
     fn is_unknown_to_first_release(&self) -> bool {
@@ -406,7 +411,7 @@ impl Record {
     }
 
     fn of(signer: &Signer, body: Body) -> Result<Self, Error> {
-        let mut bytes = vec![LAYOUT, SUITE];
+        let mut bytes = vec![if body.deed.has_offer() { LATER_LAYOUT } else { LAYOUT }, SUITE];
         bytes.extend(encode(&body));
         if bytes.len() + Signature::BYTES > body.deed.most_bytes() {
             return Err(Error::Full("in one record"));

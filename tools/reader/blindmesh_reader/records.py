@@ -59,6 +59,7 @@ class Record:
         require(ascending(self.parents), "malformed")
         self.sealing_key, self.grants, self.trusts, self.objects, self.machines = None, {}, {}, [], []
         self.parted, self.choice = [], None
+        self.copies, self.begins = None, False
         self._read_deed(*array(deed, 4))
         require(len(data) <= 524288 or self.deed == Deed.RESTATE, "out-of-bounds")
         require(layout == 2 or self.deed < Deed.SETTLE, "malformed")
@@ -95,9 +96,10 @@ class Record:
                     self.choice = third
             case Deed.COPIES:
                 require(first is None or 3 <= typed(first, int) <= 32, "malformed")
+                self.copies = first
             case Deed.DRAIN | Deed.LIBRARIAN:
                 self.machines = [byte_string(first, 32)]
-                typed(second, bool)
+                self.begins = typed(second, bool)
 
 
 def _is_list_of_ids(item):

@@ -227,6 +227,21 @@ class State:
                     retractions[target] = [other for other in earlier if not self.seen(record, other)]
         return {target for target, records in retractions.items() if records}
 
+    def copies(self):
+        said = self._with(Deed.COPIES)
+
+        def is_replaced(record):
+            later = (it for it in said if self.seen(it, record))
+            return any(it.id in self.authorised or record.id not in self.authorised for it in later)
+
+        numbers = [record.copies for record in said if not is_replaced(record)]
+        return None if None in numbers else max(numbers, default=None)
+
+    def draining(self):
+        drains = sorted(filter(self._is_in_force, self._with(Deed.DRAIN)), key=self.rank)
+        last = {record.machines[0]: record.begins for record in drains}
+        return sorted(id for id, begins in last.items() if begins and self.standing(id) == "member")
+
     def _with(self, deed):
         return [record for record in self.records if record.deed == deed]
 

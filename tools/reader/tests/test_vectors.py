@@ -140,6 +140,13 @@ def run_roster(mesh, records):
     return {"generation": state.generation(), "heads": state.heads(), "machines": machines, "retracted": retracted}
 
 
+def run_shares(mesh, records):
+    roster = Roster(mesh)
+    for record in records:
+        roster.take(record)
+    return {"copies": roster.state().copies(), "draining": roster.state().draining()}
+
+
 def run_roster_2(mesh, records):
     roster = Roster(mesh)
     for record in records:
@@ -177,6 +184,7 @@ RUNNERS = {
     "payloads": run_payload,
     "reads-2": run_read,
     "rosters-2": run_roster_2,
+    "shares": run_shares,
 }
 
 

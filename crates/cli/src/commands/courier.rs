@@ -61,7 +61,12 @@ pub enum Unpacking {
 
 impl Export {
     pub fn run(self, context: &Context) -> Result<()> {
-        let Exported { lost, .. } = self.export(context)?;
+        let Exported { lost, lacks_logs, .. } = self.export(context)?;
+        if lacks_logs {
+            output::remark(
+                "This archive keeps a share, and could not ask the others where their logs end. The roster and the receipts are whole. For a gateway whose card was wiped or restored, export again while the archive runs and hears the others.",
+            )?;
+        }
         if lost == 0 {
             return Ok(());
         }

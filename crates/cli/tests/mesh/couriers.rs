@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use blindmesh_lab::harness::{Fleet, Id, Node, Result, Role, files_under};
+use blindmesh_lab::harness::{Fleet, Id, Node, Result, Role, files_under, wait_until};
 use blindmesh_sync::courier::{Entry, Found, Proof, Scanner};
 use serde_json::Value;
 
@@ -91,6 +91,25 @@ fn assert_a_courier_can_go_through(carrier: &str) -> Result<()> {
 #[test]
 fn a_laptop_gets_a_file_to_three_archives_and_its_receipts_back() -> Result<()> {
     assert_a_courier_can_go_through("analyst-0")
+}
+
+#[test]
+fn an_archive_that_keeps_a_share_carries_any_gateways_file_and_shows_where_every_log_ends() -> Result<()> {
+    let fleet = sharing(1, 10)?;
+    let ids = put_many(&fleet["gateway-0"], "heron", 5, KIB)?;
+    let (out, back) = round_trip(&fleet, "archive-0")?;
+    assert_eq!((&out["delivered"], &back["replicated"]), (&5.into(), &5.into()));
+    assert!(fleet["analyst-0"].get("gateway-0/heron/3")? == bytes(3, KIB));
+
+    let stranger = fleet.of(Role::Archive).find(|it| it.get_raw(ids[0]).is_err()).expect("not all hold it");
+    let is_end_of_run = |entry: &Entry| matches!(entry, Entry::Proof(proof) if proof.receipts.is_empty());
+    wait_until("the log's end", || {
+        Ok(entries(&export(&fleet, stranger.name(), &[])?)?.iter().any(is_end_of_run))
+    })?;
+    stranger.stop();
+    let file = fleet.root().join("offline");
+    assert_eq!(stranger.json::<Value>(&["export", file.to_str().unwrap()])?["lacks_logs"], true);
+    Ok(())
 }
 
 #[test]

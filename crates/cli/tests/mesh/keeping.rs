@@ -49,3 +49,13 @@ fn a_disk_budget_drops_only_what_is_replicated() -> Result<()> {
     assert_eq!(held(&fleet["archive-2"])?, ids);
     gateway.put_replicated("later", b"1.42").map(drop)
 }
+
+#[test]
+fn a_gateway_that_is_to_keep_everything_says_that_it_cannot_where_archives_keep_shares() -> Result<()> {
+    let fleet = sharing(1, 4)?;
+    let gateway = &fleet["gateway-0"];
+    gateway.add_flags(["--keep", "all"]);
+    gateway.start()?;
+    gateway.put_replicated("level.csv", b"1.42")?;
+    gateway.wait_for("its alert", |it| it.alerts.iter().any(|alert| alert.code == "keeps_part")).map(drop)
+}

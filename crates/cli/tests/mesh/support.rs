@@ -23,6 +23,14 @@ pub fn enrolled(gateways: usize, archives: usize) -> Result<Fleet> {
 }
 
 /// Starts the archives and the founder, and leaves the gateways to the test.
+/// The archives keep three copies, and all but the gateways run.
+pub fn sharing(gateways: usize, archives: usize) -> Result<Fleet> {
+    let mut fleet = Fleet::found(env!("CARGO_BIN_EXE_blindmesh"))?;
+    fleet.enrol_sharing(&vec![1 << 30; archives], 3)?;
+    fleet.enrol(Role::Gateway, gateways)?;
+    start_all_but_gateways(&fleet).map(|()| fleet)
+}
+
 pub fn start_all_but_gateways(fleet: &Fleet) -> Result<()> {
     fleet.nodes().iter().filter(|node| node.role() != Role::Gateway).try_for_each(|node| node.start())?;
     fleet.converge()

@@ -28,6 +28,9 @@ pub struct Exported {
     pub bytes: u64,
     /// This machine's objects that have rotted here, and so are in no file, until they are written off.
     pub lost: u64,
+    /// Whether this archive keeps a share, and the file may not show where the logs outside that end.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_logs: bool,
 }
 
 struct Export<'a> {
@@ -44,6 +47,7 @@ impl Courier {
         if let Some(saver) = &self.saver {
             saver.gather().await;
         }
+        let lacks_logs = !self.fetch_frontiers_beyond_share().await;
         let heads = self.dir.run(CourierDir::heads_of_receipts).await?;
         let count_lost = || self.store.count_in_outboxes(Outbox::lost_not_written_off);
         let lost_before = count_lost();
@@ -74,7 +78,7 @@ impl Courier {
             export.write(&Entry::Parcel(account)).await?;
         }
         export.write(&Entry::End { objects: export.done.objects }).await?;
-        Ok(Exported { lost, ..export.done })
+        Ok(Exported { lost, lacks_logs, ..export.done })
     }
 
     /// Takes a step of an export, once any removal is on the disk.

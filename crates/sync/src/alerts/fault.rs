@@ -122,6 +122,9 @@ faults! {
     SharesChanging = 34, "shares_changing",
         "the archives' shares are changing",
         "If an admin of yours did this, nothing is wrong, and it ends within 30 days. Otherwise remove the stolen laptop and the archives that it admitted, and run `blindmesh copies` again.";
+    KeepsPart = 37, "keeps_part",
+        "this gateway is set to keep others' objects, but it gets only a part of them, since it hears one archive at a time and the archives keep shares",
+        "Its own data is not affected. Run it with `--keep own`. For a whole copy, use an archive that declares no room, or a laptop.";
     RoomLow = 35, "room_low",
         "the archives are running out of room",
         "Admit more archives. Or give one a larger disk, and admit a new request of its with a greater `--room`.";

@@ -4,7 +4,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
 use super::alerts::list;
-use crate::{Engine, Fault, Shares, Status};
+use crate::{Engine, Fault, Keep, Shares, Status};
 
 /// The old archives fill first, and repairs then have fewer to go to. So the alert comes well before the mesh is full.
 const FULL_PERCENT: u128 = 70;
@@ -18,6 +18,13 @@ impl Engine {
     /// Whether this is an archive that is not meant to have everything.
     pub fn is_partial(&self) -> bool {
         self.shares.is_partial(self.me())
+    }
+
+    /// Whether this is a gateway that is set to keep others' objects, of which the one archive that it hears has only a share.
+    pub(super) fn keeps_only_a_part(&self) -> bool {
+        let are_shared =
+            || self.roster.copies().is_some() && self.roster.archives().any(|it| it.offer.room.is_some());
+        self.role == Role::Gateway && self.config.keep != Keep::Own && are_shared()
     }
 
     /// Lets a test skip the days that shares wait for.

@@ -151,8 +151,9 @@ impl Shares {
 
     /// Whether a machine is an archive that is not meant to have everything.
     pub(crate) fn is_partial(&self, machine: MachineId) -> bool {
-        self.archive(machine)
-            .is_some_and(|it| !it.is_open() || it.has_unfit || self.copies.is_some() && it.offer.room.is_some())
+        self.archive(machine).is_some_and(|it| {
+            !it.is_open() || it.has_unfit || self.copies.is_some() && it.offer.room.is_some()
+        })
     }
 
     /// Every archive, by its [rank](Self::rank).

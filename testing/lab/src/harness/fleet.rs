@@ -102,6 +102,15 @@ impl Fleet {
         self.enrol_by("analyst-0", role, count)
     }
 
+    /// Enrols archives that declare these rooms, and asks for so many copies of each object.
+    pub fn enrol_sharing(&mut self, rooms: &[u64], copies: usize) -> Result<()> {
+        let archives = Vec::from_iter(rooms.iter().map(|_| self.add(Role::Archive)));
+        archives.iter().zip(rooms).for_each(|(archive, &room)| archive.set_room(room));
+        let admin = &self["analyst-0"];
+        admin.output(admin.command(["copies", &copies.to_string(), "--yes"]))?;
+        self.admit(admin, &archives, false)
+    }
+
     /// Has an admin admit more machines. They have joined, and are not running.
     pub fn enrol_by(&mut self, admin: &str, role: Role, count: usize) -> Result<Vec<Arc<Node>>> {
         let newcomers: Vec<_> = (0..count).map(|_| self.add(role)).collect();

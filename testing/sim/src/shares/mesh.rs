@@ -37,18 +37,13 @@ impl Mesh {
     }
 
     pub fn on(terms: Terms, gateways: usize) -> Outcome<Self> {
-        Self::on_lines(terms, gateways, |_| Line::new(1, 1 << 24, 1 << 24))
-    }
-
-    pub fn on_lines(terms: Terms, gateways: usize, line: impl Fn(Role) -> Line) -> Outcome<Self> {
         let (mut dice, archives) = (Rng::with_seed(0), terms.archives.len());
         let (recovery, mut machines) =
             cast::found_on(&terms, Cast { analysts: 1, archives, gateways }, &mut dice);
         for machine in &mut machines {
-            (machine.config, machine.line) = (Config::for_role(machine.role), line(machine.role));
+            (machine.config, machine.line) = (Config::for_role(machine.role), Line::new(1, 1 << 24, 1 << 24));
         }
         let mut world = World::among(recovery, machines, dice, false);
-        world.most_happenings *= gateways as u64;
         (0..world.machines.len()).for_each(|machine| world.start(machine));
         world.run_for(MINUTE / 2)?;
         Ok(Self { world, gateways: 1 + archives..1 + archives + gateways })
@@ -110,17 +105,11 @@ impl Mesh {
     }
 
     pub fn remove(&mut self, archives: &[usize]) -> Outcome {
-        self.begin_removing(archives)?;
-        self.world.run_for(MINUTE)
-    }
-
-    pub fn begin_removing(&mut self, archives: &[usize]) -> Outcome {
         let ids = Vec::from_iter(archives.iter().map(|&n| self.world.machines[n].id()));
         self.world.ledger.removed.extend(&ids);
         archives.iter().try_for_each(|&archive| self.world.stop(archive, false))?;
         let targets = ids.into_iter().map(|machine| Trust { machine, tips: [].into() }).collect();
-        let admin = self.world.process(ADMIN).unwrap();
-        self.world.mint_after(admin, |engine, roster| _ = roster.remove(engine.signer(), targets).unwrap())
+        self.sign(|signer, roster| _ = roster.remove(signer, targets).unwrap())
     }
 
     pub fn admit(&mut self, count: usize, offer: Offer) -> Outcome<Range<usize>> {

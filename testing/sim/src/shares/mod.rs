@@ -5,8 +5,6 @@
 #[cfg(test)]
 mod announcing;
 #[cfg(test)]
-mod benchmarks;
-#[cfg(test)]
 mod forks;
 #[cfg(test)]
 mod mesh;

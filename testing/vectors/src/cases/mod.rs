@@ -12,6 +12,7 @@ mod objects;
 mod packing;
 mod rosters;
 mod rosters_2;
+mod shares;
 
 use blindmesh_seal::{
     Audience, Chain, Domain, GenerationId, Heads, MachineKey, MeshId, Readers, SeededEntropy, Signer,
@@ -26,7 +27,7 @@ pub use objects::three_chunks;
 use crate::{Case, Judge, Verdict};
 
 /// What makes each kind of case, in the order of [`crate::KINDS`].
-pub const MAKERS: [fn() -> Cases; 20] = [
+pub const MAKERS: [fn() -> Cases; 21] = [
     keys::phrases,
     objects::objects,
     objects::labels,
@@ -47,6 +48,7 @@ pub const MAKERS: [fn() -> Cases; 20] = [
     heads::accounts,
     deltas::labels,
     deltas::deltas,
+    shares::shares,
 ];
 
 const OTHER_MESH: MeshId = MeshId::from_bytes([0xaa; 32]);

@@ -23,7 +23,7 @@ pub(super) fn rosters() -> Cases {
     cases
 }
 
-fn sign(author: &Signer, parents: &[&Record], deed: Deed) -> Record {
+pub(super) fn sign(author: &Signer, parents: &[&Record], deed: Deed) -> Record {
     Record::sign(author, Heads::new(parents.iter().map(|parent| parent.id())), deed).expect("a small record")
 }
 
