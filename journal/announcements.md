@@ -86,9 +86,17 @@ A liar's invented lack or claim now holds nothing up, since only three pledges m
 With three copies and ten live archives, a gateway wrote without waiting, one keeper restarted, and then the keepers filled and others took over.
 `sync` then exited 3 in three runs of five. One cause was mended: a gateway never asked an archive that had said that it had no room.
 
-The other is known only from reading the code. A gateway names all its unconfirmed runs in one `AwaitAnnounced`, and each of three signers must see that
+The other was found by reading the code. A gateway names all its unconfirmed runs in one `AwaitAnnounced`, and each of three signers must see that
 each run is covered. `Announcement::covers` links an inner tip to the announced one only through the signer's own store, and with shares no three archives
 need hold every stretch. The same probably explains why the first `put --wait` takes 5.8 s with one keeper dark, and 8.1 s with three.
 
-Neither of two ways out has been tried. The gateway could ask about each run by itself, of that run's holders, which costs three signatures a run on the radio.
-Or a signer could fetch the linking heads from a holder, which costs the radio nothing and needs no trust, since hashes link them. The second looks better.
+| Way out | Needs | Why not, or why |
+|---|---|---|
+| The gateway asks each run's holders | Three signatures a run on the radio | Radio |
+| Three holders pledge that the chain passes the tip, as `links.rs` has them do | Three live archives with both tips | One dark holder stops it at three copies, and sleepers are not repaired for a day |
+| Announce the run afresh | Three live holders of all of it | The same |
+| **The gateway says which of its runs follow each other** | 34 bytes for each such run, and no holder at all | It was throwing that fact away. A lie harms only itself, since the answer goes to nobody else. The bases are signed, or its first archive could invent one |
+| **The signer walks the batches back from the announced tip** | Any one holder, and a round trip for 1,024 batches | Hashes need no trust. It is for what the gateway cannot know: an announcement that has gone beyond its runs, or ends inside one |
+
+Both of the last two are built (`quorum/ancestry.rs`). I meant to build only the walk. But the usual case is a gateway that has not waited for a month, and that would have been a walk of 100,000 batches on each of three signers.
+A walk that outlasts one wait is kept for ten minutes, so the next wait goes on from there.

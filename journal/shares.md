@@ -75,6 +75,29 @@ It takes the short side, and its list then shows two runs over those positions. 
 `ls` took any claim over a batch's positions for a copy, unless this node had both sides. It now places each claim as the census does. A lazy laptop has no batches to do that with. It could ask for the tips, but could not tell a fork from a twin without the batches' lists.
 The holders already know, so they say so, with the bit for `below_three` among the faults that they pass on.
 
+That raised the alarm, and repaired nothing. With each side on three archives that were too full for the other, two holders could die and leave one copy for good, beside six empty archives: by positions there were four.
+
+| Option | Why not, or why |
+|---|---|
+| Every archive checks every pair of tips | Holders that lag always differ in their tips, so this is a question for each write |
+| A full holder lists the other side without its bodies | Its own count is then exact, but nobody else learns anything, and "listed and not held" means damage everywhere else |
+| A holder pleads for copies | A second way of repairing beside the line, and a liar's way to fill disks. Drains and counts would still be wrong |
+| **A holder says where two runs part** | One fact, which cuts a stretch into its sides. Repair, drains, `ls` and the laptop's count then need no rule of their own |
+
+Only the holder of the longer run can see the difference, and it halves its way back to the fork by asking for single batches. Taking the whole overlap would have copied years of a log for one restored card.
+It compares objects and not batches, so twins are never told of. A word counts only for its teller's own run, so a liar takes no copy from an honest claim.
+A repairer fetches a side from that side's holders first, since the other could take all its room. This replaced the guess of seed 72.
+
+The test of this found that an archive which had just rebuilt its index took 2.7 MB into a room of 1.5. Its room was measured four times a second, and it fetched sooner.
+
+## An object that is too large
+
+Seed 22 had made an archive full once any object did not fit, so that it gave up its place in the line. One object of 50 MB then made five empty archives of 30 MB full, and later readings got three copies of five.
+An archive now names the positions that it has no room for, and the line passes it over only there. It is still full if the object is smaller than what it has stored: otherwise a camera would go on uploading to a keeper that turns each photograph away.
+
+It also downloaded each such object to its end, and again after each start, since only the batch behind the bytes proves the size. Believing the sender's size would let a liar keep new data from a keeper.
+So it tells the sender to resume at the last byte, and gets the batch alone.
+
 ## Judging it in the lab
 
 The lab first waited until no object was short of copies. In `shares.toml` two archives are destroyed and not removed, so 1,647 of 10,660 objects rightly stayed short: their dark keepers hold their places for a day. The run never ended.
