@@ -86,7 +86,7 @@ fn the_page_and_the_metrics_show_the_room_and_what_is_short_of_copies() {
     let (admin, address) = (&fleet["analyst-0"], serve(&fleet["analyst-0"]));
     let mut page = Browser::open(&format!("http://{address}/"));
     fleet["gateway-0"].put_replicated("level.csv", b"1.42").unwrap();
-    page.wait_for("#shares", "of the 4.00 GB that archives have declared");
+    page.wait_for("#shares", "of the 4.0 GB that archives have declared");
     page.wait_for("#shares", "Each object is kept on 4 archives Objects short of copies 0");
 
     admin.output(admin.command(["drain", "archive-1"])).unwrap();

@@ -74,7 +74,7 @@ impl Node {
 fn a_census_counts_again_only_what_has_changed_and_still_notices_a_loss_at_once() {
     let mut node = Node::among(100, 20, 0);
     let recounted = |node: &mut Node| {
-        let mut due = node.follower.alarm.to_recount(&node.kit.cx(), &node.follower.claims);
+        let mut due = node.follower.tallies.outdated(&node.kit.cx(), &node.follower.claims);
         node.follower.watch_copies(&mut node.kit.cx());
         due.retain(|it| node.producers.contains(it));
         due
@@ -114,8 +114,6 @@ fn time_what_holds_the_engines_lock() {
         let census = node.time(Follower::take_census);
         let outlook = node.time(|it, cx| it.outlook_of_shares(cx));
         let saving = node.time(Follower::remember_runs);
-        println!(
-            "{darkness:.1?} darkness, {census:.1?} whole census, {outlook:.1?} outlook, {saving:.1?} saving"
-        );
+        println!("{darkness:.1?} darkness, {census:.1?} census, {outlook:.1?} outlook, {saving:.1?} saving");
     }
 }

@@ -7,24 +7,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use blindmesh_seal::MachineId;
-use blindmesh_store::Shelf;
-use foldhash::HashSet;
 use rangemap::RangeSet;
 
 use super::{Census, Tally};
 use crate::Now;
-use crate::cx::Cx;
-use crate::follower::{Claims, producers};
+use crate::follower::Claims;
 use crate::limits::{ALARM_GRACE, CENSUS, COPIES, RECEIPTS_DUE};
 
 #[derive(Default)]
 pub(crate) struct Alarm {
     watched: BTreeMap<MachineId, Watch>,
     next_census: Now,
-    /// The version of the claims at the last census.
-    counted_version: u64,
-    /// Whether that found nothing below three.
-    is_safe: bool,
+    /// The version of the claims at the last census, unless that found anything below three.
+    safe_at_version: Option<u64>,
     is_any_nowhere: bool,
     has_scarce_side: bool,
 }
@@ -96,21 +91,10 @@ impl Alarm {
 
     /// Whether it is time for a census, and one could come out differently from the last.
     pub fn wants_census(&self, claims: &Claims, now: Now) -> bool {
-        now >= self.next_census && !(self.is_safe && self.counted_version == claims.version())
+        now >= self.next_census && self.safe_at_version != Some(claims.version())
     }
 
-    /// The producers that may not be safe any more. Our own claims show a change to our store only where they are all that it lists.
-    pub fn to_recount(&self, cx: &Cx, claims: &Claims) -> Vec<MachineId> {
-        let scarce = HashSet::from_iter(self.below_three().map(|(producer, _)| producer));
-        let is_due = |&producer: &MachineId| {
-            claims.may_have_changed(producer, self.counted_version)
-                || scarce.contains(&producer)
-                || cx.store.runs(Shelf::Listed, producer) != claims.runs(cx.me(), producer)
-        };
-        producers(cx.roster).filter(is_due).collect()
-    }
-
-    /// Takes in a census, and says whether it is alarming.
+    /// Takes in the tallies that were made afresh, which include all that were below three. Says whether they are alarming.
     pub fn observe(&mut self, census: &Census, claims: &Claims, now: Now) -> bool {
         let mut is_alarming = false;
         self.has_scarce_side = false;
@@ -132,8 +116,8 @@ impl Alarm {
                     .any(|(it, objects)| objects > 0 && it.is_listed && it.copies < COPIES)
                 && (is_late || first_runs.any(|run| tally.contested.overlaps(&run.positions())));
         }
-        self.is_safe = census.values().all(|tally| tally.below_three().next().is_none());
-        self.counted_version = claims.version();
+        let is_safe = census.values().all(|tally| tally.below_three().next().is_none());
+        self.safe_at_version = is_safe.then_some(claims.version());
         self.is_any_nowhere = census.values().flat_map(Tally::below_three).any(|it| it.copies == 0);
         self.next_census = now + CENSUS;
         is_alarming

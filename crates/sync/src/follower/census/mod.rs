@@ -1,6 +1,6 @@
 //! Counting live copies, from fresh heartbeats alone. The work follows the runs, not the objects.
 //!
-//! `alarm` decides when too few is news, `lost` leaves out what an operator has written off, `unlisted`
+//! `tallies` keeps the counts that still hold, `alarm` decides when too few is news, `lost` leaves out what an operator has written off, `unlisted`
 //! remembers what was counted before it could be listed, `twins` counts an object in two batches once,
 //! `previews` finds such before they are fetched, `comparisons` tells others of a fork, and `summary` digests the whole set.
 //! A lazy laptop counts `by_runs` alone, and keeps the `last_runs` for when it has no link.
@@ -12,6 +12,7 @@ mod last_runs;
 mod lost;
 mod previews;
 mod summary;
+mod tallies;
 mod twins;
 mod unlisted;
 
@@ -32,6 +33,7 @@ pub(super) use self::comparisons::Comparisons;
 pub(crate) use self::lost::Lost;
 pub(super) use self::previews::Previews;
 pub(super) use self::summary::LastSummary;
+pub(super) use self::tallies::Tallies;
 pub use self::unlisted::Vanished;
 use super::have::is_within;
 use super::need::{Ours, depths, shelf};
@@ -41,12 +43,14 @@ use crate::limits::COPIES;
 use crate::wire::Divergence;
 
 /// One producer's known objects, in stretches that have the same number of live copies.
+#[derive(Clone)]
 pub(crate) struct Tally {
     pub stretches: Vec<Stretch>,
     /// Those positions below three at which three live archives claim some batch, which may be a twin of ours.
     pub contested: RangeSet<u64>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Stretch {
     pub positions: Range<u64>,
     pub copies: usize,
@@ -90,7 +94,7 @@ pub(crate) struct Snapshot<'a> {
 /// The tally of each producer that was counted.
 pub(crate) type Census = BTreeMap<MachineId, Tally>;
 
-/// Takes a census.
+/// Counts some producers.
 pub(super) fn take(
     cx: &mut Cx,
     claims: &mut Claims,
