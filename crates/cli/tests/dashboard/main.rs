@@ -80,20 +80,20 @@ fn an_open_page_follows_the_mesh_into_trouble() {
 #[test]
 fn the_page_and_the_metrics_show_the_room_and_what_is_short_of_copies() {
     let mut fleet = Fleet::found(BINARY).unwrap();
-    fleet.enrol_sharing(&[1_000_000_000; 4], 4).unwrap();
+    fleet.enrol_sharing(&[1_000_000_000; 3], 3).unwrap();
     fleet.enrol(Role::Gateway, 1).unwrap();
     fleet.start_all().unwrap();
     let (admin, address) = (&fleet["analyst-0"], serve(&fleet["analyst-0"]));
     let mut page = Browser::open(&format!("http://{address}/"));
     fleet["gateway-0"].put_replicated("level.csv", b"1.42").unwrap();
-    page.wait_for("#shares", "of the 4.0 GB that archives have declared");
-    page.wait_for("#shares", "Each object is kept on 4 archives Objects short of copies 0");
+    page.wait_for("#shares", "of the 3.0 GB that archives have declared");
+    page.wait_for("#shares", "Each object is kept on 3 archives Objects short of copies 0");
 
     admin.output(admin.command(["drain", "archive-1"])).unwrap();
     page.wait_for("#shares", "Objects short of copies 1");
     page.wait_for("#archives tr:nth-child(2)", "draining");
     let metrics = get(&address, "/metrics").1;
-    for line in ["blindmesh_objects_short 1\n", "blindmesh_room_bytes 3000000000\n"] {
+    for line in ["blindmesh_objects_short 1\n", "blindmesh_room_bytes 2000000000\n"] {
         assert!(metrics.contains(line), "{metrics}");
     }
 }
