@@ -15,6 +15,9 @@ use crate::limits::{ANNOUNCED_BYTES_PER_PRODUCER, PARTS_PER_CALL};
 use crate::statement::prefix;
 use crate::wire::PartDigest;
 
+/// How many runs a page remembers having replaced.
+const REPLACED_RUNS: usize = 4;
+
 #[derive(Default)]
 pub(crate) struct Book {
     pages: BTreeMap<MachineId, Page>,
@@ -27,6 +30,9 @@ pub(crate) struct Book {
 struct Page {
     announcements: Vec<Verified>,
     digest: PartDigest,
+    /// The last few runs that those have replaced, oldest first. Without the batches we could not tell again that they are
+    /// covered. Each archive that is behind would then give them back to us, and we to the next.
+    replaced: Vec<Run>,
 }
 
 /// What became of an announcement that was to be added.
@@ -120,8 +126,10 @@ impl Book {
 
     pub fn covers(&self, producer: MachineId, run: &Run, roster: &Roster, store: &Store) -> bool {
         let announcements = self.of(producer);
+        let replaced = self.pages.get(&producer).into_iter().flat_map(|page| &page.replaced).copied();
+        let ends_alike = |it: Run| it.start <= run.start && (it.end, it.tip) == (run.end, run.tip);
         // That needs no look at the store.
-        announcements.iter().any(|it| it.spans(run) && it.run().tip == run.tip && it.run().end == run.end)
+        announcements.iter().map(|it| it.run()).chain(replaced).any(ends_alike)
             || announcements.iter().any(|it| it.covers(run, roster, store))
     }
 
@@ -186,10 +194,16 @@ impl Book {
         self.set(producer, self.of(producer).iter().filter(|it| it.run() != *run).cloned().collect());
     }
 
+    /// Whatever a page had, and these lack, must be covered by them.
     fn set(&mut self, producer: MachineId, announcements: Vec<Verified>) {
         self.bytes = self.bytes - bytes_of(self.of(producer)) + bytes_of(&announcements);
         let digest = page_digest(producer, announcements.iter().map(|it| it.run()));
-        self.pages.insert(producer, Page { announcements, digest });
+        let (before, mut replaced) =
+            self.pages.remove(&producer).map(|page| (page.announcements, page.replaced)).unwrap_or_default();
+        let is_gone = |run: &Run| announcements.binary_search_by_key(run, |it| it.run()).is_err();
+        replaced.extend(before.iter().map(|it| it.run()).filter(is_gone));
+        let replaced = replaced[replaced.len().saturating_sub(REPLACED_RUNS)..].to_vec();
+        self.pages.insert(producer, Page { announcements, digest, replaced });
     }
 
     pub(super) fn digests(&self, parts: &Parts) -> Vec<PartDigest> {
@@ -235,4 +249,30 @@ pub(super) fn runs_as_bytes(producer: MachineId, runs: impl Iterator<Item = Run>
         bytes.extend(run.tip.as_bytes());
     }
     bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::kit::{ARCHIVES, GATEWAYS, Kit, Sample, signer};
+    use crate::quorum::Announcement;
+    use crate::wire::{self, Passes, Pledge};
+
+    #[test]
+    fn a_book_that_has_no_batches_does_not_take_back_what_it_has_replaced() {
+        let (kit, mut book, sample) =
+            (Kit::new(ARCHIVES[4]), Book::default(), Sample::new(GATEWAYS[0], 0, 1));
+        let mut all = Vec::<Verified>::new();
+        for first in 0..3 {
+            let batch = sample.moved(GATEWAYS[0], first, all.last().map(|it| it.tip().id)).batch;
+            let passes = Passes(Vec::new());
+            let pledges = [0, 1, 2].map(|n| Pledge::sign(&signer(ARCHIVES[n]), batch.id(), &passes, 0));
+            let sent = wire::Announcement { head: batch.head().bytes().clone(), passes, pledges };
+            let announcement = Announcement::parse(kit.roster.mesh(), sent).unwrap().trust();
+            assert_eq!(book.add(announcement.clone(), &kit.roster, &kit.store), Added::New);
+            all.push(announcement);
+        }
+        assert_eq!(book.add(all[0].clone(), &kit.roster, &kit.store), Added::Known);
+        assert_eq!(book.iter().count(), 1);
+    }
 }
