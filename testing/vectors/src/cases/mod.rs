@@ -13,6 +13,7 @@ mod orders;
 mod packing;
 mod rosters;
 mod rosters_2;
+mod shares;
 
 use blindmesh_seal::{
     Audience, Chain, Domain, GenerationId, Heads, MachineKey, MeshId, Readers, SeededEntropy, Signer,
@@ -49,6 +50,7 @@ pub const MAKERS: [fn() -> Cases; 21] = [
     orders::orders,
     deltas::labels,
     deltas::deltas,
+    shares::shares,
 ];
 
 const OTHER_MESH: MeshId = MeshId::from_bytes([0xaa; 32]);
