@@ -38,6 +38,11 @@ impl Load {
         !self.heard_waits.is_empty()
     }
 
+    /// Whether most archives' lines are full, so that whatever is told to all of them keeps copies waiting.
+    pub fn are_most_queuing(&self, cx: &Cx) -> bool {
+        self.is_any_queuing() && 2 * self.heard_waits.len() > cx.conns.archives().count()
+    }
+
     pub fn on_queue(&mut self, conn: ConnId, tenths: u32) {
         match tenths {
             0 => self.heard_waits.remove(&conn),

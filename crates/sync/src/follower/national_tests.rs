@@ -11,6 +11,7 @@ use blindmesh_store::Run;
 use super::Follower;
 use crate::kit::{ADMIN, ARCHIVES, Kit, id, key, request};
 use crate::limits::LIVE_AFTER_CLOSE;
+use crate::news::News;
 use crate::peers::Peer;
 use crate::wire::{Message, ProducerRuns};
 use crate::{Keepers, Shares};
@@ -93,6 +94,18 @@ fn a_census_counts_again_only_what_has_changed_and_still_notices_a_loss_at_once(
     node.write(0..0, 12);
     assert!(recounted(&mut node).contains(&quiet));
     assert!(node.follower.alarm.below_three().any(|(producer, _)| producer == quiet));
+}
+
+#[test]
+fn a_keeper_does_not_ask_every_archive_about_what_it_fetches_anyway() {
+    let mut node = Node::among(100, 20, 0);
+    for end in 11..14 {
+        node.kit.news();
+        node.write(0..100, end);
+        node.follower.review_share(&mut node.kit.cx());
+    }
+    assert!(!node.follower.share.producers().is_empty());
+    assert!(!node.kit.news().iter().any(|news| matches!(news, News::AskAbout(_))));
 }
 
 /// `cargo test --release -p blindmesh-sync national -- --ignored --nocapture`

@@ -113,13 +113,14 @@ impl Pledging {
 
     pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge) {
         let mut made = Vec::new();
+        let are_lines_full = view.follower.load().are_most_queuing(cx);
         for (&producer, queue) in &mut self.producers {
             if let Some(attempt) = queue.attempt.take_if(|attempt| attempt.is_over(cx)) {
                 let announcement = attempt.into_announcement(cx).map(Announcement::trust);
                 knowledge.add_fresh(cx, announcement.iter().cloned().collect());
                 made.extend(announcement);
             }
-            if queue.attempt.is_none() && queue.has_work_due(cx, producer) {
+            if queue.attempt.is_none() && queue.has_work_due(cx, producer, are_lines_full) {
                 queue.attempt = queue.next_attempt(cx, view, knowledge, producer);
                 if let Some(Attempt { batch, passes, .. }) = &queue.attempt {
                     let request = Request::of(cx, view, None, *batch, passes.clone());
@@ -234,8 +235,11 @@ impl Queue {
     }
 
     /// Begins the next round, if the last is over and the gap has passed.
-    fn has_work_due(&mut self, cx: &mut Cx, producer: MachineId) -> bool {
-        if self.round.is_empty() && !self.wishes.is_empty() && cx.is_due(self.next_round(cx, producer)) {
+    fn has_work_due(&mut self, cx: &mut Cx, producer: MachineId, are_lines_full: bool) -> bool {
+        if self.round.is_empty()
+            && !self.wishes.is_empty()
+            && cx.is_due(self.next_round(cx, producer, are_lines_full))
+        {
             self.round = std::mem::take(&mut self.wishes);
             (self.last_round, self.is_awaited) = (Some(cx.now), false);
         }
@@ -251,8 +255,12 @@ impl Queue {
         };
     }
 
-    fn next_round(&self, cx: &Cx, producer: MachineId) -> Now {
+    fn next_round(&self, cx: &Cx, producer: MachineId, are_lines_full: bool) -> Now {
         let Some(began) = self.last_round.filter(|_| !self.is_awaited) else { return Now::ZERO };
+        // A backlog's receipts then come far apart, and its connection is quiet, though more will follow.
+        if are_lines_full {
+            return began + gap(cx);
+        }
         let heard_at = cx.conns.of_peer(producer).map(|(_, open)| open.heard_at).max();
         let busy_until = match heard_at.zip(self.last_wish) {
             Some((heard_at, (_, before))) if received_from(cx, producer) >= before + PACKET_BYTES => {

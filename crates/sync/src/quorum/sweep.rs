@@ -100,8 +100,13 @@ impl Sweep {
                     .iter()
                     .any(|it| it.run().start <= run.start && run.end <= it.run().end)
             };
+            let is_announced_in_pieces = || {
+                let announced = knowledge.book.positions(producer);
+                look.runs.iter().all(|run| announced.gaps(&run.positions()).next().is_none())
+            };
             let can_wait = view.follower.has_young_copies(producer)
-                || view.follower.load().is_any_queuing() && look.runs.iter().all(has_announced_positions);
+                || view.follower.load().is_any_queuing() && look.runs.iter().all(has_announced_positions)
+                || view.follower.load().are_most_queuing(cx) && is_announced_in_pieces();
             if !look.has_waited_a_gap && can_wait {
                 let gap =
                     if view.follower.has_young_copies(producer) { ANNOUNCEMENT_GAP } else { LONGEST_PAUSE };

@@ -203,7 +203,7 @@ impl Share {
             Scene { cx, claims, reports: &self.reports, memory: &self.memory, producer, unfit, target };
         if let Some(repair) = scene.plan(self.repairs.remove(&producer), stretches) {
             // Other archives' lists may be a heartbeat old. They have until the next review to say what they have.
-            if repair.has_new_turn() {
+            if repair.has_new_turn(&wanted) {
                 cx.tell(News::AskAbout(producer));
             }
             wanted.extend(repair.ours().iter().cloned());

@@ -49,8 +49,9 @@ impl Repair {
         &self.sides
     }
 
-    pub fn has_new_turn(&self) -> bool {
-        self.turn != self.ours
+    /// Whether our turn has only just come for something that we do not want `anyway`.
+    pub fn has_new_turn(&self, anyway: &RangeSet<u64>) -> bool {
+        self.turn.iter().flat_map(|it| self.ours.gaps(it)).any(|new| anyway.gaps(&new).next().is_some())
     }
 
     /// Whether seconds matter: some of it is in danger, or falls to us.
