@@ -136,6 +136,7 @@ fn rare_messages() -> Vec<Message> {
         Message::WantEnvelopes,
         Message::Room(1, Default::default()),
         Message::Fill(Box::default(), None),
+        Message::Post(blindmesh_sync::wire::Post::WantMail { parts: vec![1], have: vec![7] }),
         Message::Divergences(
             producer,
             vec![blindmesh_sync::wire::Divergence {

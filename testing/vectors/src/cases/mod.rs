@@ -9,6 +9,7 @@ mod keys;
 mod labels;
 mod lives;
 mod objects;
+mod orders;
 mod packing;
 mod rosters;
 mod rosters_2;
@@ -46,6 +47,7 @@ pub const MAKERS: [fn() -> Cases; 21] = [
     heads::batches,
     heads::heads,
     heads::accounts,
+    orders::orders,
     deltas::labels,
     deltas::deltas,
     shares::shares,
