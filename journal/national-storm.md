@@ -9,3 +9,5 @@ One machine cannot say. Ours has 32,768 process ids and 32 cores, and the fleet 
 The first run left a second question that needs the same size: with the census counting only what changed, and a returning archive quiet, where does the wait go, and does the mesh settle?
 
 A third: 300 archives never settled on our machine, where each had a twentieth of a core or less. Is that the protocol, or only the processors?
+
+A fourth: a thousandth of the bytes makes the floor 10 s, of which a gateway's check at its start takes most. Does the excess stay the same with ten times the bytes, or grow with them? And last, the verdict on the final code.
