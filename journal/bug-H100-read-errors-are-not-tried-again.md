@@ -17,3 +17,6 @@ What is found again is claimed only after a commit. So readers are told of the l
 A later `fsync` would succeed without having written the same pages, so it cannot just try again.
 
 **Attacked.** The file read again about 2 s after the errors had ended, also with a kill during or after them.
+
+**What it later broke.** Once archives had to catch up after any damage, each hurried pass made them do so again, for rot that they knew of. With one object rotten on all three archives, a gateway's `sync` then exited 3 now and then, in 21 meshes of 24.
+The store now says whether anything has come off its shelves since a scrub last told of damage (`ScrubStep::is_old_damage`).

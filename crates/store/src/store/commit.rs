@@ -35,6 +35,8 @@ pub(super) struct Progress {
     bytes_since_checkpoint: u64,
     /// The index has changes that reading the logs' tails again would not repeat.
     needs_checkpoint: bool,
+    /// A scrub has told of damage since the index was last corrected.
+    pub is_damage_told: bool,
     pub state: CommitState,
     /// The batches whose large files the next commit is to move into place.
     pub linked: Vec<BatchId>,
@@ -65,7 +67,7 @@ impl Progress {
     }
 
     pub fn corrected(&mut self) {
-        self.needs_checkpoint = true;
+        (self.needs_checkpoint, self.is_damage_told) = (true, false);
     }
 }
 

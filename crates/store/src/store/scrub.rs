@@ -57,6 +57,8 @@ pub struct ScrubStep {
     pub torn: u64,
     /// How often the index has proved wrong since the last step. It was rebuilt, and nothing was lost.
     pub rotten_indexes: u64,
+    /// Nothing has come off the shelves since an earlier step told of damage.
+    pub is_old_damage: bool,
     /// How much it read.
     pub bytes: u64,
     /// It stopped early, to wait for object storage or for the next commit. Go on a little later.
@@ -85,16 +87,19 @@ impl Store {
             rotten_indexes: std::mem::take(&mut self.rotten_indexes),
             ..ScrubStep::default()
         };
-        while !step.done && step.bytes < max_bytes.max(1) {
+        while !step.done && !step.waiting && step.bytes < max_bytes.max(1) {
             let left = max_bytes.saturating_sub(step.bytes);
             let (before, scrubbed) = (step.damaged + step.torn, self.scrub_something(scrub, left, &mut step));
             if !step.done {
                 scrub.damaged = scrub.damaged.saturating_add(step.damaged + step.torn - before);
             }
             match scrubbed {
-                Err(Error::Cold | Error::Index) => return Ok(ScrubStep { waiting: true, ..step }),
+                Err(Error::Cold | Error::Index) => step.waiting = true,
                 scrubbed => scrubbed?,
             }
+        }
+        if step.damaged > 0 && step.rotten_indexes == 0 {
+            step.is_old_damage = std::mem::replace(&mut self.progress.is_damage_told, true);
         }
         Ok(step)
     }
@@ -155,7 +160,10 @@ impl Store {
         if !must_wait(&found) {
             scrub.next_key = Some(after(key));
         }
-        step.damaged += u64::from(matches!(found?, Found::Damaged));
+        if matches!(found?, Found::Damaged) {
+            step.damaged += 1;
+            self.progress.is_damage_told = false;
+        }
         step.bytes += row.len as u64;
         Ok(())
     }

@@ -88,6 +88,20 @@ fn a_large_file_that_was_only_out_of_reach_is_held_again_after_a_scrub() {
 }
 
 #[test]
+fn damage_is_news_once_for_each_time_that_it_happens() {
+    let (producer, disk) = (Producer::new(0), MemDisk::new());
+    let (log, mut store) = (producer.log(&[&[LARGE_BYTES]]), open(&disk, &options()));
+    for _repair in 0..2 {
+        producer.fill(&mut store, &log);
+        disk.remove(&format!("large/{}", log[0].batch.id())).unwrap();
+        for is_old in [false, true, true] {
+            let step = store.scrub(&mut Scrub::default(), u64::MAX).unwrap();
+            assert_eq!((step.damaged, step.is_old_damage), (1, is_old));
+        }
+    }
+}
+
+#[test]
 fn a_scrub_does_not_clear_rot_that_a_read_found_behind_it() {
     let (producer, disk) = (Producer::new(0), MemDisk::new());
     let (log, mut store) = (producer.log(&[&[LARGE_BYTES]]), open(&disk, &options()));

@@ -93,8 +93,12 @@ impl Scrubber {
             Ok(step) => {
                 self.step_bytes = if step.waiting { max_bytes - step.bytes as f64 } else { 0.0 };
                 self.budget_bytes -= step.bytes as f64;
-
-                note_damage(cx, step.damaged + step.rotten_indexes);
+                // An archive stops counting at the news of damage, until it has caught up again. Once is enough.
+                if step.is_old_damage {
+                    count_damage(cx, step.damaged);
+                } else {
+                    note_damage(cx, step.damaged + step.rotten_indexes);
+                }
             }
             Err(error) => {
                 tracing::warn!(%error, "the routine check of this disk had to leave a file out");
@@ -107,8 +111,12 @@ impl Scrubber {
 /// A scrub, ours or the operator's, found this many damaged records. They are fetched again.
 pub(crate) fn note_damage(cx: &mut Cx, records: u64) {
     if records > 0 {
-        cx.counters.damaged += records;
-        cx.emit(Event::Damaged { records });
+        count_damage(cx, records);
         cx.tell(News::Damaged);
     }
+}
+
+fn count_damage(cx: &mut Cx, records: u64) {
+    cx.counters.damaged += records;
+    cx.emit(Event::Damaged { records });
 }
