@@ -17,7 +17,7 @@ use crate::output::count;
 
 const WILDCARDS: [char; 5] = ['*', '?', '[', '{', '\\'];
 const STATIONS_AT_ONCE: usize = 128;
-const DAY: Duration = Duration::from_secs(86_400);
+pub const DAY: Duration = Duration::from_secs(86_400);
 
 #[derive(clap::Args, Clone, Copy, Serialize, Deserialize)]
 pub struct Period {
@@ -253,7 +253,7 @@ fn literal_start(pattern: &str) -> &str {
 }
 
 /// `into_day` is how far into it a bare day stands for.
-fn moment_ns(text: &str, into_day: Duration) -> Result<u64> {
+pub fn moment_ns(text: &str, into_day: Duration) -> Result<u64> {
     let ago = || SystemTime::UNIX_EPOCH.elapsed().ok()?.checked_sub(humantime::parse_duration(text).ok()?);
     let on = |rest: &str| {
         let time = OffsetDateTime::parse(&format!("{}{rest}", text.replacen(' ', "T", 1)), &Rfc3339).ok()?;

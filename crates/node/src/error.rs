@@ -79,6 +79,8 @@ pub enum Error {
 
     #[error("an archive saves no objects of its own: run this on a gateway or an analyst")]
     CannotWrite,
+    #[error("a guest only reads, so nothing was saved: run this on a gateway or an analyst")]
+    GuestCannotWrite,
     #[error("this machine cannot read: only an analyst has keys. `blindmesh get --raw ID` gives ciphertext")]
     CannotRead,
     #[error("not saved: {0}")]

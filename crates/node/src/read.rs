@@ -5,7 +5,7 @@ use parking_lot::Mutex;
 
 use crate::context::Context;
 use crate::replica::ReaderHost;
-use crate::{Error, Result, Role};
+use crate::{Error, Result};
 
 pub(crate) struct LazyReader {
     started: Mutex<Option<Reader>>,
@@ -20,7 +20,7 @@ impl LazyReader {
 
     pub fn get(&self) -> Result<Reader> {
         let Context { role, folder, signer, tasks, .. } = &**self.host.driver.cx();
-        if *role != Role::Analyst {
+        if !role.reads() {
             return Err(Error::CannotRead);
         }
         let mut started = self.started.lock();
@@ -38,8 +38,8 @@ impl LazyReader {
         Ok(reader)
     }
 
-    pub fn if_analyst(&self) -> Result<Option<Reader>> {
-        if self.host.driver.cx().role == Role::Analyst { self.get().map(Some) } else { Ok(None) }
+    pub fn if_laptop(&self) -> Result<Option<Reader>> {
+        if self.host.driver.cx().role.reads() { self.get().map(Some) } else { Ok(None) }
     }
 
     /// Closes the catalog, once nobody else has the reader.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use blindmesh_reader::{Host, KeyStore, Logs, Member, Network, Store};
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MachineId, Note};
+use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, Handout, MachineId, Note};
 use blindmesh_store::{Cursor, Disk, Error, Outbox, Result, Run, Shelf};
 use blindmesh_sync::wire::RewrapReport;
 use blindmesh_sync::{Alerts, Engine, Purpose, Query, Reach, Reply, Roll, Scope, Unlisted};
@@ -31,6 +31,10 @@ pub(crate) struct ReaderHost {
 impl Host for ReaderHost {}
 
 impl Member for ReaderHost {
+    fn id(&self) -> MachineId {
+        self.driver.cx().signer.id()
+    }
+
     fn roster(&self) -> Arc<Roster> {
         self.driver.roster()
     }
@@ -252,6 +256,10 @@ impl KeyStore for ReaderHost {
 
     fn send_rewraps(&self, archive: MachineId, rewraps: &[Note]) {
         self.driver.with_engine(|engine, _| engine.send_rewraps(archive, rewraps));
+    }
+
+    fn send_handouts(&self, archive: MachineId, handouts: &[Handout]) {
+        self.driver.with_engine(|engine, _| engine.send_handouts(archive, handouts));
     }
 
     fn rewrap_reports(&self) -> Vec<(MachineId, RewrapReport)> {

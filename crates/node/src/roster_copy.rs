@@ -49,6 +49,12 @@ pub struct Machine {
     pub admitted_by: String,
     /// The prefix of its objects' names. It is its own name, unless it replaced another gateway.
     pub station: StationName,
+    /// A guest's patterns of stations. There are none if it has no invitation in force.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stations: Option<Vec<String>>,
+    /// When that invitation ends, in seconds since 1970.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub until_s: Option<u64>,
 }
 
 impl Machine {
@@ -64,6 +70,10 @@ impl Machine {
             site: machine.site.clone(),
             admitted_by: roster.name_of_admitter(machine.id).to_owned(),
             station: roster.station_of(machine.id).name,
+            stations: (machine.role == Role::Guest).then(|| {
+                roster.invitation(machine.id).iter().flat_map(|it| it.patterns()).map(str::to_owned).collect()
+            }),
+            until_s: roster.invitation(machine.id).and_then(|it| it.until_s),
         });
         machines.collect()
     }

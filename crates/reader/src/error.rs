@@ -6,6 +6,7 @@ use std::ops::Range;
 use blindmesh_seal::ObjectId;
 use rusqlite::ErrorCode;
 
+use crate::guest::AWAITS_AN_ANALYST;
 use crate::{Doubt, Doubts, Flaw};
 
 /// The result of listing or reading.
@@ -63,6 +64,8 @@ pub enum Error {
         "this analyst has no key that opens {0} yet. Leave `blindmesh run` going here and on another analyst's laptop, which then sends the key"
     )]
     NoKey(ObjectId),
+    #[error("the key that opens {0} has not come yet: {AWAITS_AN_ANALYST}")]
+    NoHandout(ObjectId),
     #[error("this folder does not hold {0} intact")]
     NotIntact(ObjectId),
     #[error(
@@ -169,6 +172,7 @@ impl Error {
                 | NotAllPinned { .. }
                 | PinsStuck(_)
                 | NoKey(_)
+                | NoHandout(_)
                 | NotIntact(_)
                 | Offline
                 | CatalogDamaged

@@ -80,6 +80,9 @@ impl Reader {
     /// Asks the archives what the stations have that may hold names under this prefix.
     pub async fn feed(&self, prefix: &str) -> Result<(Feed, Doubts)> {
         let (remote, producers) = self.hear_all_under(prefix).await?;
+        if let Some(why) = crate::Uninvited::to(remote.roster(), self.parts.store.id(), prefix) {
+            return Err(Error::NotWhole(Doubt::Uninvited(why).into()));
+        }
         let (stations, doubts) =
             (stations_of(remote.roster(), &producers), self.parts.checker.doubts_of(&remote.roll));
         Ok((Feed { reader: self.clone(), remote, stations }, doubts))
@@ -88,7 +91,10 @@ impl Reader {
     /// Calls the roll for the producers under a prefix, which it returns, and for the librarians. It fails if no archive answers.
     pub(crate) async fn hear_all_under(&self, prefix: &str) -> Result<(Arc<Remote>, BTreeSet<MachineId>)> {
         let asked_of = |roster: &blindmesh_roster::Roster| {
-            producers_under(roster, prefix).into_iter().chain(roster.librarians()).collect()
+            producers_under(roster, self.parts.store.id(), prefix)
+                .into_iter()
+                .chain(roster.librarians())
+                .collect()
         };
         loop {
             let asked: BTreeSet<_> = asked_of(&self.parts.store.roster());
@@ -102,7 +108,7 @@ impl Reader {
                 Remote::new(self, roll.ok_or_else(|| Error::NotWhole(Doubt::Offline.into()))?, &asked).await,
             );
             if asked_of(remote.roster()) == asked {
-                let producers = producers_under(remote.roster(), prefix);
+                let producers = producers_under(remote.roster(), self.parts.store.id(), prefix);
                 return Ok((remote, producers));
             }
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MachineId, Note};
+use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, Handout, MachineId, Note};
 use blindmesh_store::{Cursor, Disk, Outbox, Result, Run};
 use blindmesh_sync::wire::RewrapReport;
 use blindmesh_sync::{Alerts, Query, Reach, Reply, Roll, Unlisted};
@@ -19,6 +19,8 @@ pub trait Host: Network + Store + Logs + KeyStore {}
 
 /// What every part may know of the node.
 pub trait Member: Send + Sync + 'static {
+    /// This machine's key.
+    fn id(&self) -> MachineId;
     /// The roster as it is now.
     fn roster(&self) -> Arc<Roster>;
     /// Changes whenever the store, the roster or the connected archives do.
@@ -142,6 +144,8 @@ pub trait KeyStore: Member {
     fn mint(&self) -> BoxFuture<'_, ()>;
     /// Sends rewraps to one archive, which passes them on.
     fn send_rewraps(&self, archive: MachineId, rewraps: &[Note]);
+    /// The same for what is sealed to guests.
+    fn send_handouts(&self, archive: MachineId, handouts: &[Handout]);
     /// How the rewrap stands on each connected archive that has the same roster as this node.
     fn rewrap_reports(&self) -> Vec<(MachineId, RewrapReport)>;
 }

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::catalog::{Arrival, Catalog, Described, Snapshot, Writer};
+use crate::guest::{is_in_scope, station_in_catalog};
 use crate::layout::Lookup;
 use crate::object::Located;
 use crate::own::Own;
@@ -203,7 +204,7 @@ impl Indexer {
             let positions = rotten.iter().filter(|batch| batch.producer == producer).map(BatchRef::positions);
             Absent::doubt(&roster, producer, Absence::Unfetched, positions, &[])
         };
-        producers_under(&roster, prefix).into_iter().filter_map(doubt).collect()
+        producers_under(&roster, self.store.id(), prefix).into_iter().filter_map(doubt).collect()
     }
 
     pub fn forget_rotten(&self) {
@@ -278,10 +279,11 @@ impl Indexer {
 
     /// Where the catalog got to. It counts as damaged if the roster has since renamed a producer.
     async fn saved_cursor(self: &Arc<Self>) -> Result<Cursor> {
-        let roster = self.store.roster();
+        let (roster, me) = (self.store.roster(), self.store.id());
         let saved = self.write(move |writer| {
-            let renamed =
-                writer.producers().any(|(producer, station)| *station != roster.station_of(producer));
+            let renamed = writer
+                .producers()
+                .any(|(producer, station)| *station != station_in_catalog(&roster, me, producer));
             if renamed { Err(Error::CatalogDamaged) } else { writer.cursor() }
         });
         saved.await
@@ -311,11 +313,18 @@ impl Indexer {
         if batches.is_empty() {
             return Vec::new();
         }
-        let (seeds, roster) = (self.capsules.seeds_for(&batches, effort).await, self.store.roster());
+        let (earlier_roster, me) = (self.store.roster(), self.store.id());
+        let in_scope = Vec::from_iter(
+            batches.iter().filter(|it| is_in_scope(&earlier_roster, me, it.producer())).cloned(),
+        );
+        let (seeds, roster) = (self.capsules.seeds_for(&in_scope, effort).await, self.store.roster());
         let keys = self.keys.clone();
         blocking(move || {
-            let mut arrivals =
-                Vec::from_iter(batches.iter().map(|batch| describe(&roster, batch, seeds.of(batch))));
+            let arrival_of = |batch: &Batch| Arrival {
+                station: station_in_catalog(&roster, me, batch.producer()),
+                ..describe(&roster, batch, seeds.of(batch))
+            };
+            let mut arrivals = Vec::from_iter(batches.iter().map(arrival_of));
             // What a capsule comes after is in its header, so a batch that stays sealed breaks no proof of order.
             let mut sealed = BTreeSet::new();
             for arrival in arrivals.iter_mut().filter(|it| it.sealed && sealed.insert(it.capsule)) {

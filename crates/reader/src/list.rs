@@ -111,7 +111,10 @@ impl Reader {
     /// What names can start with, before their first slash.
     pub fn folders(&self) -> BTreeSet<StationName> {
         let roster = self.parts.store.roster();
-        producers_under(&roster, "").into_iter().map(|producer| roster.station_of(producer).name).collect()
+        producers_under(&roster, self.parts.store.id(), "")
+            .into_iter()
+            .map(|producer| roster.station_of(producer).name)
+            .collect()
     }
 
     /// The doubt about each name that two machines were given.
@@ -220,7 +223,7 @@ impl Reader {
     /// Fills a page from one station after another, since some are in an excerpt and some may not be.
     async fn browse_by_station(&self, request: Browse, known: Doubts) -> Result<Page> {
         let (roster, mut page, mut limit) = (self.parts.store.roster(), Page::default(), request.limit);
-        let stations = producers_under(&roster, &request.prefix)
+        let stations = producers_under(&roster, self.parts.store.id(), &request.prefix)
             .into_iter()
             .map(|it| roster.station_of(it).name.prefix());
         let mut after = request.after.clone();

@@ -178,7 +178,7 @@ impl Reader {
     /// What a user may have meant by a name that is not there.
     async fn hint(&self, name: &str) -> Result<Hint> {
         let folder = format!("{}/", name.trim_end_matches('/'));
-        if producers_under(&self.parts.store.roster(), &folder).is_empty() {
+        if producers_under(&self.parts.store.roster(), self.parts.store.id(), &folder).is_empty() {
             return Ok(Hint::NoStation);
         }
         let wanted = name.to_owned();

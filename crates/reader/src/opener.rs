@@ -100,6 +100,7 @@ impl Opener {
         let (id, seeds) = (object.id, self.capsules.seeds_of(batch).await);
         let seeds = seeds.of(batch).ok_or_else(|| match seeds.shut(batch) {
             Some(Shut::NoKey) => Error::NoKey(id),
+            Some(Shut::NoHandout) => Error::NoHandout(id),
             Some(Shut::Garbage) => Error::Garbage(id),
             None => Error::Unreachable(id),
         })?;

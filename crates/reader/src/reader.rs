@@ -17,7 +17,7 @@ use crate::hedge::Hedger;
 use crate::indexer::Indexer;
 use crate::keys::{KeyDuties, Keyring};
 use crate::layout::Lookup;
-use crate::library::Librarians;
+use crate::library::{GuestManifests, Librarians};
 use crate::opener::Opener;
 use crate::own::Own;
 use crate::pins::{Locker, Pins};
@@ -53,6 +53,7 @@ pub(crate) struct Parts {
     pub verdicts: Verdicts,
     pub fetched: Fetched,
     pub librarians: Arc<Librarians>,
+    pub guest_manifests: GuestManifests,
     /// How many positions of each station reads have walked through, for want of a manifest.
     pub walked: Mutex<BTreeMap<StationName, u64>>,
 }
@@ -75,11 +76,13 @@ impl Reader {
         let opener =
             Opener::new(host.clone(), capsules.clone(), ranges.clone(), indexer.clone(), checker.clone());
         let pins = Arc::new(Pins::new(&host, capsules.clone(), ranges.clone(), indexer.clone(), locker));
+        let guest_manifests = GuestManifests::new(&host, hedger.clone(), keyring.clone(), signer.clone());
         let keys = KeyDuties::new(&host, hedger, keyring, capsules.clone(), signer);
         let verdicts = Verdicts::new(catalog.join("verdicts"));
         let parts = Parts {
             fetched: Fetched::default(),
             librarians: Arc::new(Librarians::new(host.clone())),
+            guest_manifests,
             walked: Mutex::default(),
             store: host.clone(),
             logs: host,
@@ -146,7 +149,10 @@ impl Reader {
         &self,
         is_found: impl Fn() -> F,
     ) -> Result<()> {
-        self.parts.checker.list_claimed(producers_under(&self.parts.store.roster(), ""), is_found).await
+        self.parts
+            .checker
+            .list_claimed(producers_under(&self.parts.store.roster(), self.parts.store.id(), ""), is_found)
+            .await
     }
 
     /// Notes that a user is shown these doubts, so that a `write-off` may accept the suspect data among them.
@@ -198,6 +204,11 @@ impl Reader {
     /// Grants the generations that other analysts lack, and returns whether there were any.
     pub fn grant_what_is_lacking(&self) -> bool {
         self.parts.keys.grant_now()
+    }
+
+    /// Seals to guests the seeds that they lack, and returns once the archives in reach have them.
+    pub async fn hand_out_what_is_lacking(&self) {
+        self.parts.keys.hand_out_now().await;
     }
 
     /// Checks the whole catalog and all that is pinned, and mends them. Returns whether they were intact.

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::coalesce::{self, Coalescer};
+use crate::guest::Patience;
 use crate::hedge::{Hedger, Verdict};
 use crate::keys::{Keyring, Shut};
 use crate::pins::Locker;
@@ -24,6 +25,7 @@ const SEED_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_CACHED_SEEDS: usize = 4096;
 
 const PARALLEL_QUERIES: usize = 4;
+const HANDOUT_POLL: Duration = Duration::from_millis(250);
 
 /// A hurried fetch ends once it has had time to pass over a few silent archives.
 const HURRIED_QUERIES: u32 = 15;
@@ -94,6 +96,7 @@ pub(crate) struct Capsules {
     cache: Mutex<BTreeMap<CapsuleId, (Arc<Seed>, Instant)>>,
     /// The batches whose seeds reads are waiting for.
     wanted: Coalescer<Batch, Arc<Seeds>>,
+    patience: Patience,
 }
 
 impl Capsules {
@@ -104,7 +107,8 @@ impl Capsules {
         locker: Arc<Locker>,
     ) -> Self {
         let (network, keys) = (host.clone(), host.clone());
-        Self { network, keys, hedger, keyring, locker, cache: Mutex::default(), wanted: Coalescer::default() }
+        let (cache, wanted, patience) = Default::default();
+        Self { network, keys, hedger, keyring, locker, cache, wanted, patience }
     }
 
     /// Fetches what reads are waiting for, and wipes seeds as they expire, even if nothing more is read.
@@ -129,9 +133,30 @@ impl Capsules {
     /// The seeds that these batches need, as far as they are to be had now.
     pub async fn seeds_for(&self, batches: &[Batch], effort: Effort<'_>) -> Seeds {
         let (mut cached, missing) = self.cached_seeds(batches);
-        let mut seeds = self.open_afresh(missing, effort).await;
+        let mut seeds = self.open_afresh(missing.clone(), effort).await;
+        if matches!(effort, Effort::Thorough) {
+            self.await_handouts(missing, &mut seeds).await;
+        }
+        self.patience.note_opened(|capsule| seeds.get(capsule).is_some());
         seeds.opened.append(&mut cached.opened);
         seeds
+    }
+
+    /// A capsule reaches the archives a moment before a running laptop has handed out its seed.
+    async fn await_handouts(&self, mut capsules: BTreeMap<CapsuleId, BatchRef>, seeds: &mut Seeds) {
+        loop {
+            capsules.retain(|&id, batch| {
+                matches!(seeds.opened.get(&id), Some(Err(Shut::NoHandout)))
+                    && self.patience.waits_for(batch.producer, id)
+            });
+            if capsules.is_empty() {
+                return;
+            }
+            sleep(HANDOUT_POLL).await;
+            let mut more = self.open_afresh(capsules.clone(), Effort::Thorough).await;
+            seeds.opened.append(&mut more.opened);
+            seeds.openers.append(&mut more.openers);
+        }
     }
 
     /// The same for one batch of a read, whose neighbours' are fetched along with it.
@@ -238,8 +263,15 @@ impl Capsules {
             let next = wanted.lock().keys().last().copied();
             holders_of(next)
         };
-        let ask =
-            |archive| self.network.ask(archive, Query::Capsules(wanted.lock().keys().copied().collect()));
+        let ask = |archive| {
+            let ids = wanted.lock().keys().copied().collect();
+            let query = if self.keyring.is_a_guests() {
+                Query::Handouts(self.keys.id(), ids)
+            } else {
+                Query::Capsules(ids)
+            };
+            self.network.ask(archive, query)
+        };
         let judge = |reply| match reply {
             Reply::Capsules(found) => self.open_capsules(found, effort, &mut wanted.lock(), &mut seeds),
             _ => Verdict::Lacking,
@@ -275,6 +307,9 @@ impl Capsules {
             };
             let opened = match effort {
                 Effort::Recovering(recovery) => recovery.open_capsule(&capsule).or(Err(Shut::Garbage)),
+                _ if self.keyring.is_a_guests() => {
+                    self.keyring.open_handout(&capsule, keyed.handout.as_ref().map(|it| &it[..]))
+                }
                 _ => self.keyring.open(&capsule, &rewraps),
             };
             // An archive cannot tell garbage from a rewrap, and the next may have kept the seal.

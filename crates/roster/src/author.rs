@@ -102,7 +102,9 @@ impl Roster {
                 others.push(profile);
             }
         }
-        self.sign_all(signer, [admissions(admins, true), admissions(others, false)].concat())
+        let records =
+            self.sign_all(signer, [admissions(admins, true), admissions(others, false)].concat())?;
+        self.invite_again(signer, machines).map(|()| records)
     }
 
     /// Admits a gateway again, under one of the names that it has been admitted under, and for one of those stations.
@@ -204,7 +206,8 @@ impl Roster {
                 void.push(self.graph().profile(&entry.grant).clone());
             }
         }
-        self.sign_all(signer, admissions(void, admin))
+        let records = self.sign_all(signer, admissions(void, admin))?;
+        self.invite_again(signer, machines).map(|()| records)
     }
 
     /// Removes exactly these machines; see [`Self::plan_removal`]. No generation is usable until the
@@ -326,7 +329,7 @@ impl Roster {
         wanted
     }
 
-    fn sign(&mut self, signer: &Signer, deed: Deed) -> Result<Record, Error> {
+    pub(crate) fn sign(&mut self, signer: &Signer, deed: Deed) -> Result<Record, Error> {
         let is_wary = matches!(deed, Deed::Restate { .. });
         self.sign_as(signer, deed, if is_wary { Record::sign_wary } else { Record::sign })
     }
@@ -374,9 +377,10 @@ impl Roster {
             Deed::Admit { machines, .. } => &machines[..],
             _ => &[],
         });
-        for role in Role::ALL {
+        for role in Role::ALL.into_iter().chain([Role::Guest]) {
             let new = admitted.clone().filter(|it| it.role == role && self.member(it.id).is_none()).count();
-            let count = new + self.members().filter(|it| it.role == role).count();
+            let shares_the_limit = |other: Role| other == role || other.reads() && role.reads();
+            let count = new + self.members().filter(|it| shares_the_limit(it.role)).count();
             if new > 0 && count > role.most_members() {
                 return Err(Error::TooMany { role, count });
             }

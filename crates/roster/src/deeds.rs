@@ -10,12 +10,12 @@ use crate::past::Past;
 use crate::stations::partings;
 use crate::trust::{Decisions, allowed, statements};
 use crate::view::View;
-use crate::{Deed, Error, Roster, Standing, Tip, Trust};
+use crate::{Deed, Error, Invitation, Roster, Standing, Tip, Trust};
 
 /// The difference that some admins' records make. New machines are left to [`Roster::plan_removal`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Deeds {
-    /// The objects that only they hide. This ends with them, as do the next seven.
+    /// The objects that only they hide. This ends with them, as do the next eight.
     pub retracted: Vec<ObjectId>,
     /// The objects that others hid, and only they show.
     pub restored: Vec<ObjectId>,
@@ -31,6 +31,8 @@ pub struct Deeds {
     pub parted: BTreeSet<MachineId>,
     /// The removed gateways that were admitted as several, each with the admission that they chose.
     pub chosen: BTreeMap<MachineId, RecordId>,
+    /// The guests that read by their invitations.
+    pub invitations: BTreeMap<MachineId, Invitation>,
     /// The machines that they removed, and that no other admin in office has. This outlasts them, as do the next two.
     pub removed: BTreeSet<MachineId>,
     /// The members that others admitted, and that they made admins or gave another address or site.
@@ -84,6 +86,8 @@ impl Roster {
                 Deed::Copies { .. } => {}
                 // It ends, which can only make reads slower.
                 Deed::Librarian { .. } => {}
+                // It ends. Those that are in force are found below.
+                Deed::Invite { .. } => {}
                 // Rule 4 retires it.
                 Deed::Generation { .. } => {}
                 // Only the recovery key signs these, and it is never out.
@@ -91,6 +95,13 @@ impl Roster {
             }
         }
 
+        let invited =
+            crate::guests::in_force(&view, |admin| view.has_authority(admin) || admins.contains(&admin));
+        for (guest, index) in invited {
+            if admins.contains(&view.graph.record(index).author()) && self.member(guest).is_some() {
+                deeds.invitations.insert(guest, self.invitation_at(index).1.clone());
+            }
+        }
         for (gateway, parting) in partings(view.graph, statements(&view, &(&authors | &with.heeded))) {
             // To name it again would be to give it the station.
             deeds.settled.remove(&gateway);
@@ -189,6 +200,7 @@ impl Roster {
             settled,
             parted,
             chosen,
+            invitations,
             removed: _,
             altered: _,
             replacements,
@@ -212,6 +224,9 @@ impl Roster {
         next.dismiss_cutoffs(signer, |_, machine| trust.get(&machine).is_some_and(|it| !it.is_doubted))?;
         for (producer, &monthly_bytes) in allowances {
             next.allow(signer, producer.as_slice(), monthly_bytes)?;
+        }
+        for (&guest, invitation) in invitations.iter().filter(|(guest, _)| self.member(**guest).is_some()) {
+            next.invite(signer, guest, invitation)?;
         }
         next.choose(signer, chosen)?;
         let [settled, parted] = [settled, parted].map(|ids| Vec::from_iter(ids.iter().copied()));

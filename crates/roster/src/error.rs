@@ -90,22 +90,34 @@ pub enum Error {
     BadAddress(String),
     /// Analysts have a sealing key, and nothing else does.
     #[error(
-        "the request does not fit its role, since analysts, and only analysts, have a key for reading; run `blindmesh request` again"
+        "the request does not fit its role, since analysts and guests, and no others, have a key for reading; run `blindmesh request` again"
     )]
     WrongKeyForRole,
     /// The offer does not fit the machine.
     #[error("{0}")]
     BadOffer(&'static str),
-    /// Not one of the three roles.
-    #[error("{0:?} is not a role: use gateway, archive or analyst")]
+    /// Not one of the roles.
+    #[error("{0:?} is not a role: use gateway, archive, analyst or guest")]
     UnknownRole(String),
     /// A bound of [`crate::limits`] would be passed.
     #[error("the list of members has no room for more {0}, so nothing was changed")]
     Full(&'static str),
+    /// This is no pattern of stations' names.
+    #[error(
+        "{0:?} is not a pattern of stations. Give whole names with no slash, such as gauge-7, 'gauge-*' or 'weir-[1-4]', with commas between them"
+    )]
+    BadPattern(String),
+    /// A guest's patterns are too long.
+    #[error(
+        "the patterns of stations may have {} characters in all: use * for names that are alike",
+        crate::limits::MAX_PATTERN_BYTES
+    )]
+    TooManyPatterns,
     /// An admission would give the mesh this many members of a role, which is more than [`Role::most_members`].
     #[error(
-        "a mesh can have at most {} {role}s, and this would make {count}, so nothing was changed; remove some first, or admit fewer",
-        .role.most_members()
+        "a mesh can have at most {} {role}s{}, and this would make {count}, so nothing was changed; remove some first, or admit fewer",
+        .role.most_members(),
+        if .role.reads() { " (analysts and guests count together)" } else { "" }
     )]
     TooMany {
         /// The role.

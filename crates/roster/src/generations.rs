@@ -97,7 +97,7 @@ impl Roster {
         }
     }
 
-    /// Whether an analyst that is out, or is `leaving`, may have had the key to a capsule's reader seal.
+    /// Whether a laptop that is out, or is `leaving`, may have had a capsule's seed.
     pub fn was_open_to_those_out(&self, capsule: &Capsule, leaving: &[MachineId]) -> bool {
         let seen = match capsule.generation() {
             Some(generation) => self.graph().closure_of([generation].into_iter()),
@@ -106,7 +106,7 @@ impl Roster {
         let Ok(seen) = seen else { return true };
         let then = View::new(self.graph(), &seen);
         // One that was admitted later was granted every earlier generation.
-        self.analysts_out(leaving)
+        self.readers_out(capsule.producer(), leaving)
             .any(|id| matches!(then.standing(id), Standing::Member | Standing::Stranger))
     }
 
@@ -130,10 +130,15 @@ impl Roster {
         analysts.filter(move |&id| graph.grants_to(id).any(|grant| seen.contains(grant.record())))
     }
 
-    /// The analysts that are out, or are `leaving`.
-    pub fn analysts_out(&self, leaving: &[MachineId]) -> impl Iterator<Item = MachineId> {
-        let analysts = self.machines().filter(|it| it.role == Role::Analyst).map(|it| it.id);
-        analysts.filter(|id| self.member(*id).is_none() || leaving.contains(id))
+    /// The analysts, and the guests that were ever invited to a producer, that are out or are `leaving`.
+    pub fn readers_out(&self, producer: MachineId, leaving: &[MachineId]) -> impl Iterator<Item = MachineId> {
+        let station = self.station_of(producer).name;
+        let was_invited =
+            move |guest| self.invitations_ever_of(guest).iter().any(|it| it.names(station.as_str()));
+        let readers = self
+            .machines()
+            .filter(move |it| it.role == Role::Analyst || it.role == Role::Guest && was_invited(it.id));
+        readers.map(|it| it.id).filter(|id| self.member(*id).is_none() || leaving.contains(id))
     }
 
     /// Whom to seal to now: the current generation or, failing that, each analyst.

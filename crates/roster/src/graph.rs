@@ -273,6 +273,9 @@ impl Graph {
                     self.removal_count += 1;
                 }
             }
+            Deed::Invite { invitation, .. } => {
+                self.record_bytes += crate::limits::INVITATION_OVERHEAD_BYTES + invitation.stations.len();
+            }
             Deed::Restate { seats, .. } => {
                 self.restatements.push(index);
                 self.make_room_for(seats.len(), 0);

@@ -13,6 +13,7 @@
 //! | 7: what to take from whom, and what to send | `merge.rs`, `arrivals.rs` |
 //! | 8: no flood hides a removal | `flood.rs`, `appointments.rs` |
 //! | 9: a name belongs to its first admission | `rights.rs`, `names.rs`, `stations.rs`, `choices.rs` |
+//! | 10: what a guest may read | `invitation.rs`, `guests.rs` |
 //!
 //! A removal ends the use of every key that was made before it:
 //!
@@ -54,6 +55,8 @@ mod error;
 mod flood;
 mod generations;
 mod graph;
+mod guests;
+mod invitation;
 mod lapsed;
 pub mod limits;
 mod list;
@@ -83,6 +86,7 @@ pub use arrivals::Arrivals;
 pub use deeds::{Deeds, TrustChange};
 pub use editions::{Edition, FirstList};
 pub use error::Error;
+pub use invitation::Invitation;
 pub use list::{List, Objects, Tips};
 pub use member::{Member, Particulars, Role, Standing};
 pub use name::{MachineName, Station, StationName};

@@ -12,7 +12,7 @@ pub const MAX_GATEWAYS: usize = 20_000;
 /// The most archives that a mesh may have at once: each is connected to every other.
 pub const MAX_ARCHIVES: usize = 300;
 
-/// The most analysts that a mesh may have at once: one capsule must be able to seal to them all.
+/// The most analysts and guests that a mesh may have at once: one capsule must be able to seal to every analyst.
 pub const MAX_ANALYSTS: usize = 128;
 
 /// The most machines that a mesh may have at once: one restatement must be able to list them all.
@@ -73,6 +73,12 @@ pub const MAX_RETRACTED: usize = 8192;
 
 /// The longest name of a machine or a site.
 pub const MAX_NAME_BYTES: usize = 63;
+
+/// The longest that a guest's patterns of stations may be together. Every gateway is sent them.
+pub const MAX_PATTERN_BYTES: usize = 4096;
+
+/// What an invitation weighs beyond its bytes, and a second copy of its patterns.
+pub const INVITATION_OVERHEAD_BYTES: usize = 200;
 
 /// The longest `HOST:PORT`.
 pub const MAX_ADDRESS_BYTES: usize = 260;

@@ -25,21 +25,34 @@ pub enum Role {
     /// Holds everything or a share, and reads nothing.
     #[n(1)]
     Archive,
+    /// Reads some stations, and writes nothing.
+    #[n(3)]
+    Guest,
     /// Reads and writes.
     #[n(2)]
     Analyst,
 }
 
 impl Role {
-    /// Every role.
+    /// Every role that has a part in keeping the data. A guest has none.
     pub const ALL: [Self; 3] = [Self::Gateway, Self::Archive, Self::Analyst];
 
-    /// How many members can have this role at once.
+    /// Whether it is a laptop's, which has a decryption key.
+    pub fn reads(self) -> bool {
+        matches!(self, Self::Analyst | Self::Guest)
+    }
+
+    /// Whether such a machine may sign batches.
+    pub fn writes(self) -> bool {
+        matches!(self, Self::Gateway | Self::Analyst)
+    }
+
+    /// How many members can have this role at once. Analysts and guests count together.
     pub fn most_members(self) -> usize {
         match self {
             Self::Gateway => MAX_GATEWAYS,
             Self::Archive => MAX_ARCHIVES,
-            Self::Analyst => MAX_ANALYSTS,
+            Self::Analyst | Self::Guest => MAX_ANALYSTS,
         }
     }
 
@@ -49,6 +62,7 @@ impl Role {
             Self::Gateway => "gateway",
             Self::Archive => "archive",
             Self::Analyst => "analyst",
+            Self::Guest => "guest",
         }
     }
 }
@@ -63,7 +77,7 @@ impl FromStr for Role {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let mut roles = Self::ALL.into_iter();
+        let mut roles = Self::ALL.into_iter().chain([Self::Guest]);
         roles.find(|role| role.as_str() == text).ok_or_else(|| Error::UnknownRole(text.to_owned()))
     }
 }
@@ -101,7 +115,7 @@ pub struct Particulars {
     pub site: Option<String>,
     /// What an archive offers.
     pub offer: Offer,
-    /// An analyst's public decryption key.
+    /// An analyst's public decryption key. A guest's is left out, so that nothing is sealed to it by mistake.
     pub sealing_key: Option<SealingKey>,
 }
 

@@ -135,7 +135,7 @@ fn particulars_of(profile: &Profile, by_site: &mut BySite) -> Arc<Particulars> {
             address: profile.address.clone().map(String::from),
             site: profile.site.clone().map(String::from),
             offer: profile.offer.as_deref().copied().unwrap_or_default(),
-            sealing_key: profile.sealing_key.clone(),
+            sealing_key: profile.sealing_key.clone().filter(|_| profile.role == Role::Analyst),
         })
     };
     let has_only_a_site =

@@ -317,6 +317,13 @@ impl Roster {
         dispute.into_iter().flat_map(|dispute| &dispute.machines).map(|&at| self.at(at)).collect()
     }
 
+    /// Whether a machine contests any name.
+    pub(crate) fn is_contestant(&self, machine: MachineId) -> bool {
+        let mut contests = self.names().disputes.values().filter(|dispute| dispute.owner.is_none());
+        position(self.state().membership.entries(), machine)
+            .is_some_and(|at| contests.any(|contest| contest.machines.contains(&at)))
+    }
+
     /// A machine's name, or its id if it was never admitted.
     pub fn name_of(&self, machine: MachineId) -> MachineName {
         self.machine(machine)

@@ -11,7 +11,7 @@ use minicbor::{Decode, Decoder, Encode};
 
 use crate::limits::{MAX_RECORD_BYTES, MAX_RESTATEMENT_BYTES};
 use crate::list::Source;
-use crate::{Error, Objects, Offer, Role, Text, Tips};
+use crate::{Error, Invitation, Objects, Offer, Role, Text, Tips};
 
 /// The layout's version, which every release can read. A [`Sequel`] makes a record one of version 2.
 const LAYOUT: u8 = 1;
@@ -145,6 +145,16 @@ pub enum Deed {
         #[n(1)]
         is_named: bool,
     },
+    /// Says what a guest may read, in place of the invitations that it has seen.
+    #[n(20)]
+    Invite {
+        /// The guest.
+        #[n(0)]
+        guest: MachineId,
+        /// Its stations, and until when.
+        #[n(1)]
+        invitation: Box<Invitation>,
+    },
 }
 
 impl Deed {
@@ -173,6 +183,7 @@ impl Deed {
                 | Self::Copies { .. }
                 | Self::Drain { .. }
                 | Self::Librarian { .. }
+                | Self::Invite { .. }
         )
     }
 }
@@ -195,7 +206,7 @@ pub struct Profile {
     /// Where it listens.
     #[n(4)]
     pub address: Option<Text>,
-    /// An analyst's public decryption key.
+    /// An analyst's or a guest's public decryption key.
     #[n(5)]
     pub sealing_key: Option<SealingKey>,
     /// The machine's own signature over the fields above, so that no admin can put a sealing key or

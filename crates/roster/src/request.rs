@@ -19,7 +19,7 @@ const ANY_MESH: MeshId = MeshId::from_bytes([0; 32]);
 pub struct Request(Profile);
 
 impl Request {
-    /// Signs a request. An analyst, and only an analyst, gives a sealing key.
+    /// Signs a request. An analyst or a guest, and no other, gives a sealing key.
     pub fn new(
         key: &MachineKey,
         role: Role,
@@ -124,7 +124,7 @@ impl Profile {
         if let Some(address) = self.address.as_ref().filter(|address| !is_address(address)) {
             return Err(Error::BadAddress(address.to_string()));
         }
-        if self.sealing_key.is_some() != (self.role == Role::Analyst) {
+        if self.sealing_key.is_some() != self.role.reads() {
             return Err(Error::WrongKeyForRole);
         }
         Ok(())

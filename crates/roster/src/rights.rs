@@ -48,6 +48,9 @@ pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -
             Err(Error::Malformed("more places than objects"))
         }
         Deed::Librarian { machine, .. } => check_known(&view, [*machine].into_iter()),
+        Deed::Invite { guest, invitation } => {
+            check_known(&view, [*guest].into_iter()).and(invitation.check())
+        }
         Deed::Drain { archive, .. } => check_known(&view, [*archive].into_iter()),
         Deed::Copies { copies: Some(copies) } if !COPIES_ALLOWED.contains(copies) => {
             Err(Error::Malformed("too few copies, or too many"))

@@ -29,6 +29,7 @@ pub(crate) struct State {
     pub copies: Option<usize>,
     /// Only readers ask, so these are found then.
     pub doubted_stations: OnceLock<BTreeMap<String, BTreeSet<MachineId>>>,
+    pub invitations: OnceLock<crate::guests::Invitations>,
 }
 
 impl Roster {
@@ -50,6 +51,7 @@ impl Roster {
             decisions,
             copies,
             doubted_stations: OnceLock::new(),
+            invitations: OnceLock::new(),
         })))
     }
 

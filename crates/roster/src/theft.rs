@@ -17,7 +17,7 @@ use crate::{Error, Profile, Role, Roster, Standing, Trust};
 pub struct RemovalPlan {
     /// Those of the named machines that no admin whom the remover trusts has removed yet.
     pub targets: Vec<MachineId>,
-    /// The analysts that owe their place to the named machines, in depth. They go too, since any of them
+    /// The analysts and guests that owe their place to the named machines, in depth. They go too, since any of them
     /// may be the thief's second key.
     pub dependants: Vec<MachineId>,
     /// The gateways and archives that do. They stay, and raise an alert until they are kept or removed.
@@ -39,6 +39,8 @@ pub struct RestatementPlan {
     /// those that the laptop made before it was stolen, so only the operator can say that these are to return.
     pub returning: Vec<MachineId>,
     admin: MachineId,
+    /// The machines that the operator has asked to keep.
+    kept: Vec<MachineId>,
     /// What those of them asked to be that a thief has since admitted as gateways.
     recast: Vec<Profile>,
 }
@@ -64,7 +66,7 @@ impl Roster {
         let owing = admissions.descended_from(stolen).into_iter();
         for id in owing.filter(|id| !accounted.contains(id) && !stolen.contains(id)) {
             match (self.machine(id).map(|machine| machine.role), self.standing(id)) {
-                (Some(Role::Analyst), Standing::Member | Standing::Void) => dependants.push(id),
+                (Some(Role::Analyst | Role::Guest), Standing::Member | Standing::Void) => dependants.push(id),
                 (_, Standing::Member) => staying.push(id),
                 _ => {}
             }
@@ -111,6 +113,7 @@ impl Roster {
             .collect();
         if next.is_admin(signer.id()) {
             unless_full(next.settle(signer, &owners))?;
+            unless_full(next.invite_again(signer, &kept))?;
             // A removal has room only for each machine's longest runs, and a thief can make longer ones.
             unless_full(next.vouch(signer, next.still_untrusted(trusted)))?;
         }
@@ -146,7 +149,7 @@ impl Roster {
         let view = View::ignoring(graph, &graph.all, forged);
         // An analyst that has been made a gateway is in as much doubt as any other that a stolen key admitted.
         let is_clear = |id: &MachineId| {
-            !tainted.contains(id) && self.recast(&view, *id).is_none_or(|it| it.role != Role::Analyst)
+            !tainted.contains(id) && self.recast(&view, *id).is_none_or(|it| !it.role.reads())
         };
         let stays = |id: &MachineId| keep.contains(id) || is_clear(id) && view.is_member(*id);
         let stay =
@@ -155,7 +158,7 @@ impl Roster {
         let returns = |id: &MachineId| self.standing(*id) == Standing::Removed || doubted.contains(id);
         let returning = stay.iter().copied().filter(|id| returns(id) && !keep.contains(id)).collect();
         let recast = stay.iter().filter_map(|&id| self.recast(&view, id)).cloned().collect();
-        RestatementPlan { stay, returning, admin, recast }
+        RestatementPlan { stay, returning, admin, kept: keep, recast }
     }
 
     /// If a machine is a gateway only because a thief has voided its admission as something else, that admission.
@@ -187,6 +190,7 @@ impl Roster {
             |id: &MachineId| self.machine(*id).map(|it| &it.name) != next.machine(*id).map(|it| &it.name);
         let owners: Vec<_> = owners.filter(|id| accounted.contains(id) && moved(id)).collect();
         next.settle(recovery, &owners)?;
+        next.invite_again(recovery, &plan.kept)?;
         *self = next;
         Ok(())
     }
@@ -208,7 +212,7 @@ impl Roster {
         machines
     }
 
-    /// `stolen`, and every analyst that owes its place to them, in depth.
+    /// `stolen`, and every analyst or guest that owes its place to them, in depth.
     fn tainted(&self, stolen: &[MachineId], keep: &[MachineId]) -> Machines {
         let (graph, admissions) = (self.graph(), Admissions::of(self));
         let suspects = admissions.descended_from(stolen);
@@ -219,9 +223,8 @@ impl Roster {
         let view = self.view();
         let is_believed = |key| !stolen.contains(&key) && !view.standing_removals(key).any(is_honest);
         let accounted = admissions.accounted_for(keep, is_believed);
-        let is_analyst =
-            |id: MachineId| self.machine(id).is_some_and(|machine| machine.role == Role::Analyst);
-        let owing = suspects.iter().copied().filter(|id| is_analyst(*id) && !accounted.contains(id));
+        let is_laptop = |id: MachineId| self.machine(id).is_some_and(|machine| machine.role.reads());
+        let owing = suspects.iter().copied().filter(|id| is_laptop(*id) && !accounted.contains(id));
         owing.chain(stolen.iter().copied()).collect()
     }
 }

@@ -179,7 +179,7 @@ impl<'a> View<'a> {
                 && confirmations.is_empty()
                 && self
                     .could_read
-                    .get(target, || self.grants_to(target).any(|it| graph.profile(it).role == Role::Analyst))
+                    .get(target, || self.grants_to(target).any(|it| graph.profile(it).role.reads()))
         };
         if suspends { Effect::Suspends } else { Effect::CastsDoubt }
     }

@@ -66,6 +66,6 @@ pub use store::files;
 #[doc(hidden)]
 pub use store::fuzz;
 pub use store::{
-    Bodies, CapsuleSummary, Commit, Committed, Cursor, Durable, Holdings, LargeRead, Options, SPOOL, Scrub,
-    ScrubStep, Spool, SpoolSummary, Store, WriteNumber,
+    Bodies, CapsuleSummary, Commit, Committed, Cursor, Durable, HandoutSlot, Holdings, LargeRead, Options,
+    SPOOL, Scrub, ScrubStep, Spool, SpoolSummary, Store, WriteNumber,
 };

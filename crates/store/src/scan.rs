@@ -50,6 +50,8 @@ pub struct Keys {
     pub capsules: BTreeMap<CapsuleId, Capsule>,
     /// In the order in which they were written.
     pub notes: Vec<Note>,
+    /// What analysts have sealed to guests.
+    pub handouts: Vec<blindmesh_seal::Handout>,
 }
 
 /// What lies in an outbox, released or not.
@@ -125,6 +127,7 @@ pub fn keys(disk: &dyn Disk, mesh: MeshId) -> Result<Keys> {
                 Some(KeyRecord::Capsule(capsule)) => drop(keys.capsules.insert(capsule.id(), capsule)),
                 Some(KeyRecord::ReaderSeal(id, seal)) => seals.push((id, seal)),
                 Some(KeyRecord::Note(note)) => keys.notes.push(note),
+                Some(KeyRecord::Handout(handout)) => keys.handouts.push(handout),
                 None => {}
             }
         }

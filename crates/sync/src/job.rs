@@ -32,6 +32,7 @@ pub(crate) enum Effort {
 
 pub(crate) enum Outcome {
     VerifiedNotes(NoteSource, Result<Vec<Note>, Refusal>),
+    VerifiedHandouts(crate::keys::HandoutRoute, Result<Vec<blindmesh_seal::Handout>, Refusal>),
     Committed(Committed),
     /// Whether reads that were cold are worth trying again.
     IoDone(bool),

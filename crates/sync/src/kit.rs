@@ -46,7 +46,7 @@ pub fn sealing_key(name: &str) -> SealingKey {
 
 pub fn request(name: &str, role: Role) -> Request {
     let address = (role == Role::Archive).then(|| format!("{name}:1"));
-    let sealing_key = (role == Role::Analyst).then(|| sealing_key(name));
+    let sealing_key = role.reads().then(|| sealing_key(name));
     Request::new(&key(name), role, name, address.as_deref(), None, sealing_key).unwrap()
 }
 

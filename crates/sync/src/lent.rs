@@ -75,6 +75,10 @@ impl LentStore<'_> {
         self.0.note(id)
     }
 
+    pub fn handout(&mut self, slot: blindmesh_store::HandoutSlot) -> Result<Option<blindmesh_seal::Handout>> {
+        self.0.handout(slot)
+    }
+
     pub fn rewraps(&mut self, capsule: &CapsuleId) -> Result<Vec<Note>> {
         self.0.rewraps(capsule)
     }

@@ -260,6 +260,10 @@ pub const QUERY_BATCHES: usize = 1_024;
 pub const REPLY_BYTES: usize = 512 * KIB;
 /// The most capsules in one page of those that await a rewrap, or a check.
 pub const QUERY_DUE_CAPSULES: usize = 1_024;
+/// The most handouts that one reply says are owed.
+pub const QUERY_UNHANDED: usize = 256;
+/// The most handouts in one message. Checking their signatures holds its connection for a millisecond or two.
+pub const HANDOUTS_PER_MESSAGE: usize = 32;
 
 // Announcements.
 

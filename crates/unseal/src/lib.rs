@@ -26,6 +26,7 @@
 #![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
 
 mod error;
+mod handouts;
 mod notes;
 mod object;
 mod opening_key;

@@ -61,6 +61,7 @@ pub enum Unpacking {
 
 impl Export {
     pub fn run(self, context: &Context) -> Result<()> {
+        refuse_on_a_guest(context)?;
         let Exported { lost, .. } = self.export(context)?;
         if lost == 0 {
             return Ok(());
@@ -113,6 +114,7 @@ impl Export {
 
 impl Import {
     pub fn run(self, context: &Context) -> Result<()> {
+        refuse_on_a_guest(context)?;
         let (client, mut is_whole) = (context.client()?, true);
         for path in &self.files {
             let imported = self.read(&client, path).with_context(|| path.display().to_string())?;
@@ -170,6 +172,14 @@ fn read_past_bad_sectors(file: &mut (impl Read + Seek), buffer: &mut [u8]) -> io
     let lost = &mut buffer[..saturating_usize(next - at)];
     lost.fill(0);
     Ok(lost.len())
+}
+
+fn refuse_on_a_guest(context: &Context) -> Result<()> {
+    anyhow::ensure!(
+        context.folder.role()? != blindmesh_node::Role::Guest,
+        "a guest only reads, so it cannot be a courier: use an analyst's laptop or an archive"
+    );
+    Ok(())
 }
 
 fn describe(imported: &Imported, path: &Path) -> io::Result<()> {

@@ -1,5 +1,6 @@
 //! `init`, `request`, `admit` and `join`: how machines come to be members.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::num::NonZeroU64;
@@ -7,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use blindmesh_node::{Node, admin};
+use blindmesh_node::{Node, StationName, admin};
 use blindmesh_platform::WholeFile;
 use blindmesh_roster::{Offer, Role};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::Context;
+use super::invitation::{self, GuestFlags};
 use crate::folder;
 use crate::local::{Call, Caller};
 use crate::output::{BOLD, COMMAND, GOOD, WARN, count, paint, say, say_json, short};
@@ -33,7 +35,7 @@ pub struct Init {
 
 #[derive(clap::Args)]
 pub struct Request {
-    /// A gateway only writes, an archive only holds, and an analyst reads everything
+    /// A gateway only writes, an archive only holds, an analyst reads everything, and a guest reads some stations
     #[arg(long, value_parser = roles())]
     role: Role,
     /// This machine's name in the roster. Its objects are named under it
@@ -67,6 +69,8 @@ pub struct Admit {
     /// Let this one gateway go on under the prefix of a removed one, and under its name if it asks for that
     #[arg(long, value_name = "NAME", conflicts_with = "admin")]
     replaces: Option<String>,
+    #[command(flatten)]
+    guest: GuestFlags,
     /// How long to try to learn first what other admins have admitted. With 0s, do not touch the network
     #[arg(long, value_name = "TIME", default_value = "2s", value_parser = crate::settings::duration)]
     sync_timeout: Duration,
@@ -95,6 +99,7 @@ pub struct Admission {
 #[derive(Serialize, Deserialize)]
 pub struct Admitted {
     names: Vec<String>,
+    stations: BTreeSet<StationName>,
     ticket: String,
 }
 
@@ -144,22 +149,34 @@ impl Request {
 
 impl Admit {
     pub fn run(self, context: &Context) -> Result<()> {
+        let invitation = self.guest.invitation(self.role)?;
         let requests: Vec<_> = self.files.iter().map(|file| read_text(file)).collect::<Result<_>>()?;
         // Before anything changes, so that nobody is admitted without a ticket.
         let cannot_write = || format!("cannot write {}", self.out.display());
         let mut out = WholeFile::create(&self.out).with_context(cannot_write)?;
 
         let Self { role, admin, sync_timeout, .. } = self;
-        let asked =
-            admin::Admission { requests: requests.join("\n"), role, admin, replaces: self.replaces.clone() };
+        let asked = admin::Admission {
+            requests: requests.join("\n"),
+            role,
+            admin,
+            replaces: self.replaces.clone(),
+            invitation: invitation.clone(),
+        };
         let client = context.client()?;
         if !sync_timeout.is_zero() {
             client.go_online()?;
         }
-        let Admitted { names, ticket } = client.ask(&Admission { asked, sync_timeout })?;
+        let Admitted { names, stations, ticket } = client.ask(&Admission { asked, sync_timeout })?;
         out.write_all(ticket.as_bytes()).and_then(|()| out.commit()).with_context(cannot_write)?;
+        invitation.iter().try_for_each(|it| invitation::warn_of_idle_patterns(it, &stations))?;
         if context.json {
-            return Ok(say_json(&json!({"admitted": names}))?);
+            let answer = if role == Role::Guest {
+                json!({"admitted": names, "stations": stations})
+            } else {
+                json!({"admitted": names})
+            };
+            return Ok(say_json(&answer)?);
         }
         say!(
             "{} {}: {}",
@@ -167,6 +184,7 @@ impl Admit {
             count(names.len() as u64, &self.role.to_string()),
             names.join(", ")
         )?;
+        invitation.iter().try_for_each(|it| invitation::say_what_is_shared(it, &stations))?;
         Ok(say!("Next, on each: {}", paint(COMMAND, format!("blindmesh join {}", self.out.display())))?)
     }
 }
@@ -180,7 +198,14 @@ impl Call for Admission {
         // It is no error to be offline: a name that is then given twice is contested, and raises an alert.
         let _ = tokio::time::timeout(self.sync_timeout, node.admin().catch_up_on_roster()).await;
         let admitted = node.admin().admit(self.asked).await?;
-        caller.output.message(&Admitted { names: admitted.admitted, ticket: admitted.ticket }).await
+        caller
+            .output
+            .message(&Admitted {
+                names: admitted.admitted,
+                stations: admitted.stations,
+                ticket: admitted.ticket,
+            })
+            .await
     }
 }
 
@@ -200,7 +225,7 @@ fn room(text: &str) -> Result<NonZeroU64> {
 }
 
 fn roles() -> impl TypedValueParser<Value = Role> {
-    PossibleValuesParser::new(["gateway", "archive", "analyst"]).try_map(|role| role.parse::<Role>())
+    PossibleValuesParser::new(["gateway", "archive", "analyst", "guest"]).try_map(|role| role.parse::<Role>())
 }
 
 /// Bytes that are not text are left for the parser to refuse, which can say more about them.

@@ -46,14 +46,15 @@ impl Args {
             return Ok(machines.iter().try_for_each(say_json)?);
         }
         let rows: Vec<_> = machines.iter().map(|line| row(&line.machine)).collect();
-        Ok(output::table(["NAME", "ROLE", "STANDING", "ID", "ADMITTED BY", "ADDRESS", "SITE"], &rows)?)
+        output::table(["NAME", "ROLE", "STANDING", "ID", "ADMITTED BY", "ADDRESS", "SITE"], &rows)?;
+        Ok(machines.iter().try_for_each(|line| super::invitation::say_if_guest(&line.machine))?)
     }
 
     /// Whether the node got in step with the archives. Only a laptop tries: a gateway's link is metered, and an
     /// archive would begin to fetch all that it has missed.
     fn catch_up(&self, client: &Client, role: Role) -> bool {
         let sync = sync::Args { timeout: Some(self.sync_timeout), follows_write: None };
-        role == Role::Analyst && !self.sync_timeout.is_zero() && sync.wait(client).is_ok()
+        role.reads() && !self.sync_timeout.is_zero() && sync.wait(client).is_ok()
     }
 }
 

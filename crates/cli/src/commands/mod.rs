@@ -2,9 +2,11 @@
 
 mod admin;
 mod courier;
+mod du;
 mod enrol;
 mod events;
 mod get;
+mod invitation;
 mod ls;
 mod manual;
 mod members;
@@ -49,6 +51,8 @@ pub enum Command {
     Put(put::Args),
     /// List names, their versions, or the objects that this node knows of
     Ls(ls::Args),
+    /// Show how much each station and folder holds
+    Du(du::Args),
     /// Read a file, or keep a folder current
     Get(get::Args),
     /// Print the last rows of every file that matches, or follow them as they arrive
@@ -142,6 +146,7 @@ impl Command {
             Self::Sync(args) => args.run(context),
             Self::Put(args) => args.run(context),
             Self::Ls(args) => args.run(context),
+            Self::Du(args) => args.run(context),
             Self::Get(args) => args.run(context),
             Self::Tail(args) => args.run(context),
             Self::Pin(args) => args.run(context),
@@ -201,6 +206,7 @@ macro_rules! with_every_call {
             admin::trust::Vouch,
             courier::Pack,
             courier::Unpack,
+            du::Measure,
             enrol::Admission,
             events::Follow,
             get::Read,

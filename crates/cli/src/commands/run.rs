@@ -109,7 +109,7 @@ impl Args {
         let notify = self.settings.notify();
         let is_seen = match node.role() {
             Role::Analyst => true,
-            Role::Archive => notify.is_some() || self.settings.http.is_some(),
+            Role::Archive | Role::Guest => notify.is_some() || self.settings.http.is_some(),
             Role::Gateway => false,
         };
         if is_seen { Some(Monitor::start(node, notify).await) } else { None }

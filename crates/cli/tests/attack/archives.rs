@@ -139,7 +139,8 @@ const FLOODS: [Flood; 5] =
 
 /// An empty string takes one byte on the wire.
 fn frames_that_swell(line: &mut Intruder, _: &Roster) -> io::Result<()> {
-    let keyed = Keyed { capsule: Bytes::new(), rewraps: vec![Bytes::new(); 16_000], reseal: None };
+    let keyed =
+        Keyed { capsule: Bytes::new(), rewraps: vec![Bytes::new(); 16_000], reseal: None, handout: None };
     line.say(Message::Reply { number: 0, reply: Reply::Capsules(vec![keyed; 64]) })
 }
 

@@ -4,6 +4,7 @@
 
 mod admins;
 mod archives;
+mod guests;
 mod intruder;
 mod local;
 mod network;
@@ -35,7 +36,7 @@ fn assert_within_bounds(fleet: &Fleet) {
         let limit_mib = match node.role() {
             Role::Gateway => 32,
             Role::Archive => 256,
-            Role::Analyst => 512,
+            Role::Analyst | Role::Guest => 512,
         };
         println!("{}: {} KiB", node.name(), usage.peak_rss_kib);
         assert!(usage.peak_rss_kib <= limit_mib << 10, "{} took {} KiB", node.name(), usage.peak_rss_kib);

@@ -13,10 +13,10 @@ use crate::*;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// A command that goes on until it is dropped.
-struct Running(Child, Receiver<String>);
+pub struct Running(Child, Receiver<String>);
 
 impl Running {
-    fn start(mut command: Command) -> Result<Self> {
+    pub fn start(mut command: Command) -> Result<Self> {
         let (mut child, (sender, lines)) =
             (command.stdout(Stdio::piped()).stderr(Stdio::inherit()).spawn()?, mpsc::channel());
         let output = BufReader::new(child.stdout.take().unwrap());
@@ -30,7 +30,7 @@ impl Running {
         Ok(serde_json::from_str(&self.1.recv_timeout(PATIENCE)?)?)
     }
 
-    fn expect_rows(&self, rows: &[&str]) -> Result {
+    pub fn expect_rows(&self, rows: &[&str]) -> Result {
         for row in rows {
             assert_eq!(self.next()?["row"], *row);
         }

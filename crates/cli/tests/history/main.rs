@@ -1,7 +1,9 @@
 //! Reading a long history, against meshes of real processes.
 
 mod following;
+mod guests;
 mod librarians;
+mod sizes;
 mod skipping;
 
 use std::ops::Range;

@@ -3,7 +3,7 @@
 //! It never asks whether a generation is usable or a note authorised, and it does not rely on the
 //! product's reader: it masks and unmasks with the format's own primitives.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -11,11 +11,13 @@ use blindmesh_lab::harness::files_under;
 use blindmesh_lab::harness::{Node, Result, Role};
 use blindmesh_node::{Folder, IdentityFile};
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, Capsule, CapsuleId, ChainSeed, Link, MachineId, Note, ObjectId, ObjectKey};
+use blindmesh_seal::{
+    Batch, Capsule, CapsuleId, ChainSeed, Handout, Link, MachineId, Note, ObjectId, ObjectKey,
+};
 use blindmesh_store::{FsDisk, scan};
 use blindmesh_sync::courier::{Entry, Found, Scanner};
 use blindmesh_sync::wire::{self, Frame, Message};
-use blindmesh_unseal::{OpeningKey, Seed, object_key, open_plaintext};
+use blindmesh_unseal::{OpeningKey, Seed, object_key, open_label, open_plaintext};
 use bytes::{Bytes, BytesMut};
 
 use crate::mesh::{Mesh, Written, await_reads, publish};
@@ -31,6 +33,9 @@ pub struct Attacker {
     batches: Vec<Batch>,
     capsules: Vec<Capsule>,
     notes: Vec<Note>,
+    handouts: Vec<Handout>,
+    /// The plaintext of other objects that it has opened, in which more keys may lie.
+    loot: Vec<Vec<u8>>,
 }
 
 impl Attacker {
@@ -43,6 +48,8 @@ impl Attacker {
             batches: Vec::new(),
             capsules: Vec::new(),
             notes: Vec::new(),
+            handouts: Vec::new(),
+            loot: Vec::new(),
         };
         for laptop in laptops {
             let folder = Folder::new(laptop.dir());
@@ -53,7 +60,7 @@ impl Attacker {
             };
             let read = |path: PathBuf| fs::read(&path).ok().filter(|bytes| !is_flood(&path, bytes));
             attacker.stolen_files.extend(files_under(laptop.dir()).into_iter().filter_map(read));
-            let envelopes = folder.read_identity(IdentityFile::Envelopes).unwrap().unwrap();
+            let envelopes = folder.read_identity(IdentityFile::Envelopes).unwrap().unwrap_or_default();
             for line in str::from_utf8(&envelopes).unwrap().lines() {
                 attacker
                     .notes
@@ -72,6 +79,7 @@ impl Attacker {
         let keys = scan::keys(&disk, mesh).unwrap();
         self.capsules.extend(keys.capsules.into_values());
         self.notes.extend(keys.notes);
+        self.handouts.extend(keys.handouts);
         let take = |found: scan::Found| {
             self.batches.push(found.batch);
             Ok::<_, blindmesh_store::Error>(())
@@ -151,6 +159,40 @@ impl Attacker {
         ([seed, *link.as_bytes(), *unmask(first_link, batch, index).as_bytes()], *link.next().as_bytes())
     }
 
+    /// The machines of which it can open any capsule.
+    pub fn producers_with_seeds(&self) -> BTreeSet<String> {
+        self.seeds().values().map(|seed| self.roster.name_of(seed.producer()).to_string()).collect()
+    }
+
+    /// Opens all that it can of a librarian's objects, by any 32 bytes in a handout or in what it has opened so far. Returns
+    /// how many it opened, and how many stay shut.
+    pub fn ransack_library(&mut self, librarian: &Node, holder: &Node) -> (usize, usize) {
+        let (mesh, librarian) = (self.roster.mesh(), self.roster.find(librarian.name()).unwrap().id);
+        let batches = self.batches.iter().filter(|batch| batch.producer() == librarian);
+        let mut shut = BTreeMap::from_iter(batches.flat_map(Batch::items).map(|item| (item.id, item)));
+        let handed = self
+            .laptops
+            .iter()
+            .flat_map(|(_, key)| self.handouts.iter().flat_map(|it| key.open_handout(mesh, it)));
+        let (mut loot, count, mut next) =
+            (Vec::from_iter(handed.map(|secret| secret.to_vec())), shut.len(), 0);
+        while let Some(bytes) = loot.get(next).cloned() {
+            next += 1;
+            // In a sheet, as in all CBOR, these two bytes come before any string of 32.
+            let strings = bytes.array_windows::<34>().filter_map(|window| window.strip_prefix(&[0x58, 32]));
+            for key in strings.map(|key| ObjectKey::from_bytes(key.try_into().unwrap())) {
+                for (id, item) in
+                    shut.extract_if(.., |_, item| open_label(mesh, librarian, &key, item).is_ok())
+                {
+                    let ciphertext = Bytes::from(holder.get_raw(id).unwrap());
+                    loot.push(open_plaintext(mesh, librarian, &key, &item, &ciphertext).unwrap().to_vec());
+                }
+            }
+        }
+        self.loot = loot;
+        (count - shut.len(), shut.len())
+    }
+
     /// Every reader seal that has come its way.
     pub fn reader_seals(&self) -> Vec<Bytes> {
         self.capsules.iter().filter_map(Capsule::reader_seal).collect()
@@ -187,7 +229,7 @@ impl Attacker {
         (capsules, notes)
     }
 
-    /// Tries every key on every seal, rewrap and reseal.
+    /// Tries every key on every seal, rewrap, reseal and handout.
     fn seeds(&self) -> BTreeMap<CapsuleId, Seed> {
         let keys = self.opening_keys();
         let (capsules, notes) = self.unsealed(&keys);
@@ -196,7 +238,10 @@ impl Attacker {
             let direct = self.laptops.iter().map(|(id, key)| key.open_direct_capsule(*id, capsule));
             let rewrapped =
                 keys.iter().flat_map(|key| notes.iter().map(|note| key.open_rewrap(note, capsule)));
-            sealed.chain(direct).chain(rewrapped).find_map(|opened| opened.ok())
+            let handed = keys.iter().flat_map(|key| {
+                self.handouts.iter().map(|handout| key.open_handed_seed(self.roster.mesh(), handout, capsule))
+            });
+            sealed.chain(direct).chain(rewrapped).chain(handed).find_map(|opened| opened.ok())
         };
         capsules.iter().filter_map(|capsule| Some((capsule.id(), open(capsule)?))).collect()
     }
@@ -204,7 +249,7 @@ impl Attacker {
     /// Any 32 bytes on a stolen disk, tried as the object's key and as the seed of its capsule.
     fn keys_lying_about<'a>(&'a self, batch: &'a Batch, index: u32) -> impl Iterator<Item = ObjectKey> + 'a {
         let capsule = self.capsules.iter().find(|capsule| capsule.id() == batch.capsule());
-        let windows = self.stolen_files.iter().flat_map(|file| file.array_windows::<32>());
+        let windows = self.stolen_files.iter().chain(&self.loot).flat_map(|file| file.array_windows::<32>());
         windows.filter(|window| looks_random(window)).flat_map(move |window| {
             let seed = ChainSeed::from_bytes(*window);
             let is_seed = capsule.is_some_and(|capsule| seed.commitment() == *capsule.commitment());

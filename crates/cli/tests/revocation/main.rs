@@ -18,6 +18,7 @@ mod fresh_facts;
 mod full_disks;
 mod generations;
 mod guesses;
+mod guests;
 mod lookups;
 mod memory;
 mod mesh;

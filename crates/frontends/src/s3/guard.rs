@@ -160,6 +160,7 @@ impl Signed {
 /// Runs once the signature has been checked.
 pub(super) struct Policy {
     pub can_read: bool,
+    pub can_write: bool,
 }
 
 #[async_trait::async_trait]
@@ -187,6 +188,16 @@ impl S3Access for Policy {
                 AccessDenied,
                 "Nothing is ever deleted. An admin can hide an object with `blindmesh retract`."
             )),
+            "PutObject"
+            | "PostObject"
+            | "CopyObject"
+            | "CreateMultipartUpload"
+            | "UploadPart"
+            | "UploadPartCopy"
+                if !self.can_write =>
+            {
+                Err(s3_error!(AccessDenied, "A guest only reads."))
+            }
             "GetObject"
             | "HeadObject"
             | "GetObjectAttributes"

@@ -100,7 +100,7 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
     let mut service = S3ServiceBuilder::new(Bucket { node: node.clone(), uploads, spools, turns, despite });
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
     service.set_auth(credentials);
-    service.set_access(guard::Policy { can_read: node.role() == Role::Analyst });
+    service.set_access(guard::Policy { can_read: node.role().reads(), can_write: node.role().writes() });
     let service = service.build();
     accept::spawn(node, listener, MAX_CONNECTIONS, move |socket, queue| {
         serve(socket::reading_at_most(read_bytes, socket), queue, service.clone())

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::limits::MAX_GATEWAYS;
-use blindmesh_roster::{Request, Role, Roster, Standing, Ticket, Trust};
+use blindmesh_roster::{Invitation, Request, Role, Roster, Standing, Ticket, Trust};
 use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::{Engine, Reach};
 use serde::{Deserialize, Serialize};
 
 use super::{Admin, AdminError, Chosen, LOOK, find_at_stations, names_chosen, names_of};
-use crate::Result;
+use crate::{Result, StationName};
 
 /// What an operator asks for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,12 +22,14 @@ pub struct Admission {
     pub admin: bool,
     /// The removed gateway whose station the one new gateway takes over.
     pub replaces: Option<String>,
+    /// What they may read, if they are guests.
+    pub invitation: Option<Invitation>,
 }
 
 impl Admission {
     /// As ordinary members.
     pub fn of(requests: impl Into<String>, role: Role) -> Self {
-        Self { requests: requests.into(), role, admin: false, replaces: None }
+        Self { requests: requests.into(), role, admin: false, replaces: None, invitation: None }
     }
 }
 
@@ -38,12 +40,17 @@ pub struct Admitted {
     pub admitted: Vec<String>,
     /// What each of them passes to [`join`](super::join).
     pub ticket: String,
+    /// If they are guests, the stations that their patterns match so far.
+    pub stations: BTreeSet<StationName>,
 }
 
 impl Admin {
     /// Admits every request, or none of them. New analysts are granted every generation
     /// that this machine holds.
     pub async fn admit(&self, admission: Admission) -> Result<Admitted> {
+        if admission.invitation.is_some() != (admission.role == Role::Guest) {
+            return Err(AdminError::StationsAreForGuests.into());
+        }
         let mut tips = BTreeMap::new();
         if let Some(old) = &admission.replaces {
             let roster = self.authority.roster()?;
@@ -77,6 +84,11 @@ impl Admin {
                 }
                 (Some(_), _) => return Err(AdminError::ReplacingMany.into()),
             };
+            if let Some(invitation) = &admission.invitation {
+                requests.iter().try_for_each(|it| roster.invite(&this.cx.signer, it.id(), invitation))?;
+            }
+            let invited_to = roster.machines().filter(|it| roster.is_invited_to(requests[0].id(), it.id));
+            let stations = invited_to.map(|gateway| roster.station_of(gateway.id).name).collect();
             this.authority.enact(&roster)?;
             let envelopes = this.authority.grant_all(requests.iter().map(Request::id))?;
             // Only an analyst is given the secrets, so only it may be told of a generation that is held back.
@@ -84,7 +96,7 @@ impl Admin {
                 roster = Roster::clone(&this.driver.roster());
             }
             let admitted = requests.iter().map(|request| request.name().to_owned()).collect();
-            Ok(Admitted { admitted, ticket: Ticket { roster, envelopes }.to_string() })
+            Ok(Admitted { admitted, stations, ticket: Ticket { roster, envelopes }.to_string() })
         })
         .await
     }

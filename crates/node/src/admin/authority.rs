@@ -268,8 +268,7 @@ impl Folder {
     /// The same, if it is the one with which this machine was admitted. Any seed makes some key.
     pub(crate) fn admitted_opening_key(&self, roster: &Roster, me: MachineId) -> Result<OpeningKey> {
         let key = self.opening_key()?;
-        let is_admitted =
-            roster.machine(me).and_then(|it| it.sealing_key.as_ref()) == Some(&key.sealing_key());
+        let is_admitted = roster.was_admitted_with(me, &key.sealing_key());
         is_admitted.then_some(key).ok_or_else(|| self.damaged(IdentityFile::OpeningKey))
     }
 }

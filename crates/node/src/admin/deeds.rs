@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_roster::{Deeds, Roster, TrustChange};
+use blindmesh_roster::{Deeds, Invitation, Roster, TrustChange};
 use blindmesh_seal::ObjectId;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -36,6 +36,9 @@ pub struct DeedsOutline {
     /// The removed gateways whose names and stations they chose.
     #[serde(default)]
     pub chosen: Vec<String>,
+    /// The guests that read by their invitations.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub invitations: Vec<(String, Invitation)>,
     /// The machines that they removed, and that stay out, with what will be trusted of each.
     pub removed: Vec<Tally>,
     /// The members that they made admins, or gave another address or site, and that stay so.
@@ -90,6 +93,7 @@ impl Admin {
             settled,
             parted,
             chosen,
+            invitations,
             removed,
             altered,
             replacements,
@@ -104,6 +108,7 @@ impl Admin {
             settled: names_of(roster, settled.iter().copied()),
             parted: names_of(roster, parted.iter().copied()),
             chosen: names_of(roster, chosen.keys().copied()),
+            invitations: invitations.iter().map(|(&guest, it)| (name(guest), it.clone())).collect(),
             removed: Vec::new(),
             altered: names_of(roster, altered.iter().copied()),
             replacements: replacements

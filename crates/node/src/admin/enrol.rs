@@ -100,15 +100,15 @@ pub(super) fn first_request(folder: &Folder, name: &str) -> Result<Request> {
 fn make_request(folder: &Folder, mut profile: Profile) -> Result<Request> {
     folder.check_version()?;
     folder.check_keys_against_spares()?;
-    let is_analyst = profile.role == Role::Analyst;
+    let is_laptop = profile.role.reads();
     let (key, opening_key) = match existing_profile(folder)? {
-        None => keys_without_profile(folder, is_analyst)?,
+        None => keys_without_profile(folder, is_laptop)?,
         Some(old) if old.role != profile.role || old.mesh.is_some() && old.name != profile.name => {
             return Err(has_identity(folder, old));
         }
         Some(old) => {
             profile.mesh = old.mesh;
-            (folder.machine_key()?, is_analyst.then(|| folder.opening_key()).transpose()?)
+            (folder.machine_key()?, is_laptop.then(|| folder.opening_key()).transpose()?)
         }
     };
     let request = sign_request(&profile, &key, opening_key.as_ref())?;
@@ -121,17 +121,17 @@ fn make_request(folder: &Folder, mut profile: Profile) -> Result<Request> {
 }
 
 /// Makes only those that are not there. The profile may have been lost, and what was saved under the keys needs them.
-fn keys_without_profile(folder: &Folder, is_analyst: bool) -> Result<(MachineKey, Option<OpeningKey>)> {
+fn keys_without_profile(folder: &Folder, is_laptop: bool) -> Result<(MachineKey, Option<OpeningKey>)> {
     let has = |file| folder.read_identity(file).map(|bytes| bytes.is_some());
     let key = if has(IdentityFile::MachineKey)? {
         folder.machine_key()?
     } else {
         MachineKey::generate(&mut OsEntropy)
     };
-    if is_analyst && has(IdentityFile::OpeningKey)? {
+    if is_laptop && has(IdentityFile::OpeningKey)? {
         return Ok((key, Some(folder.opening_key()?)));
     }
-    Ok((key, is_analyst.then(|| OpeningKey::generate(&mut OsEntropy))))
+    Ok((key, is_laptop.then(|| OpeningKey::generate(&mut OsEntropy))))
 }
 
 pub(super) fn sign_request(

@@ -80,6 +80,8 @@ pub enum AdminError {
     NothingLeft,
     #[error("only one gateway can replace another: admit it on its own")]
     ReplacingMany,
+    #[error("a guest needs --stations, and no other role takes it")]
+    StationsAreForGuests,
     #[error("{0} is out of the mesh, and only `blindmesh readmit` or a restatement can bring it back")]
     NotKeepable(MachineName),
     #[error(

@@ -14,7 +14,7 @@ use crate::Result;
 pub struct Keeping {
     /// Machines, by name or id. One whose name is contested also gets that name.
     pub machines: Vec<String>,
-    /// Removed admins. The gateways and archives that owe their place to them are kept, but no analyst:
+    /// Removed admins. The gateways and archives that owe their place to them are kept, but no analyst or guest:
     /// those can read, so each must be named.
     pub admitted_by: Vec<String>,
     /// Likewise keep the gateways and archives whose removal is in doubt.
@@ -48,7 +48,7 @@ impl Admin {
         }
         admitted_again.extend(self.left_by(&roster, &keeping.admitted_by)?);
         if keeping.doubted {
-            let cannot_read = |id: &MachineId| roster.machine(*id).is_some_and(|it| it.role != Role::Analyst);
+            let cannot_read = |id: &MachineId| roster.machine(*id).is_some_and(|it| !it.role.reads());
             admitted_again.extend(doubted.into_iter().filter(cannot_read));
         }
         admitted_again.sort_unstable();

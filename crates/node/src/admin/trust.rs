@@ -210,7 +210,7 @@ impl Admin {
         let line = log.line_to(last, &proved).map_err(unclear)?;
         let wanting = self.reader.get()?.left_out(producer, line.clone()).await?.batches;
         log.check_nothing_earlier(last, &line, &proved, &wanting).map_err(unclear)?;
-        if self.driver.roster().analysts_out(leaving).next().is_some() {
+        if self.driver.roster().readers_out(producer, leaving).next().is_some() {
             // What archives had before that object was saved was there before the theft, whoever can open it.
             let sure = log.witnessed(&line, &self.stamped_before(producer, last.labels.newest_ns).await);
             let choices = log.ends_of(&sure).chain(log.ends_of(&line)).map(|it| it.batch.id).collect();

@@ -64,7 +64,7 @@ impl Reader {
     pub async fn check_for(&self, prefix: &str, wants: &[Want]) -> Result<(Self, Doubts)> {
         let (roster, mut reader) =
             (self.parts.store.roster(), Self { view: None, is_in_view: false, ..self.clone() });
-        let under_prefix = producers_under(&roster, prefix);
+        let under_prefix = producers_under(&roster, self.parts.store.id(), prefix);
         let asked = under_prefix.iter().copied().chain(roster.librarians()).collect();
         let is_lazy =
             self.shortcuts != Shortcuts::None && !under_prefix.iter().all(|&id| self.parts.logs.mirrors(id));
@@ -75,8 +75,8 @@ impl Reader {
         let (mut heard, mut holes) = (Heard { roll, asked, excerpted: BTreeSet::new() }, Doubts::default());
         let remote = Arc::new(Remote::new(self, heard.roll.clone(), &heard.asked).await);
         // The answers may have come behind the admission of a producer that we did not ask about.
-        let is_current =
-            producers_under(remote.roster(), prefix) == under_prefix && !heard.roll.answered.is_empty();
+        let is_current = producers_under(remote.roster(), self.parts.store.id(), prefix) == under_prefix
+            && !heard.roll.answered.is_empty();
         let candidates = if is_current { self.candidates(&remote, &under_prefix, wants) } else { Vec::new() };
         if !candidates.is_empty() {
             match self.view_of(remote, candidates, &mut heard.excerpted, &mut holes).await {

@@ -62,6 +62,9 @@ impl KeyDuties {
 
     /// For a laptop that runs only to sync, and so is gone before its turn comes.
     pub async fn check_rewraps_now(&self) {
+        if self.keyring.is_a_guests() {
+            return;
+        }
         self.keyring.refresh();
         let waiting = self.reports_to_check().into_iter().filter(|(_, report)| report.to_erase > 0);
         let checks = join_all(waiting.map(|(archive, _)| self.check_all_on(archive)));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use blindmesh_seal::{Capsule, GenerationId, MachineId, Note, Subject};
+use blindmesh_seal::{Capsule, GenerationId, Handout, MachineId, Note, Subject};
 use blindmesh_unseal::{OpeningKey, Seed};
 use parking_lot::{Mutex, RwLock};
 
@@ -25,6 +25,8 @@ pub(crate) enum Shut {
     NoKey,
     /// Those that are did not hold its seed.
     Garbage,
+    /// This is a guest, and no archive that was asked has its seed for it.
+    NoHandout,
 }
 
 impl Keyring {
@@ -53,6 +55,23 @@ impl Keyring {
                 self.keys.write().insert(note.generation(), key);
             }
         }
+    }
+
+    /// A guest has no generation. It opens each capsule by a handout.
+    pub fn is_a_guests(&self) -> bool {
+        self.store.roster().is_guest(self.analyst)
+    }
+
+    /// A handout that does not hold the seed counts as none, since any analyst can make another.
+    pub fn open_handout(&self, capsule: &Capsule, handout: Option<&[u8]>) -> Result<Seed, Shut> {
+        let handout = handout.and_then(|bytes| Handout::parse_trusted(bytes.to_vec().into()).ok());
+        let mesh = self.store.roster().mesh();
+        handout.and_then(|it| self.own.open_handed_seed(mesh, &it, capsule).ok()).ok_or(Shut::NoHandout)
+    }
+
+    /// What a handout holds, if its author has signed it.
+    pub fn open_signed_handout(&self, handout: &Handout) -> Option<Vec<u8>> {
+        self.own.open_handout(self.store.roster().mesh(), handout).ok().map(|secret| secret.to_vec())
     }
 
     pub fn key(&self, generation: GenerationId) -> Option<OpeningKey> {

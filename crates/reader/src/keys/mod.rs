@@ -1,10 +1,11 @@
-//! Looking after the mesh's keys, unasked: minting, granting and the rewrap.
+//! Looking after the mesh's keys, unasked: minting, granting, the rewrap, and handing out seeds to guests.
 //!
 //! Any analyst can do each of these, and it does no harm if several do. To spare the duplicates, each
 //! waits its turn: one with a later place in the roster acts only once a need has lasted longer.
 
 mod check;
 mod grant;
+mod hand_out;
 mod keyring;
 mod rewrap;
 
@@ -81,11 +82,15 @@ impl KeyDuties {
 
     /// Calls `may_open_more` at each new key or archive.
     pub async fn run(&self, may_open_more: impl Fn()) {
+        if self.keyring.is_a_guests() {
+            return self.follow_envelopes(may_open_more).await;
+        }
         tokio::join!(
             self.follow_envelopes(may_open_more),
             self.mint_when_needed(),
             self.grant_when_needed(),
             self.rewrap_when_needed(),
+            self.hand_out_when_needed(),
             self.check_rewraps()
         );
     }
@@ -100,6 +105,12 @@ impl KeyDuties {
                 return roster;
             }
         }
+    }
+
+    /// The archives to ask for capsules that one of them has listed.
+    fn sources_led_by(&self, archive: MachineId) -> Vec<MachineId> {
+        let others = self.network.sources(None).into_iter().filter(|&other| other != archive);
+        [archive].into_iter().chain(others).collect()
     }
 
     /// How long a need must have lasted before this analyst meets it.

@@ -227,9 +227,7 @@ impl KeyDuties {
     }
 
     async fn rewrap_lot(&self, archive: MachineId, capsules: &[CapsuleId], effort: Effort<'_>) -> u64 {
-        let mut archives = self.network.sources(None);
-        archives.retain(|other| *other != archive);
-        archives.insert(0, archive);
+        let archives = self.sources_led_by(archive);
         let seeds = self.capsules.fetch_from(|| archives.clone(), capsules.to_vec(), effort).await;
         let mut garbage = Vec::new();
         let shut: Vec<_> = capsules.iter().copied().filter(|&id| seeds.get(id).is_none()).collect();

@@ -26,6 +26,13 @@ pub(crate) struct Library {
 impl Library {
     /// The one that covers most, of those whose librarians are trusted. No read depends on finding it.
     pub async fn best(reader: &Reader, remote: &Remote) -> Option<Self> {
+        if remote.roster().is_guest(reader.parts.store.id()) {
+            return reader
+                .parts
+                .guest_manifests
+                .library(remote, &reader.parts.librarians.trusted(remote.roster()))
+                .await;
+        }
         let of_one = async |librarian| {
             let found = Self::of(remote, librarian).await;
             found.inspect_err(|why| reader.parts.librarians.note(Some(librarian), why)).ok().flatten()
@@ -35,6 +42,14 @@ impl Library {
         ))
         .await;
         all.into_iter().flatten().max_by_key(|it| it.directory.positions)
+    }
+
+    /// Some of a librarian's roots, of which there must be one, as a guest has them in the place of a directory.
+    pub(super) fn of_one_page(librarian: MachineId, mut page: Page) -> Self {
+        page.sort_by_key(|(producer, ..)| *producer);
+        let positions = page.iter().fold(0, |sum, (_, positions, _)| positions.saturating_add(sum));
+        let directory = Directory { positions, pages: vec![(page[0].0, page[0].2.clone())] };
+        Self { librarian, position: 0, directory, pages: vec![OnceCell::from(page)] }
     }
 
     /// A laptop that has been wiped has several runs, each with its own last directory.

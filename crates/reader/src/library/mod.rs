@@ -7,9 +7,11 @@
 //! - `leaf`, `summary`, `sheets` and `repack` are what is stored, and `directory` finds it.
 //! - `manifest` writes one producer's, and `rounds` those of all.
 //! - `check` compares a manifest with its batches, and `trust` remembers who has failed that.
+//! - `guests` hands a guest the manifests of its own stations.
 
 mod check;
 mod directory;
+mod guests;
 mod leaf;
 mod manifest;
 mod repack;
@@ -20,6 +22,7 @@ mod trust;
 
 pub(crate) use check::Check;
 pub(crate) use directory::Library;
+pub(crate) use guests::GuestManifests;
 pub(crate) use leaf::{Folded, Leaf};
 pub(crate) use manifest::{Manifest, Press, Sizes};
 pub(crate) use repack::{Repack, rows_of_checkpoint};

@@ -99,8 +99,9 @@ impl Publisher {
         }
         round.objects = entries.values().map(|(count, _)| count).sum();
         round.added = round.objects.saturating_sub(before.values().map(|(count, _)| count).sum());
+        let all: Page = entries.iter().map(|(&id, (count, root))| (id, *count, root.clone())).collect();
+        self.reader.parts.guest_manifests.hand_out(&self.remote, &all).await;
         if entries != before {
-            let all: Page = entries.into_iter().map(|(id, (count, root))| (id, count, root)).collect();
             let publish = async |page: Page| {
                 let address = match pages.iter().find(|(known, _)| **known == page) {
                     Some(&(_, address)) => address.clone(),

@@ -142,7 +142,7 @@ impl Reader {
         let Some(roll) = self.parts.checker.call_roll(&librarians, Demand::AtHand).await else { return };
         let (remote, dice) = (Remote::new(self, roll, &librarians).await, || RandomState::new().hash_one(()));
         let Some(library) = Library::best(self, &remote).await else { return };
-        let producers = Vec::from_iter(producers_under(remote.roster(), ""));
+        let producers = Vec::from_iter(producers_under(remote.roster(), self.parts.store.id(), ""));
         let producer = producers[saturating_usize(dice() % producers.len() as u64)];
         if let Err(why) = check_manifest(&remote, producer, &library, Extent::OneLeaf(dice())).await {
             self.parts.librarians.note(Some(library.librarian), &why);

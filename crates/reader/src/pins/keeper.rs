@@ -107,7 +107,10 @@ impl Pins {
     async fn keep_all_owed(&self, tried: &mut Tried) -> Result<(), Stop> {
         self.locker.finish_erasing().await?;
         let (pinned, mut batches) = (self.scope()?, 0);
-        let all = self.store.keeps_all().then(|| Scope::new(Walk::All, Vec::new(), pinned.roster.clone()));
+        let all = self
+            .store
+            .keeps_all()
+            .then(|| Scope::new(Walk::All, Vec::new(), pinned.roster.clone(), pinned.reader));
         let pinned = (!pinned.prefixes.is_empty() || self.locker.exists()).then_some(pinned);
         for scope in all.into_iter().chain(pinned) {
             let tried = &mut tried[scope.walk as usize];
@@ -174,7 +177,8 @@ impl Pins {
     pub(super) async fn read_back_batches(&self, prefixes: &[String]) -> Result<()> {
         use blindmesh_store::Error::{Damaged, Missing};
         let (store, roster) = (self.store.clone(), self.store.roster());
-        let producers = BTreeSet::from_iter(prefixes.iter().flat_map(|it| producers_under(&roster, it)));
+        let producers =
+            BTreeSet::from_iter(prefixes.iter().flat_map(|it| producers_under(&roster, self.store.id(), it)));
         blocking(move || {
             let (mut batches, mut cursor) = store.arrivals(Cursor::default(), ARRIVALS_AT_ONCE)?;
             while !batches.is_empty() {

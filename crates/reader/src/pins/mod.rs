@@ -27,6 +27,7 @@ use tokio::sync::Notify;
 use self::keeper::Stop;
 pub(crate) use self::locker::Locker;
 use crate::catalog::Object;
+use crate::guest::is_in_scope;
 use crate::indexer::Indexer;
 use crate::ranges::Ranges;
 use crate::rounds::Rounds;
@@ -65,6 +66,7 @@ struct Scope {
     walk: Walk,
     prefixes: Vec<String>,
     roster: Arc<Roster>,
+    reader: MachineId,
     /// Those whose names could start with a prefix.
     producers: BTreeSet<MachineId>,
     /// If this changes, a batch that the walk has passed over may be wanted after all.
@@ -72,13 +74,13 @@ struct Scope {
 }
 
 impl Scope {
-    fn new(walk: Walk, prefixes: Vec<String>, roster: Arc<Roster>) -> Arc<Self> {
+    fn new(walk: Walk, prefixes: Vec<String>, roster: Arc<Roster>, reader: MachineId) -> Arc<Self> {
         let producers: BTreeSet<_> =
-            prefixes.iter().flat_map(|prefix| producers_under(&roster, prefix)).collect();
-        let named = producers.iter().filter(|_| walk == Walk::Pinned);
+            prefixes.iter().flat_map(|prefix| producers_under(&roster, reader, prefix)).collect();
+        let named = producers.iter().filter(|_| walk == Walk::Pinned || roster.is_guest(reader));
         let stations = Vec::from_iter(named.map(|&id| (id, roster.station_of(id).name.prefix())));
         let key = blake3::hash(&locker::encode((&prefixes, stations))).as_bytes().to_vec();
-        Arc::new(Self { walk, prefixes, roster, producers, key })
+        Arc::new(Self { walk, prefixes, roster, reader, producers, key })
     }
 
     fn is_for_all(&self) -> bool {
@@ -86,7 +88,11 @@ impl Scope {
     }
 
     fn has_producer(&self, producer: MachineId) -> bool {
-        self.is_for_all() || self.producers.contains(&producer)
+        if self.is_for_all() {
+            is_in_scope(&self.roster, self.reader, producer)
+        } else {
+            self.producers.contains(&producer)
+        }
     }
 
     fn has_name(&self, name: &str) -> bool {
@@ -288,7 +294,7 @@ impl Pins {
 
     /// What is pinned now.
     fn scope(&self) -> Result<Arc<Scope>> {
-        Ok(Scope::new(Walk::Pinned, self.prefixes()?, self.store.roster()))
+        Ok(Scope::new(Walk::Pinned, self.prefixes()?, self.store.roster(), self.store.id()))
     }
 
     /// Fails whoever waits for that, now or later.

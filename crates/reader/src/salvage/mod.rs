@@ -118,7 +118,8 @@ impl Salvage {
         let scratch = tempfile::Builder::new().prefix(".blindmesh-").tempdir_in(scratch)?;
         let expected = folders.iter().map(|folder| folder.expected(roster.mesh(), scratch.path()));
         let expected = expected.collect::<Result<Vec<_>>>()?;
-        let wanted = (!prefix.is_empty()).then(|| crate::whole::producers_under(&roster, prefix));
+        let wanted = (!prefix.is_empty())
+            .then(|| crate::whole::producers_under(&roster, roster.recovery_id(), prefix));
         let is_wanted = |producer| wanted.as_ref().is_none_or(|wanted| wanted.contains(&producer));
         let disks = folders.iter().map(|folder| folder.disk.clone()).collect();
         let mut salvage = Self {

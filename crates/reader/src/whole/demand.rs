@@ -39,6 +39,7 @@ impl Doubt {
     pub fn weight(&self) -> Weight {
         match self {
             Self::Removed
+            | Self::Uninvited(_)
             | Self::Offline
             | Self::Unasked
             | Self::Unindexed(_)
@@ -90,6 +91,7 @@ impl Absence {
             | Self::Unfetched
             | Self::Unstored(_)
             | Self::Sealed
+            | Self::Unhanded
             | Self::NotInFolder => Weight::Lack,
         }
     }

@@ -11,7 +11,8 @@ use blindmesh_sync::{Certainty, Roll};
 
 use super::accounts::Named;
 use crate::catalog::Object;
-use crate::{Conflict, Flaw, Result};
+use crate::guest::AWAITS_AN_ANALYST;
+use crate::{Conflict, Flaw, Result, Uninvited};
 
 /// How many archives, or doubts, a message spells out.
 const SPELLED_OUT: usize = 6;
@@ -21,6 +22,8 @@ const SPELLED_OUT: usize = 6;
 pub enum Doubt {
     /// This machine is out of the mesh, and is told nothing new.
     Removed,
+    /// This machine is a guest, and may not read this.
+    Uninvited(Uninvited),
     /// No archive answered.
     Offline,
     /// This machine founded the mesh, and knows of no archive. It cannot tell a new mesh from an old copy of its folder.
@@ -116,7 +119,9 @@ pub enum Absence {
     NoCopy,
     /// Their labels cannot be opened yet.
     Sealed,
-    /// The same, and they are suspect. A thief can make some that never open, so `write-off` ends this.
+    /// The same, on a guest: no analyst has handed out their keys.
+    Unhanded,
+    /// They cannot be opened, and are suspect. A thief can make some that never open, so `write-off` ends this.
     SealedSuspect,
     /// They are suspect, and beyond what this machine takes from one that is out.
     Capped,
@@ -128,7 +133,7 @@ impl Absence {
     /// The reasons that say that a producer's disk failed before it had sent them.
     pub const UNSENT: [Self; 2] = [Self::HeldUp, Self::Lost];
     /// The reasons that say that they are listed, and have not been opened.
-    pub const SEALED: [Self; 2] = [Self::Sealed, Self::SealedSuspect];
+    pub const SEALED: [Self; 3] = [Self::Sealed, Self::Unhanded, Self::SealedSuspect];
 }
 
 /// All the doubts about one answer.
@@ -196,6 +201,7 @@ impl Doubt {
             | Self::NoList(_)
             | Self::Unindexed(_) => "behind",
             Self::Contested { .. } | Self::Moved { .. } => "contested",
+            Self::Uninvited(_) => "uninvited",
             Self::Flaw(_, flaw) => flaw.code(),
             Self::Conflict(_) => "conflict",
             Self::Damaged(_) => "damaged",
@@ -203,7 +209,7 @@ impl Doubt {
                 Absence::HeldUp | Absence::NoCopy => "unsent",
                 Absence::Abandoned | Absence::Lost | Absence::Vanished | Absence::WrittenOff => "lost",
                 Absence::Unfetched | Absence::Unstored(_) => "behind",
-                Absence::Sealed => "sealed",
+                Absence::Sealed | Absence::Unhanded => "sealed",
                 Absence::SealedSuspect | Absence::Capped => "suspect",
                 Absence::NotInFolder => "damaged",
             },
@@ -346,6 +352,11 @@ impl Doubts {
         self.iter().any(|doubt| matches!(doubt, Doubt::Absent(it) if Absence::SEALED.contains(&it.why)))
     }
 
+    /// Whether this machine is a guest that may not read what was asked for.
+    pub fn is_uninvited(&self) -> bool {
+        self.iter().any(|doubt| matches!(doubt, Doubt::Uninvited(_)))
+    }
+
     /// Whether no archive was heard at all.
     pub fn is_cut_off(&self) -> bool {
         self.iter().any(Doubt::is_cut_off)
@@ -481,6 +492,7 @@ impl Display for Doubt {
             Self::Unindexed(why) => {
                 write!(f, "The catalog of names is behind, and cannot be updated: {why}.")
             }
+            Self::Uninvited(why) => why.fmt(f),
             Self::Absent(absent) => absent.fmt(f),
             Self::Conflict(conflict) => conflict.fmt(f),
             Self::Flaw(name, flaw) => flaw.describe(name, f),
@@ -549,6 +561,7 @@ impl Display for Absent {
                  which sends the keys. If that does not help, an archive that has them must return, or an admin must \
                  run `blindmesh recover keys`."
             }
+            Absence::Unhanded => return write!(f, "sealed, and waiting for a key: {AWAITS_AN_ANALYST}."),
             Absence::SealedSuspect => {
                 "suspect, and cannot be opened here yet, so any of its names may have a later version that was left out. \
                  Another analyst's laptop sends the keys when it syncs. If they are a thief's, `blindmesh write-off` on \

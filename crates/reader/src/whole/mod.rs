@@ -48,6 +48,7 @@ pub(crate) use self::roll_call::is_offline;
 pub use self::write_off::Loss;
 pub(crate) use self::write_off::are_written_off;
 use crate::catalog::Snapshot;
+use crate::guest::{Uninvited, is_in_scope};
 use crate::hedge::Hedger;
 use crate::indexer::Indexer;
 use crate::layout::Lookup;
@@ -165,7 +166,7 @@ impl Checker {
         followed.batches_lost.store(self.store.batches_lost(), SeqCst);
         let mut doubts = self.get_news(heard, prefix, demand).await?;
         doubts.extend(self.indexer.update(prefix).await?);
-        let mut producers = producers_under(&self.store.roster(), prefix);
+        let mut producers = producers_under(&self.store.roster(), self.store.id(), prefix);
         producers.retain(|id| heard.is_none_or(|heard| !heard.excerpted.contains(id)));
         let rebuilds = self.indexer.rebuilds();
         let mut sealed = self.sealed(&producers).await?;
@@ -179,15 +180,35 @@ impl Checker {
         followed.rebuilds.store(if doubts.is_cut_off() { u64::MAX } else { rebuilds }, SeqCst);
         doubts.extend(self.losses.holes(&producers, &doubts));
         doubts.extend(producers.iter().flat_map(|&producer| self.losses.vanished(producer)));
-        doubts.extend(contests_under(&self.store.roster(), prefix));
+        doubts.extend(self.doubts_of_the_roster(prefix));
         doubts.extend(self.indexer.rotten_under(prefix));
         Ok(doubts)
+    }
+
+    /// A guest hears nothing of contests over other stations than its own.
+    fn doubts_of_the_roster(&self, prefix: &str) -> Vec<Doubt> {
+        let (roster, me) = (self.store.roster(), self.store.id());
+        let mut doubts = contests_under(&roster, prefix);
+        if let Some(invitation) = roster.invitation(me) {
+            doubts.retain(
+                |doubt| !matches!(doubt, Doubt::Moved { station, .. } if !invitation.names(station.as_str())),
+            );
+            // Its listings may lack the contestants, which go by other names meanwhile.
+            let folders =
+                roster.disputed_names().filter(|it| invitation.names(it.0)).map(|it| format!("{}/", it.0));
+            doubts.extend(
+                folders.filter(|it| it.starts_with(prefix)).filter_map(|it| contest_over(&roster, &it)),
+            );
+        }
+        doubts.extend(Uninvited::to(&roster, me, prefix).map(Doubt::Uninvited));
+        doubts
     }
 
     /// Opens what a rebuild has left sealed. It fails if it cannot, or if batches have rotted away meanwhile, since the read
     /// that it serves has already told of its doubts.
     pub async fn check_rebuilt(&self, demand: Demand, followed: &Followed) -> Result<()> {
-        let (rebuilds, producers) = (self.indexer.rebuilds(), producers_under(&self.store.roster(), ""));
+        let (rebuilds, producers) =
+            (self.indexer.rebuilds(), producers_under(&self.store.roster(), self.store.id(), ""));
         let is_offline = is_offline(&*self.network);
         // That one is warned that anything may be missing.
         let mut sealed =
@@ -240,7 +261,8 @@ impl Checker {
     /// Lists every producer's batches, even on a laptop that follows no archive. Returns why some may still be missing.
     pub async fn list_every_batch(&self) -> Result<Doubts> {
         let doubts = self.hear_archives(None, "", &self.roll_calls).await?;
-        self.list_claimed(producers_under(&self.store.roster(), ""), || async { Ok(false) }).await?;
+        self.list_claimed(producers_under(&self.store.roster(), self.store.id(), ""), || async { Ok(false) })
+            .await?;
         Ok(doubts.only(Doubt::may_hide_replicated))
     }
 
@@ -273,7 +295,7 @@ impl Checker {
 
     /// What an admin could write off under this prefix.
     pub async fn losses(&self, prefix: &str) -> Result<Vec<Loss>> {
-        let producers = producers_under(&self.store.roster(), prefix);
+        let producers = producers_under(&self.store.roster(), self.store.id(), prefix);
         let missed = self.list_all_of(&producers).await;
         let of_logs = producers.into_iter().flat_map(|producer| self.losses.not_written_off(producer));
         Ok(of_logs.chain(missed.iter().flat_map(|it| self.missed.losses(it))).collect())
@@ -282,7 +304,7 @@ impl Checker {
     /// Accepts what only this laptop cannot take in or open. Returns how many objects that adds.
     pub async fn write_off(&self, prefix: &str) -> Result<u64> {
         self.indexer.forget_rotten();
-        self.write_off_suspects(&producers_under(&self.store.roster(), prefix)).await
+        self.write_off_suspects(&producers_under(&self.store.roster(), self.store.id(), prefix)).await
     }
 
     /// Notes that these doubts go to a user. A `write-off` may be meant for anything, and reads say no more of the suspect
@@ -347,7 +369,7 @@ impl Checker {
                 heard.await.unwrap_or(Ok(Doubt::Offline.into()))
             }
             Demand::AtOnce => {
-                let claimed = self.fetcher.fetch_shown(producers_under(&roster, prefix));
+                let claimed = self.fetcher.fetch_shown(producers_under(&roster, self.store.id(), prefix));
                 self.fetcher.unless_stalled(AT_HAND_TIMEOUT, claimed).await;
                 Ok(Doubt::Unasked.into())
             }
@@ -369,7 +391,9 @@ impl Checker {
         is_meant: impl Fn(MachineId) -> bool,
     ) -> Result<Doubts> {
         let meant = |roster: &Roster| {
-            BTreeSet::from_iter(producers_under(roster, prefix).into_iter().filter(|&id| is_meant(id)))
+            BTreeSet::from_iter(
+                producers_under(roster, self.store.id(), prefix).into_iter().filter(|&id| is_meant(id)),
+            )
         };
         loop {
             let asked = meant(&self.store.roster());
@@ -434,9 +458,11 @@ impl Checker {
         let doubts = self.indexer.query(move |snapshot, visibility| {
             let (mut doubts, accepted) =
                 (Doubts::default(), LazyCell::new(|| suspects_written_off(&*store).0));
+            let shut =
+                if visibility.roster.is_guest(store.id()) { Absence::Unhanded } else { Absence::Sealed };
             for producer in snapshot.sealed_producers()?.into_iter().filter(|id| producers.contains(id)) {
                 // One that is written off may still have held a later version.
-                let mut absent = [Absence::Sealed, Absence::WrittenOff]
+                let mut absent = [shut.clone(), Absence::WrittenOff]
                     .map(|why| Absent::new(&visibility.roster, producer, why));
                 let mut sealed = BTreeSet::new();
                 snapshot.each_sealed_batch(producer, |batch| _ = sealed.insert(batch))?;
@@ -508,11 +534,15 @@ fn is_all_elsewhere(
     Ok(true)
 }
 
-/// The machines whose objects could have names that start with `prefix`.
-pub(crate) fn producers_under(roster: &Roster, prefix: &str) -> BTreeSet<MachineId> {
+/// The machines whose objects could have names that start with `prefix`, among those that `reader` lists.
+pub(crate) fn producers_under(roster: &Roster, reader: MachineId, prefix: &str) -> BTreeSet<MachineId> {
     let may_match = |producer: &MachineId| roster.station_of(*producer).name.may_hold(prefix);
-    let writers = roster.machines().filter(|machine| machine.role != Role::Archive);
-    writers.map(|machine| machine.id).filter(may_match).collect()
+    let writers = roster.machines().filter(|machine| machine.role.writes());
+    writers
+        .map(|machine| machine.id)
+        .filter(may_match)
+        .filter(|&id| is_in_scope(roster, reader, id))
+        .collect()
 }
 
 /// A thief can put thousands of gateways in question.

@@ -37,7 +37,7 @@ pub fn request(name: &str, role: Role) -> Request {
 
 /// The request of the machine whose key is `owner`'s, for another name.
 pub fn request_as(owner: &str, name: &str, role: Role) -> Request {
-    let sealing_key = (role == Role::Analyst).then(|| sealing_key(owner));
+    let sealing_key = role.reads().then(|| sealing_key(owner));
     Request::new(&key(owner), role, name, None, None, sealing_key).unwrap()
 }
 

@@ -6,6 +6,7 @@ mod copies;
 mod costs;
 mod deeds;
 mod editions;
+mod guests;
 mod input;
 mod lapsed;
 mod model;

@@ -54,6 +54,12 @@ pub(crate) enum Tag {
     Epoch,
     /// Nothing: how many envelopes a start has found damaged, and forgotten, since a scrub last said so.
     RottenEnvelopes,
+    /// Producer, capsule id: that id. Only an archive has these.
+    CapsuleOf,
+    /// Nothing: that every capsule has such a row.
+    CapsulesFiled,
+    /// A [`HandoutSlot`](crate::HandoutSlot): where its handout is.
+    Handout,
 }
 
 impl Tag {

@@ -2,11 +2,13 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::{BatchRef, Capsule, CapsuleId, GenerationId, MachineId, Note, NoteId, Subject};
+use blindmesh_seal::{
+    BatchRef, Capsule, CapsuleId, GenerationId, HandoutHeader, MachineId, Note, NoteId, Subject,
+};
 use minicbor::{Decode, Encode};
 
-use super::Store;
 use super::read::is_rot;
+use super::{HandoutSlot, Store};
 use crate::index::rows::{Filed, Place, Row, Tag, after, at_most};
 use crate::key_record::{ERASED, KeyRecord};
 use crate::log::{HEADER_BYTES, MAX_PAYLOAD_BYTES};
@@ -48,6 +50,8 @@ pub(super) enum Kind {
     Rewrap(#[n(0)] NoteId, #[n(1)] CapsuleId),
     #[n(3)]
     Envelope(#[n(0)] NoteId),
+    #[n(4)]
+    Handout(#[n(0)] HandoutHeader),
 }
 
 impl Kind {
@@ -57,6 +61,7 @@ impl Kind {
                 Self::Capsule(capsule.id(), capsule.producer(), capsule.generation())
             }
             KeyRecord::ReaderSeal(id, _) => Self::ReaderSeal(*id),
+            KeyRecord::Handout(handout) => Self::Handout(handout.header()),
             KeyRecord::Note(note) => match note.subject() {
                 Subject::Rewrap { capsule } => Self::Rewrap(note.id(), capsule),
                 Subject::Envelope { .. } => Self::Envelope(note.id()),
@@ -68,6 +73,7 @@ impl Kind {
         match self {
             Self::Capsule(id, ..) => Tag::Capsule.key(&[id.as_bytes()]),
             Self::ReaderSeal(id) => Tag::Seal.key(&[id.as_bytes()]),
+            Self::Handout(header) => HandoutSlot::of(*header).key(),
             Self::Rewrap(id, _) | Self::Envelope(id) => Tag::Note.key(&[id.as_bytes()]),
         }
     }
@@ -85,7 +91,7 @@ impl Kind {
     pub fn capsule(&self) -> Option<CapsuleId> {
         match *self {
             Self::Capsule(id, ..) | Self::ReaderSeal(id) | Self::Rewrap(_, id) => Some(id),
-            Self::Envelope(_) => None,
+            Self::Envelope(_) | Self::Handout(_) => None,
         }
     }
 }
@@ -301,11 +307,14 @@ impl Store {
         if self.ledger.index.get::<KeyRow>(&Kind::of(record).key())?.is_some() {
             return Ok(false);
         }
+        self.append_key(record).map(|()| true)
+    }
+
+    pub(super) fn append_key(&mut self, record: &KeyRecord) -> Result<()> {
         let (kind, payload) = record.encode();
         let place = self.key_logs.append(&[(kind, &payload)], |extent| extent.size >= KEY_LOG_BYTES)?;
         self.progress.wrote(payload.len() as u64);
-        self.file_key(record, place, payload.len())?;
-        Ok(true)
+        self.file_key(record, place, payload.len())
     }
 
     /// Records that something is at a place in a key log, and shelves the batches that waited for it.
@@ -318,6 +327,7 @@ impl Store {
             self.blank(earlier);
         }
         self.ledger.index.set(row.kind.key(), &row);
+        self.file_by_producer(row.kind);
         if let (Kind::Envelope(id), KeyRecord::Note(note)) = (row.kind, record) {
             // A copy, because a slice would keep the whole frame that it came in.
             let copy = Note::parse_trusted(self.mesh, note.bytes().to_vec().into());
@@ -344,6 +354,7 @@ impl Store {
         let whole = row.kind.capsule().map(|id| self.whole_capsule(&id)).transpose()?.flatten();
         self.progress.corrected();
         self.ledger.index.delete(row.kind.key());
+        self.unfile_by_producer(row.kind);
         if let Kind::Envelope(id) = row.kind {
             self.envelopes.remove(&id);
         }

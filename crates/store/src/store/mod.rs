@@ -8,6 +8,7 @@ pub mod files;
 mod flush;
 #[cfg(feature = "testing")]
 pub mod fuzz;
+mod handouts;
 mod holdings;
 mod indexing;
 mod keys;
@@ -40,6 +41,7 @@ use crate::{Disk, Error, Result, Run, Shelf};
 pub use arrivals::Cursor;
 pub use commit::{Commit, Committed, Durable, WriteNumber};
 use commit::{CommitState, Progress};
+pub use handouts::HandoutSlot;
 pub use holdings::Holdings;
 pub use keys::CapsuleSummary;
 pub use put::Bodies;

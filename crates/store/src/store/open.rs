@@ -125,6 +125,7 @@ impl Store {
         if self.ledger.index.get(&Tag::Head.key(&[]))? != Some(self.head()) {
             return Err(Error::Index);
         }
+        self.file_capsules_by_producer()?;
         self.catch_up()
     }
 

@@ -1,6 +1,6 @@
 //! A batch as it travels in a file, and checking it there, before a link is spent on it.
 
-use blindmesh_roster::{Role, Roster};
+use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, Capsule, CapsuleId};
 use blindmesh_store::{Cut, CutBodies, LargeFile};
 use bytes::Bytes;
@@ -58,7 +58,7 @@ impl Parcel {
         large: Option<LargeFile>,
         roster: &Roster,
     ) -> Result<CheckedParcel, Rejection> {
-        if roster.machine(batch.producer()).is_none_or(|producer| producer.role == Role::Archive) {
+        if roster.machine(batch.producer()).is_none_or(|producer| !producer.role.writes()) {
             return Err(Rejection::UnknownProducer);
         }
         let capsule = batch.capsules().next().map(|id| self.capsule(id, &batch, roster)).transpose()?;

@@ -94,6 +94,11 @@ impl Engine {
         self.side.with_keys(|it| it.send_rewraps(cx!(self), archive, rewraps));
     }
 
+    /// The same for what it has sealed to guests.
+    pub fn send_handouts(&mut self, archive: MachineId, handouts: &[blindmesh_seal::Handout]) {
+        self.side.with_keys(|it| it.send_handouts(cx!(self), archive, handouts));
+    }
+
     /// Changes whenever the envelopes here do.
     pub fn envelopes_digest(&mut self) -> [u8; 32] {
         self.side.with_keys(|it| it.envelopes_digest())

@@ -19,11 +19,11 @@ pub(super) enum Side {
 }
 
 impl Side {
-    /// Only an archive has no outbox.
+    /// Only an archive has no outbox. A guest's stays empty.
     pub fn new(role: Role, outbox: Option<Arc<Outboxes>>) -> Self {
         match (role, outbox) {
             (Role::Gateway, Some(outbox)) => Self::Gateway { publisher: Publisher::new(outbox) },
-            (Role::Analyst, Some(outbox)) => {
+            (Role::Analyst | Role::Guest, Some(outbox)) => {
                 Self::Analyst { publisher: Publisher::new(outbox), keys: Keys::default() }
             }
             (Role::Archive, _) | (_, None) => {

@@ -15,7 +15,7 @@ use crate::cx::Cx;
 use crate::{Config, Keep};
 
 pub(crate) fn is_lazy(role: Role, config: &Config) -> bool {
-    role == Role::Analyst && config.keep == Keep::Own
+    role.reads() && config.keep == Keep::Own
 }
 
 #[derive(Default)]

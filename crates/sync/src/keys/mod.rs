@@ -8,9 +8,11 @@
 //! - `early`, `relay` and `refused` keep a generation's envelopes with its record.
 //! - `inbox` keeps a flood of rewraps from holding up receipts.
 //! - `retire` tracks each capsule from "a removed laptop could open this" to "erased".
+//! - `handouts` keeps what analysts seal to guests. A guest is sent no note.
 
 mod early;
 mod fellows;
+mod handouts;
 mod inbox;
 mod pull;
 mod refused;
@@ -30,6 +32,8 @@ use blindmesh_seal::{CapsuleId, GenerationId, MachineId, Note, NoteId, RecordId,
 use blindmesh_store::WriteNumber;
 
 use self::fellows::Rounds;
+use self::handouts::Handouts;
+pub(crate) use self::handouts::{Route as HandoutRoute, keyed_for_guest, manifests_for_guest};
 use self::inbox::Inbox;
 use self::pull::Pull;
 use self::refused::Refused;
@@ -82,6 +86,7 @@ pub(crate) struct Keys {
     rewraps_unanswered: BTreeMap<ConnId, Vec<CapsuleId>>,
     inbox: Inbox,
     retirement: Retirement,
+    pub handouts: Handouts,
 }
 
 impl Keys {
@@ -166,6 +171,7 @@ impl Keys {
         self.forget_pulls();
         self.refile_envelopes(cx);
         self.begin_survey(cx);
+        self.handouts.recount(cx);
     }
 
     pub fn on_roster_changed(&mut self, cx: &mut Cx) {
@@ -175,6 +181,7 @@ impl Keys {
         self.refile_envelopes(cx);
         self.ask_for_relayed(cx, cx.conns.iter().map(|(conn, _)| conn));
         self.survey_if_outdated(cx);
+        self.handouts.begin_if_outdated(cx);
         self.send_reports(cx);
     }
 
@@ -213,6 +220,9 @@ impl Keys {
         self.tick_survey(cx);
         self.tick_inbox(cx);
         self.ask_fellows(cx, claims);
+        if self.handouts.tick(cx) {
+            self.send_reports(cx);
+        }
     }
 
     /// Notes' signatures have been checked.
@@ -236,9 +246,13 @@ impl Keys {
         if !self.is_surveying() {
             let records = cx.store.writable(WRITES).take_rotten_keys();
             note_damage(cx, records);
+            if records > 0 {
+                self.handouts.recount(cx);
+            }
         }
         self.store_refused(cx);
         self.erase_retired(cx);
+        self.handouts.begin_if_outdated(cx);
         self.save_grace(cx);
         self.note_if_ended(cx, claims);
         self.save_heard(cx);
@@ -269,6 +283,9 @@ impl Keys {
                 self.note_access(cx);
             }
             NoteMessage::PassOn { archive, notes } => check_to_pass_on(cx, peer, archive, notes)?,
+            NoteMessage::Handouts { archive, handouts } => {
+                handouts::on_handouts(cx, peer, archive, handouts)?
+            }
             NoteMessage::Push(notes) => self.on_pushed_notes(cx, peer, notes)?,
             NoteMessage::Explore { step, subtrees } => self.give_branches(cx, conn, step, &subtrees),
             NoteMessage::Branches { step, branches } => self.on_branches(cx, conn, step, branches),

@@ -11,6 +11,7 @@ use crate::cx::Cx;
 use crate::follower::Claims;
 use crate::keys::Keys;
 use crate::limits::COPIES;
+use crate::peers::Peer;
 
 use crate::wire::{Digest, KeyReport, Message, NoteMessage, RewrapReport};
 use crate::{Access, ConnId};
@@ -47,7 +48,10 @@ impl Keys {
 
     /// Whether some archive has every record and envelope that this analyst has, durably, and no others.
     pub fn are_shared(&mut self, cx: &mut Cx) -> bool {
-        cx.role != Role::Analyst || cx.roster.archives().len() == 0 || self.archives_in_step(cx) > 0
+        cx.role != Role::Analyst
+            || cx.roster.is_guest(cx.me())
+            || cx.roster.archives().len() == 0
+            || self.archives_in_step(cx) > 0
     }
 
     /// How many have.
@@ -98,6 +102,9 @@ impl Keys {
     pub fn access(&mut self, cx: &mut Cx, claims: &Claims) -> Access {
         if cx.role == Role::Archive {
             return self.own_access(cx);
+        }
+        if cx.roster.is_guest(cx.me()) {
+            return Access::default();
         }
         self.note_if_ended(cx, claims);
         let last = self.heard.filter(|(generation, ..)| {
@@ -165,7 +172,8 @@ impl Keys {
 
     pub fn on_greeted(&mut self, cx: &mut Cx, conn: ConnId) {
         self.ask_for_relayed(cx, [conn].into_iter());
-        if cx.conns.get(conn).and_then(|open| open.role).is_some_and(|role| role != Role::Gateway) {
+        let has_no_guest = |peer: &Peer| !cx.roster.is_guest(peer.id) && !cx.roster.is_guest(cx.me());
+        if cx.conns.peer(conn).is_some_and(|peer| peer.role != Role::Gateway && has_no_guest(&peer)) {
             self.peers.insert(conn, PeerKeys::default());
             self.send_reports(cx);
         }

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MachineId, MeshId, Note, NoteId, Subject};
+use blindmesh_seal::{
+    Batch, BatchRef, Capsule, CapsuleId, Handout, MachineId, MeshId, Note, NoteId, Subject,
+};
 use blindmesh_store::{Run, Shelf};
 use bytes::Bytes;
 
@@ -62,6 +64,14 @@ impl Keys {
             for notes in lots(rewraps) {
                 cx.send(conn, &Message::Notes(NoteMessage::PassOn { archive, notes }));
             }
+        }
+    }
+
+    /// The same for handouts.
+    pub fn send_handouts(&mut self, cx: &mut Cx, archive: MachineId, handouts: &[Handout]) {
+        let go_between = || Some(self.archive_reports(cx).get(&archive)?.0);
+        if let Some(conn) = cx.conns.to_archive(archive).or_else(go_between) {
+            super::handouts::send(cx, conn, archive, handouts);
         }
     }
 
@@ -155,6 +165,9 @@ impl Keys {
         let capsule = if keeps_seal { capsule.clone() } else { capsule.without_reader_seal() };
         let stored = cx.store.writable(WRITES).put_capsule(&capsule);
         stored.and_then(|()| self.store_notes(cx, rewraps).map(drop)).unwrap_or_else(warn_unstored);
+        if is_missing {
+            self.handouts.owed.on_new_capsule(cx, capsule.producer());
+        }
         if keeps_seal && is_stale {
             self.review(cx, id);
         }
@@ -365,5 +378,5 @@ pub(crate) fn keyed(cx: &mut Cx, id: CapsuleId, with_keys: bool) -> Stored<Optio
         has_room
     });
     let rewraps = rewraps.iter().take(REWRAPS_PER_CAPSULE).map(|note| note.bytes().clone()).collect();
-    Ok(Some(Keyed { capsule: capsule.to_bytes(), rewraps, reseal }))
+    Ok(Some(Keyed { capsule: capsule.to_bytes(), rewraps, reseal, handout: None }))
 }

@@ -388,7 +388,12 @@ fn a_rewrap_has_not_ended_while_the_only_holders_of_some_data_are_unheard() {
     let (mut kit, mut keys) = (Kit::new(ADMIN), Keys::default());
     kit.roster = after_a_removal().0.roster;
     let claims = held_by(&mut kit, &ARCHIVES[2..]);
-    let rewraps = Some(crate::wire::RewrapReport { to_rewrap: 0, to_erase: 0, latest: Default::default() });
+    let rewraps = Some(crate::wire::RewrapReport {
+        to_rewrap: 0,
+        to_erase: 0,
+        latest: Default::default(),
+        unhanded: None,
+    });
     let report =
         crate::wire::KeyReport { roster: kit.roster.digest().into(), envelopes: [0; 32].into(), rewraps };
     for (archive, to_rewrap) in ARCHIVES.into_iter().zip([1, 1, 0]) {

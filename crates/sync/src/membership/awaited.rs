@@ -137,7 +137,7 @@ pub(crate) fn reserve_for_awaited(cx: &Cx) {
 /// The shortest come first, so that a thief's long ones hold up no other.
 pub(super) fn ahead_of(roster: &Roster, lacking: &[Record], open: &Conn, heads: &Heads) -> Vec<Message> {
     let (peer, role) = (open.peer, roster.role_asked_by(open.peer));
-    if !matches!(role, Some(Role::Gateway | Role::Analyst)) {
+    if !matches!(role, Some(Role::Gateway | Role::Analyst | Role::Guest)) {
         return Vec::new();
     }
     // A machine that is out is sent only the proof of that. A thief may have signed it, to hide its own removal.

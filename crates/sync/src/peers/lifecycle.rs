@@ -22,11 +22,13 @@ const CROSSED_DIALS: Duration = Duration::from_secs(2);
 const SUPERSEDED: Duration = Duration::from_millis(500);
 
 /// The role in which we deal with a peer: none, unless both of us are members and one is an archive.
+/// A guest plays an analyst's part, less what `engine/guests.rs` forbids it.
 pub(crate) fn role_of(cx: &Cx, peer: MachineId) -> Option<Role> {
     // A machine that a thief has admitted again as a gateway cannot act as one. It still has records to trade.
     let true_role =
         |id| cx.roster.member(id).map(|it| it.role).filter(|&it| cx.roster.role_asked_by(id) == Some(it));
     let role = true_role(cx.me()).and(true_role(peer))?;
+    let role = if role.reads() { Role::Analyst } else { role };
     (cx.role == Role::Archive || role == Role::Archive).then_some(role)
 }
 
@@ -86,7 +88,7 @@ pub(crate) fn expire(cx: &mut Cx, is_mid_parcel: impl Fn(ConnId) -> bool) {
             None => silent_for > OUTSIDER_SILENCE + 2 * conn.rtt || has_overstayed(cx, conn),
             // Heartbeats see to those.
             Some(Role::Archive) => false,
-            Some(Role::Analyst) => {
+            Some(Role::Analyst | Role::Guest) => {
                 silent_for > 2 * LIVE_FOR + (heartbeat_among(cx.roster.archives().len()) - HEARTBEAT)
             }
             Some(Role::Gateway) => silent_for > PARCEL_SILENCE && is_mid_parcel(id),

@@ -91,7 +91,7 @@ impl Announcement {
     /// Whether a writer made the batch, and archives pledge it. Any of them may have left since.
     pub fn has_rightful_signers(&self, roster: &Roster) -> bool {
         let role = |machine| roster.machine(machine).map(|it| it.role);
-        role(self.producer()).is_some_and(|role| role != Role::Archive)
+        role(self.producer()).is_some_and(Role::writes)
             && self.sent.pledges.iter().all(|it| role(it.signer) == Some(Role::Archive))
     }
 

@@ -11,7 +11,7 @@ use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
 use super::{blob, bounded};
-use crate::limits::SUBTREES_PER_MESSAGE;
+use crate::limits::{HANDOUTS_PER_MESSAGE, SUBTREES_PER_MESSAGE};
 
 /// The hash of a set of notes, or of a roster.
 pub type Digest = ByteArray<32>;
@@ -37,6 +37,11 @@ pub enum NoteMessage {
     #[n(7)] PassOn { #[n(0)] archive: MachineId, #[cbor(n(1), with = "blob::list")] notes: Vec<Bytes> },
     /// From an archive: asks the receiver to `Push` the live rewraps that it has of these capsules.
     #[n(8)] WantRewraps(#[n(0)] Vec<CapsuleId>),
+    /// Handouts for an archive to keep. An analyst may name one that only dials, and the receiver then passes them on.
+    #[n(20)] Handouts {
+        #[n(0)] archive: MachineId,
+        #[cbor(n(1), encode_with = "blob::list::encode", decode_with = "blob::list::at_most::<_, HANDOUTS_PER_MESSAGE>")] handouts: Vec<Bytes>,
+    },
 }
 
 /// Where a node stands with its notes. It is sent on connecting, and again whenever it changes.
@@ -60,6 +65,8 @@ pub struct RewrapReport {
     #[n(1)] pub to_erase: u64,
     /// The last change to either list.
     #[n(2)] pub latest: Serial,
+    /// If guests may be owed handouts, a number that changes when more are.
+    #[n(3)] pub unhanded: Option<u64>,
 }
 
 /// Numbers the changes to an archive's lists. A new `session` numbers them afresh.
@@ -117,7 +124,11 @@ impl Subtree {
 impl NoteMessage {
     /// The length of its notes, if it is one that carries any.
     pub(crate) fn carried_bytes(&self) -> Option<u64> {
-        let (Self::Push(notes) | Self::Give { notes, .. } | Self::PassOn { notes, .. }) = self else {
+        let (Self::Push(notes)
+        | Self::Give { notes, .. }
+        | Self::PassOn { notes, .. }
+        | Self::Handouts { handouts: notes, .. }) = self
+        else {
             return None;
         };
         Some(notes.iter().map(|note| note.len() as u64).sum())

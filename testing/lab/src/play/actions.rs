@@ -184,7 +184,7 @@ impl Stage {
         match machine.name.role {
             Role::Gateway => self.record.update(machine.name.number, |book| book.put_out()),
             Role::Archive => self.record.custody(machine.name.number).put_out(),
-            Role::Analyst => {}
+            Role::Analyst | Role::Guest => {}
         }
     }
 

@@ -25,7 +25,7 @@ impl Stage {
                 let image = self.image(machine)?;
                 self.seized.lock().push(image);
             }
-            Role::Analyst => {}
+            Role::Analyst | Role::Guest => {}
         }
         Ok(())
     }
@@ -68,9 +68,10 @@ impl Stage {
         let running = machine.condition().life == Life::Up;
         machine.node.pause();
         self.examine(machine, true)?;
-        let mut rng = self
-            .dataset
-            .rng(Draw::Damage, machine.name.number * Role::ALL.len() + machine.name.role as usize);
+        let mut rng = self.dataset.rng(
+            Draw::Damage,
+            machine.name.number * Role::ALL.len() + Role::ALL.partition_point(|&it| it < machine.name.role),
+        );
         let damaged = disks::corrupt(machine.node.dir(), self.recovery.mesh_id(), share, &mut rng)?;
         self.record.note(format_args!("{} objects rot on {}", damaged.len(), machine.name));
         if damaged.is_empty() {

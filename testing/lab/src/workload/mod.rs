@@ -279,6 +279,7 @@ impl FleetSize {
             Role::Gateway => self.gateways,
             Role::Archive => self.archives,
             Role::Analyst => self.analysts,
+            Role::Guest => 0,
         }
     }
 }

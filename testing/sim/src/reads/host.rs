@@ -23,6 +23,7 @@ use crate::world::World;
 pub struct Laptop {
     world: Arc<Mutex<World>>,
     process: Process,
+    id: MachineId,
     /// For the reader's small files. The world would take a wait for the machine's own disk to be the engine's.
     disk: MemDisk,
     envelope: Note,
@@ -38,7 +39,8 @@ impl Laptop {
         envelope: Note,
         changes: watch::Receiver<u64>,
     ) -> Self {
-        Self { world, process, disk: MemDisk::new(), envelope, changes, alerts: Alerts::default() }
+        let id = world.lock().machines[process.0].id();
+        Self { world, process, id, disk: MemDisk::new(), envelope, changes, alerts: Alerts::default() }
     }
 
     fn with_engine<R>(&self, call: impl FnOnce(&mut Engine, Now) -> R) -> R {
@@ -70,6 +72,10 @@ impl Laptop {
 impl Host for Laptop {}
 
 impl Member for Laptop {
+    fn id(&self) -> MachineId {
+        self.id
+    }
+
     fn roster(&self) -> Arc<Roster> {
         Arc::new(self.with_engine(|engine, _| engine.roster().clone()))
     }
@@ -290,6 +296,8 @@ impl KeyStore for Laptop {
     fn mint(&self) -> BoxFuture<'_, ()> {
         unreachable!("it mints nothing")
     }
+
+    fn send_handouts(&self, _: MachineId, _: &[blindmesh_seal::Handout]) {}
 
     fn send_rewraps(&self, _: MachineId, _: &[Note]) {
         unreachable!("it rewraps nothing")

@@ -117,5 +117,5 @@ pub fn request(who: usize) -> &'static Request {
 
 /// What it would ask for under another machine's name.
 pub fn profile_as(who: usize, namesake: usize, role: Role) -> Profile {
-    CAST.requests[who][namesake][role as usize].profile()
+    CAST.requests[who][namesake][Role::ALL.partition_point(|&it| it < role)].profile()
 }

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use blindmesh_node::admin::{DeedsOutline, NamedObject, Retrusted, Tally};
 
 use super::{MAX_NAMES_SHOWN, SEE_ALL};
+use crate::commands::invitation::in_words;
 use crate::output::{COMMAND, count, number, paint, printable, size};
 
 pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
@@ -72,6 +73,9 @@ fn decisions(deeds: &DeedsOutline) -> io::Result<Vec<u8>> {
     }
     if !chosen.is_empty() {
         writeln!(lines, "  They chose the name and the station of {}.", chosen.join(", "))?;
+    }
+    for (guest, invitation) in &deeds.invitations {
+        writeln!(lines, "  They invited the guest {guest} to {}.", in_words(invitation))?;
     }
     Ok(lines)
 }

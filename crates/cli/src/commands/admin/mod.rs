@@ -269,7 +269,7 @@ fn show_names(out: &mut dyn Write, heading: &str, machines: &[Described], most: 
         groups.entry((Reverse(*role), admitted_by)).or_default().push(format!("{name} ({})", short(*id)));
     }
     for ((Reverse(role), admitter), names) in groups {
-        let shown = if role == Role::Analyst { names.len() } else { names.len().min(most) };
+        let shown = if role.reads() { names.len() } else { names.len().min(most) };
         let more = if shown < names.len() { format!(", {SEE_ALL}") } else { String::new() };
         let how_many = count(names.len() as u64, role.as_str());
         writeln!(out, "  {how_many}, admitted by {admitter}: {}{more}", names[..shown].join(", "))?;

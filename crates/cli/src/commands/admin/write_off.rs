@@ -36,7 +36,7 @@ pub struct WrittenOff {
 impl WriteOff {
     pub fn run(self, context: &Context) -> Result<()> {
         // Only a laptop has a plan, and anything to tell the archives.
-        let is_laptop = context.folder.profile()?.role == Role::Analyst;
+        let is_laptop = context.folder.profile()?.role.reads();
         let syncing = if is_laptop { self.syncing } else { Syncing { sync_timeout: Default::default() } };
         // A script is not asked. It cannot accept more than it meant to, since it must name one station of several.
         let is_asked = is_laptop && io::stdin().is_terminal();
@@ -55,10 +55,7 @@ impl WriteOff {
         let Some(station) = self.station.as_deref().map(|it| it.trim_end_matches('/')) else {
             return Ok(String::new());
         };
-        ensure!(
-            node.role() == Role::Analyst,
-            "only a laptop writes off one station's losses: leave out its name"
-        );
+        ensure!(node.role().reads(), "only a laptop writes off one station's losses: leave out its name");
         let roster = node.roster();
         let mut stations = roster.machines().map(|machine| roster.station_of(machine.id).name);
         ensure!(
@@ -106,7 +103,7 @@ impl Call for WriteOff {
     type Reply = Step<Plan, WrittenOff>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        let is_laptop = node.role() == Role::Analyst;
+        let is_laptop = node.role().reads();
         let change = self.syncing.begin(node, if is_laptop { Facts::Fresh } else { Facts::AsShown }).await;
         let prefix = self.prefix(node)?;
         let losses = if is_laptop { node.reader()?.losses(&prefix).await? } else { Vec::new() };

@@ -10,7 +10,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result};
 use blindmesh_node::{Demand, File, Node, ObjectId, ReadError, Reader, Shortcuts, Target};
 use blindmesh_platform::WholeFile;
-use blindmesh_roster::Role;
 use indicatif::ProgressBar;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -85,7 +84,7 @@ impl Args {
             return Err(usage("--since and --until choose files, so they need -r"));
         }
         let mut client = context.client()?;
-        let is_online = !self.raw && context.folder.role()? == Role::Analyst;
+        let is_online = !self.raw && context.folder.role()?.reads();
         let go_online = |client: &Client| if is_online { client.go_online() } else { Ok(()) };
         if !self.recursive {
             go_online(&client)?;

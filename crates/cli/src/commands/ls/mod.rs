@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::mem;
 
 use anyhow::Result;
-use blindmesh_node::{Absence, Demand, Doubt, Doubts, Node, ObjectId, Role, Shortcuts, Target, Warn};
+use blindmesh_node::{Absence, Demand, Doubt, Doubts, Node, ObjectId, Shortcuts, Target, Warn};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -73,24 +73,24 @@ pub struct List {
 
 /// The doubts about single names. A removal can leave thousands, so only the first few are spelled out.
 #[derive(Default)]
-struct Flaws {
+pub struct Flaws {
     first: Vec<String>,
     more: u64,
     /// The first that spoils a listing of names.
-    spoilers: Doubts,
+    pub spoilers: Doubts,
 }
 
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let Self { pattern, period, stale, version, .. } = self;
-        let is_analyst = context.folder.role()? == Role::Analyst;
+        let is_laptop = context.folder.role()?.reads();
         let view = if self.shallow {
             View::Shallow
         } else if self.exact {
             View::Exact
         } else if self.versions {
             View::Versions
-        } else if self.names || is_analyst && !context.json && !self.objects {
+        } else if self.names || is_laptop && !context.json && !self.objects {
             View::Names
         } else {
             View::Objects
@@ -109,7 +109,7 @@ impl Args {
         };
         list.selection().map_err(|error| usage(&error.to_string()))?;
         let client = context.client()?;
-        if is_analyst {
+        if is_laptop {
             client.go_online()?;
         }
         let replies = client.call(&list)?;
@@ -118,9 +118,9 @@ impl Args {
             View::Shallow => print(replies, context, names::HEADING, names::Entry::describe),
             View::Versions => print(replies, context, versions::HEADING, versions::Line::describe),
             View::Objects => {
-                if !(client.is_running() || context.json && is_analyst) {
+                if !(client.is_running() || context.json && is_laptop) {
                     let as_of =
-                        if is_analyst { ", so" } else { ", so this is as of the last `blindmesh sync`, and" };
+                        if is_laptop { ", so" } else { ", so this is as of the last `blindmesh sync`, and" };
                     remark(format!("The node is not running{as_of} copies are not counted."))?;
                 }
                 print(replies, context, objects::HEADING, |line: &objects::Line, out| {
@@ -173,7 +173,7 @@ impl Call for List {
     /// What is at hand is listed even if it is not whole. The failure follows it.
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let mut selection = self.selection()?;
-        if node.role() != Role::Analyst && self.view == View::Objects && self.period.is_all_time() {
+        if !node.role().reads() && self.view == View::Objects && self.period.is_all_time() {
             caller.warn_if_behind(node).await?;
             return objects::list_blind(node, &selection, &mut caller.output).await;
         }
@@ -232,7 +232,7 @@ impl Warn for Flaws {
 }
 
 impl Flaws {
-    fn into_text(mut self) -> String {
+    pub fn into_text(mut self) -> String {
         if self.more > 0 {
             self.first.push(format!(
                 "There are also {}. List fewer names to see those.",

@@ -181,7 +181,12 @@ impl Keys {
             return None;
         }
         let Access { to_rewrap, to_erase } = self.own_access(cx);
-        Some(RewrapReport { to_rewrap, to_erase, latest: self.retirement.latest })
+        Some(RewrapReport {
+            to_rewrap,
+            to_erase,
+            latest: self.retirement.latest,
+            unhanded: self.handouts.owed.report(cx),
+        })
     }
 
     /// Neither count falls to zero before all of its work is known and on the disk.
@@ -189,7 +194,8 @@ impl Keys {
         self.finish_survey_if_alone(cx);
         let lists = &self.retirement;
         let is_unsure = self.is_surveying() && self.has_stale_generation(cx);
-        let is_erasing = lists.grace.erasing.is_some_and(|erased| erased > cx.store.durable());
+        let is_erasing = lists.grace.erasing.is_some_and(|erased| erased > cx.store.durable())
+            || self.handouts.may_have_to_erase(cx);
         Access {
             to_rewrap: lists.due.len().max(is_unsure.into()) as u64,
             to_erase: lists.rewrapped.len().max(is_erasing.into()) as u64,

@@ -1,0 +1,166 @@
+//! Sealing to guests the seeds that archives say they lack.
+//!
+//! An archive's list is only a hint. What is handed out, and to whom, follows from the capsule itself and from this analyst's
+//! own roster and clock.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindmesh_seal::{Handout, MachineId, OsEntropy};
+use blindmesh_sync::limits::QUERY_CAPSULES;
+use blindmesh_sync::wire::{CapsulePlace, Unhanded};
+use blindmesh_sync::{Query, Reply};
+use futures_util::future::join_all;
+
+use super::rewrap::Backoff;
+use super::{KeyDuties, Turn};
+use crate::guest::now_s;
+use crate::seeds::Effort;
+use crate::tasks::blocking;
+
+/// The attempts that are remembered. A hostile gateway can make any number of capsules that never open.
+const MAX_ATTEMPTS: usize = 1 << 16;
+
+/// A sync leaves an archive after so many pages in a row that came to nothing, since a liar's list need never end.
+const MOST_FRUITLESS_PAGES: usize = 32;
+
+/// What this analyst is doing about one archive's list.
+#[derive(Default)]
+struct Sweep {
+    turn: Turn,
+    /// The archive's session, and its number for the list, when the last pass began.
+    begun_at: (u64, u64),
+    /// How far a pass has got that is under way.
+    through: Option<CapsulePlace>,
+    /// When to go again, if the list does not change.
+    rest: Option<Backoff>,
+}
+
+#[derive(Default)]
+struct Page {
+    unhanded: Vec<Unhanded>,
+    /// `None` at the end of the list.
+    through: Option<CapsulePlace>,
+}
+
+impl Sweep {
+    fn is_due(&mut self, list: (u64, u64), wait: std::time::Duration) -> bool {
+        if self.through.is_some() {
+            return true;
+        }
+        if std::mem::replace(&mut self.begun_at, list) != list {
+            self.rest = None;
+        }
+        self.turn.has_come(self.rest.is_none_or(Backoff::is_over), wait)
+    }
+}
+
+impl KeyDuties {
+    pub(super) async fn hand_out_when_needed(&self) {
+        let (mut sweeps, mut attempts) = (BTreeMap::<_, Sweep>::new(), BTreeMap::<_, Backoff>::new());
+        let mut basis = None;
+        loop {
+            let roster = self.next_poll().await;
+            if roster.invitations().next().is_none() {
+                continue;
+            }
+            let now = Some((roster.digest(), self.keyring.keys().len()));
+            if basis != now {
+                (basis, sweeps, attempts) = (now, BTreeMap::new(), BTreeMap::new());
+            }
+            if attempts.len() > MAX_ATTEMPTS {
+                attempts.clear();
+            }
+            for (archive, report) in self.store.rewrap_reports() {
+                let Some(number) = report.unhanded else {
+                    sweeps.remove(&archive);
+                    continue;
+                };
+                let sweep = sweeps.entry(archive).or_default();
+                if !sweep.is_due((report.latest.session, number), self.wait(&roster)) {
+                    continue;
+                }
+                let Page { mut unhanded, through } = self.unhanded_on(archive, sweep.through).await;
+                // What was lately sent to another archive is on its way to this one.
+                unhanded.retain(|it| attempts.get(it).is_none_or(|backoff| backoff.is_over()));
+                self.hand_out(archive, &unhanded).await;
+                for it in unhanded {
+                    attempts.insert(it, Backoff::after(attempts.get(&it).copied()));
+                }
+                sweep.through = through;
+                if through.is_none() {
+                    sweep.rest = Some(Backoff::after(sweep.rest));
+                }
+            }
+        }
+    }
+
+    /// For a laptop that runs only to sync. It returns once the archives in reach have all that it can hand out.
+    pub async fn hand_out_now(&self) {
+        let roster = self.store.roster();
+        let is_analyst = roster.analysts().any(|analyst| analyst.id == self.signer.id());
+        if !is_analyst || roster.invitations().next().is_none() {
+            return;
+        }
+        let archives = self.network.sources(None).into_iter();
+        let archives =
+            BTreeSet::from_iter(archives.chain(self.store.rewrap_reports().into_iter().map(|it| it.0)));
+        // Asked together, so that the silent ones cost one wait. They are then served in turn, since each passes on what it gets.
+        let first_pages = join_all(archives.iter().map(|&archive| self.unhanded_on(archive, None))).await;
+        for (archive, page) in archives.into_iter().zip(first_pages) {
+            if !page.unhanded.is_empty() || page.through.is_some() {
+                self.hand_out_all_on(archive).await;
+            }
+        }
+    }
+
+    async fn hand_out_all_on(&self, archive: MachineId) {
+        let (mut after, mut fruitless_pages, mut handed) = (None, 0, BTreeSet::new());
+        while fruitless_pages < MOST_FRUITLESS_PAGES {
+            let Page { mut unhanded, through } = self.unhanded_on(archive, after).await;
+            unhanded.retain(|it| !handed.contains(it));
+            let newly_handed = self.hand_out(archive, &unhanded).await;
+            // A stolen gateway's garbage must not keep the other stations waiting.
+            let is_all_shut = newly_handed.is_empty() && !unhanded.is_empty();
+            after = if is_all_shut { through.map(CapsulePlace::end_of_producer) } else { through };
+            fruitless_pages = if newly_handed.is_empty() { fruitless_pages + 1 } else { 0 };
+            handed.extend(newly_handed);
+            if after.is_none() {
+                break;
+            }
+        }
+        if !handed.is_empty() {
+            // An archive takes its messages in order, so any answer shows that it has them.
+            self.unhanded_on(archive, None).await;
+        }
+    }
+
+    async fn unhanded_on(&self, archive: MachineId, after: Option<CapsulePlace>) -> Page {
+        match self.hedger.ask_only(archive, self.network.ask(archive, Query::Unhanded(after))).await {
+            Some(Reply::Unhanded { unhanded, through }) => Page { unhanded, through },
+            _ => Page::default(),
+        }
+    }
+
+    /// Opens what it can of these capsules, and sends `archive` the handouts that their guests may have. Returns which those were.
+    async fn hand_out(&self, archive: MachineId, unhanded: &[Unhanded]) -> Vec<Unhanded> {
+        join_all(unhanded.chunks(QUERY_CAPSULES).map(|lot| self.hand_out_lot(archive, lot))).await.concat()
+    }
+
+    async fn hand_out_lot(&self, archive: MachineId, lot: &[Unhanded]) -> Vec<Unhanded> {
+        let capsules = lot.iter().map(|it| it.capsule).collect();
+        let seeds =
+            self.capsules.fetch_from(|| self.sources_led_by(archive), capsules, Effort::Hurried).await;
+        // Taken only now. It has the past of every capsule that opened, and so every removal that their gateways had seen.
+        let (roster, signer, lot) = (self.store.roster(), self.signer.clone(), lot.to_vec());
+        let seal = move |wanted: Unhanded| {
+            let seed = seeds.get(wanted.capsule)?;
+            let guest =
+                roster.guests_of(seed.producer(), now_s()).into_iter().find(|it| it.0 == wanted.guest)?;
+            Some((wanted, seed.hand_to(guest, &signer, &mut OsEntropy)))
+        };
+        let (handed, handouts): (_, Vec<Handout>) =
+            blocking(|| lot.into_iter().filter_map(seal).unzip()).await;
+        self.store.send_handouts(archive, &handouts);
+        handed
+    }
+}

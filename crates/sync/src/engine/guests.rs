@@ -1,0 +1,25 @@
+//! In the protocol a guest plays an analyst's part. This is all that it may not say in that part.
+//!
+//! No secret rests on this gate, since a guest's key opens only its handouts. Nor does the rule that it cannot write: no node
+//! takes a batch whose producer is a guest, from anybody.
+
+use blindmesh_seal::MachineId;
+
+use crate::Query;
+use crate::wire::{Frame, Message};
+
+pub(super) fn is_forbidden(guest: MachineId, frame: &Frame) -> bool {
+    match frame {
+        Frame::Data(..) | Frame::Batch(..) => true,
+        Frame::Message(Message::Offer { .. } | Message::Capsule(_) | Message::WantParking(_)) => true,
+        Frame::Message(Message::Notes(_)) => true,
+        Frame::Message(Message::Query { query, .. } | Message::PassOn { query, .. }) => match *query {
+            // It could take these to a removed analyst, which still has the old generations.
+            Query::Capsules(_) | Query::Rewrapped(_) => true,
+            Query::Due(_) | Query::Unkeyed | Query::Unhanded(_) => true,
+            Query::Handouts(whose, _) | Query::Manifests(whose, _) => whose != guest,
+            _ => false,
+        },
+        _ => false,
+    }
+}
