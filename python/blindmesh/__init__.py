@@ -1,4 +1,4 @@
-"""Reads a mesh from Python, on an analyst's machine.
+"""Reads a mesh from Python, on an analyst's or a guest's machine.
 
     pandas.read_csv("blindmesh://gauge-7/level.csv")
 

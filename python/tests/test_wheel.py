@@ -72,10 +72,10 @@ class Reading(unittest.TestCase):
         run(self.program, "--dir", self.root / "barometer", "put", "--wait", "--name", name, "-", input=data)
         return f"barometer/{name}"
 
-    def enrol(self, role, name):
+    def enrol(self, role, name, *flags):
         folder, request, ticket = (self.temporary / f"{name}{ending}" for ending in ["", ".request", ".ticket"])
         request.write_bytes(run(self.program, "--dir", folder, "request", "--role", role, "--name", name))
-        run(self.program, "--dir", self.root / "ada", "admit", "--role", role, "--out", ticket, request)
+        run(self.program, "--dir", self.root / "ada", "admit", "--role", role, *flags, "--out", ticket, request)
         run(self.program, "--dir", folder, "join", ticket)
         return folder
 
@@ -344,6 +344,16 @@ class Reading(unittest.TestCase):
     def test_many_threads_read_at_once(self):
         with ThreadPoolExecutor(8) as threads:
             self.assertEqual(len(set(threads.map(self.mesh.cat_file, [STORM] * 16))), 1)
+
+    def test_a_guest_sees_only_its_station(self):
+        import blindmesh
+
+        name, laptop = self.put("shared.csv", b"1.42\n"), self.enrol("guest", "student", "--stations", "baro*")
+        run(self.program, "--dir", self.root / "ada", "sync")
+        guest = blindmesh.FileSystem(laptop)
+        self.assertEqual(guest.ls("", detail=False), ["barometer"])
+        self.assertEqual(guest.cat("*/shared.csv"), {name: b"1.42\n"})
+        self.assertRaisesRegex(OSError, "not invited", guest.cat_file, STORM)
 
     def test_with_no_archive_in_reach_nothing_is_called_missing(self):
         import blindmesh

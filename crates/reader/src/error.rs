@@ -66,6 +66,8 @@ pub enum Error {
     NoKey(ObjectId),
     #[error("the key that opens {0} has not come yet: {AWAITS_AN_ANALYST}")]
     NoHandout(ObjectId),
+    #[error("{0}")]
+    Uninvited(crate::Uninvited),
     #[error("this folder does not hold {0} intact")]
     NotIntact(ObjectId),
     #[error(

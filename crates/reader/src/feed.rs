@@ -81,7 +81,7 @@ impl Reader {
     pub async fn feed(&self, prefix: &str) -> Result<(Feed, Doubts)> {
         let (remote, producers) = self.hear_all_under(prefix).await?;
         if let Some(why) = crate::Uninvited::to(remote.roster(), self.parts.store.id(), prefix) {
-            return Err(Error::NotWhole(Doubt::Uninvited(why).into()));
+            return Err(Error::Uninvited(why));
         }
         let (stations, doubts) =
             (stations_of(remote.roster(), &producers), self.parts.checker.doubts_of(&remote.roll));

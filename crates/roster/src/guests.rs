@@ -112,6 +112,7 @@ impl Roster {
         guest: MachineId,
         invitation: &Invitation,
     ) -> Result<(), Error> {
+        invitation.check()?;
         let is_repeat = self.worked_out_invitations().in_force.iter().any(|&index| {
             self.invitation_at(index) == (guest, invitation)
                 && self.graph().record(index).author() == signer.id()

@@ -37,13 +37,21 @@ impl Invitation {
 
     /// Whether each pattern is one.
     pub fn check(&self) -> Result<(), Error> {
+        self.check_shape()?;
+        self.check_each(|pattern| glob::Pattern::new(pattern).is_ok())
+    }
+
+    fn check_each(&self, is_good: impl Fn(&str) -> bool) -> Result<(), Error> {
+        self.patterns().find(|it| !is_good(it)).map_or(Ok(()), |it| Err(Error::BadPattern(it.to_owned())))
+    }
+
+    /// Whether a record may have it. That must not depend on a library's grammar, so a broken pattern only matches nothing.
+    pub(crate) fn check_shape(&self) -> Result<(), Error> {
         if self.stations.len() > MAX_PATTERN_BYTES {
             return Err(Error::TooManyPatterns);
         }
         let is_allowed = |letter: char| letter.is_ascii_alphanumeric() || "._-~*?[]!".contains(letter);
-        let is_pattern =
-            |text: &str| !text.is_empty() && text.chars().all(is_allowed) && glob::Pattern::new(text).is_ok();
-        self.patterns().find(|it| !is_pattern(it)).map_or(Ok(()), |it| Err(Error::BadPattern(it.to_owned())))
+        self.check_each(|pattern| !pattern.is_empty() && pattern.chars().all(is_allowed))
     }
 }
 

@@ -49,7 +49,7 @@ pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -
         }
         Deed::Librarian { machine, .. } => check_known(&view, [*machine].into_iter()),
         Deed::Invite { guest, invitation } => {
-            check_known(&view, [*guest].into_iter()).and(invitation.check())
+            check_known(&view, [*guest].into_iter()).and(invitation.check_shape())
         }
         Deed::Drain { archive, .. } => check_known(&view, [*archive].into_iter()),
         Deed::Copies { copies: Some(copies) } if !COPIES_ALLOWED.contains(copies) => {

@@ -9,12 +9,13 @@ import cbor2
 from .cbor import one_cbor_item
 from .conventions import SEALING_KEY_BYTES, Fields, Refused, ascending, require, signed_id
 
-Deed = IntEnum(
-    "Deed",
-    "FOUND ADMIT REMOVE RESTATE GENERATION VOUCH RETRACT RESTORE SETTLE ALLOW DATE COPIES DRAIN LIBRARIAN",
-    start=0,
-)
-Role = IntEnum("Role", "GATEWAY ARCHIVE ANALYST", start=0)
+_DEEDS = "FOUND ADMIT REMOVE RESTATE GENERATION VOUCH RETRACT RESTORE SETTLE ALLOW DATE COPIES DRAIN LIBRARIAN"
+Deed = IntEnum("Deed", {name: number for number, name in enumerate(_DEEDS.split())} | {"INVITE": 20})
+Role = IntEnum("Role", "GATEWAY ARCHIVE GUEST ANALYST", start=0)  # By weight.
+_BY_NUMBER = {
+    Deed: {deed.value: deed for deed in Deed},
+    Role: dict(enumerate([Role.GATEWAY, Role.ARCHIVE, Role.ANALYST, Role.GUEST])),
+}
 
 
 class Profile(NamedTuple):
@@ -98,6 +99,11 @@ class Record:
             case Deed.DRAIN | Deed.LIBRARIAN:
                 self.machines = [byte_string(first, 32)]
                 typed(second, bool)
+            case Deed.INVITE:
+                self.machines = [byte_string(first, 32)]
+                stations, until = array(second, 2)
+                require(len(typed(stations, str)) <= 4096 and (until is None or typed(until, int) >= 0), "malformed")
+                require(all(re.fullmatch(r"[A-Za-z0-9._~*?\[\]!-]+", it) for it in stations.split(",")), "malformed")
 
 
 def _is_list_of_ids(item):
@@ -125,7 +131,7 @@ def profile(item, is_request=False):
     for text in [name] if site is None else [name, site]:
         require(re.fullmatch("[A-Za-z0-9][A-Za-z0-9._-]{0,62}", typed(text, str)), "bad-name")
     require(address is None or re.fullmatch("[!-.0-~]+:[!-.0-~]+", typed(address, str)), "malformed")
-    require((sealing_key is not None) == (role == Role.ANALYST), "malformed")
+    require((sealing_key is not None) == (role >= Role.GUEST), "malformed")
     if sealing_key is not None:
         byte_string(sealing_key, SEALING_KEY_BYTES)
     byte_string(machine, 32)
@@ -192,5 +198,5 @@ def _by_id(items, read):
 
 
 def _one_of(choices, number):
-    require(0 <= typed(number, int) < len(choices), "malformed")
-    return choices(number)
+    require(typed(number, int) in _BY_NUMBER[choices], "malformed")
+    return _BY_NUMBER[choices][number]

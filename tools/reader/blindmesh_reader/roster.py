@@ -250,7 +250,7 @@ class State:
             is_needed = any(self._is_needed(r, machine) for r in unaware)
             suspends = not is_needed and all(self.seen(removal, grant) for grant in confirmations)
         else:
-            can_read = any(profile.role == Role.ANALYST for profile in self.profiles(machine))
+            can_read = any(profile.role >= Role.GUEST for profile in self.profiles(machine))
             suspends = can_read and not confirmations and all(r.version == 2 for r in unaware)
         return "suspends" if suspends and all(machine in r.grants for r in unaware) else None
 

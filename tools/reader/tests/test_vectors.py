@@ -9,6 +9,7 @@ from blindmesh_reader import deltas, labels, lines, objects, packing
 from blindmesh_reader.batches import Batch, read_batch, read_head
 from blindmesh_reader.capsules import Capsule, Note
 from blindmesh_reader.conventions import OpeningKey, Refused, hashed
+from blindmesh_reader.handouts import Handout
 from blindmesh_reader.phrase import RecoveryKey
 from blindmesh_reader.roster import Roster
 
@@ -125,6 +126,13 @@ def run_note(mesh, note, opening_seed, generation_key=None, capsule=None):
     return pick(note, "author generation id") | opened
 
 
+def run_handout(mesh, handout, opening_seed, capsule=None):
+    handout, key = Handout(mesh, handout), OpeningKey(opening_seed)
+    if capsule:
+        handout.check_seed(key, Capsule(mesh, capsule))
+    return pick(handout, "author guest producer capsule positions") | {"secret": handout.open(key)}
+
+
 def run_roster(mesh, records):
     roster = Roster(mesh)
     for record in records:
@@ -166,6 +174,8 @@ RUNNERS = {
     "batches": run_batch,
     "reads": run_read,
     "notes": run_note,
+    "handouts": run_handout,
+    "guests": run_roster,
     "rosters": run_roster,
     "lines": run_line,
     "labels-2": run_label_2,

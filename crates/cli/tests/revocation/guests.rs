@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use blindmesh_lab::harness::{Node, Result, Role, wait_until};
+use blindmesh_lab::harness::{Node, Result, Role, noise_bytes, wait_until};
 use blindmesh_seal::Handout;
 use blindmesh_store::{FsDisk, scan};
 use serde_json::Value;
@@ -150,6 +150,31 @@ fn a_guests_read_that_must_wait_for_a_laptop_says_so_and_one_sync_ends_that() ->
 }
 
 #[test]
+fn a_guest_reads_deltas_each_prioritys_log_and_a_replacement_after_the_old_seals_are_erased() -> Result<()> {
+    let mut mesh = Mesh::enrolled(1, 3, 1)?;
+    mesh.of(Role::Archive).for_each(|archive| archive.add_flags(["--retire-after", "0s"]));
+    mesh["gateway-0"].add_flags(["--priority-high", "alarm"]);
+    mesh.start_all()?;
+    let (alarm, mut table) = (publish(&mesh["gateway-0"], "alarm")?, noise_bytes(1, 200_000));
+    mesh["gateway-0"].put_replicated("table", &table)?;
+    mesh["gateway-0"].stop();
+    table[100_000] ^= 1;
+    let delta = mesh["gateway-0"].put_replicated("table", &table)?;
+    assert!(mesh["gateway-0"].get_raw(delta.id)?.len() < table.len() / 4);
+
+    mesh["analyst-0"].remove("gateway-0", &["--not-stolen"])?;
+    let spare = mesh.add(Role::Gateway);
+    mesh.admit_with(&mesh["analyst-0"], std::slice::from_ref(&spare), &["--replaces", "gateway-0"])?;
+    spare.put_replicated("level", b"1.42")?;
+    for archive in mesh.of(Role::Archive) {
+        archive.wait_for("the erasure", |status| status.access.to_rewrap + status.access.to_erase == 0)?;
+    }
+    let guest = new_guest(&mut mesh, "analyst-0", &["--stations", "gateway-0"])?;
+    assert!(guest.get("gateway-0/table")? == table && guest.get("gateway-0/level")? == b"1.42");
+    assert_reads(&guest, [&alarm])
+}
+
+#[test]
 fn concurrent_removals_close_a_backlog_and_all_later_data_to_both_guests() -> Result<()> {
     let mut mesh = Mesh::running(1, 3, 3)?;
     let [first, second, staying] =
@@ -178,7 +203,7 @@ fn concurrent_removals_close_a_backlog_and_all_later_data_to_both_guests() -> Re
     mesh.of(Role::Archive).for_each(|archive| attacker.read_disk(archive));
     assert!(attacker.opens(&earlier, gateway));
     assert_closed(&mesh, &attacker, [&backlog, &later]);
-    assert_fails(&first, &["get", "gateway-0/earlier"], "out of the mesh");
+    assert_fails(&first, &["sync"], "removed");
 
     let stays = roster_of(&staying).find(staying.name()).unwrap().id;
     await_erasure(&mesh, &Vec::from_iter(handouts.into_iter().filter(|it| it.header().guest != stays)))?;

@@ -599,6 +599,35 @@ def boto3_lists_with_prefixes_delimiters_and_pages():
             assert listed(Prefix="gateway-2/") == ([], [])
 
 
+def a_guest_reads_its_station_and_is_denied_the_others_and_every_write():
+    for gateway in ["gateway-0", "gateway-1"]:
+        client(gateway).put_object(Bucket=BUCKET, Key="level.csv", Body=b"1.42", Metadata={"unit": "m"})
+    settle()
+    NODES["guest"] = {"dir": "guest"}
+    Path("request").write_text(blindmesh("guest", "request", "--role", "guest", "--name", "guest")[0]["request"])
+    blindmesh("analyst-0", "admit", "--role", "guest", "--stations", "gateway-0", "--out", "ticket", "request")
+    blindmesh("analyst-0", "sync")
+    blindmesh("guest", "join", "ticket")
+    NODES["guest"]["s3"] = blindmesh("guest", "s3-credentials")[0]
+    with started("guest") as guest:
+        assert [it["Key"] for it in guest.list_objects_v2(Bucket=BUCKET)["Contents"]] == ["gateway-0/level.csv"]
+        read = guest.get_object(Bucket=BUCKET, Key="gateway-0/level.csv")
+        assert (read["Body"].read(), read["Metadata"], doubt(read)) == (b"1.42", {"unit": "m"}, None)
+        assert refusal(guest.get_object, Key="gateway-0/absent") == "NoSuchKey"
+        assert refusal(guest.get_object, Key="gateway-1/level.csv") == "AccessDenied"
+        assert refusal(guest.list_objects_v2, Prefix="gateway-1/") == "AccessDenied"
+        assert refusal(guest.put_object, Key="guest/notes", Body=b"mine") == "AccessDenied"
+        assert refusal(guest.create_multipart_upload, Key="guest/notes") == "AccessDenied"
+
+        with paused("analyst-0"):
+            os.kill(NODES["gateway-0"]["pid"], signal.SIGKILL)
+            with started("gateway-0") as gateway:
+                gateway.put_object(Bucket=BUCKET, Key="later.csv", Body=b"1.43")
+                blindmesh("gateway-0", "sync")
+            assert refusal(guest.get_object, Key="gateway-0/later.csv") == "ServiceUnavailable"
+            assert refusal(guest.list_objects_v2) == "ServiceUnavailable"
+
+
 def what_is_not_allowed_gets_a_proper_error():
     gateway, analyst, key = client("gateway-0"), client("analyst-0"), "gateway-0/level.csv"
     gateway.put_object(Bucket=BUCKET, Key=key, Body=b"1.42")

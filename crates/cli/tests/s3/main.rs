@@ -84,6 +84,7 @@ tests! {
     odd_keys_are_kept_apart_and_listed_in_order_on_pages_of_any_size: 0,
     no_key_from_a_gateway_leads_a_client_or_get_out_of_its_folder: 1,
     a_date_or_a_resumed_range_never_joins_two_versions: 1,
+    a_guest_reads_its_station_and_is_denied_the_others_and_every_write: 2,
     what_is_not_allowed_gets_a_proper_error: 1,
     the_answer_to_an_empty_upload_is_not_taken_for_the_next: 1,
     a_call_that_is_not_known_is_not_taken_for_another: 1,

@@ -14,9 +14,7 @@ pub(super) fn to_s3(error: impl Into<Error>) -> S3Error {
         Error::Read(NotFound { .. } | NotAtHand(_) | Hidden(_)) => S3ErrorCode::NoSuchKey,
         Error::Read(OutOfRange { .. }) => S3ErrorCode::InvalidRange,
         Error::Read(Garbage(_) | TooNew(_) | BadDelta(_)) => S3ErrorCode::InternalError,
-        Error::Read(NotWhole(doubts) | Behind { doubts, .. }) if doubts.is_uninvited() => {
-            S3ErrorCode::AccessDenied
-        }
+        Error::Read(Uninvited(_)) => S3ErrorCode::AccessDenied,
         Error::Read(_) | Error::Stopped => S3ErrorCode::ServiceUnavailable,
         Error::CannotRead | Error::CannotWrite | Error::GuestCannotWrite | Error::Removed => {
             S3ErrorCode::AccessDenied

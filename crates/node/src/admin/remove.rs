@@ -102,7 +102,9 @@ impl Admin {
             self.check_removal(&leaving, removal.timeout).await?;
         }
 
-        let announced = self.hear_of(&leaving).await;
+        // A guest has no batches, so its removal waits for no archive.
+        let are_all_guests = leaving.iter().all(|&machine| roster.is_guest(machine));
+        let announced = if are_all_guests { Default::default() } else { self.hear_of(&leaving).await };
         let deeds = roster.deeds_of(&admins);
         let (mut trusted, mut tallies) = (Vec::new(), Vec::new());
         for &machine in &leaving {

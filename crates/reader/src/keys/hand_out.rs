@@ -4,15 +4,17 @@
 //! own roster and clock.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use blindmesh_seal::{Handout, MachineId, OsEntropy};
 use blindmesh_sync::limits::QUERY_CAPSULES;
 use blindmesh_sync::wire::{CapsulePlace, Unhanded};
 use blindmesh_sync::{Query, Reply};
 use futures_util::future::join_all;
+use tokio::time::{sleep, timeout};
 
 use super::rewrap::Backoff;
-use super::{KeyDuties, Turn};
+use super::{KeyDuties, POLL_INTERVAL, Turn};
 use crate::guest::now_s;
 use crate::seeds::Effort;
 use crate::tasks::blocking;
@@ -22,6 +24,8 @@ const MAX_ATTEMPTS: usize = 1 << 16;
 
 /// A sync leaves an archive after so many pages in a row that came to nothing, since a liar's list need never end.
 const MOST_FRUITLESS_PAGES: usize = 32;
+
+const ROSTER_WAIT: Duration = Duration::from_secs(3);
 
 /// What this analyst is doing about one archive's list.
 #[derive(Default)]
@@ -43,7 +47,7 @@ struct Page {
 }
 
 impl Sweep {
-    fn is_due(&mut self, list: (u64, u64), wait: std::time::Duration) -> bool {
+    fn is_due(&mut self, list: (u64, u64), wait: Duration) -> bool {
         if self.through.is_some() {
             return true;
         }
@@ -101,6 +105,14 @@ impl KeyDuties {
         if !is_analyst || roster.invitations().next().is_none() {
             return;
         }
+        // One that has yet to hear of a new guest would say that nothing is owed.
+        let have_our_roster = async {
+            let is_told = |archive| self.store.rewrap_reports().iter().any(|it| it.0 == archive);
+            while !self.network.sources(None).into_iter().all(is_told) {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        _ = timeout(ROSTER_WAIT, have_our_roster).await;
         let archives = self.network.sources(None).into_iter();
         let archives =
             BTreeSet::from_iter(archives.chain(self.store.rewrap_reports().into_iter().map(|it| it.0)));

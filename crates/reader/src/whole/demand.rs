@@ -137,7 +137,11 @@ impl Demand {
 
     /// Passes on the doubts about an answer, unless they are more than this demand allows.
     pub fn accept(self, doubts: Doubts) -> Result<Doubts> {
-        if self.refuses_any(&doubts) { Err(Error::NotWhole(doubts)) } else { Ok(doubts) }
+        if self.refuses_any(&doubts) {
+            Err(doubts.refusal_of_guest().unwrap_or(Error::NotWhole(doubts)))
+        } else {
+            Ok(doubts)
+        }
     }
 
     /// Whether any of these is more than it allows.
@@ -156,7 +160,9 @@ impl Demand {
     /// The error for something that was not found. Only a node that is sure says that it does not exist.
     pub(crate) fn not_found(self, what: String, doubts: Doubts, hint: Hint) -> Error {
         let may_hide_replicated = doubts.may_hide_replicated();
-        if may_hide_replicated && self.takes_what_is_at_hand() {
+        if let Some(refusal) = doubts.refusal_of_guest() {
+            refusal
+        } else if may_hide_replicated && self.takes_what_is_at_hand() {
             Error::NotAtHand(what)
         } else if may_hide_replicated || self.refuses_any(&doubts) {
             Error::Behind { what, doubts }

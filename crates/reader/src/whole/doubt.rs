@@ -352,9 +352,11 @@ impl Doubts {
         self.iter().any(|doubt| matches!(doubt, Doubt::Absent(it) if Absence::SEALED.contains(&it.why)))
     }
 
-    /// Whether this machine is a guest that may not read what was asked for.
-    pub fn is_uninvited(&self) -> bool {
-        self.iter().any(|doubt| matches!(doubt, Doubt::Uninvited(_)))
+    /// The error for a guest that may not read what it asked for. No other doubt matters then.
+    pub(crate) fn refusal_of_guest(&self) -> Option<crate::Error> {
+        self.iter().find_map(|doubt| {
+            if let Doubt::Uninvited(why) = doubt { Some(crate::Error::Uninvited(why.clone())) } else { None }
+        })
     }
 
     /// Whether no archive was heard at all.

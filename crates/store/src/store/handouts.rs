@@ -130,3 +130,38 @@ impl Store {
 fn key_by_producer(producer: MachineId, capsule: CapsuleId) -> Vec<u8> {
     Tag::CapsuleOf.key(&[producer.as_bytes(), capsule.as_bytes()])
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use blindmesh_seal::{Audience, Chain, MeshId, Readers, SealingKey, SeededEntropy};
+
+    use super::*;
+    use crate::{IndexLocation, MemDisk, Options};
+
+    #[test]
+    fn an_index_from_before_guests_learns_whose_its_capsules_are_at_the_next_start() {
+        let (disk, folder, mesh) =
+            (Arc::new(MemDisk::new()), tempfile::tempdir().unwrap(), MeshId::from_bytes([1; 32]));
+        let index = IndexLocation::File(folder.path().join("index"));
+        let options = Options { keep_reader_seals: true, index, ..Options::default() };
+        let (recovery, producer) = (SealingKey::from_seed(&[2; 32]), MachineId::from_bytes([3; 32]));
+        let audience = Audience { heads: Default::default(), recovery, readers: Readers::Direct(Vec::new()) };
+        let capsule =
+            Chain::start(mesh, producer, &audience, &mut SeededEntropy::new([4; 32])).capsule().clone();
+
+        let mut earlier = Store::open(disk.clone(), mesh, options.clone()).unwrap();
+        earlier.put_capsule(&capsule).unwrap();
+        earlier.ledger.index.delete(key_by_producer(producer, capsule.id()));
+        earlier.ledger.index.delete(Tag::CapsulesFiled.key(&[]));
+        earlier.commit().unwrap();
+        earlier.checkpoint().unwrap();
+        assert_eq!(earlier.capsules_of(producer, None, 9).unwrap(), []);
+        drop(earlier);
+        assert_eq!(
+            Store::open(disk, mesh, options).unwrap().capsules_of(producer, None, 9).unwrap(),
+            [capsule.id()]
+        );
+    }
+}

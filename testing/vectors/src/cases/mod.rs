@@ -4,6 +4,7 @@ mod archive;
 mod batches;
 mod deltas;
 mod first_version;
+mod guests;
 mod heads;
 mod keys;
 mod labels;
@@ -26,7 +27,7 @@ pub use objects::three_chunks;
 use crate::{Case, Judge, Verdict};
 
 /// What makes each kind of case, in the order of [`crate::KINDS`].
-pub const MAKERS: [fn() -> Cases; 20] = [
+pub const MAKERS: [fn() -> Cases; 22] = [
     keys::phrases,
     objects::objects,
     objects::labels,
@@ -47,6 +48,8 @@ pub const MAKERS: [fn() -> Cases; 20] = [
     heads::accounts,
     deltas::labels,
     deltas::deltas,
+    guests::handouts,
+    guests::rosters,
 ];
 
 const OTHER_MESH: MeshId = MeshId::from_bytes([0xaa; 32]);

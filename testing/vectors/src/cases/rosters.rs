@@ -63,7 +63,7 @@ fn sign<'a>(author: &Signer, parents: impl IntoIterator<Item = &'a Record>, deed
 }
 
 pub(super) fn request(machine: &Signer, role: Role, name: &str) -> Request {
-    let sealing_key = (role == Role::Analyst).then(|| SealingKey::from_seed(&machine.key().to_seed()));
+    let sealing_key = role.reads().then(|| SealingKey::from_seed(&machine.key().to_seed()));
     let (address, site) = (role == Role::Archive).then_some(("192.0.2.1:7400", "north")).unzip();
     Request::new(machine.key(), role, name, address, site, sealing_key).expect("a valid request")
 }

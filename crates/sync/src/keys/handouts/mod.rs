@@ -5,6 +5,8 @@
 
 mod owed;
 mod purge;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
