@@ -42,7 +42,14 @@ impl Uninvited {
         if invitation.is_over(now_s()) {
             return Some(Self::Over);
         }
-        let (station, _) = prefix.split_once('/')?;
+        let is_only_anothers = || {
+            roster.find(prefix).is_some()
+                && !roster.machines().any(|it| {
+                    roster.is_invited_to(reader, it.id) && roster.station_of(it.id).name.may_hold(prefix)
+                })
+        };
+        let station =
+            prefix.split_once('/').map(|(station, _)| station).or(is_only_anothers().then_some(prefix))?;
         let is_a_laptops = roster.find(station).is_some_and(|machine| machine.role.reads());
         (is_a_laptops || !invitation.names(station))
             .then(|| Self::Elsewhere { station: station.to_owned(), stations: invitation.stations.clone() })

@@ -25,6 +25,7 @@ const MAX_ATTEMPTS: usize = 1 << 16;
 /// A sync leaves an archive after so many pages in a row that came to nothing, since a liar's list need never end.
 const MOST_FRUITLESS_PAGES: usize = 32;
 
+const PASSING_ON_WAIT: Duration = Duration::from_secs(10);
 const ROSTER_WAIT: Duration = Duration::from_secs(3);
 
 /// What this analyst is doing about one archive's list.
@@ -118,14 +119,32 @@ impl KeyDuties {
             BTreeSet::from_iter(archives.chain(self.store.rewrap_reports().into_iter().map(|it| it.0)));
         // Asked together, so that the silent ones cost one wait. They are then served in turn, since each passes on what it gets.
         let first_pages = join_all(archives.iter().map(|&archive| self.unhanded_on(archive, None))).await;
+        let mut is_any_on_its_way = false;
         for (archive, page) in archives.into_iter().zip(first_pages) {
             if !page.unhanded.is_empty() || page.through.is_some() {
-                self.hand_out_all_on(archive).await;
+                if is_any_on_its_way {
+                    self.wait_while_list_shrinks(archive).await;
+                }
+                is_any_on_its_way |= self.hand_out_all_on(archive).await;
             }
         }
     }
 
-    async fn hand_out_all_on(&self, archive: MachineId) {
+    /// What another archive is passing on to this one need not be made again.
+    async fn wait_while_list_shrinks(&self, archive: MachineId) {
+        let watch = async {
+            let mut first = None;
+            while let Some(&next) = self.unhanded_on(archive, None).await.unhanded.first()
+                && first.replace(next) != Some(next)
+            {
+                sleep(2 * POLL_INTERVAL).await;
+            }
+        };
+        _ = timeout(PASSING_ON_WAIT, watch).await;
+    }
+
+    /// Says whether it handed out anything.
+    async fn hand_out_all_on(&self, archive: MachineId) -> bool {
         let (mut after, mut fruitless_pages, mut handed) = (None, 0, BTreeSet::new());
         while fruitless_pages < MOST_FRUITLESS_PAGES {
             let Page { mut unhanded, through } = self.unhanded_on(archive, after).await;
@@ -144,6 +163,7 @@ impl KeyDuties {
             // An archive takes its messages in order, so any answer shows that it has them.
             self.unhanded_on(archive, None).await;
         }
+        !handed.is_empty()
     }
 
     async fn unhanded_on(&self, archive: MachineId, after: Option<CapsulePlace>) -> Page {

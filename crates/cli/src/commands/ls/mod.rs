@@ -208,8 +208,9 @@ impl Call for List {
         reader.demand().accept(spoilers)?;
         if self.is_for_people && !selection.has_station(&reader) {
             let station = self.pattern.split('/').next().unwrap_or_default();
+            let among = if node.role().writes() { "" } else { " among this guest's" };
             output
-                .warn(&format!("No station is known as {station}: `blindmesh members` lists them."))
+                .warn(&format!("No station is known as {station}{among}: `blindmesh members` lists them."))
                 .await?;
         }
         Ok(())
