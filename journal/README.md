@@ -17,6 +17,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Logs of losses](logs-of-losses.md) | A loss as a signed batch, health as one register, and a write-off as a deed |
 | [Packing binary records](binary-records.md) | TOB files and miniSEED as numbers |
 | [Rewraps under shares](rewraps-under-shares.md) | Asking fellow holders, in the place of one tree of all rewraps |
+| [Guests](guests.md) | Who seals a station's seeds to a guest, which invitation counts, and what `du` adds up |
 | [A rescue from several folders](rescue-from-several.md) | Merging folders, and saying what none of them has |
 | [One protocol](one-protocol.md) | Why older programs are no longer served, and how a version can grow |
 | [Batch size](batch-size.md) | When to cut a batch |

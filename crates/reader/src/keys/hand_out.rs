@@ -114,9 +114,10 @@ impl KeyDuties {
             }
         };
         _ = timeout(ROSTER_WAIT, have_our_roster).await;
-        let archives = self.network.sources(None).into_iter();
-        let archives =
-            BTreeSet::from_iter(archives.chain(self.store.rewrap_reports().into_iter().map(|it| it.0)));
+        // Those that only dial come last, since the others pass handouts on to them.
+        let mut archives = self.network.sources(None);
+        let reporters = self.store.rewrap_reports().into_iter().map(|(archive, _)| archive);
+        archives.extend(Vec::from_iter(reporters.filter(|archive| !archives.contains(archive))));
         // Asked together, so that the silent ones cost one wait. They are then served in turn, since each passes on what it gets.
         let first_pages = join_all(archives.iter().map(|&archive| self.unhanded_on(archive, None))).await;
         let mut is_any_on_its_way = false;

@@ -128,6 +128,20 @@ fn a_removed_thief_cannot_rename_or_move_a_station_into_a_guests_pattern() {
 }
 
 #[test]
+fn only_a_gateway_that_loses_a_guest_has_to_begin_a_capsule() {
+    let digests = |roster: &Roster, now_s| {
+        ["gauge-1", "gauge-2", "secret"].map(|it| roster.former_guests_digest(id(it), now_s))
+    };
+    let changed =
+        |roster: &Roster, now_s| [0, 1, 2].map(|at| digests(roster, now_s)[at] != digests(&fleet(), 0)[at]);
+    let until = |until_s| Invitation { until_s: Some(until_s), ..invitation("gauge-*") };
+    let invited = fleet().then(|it| it.invite(&signer("a"), id("guest"), &until(100)));
+    assert_eq!(changed(&invited, 99), [false; 3]);
+    assert_eq!(changed(&invited, 100), [true, true, false]);
+    assert_eq!(changed(&invites(&invited, "a", "gauge-1"), 100), [false, true, false]);
+}
+
+#[test]
 fn a_pattern_matches_whole_names_and_a_bad_one_is_refused() {
     let names = ["gauge-1", "gauge-10", "weir-3", "gauge-1~3fa1c2d4", "weir-9~3fa1c2d4"];
     assert_eq!(names.map(|it| invitation("gauge-1,weir-[1-4]").names(it)), [true, false, true, false, false]);
