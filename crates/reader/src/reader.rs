@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use crate::catalog;
 use crate::catalog::Snapshot;
 use crate::evidence::Verdicts;
-use crate::excerpt::{Fetched, Shortcuts, View};
+use crate::excerpt::{Fetched, Kept, Shortcuts, View};
 use crate::hedge::Hedger;
 use crate::indexer::Indexer;
 use crate::keys::{KeyDuties, Keyring};
@@ -21,6 +21,7 @@ use crate::library::{GuestManifests, Librarians};
 use crate::opener::Opener;
 use crate::own::Own;
 use crate::pins::{Locker, Pins};
+use crate::prefetch::Prefetcher;
 use crate::ranges::Ranges;
 use crate::seeds::Capsules;
 use crate::visibility::Visibility;
@@ -33,9 +34,9 @@ pub struct Reader {
     pub(crate) parts: Arc<Parts>,
     pub(crate) demand: Demand,
     pub(crate) followed: Arc<Followed>,
-    /// The stations that this read has from an excerpt, and whether it is [at](Self::at) one of them.
+    /// The stations that this read has from an excerpt, and the one of those that it is [at](Self::at).
+    pub(crate) views: Arc<BTreeMap<String, Arc<View>>>,
     pub(crate) view: Option<Arc<View>>,
-    pub(crate) is_in_view: bool,
     pub(crate) shortcuts: Shortcuts,
 }
 
@@ -52,6 +53,8 @@ pub(crate) struct Parts {
     keys: KeyDuties,
     pub verdicts: Verdicts,
     pub fetched: Fetched,
+    pub kept: Kept,
+    pub prefetcher: Prefetcher,
     pub librarians: Arc<Librarians>,
     pub guest_manifests: GuestManifests,
     /// How many positions of each station reads have walked through, for want of a manifest.
@@ -81,6 +84,8 @@ impl Reader {
         let verdicts = Verdicts::new(catalog.join("verdicts"));
         let parts = Parts {
             fetched: Fetched::default(),
+            kept: Kept::default(),
+            prefetcher: Prefetcher::default(),
             librarians: Arc::new(Librarians::new(host.clone())),
             guest_manifests,
             walked: Mutex::default(),
@@ -100,7 +105,7 @@ impl Reader {
             demand: Demand::Whole,
             followed: Arc::default(),
             view: None,
-            is_in_view: false,
+            views: Arc::default(),
             shortcuts: Shortcuts::None,
         }
     }
@@ -124,7 +129,9 @@ impl Reader {
     pub fn run(&self) -> impl Future<Output = ()> + Send + use<> {
         let running = Running(self.parts.clone());
         async move {
-            let Parts { capsules, ranges, indexer, checker, pins, keys, librarians, .. } = &*running.0;
+            let Parts {
+                capsules, ranges, indexer, checker, pins, keys, librarians, kept, prefetcher, ..
+            } = &*running.0;
             let keys = keys.run(|| indexer.try_sealed_soon());
             tokio::join!(
                 capsules.run(),
@@ -133,7 +140,9 @@ impl Reader {
                 checker.run(),
                 pins.run(),
                 keys,
-                librarians.run()
+                librarians.run(),
+                kept.run(),
+                prefetcher.run()
             );
         }
     }
@@ -267,5 +276,6 @@ impl Drop for Running {
     fn drop(&mut self) {
         self.0.indexer.close();
         self.0.pins.close();
+        self.0.prefetcher.close();
     }
 }

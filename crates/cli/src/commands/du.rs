@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::mem;
 
 use anyhow::Result;
-use blindmesh_node::{Browse, Demand, Node, Shortcuts};
+use blindmesh_node::{Browse, Demand, Node, Shortcuts, Want};
 use serde::{Deserialize, Serialize};
 
 use super::ls::Flaws;
@@ -83,12 +83,13 @@ impl Call for Measure {
     async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
         let mut selection = Selection::new(&self.pattern, self.period)?;
         let reader = node.reader()?.demanding(self.demand).taking(self.shortcuts);
-        let (reader, doubts) = selection.check(&reader, self.period.since()).await?;
+        let since_ns = selection.since();
+        let (reader, doubts) = selection.check(&reader, |prefix| Want::Listing { prefix, since_ns }).await?;
         let (losses, doubts) = (doubts.written_off(), reader.demand().accept(doubts.for_listing())?);
         let (mut open, mut flaws) =
             (OpenFolders { lines: vec![Line::of("")], depth: self.depth }, Flaws::default());
         for prefix in selection.prefixes(&reader) {
-            let mut next = Some(Browse { prefix, delimiter: None, after: None, limit: PAGE_FILES });
+            let mut next = Some(Browse { prefix, delimiter: None, after: None, limit: PAGE_FILES, since_ns });
             while let Some(request) = next {
                 let page = reader.browse_knowing(request.clone(), losses.clone()).await?.tell(&mut flaws);
                 for entry in page.files {

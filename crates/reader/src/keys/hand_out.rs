@@ -180,6 +180,7 @@ impl KeyDuties {
     }
 
     async fn hand_out_lot(&self, archive: MachineId, lot: &[Unhanded]) -> Vec<Unhanded> {
+        let owed = lot.len();
         let capsules = lot.iter().map(|it| it.capsule).collect();
         let seeds =
             self.capsules.fetch_from(|| self.sources_led_by(archive), capsules, Effort::Hurried).await;
@@ -194,6 +195,7 @@ impl KeyDuties {
         let (handed, handouts): (_, Vec<Handout>) =
             blocking(|| lot.into_iter().filter_map(seal).unzip()).await;
         self.store.send_handouts(archive, &handouts);
+        tracing::debug!(%archive, owed, handed = handouts.len(), "sealed seeds to guests");
         handed
     }
 }

@@ -5,11 +5,12 @@
 //! every manifest. These are all ordinary objects in the librarian's own log, which archives hold and cannot read.
 //!
 //! - `leaf`, `summary`, `sheets` and `repack` are what is stored, and `directory` finds it.
-//! - `manifest` writes one producer's, and `rounds` those of all.
+//! - `manifest` writes one producer's, and `rounds` those of all. `clocks` finds where its times are out of order.
 //! - `check` compares a manifest with its batches, and `trust` remembers who has failed that.
 //! - `guests` hands a guest the manifests of its own stations.
 
 mod check;
+mod clocks;
 mod directory;
 mod guests;
 mod leaf;
@@ -21,6 +22,7 @@ mod summary;
 mod trust;
 
 pub(crate) use check::Check;
+pub(crate) use clocks::Uncompared;
 pub(crate) use directory::Library;
 pub(crate) use guests::GuestManifests;
 pub(crate) use leaf::{Folded, Leaf};

@@ -7,7 +7,7 @@ use blindmesh_node::{Browse, Doubts, ObjectId, Page, ReadError, Reader, Stat, Ta
 use futures_util::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 
-use super::Flaws;
+use super::{Asker, Flaws};
 use crate::local::Output;
 use crate::output::{BAD, paint, printable, size, time};
 use crate::selection::Selection;
@@ -42,21 +42,25 @@ pub async fn list(
     reader: &Reader,
     selection: &mut Selection,
     delimiter: Option<&str>,
+    asker: Asker,
     losses: &Doubts,
     flaws: &mut Flaws,
     output: &mut Output,
 ) -> Result<()> {
     for prefix in selection.prefixes(reader) {
         let delimiter = delimiter.map(str::to_owned);
-        let request = Browse { prefix, delimiter, after: None, limit: PAGE_FILES };
+        let request =
+            Browse { prefix, delimiter, after: None, limit: PAGE_FILES, since_ns: selection.since() };
         let browse = |after| reader.browse_knowing(Browse { after, ..request.clone() }, losses.clone());
         let mut found = Some(browse(None).await);
         while let Some(answer) = found {
             let mut page = answer?.tell(flaws);
             let next = page.next.take().map(|last| browse(Some(last)));
             // The next page is looked up while this one is printed.
-            let (next, sent) =
-                tokio::join!(OptionFuture::from(next), send_page(reader, page, selection, flaws, output));
+            let (next, sent) = tokio::join!(
+                OptionFuture::from(next),
+                send_page(reader, page, asker, selection, flaws, output)
+            );
             sent?;
             found = next;
         }
@@ -67,6 +71,7 @@ pub async fn list(
 async fn send_page(
     reader: &Reader,
     page: Page,
+    asker: Asker,
     selection: &mut Selection,
     flaws: &mut Flaws,
     output: &mut Output,
@@ -82,6 +87,9 @@ async fn send_page(
         if let Some(file) = entry.answer.tell(flaws)
             && selection.has_file(reader, &file).await?
         {
+            if asker == Asker::Query {
+                reader.note_listed([&file]);
+            }
             output.message(&Line::of(file)).await?;
         }
     }
@@ -95,14 +103,21 @@ pub async fn list_one(reader: &Reader, target: &Target, output: &mut Output) -> 
             let file = answer.tell(output);
             output.message(&Line::of(file.stat().clone())).await
         }
-        Err(ReadError::NotFound { doubts, .. }) => output.warn(&doubts.to_string()).await,
-        Err(why @ (ReadError::Hidden(_) | ReadError::NotAtHand(_))) => output.warn(&why.to_string()).await,
-        Err(error) => Err(error.into()),
+        Err(error) => tell_if_absent(error, output).await,
+    }
+}
+
+/// A name that is not there has no line, and that is no failure.
+pub async fn tell_if_absent(error: ReadError, output: &mut Output) -> Result<()> {
+    match error {
+        ReadError::NotFound { doubts, .. } => output.warn(&doubts.to_string()).await,
+        ReadError::Hidden(_) | ReadError::NotAtHand(_) => output.warn(&error.to_string()).await,
+        error => Err(error.into()),
     }
 }
 
 impl Line {
-    fn of(Stat { name, size, time_ns, id, fingerprint, .. }: Stat) -> Self {
+    pub fn of(Stat { name, size, time_ns, id, fingerprint, .. }: Stat) -> Self {
         Self {
             name,
             size,
