@@ -60,17 +60,18 @@ On loopback, with the tests' build and a busy machine: four archives, of which o
 | | |
 |---|--:|
 | A `sync` that hands out 600 seeds, and what it sent | 1.1 s, 1.79 MB |
-| The same, once it waits for what archives are passing on | SECOND |
+| The same, once the background work waits for it | SECOND |
 | The next `sync` | 0.1 s |
 | A guest's `get` just after `put --wait` under a new capsule, with a laptop running | 0.1 s |
 | The same with every laptop shut, until it exits 3; and the next time | 3.5 s; 0.1 s |
 | A sync of a gateway with no guest, before and after one was admitted | 434 to 439 bytes; 434 to 511 |
 | What that gateway paid once, for the admission and the invitation | 1.8 kB |
 
-The 600 handouts are 0.82 MB. The first `sync` sent them twice, since it asked the second archive while the first was still passing them on.
+The 600 handouts are 0.82 MB. The first `sync` sent them twice. I guessed that it asked the second archive while the first was still passing them on, and had it wait for that: 1.69 MB. Then I blamed the archive that only dials: 1.69 MB again.
+A running laptop sent only 0.86 MB, which gave it away: the command's own node was doing the same work in the background.
 
 ## Sizes
 
 `du` could have been answered from heads, but a head has no size, and an archive counts no bytes by producer. Folders are in sealed labels anyway. So it adds up a listing, and costs what that does.
-DUFIG
+For two stations with three days of a row a minute, that was 23 kB with a manifest, and 3,986 kB from the batches. By that trend, ten years of a station take 14 MB.
 Totals in a manifest's pointers would be cheaper still, but they could count only what was saved, with every old version, and not what the names read as.

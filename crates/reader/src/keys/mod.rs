@@ -58,9 +58,19 @@ pub(crate) struct KeyDuties {
     signer: Signer,
     /// How far down each archive's rewraps the syncs of this process have got.
     checked_in_syncs: Mutex<BTreeMap<MachineId, Serial>>,
+    /// Held while handouts are made, so that a sync and the background work do not both make each.
+    handing_out: tokio::sync::Mutex<()>,
 }
 
 impl KeyDuties {
+    pub fn generation_key(
+        &self,
+        generation: blindmesh_seal::GenerationId,
+    ) -> Option<blindmesh_unseal::OpeningKey> {
+        self.keyring.refresh();
+        self.keyring.key(generation)
+    }
+
     pub fn new(
         host: &Arc<impl Network + KeyStore>,
         hedger: Arc<Hedger>,
@@ -77,6 +87,7 @@ impl KeyDuties {
             capsules,
             signer,
             checked_in_syncs,
+            handing_out: Default::default(),
         }
     }
 

@@ -12,7 +12,7 @@ pub(super) fn is_forbidden(guest: MachineId, frame: &Frame) -> bool {
     match frame {
         Frame::Data(..) | Frame::Batch(..) => true,
         Frame::Message(Message::Offer { .. } | Message::Capsule(_) | Message::WantParking(_)) => true,
-        Frame::Message(Message::Notes(_)) => true,
+        Frame::Message(Message::Notes(_) | Message::Post(_)) => true,
         Frame::Message(Message::Query { query, .. } | Message::PassOn { query, .. }) => match *query {
             // It could take these to a removed analyst, which still has the old generations.
             Query::Capsules(_) | Query::Rewrapped(_) => true,

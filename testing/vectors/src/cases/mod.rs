@@ -10,6 +10,7 @@ mod keys;
 mod labels;
 mod lives;
 mod objects;
+mod orders;
 mod packing;
 mod rosters;
 mod rosters_2;
@@ -27,7 +28,7 @@ pub use objects::three_chunks;
 use crate::{Case, Judge, Verdict};
 
 /// What makes each kind of case, in the order of [`crate::KINDS`].
-pub const MAKERS: [fn() -> Cases; 22] = [
+pub const MAKERS: [fn() -> Cases; 23] = [
     keys::phrases,
     objects::objects,
     objects::labels,
@@ -46,6 +47,7 @@ pub const MAKERS: [fn() -> Cases; 22] = [
     heads::batches,
     heads::heads,
     heads::accounts,
+    orders::orders,
     deltas::labels,
     deltas::deltas,
     guests::handouts,

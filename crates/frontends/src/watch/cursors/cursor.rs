@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use std::io;
 
-use blindmesh_seal::{Displaces, Mark};
+use blindmesh_seal::{Anchor, Displaces, Mark, Priority};
 use minicbor::{Decode, Encode};
 
 use super::NameHash;
@@ -100,6 +100,12 @@ pub struct Cursor {
     /// Set from when its rows are found in another file until a part has said so.
     #[n(36)]
     pub merge: Option<Merge>,
+    /// Where its last stretch of less urgent parts begins, unless that is at its start.
+    #[n(41)]
+    pub anchor: Option<Anchor>,
+    /// The log of its last bytes, if that is a less urgent one.
+    #[n(42)]
+    pub last_slow_log: Option<Priority>,
 }
 
 /// How the start of a file was saved.
@@ -242,6 +248,8 @@ impl Cursor {
             forerunner: None,
             is_overwritten: false,
             merge: None,
+            anchor: None,
+            last_slow_log: None,
         }
     }
 
