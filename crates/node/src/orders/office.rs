@@ -241,7 +241,7 @@ impl Office {
     /// Says whether three of them have all of this laptop's.
     pub async fn settle(&self, errand: Errand, patience: Duration) -> bool {
         if self.driver.cx().role == Role::Guest {
-            return PostalState { is_in_step: true, ..PostalState::default() };
+            return true;
         }
         self.driver.with_engine(|engine, now| engine.refresh_mailbag(now));
         if !self.wait(patience, |it| it.is_in_step).await {
