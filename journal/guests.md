@@ -60,7 +60,7 @@ On loopback, with the tests' build and a busy machine: four archives, of which o
 | | |
 |---|--:|
 | A `sync` that hands out 600 seeds, and what it sent | 1.1 s, 1.79 MB |
-| The same, once the background work waits for it | SECOND |
+| The same, once the background work waits for it | 0.7 to 0.9 s, 0.95 MB |
 | The next `sync` | 0.1 s |
 | A guest's `get` just after `put --wait` under a new capsule, with a laptop running | 0.1 s |
 | The same with every laptop shut, until it exits 3; and the next time | 3.5 s; 0.1 s |

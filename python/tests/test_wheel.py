@@ -388,7 +388,7 @@ class Reading(unittest.TestCase):
         guest = blindmesh.FileSystem(laptop)
         self.assertEqual(guest.ls("", detail=False), ["barometer"])
         self.assertEqual(guest.cat("*/shared.csv"), {name: b"1.42\n"})
-        self.assertRaisesRegex(OSError, "not invited", guest.cat_file, STORM)
+        self.assertRaisesRegex(blindmesh.Error, "not invited", guest.cat_file, STORM)
 
     def test_with_no_archive_in_reach_nothing_is_called_missing(self):
         import blindmesh
