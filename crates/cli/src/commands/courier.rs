@@ -62,12 +62,17 @@ pub enum Unpacking {
 impl Export {
     pub fn run(self, context: &Context) -> Result<()> {
         refuse_on_a_guest(context)?;
-        let Exported { lost, missing_files, .. } = self.export(context)?;
+        let Exported { lost, missing_files, lacks_logs, .. } = self.export(context)?;
         if missing_files > 0 {
             let files = count(missing_files, "file");
             output::remark(format!(
                 "Left out: {files} that admins have sent to gateways. Run `blindmesh sync`, and export again."
             ))?;
+        }
+        if lacks_logs {
+            output::remark(
+                "This archive keeps a share, and could not ask the others where their logs end. The roster and the receipts are whole. For a gateway whose card was wiped or restored, export again while the archive runs and hears the others.",
+            )?;
         }
         if lost == 0 {
             return Ok(());

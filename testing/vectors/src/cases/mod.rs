@@ -14,6 +14,7 @@ mod orders;
 mod packing;
 mod rosters;
 mod rosters_2;
+mod shares;
 
 use blindmesh_seal::{
     Audience, Chain, Domain, GenerationId, Heads, MachineKey, MeshId, Readers, SeededEntropy, Signer,
@@ -28,7 +29,7 @@ pub use objects::three_chunks;
 use crate::{Case, Judge, Verdict};
 
 /// What makes each kind of case, in the order of [`crate::KINDS`].
-pub const MAKERS: [fn() -> Cases; 23] = [
+pub const MAKERS: [fn() -> Cases; 24] = [
     keys::phrases,
     objects::objects,
     objects::labels,
@@ -50,6 +51,7 @@ pub const MAKERS: [fn() -> Cases; 23] = [
     orders::orders,
     deltas::labels,
     deltas::deltas,
+    shares::shares,
     guests::handouts,
     guests::rosters,
 ];

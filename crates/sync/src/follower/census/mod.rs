@@ -1,16 +1,18 @@
 //! Counting live copies, from fresh heartbeats alone. The work follows the runs, not the objects.
 //!
-//! `alarm` decides when too few is news, `lost` leaves out what an operator has written off, `unlisted`
+//! `tallies` keeps the counts that still hold, `alarm` decides when too few is news, `lost` leaves out what an operator has written off, `unlisted`
 //! remembers what was counted before it could be listed, `twins` counts an object in two batches once,
-//! `previews` finds such before they are fetched, and `summary` digests the whole set.
+//! `previews` finds such before they are fetched, `comparisons` tells others of a fork, and `summary` digests the whole set.
 //! A lazy laptop counts `by_runs` alone, and keeps the `last_runs` for when it has no link.
 
 mod alarm;
 mod by_runs;
+mod comparisons;
 mod last_runs;
 mod lost;
 mod previews;
 mod summary;
+mod tallies;
 mod twins;
 mod unlisted;
 
@@ -27,23 +29,28 @@ use rangemap::RangeSet;
 pub(super) use self::alarm::Alarm;
 pub use self::by_runs::Unplaced;
 pub(super) use self::by_runs::count as objects_in;
+pub(super) use self::comparisons::Comparisons;
 pub(crate) use self::lost::Lost;
 pub(super) use self::previews::Previews;
 pub(super) use self::summary::LastSummary;
+pub(super) use self::tallies::Tallies;
 pub use self::unlisted::Vanished;
 use super::have::is_within;
 use super::need::{Ours, depths, shelf};
 use super::{Claimant, Claims, is_lazy, is_partial, producers};
 use crate::cx::Cx;
 use crate::limits::COPIES;
+use crate::wire::Divergence;
 
 /// One producer's known objects, in stretches that have the same number of live copies.
+#[derive(Clone)]
 pub(crate) struct Tally {
     pub stretches: Vec<Stretch>,
     /// Those positions below three at which three live archives claim some batch, which may be a twin of ours.
     pub contested: RangeSet<u64>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Stretch {
     pub positions: Range<u64>,
     pub copies: usize,
@@ -84,21 +91,28 @@ pub(crate) struct Snapshot<'a> {
     pub lost: &'a Lost,
 }
 
-/// Every producer's tally.
+/// The tally of each producer that was counted.
 pub(crate) type Census = BTreeMap<MachineId, Tally>;
 
-/// Takes a census.
-pub(super) fn take(cx: &mut Cx, claims: &mut Claims, lost: &Lost, previews: &Previews) -> Census {
+/// Counts some producers.
+pub(super) fn take(
+    cx: &mut Cx,
+    claims: &mut Claims,
+    lost: &Lost,
+    previews: &Previews,
+    producers: Vec<MachineId>,
+) -> Census {
     if is_lazy(cx.role, cx.config) {
         let snapshot = Snapshot::of(cx, claims, lost);
         let tally =
             |producer| Tally { stretches: snapshot.stretches_by_runs(producer), contested: RangeSet::new() };
-        return producers(cx.roster).map(|producer| (producer, tally(producer))).collect();
+        return producers.into_iter().map(|producer| (producer, tally(producer))).collect();
     }
-    let has_tip = |producer, run: &Run| cx.store.cover(Shelf::Listed, producer, run).is_some();
-    claims.note_placed(|producer, runs| runs.iter().all(|run| has_tip(producer, run)));
-    let producers = producers(cx.roster);
     let tally = |producer| {
+        if !cx.store.runs(Shelf::Listed, producer).is_empty() {
+            let has_tip = |run: &Run| cx.store.cover(Shelf::Listed, producer, run).is_some();
+            claims.note_placed(producer, |runs| runs.iter().all(has_tip));
+        }
         let snapshot = Snapshot::of(cx, claims, lost);
         let (mut listed, unlisted) = (snapshot.listed(producer), snapshot.unlisted(producer));
         let contested = contested(claims, producer, &listed);
@@ -107,7 +121,7 @@ pub(super) fn take(cx: &mut Cx, claims: &mut Claims, lost: &Lost, previews: &Pre
         let stretches: Vec<_> = listed.into_iter().map(|(_, stretch)| stretch).chain(unlisted).collect();
         (producer, Tally { contested, stretches })
     };
-    producers.map(tally).collect()
+    producers.into_iter().map(tally).collect()
 }
 
 fn contested(claims: &Claims, producer: MachineId, listed: &[(Run, Stretch)]) -> RangeSet<u64> {
@@ -202,16 +216,18 @@ impl<'a> Snapshot<'a> {
     }
 
     fn covers_by(&self, producer: MachineId, counts: impl Fn(MachineId) -> bool) -> Vec<Vec<Range<u64>>> {
-        let live = self.claims.live_runs(producer).filter(|&(archive, _)| counts(archive));
-        self.covers_of(producer, live.map(|(_, runs)| runs))
+        let live = self.claims.claimers_of(producer).filter(|&(archive, it)| it.counts() && counts(archive));
+        self.covers_of(producer, live.map(|(_, it)| (it.list.runs(producer), it.divergences(producer))))
     }
 
     /// Like [`covers`](Self::covers), but a claim whose tip we have yet to fetch still counts as far as it did before it
     /// grew. That tip may be a twin of our newest batch, and says nothing against all the history behind them.
     fn covers_with_history(&self, producer: MachineId) -> Vec<Vec<Range<u64>>> {
-        let live = self.claims.iter().filter(|(_, holder)| holder.counts());
-        let lists: Vec<_> = live.map(|(_, holder)| self.with_history(holder, producer)).collect();
-        self.covers_of(producer, lists.iter().map(AsRef::as_ref))
+        let live = self.claims.claimers_of(producer).filter(|(_, holder)| holder.counts());
+        let lists: Vec<_> = live
+            .map(|(_, holder)| (self.with_history(holder, producer), holder.divergences(producer)))
+            .collect();
+        self.covers_of(producer, lists.iter().map(|(runs, told)| (runs.as_ref(), *told)))
     }
 
     fn with_history(&self, holder: &'a Claimant, producer: MachineId) -> Cow<'a, [Run]> {
@@ -228,16 +244,16 @@ impl<'a> Snapshot<'a> {
     fn covers_of<'r>(
         &self,
         producer: MachineId,
-        lists: impl Iterator<Item = &'r [Run]>,
+        lists: impl Iterator<Item = (&'r [Run], &'r [Divergence])>,
     ) -> Vec<Vec<Range<u64>>> {
         let mut covers = vec![Vec::new(); self.store.runs(Shelf::Listed, producer).len()];
         // Most archives say the same, and a census holds up every connection.
-        let mut claimers = BTreeMap::<&[Run], usize>::new();
-        for runs in lists {
-            *claimers.entry(runs).or_default() += 1;
+        let mut claimers = BTreeMap::<_, usize>::new();
+        for list in lists {
+            *claimers.entry(list).or_default() += 1;
         }
-        for (runs, archives) in claimers {
-            for (run, positions) in self.place_all(producer, runs) {
+        for ((runs, told), archives) in claimers {
+            for (run, positions) in self.place_as_told(producer, runs, told) {
                 covers[run]
                     .extend(std::iter::repeat_n(&positions, archives).flat_map(RangeSet::iter).cloned());
             }
@@ -324,6 +340,28 @@ impl<'a> Snapshot<'a> {
         placed
     }
 
+    /// The same, less what that archive has told apart from our runs. It can where its own run is the longer.
+    fn place_as_told(
+        &self,
+        producer: MachineId,
+        claims: &[Run],
+        told: &[Divergence],
+    ) -> BTreeMap<usize, RangeSet<u64>> {
+        let (mut placed, ours) = (self.place_all(producer, claims), self.store.runs(Shelf::Listed, producer));
+        for (&index, placed) in placed.iter_mut().filter(|_| !told.is_empty()) {
+            let about_it = told.iter().filter(|it| it.other == ours[index].tip);
+            let apart =
+                BTreeMap::from_iter(about_it.filter_map(|it| Some((it.own_among(claims)?, it.positions()))));
+            let others = |claim: &Run| {
+                Vec::from_iter(RangeSet::from_iter(apart.get(claim).cloned()).gaps(&claim.positions()))
+            };
+            if !apart.is_empty() {
+                *placed = &*placed & &claims.iter().flat_map(others).collect();
+            }
+        }
+        placed
+    }
+
     /// The live archives that hold a batch. If we list it, each claim is checked as a census would check it, since it may be
     /// of a side of a fork that we have yet to fetch.
     pub fn holders_of(&self, batch: &BatchRef) -> Vec<MachineId> {
@@ -340,15 +378,18 @@ impl<'a> Snapshot<'a> {
         };
         // Most archives say the same.
         let mut verdicts = BTreeMap::new();
-        let mut is_on = |branch, holder| {
-            *verdicts.entry(self.with_history(holder, producer)).or_insert_with_key(|runs| {
-                self.place_all(producer, runs)
+        let mut is_on = |branch, holder: &'a Claimant| {
+            let list = (self.with_history(holder, producer), holder.divergences(producer));
+            *verdicts.entry(list).or_insert_with_key(|(runs, told)| {
+                self.place_as_told(producer, runs, told)
                     .get(&branch)
                     .is_some_and(|placed| placed.contains(&batch.first))
             })
         };
-        let covering =
-            self.claims.iter().filter(|&(id, holder)| holder.counts() && self.claims.covers(id, batch));
+        let covering = self
+            .claims
+            .claimers_of(producer)
+            .filter(|&(id, holder)| holder.counts() && self.claims.covers(id, batch));
         covering
             .filter(|(_, holder)| branch.is_none_or(|branch| is_on(branch, holder)))
             .map(|(id, _)| id)
