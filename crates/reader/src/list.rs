@@ -111,7 +111,10 @@ impl Reader {
     /// What names can start with, before their first slash.
     pub fn folders(&self) -> BTreeSet<StationName> {
         let roster = self.parts.store.roster();
-        producers_under(&roster, "").into_iter().map(|producer| roster.station_of(producer).name).collect()
+        producers_under(&roster, self.parts.store.id(), "")
+            .into_iter()
+            .map(|producer| roster.station_of(producer).name)
+            .collect()
     }
 
     /// The doubt about each name that two machines were given.

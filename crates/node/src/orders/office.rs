@@ -86,7 +86,10 @@ pub enum Errand {
 
 impl Office {
     pub(crate) fn open(reader: Arc<LazyReader>, store: LocalStore, driver: Arc<Driver>) -> Arc<Self> {
-        driver.with_engine(|engine, _| engine.open_mailbag());
+        // A guest is sent no mail, since it could take a transcript to a removed analyst.
+        if driver.cx().role != Role::Guest {
+            driver.with_engine(|engine, _| engine.open_mailbag());
+        }
         Arc::new(Self { signing: tokio::sync::Mutex::default(), reader, store, driver })
     }
 
@@ -237,6 +240,9 @@ impl Office {
     /// Trades mail with the archives in reach, until that is done or has stood still for as long as `patience`.
     /// Says whether three of them have all of this laptop's.
     pub async fn settle(&self, errand: Errand, patience: Duration) -> bool {
+        if self.driver.cx().role == Role::Guest {
+            return true;
+        }
         self.driver.with_engine(|engine, now| engine.refresh_mailbag(now));
         if !self.wait(patience, |it| it.is_in_step).await {
             return false;

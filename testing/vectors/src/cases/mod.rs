@@ -4,6 +4,7 @@ mod archive;
 mod batches;
 mod deltas;
 mod first_version;
+mod guests;
 mod heads;
 mod keys;
 mod labels;
@@ -28,7 +29,7 @@ pub use objects::three_chunks;
 use crate::{Case, Judge, Verdict};
 
 /// What makes each kind of case, in the order of [`crate::KINDS`].
-pub const MAKERS: [fn() -> Cases; 22] = [
+pub const MAKERS: [fn() -> Cases; 24] = [
     keys::phrases,
     objects::objects,
     objects::labels,
@@ -51,6 +52,8 @@ pub const MAKERS: [fn() -> Cases; 22] = [
     deltas::labels,
     deltas::deltas,
     shares::shares,
+    guests::handouts,
+    guests::rosters,
 ];
 
 const OTHER_MESH: MeshId = MeshId::from_bytes([0xaa; 32]);
