@@ -1,6 +1,7 @@
 """The mesh as an fsspec file system. It only reads, and remembers no listing, so each answer is a fresh one."""
 
 import inspect
+import io
 import re
 import sys
 from datetime import datetime, timedelta, timezone
@@ -128,7 +129,8 @@ class FileSystem(AbstractFileSystem):
         return time
 
     def open(self, path, *arguments, **options):
-        if (handler := arrow_handler(inspect.currentframe().f_back)) is not None:
+        caller = inspect.currentframe().f_back
+        if (handler := arrow_handler(caller)) is not None:
             return File(self, first_opened_by(handler, self._open(path).details), BLOCK_BYTES, "readahead")
         if "duckdb" not in sys.modules or not _is_url(path) or arguments != ("rb",) or options:
             return super().open(path, *arguments, **options)
@@ -137,7 +139,10 @@ class FileSystem(AbstractFileSystem):
         has_all = len(data) == latest["size"]
 
         def make_file(details):
-            return File(self, details, BLOCK_BYTES, "readahead", data if has_all and details == latest else None)
+            if not has_all or details != latest:
+                return File(self, details, BLOCK_BYTES, "readahead")
+            # Only DuckDB's own threads have no caller in Python. They need just the bytes, and each call into Python holds them all up.
+            return io.BytesIO(data) if caller is None else File(self, details, BLOCK_BYTES, "readahead", data)
 
         return self._queries.open(latest, make_file)
 

@@ -18,6 +18,8 @@ HEADER = struct.Struct("<BI")
 
 # The program's command, and the environment and the folder that it runs in.
 Setting = tuple[tuple[str, ...], frozenset[tuple[str, str]], str]
+# A program that keeps changing its environment or its folder must not gather processes.
+MOST_SETTINGS = 8
 
 
 @dataclass
@@ -85,6 +87,8 @@ def ask(setting: Setting, words: list[str]) -> Answer:
         try:
             relay, is_new = idle.pop(), False
         except IndexError:
+            if len(_IDLE) > MOST_SETTINGS:
+                _end_all(but=idle)
             relay, is_new = Relay(setting), True
         try:
             answer = relay.ask(words)
@@ -101,7 +105,8 @@ def ask(setting: Setting, words: list[str]) -> Answer:
 
 
 @atexit.register
-def _end_all() -> None:
+def _end_all(but: list[Relay] | None = None) -> None:
     for (process, _), idle in list(_IDLE.items()):
-        while idle and process == os.getpid():
-            idle.pop().end()
+        with contextlib.suppress(IndexError):
+            while idle is not but and process == os.getpid():
+                idle.pop().end()

@@ -62,6 +62,19 @@ fn expect(follower: &Running, minutes: Range<u32>) -> Result {
     minutes.into_iter().try_for_each(|minute| follower.expect_rows(&[&row(minute)]))
 }
 
+fn backup(archive: &Node) -> PathBuf {
+    archive.dir().with_extension("backup")
+}
+
+fn back_up_archives(fleet: &Fleet) -> Result {
+    for archive in fleet.of(Role::Archive) {
+        archive.stop();
+        copy_folder(archive.dir(), &backup(archive))?;
+        archive.start()?;
+    }
+    Ok(())
+}
+
 fn put_back(image: &Path, node: &Node) -> Result {
     node.stop();
     fs::remove_dir_all(node.dir())?;
@@ -144,12 +157,7 @@ fn a_follower_warns_of_rows_that_every_archive_lost_while_it_was_off_and_goes_on
     drop(follower);
     fleet["analyst-0"].stop();
 
-    let backup = |archive: &Node| fleet.root().join(format!("backup-of-{}", archive.name()));
-    for archive in fleet.of(Role::Archive) {
-        archive.stop();
-        copy_folder(archive.dir(), &backup(archive))?;
-        archive.start()?;
-    }
+    back_up_archives(fleet)?;
     gateway.put_replicated("b.csv", b"lost\n")?;
     gateway.wipe()?;
     fleet.of(Role::Archive).for_each(|archive| _ = archive.stop());
@@ -164,4 +172,24 @@ fn a_follower_warns_of_rows_that_every_archive_lost_while_it_was_off_and_goes_on
     let follower = station.follow("bookmarks")?;
     follower.expect_rows(&["last"])?;
     station.wait_for_warning("At least 1 object of gateway-0 is")
+}
+
+#[test]
+fn a_read_that_could_skip_knows_of_a_loss_that_only_its_laptop_has_seen() -> Result {
+    let fleet = Fleet::running(BINARY, 1, 3, 1)?;
+    let (gateway, laptop) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    gateway.put_many(&[], (0..100).map(|number| (format!("photo-{number}"), b"photo")), drop)?;
+    gateway.put_replicated("state", b"older\n")?;
+    back_up_archives(&fleet)?;
+    gateway.put_replicated("state", b"lost\n")?;
+    gateway.wipe()?;
+    assert_eq!(laptop.sync()?.objects.known, 102);
+    fleet.of(Role::Archive).for_each(|archive| _ = archive.stop());
+    fleet.of(Role::Archive).try_for_each(|archive| put_back(&backup(archive), archive))?;
+    fleet.of(Role::Archive).try_for_each(|archive| archive.start())?;
+    Ok(wait_until("a read to tell of the loss", || {
+        let read = laptop.plain_command(["tail", "gateway-0/state"]).output()?;
+        Ok(read.status.code() == Some(3)
+            && String::from_utf8_lossy(&read.stderr).contains("three archives had them"))
+    })?)
 }

@@ -53,7 +53,7 @@ impl Feed {
         let mut losses = None;
         if shapes != bookmark.searched.shapes {
             losses = Some(match self.losses_by_outline(station, &shapes).await {
-                Err(NoShortcut::Unproved(_) | NoShortcut::TooLong) => {
+                Err(NoShortcut::Unproved(_) | NoShortcut::TooLong | NoShortcut::Sealed) => {
                     let doubts = self.reader.for_another_read().check(&station.prefix()).await?;
                     doubts.only(|it| matches!(it, Doubt::Absent(_)))
                 }

@@ -42,7 +42,7 @@ pub(crate) struct Leaf {
     pub repacks: BTreeMap<u64, (Address, Mark)>,
 }
 
-/// A part that stands in the catalog for itself and for those before it that a leaf has left out.
+/// A part that stands in the catalog for itself and for any before it that a leaf has left out, or that a repack has.
 #[derive(Clone)]
 pub(crate) struct Folded {
     pub id: ObjectId,
@@ -199,7 +199,9 @@ impl Leaf {
             let handed_on = repacks.remove(&object.position);
             let repack = own.map(Arc::new).or(handed_on).filter(|it| it.bytes.start <= bytes.start);
             repacks.extend(repack.clone().map(|it| (before.position, it)));
-            if let Some((first, last)) = earlier.marks.zip(part.marks).filter(|_| !is_next(before, object)) {
+            if let Some((first, last)) =
+                earlier.marks.zip(part.marks).filter(|_| repack.is_some() || !is_next(before, object))
+            {
                 folded.push(Folded {
                     id: object.id,
                     producer: open.batch.producer(),
@@ -212,6 +214,22 @@ impl Leaf {
                 });
             }
         }
+        // What is left was handed to parts that follow none. Read from their repacks, they cost no capsule.
+        let first_of_a_repack = |(open, object): (&OpenBatch, Labelled)| {
+            let (repack, part) = (repacks.remove(&object.position)?, object.label.part?);
+            let bytes = part.offset..part.offset + object.size;
+            (repack.bytes.start <= bytes.start).then_some(Folded {
+                id: object.id,
+                producer: open.batch.producer(),
+                file: part.file,
+                bytes,
+                marks: part.marks?,
+                times_ns: written_ns(object)..written_ns(object).saturating_add(1),
+                run: Run { start: object.position, base: None, ..run_of(&open.batch) },
+                repack: Some(repack),
+            })
+        };
+        folded.extend(self.objects().filter_map(first_of_a_repack));
         folded
     }
 
