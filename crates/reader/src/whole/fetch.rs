@@ -350,7 +350,7 @@ impl Fetcher {
         let in_reach = || {
             let mut archives =
                 Vec::from_iter(untried().into_iter().filter(|it| it.1.can_be_asked()).map(|it| it.0));
-            archives.sort_by_key(&rank);
+            archives.sort_by_cached_key(&rank);
             archives
         };
         loop {

@@ -13,6 +13,7 @@ use blindmesh_store::{Bodies, Run, Shelf};
 
 use super::Side;
 use crate::follower::{can_meet, follows};
+use crate::query::Queries;
 use crate::wire::RewrapReport;
 use crate::{Engine, Fault, Now, Query, QueryId};
 
@@ -134,13 +135,13 @@ impl Engine {
         // A dial that hangs is not waited for once its archive has answered through another.
         let is_awaited =
             is_dialled && !holder.is_dark(self.now) && !self.follower.has_heard_through_another(archive);
-        match (is_dialled, self.queries.go_between(cx!(self), &self.follower, archive)) {
-            (_, Some(_)) if is_awaited => Reach::Expected,
-            (_, None) if is_awaited => Reach::Unheard,
-            (_, Some(_)) if can_meet => Reach::Detour,
-            (_, Some(_)) => Reach::Unfollowed,
-            (true, None) => Reach::Silent,
-            (false, None) => Reach::Gone,
+        match (is_dialled, Queries::has_go_between(cx!(self), &self.follower, archive)) {
+            (_, true) if is_awaited => Reach::Expected,
+            (_, false) if is_awaited => Reach::Unheard,
+            (_, true) if can_meet => Reach::Detour,
+            (_, true) => Reach::Unfollowed,
+            (true, false) => Reach::Silent,
+            (false, false) => Reach::Gone,
         }
     }
 

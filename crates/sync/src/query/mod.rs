@@ -26,6 +26,8 @@ use crate::{Action, ConnId, Nonce, Now, QueryId, Refusal};
 #[derive(Default)]
 pub(crate) struct Queries {
     open: BTreeMap<u64, Open>,
+    /// How many of those each connection has, if any.
+    open_by_conn: BTreeMap<ConnId, usize>,
     /// How many replies each connection has brought in about the last second.
     replies: BTreeMap<ConnId, usize>,
 }
@@ -53,7 +55,7 @@ pub(crate) enum Asker {
 
 impl Queries {
     fn on(&self, conn: ConnId) -> usize {
-        self.open.values().filter(|open| open.conn == conn).count()
+        self.open_by_conn.get(&conn).copied().unwrap_or(0)
     }
 
     /// About how long a new query would wait, in thousandths of a second. So each archive is asked as much as it answers.
@@ -72,7 +74,7 @@ impl Queries {
     pub fn sources(&self, cx: &mut Cx, follower: &Follower, batch: Option<&BatchRef>) -> Vec<MachineId> {
         let turn = cx.random_below(u64::MAX);
         let mut indirect = unheard_archives(cx);
-        indirect.retain(|&archive| batch.is_some() && self.go_between(cx, follower, archive).is_some());
+        indirect.retain(|&archive| batch.is_some() && Self::has_go_between(cx, follower, archive));
         let greeted = cx.conns.archives().filter(|(_, conn)| conn.their_heads.is_some());
         let lacks = |archive| batch.is_some_and(|batch| !follower.claims().covers(archive, batch));
         let mut ranked: Vec<_> = greeted
@@ -112,6 +114,11 @@ impl Queries {
         QueryId(number)
     }
 
+    /// Whether there is any [`go_between`](Self::go_between). Each query asks that of every archive, so it ranks none.
+    pub fn has_go_between(cx: &Cx, follower: &Follower, archive: MachineId) -> bool {
+        cx.role == Role::Analyst && !follower.go_betweens_to(cx, archive).is_empty()
+    }
+
     /// The best connection over which an analyst can have a query passed on to an archive.
     pub fn go_between(&self, cx: &Cx, follower: &Follower, archive: MachineId) -> Option<ConnId> {
         if cx.role != Role::Analyst {
@@ -140,12 +147,23 @@ impl Queries {
     ) -> u64 {
         if let Asker::Audit(_) = asker {
             // An audit has no timeout here. One that the auditor has given up makes way for the next.
-            self.open.retain(|_, open| open.asker != asker);
+            let given_up = self.open.iter().find(|(_, open)| open.asker == asker).map(|(&number, _)| number);
+            given_up.and_then(|number| self.take(number));
         }
         let number = cx.next_number();
         let received_before = cx.conns.get(conn).map_or(0, |open| open.received_bytes);
         self.open.insert(number, Open { conn, asker, at: cx.now, received_before, challenge });
+        *self.open_by_conn.entry(conn).or_default() += 1;
         number
+    }
+
+    fn take(&mut self, number: u64) -> Option<Open> {
+        let open = self.open.remove(&number)?;
+        match self.on(open.conn) - 1 {
+            0 => self.open_by_conn.remove(&open.conn),
+            left => self.open_by_conn.insert(open.conn, left),
+        };
+        Some(open)
     }
 
     pub fn on_pass_on(
@@ -212,7 +230,7 @@ impl Queries {
     }
 
     fn end(&mut self, cx: &mut Cx, number: u64, reply: Option<Reply>) {
-        match self.open.remove(&number).map(|open| open.asker) {
+        match self.take(number).map(|open| open.asker) {
             Some(Asker::Driver) => cx.act(Action::Reply { query: QueryId(number), reply }),
             Some(Asker::Audit(archive)) => cx.tell(News::AuditReply(archive, reply)),
             Some(Asker::Preview(archive)) => cx.tell(News::PreviewReply(archive, reply)),
