@@ -65,7 +65,8 @@ That round added 0.8 MiB to each archive. Listing everything had taken 166 s and
 | `get -r` of the year | 6.1 s | 10.1 MB |
 
 The year misses its goal. The last 92 days of the library took 2.1 MiB, so all of it needs about 3.4 s of the link, and 6.1 s is 1.8 times that. The goal is 1.3.
-I did not profile it. The listing's 1.8 s come before the first row is asked for, and each day still costs a capsule.
+A later trace of an optimised build showed the link full from 1.8 s to 5.7 s, with the listing before that and the last day's batches after it. Each day cost a capsule, only for its first row, which was read from its own object.
+Reading that from the repack too gave 5.1, 5.0 and 4.9 s and 9.1 MB, against 6.2 to 6.7 s and 10.2 MB. The earlier runs had less of the busy host, and the bytes explain 0.4 s. What is left is to fetch rows while the listing goes on.
 
 ## What was left out
 

@@ -20,10 +20,12 @@ A client learns a file's size and ETag, and then reads ranges. s3fs sends the ET
 
 | After | S3 | Its laptop's processor | fsspec | rclone |
 |---|---|---|---|---|
+| Nothing | 5.8, 4.6 s | 8.9, 8.2 s | 46, 43 s, on another day | 2.3, 2.0 s |
 | A relay for Python, a cache of ciphertext, and fewer waits in each read | 5.2, 4.3 s | 8.0, 7.1 s | 6.5, 5.6 s | 1.8, 1.5 s |
 | Fetching ahead | 3.3, 2.4 s | 3.5, 2.8 s | 6.5, 5.2 s | 2.3, 2.0 s |
+| DuckDB's own threads get a `BytesIO`, and not fsspec's file | 2.9, 2.6 s | 3.0, 2.7 s | 5.0, 4.4 s | 2.0, 1.8 s |
 
-I expected the first row to be enough. The waits were a pause of a millisecond between two queries to an archive, and two idle rounds of the indexer for each read. I did not measure those apart.
+I expected the cache and the fewer waits to be enough for S3, and they gained a tenth. The waits were a pause of a millisecond between two queries to an archive, and two idle rounds of the indexer for each read. I did not measure those apart.
 But the profile was then flat: 1.8 ms for each file, spread over a roll call, three queries of the catalog and a pipeline that is made for large reads. Only doing those once for many files could help.
 
 **Fetching ahead.** The node remembers what a client has listed, and fetches the next files in lots of 64. A listing is often wider than the query, so each file that is read earns only twice its size in advance.
@@ -36,6 +38,9 @@ Python cannot tell where DuckDB's query began, so there each file keeps its roll
 When it has held a stand-in it ends rather than let go and open another, since a process with threads cannot fork one.
 
 **The cache** has ciphertext, in memory. Plaintext would save the unpacking, 3% of the profile, and would be open to whoever takes a sleeping laptop. A cache on the disk would help commands that run with no node, and is not built.
+
+**What is left.** Two fifths of the laptop's time are now in the kernel, mostly in waking threads. DuckDB opens a connection for each file, and itself takes 4 s of processor for a query, against either server.
+A Python file system that has everything in memory takes 1.0 to 1.4 s. Nothing was measured on a quiet host or a distant link, where fetching ahead should gain most.
 
 ## A long history
 
