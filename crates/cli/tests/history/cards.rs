@@ -187,9 +187,9 @@ fn a_read_that_could_skip_knows_of_a_loss_that_only_its_laptop_has_seen() -> Res
     fleet.of(Role::Archive).for_each(|archive| _ = archive.stop());
     fleet.of(Role::Archive).try_for_each(|archive| put_back(&backup(archive), archive))?;
     fleet.of(Role::Archive).try_for_each(|archive| archive.start())?;
-    Ok(wait_until("a read to tell of the loss", || {
-        let read = laptop.plain_command(["tail", "gateway-0/state"]).output()?;
-        Ok(read.status.code() == Some(3)
-            && String::from_utf8_lossy(&read.stderr).contains("three archives had them"))
-    })?)
+    laptop.wait_for("it to miss the object", |status| {
+        (status.objects.known, status.objects.below_three, status.holders.live) == (101, 1, 3)
+    })?;
+    assert!(failure(laptop, &["tail", "gateway-0/state"], 3)?.contains("three archives had them"));
+    Ok(())
 }
