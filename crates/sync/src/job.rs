@@ -42,6 +42,8 @@ pub(crate) enum Outcome {
     Hashed(Hashed),
     Orders(crate::orders::Finished),
     PartnerReceipt(Result<PartnerReceipt, Refusal>),
+    /// `None` if its signature is false.
+    Answer(ConnId, Option<crate::Answer>),
     Signed(Signed),
     Reread(RereadOutcome),
     /// The bodies, if they match the batch.

@@ -297,7 +297,7 @@ impl RollCalls {
         self.calls.remove(&id);
         match caller {
             Caller::CatchUp => self.catch_up.on_read(cx, &self.knowledge, id, roll),
-            Caller::Comparison => self.catch_up.on_compared(cx),
+            Caller::Comparison => self.catch_up.on_compared(cx, &self.knowledge.book),
             Caller::Check => self.confirmations.on_called(cx, view, &mut self.pledging, id, &roll),
             _ => cx.tell(News::Called(caller, id, roll)),
         }
