@@ -169,6 +169,11 @@ pub fn reset_on_close(stream: &TcpStream) {
     SockRef::from(stream).set_linger(Some(Duration::ZERO)).ok();
 }
 
+/// Takes back [`reset_on_close`].
+pub fn flush_on_close(stream: &TcpStream) {
+    SockRef::from(stream).set_linger(None).ok();
+}
+
 /// Connections that a listener accepts inherit its options.
 fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;

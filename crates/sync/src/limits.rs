@@ -139,6 +139,8 @@ pub const PARKING_BYTES: usize = STAGED_BYTES - INTAKE_BYTES;
 pub const FREE_PARKING_BYTES: u64 = 48 << 10;
 /// The parcels that it may park before their ends, on top of that.
 pub const PARKED_BEGUN: usize = 4;
+/// How many parcels that were cut a publisher may ask its new archive to fetch.
+pub const CUT_PARCELS: usize = 8;
 /// Large objects of one connection that are waiting to be hashed.
 pub const FINISHING_PER_CONN: usize = 4;
 /// New spools of one member that the disk has yet to make. They weigh well under [`UNWRITTEN_PAUSE_BYTES`].

@@ -17,6 +17,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use super::early::{Keeper, Sealer};
 use super::holes::Holes;
 use super::intake::Share;
 use super::meter::Metered;
@@ -28,6 +29,8 @@ use super::tls;
 const READ_BYTES: usize = 256 << 10;
 /// Ours takes under a kilobyte. rustls would hold 64 for each of the thousands that strangers leave unfinished.
 const HANDSHAKE_BYTES: usize = 8 << 10;
+/// The key of early records and the `Hello` have come by the end of the first whole record after that.
+const FIRST_FRAMES_BYTES: usize = 10 << 10;
 /// What rustls keeps for reading, however little it is given.
 const LEAST_TLS_BUFFER_BYTES: usize = 4 << 10;
 /// Last words can be a roster's worth, to a machine on a slow radio. They are given up once less than this much of them
@@ -55,6 +58,10 @@ pub struct Link {
     unsent_bytes: usize,
     /// How much more the socket may be given, if the rest is being kept to fill a packet with the next lot.
     sendable_bytes: Option<usize>,
+    /// The key of the early records that our dial sent.
+    pub sealer: Option<Sealer>,
+    /// Those of a caller, until the handshake has ended.
+    keeper: Option<Keeper>,
     /// Only on a radio.
     holes: Option<Holes>,
     /// Its part of a budget, if it has to keep to one.
@@ -67,6 +74,8 @@ impl Link {
         // The caller queues one lot at a time, which is bound enough.
         tls.set_buffer_limit(None);
         let mut link = Self {
+            sealer: None,
+            keeper: matches!(tls, rustls::Connection::Server(_)).then(Keeper::default),
             socket,
             tls,
             inbox: BytesMut::new(),
@@ -77,19 +86,29 @@ impl Link {
             share: None,
         };
         let mut received_bytes = 0;
-        while link.tls.is_handshaking() {
-            if received_bytes > HANDSHAKE_BYTES {
+        while link.tls.is_handshaking() || !link.open_early_records()? {
+            let early_bytes = link.keeper.as_ref().map_or(0, Keeper::kept_bytes);
+            let first_frames_bytes = if link.tls.is_handshaking() { 0 } else { FIRST_FRAMES_BYTES };
+            if received_bytes > HANDSHAKE_BYTES + early_bytes + first_frames_bytes {
                 return Err(io::Error::new(ErrorKind::InvalidData, "a handshake that is too long"));
             }
             link.flush().await?;
             received_bytes += poll_fn(|cx| link.poll_receive(cx)).await?;
         }
         let peer = tls::peer(&link.tls).ok_or(ErrorKind::InvalidData)?;
+        link.keeper = None;
         Ok((link, peer))
+    }
+
+    /// False while their key may be still to come.
+    fn open_early_records(&mut self) -> io::Result<bool> {
+        self.keeper.as_mut().map_or(Ok(true), |keeper| keeper.open_into(&mut self.inbox))
     }
 
     /// If the handshake shows a radio, sends only what that can carry from now on.
     pub fn look_for_radio(&mut self, handshake: Handshake) {
+        // A head start had it otherwise.
+        tcp::flush_on_close(self.socket.stream());
         self.holes = self.socket.look_for_radio(handshake).map(Holes::new);
     }
 
@@ -233,7 +252,9 @@ impl Link {
         })
     }
 
-    fn decrypt(&mut self, mut ciphertext: &[u8]) -> io::Result<()> {
+    fn decrypt(&mut self, stream: &[u8]) -> io::Result<()> {
+        let sifted = self.keeper.as_mut().map(|keeper| keeper.sift(stream)).transpose()?;
+        let mut ciphertext = sifted.as_deref().unwrap_or(stream);
         self.records.pass(ciphertext);
         while !ciphertext.is_empty() {
             if self.tls.read_tls(&mut ciphertext)? == 0 {

@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::radio::{Handshake, Radio};
+use super::recent_rate::RecentRate;
 
 /// A paced link moves this much time's worth of bytes at once.
 const BURST: Duration = Duration::from_millis(50);
@@ -29,6 +30,7 @@ pub struct Meter {
     alarm: Notify,
     /// The total at which the month's budget is spent.
     spent_at_bytes: AtomicU64,
+    pub(super) recent_rate: RecentRate,
 }
 
 #[derive(Debug)]
@@ -57,6 +59,7 @@ impl Meter {
             alarm_at_bytes: u64::MAX.into(),
             alarm: Notify::new(),
             spent_at_bytes: u64::MAX.into(),
+            recent_rate: RecentRate::default(),
         }
     }
 
@@ -83,6 +86,11 @@ impl Meter {
     /// Says at which total the month's budget is spent.
     pub fn set_spent_at(&self, bytes: u64) {
         self.spent_at_bytes.store(bytes, Relaxed);
+    }
+
+    /// Whether a setting limits the rate.
+    pub fn is_paced(&self) -> bool {
+        self.sent.bytes_per_s.is_some()
     }
 
     /// Counts bytes that are sent before there is a connection to meter.
@@ -172,7 +180,7 @@ impl Metered {
 
     fn poll_radio(&mut self, cx: &mut Context<'_>) -> Poll<usize> {
         let Some(radio) = &mut self.radio else { return Poll::Ready(usize::MAX) };
-        let allowed = ready!(radio.poll_allowance(cx, &self.stream));
+        let allowed = ready!(radio.poll_allowance(cx, &self.stream, &self.meter.recent_rate));
         self.radio.take_if(|_| allowed.is_none());
         Poll::Ready(allowed.unwrap_or(usize::MAX))
     }

@@ -1,11 +1,14 @@
 //! The network: accepting and dialling, up to the point where a peer has proved its key.
 
 mod connection;
+mod early;
+mod head_start;
 mod holes;
 mod intake;
 mod link;
 mod meter;
 mod radio;
+mod recent_rate;
 mod records;
 mod resolver;
 #[cfg(test)]
@@ -65,6 +68,31 @@ pub struct Network {
     unreachable: Mutex<BTreeSet<MachineId>>,
 }
 
+/// Whoever a dial is made for.
+trait Caller {
+    /// The other host has answered, and the handshake has yet to end.
+    fn on_answer(&self);
+    fn wants_head_start(&self) -> bool;
+    /// Frames that may be sent meanwhile, if there are any just now.
+    fn early_frames(&self, room_bytes: usize) -> Vec<u8>;
+}
+
+impl Caller for (&Arc<Driver>, DialId) {
+    fn on_answer(&self) {
+        self.0.dial_answered(self.1);
+    }
+
+    fn wants_head_start(&self) -> bool {
+        self.0.with_engine(|engine, _| engine.wants_head_start())
+    }
+
+    fn early_frames(&self, room_bytes: usize) -> Vec<u8> {
+        let mut frames = Vec::new();
+        self.0.with_engine(|engine, now| engine.transmit_early(now, self.1, room_bytes, &mut frames));
+        frames
+    }
+}
+
 impl Network {
     pub fn new(key: &MachineKey, role: Role, options: &NetOptions) -> Result<Self> {
         let meter = Arc::new(Meter::new(options.bytes_per_s));
@@ -80,14 +108,13 @@ impl Network {
         })
     }
 
-    /// Calls `on_answer` when the other host has answered, and the handshake has yet to end.
     async fn connect(
         &self,
         peer: MachineId,
         address: &str,
         queue: Queue,
         fast_open: bool,
-        on_answer: impl FnOnce(),
+        caller: &impl Caller,
     ) -> io::Result<(Link, MachineId)> {
         let (first_hop, queue) =
             self.proxy.as_deref().map_or((address, queue), |proxy| (proxy, Queue::Senior));
@@ -98,17 +125,34 @@ impl Network {
             tls.write_tls(&mut hello)?;
             self.meter.count_sent(hello.len());
         }
-        let mut stream = tcp::connect(&addresses, &hello).await?;
+        // Early records follow the hello, and only a hello that is in the SYN has been sent.
+        let wants_head_start = !hello.is_empty() && !self.meter.is_paced() && caller.wants_head_start();
+        let (mut stream, bytes_per_s) = match self.meter.recent_rate.get(Instant::now()) {
+            None if wants_head_start => {
+                head_start::connect_with_pilot(&addresses, &hello, &self.meter).await?
+            }
+            recent => (tcp::connect(&addresses, &hello).await?, recent.filter(|_| wants_head_start)),
+        };
         if self.proxy.is_some() {
             // The proxy resolves names.
             Socks5Stream::connect_with_socket(&mut stream, address).await.map_err(io::Error::other)?;
         }
-        on_answer();
-        let began = Instant::now();
+        caller.on_answer();
+        let (began, mut sealer) = (Instant::now(), None);
+        if let Some(bytes_per_s) = bytes_per_s {
+            let frames_within = |room_bytes| caller.early_frames(room_bytes);
+            sealer = head_start::send(&mut stream, &self.meter, bytes_per_s, frames_within).await?;
+        }
         let (mut link, peer) = Link::handshake(Metered::new(stream, self.meter.clone()), tls).await?;
         // Any other machine has many connections on its line, and no one of them can judge it.
         if self.role == Role::Gateway {
-            link.look_for_radio(Handshake { took: began.elapsed(), was_hello_in_syn: !hello.is_empty() });
+            let early_bytes_per_s = bytes_per_s.filter(|_| sealer.is_some());
+            link.look_for_radio(Handshake {
+                took: began.elapsed(),
+                was_hello_in_syn: !hello.is_empty(),
+                early_bytes_per_s,
+            });
+            link.sealer = sealer;
         }
         Ok((link, peer))
     }
@@ -123,7 +167,7 @@ impl Network {
 pub async fn dial(driver: Arc<Driver>, dial: DialId, peer: MachineId, address: String, fast_open: bool) {
     let network = driver.network().await;
     let queue = Queue::of(&driver.roster(), peer, &address);
-    match in_time(network.connect(peer, &address, queue, fast_open, || driver.dial_answered(dial))).await {
+    match in_time(network.connect(peer, &address, queue, fast_open, &(&driver, dial))).await {
         Ok((link, _)) => {
             network.unreachable.lock().remove(&peer);
             connection::serve(driver, link, peer, Some(dial), None).await;

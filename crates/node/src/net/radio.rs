@@ -9,10 +9,11 @@ use blindmesh_seal::saturating_usize;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::recent_rate::RecentRate;
 use super::window::Window;
 
 /// With a shorter round trip the kernel's mistakes are soon mended, and looking would cost more CPU.
-const LEAST_ROUND_TRIP: Duration = Duration::from_millis(100);
+pub const LEAST_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// By how much each side's hello of TLS is longer than its SYN.
 const OUR_HELLO_BYTES: f64 = 160.0;
 const THEIR_HELLO_BYTES: f64 = 360.0;
@@ -36,6 +37,8 @@ pub struct Handshake {
     pub took: Duration,
     /// Whether our hello was in the SYN, though the other host may have ignored it.
     pub was_hello_in_syn: bool,
+    /// The rate at which early records went meanwhile, if any did.
+    pub early_bytes_per_s: Option<u64>,
 }
 
 impl Handshake {
@@ -56,8 +59,10 @@ impl Radio {
         (round_trip >= LEAST_ROUND_TRIP).then(|| {
             let guess = handshake.bytes_per_s(&progress);
             let now = Instant::now();
+            let mut window = Window::new(now, round_trip, guess);
+            handshake.early_bytes_per_s.inspect(|&rate| window.go_on_from_head_start(rate));
             let next_look = Box::pin(sleep(Duration::ZERO));
-            Self { window: Window::new(now, round_trip, guess), packet_bytes, restarted_at: now, next_look }
+            Self { window, packet_bytes, restarted_at: now, next_look }
         })
     }
 
@@ -70,7 +75,12 @@ impl Radio {
     }
 
     /// How much may be written now, in whole packets. `None` once the kernel had better be left to it.
-    pub fn poll_allowance(&mut self, cx: &mut Context<'_>, stream: &TcpStream) -> Poll<Option<usize>> {
+    pub fn poll_allowance(
+        &mut self,
+        cx: &mut Context<'_>,
+        stream: &TcpStream,
+        recent_rate: &RecentRate,
+    ) -> Poll<Option<usize>> {
         loop {
             let Some(progress) = tcp::progress(stream).filter(|_| !self.window.is_unsuited()) else {
                 return Poll::Ready(None);
@@ -81,6 +91,7 @@ impl Radio {
                 tcp::restart_bbr(stream);
             }
             self.window.note_round_trip(progress.least_round_trip.max(LEAST_ROUND_TRIP));
+            self.window.share_rate(now, progress.arrived, recent_rate);
             let room = saturating_usize(self.window.room(now, progress.written, progress.arrived));
             self.packet_bytes = packet_bytes(&progress);
             if room >= self.packet_bytes {

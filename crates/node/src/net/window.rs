@@ -10,10 +10,14 @@ use std::time::Duration;
 use blindmesh_sync::Gauge;
 use tokio::time::Instant;
 
+use super::recent_rate::RecentRate;
+
 /// Queued on top of the round trip's worth. It is two packets, which any modem has room for.
 const HEADROOM_BYTES: f64 = 3072.0;
 /// More than the link has carried, to find out whether it can carry more.
 const GAIN: f64 = 1.25;
+/// A rate that has grown by less than this factor has not risen.
+const RISE: f64 = 1.2;
 /// The most that a guess may put in the first round trip. The kernel would send no more.
 const FIRST_FLIGHT_BYTES: f64 = 14_480.0;
 /// The length of the gauge's period. It has to outlast a fade.
@@ -26,14 +30,14 @@ const POOR_PERIODS: u8 = 3;
 /// The window of one connection. Its rates are in bytes a second.
 pub struct Window {
     round_trip: Duration,
-    /// When the link last had nothing in flight.
-    idle_at: Instant,
+    /// When the link last had nothing in flight, if it ever had.
+    idle_at: Option<Instant>,
     /// When the sender was last kept waiting.
     full_at: Instant,
     began: Instant,
     arrived: u64,
-    /// Its span is half a round trip, so that a window which is too small shows as a quick bunch of arrivals.
     gauge: Gauge,
+    last_rise: Rise,
     /// The start of this period, a stretch of time all through which the sender has had more to send.
     period: Sample,
     best_period_rate: f64,
@@ -47,13 +51,20 @@ struct Sample {
     arrived: u64,
 }
 
+/// The rate to which the gauge has risen, and how much had arrived by then.
+#[derive(Default)]
+struct Rise {
+    bytes_per_s: u64,
+    arrived: u64,
+}
+
 impl Window {
     /// The `guess` at the rate stands for one period.
     #[expect(clippy::cast_possible_truncation, reason = "only a fraction of a byte is lost")]
     pub fn new(now: Instant, round_trip: Duration, guess: f64) -> Self {
         Self {
             round_trip,
-            idle_at: now,
+            idle_at: Some(now),
             full_at: now,
             began: now,
             arrived: 0,
@@ -61,6 +72,7 @@ impl Window {
                 round_trip / 2,
                 guess.min(FIRST_FLIGHT_BYTES / round_trip.as_secs_f64()) as u64,
             ),
+            last_rise: Rise::default(),
             period: Sample { at: now, arrived: 0 },
             best_period_rate: 0.0,
             poor_periods: 0,
@@ -74,7 +86,28 @@ impl Window {
     /// Takes the least round trip so far. A standby's handshake overstates it, since the upload was filling the queue.
     pub fn note_round_trip(&mut self, least: Duration) {
         self.round_trip = self.round_trip.min(least);
-        self.gauge.set_span(self.round_trip / 2);
+    }
+
+    /// Early records have filled the last round trip, at about this rate.
+    pub fn go_on_from_head_start(&mut self, bytes_per_s: u64) {
+        self.idle_at = None;
+        self.guess_at_least(bytes_per_s);
+    }
+
+    #[expect(clippy::cast_possible_truncation, reason = "only a fraction of a byte is lost")]
+    fn guess_at_least(&mut self, bytes_per_s: u64) {
+        self.gauge
+            .guess_at_least(bytes_per_s.min((FIRST_FLIGHT_BYTES / self.round_trip.as_secs_f64()) as u64));
+    }
+
+    /// Tells the radio's other connections of our rate while bytes arrive. Until a first flight has, their rate is the better guess.
+    pub fn share_rate(&mut self, now: Instant, arrived: u64, recent: &RecentRate) {
+        if arrived > self.arrived {
+            recent.note(now, self.gauge.bytes_per_s());
+        }
+        if (arrived as f64) < FIRST_FLIGHT_BYTES {
+            self.guess_at_least(recent.get(now).unwrap_or(0));
+        }
     }
 
     /// How often a sender that is kept waiting should look for arrivals.
@@ -87,11 +120,10 @@ impl Window {
     pub fn room(&mut self, now: Instant, sent: u64, arrived: u64) -> u64 {
         let (mark, in_flight) = (Sample { at: now, arrived }, sent.saturating_sub(arrived));
         if in_flight == 0 {
-            self.idle_at = now;
+            self.idle_at = Some(now);
         }
         if arrived > self.arrived {
-            self.gauge.count(now - self.began, arrived - self.arrived);
-            self.arrived = arrived;
+            self.count(now, arrived);
         }
         if now > self.full_at + self.round_trip / 4 {
             self.period = mark;
@@ -99,7 +131,7 @@ impl Window {
             self.end_period(mark);
         }
         // It opens over one round trip, since all at once it would have to fit in the queue.
-        let open_for = self.round_trip.min(now - self.idle_at);
+        let open_for = self.idle_at.map_or(self.round_trip, |at| self.round_trip.min(now - at));
         let room = HEADROOM_BYTES + GAIN * self.gauge.bytes_in(open_for) as f64 - in_flight as f64;
         if room < HEADROOM_BYTES / 2.0 {
             self.full_at = now;
@@ -111,6 +143,19 @@ impl Window {
     /// it would starve where that varies widely, or where others fill the queue.
     pub fn is_unsuited(&self) -> bool {
         self.poor_periods >= POOR_PERIODS
+    }
+
+    /// While the rate is rising, a sample is half a round trip, so that a window which is too small shows as a quick bunch of arrivals.
+    /// But the kernel also counts in bunches as it mends a loss. So once the rate has stopped rising, a sample is four times as long.
+    fn count(&mut self, now: Instant, arrived: u64) {
+        let window_bytes = HEADROOM_BYTES + GAIN * self.gauge.bytes_in(self.round_trip) as f64;
+        let is_rising = ((self.arrived - self.last_rise.arrived) as f64) < 1.5 * window_bytes;
+        self.gauge.set_span(if is_rising { self.round_trip / 2 } else { self.round_trip * 2 });
+        self.gauge.count(now - self.began, arrived - self.arrived);
+        self.arrived = arrived;
+        if self.gauge.bytes_per_s() as f64 > RISE * self.last_rise.bytes_per_s as f64 {
+            self.last_rise = Rise { arrived, bytes_per_s: self.gauge.bytes_per_s() };
+        }
     }
 
     fn end_period(&mut self, mark: Sample) {
@@ -214,6 +259,27 @@ mod tests {
             sent += window.room(start + round_trip * look / 8, sent, arrived) / PACKET_BYTES * PACKET_BYTES;
         }
         assert!(sent - arrived > 20 * PACKET_BYTES, "{}", sent - arrived);
+    }
+
+    #[test]
+    fn acknowledgements_that_come_in_a_bunch_in_mid_upload_do_not_make_it_overrun_the_queue() {
+        let mut upload = Upload::new(1_400, 10_000.0);
+        upload.play(15_000.0, 10);
+        // The kernel counts eight packets at once, as when it has mended a loss.
+        upload.acks.iter_mut().take(8).for_each(|at| *at = upload.now);
+        assert!(upload.play(15_000.0, 20) > 0.99);
+        assert!(!upload.has_overrun && !upload.has_given_up);
+    }
+
+    #[test]
+    fn a_connection_whose_handshake_was_slow_begins_at_the_rate_of_the_last_unless_that_is_old() {
+        for (age_s, is_taken) in [(10, true), (600, false)] {
+            let (mut upload, recent) = (Upload::new(1_400, 300.0), RecentRate::default());
+            recent.note(upload.now, 15_000);
+            upload.now += age_s * SECOND;
+            upload.window.share_rate(upload.now, 0, &recent);
+            assert_eq!(upload.play(15_000.0, 4) > 0.55, is_taken);
+        }
     }
 
     #[test]

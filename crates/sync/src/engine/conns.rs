@@ -23,6 +23,35 @@ impl Engine {
         }
     }
 
+    /// Whether [`transmit_early`](Self::transmit_early) is likely to have frames for a dial that is made now.
+    pub fn wants_head_start(&mut self) -> bool {
+        self.side.publisher().is_some_and(|it| it.wants_head_start(cx!(self)))
+    }
+
+    /// Appends no more than `room_bytes` of frames, for a dial whose host has answered and whose handshake has not ended.
+    ///
+    /// They have only sealed bodies in them. The peer is to get them behind the `Hello` if the connection then
+    /// [`has_head_start`](Self::has_head_start), and otherwise never.
+    pub fn transmit_early(&mut self, now: Now, dial: DialId, room_bytes: usize, out: &mut Vec<u8>) {
+        self.now = now;
+        self.abandon_lost_head_start();
+        if let Some((archive, _)) = self.dialler.step_of(now, dial) {
+            self.side.with_publisher(|it| it.transmit_early(cx!(self), (dial, archive), room_bytes, out));
+        }
+    }
+
+    /// Whether a connection that has just [`opened`](Self::opened) goes on from its dial's early frames.
+    pub fn has_head_start(&self, conn: ConnId) -> bool {
+        self.side.publisher().is_some_and(|it| it.has_head_start(conn))
+    }
+
+    pub(super) fn abandon_lost_head_start(&mut self) {
+        let dial = self.side.publisher().and_then(|it| it.head_start_dial());
+        if dial.is_some_and(|dial| self.dialler.step_of(self.now, dial).is_none()) {
+            self.side.with_publisher(|it| it.abandon_head_start());
+        }
+    }
+
     fn time_step(&mut self, dial: DialId) {
         if let Some((archive, took)) = self.dialler.step_of(self.now, dial) {
             self.conns.line_delay.note(self.now, archive, took);
@@ -57,12 +86,20 @@ impl Engine {
         origin: Option<IpAddr>,
     ) -> ConnId {
         self.begin_activity(now);
+        self.abandon_lost_head_start();
         let id = ConnId(self.out.next_number());
+        dial.inspect(|&dial| self.side.with_publisher(|it| it.on_dial_opened(dial, id)));
+        self.open(id, peer, dial, origin);
+        // The driver asks only now whether the peer is to read the early frames.
+        self.abandon_lost_head_start();
+        id
+    }
+
+    fn open(&mut self, id: ConnId, peer: MachineId, dial: Option<DialId>, origin: Option<IpAddr>) {
         let conn = Conn { origin, ..self.new_conn(id, peer, dial) };
         let (role, mesh, heads) = (conn.role, self.roster.mesh(), conn.our_heads.clone());
         if !self.make_room_for(&conn) {
-            self.out.act(Action::Close { conn: id, flush: false });
-            return id;
+            return self.out.act(Action::Close { conn: id, flush: false });
         }
         self.conns.insert(id, conn);
         self.side.with_publisher(|it| it.on_opened(cx!(self), id));
@@ -88,8 +125,7 @@ impl Engine {
                 side => side.with_publisher(|it| it.begin_session(cx!(self))),
             }
         }
-        self.out.wake_by(now);
-        id
+        self.out.wake_by(self.now);
     }
 
     /// Says on which connections [`unacknowledged`](Self::unacknowledged) will not tell what the peer's host has: those that

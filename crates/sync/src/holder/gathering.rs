@@ -2,7 +2,7 @@
 //!
 //! The visitor needs enough for a quorum before it can publish, and then those of the witnesses that it named.
 //! Every packet costs it radio bytes, so they go in one lot if that holds it up little, and otherwise in two.
-//! If those that are missing have fallen silent, a visitor with a backlog is told so early, and dials them while we go on waiting.
+//! A visitor with a backlog is told early which witnesses are silent or out of reach, and dials them while we go on waiting.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -24,6 +24,8 @@ const ASK_MORE_AFTER: Duration = Duration::from_millis(500);
 const WITNESS_WAIT: Duration = Duration::from_secs(1);
 /// A witness that has said nothing at all for this long, beyond the same, is not likely to answer.
 const WITNESS_SILENCE: Duration = Duration::from_millis(400);
+/// The least time between two looks for such witnesses.
+const TELLING_PAUSE: Duration = Duration::from_millis(100);
 /// How long a quorum's answers wait for the witnesses', so as to go with them.
 const JOINING_WAIT: Duration = Duration::from_millis(20);
 /// The same for a visitor that has nothing to publish. It expects word within [`PROGRESS`](crate::limits::PROGRESS).
@@ -49,7 +51,8 @@ pub(super) struct Gathering {
     /// When there were enough answers for a quorum.
     quorum_at: Option<Now>,
     is_quorum_sent: bool,
-    has_told_of_silence: bool,
+    told_silent: Vec<u32>,
+    next_telling: Now,
 }
 
 impl Gathering {
@@ -66,7 +69,8 @@ impl Gathering {
             unsent,
             quorum_at,
             is_quorum_sent: false,
-            has_told_of_silence: false,
+            told_silent: Vec::new(),
+            next_telling: cx.now,
         }
     }
 
@@ -111,16 +115,20 @@ impl Gathering {
             cx.now > quorum_at + 3 * round_trip.max(quorum_at - self.since) + WITNESS_WAIT
         });
         let wait = if self.challenge.has_backlog { JOINING_WAIT } else { IDLE_JOINING_WAIT };
-        let may_tell = !is_last && self.challenge.has_backlog && !self.has_told_of_silence;
-        let tells_of_silence = may_tell && self.are_awaited_silent(cx, quorum_at - self.since);
         let is_quorum_due = !self.is_quorum_sent && cx.is_due(quorum_at + wait);
-        if is_last || is_quorum_due || tells_of_silence {
+        let is_telling_due = is_quorum_due || self.is_quorum_sent && cx.now >= self.next_telling;
+        let mut silent = Vec::new();
+        if !is_last && self.challenge.has_backlog && is_telling_due {
+            self.next_telling = cx.now + TELLING_PAUSE;
+            silent = self.untold_silent(cx, quorum_at - self.since);
+        }
+        if is_last || is_quorum_due || !silent.is_empty() {
             self.is_quorum_sent = true;
             self.send_answers(cx, is_last);
         }
-        if tells_of_silence {
-            self.has_told_of_silence = true;
-            cx.send(self.visitor, &Message::WitnessesAreSilent);
+        if !silent.is_empty() {
+            self.told_silent.extend(&silent);
+            cx.send(self.visitor, &Message::WitnessesAreSilent(silent));
         }
         !is_last
     }
@@ -130,18 +138,20 @@ impl Gathering {
         self.awaited(cx).map(|open| open.rtt.min(SILENCE)).max()
     }
 
-    /// Whether all that are awaited are late, and at least half of them silent. A dial to one that talks costs a handshake.
-    fn are_awaited_silent(&self, cx: &Cx, quorum_took: Duration) -> bool {
-        let (mut silent, mut talking) = (0, 0);
-        for open in self.awaited(cx) {
+    /// The witnesses that are not likely to answer, and of which the visitor has not been told.
+    fn untold_silent(&self, cx: &Cx, quorum_took: Duration) -> Vec<u32> {
+        let mut silent = BTreeSet::from_iter(self.challenge.witnesses.iter().copied());
+        // A dial to one that talks would cost the visitor a handshake.
+        let may_answer = |open: &&Conn| {
             let asked_at = if open.is_being_checked() { open.checked_at.min(self.since) } else { self.since };
             let allowed = 3 * open.least_rtt.min(open.rtt).max(quorum_took) + WITNESS_SILENCE;
-            if cx.now <= asked_at + allowed {
-                return false;
-            }
-            *(if cx.now > open.heard_at + allowed { &mut silent } else { &mut talking }) += 1;
+            cx.now <= asked_at.max(open.heard_at) + allowed
+        };
+        let hopeful = self.awaited(cx).filter(may_answer).map(|open| open.peer);
+        for archive in hopeful.chain(self.answered.iter().copied()).chain([cx.me()]) {
+            silent.remove(&key_prefix(archive));
         }
-        silent >= talking
+        silent.into_iter().filter(|it| !self.told_silent.contains(it)).collect()
     }
 
     /// The connections to the witnesses that have yet to answer.
@@ -188,6 +198,29 @@ mod tests {
     use crate::kit::{ARCHIVES, GATEWAYS, Kit, id, signer};
 
     #[test]
+    fn a_visitor_hears_with_the_first_answers_of_a_witness_that_is_out_of_reach() {
+        let (mut kit, nonce) = (Kit::new(ARCHIVES[0]), Nonce([1; 16]));
+        ARCHIVES[2..].iter().for_each(|name| _ = kit.connect(name));
+        let witnesses = ARCHIVES.iter().map(|name| key_prefix(id(name))).collect();
+        let visitor = kit.connect(GATEWAYS[0]);
+        let mut gathering =
+            Gathering::new(&kit.cx(), visitor, Challenge { nonce, witnesses, has_backlog: true });
+        gathering.advance(&mut kit.cx());
+        for name in &ARCHIVES[3..] {
+            let answer = Answer::sign(&signer(name), nonce, kit.roster.heads(), None);
+            gathering.on_answer(&kit.cx(), answer);
+        }
+        gathering.advance(&mut kit.cx());
+        kit.advance(JOINING_WAIT);
+        assert!(gathering.advance(&mut kit.cx()), "one answer is still awaited");
+        let sent = kit.sent(visitor);
+        let [Message::Answers { .. }, Message::WitnessesAreSilent(named)] = &sent[..] else {
+            panic!("{sent:?}")
+        };
+        assert_eq!(*named, [key_prefix(id(ARCHIVES[1]))]);
+    }
+
+    #[test]
     fn a_visitor_hears_early_of_a_witness_that_is_silent_and_not_of_one_that_is_only_late() {
         for is_talking in [false, true] {
             let (mut kit, nonce) = (Kit::new(ARCHIVES[0]), Nonce([1; 16]));
@@ -209,7 +242,13 @@ mod tests {
             }
             let sent = kit.sent(visitor);
             assert!(matches!(sent.last(), Some(Message::Answers { is_last: true, .. })));
-            assert_eq!(sent.iter().any(|it| matches!(it, Message::WitnessesAreSilent)), !is_talking);
+            let named = sent
+                .into_iter()
+                .flat_map(|it| if let Message::WitnessesAreSilent(named) = it { named } else { vec![] });
+            assert_eq!(
+                Vec::from_iter(named),
+                Vec::from_iter((!is_talking).then(|| key_prefix(id(ARCHIVES[1]))))
+            );
         }
     }
 }

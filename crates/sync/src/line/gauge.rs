@@ -39,6 +39,11 @@ impl Gauge {
         Self { span, best_bytes_per_s: [guess_bytes_per_s, 0], ..Self::default() }
     }
 
+    /// Raises the guess.
+    pub fn guess_at_least(&mut self, bytes_per_s: u64) {
+        self.best_bytes_per_s[0] = self.best_bytes_per_s[0].max(bytes_per_s);
+    }
+
     /// For a link whose round trip is found on the way.
     pub fn set_span(&mut self, span: Duration) {
         self.span = span;

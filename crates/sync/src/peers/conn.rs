@@ -198,6 +198,13 @@ impl Conns {
         nearest + nearest / 8 + AS_NEAR
     }
 
+    /// How far away the usual archive is.
+    pub fn median_least_rtt(&self) -> Duration {
+        let mut all = Vec::from_iter(self.archives().map(|(_, conn)| conn.least_rtt));
+        all.sort_unstable();
+        all.get(all.len() / 2).copied().unwrap_or_default()
+    }
+
     pub fn archive_ids(&self) -> Vec<ConnId> {
         self.archives.values().copied().collect()
     }

@@ -13,6 +13,8 @@ use crate::{Action, ConnId, DialId, Embargo, Now};
 const LONGEST_CALL: Duration = Duration::from_secs(120);
 /// Each takes an open file, and a thief can admit thousands of addresses.
 const MOST_AT_ONCE: usize = 2 * SENIOR_ADDRESSES;
+/// A witness's time leaves room for so many other handshakes. More may have filled a slow radio, so each of those starts it again.
+const HARMLESS_HANDSHAKES: usize = 3;
 /// A call that took less than both can be made again at every sync, whoever cuts it.
 const BRIEF_CALL: Duration = Duration::from_secs(20);
 const BRIEF_CALL_BYTES: u64 = 32 << 10;
@@ -20,13 +22,15 @@ const BRIEF_CALL_BYTES: u64 = 32 << 10;
 #[derive(Default)]
 pub(super) struct Calls {
     open: BTreeMap<DialId, Call>,
-    /// When a handshake last ended. Until then, the others had only a share of the radio.
-    opened_at: Now,
 }
 
 pub(super) struct Call {
     pub address: Address,
     dialled_at: Now,
+    /// How many other calls' handshakes have ended since.
+    rival_handshakes: usize,
+    /// Until then it had only a share of the radio, so its silence counts from here.
+    shared_until: Now,
     pub conn: Option<ConnId>,
     /// Whether the link was known to be up at the dial. If not, silence is not held against the address.
     pub was_link_up: bool,
@@ -56,6 +60,8 @@ impl Calls {
             Call {
                 address,
                 dialled_at: cx.now,
+                rival_handshakes: 0,
+                shared_until: cx.now,
                 conn: None,
                 was_link_up,
                 is_caught_up: false,
@@ -81,8 +87,15 @@ impl Calls {
     /// If this dial is one of ours, takes its connection, and says how long the dial took.
     pub fn on_opened(&mut self, cx: &Cx, dial: DialId, conn: ConnId) -> Option<Duration> {
         let call = self.open.get_mut(&dial)?;
-        (call.conn, self.opened_at) = (Some(conn), cx.now);
-        Some(cx.now - call.dialled_at)
+        call.conn = Some(conn);
+        let took = cx.now - call.dialled_at;
+        for other in self.open.values_mut().filter(|it| it.conn != Some(conn)) {
+            other.rival_handshakes += 1;
+            if other.rival_handshakes > HARMLESS_HANDSHAKES {
+                other.shared_until = cx.now;
+            }
+        }
+        Some(took)
     }
 
     /// `None` if the dial is not one of ours.
@@ -101,7 +114,7 @@ impl Calls {
             call.is_caught_up = declared.is_some_and(|heads| cx.roster.has_caught_up_with(heads));
             call.received_bytes = open.map_or(call.received_bytes, |open| open.received_bytes);
             let has_hung_up = call.conn.is_some() && open.is_none();
-            let heard_at = open.map_or(call.dialled_at, |open| open.heard_at).max(self.opened_at);
+            let heard_at = open.map_or(call.dialled_at, |open| open.heard_at).max(call.shared_until);
             let is_too_long = !is_stopped(cx) && cx.is_due(call.dialled_at + LONGEST_CALL);
             // Records that fill a slow radio lose packets, and TCP then pauses for long.
             let is_busy = declared.is_some() && is_stopped(cx);
@@ -117,4 +130,29 @@ impl Calls {
 /// Whether only more records can let this gateway publish again.
 pub(super) fn is_stopped(cx: &Cx) -> bool {
     matches!(cx.embargo, Some(Embargo::Awaited | Embargo::Flooded))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::kit::{GATEWAYS, Kit};
+
+    #[test]
+    fn a_witness_is_not_given_up_while_many_other_handshakes_take_turns_on_a_slow_radio() {
+        let (mut kit, mut calls) = (Kit::new(GATEWAYS[0]), Calls::default());
+        for port in 0..30 {
+            let address =
+                Address { host_and_port: format!("localhost:{port}"), ..kit.roster.addresses()[0].clone() };
+            calls.dial(&mut kit.cx(), address, true);
+        }
+        let mut dials = Vec::from_iter(calls.open.keys().copied());
+        let last = dials.pop().unwrap();
+        for dial in dials {
+            kit.advance(Duration::from_secs(2));
+            assert!(!calls.finished(&mut kit.cx(), Duration::from_secs(1)).contains(&last));
+            calls.on_opened(&kit.cx(), dial, ConnId(dial.0));
+        }
+        kit.advance(Duration::from_secs(10));
+        assert!(calls.finished(&mut kit.cx(), Duration::from_secs(1)).contains(&last));
+    }
 }

@@ -23,9 +23,10 @@ use super::calls::Calls;
 use super::findings::Findings;
 use super::witnesses::Answers;
 use crate::cx::Cx;
-use crate::limits::{SENIOR_ADDRESSES, SILENCE};
+use crate::limits::{SENIOR_ADDRESSES, SILENCE, WITNESSES};
 use crate::membership::rosters_needed;
 use crate::news::News;
+use crate::statement::key_prefix;
 use crate::wire::Finding;
 use crate::{ConnId, Now};
 
@@ -45,6 +46,8 @@ pub(super) struct Clearance {
     /// An entry for each call, since the last try that ran to its end.
     called: Vec<Address>,
     answers: Answers,
+    /// The starts of the keys of those that our archive has called silent, in this try.
+    silent: Vec<u32>,
     /// The archives that a laptop has dialled in vain, in this try.
     missed: BTreeSet<MachineId>,
     /// Since when nothing but this has held up a page: a laptop's in this try, and a gateway's in all.
@@ -123,6 +126,7 @@ impl Clearance {
         self.findings.try_afresh();
         self.dialled.clear();
         self.missed.clear();
+        self.silent.clear();
     }
 
     pub fn on_sync(&mut self) {
@@ -137,10 +141,9 @@ impl Clearance {
         }
     }
 
-    pub fn on_silent_witnesses(&mut self) {
-        if self.answers == Answers::Awaited {
-            self.answers = Answers::Doubtful;
-        }
+    pub fn on_silent_witnesses(&mut self, named: Vec<u32>) {
+        self.silent.extend(named);
+        self.silent.truncate(WITNESSES);
     }
 
     pub fn on_last_answers(&mut self) {
@@ -181,7 +184,7 @@ impl Clearance {
         }
         let held_since = *self.held_since.get_or_insert(cx.now);
         let awaits_answers = self.answers != Answers::Over && !cx.is_due(held_since + SILENCE + 6 * rtt);
-        if awaits_answers && self.answers != Answers::Doubtful {
+        if awaits_answers && self.silent.is_empty() {
             return false;
         }
         // The dials may run beside the wait for answers, but neither is cut short by the other.
@@ -190,7 +193,8 @@ impl Clearance {
             self.findings.inquire(cx, conn);
             is_waiting |= self.findings.are_awaited(cx);
         }
-        for address in Vec::from_iter(self.unheard(cx).cloned()) {
+        let is_due = |it: &&Address| !awaits_answers || self.silent.contains(&key_prefix(it.archive));
+        for address in Vec::from_iter(self.unheard(cx).filter(is_due).cloned()) {
             let call_count = self.called.iter().filter(|&called| *called == address).count();
             if !self.dialled.contains(&address) {
                 if calls.began_at(&address).is_none() {

@@ -18,7 +18,7 @@ use crate::news::News;
 /// Between dials, before we know the round trip.
 const FIRST_STAGGER: Duration = Duration::from_secs(1);
 /// The lead of the first dial if two are wanted. Only a mishap should cost it the session.
-const HEAD_START: Duration = Duration::from_millis(250);
+const FIRST_DIALS_LEAD: Duration = Duration::from_millis(250);
 /// Allowed for a host to answer, on top of the round trip.
 const SLACK: Duration = Duration::from_millis(100);
 /// An archive is not dialled again while a dial to it is younger than this, which no round trip is.
@@ -65,6 +65,12 @@ impl Dials {
             .map(|(&archive, _)| archive)
     }
 
+    /// Whether this archive's handshake is the next that is due to end.
+    pub fn is_winning(&self, cx: &Cx, archive: MachineId) -> bool {
+        let under_way = self.pending.iter().filter(|(_, dial)| dial.handshake_due > Some(cx.now));
+        under_way.min_by_key(|(_, dial)| dial.handshake_due).is_some_and(|(&first, _)| first == archive)
+    }
+
     /// Leaves a dial to somebody else.
     pub fn disown(&mut self, archive: MachineId) {
         self.pending.remove(&archive);
@@ -108,7 +114,7 @@ impl Dials {
         let stagger =
             self.rtt.map_or(FIRST_STAGGER, |rtt| SLACK + if is_hurried { rtt / 3 } else { rtt * 5 / 4 });
         let stagger =
-            if self.wants_two && self.pending.is_empty() { stagger.min(HEAD_START) } else { stagger };
+            if self.wants_two && self.pending.is_empty() { stagger.min(FIRST_DIALS_LEAD) } else { stagger };
         // The longer nobody answers, the likelier it is that the link is down.
         self.next_at = cx.now + stagger.max(DIAL_STAGGER.min((cx.now - self.round_began) / 4));
         cx.wake_by(self.next_at);

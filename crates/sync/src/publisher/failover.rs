@@ -73,6 +73,8 @@ impl Publisher {
             match session.hedge(cx) {
                 _ if is_appealing => self.leave(cx, "it called an archive silent that answers"),
                 None => return self.standbys.is_dialling(rival),
+                // This dial began before the doubt, so it has won no race. It will soon say whether home has stopped.
+                Some(_) if self.standbys.is_dialling(rival) && session.is_doubt_young(cx) => return true,
                 Some(_) if rival == session.archive() => {
                     session.give_up(cx);
                     self.log_silence(cx);
@@ -158,6 +160,9 @@ impl Publisher {
         if cx.role == Role::Gateway {
             tracing::debug!(?hedge, "dialling a rival");
             session.watch().begin_hedge(cx.now, hedge);
+            if let Hedge::Silent(_) = hedge {
+                self.standbys.ask_about(cx, session.archive());
+            }
             self.route.call_off_dials(cx);
             cx.wake_by(cx.now);
         } else if cx.conns.archives().nth(1).is_some() {
@@ -204,10 +209,27 @@ impl Publisher {
         }
         self.tend_standby(cx);
         if let Some(wanted) = self.wanted_archive(cx, has_work) {
-            // Home is worth waiting for if it has the start of a large object.
-            let is_worth_a_race = has_work && self.flights.pending_bytes() >= WORTH_A_RACE_BYTES;
-            self.route.set_wants_two(is_worth_a_race && !self.flights.has_half_sent_object());
+            self.route.set_wants_two(self.is_worth_a_race(cx));
             self.route.dial(cx, wanted, self.flights.pending_bytes());
+        }
+    }
+
+    /// Home is worth waiting for if it has the start of a large object.
+    pub(super) fn is_worth_a_race(&self, cx: &Cx) -> bool {
+        let has_work = self.wants_to_publish(cx) && cx.roster.member(cx.me()).is_some();
+        has_work && self.flights.pending_bytes() >= WORTH_A_RACE_BYTES && !self.flights.has_half_sent_object()
+    }
+
+    /// The link is said to have come up. If no rival could be reached either, it was down, and the next dial may have a head start.
+    pub(super) fn probe_or_give_up(&mut self, cx: &mut Cx) {
+        let is_worth_a_race = self.is_worth_a_race(cx);
+        let Some(session) = &mut self.session else { return };
+        if is_worth_a_race && session.silence(cx).is_some() && !session.is_doubt_young(cx) {
+            cx.close(session.conn(), false);
+            self.standbys.reset(cx);
+            self.log_silence(cx);
+        } else {
+            session.probe(cx);
         }
     }
 

@@ -340,6 +340,10 @@ impl Route {
         rivals.min_by_key(|&id| self.rank(cx, id))
     }
 
+    pub fn is_winning(&self, cx: &Cx, archive: MachineId) -> bool {
+        self.dials.is_winning(cx, archive)
+    }
+
     pub fn on_dial_answered(&mut self, cx: &mut Cx, archive: MachineId) {
         self.dials.on_answered(cx, archive);
     }

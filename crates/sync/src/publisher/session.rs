@@ -25,6 +25,8 @@ const NEAR: Duration = Duration::from_millis(100);
 /// Allowed on top of the round trip for the answer to a knock: before a live write, and otherwise.
 const KNOCK_SLACK: Duration = Duration::from_millis(25);
 const PROBE_SLACK: Duration = Duration::from_millis(100);
+/// The same for the check of the roster, in which the archive asks two others.
+const CHECK_SLACK: Duration = Duration::from_millis(400);
 /// An archive may ask for a batch again for want of a capsule, or after a spoilt resume, but not for ever.
 const RESENDS: u8 = 2;
 /// How often a gateway asks whether its archive still needs mending, and how many times, since the archive may lie.
@@ -43,7 +45,10 @@ pub(super) struct Session {
 
     /// That of the latest challenge.
     nonce: Nonce,
+    challenged_at: Now,
     freshness: Freshness,
+    /// When the roster should be fresh. `None` once that has passed in vain.
+    check_due: Option<Now>,
     /// Heads that an archive signed and we have not been given.
     withheld: Heads,
     /// Whether a gateway has yet to hear its witnesses, after its start.
@@ -66,6 +71,8 @@ pub(super) struct Session {
     /// Bytes of bodies and batches: those that we sent, and those that the archive admits to.
     sent: u64,
     received: u64,
+    /// Those that went before the handshake had ended.
+    head_start_bytes: Option<u64>,
     /// How many more bytes newer ranges have sent than the oldest, since they were last behind.
     lead: u64,
     /// Capsules that the archive is taken to have. If it does not, it says `Lack`.
@@ -92,7 +99,9 @@ impl Session {
             rtt,
             watch: Watch::new(cx.now, rtt, vigilance),
             nonce: Nonce([0; 16]),
+            challenged_at: cx.now,
             freshness: Freshness::default(),
+            check_due: Some(cx.now + rtt + CHECK_SLACK),
             withheld: Heads::default(),
             is_held: true,
             parking_bytes: None,
@@ -106,6 +115,7 @@ impl Session {
             mending_visits: 0,
             sent: 0,
             received: 0,
+            head_start_bytes: None,
             lead: 0,
             capsules: capsules.iter().copied().collect(),
             resume_points: BTreeMap::new(),
@@ -139,7 +149,7 @@ impl Session {
         let is_first = self.has_room.is_none() && self.visits.is_empty();
         let mut challenge = None;
         if is_first || witnesses.is_some() {
-            self.nonce = cx.nonce();
+            (self.nonce, self.challenged_at) = (cx.nonce(), cx.now);
             challenge = Some(self.nonce);
         }
         let witnesses = witnesses.map(|named| named.into_iter().take(WITNESSES).map(key_prefix).collect());
@@ -216,6 +226,16 @@ impl Session {
         self.is_held
     }
 
+    /// Whether the check of the roster has taken much more than its round trip.
+    pub fn is_check_late(&self) -> bool {
+        self.check_due.is_none()
+    }
+
+    /// Says whether it has just become so.
+    pub fn notice_late_check(&mut self, cx: &mut Cx) -> bool {
+        !self.has_fresh_roster() && self.check_due.take_if(|due| cx.is_due(*due)).is_some()
+    }
+
     /// Says whether that is news.
     pub fn release(&mut self) -> bool {
         std::mem::take(&mut self.is_held)
@@ -232,6 +252,11 @@ impl Session {
 
     pub fn nonce(&self) -> Nonce {
         self.nonce
+    }
+
+    /// The latest challenge has come back signed. Nobody can make that take less than a round trip, and a dial that lost a packet took more.
+    pub fn on_signed_challenge(&mut self, cx: &Cx) {
+        self.rtt = self.rtt.min(cx.now - self.challenged_at);
     }
 
     /// An archive has just signed these heads, or declared them in this session.
@@ -269,6 +294,16 @@ impl Session {
     pub fn on_sent(&mut self, bytes: usize) -> u64 {
         self.sent += bytes as u64;
         self.sent
+    }
+
+    /// Counts what was sent before the handshake ended.
+    pub fn go_on_from(&mut self, head_start: &Self) {
+        (self.sent, self.lead, self.head_start_bytes) =
+            (head_start.sent, head_start.lead, Some(head_start.sent));
+    }
+
+    pub fn head_start_bytes(&self) -> Option<u64> {
+        self.head_start_bytes
     }
 
     pub fn sent(&self) -> u64 {
@@ -411,6 +446,11 @@ impl Session {
     /// If we are hedging against silence: when that began, and when we noticed it.
     pub fn silence(&self, cx: &Cx) -> Option<(Now, Now)> {
         self.watch.silence(cx.conns.get(self.conn)?)
+    }
+
+    /// Whether we have been hedging against silence for less time than a handshake takes.
+    pub fn is_doubt_young(&self, cx: &Cx) -> bool {
+        self.silence(cx).is_some_and(|(_, doubted_at)| cx.now < doubted_at + self.rtt * 3 / 2)
     }
 
     /// Whether the archive has said nothing lately.

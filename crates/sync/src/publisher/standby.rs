@@ -123,6 +123,13 @@ impl Standbys {
         }
     }
 
+    /// Home has missed a word. If the standby has not said why, our request or its report may have been lost, which TCP is slow to notice.
+    pub fn ask_about(&self, cx: &mut Cx, home: MachineId) {
+        if let Some(Standby { conn: Some(conn), state: State::Ready, .. }) = self.current {
+            cx.send(conn, &Message::Watch(key_prefix(home)));
+        }
+    }
+
     fn tend(&mut self, cx: &mut Cx, session: &Session, route: &mut Route) {
         let Some(standby) = &mut self.current else { return };
         let has_spoken = |conn: Option<ConnId>, since| {

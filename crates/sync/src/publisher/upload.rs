@@ -20,6 +20,10 @@ use crate::wire::{self, Keyed, Lane, Message};
 
 /// What an archive keeps of a cut upload is whole frames, so on a radio they are small.
 const RADIO_FRAME_BYTES: usize = 8 << 10;
+/// A page may be cleared at any moment, and would wait behind a longer step.
+const UNCLEARED_STEP_BYTES: usize = RADIO_FRAME_BYTES / 2;
+/// The same with its `Offer`.
+pub(super) const LONGEST_UNCLEARED_STEP_BYTES: usize = UNCLEARED_STEP_BYTES + 128;
 /// What a new connection carries in its first round trip, less room for a page and its capsule.
 const FIRST_FLIGHT_BYTES: u64 = 12 << 10;
 /// Bodies that are no longer than this go in one frame with their batch. They would never be resumed.
@@ -50,6 +54,11 @@ impl Upload<'_> {
             let lane = self.flights.get_mut(index).lane;
             return self.advance(cx, index, lane);
         }
+        self.step_of_bodies(cx);
+    }
+
+    /// The same, once no receipt is to be asked for, and no page is waiting.
+    pub fn step_of_bodies(&mut self, cx: &mut Cx) {
         self.cutter.active(self.flights).for_each(|cutter| cutter.look_ahead(cx, self.flights));
         for (log, range) in self.turns() {
             if self.is_held_for_newest(range) {
@@ -127,8 +136,14 @@ impl Upload<'_> {
     /// Until the roster is checked, the newest batch cannot follow its bodies. Older bodies fill that round
     /// trip, but only as many as the link takes meanwhile: the batch would have to wait behind the rest.
     fn is_held_for_newest(&self, range: usize) -> bool {
-        let room = FIRST_FLIGHT_BYTES.max(self.flights.pace().moved_in(self.session.rtt()));
+        let early_bytes = self.session.head_start_bytes().unwrap_or(0);
+        let first_flight_bytes = FIRST_FLIGHT_BYTES.max(early_bytes * 3 / 2);
+        let room = early_bytes + first_flight_bytes.max(self.flights.pace().moved_in(self.session.rtt()));
         if self.session.has_fresh_roster() || self.session.sent() < room {
+            return false;
+        }
+        // A lost packet must not leave the link idle.
+        if self.session.is_check_late() {
             return false;
         }
         let has_work = |newest: &SendRange| {
@@ -162,7 +177,7 @@ impl Upload<'_> {
             return;
         }
         let step_bytes = if self.session.expects_clearance() {
-            RADIO_FRAME_BYTES / 2
+            UNCLEARED_STEP_BYTES
         } else {
             self.flights.pace().step_bytes()
         };
@@ -208,7 +223,7 @@ impl Upload<'_> {
         let (lane, is_page) = (flight.lane, flight.lacks_only_its_page());
         match self.occupant_of(lane) {
             _ if !self.session.is_cleared() || !self.flights.may_sign(index) => return false,
-            Some(occupant) if is_page => self.flights.get_mut(occupant).park(),
+            Some(occupant) if is_page => self.flights.get_mut(occupant).park(self.session.sent()),
             Some(_) => return false,
             None => {}
         }
@@ -219,7 +234,7 @@ impl Upload<'_> {
 
     /// False if the flight has to wait, for its lane or for the archive.
     fn offer(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) -> bool {
-        let lane = if self.flights.get_mut(index).is_large() { Lane::UrgentLarge } else { small_lane };
+        let lane = self.flights.get_mut(index).next_lane(small_lane);
         let occupant = self.occupant_of(lane);
         let is_taken = occupant.is_some_and(|occupant| !self.may_displace(cx, occupant));
         let bytes = self.flights.get_mut(index).bytes();
@@ -244,7 +259,7 @@ impl Upload<'_> {
             self.route.save_home(cx);
         }
         if let Some(occupant) = occupant {
-            self.flights.get_mut(occupant).park();
+            self.flights.get_mut(occupant).park(self.session.sent());
         }
         true
     }

@@ -70,8 +70,6 @@ pub(super) enum Answers {
     #[default]
     Unasked,
     Awaited,
-    /// It is still waiting, but for witnesses that are silent.
-    Doubtful,
     Over,
 }
 

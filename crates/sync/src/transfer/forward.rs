@@ -113,12 +113,12 @@ impl Transfer {
     }
 
     pub fn on_forward(&mut self, cx: &mut Cx, sender: Peer, forward: Forward) -> Handled {
-        let Forward { producer, lane, contents, offset, ref bytes } = forward;
+        let Forward { producer, contents, offset, ref bytes, .. } = forward;
         let end = offset.checked_add(bytes.len() as u64).filter(|&end| end <= contents.size());
         let end = end.filter(|_| contents.is_well_formed()).ok_or(Refusal::Malformed)?;
         let kept = match contents {
             _ if !cx.is_writer(producer) => None,
-            Contents::Small { .. } => self.staging.extend_cut_short(producer, lane, contents, offset, bytes),
+            Contents::Small { .. } => self.take_small_forward(cx, &forward),
             Contents::Large { id, size } => self.spool_forwarded(cx, sender.id, (id, size), &forward),
         };
         let offset = kept.unwrap_or(0);

@@ -6,10 +6,12 @@
 //! `receive`, `staging` and `spooler` take the bytes in, and `accept` checks and stores them. `push` puts first copies
 //! in a `queue`, and `send` reads parcels out of the store. `forward` passes on what is still arriving, and `duplicates` turns away what is
 //! arriving already. `parking` keeps bodies whose batches have to wait.
+//! `handover` fetches the start of an upload that was cut elsewhere.
 
 mod accept;
 mod duplicates;
 mod forward;
+mod handover;
 mod parking;
 mod push;
 mod queue;

@@ -36,6 +36,8 @@ pub(super) struct Inbound {
     pub parking: Parking,
     /// The start of the key of the standby that a gateway is connected to.
     pub standby: Option<u32>,
+    /// The parcels that a publisher had begun on earlier connections, and how much of each it knows that we have.
+    pub cut: BTreeMap<Contents, u64>,
     /// Capsules are not signed, so none is stored until a signed batch names it.
     pub capsules: Capsules,
     /// Large objects that are being hashed.

@@ -116,6 +116,12 @@ impl Staging {
         (buffer.bytes.len() as u64 == offset).then_some(buffer)
     }
 
+    /// What we have kept of a small parcel.
+    pub fn cut_short(&self, producer: MachineId, contents: Contents) -> &[u8] {
+        let mut kept = self.cut_short.range(lanes_of(producer)).map(|(_, it)| it);
+        kept.find(|(kept, _)| *kept == contents).map_or(&[], |(_, buffer)| &buffer.bytes)
+    }
+
     pub fn take_cut_short(&mut self, producer: MachineId, contents: Contents) -> Option<Buffer> {
         let mut found = self.cut_short.extract_if(lanes_of(producer), |_, (kept, _)| *kept == contents);
         found.next().map(|(_, (_, buffer))| buffer)
@@ -130,7 +136,8 @@ impl Staging {
         offset: u64,
         bytes: &[u8],
     ) -> Option<u64> {
-        if offset == 0 {
+        // Two archives may send the same start, of which the shorter must not replace the longer.
+        if offset == 0 && !self.cut_short(producer, contents).starts_with(bytes) {
             let buffer = self.new_buffer(contents)?;
             self.keep_buffer(producer, lane, contents, buffer);
         }

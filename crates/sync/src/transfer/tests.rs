@@ -523,3 +523,29 @@ fn an_answer_that_was_taken_back_does_not_keep_out_the_next_archives() {
         assert_eq!(is_resumed, is_withdrawn);
     }
 }
+
+#[test]
+fn an_upload_goes_on_at_an_archive_that_was_no_standby_from_what_any_other_has() {
+    let sample = Sample::new(GATEWAYS[0], 0, 60_000);
+    let (mut new, cut) = (Scene::new(), vec![Contents::of(&sample.batch)]);
+    let other = new.kit.peer(ARCHIVES[1]);
+    (0..2).for_each(|_| new.transfer.on_cut(&mut new.kit.cx(), new.gateway, cut.clone()));
+    let [Message::WantCut { producer, ref parcels }] = new.kit.sent(other.conn)[..] else {
+        panic!("it asks once")
+    };
+    // The old home has not seen its connection end. A standby, which has less, answers after it.
+    for (kept_bytes, has_hung_up) in [(40_000, false), (24_000, true)] {
+        let mut old = Scene::new();
+        old.upload(&sample, 0, kept_bytes).unwrap();
+        if has_hung_up {
+            old.redial();
+        }
+        let asker = old.kit.connect(ARCHIVES[1]);
+        old.transfer.on_want_cut(&mut old.kit.cx(), asker, producer, parcels);
+        let [Message::Forward(ref rest)] = old.kit.sent(asker)[..] else { panic!("no answer") };
+        new.transfer.on_forward(&mut new.kit.cx(), other, rest.clone()).unwrap();
+    }
+    assert!(matches!(new.kit.sent(new.gateway.conn)[..], [Message::Resume { offset: 40_000, .. }]));
+    new.complete(&sample, 40_000);
+    assert!(new.has_stored(&sample));
+}

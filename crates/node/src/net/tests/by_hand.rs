@@ -97,7 +97,7 @@ impl Scene {
     async fn send(&self, sender: &Signer, bytes: &[u8]) -> Link {
         let network = Network::new(sender.key(), Role::Gateway, &NetOptions::default()).unwrap();
         let (mut link, _) = network
-            .connect(self.archive.id(), &self.address.to_string(), Queue::Senior, false, || {})
+            .connect(self.archive.id(), &self.address.to_string(), Queue::Senior, false, &|| {})
             .await
             .unwrap();
         link.queue(bytes).unwrap();

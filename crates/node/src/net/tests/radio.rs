@@ -24,7 +24,7 @@ fn the_first_flight_fits_a_thin_links_queue_and_the_rest_follows() {
 
     let send = async {
         let (mut link, _) = gateway
-            .connect(theirs.id(), &far.address().to_string(), Queue::Senior, false, || {})
+            .connect(theirs.id(), &far.address().to_string(), Queue::Senior, false, &|| {})
             .await
             .unwrap();
         link.queue(&upload).unwrap();
@@ -60,7 +60,7 @@ fn a_word_that_waits_behind_a_lost_one_is_heard_before_it_can_be_read() {
 
     let dial = async {
         let (mut link, _) = gateway
-            .connect(theirs.id(), &far.address().to_string(), Queue::Senior, false, || {})
+            .connect(theirs.id(), &far.address().to_string(), Queue::Senior, false, &|| {})
             .await
             .unwrap();
         link.flush().await.unwrap();
@@ -100,7 +100,7 @@ fn the_end_of_a_long_lot_waits_for_the_next_and_leaves_even_if_that_is_empty() {
 
     let send = async {
         let (mut link, _) = gateway
-            .connect(theirs.id(), &far.address().to_string(), Queue::Senior, false, || {})
+            .connect(theirs.id(), &far.address().to_string(), Queue::Senior, false, &|| {})
             .await
             .unwrap();
         let before = gateway.meter.sent();
@@ -140,7 +140,7 @@ fn opens_fast(links: &blindmesh_links::Network, is_allowed: bool, is_syn_dropped
 
     let dial = async {
         let (mut link, _) = gateway
-            .connect(theirs.id(), &address, Queue::Senior, true, || is_answered.set(true))
+            .connect(theirs.id(), &address, Queue::Senior, true, &|| is_answered.set(true))
             .await
             .unwrap();
         link.flush().await.unwrap();

@@ -24,7 +24,7 @@ impl Pair {
     async fn send(&self, expected: MachineId, message: &[u8]) -> io::Result<Link> {
         let (mut link, _) = self
             .client
-            .connect(expected, &self.listener.local_addr()?.to_string(), Queue::Senior, false, || {})
+            .connect(expected, &self.listener.local_addr()?.to_string(), Queue::Senior, false, &|| {})
             .await?;
         link.queue(message)?;
         link.flush().await?;

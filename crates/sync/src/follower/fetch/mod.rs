@@ -244,6 +244,10 @@ impl Fetcher {
         self.pause.note_first_copy(now, bytes);
     }
 
+    pub fn are_first_copies_arriving(&self, now: Now) -> bool {
+        self.pause.are_first_copies_arriving(now)
+    }
+
     pub fn on_fetched(&mut self, now: Now) {
         self.pause.note_fetching(now);
     }

@@ -59,6 +59,10 @@ impl Pause {
         self.idle_at = now;
     }
 
+    pub fn are_first_copies_arriving(&self, now: Now) -> bool {
+        now < self.live_writes_until
+    }
+
     pub fn is_upload_arriving(&self, now: Now) -> bool {
         now < self.upload_until
     }

@@ -311,7 +311,7 @@ fn excused_wait(view: &View, conn: ConnId, archive: MachineId) -> Duration {
 /// An answer that is slow because our own line is gets its time, and one that drips gets little.
 fn earned_by_small_batches(view: &View, request: &Request) -> Duration {
     let bytes = view.arrivals.bulk_bytes(request.conn).saturating_sub(request.bulk_bytes_before);
-    let bytes_per_s = (view.load.downlink.budget_bytes() / SLOWEST_SHARE).max(SLOWEST_BYTES_PER_S);
+    let bytes_per_s = (view.load.downlink.bytes_per_s() / SLOWEST_SHARE).max(SLOWEST_BYTES_PER_S);
     Duration::from_secs(bytes.min(request.expected_bytes + LARGE_OBJECT_BYTES) / bytes_per_s)
 }
 

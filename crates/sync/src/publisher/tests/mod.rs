@@ -2,6 +2,7 @@
 
 mod crawls;
 mod grants;
+mod head_starts;
 mod newest;
 mod parking;
 mod priorities;

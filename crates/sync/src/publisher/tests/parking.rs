@@ -1,6 +1,7 @@
 //! Uploading while the check after a start holds pages back.
 
 use super::*;
+use crate::statement::key_prefix;
 
 const FILE: usize = 50_000;
 const FILES: usize = 12;
@@ -79,7 +80,11 @@ fn an_archive_that_freezes_while_pages_are_held_gets_a_rival() {
 fn a_silent_witness_is_dialled_at_once_and_its_answer_is_still_waited_for() {
     let (mut gateway, conn, nonce) = held();
     gateway.upload(conn);
-    gateway.publisher.on_silent_witnesses(&mut gateway.kit.cx(), conn);
+    gateway.publisher.on_silent_witnesses(
+        &mut gateway.kit.cx(),
+        conn,
+        vec![key_prefix(kit::id(ARCHIVES[4]))],
+    );
     gateway.publisher.tick(&mut gateway.kit.cx());
     let actions = gateway.kit.take_actions(|action| matches!(action, Action::Dial { .. }));
     let [Action::Dial { dial, peer, .. }] = actions[..] else { panic!("one witness is unheard") };
@@ -102,4 +107,38 @@ fn a_small_first_batch_does_not_leave_the_link_idle_during_the_check_of_the_rost
     gateway.save(5_000);
     let upload = gateway.upload(conn);
     assert!(upload.body_bytes > 5_000 && upload.batches.is_empty());
+}
+
+/// For how many tenths of a second after their dials two dark witnesses hold up a page. The session's dial took 500 ms for a round
+/// trip, and its challenge comes back in `round_trip`. One of the two may wake after three seconds.
+fn tenths_held(round_trip: Duration, does_one_wake: bool) -> u32 {
+    let mut gateway = Gateway::new();
+    gateway.save(100);
+    let (conn, nonce) = gateway.connect(ARCHIVES[0]);
+    // An archive could send this unasked, so it shows nothing of the round trip.
+    gateway.welcome(conn);
+    gateway.kit.advance(round_trip);
+    gateway.answer(conn, nonce, &ARCHIVES[1..3]);
+    gateway.publisher.tick(&mut gateway.kit.cx());
+    let calls = gateway.kit.take_actions(|action| matches!(action, Action::Dial { .. }));
+    let [Action::Dial { dial, peer, .. }, _] = calls[..] else { panic!("two witnesses are unheard") };
+    let is_released = |&tenths: &u32| {
+        gateway.kit.advance(SECOND / 10);
+        gateway.kit.conns.get_mut(conn).unwrap().heard_at = gateway.kit.now;
+        if does_one_wake && tenths == 30 {
+            let call = gateway.kit.connect(&gateway.kit.roster.name_of(peer).to_string());
+            gateway.publisher.on_witness_reached(&gateway.kit.cx(), dial, call).unwrap();
+        }
+        gateway.publisher.tick(&mut gateway.kit.cx());
+        !gateway.upload(conn).batches.is_empty()
+    };
+    (1..300).find(is_released).unwrap()
+}
+
+#[test]
+fn each_dark_witness_gets_four_seconds_and_six_true_round_trips_from_its_own_dial() {
+    for does_one_wake in [false, true] {
+        assert_eq!(tenths_held(SECOND / 2, does_one_wake), 40 + 6 * 5);
+        assert_eq!(tenths_held(SECOND / 5, does_one_wake), 40 + 6 * 2, "the dial had lost a packet");
+    }
 }

@@ -121,3 +121,19 @@ fn nothing_more_is_sent_to_an_archive_that_the_standby_has_lost_until_it_speaks(
     gateway.wait(SECOND, Some(home));
     assert!(gateway.upload(home).body_bytes > 0);
 }
+
+#[test]
+fn a_standby_whose_dial_ends_just_after_a_missed_word_has_won_no_race() {
+    let mut gateway = Gateway::new();
+    (0..10).for_each(|_| _ = gateway.save(50_000));
+    let (home, nonce) = gateway.connect(HOME);
+    gateway.kit.advance(SECOND / 2);
+    gateway.answer(home, nonce, &ARCHIVES);
+    gateway.welcome(home);
+    gateway.upload(home);
+    let [archive] = standby_dials(&gateway.wait(Duration::ZERO, None))[..] else { panic!("no standby") };
+    while dials(&gateway.wait(SECOND, None)).is_empty() {}
+    let standby = gateway.reach(archive);
+    assert_eq!(closed(&gateway.kit.news()), []);
+    assert!(matches!(gateway.kit.sent(standby)[..], [Message::Watch(_)]));
+}
