@@ -18,6 +18,9 @@ const HEARD_EVERY: Duration = Duration::from_secs(1);
 /// How often an engine that wants to know is told what has been acknowledged, as its real driver would.
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 
+/// What a real driver sends before a handshake has ended, at most.
+const EARLY_BYTES: usize = 13_000;
+
 /// A process: a machine, in one of its lives.
 pub type Process = (usize, u32);
 
@@ -25,6 +28,8 @@ pub type Process = (usize, u32);
 pub struct Network {
     pub ends: BTreeMap<(Process, ConnId), End>,
     pub dials: BTreeMap<(Process, DialId), MachineId>,
+    /// What dials have sent before their handshakes ended.
+    early_frames: BTreeMap<(Process, DialId), Vec<u8>>,
     /// How many connections each machine has opened.
     pub dials_answered: BTreeMap<usize, u32>,
     /// Pairs of machines, the lower first, whose dials to each other hang.
@@ -107,13 +112,36 @@ impl World {
             return;
         }
         self.network.dials.insert((from, dial), peer);
+        if self.call(from, |engine, _| engine.wants_head_start()) {
+            // Between the steps, the disk has time.
+            for eighths in 16..24 {
+                self.schedule(eighths * self.one_way(from.0, to) / 8, from, Happening::HeadStart(dial, to));
+            }
+        }
         self.schedule(4 * self.one_way(from.0, to), from, Happening::Answer(dial, to));
+    }
+
+    /// A dial is in its second round trip, if the other host has answered. Its early frames travel later, behind the `Hello`.
+    pub fn take_early_frames(&mut self, from: Process, dial: DialId, to: usize) -> Result<(), Violation> {
+        let is_answered = self.machines[from.0].side == self.machines[to].side && self.process(to).is_some();
+        if !is_answered || !self.network.dials.contains_key(&(from, dial)) {
+            return Ok(());
+        }
+        let earlier = self.network.early_frames.remove(&(from, dial));
+        if earlier.is_none() {
+            self.call(from, |engine, now| engine.dial_answered(now, dial));
+        }
+        let mut frames = earlier.unwrap_or_default();
+        self.call(from, |engine, now| engine.transmit_early(now, dial, EARLY_BYTES - frames.len(), &mut frames));
+        self.network.early_frames.insert((from, dial), frames);
+        self.carry_out(from)
     }
 
     /// A dial has had its two round trips. Into a partition or a frozen process, it just hangs.
     pub fn answer_dial(&mut self, from: Process, dial: DialId, to: usize) -> Result<(), Violation> {
         let hangs =
             self.machines[from.0].side != self.machines[to].side || self.machines[to].paused_until > self.now;
+        let early_frames = self.network.early_frames.remove(&(from, dial)).unwrap_or_default();
         if self.network.dials.remove(&(from, dial)).is_none() || hangs {
             return Ok(());
         }
@@ -126,6 +154,11 @@ impl World {
         let far = self.call(accepter, |engine, now| engine.opened(now, dialler_id, None));
         for (here, there) in [((from, near), (accepter, far)), ((accepter, far), (from, near))] {
             self.network.ends.insert(here, End::new(there, self.now));
+        }
+        if self.call(from, |engine, _| engine.has_head_start(near)) {
+            self.take_lot(from, near)?;
+            self.queue_lot(from, near, early_frames)?;
+            self.wake(from, near);
         }
         self.carry_out(from)?;
         self.carry_out(accepter)
@@ -184,11 +217,17 @@ impl World {
 
     /// Takes the engine's next frames for a connection. Says whether it had any.
     fn take_lot(&mut self, process: Process, conn: ConnId) -> Result<bool, Violation> {
+        let mut lot = Vec::new();
+        if self.network.ends.contains_key(&(process, conn)) {
+            self.call(process, |engine, now| engine.transmit(now, conn, &mut lot));
+        }
+        self.queue_lot(process, conn, lot)
+    }
+
+    fn queue_lot(&mut self, process: Process, conn: ConnId, lot: Vec<u8>) -> Result<bool, Violation> {
         let Some(peer) = self.network.ends.get(&(process, conn)).map(|end| end.peer) else {
             return Ok(false);
         };
-        let mut lot = Vec::new();
-        self.call(process, |engine, now| engine.transmit(now, conn, &mut lot));
         let (has_frames, mut lot) = (!lot.is_empty(), BytesMut::from(Bytes::from(lot)));
         while let Some(frame) = wire::split_frame(&mut lot).expect("the engine frames what it sends") {
             self.witness(process.0, peer.0.0, &frame)?;

@@ -48,6 +48,7 @@ pub struct World {
 
 pub enum Happening {
     Tick,
+    HeadStart(DialId, usize),
     Answer(DialId, usize),
     Transmit(ConnId),
     Look(ConnId),
@@ -200,6 +201,7 @@ impl World {
                 self.play_tricks(process);
                 Ok(())
             }
+            Happening::HeadStart(dial, to) => self.take_early_frames(process, dial, to),
             Happening::Answer(dial, to) => self.answer_dial(process, dial, to),
             Happening::Transmit(conn) => self.transmit(process, conn).and_then(|()| self.carry_out(process)),
             Happening::Look(conn) => self.look(process, conn),
