@@ -132,7 +132,9 @@ impl World {
             self.call(from, |engine, now| engine.dial_answered(now, dial));
         }
         let mut frames = earlier.unwrap_or_default();
-        self.call(from, |engine, now| engine.transmit_early(now, dial, EARLY_BYTES - frames.len(), &mut frames));
+        self.call(from, |engine, now| {
+            engine.transmit_early(now, dial, EARLY_BYTES - frames.len(), &mut frames)
+        });
         self.network.early_frames.insert((from, dial), frames);
         self.carry_out(from)
     }

@@ -41,7 +41,7 @@ impl Gateway {
         let conn = self.kit.connect(&self.kit.roster.name_of(archive).to_string());
         self.publisher.on_dial_opened(dial, conn);
         self.publisher.begin_session(&mut self.kit.cx());
-        (conn, self.challenge_on(conn))
+        (conn, self.challenge_on(conn).nonce)
     }
 
     /// Gives what is then uploaded, and the size of all the bodies in its batches.
