@@ -147,3 +147,16 @@ fn the_next_archive_is_told_which_parcel_was_cut() {
     gateway.publisher.begin_session(&mut gateway.kit.cx());
     assert!(gateway.kit.sent(second).iter().any(|it| matches!(it, Message::Cut(cut) if *cut == [contents])));
 }
+
+#[test]
+fn an_archive_that_spoils_the_start_of_a_cut_parcel_costs_it_only_one_more_upload() {
+    let mut gateway = Gateway::new();
+    gateway.save(FILE);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    let first = gateway.upload(conn);
+    for (offset, expected_bytes) in [(10_000, first.body_bytes - 10_000), (20_000, first.body_bytes)] {
+        gateway.publisher.on_resume(conn, Contents::of(&first.batches[0]), offset);
+        gateway.publisher.on_lack(&mut gateway.kit.cx(), conn, first.batches[0].id());
+        assert_eq!(gateway.upload(conn).body_bytes, expected_bytes);
+    }
+}
