@@ -982,9 +982,90 @@ def versions_are_listed_newest_first_on_pages_of_any_size():
     assert doubt(analyst.list_object_versions(Bucket=BUCKET)) == "hidden"
 
 
-def duckdb_and_pandas_query_across_gateways():
+def duckdb_on_the_analyst():
     import duckdb
     import duckdb_extension_httpfs
+
+    s3, database = NODES["analyst-0"]["s3"], duckdb.connect()
+    httpfs = next(Path(duckdb_extension_httpfs.__file__).parent.rglob("*.duckdb_extension"))
+    database.sql(f"LOAD '{httpfs}'")
+    database.sql(f"""CREATE SECRET (TYPE s3, KEY_ID '{s3["access_key"]}', SECRET '{s3["secret_key"]}',
+        ENDPOINT '{s3["url"].removeprefix("http://")}', URL_STYLE 'path', USE_SSL false)""")
+    return database
+
+
+def a_query_goes_on_while_its_files_grow_and_fails_if_one_is_replaced():
+    import duckdb
+    import s3fs
+
+    def write(name, text, mode="ab"):
+        with open(f"logger/{name}", mode) as file:
+            file.write(text)
+        deadline, key = time.monotonic() + 120, f"gateway-0/{name}"
+        while [it["size"] for it in blindmesh("analyst-0", "ls", "--exact", key)] != [os.path.getsize(f"logger/{name}")]:
+            assert time.monotonic() < deadline
+
+    def query(meanwhile):
+        """DuckDB has asked about both files by the time that it reads a row of the first."""
+        pending[:] = [meanwhile]
+        return database.execute(f"SELECT sum(pause(level)) FROM 's3://{BUCKET}/gateway-0/*.csv'").fetchall()
+
+    def pause(level: int) -> int:
+        while pending:
+            pending.pop()()
+        return level
+
+    Path("logger").mkdir()
+    os.kill(NODES["gateway-0"]["pid"], signal.SIGKILL)
+    s3, database, pending = NODES["analyst-0"]["s3"], duckdb_on_the_analyst(), []
+    database.create_function("pause", pause, side_effects=True).execute("SET threads = 1; SET http_retries = 0")
+    with started("gateway-0", "--watch=logger", "--watch-interval=20ms", "--watch-gather-for=0s"):
+        write("a.csv", b"level\n1\n")
+        write("b.csv", b"level\n10\n")
+        assert query(lambda: write("b.csv", b"100\n")) == [(11,)]
+        assert query(lambda: None) == [(111,)]
+
+        files = s3fs.S3FileSystem(key=s3["access_key"], secret=s3["secret_key"], endpoint_url=s3["url"])
+        with files.open(f"{BUCKET}/gateway-0/b.csv", cache_type="none") as file:
+            write("b.csv", b"1000\n")
+            assert file.read() == b"level\n10\n100\n"
+            try:
+                assert not query(lambda: write("b.csv", b"level\n" + b"7\n" * 20, "wb")), "it read a part of another file"
+            except duckdb.Error as error:
+                assert "ETag" in str(error), error
+            earlier = {"Key": "gateway-0/b.csv", "Range": "bytes=0-5", "IfMatch": file.details["ETag"]}
+            assert refusal(client("analyst-0").get_object, **earlier) == "PreconditionFailed"
+
+
+def a_file_that_was_fetched_ahead_is_not_given_once_it_is_replaced_or_retracted():
+    def put(day, text):
+        Path(f"{day}.csv").write_text(text)
+        blindmesh("gateway-0", "put", "--wait", f"{day}.csv")
+
+    def get(day, headers=None, call="get_object", method="GET"):
+        url = analyst.generate_presigned_url(call, {"Bucket": BUCKET, "Key": f"gateway-0/{day}.csv"})
+        return send(url, headers=headers, method=method)
+
+    def begin_a_query():
+        """After two files, the next four are fetched together."""
+        analyst.list_objects_v2(Bucket=BUCKET)
+        assert [get(day) for day in range(3)] == [(200, "old")] * 3
+
+    analyst, as_duckdb = client("analyst-0"), {"User-Agent": "duckdb/v1", "Range": "bytes=0-2"}
+    for day in range(6):
+        put(day, "old")
+    begin_a_query()
+    put(3, "new")
+    assert [get(3), get(3, as_duckdb)] == [(200, "new"), (206, "old")], "only DuckDB reads as of its listing"
+    get(3, as_duckdb, "head_object", "HEAD")
+    assert get(3, as_duckdb) == (206, "new")
+
+    begin_a_query()
+    blindmesh("analyst-0", "retract", "gateway-0/4.csv")
+    assert [get(4)[0], get(4, as_duckdb)[0]] == [404, 404]
+
+
+def duckdb_and_pandas_query_across_gateways():
     import pandas
 
     gateways, frames = [node for node in NODES if node.startswith("gateway")], []
@@ -997,11 +1078,7 @@ def duckdb_and_pandas_query_across_gateways():
     settle()
     expected = pandas.concat(frames).groupby("gauge")["level_mm"].sum().to_dict()
 
-    s3, database = NODES["analyst-0"]["s3"], duckdb.connect()
-    httpfs = next(Path(duckdb_extension_httpfs.__file__).parent.rglob("*.duckdb_extension"))
-    database.sql(f"LOAD '{httpfs}'")
-    database.sql(f"""CREATE SECRET (TYPE s3, KEY_ID '{s3["access_key"]}', SECRET '{s3["secret_key"]}',
-        ENDPOINT '{s3["url"].removeprefix("http://")}', URL_STYLE 'path', USE_SSL false)""")
+    s3, database = NODES["analyst-0"]["s3"], duckdb_on_the_analyst()
     for kind in ["csv", "parquet"]:
         query = f"SELECT gauge, sum(level_mm) FROM 's3://{BUCKET}/*/{kind}/*.{kind}' GROUP BY gauge"
         assert dict(database.sql(query).fetchall()) == expected

@@ -1,8 +1,8 @@
 //! The archives, as one read's [`Source`]. No batch or sheet that is fetched here is written to the disk.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::hash::Hash;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchId, BatchRef, Head, MAX_POSITION, MachineId, ObjectId};
@@ -12,9 +12,9 @@ use blindmesh_sync::{Certainty, Query, Roll};
 use blindmesh_unseal::object_keys;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join, try_join_all};
-use parking_lot::Mutex;
 
 use super::source::{NoShortcut, OpenBatch, Source, Tried};
+use crate::cache::Cache;
 use crate::library::Address;
 use crate::object::{Located, Opened};
 use crate::reader::Parts;
@@ -25,12 +25,8 @@ use crate::{Demand, Reader};
 
 /// No sheet or repack is longer, packed or not.
 const MAX_SHEET_BYTES: u64 = 4 << 20;
-/// Each cache has between one and two times this much.
-const CACHED_BYTES: usize = 16 << 20;
-/// What an entry takes beside its bytes.
-const ENTRY_BYTES: usize = 512;
 
-/// What reads have lately fetched. It is all signed or encrypted, so a thief learns no more from it than from an archive.
+/// The batches and sheets that reads have lately fetched.
 #[derive(Default)]
 pub(crate) struct Fetched {
     batches: Cache<BatchId, Batch>,
@@ -39,11 +35,6 @@ pub(crate) struct Fetched {
     ciphertexts: Cache<ObjectId, Bytes>,
 }
 
-/// The newer entries, with their bytes, and the older, which all go at once.
-type Halves<K, V> = (HashMap<K, V>, usize, HashMap<K, V>);
-
-struct Cache<K, V>(Mutex<Halves<K, V>>);
-
 pub(crate) struct Remote {
     parts: Arc<Parts>,
     roster: Arc<Roster>,
@@ -51,6 +42,8 @@ pub(crate) struct Remote {
     /// What single archives claim, if the roll call was not certain.
     claimed: BTreeMap<MachineId, BTreeSet<Run>>,
     demand: Demand,
+    /// The bytes of the batches and sheets that were not at hand.
+    pub fetched_bytes: AtomicU64,
 }
 
 impl Remote {
@@ -63,6 +56,7 @@ impl Remote {
             roster: reader.parts.store.roster(),
             roll,
             demand: reader.demand(),
+            fetched_bytes: AtomicU64::default(),
         }
     }
 
@@ -120,6 +114,7 @@ impl Remote {
                     break;
                 }
                 self.remember(&batch);
+                self.fetched_bytes.fetch_add(batch.bytes().len() as u64, Relaxed);
                 batches.push(batch);
             }
             if !batches.is_empty() {
@@ -195,6 +190,7 @@ impl Remote {
         let bytes = Bytes::from(
             try_join_all(Vec::from_iter((0..size.div_ceil(QUERY_RANGE_BYTES)).map(read))).await?.concat(),
         );
+        self.fetched_bytes.fetch_add(size, Relaxed);
         self.parts.fetched.ciphertexts.insert(id, bytes.clone(), bytes.len());
         Ok(bytes)
     }
@@ -255,27 +251,4 @@ impl Source for Remote {
 /// Stands for a run's last batch, where only its position matters.
 fn last_of(producer: MachineId, run: &Run) -> BatchRef {
     BatchRef { producer, first: run.end - 1, count: 1, id: run.tip }
-}
-
-impl<K, V> Default for Cache<K, V> {
-    fn default() -> Self {
-        Self(Mutex::default())
-    }
-}
-
-impl<K: Eq + Hash, V: Clone> Cache<K, V> {
-    fn get(&self, key: &K) -> Option<V> {
-        let (newer, _, older) = &*self.0.lock();
-        newer.get(key).or_else(|| older.get(key)).cloned()
-    }
-
-    fn insert(&self, key: K, value: V, bytes: usize) {
-        let (newer, newer_bytes, older) = &mut *self.0.lock();
-        if *newer_bytes >= CACHED_BYTES {
-            (*older, *newer_bytes) = (std::mem::take(newer), 0);
-        }
-        if newer.insert(key, value).is_none() {
-            *newer_bytes += ENTRY_BYTES + bytes;
-        }
-    }
 }
