@@ -45,7 +45,6 @@ pub(super) struct Call {
     /// The lists under which the answers so far were asked for.
     stage: Stage,
     lines: BTreeMap<MachineId, Line>,
-    learnt: Learnt,
     rounds: Rounds,
     cut_at: Option<Now>,
     first_answer_took: Option<Duration>,
@@ -73,7 +72,6 @@ impl Call {
             our_mark: (knowledge.start_number, knowledge.mark()),
             stage: knowledge.lists.stage().clone(),
             lines: BTreeMap::new(),
-            learnt: Learnt::new(),
             rounds: Rounds::default(),
             cut_at: None,
             first_answer_took: None,
@@ -98,9 +96,9 @@ impl Call {
     }
 
     /// What came with the answer to a nonce has been checked, and is in the book.
-    pub fn on_checked(&mut self, knowledge: &Knowledge, nonce: Nonce, is_genuine: bool) {
+    pub fn on_checked(&mut self, knowledge: &Knowledge, learnt: &mut Learnt, nonce: Nonce, is_genuine: bool) {
         if let Some(line) = self.lines.values_mut().find(|line| line.has_nonce(nonce)) {
-            line.on_checked(is_genuine, &mut Ours::new(&self.subject, knowledge), &mut self.learnt);
+            line.on_checked(is_genuine, &mut Ours::new(&self.subject, knowledge), learnt);
         }
     }
 
@@ -117,13 +115,19 @@ impl Call {
     }
 
     /// Takes every step that can be taken now. Gives the outcome, if the call is over.
-    pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge) -> Option<Roll> {
+    pub fn advance(
+        &mut self,
+        cx: &mut Cx,
+        view: View,
+        knowledge: &mut Knowledge,
+        learnt: &mut Learnt,
+    ) -> Option<Roll> {
         // An archive of a new list may have answered before anything was handed over to it.
         if self.stage != *knowledge.lists.stage() {
             self.stage = knowledge.lists.stage().clone();
             (self.lines, self.rounds, self.cut_at) = Default::default();
         }
-        self.take_answers(cx, knowledge);
+        self.take_answers(cx, knowledge, learnt);
         let mut archives = self.aim.whom_to_ask(&knowledge.lists);
         let counts_us = cx.role == Role::Archive && archives.remove(&cx.me());
         let is_storing = counts_us && !self.count_ourselves(cx, view, knowledge);
@@ -147,11 +151,15 @@ impl Call {
         Some(self.roll(knowledge, certainty, archives))
     }
 
-    fn take_answers(&mut self, cx: &mut Cx, knowledge: &Knowledge) {
+    fn take_answers(&mut self, cx: &mut Cx, knowledge: &Knowledge, learnt: &mut Learnt) {
+        if self.lines.is_empty() {
+            // An archive that lags will name these parts once ours have moved on.
+            learnt.extend(knowledge.book.digests(&self.subject.parts).into_iter().enumerate());
+        }
         for line in self.lines.values_mut() {
             match line.take_news(cx, self.aim, knowledge) {
                 Some((_, news)) if news.is_empty() => {
-                    line.on_checked(true, &mut Ours::new(&self.subject, knowledge), &mut self.learnt);
+                    line.on_checked(true, &mut Ours::new(&self.subject, knowledge), learnt);
                 }
                 Some((nonce, news)) => {
                     let (id, mesh) = (self.id, cx.roster.mesh());
@@ -168,7 +176,7 @@ impl Call {
         // One archive can lie, and send useless pages for ever. So after a moment a second is asked too.
         let most_paging = if paging > 0 && cx.is_due(self.began + HEDGE) { 2 } else { 1 };
         for (&archive, line) in &mut self.lines {
-            match line.unlearnt(&mut ours, &mut self.learnt) {
+            match line.unlearnt(&mut ours, learnt) {
                 Some(0) => {
                     if let Some(it) = line.conclude(self.aim.gives()) {
                         self.rounds.count(archive, it.asked, it.start_number, it.is_sure);
@@ -177,7 +185,7 @@ impl Call {
                 }
                 // Most archives have the same, so one is asked for much, and the others wait to see if that will do.
                 Some(unlearnt) if paging < most_paging || unlearnt <= self.subject.parts.count() / 8 => {
-                    line.ask_for_page(cx, archive, self.rounds.next_moment(), &mut ours, &self.learnt);
+                    line.ask_for_page(cx, archive, self.rounds.next_moment(), &mut ours, learnt);
                     paging += 1;
                     cx.wake_by(cx.now + HEDGE);
                 }

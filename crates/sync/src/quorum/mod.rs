@@ -28,6 +28,8 @@ mod rounds;
 mod rule;
 mod succession;
 mod sweep;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -67,11 +69,18 @@ use crate::refusal::Handled;
 use crate::wire::{self, Piece, Pledge};
 use crate::{ConnId, Nonce, Refusal};
 
+/// With more learnt parts than this, the next call begins with none. They take about a megabyte.
+const LEARNT_PARTS: usize = 16 * crate::limits::PARTS_PER_CALL;
+
 /// Announcements and roll calls, on an archive or a laptop. A gateway has neither.
 #[derive(Default)]
 pub(crate) struct RollCalls {
     pub knowledge: Knowledge,
     calls: BTreeMap<CallId, Call>,
+    /// If each call had its own, an archive that lags would send its old parts for every read, and so lag further.
+    learnt: line::Learnt,
+    /// The roster by which those are covered. `None` if the book has had no room for one.
+    learnt_under: Option<blindmesh_seal::Heads>,
     // The rest is only an archive's.
     responses: Responses,
     pub pledging: Pledging,
@@ -204,9 +213,10 @@ impl RollCalls {
                 }
             }
             Finished::Answer(id, nonce, news) => {
-                let is_genuine = news.map(|news| self.knowledge.add(cx, news)).is_some();
+                let has_all = news.map(|news| self.knowledge.add(cx, news));
+                self.learnt_under.take_if(|_| has_all == Some(false));
                 if let Some(call) = self.calls.get_mut(&id) {
-                    call.on_checked(&self.knowledge, nonce, is_genuine);
+                    call.on_checked(&self.knowledge, &mut self.learnt, nonce, has_all.is_some());
                 }
                 self.advance(cx, view, id);
             }
@@ -262,6 +272,9 @@ impl RollCalls {
         what: (Aim, Scope),
         give_up_after: Option<Duration>,
     ) {
+        if self.learnt_under.as_ref() != Some(cx.roster.heads()) || self.learnt.len() > LEARNT_PARTS {
+            (self.learnt, self.learnt_under) = (line::Learnt::new(), Some(cx.roster.heads().clone()));
+        }
         self.calls.insert(who.0, Call::new(cx, &self.knowledge, who, what, give_up_after));
     }
 
@@ -290,7 +303,11 @@ impl RollCalls {
 
     pub fn advance(&mut self, cx: &mut Cx, view: View, id: CallId) {
         let Some(call) = self.calls.get_mut(&id) else { return };
-        let (caller, Some(roll)) = (call.caller, call.advance(cx, view, &mut self.knowledge)) else { return };
+        let (caller, Some(roll)) =
+            (call.caller, call.advance(cx, view, &mut self.knowledge, &mut self.learnt))
+        else {
+            return;
+        };
         self.calls.remove(&id);
         match caller {
             Caller::CatchUp => self.catch_up.on_read(cx, &self.knowledge, id, roll),

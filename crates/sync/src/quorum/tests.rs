@@ -1,0 +1,56 @@
+//! A laptop's roll calls. The tests play its archive.
+
+use blindmesh_roster::Trust;
+use blindmesh_seal::Domain;
+
+use super::announcement::Announcement;
+use super::book::Parts;
+use super::*;
+use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, id, signer};
+use crate::wire::{Message, PartDigest, Pledge, Response};
+
+/// Adds a batch to the book, and gives the digest of its producer's part.
+fn announce(kit: &mut Kit, calls: &mut RollCalls, position: u64) -> PartDigest {
+    let pledge = |name| Pledge {
+        signer: id(name),
+        start: position,
+        signature: signer(name).sign(Domain::Response, &[]),
+    };
+    let head = Sample::new(GATEWAYS[0], position, 10).batch.head().bytes().clone();
+    let pledges = [ARCHIVES[0], ARCHIVES[1], ARCHIVES[2]].map(pledge);
+    let parsed = Announcement::parse(
+        kit.roster.mesh(),
+        wire::Announcement { head, passes: Default::default(), pledges },
+    );
+    assert!(calls.knowledge.add(&mut kit.cx(), vec![parsed.unwrap().trust()]));
+    calls.knowledge.book.digests(&Parts::Named(vec![id(GATEWAYS[0])]))[0]
+}
+
+/// Whether a call asks for a page, if the archive says that it has this part.
+fn asks_for(kit: &mut Kit, calls: &mut RollCalls, conn: ConnId, part: PartDigest) -> bool {
+    let (follower, dialler) = (Follower::default(), Dialler::default());
+    let view = View { follower: &follower, dialler: &dialler, is_roster_stored: true };
+    let (number, scope) = (CallId(kit.cx().next_number()), Scope::Producers([id(GATEWAYS[0])].into()));
+    calls.begin_as(&mut kit.cx(), (number, Caller::Driver), (Aim::Compare(id(ARCHIVES[0])), scope), None);
+    calls.advance(&mut kit.cx(), view, number);
+    let Some(Message::Call { call, .. }) = kit.sent(conn).pop() else { panic!("no call") };
+    let (heads, stage) = (kit.roster.heads().clone(), calls.knowledge.lists.stage().clone());
+    let response =
+        Response { start_number: 1, is_sure: true, heads, is_kept: false, differing: vec![(0, part)], stage };
+    calls.on_called(&mut kit.cx(), view, conn, call.nonce, Piece::Response(Box::new(response), None));
+    !kit.sent(conn).is_empty()
+}
+
+#[test]
+fn an_archive_that_lags_is_not_asked_for_a_part_that_an_earlier_call_had_unless_the_roster_has_changed() {
+    let (mut kit, mut calls) = (Kit::new(ADMIN), RollCalls::default());
+    let conn = kit.connect(ARCHIVES[0]);
+    let old = announce(&mut kit, &mut calls, 0);
+    assert!(asks_for(&mut kit, &mut calls, conn, PartDigest([7; 16])));
+    assert_ne!(announce(&mut kit, &mut calls, 5), old);
+    assert!(!asks_for(&mut kit, &mut calls, conn, old));
+    assert!(asks_for(&mut kit, &mut calls, conn, PartDigest([7; 16])), "it was named, but never sent");
+
+    kit.roster.remove(&signer(ADMIN), vec![Trust { machine: id(ARCHIVES[2]), tips: [].into() }]).unwrap();
+    assert!(asks_for(&mut kit, &mut calls, conn, old));
+}
