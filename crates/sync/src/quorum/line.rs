@@ -29,7 +29,7 @@ const TRIES: usize = 2;
 /// No honest archive needs more questions than this for one answer: it is a gigabyte of pages.
 const QUESTIONS: u32 = 4_096;
 
-/// The parts of archives' books that have been learnt, by number and digest. A book forgets nothing, so they hold for later calls too.
+/// The parts of archives' books that have been learnt, by number and digest.
 pub(super) type Learnt = BTreeSet<(usize, PartDigest)>;
 
 /// What every line of a call asks about.

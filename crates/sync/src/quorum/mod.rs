@@ -21,6 +21,7 @@ mod knowledge;
 mod line;
 mod links;
 mod lists;
+mod memory;
 mod pledge;
 mod respond;
 mod roll;
@@ -52,6 +53,7 @@ pub(crate) use self::inquiry::Inquiries;
 pub(crate) use self::knowledge::Knowledge;
 use self::links::Links;
 pub(crate) use self::lists::LiveLists;
+use self::memory::Memory;
 use self::pledge::{Pledging, Wish};
 use self::respond::Responses;
 use self::roll::Aim;
@@ -69,18 +71,12 @@ use crate::refusal::Handled;
 use crate::wire::{self, Piece, Pledge};
 use crate::{ConnId, Nonce, Refusal};
 
-/// With more learnt parts than this, the next call begins with none. They take about a megabyte.
-const LEARNT_PARTS: usize = 16 * crate::limits::PARTS_PER_CALL;
-
 /// Announcements and roll calls, on an archive or a laptop. A gateway has neither.
 #[derive(Default)]
 pub(crate) struct RollCalls {
     pub knowledge: Knowledge,
     calls: BTreeMap<CallId, Call>,
-    /// If each call had its own, an archive that lags would send its old parts for every read, and so lag further.
-    learnt: line::Learnt,
-    /// The roster by which those are covered. `None` if the book has had no room for one.
-    learnt_under: Option<blindmesh_seal::Heads>,
+    memory: Memory,
     // The rest is only an archive's.
     responses: Responses,
     pub pledging: Pledging,
@@ -214,9 +210,11 @@ impl RollCalls {
             }
             Finished::Answer(id, nonce, news) => {
                 let has_all = news.map(|news| self.knowledge.add(cx, news));
-                self.learnt_under.take_if(|_| has_all == Some(false));
+                if has_all == Some(false) {
+                    self.memory.on_no_room();
+                }
                 if let Some(call) = self.calls.get_mut(&id) {
-                    call.on_checked(&self.knowledge, &mut self.learnt, nonce, has_all.is_some());
+                    call.on_checked(&self.knowledge, self.memory.of(call.caller), nonce, has_all.is_some());
                 }
                 self.advance(cx, view, id);
             }
@@ -272,9 +270,7 @@ impl RollCalls {
         what: (Aim, Scope),
         give_up_after: Option<Duration>,
     ) {
-        if self.learnt_under.as_ref() != Some(cx.roster.heads()) || self.learnt.len() > LEARNT_PARTS {
-            (self.learnt, self.learnt_under) = (line::Learnt::new(), Some(cx.roster.heads().clone()));
-        }
+        self.memory.on_new_call(cx, who.1);
         self.calls.insert(who.0, Call::new(cx, &self.knowledge, who, what, give_up_after));
     }
 
@@ -304,7 +300,7 @@ impl RollCalls {
     pub fn advance(&mut self, cx: &mut Cx, view: View, id: CallId) {
         let Some(call) = self.calls.get_mut(&id) else { return };
         let (caller, Some(roll)) =
-            (call.caller, call.advance(cx, view, &mut self.knowledge, &mut self.learnt))
+            (call.caller, call.advance(cx, view, &mut self.knowledge, self.memory.of(call.caller)))
         else {
             return;
         };
