@@ -59,7 +59,7 @@ impl Publisher {
         }
         if let Some(HeadStart { session, .. }) = self.head_start.as_mut().filter(|it| it.dial == dial) {
             let (flights, cutter, route) = (&mut self.flights, &mut self.cutter, &mut self.route);
-            Upload { session, flights, cutter, route, out }.step_of_bodies(cx);
+            Upload { session, flights, cutter, route, patience: &mut self.patience, out }.step_of_bodies(cx);
         }
     }
 
