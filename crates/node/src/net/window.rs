@@ -38,6 +38,8 @@ pub struct Window {
     arrived: u64,
     gauge: Gauge,
     last_rise: Rise,
+    /// The best half round trip of this period. Where every period has one that is far better than the rest, the window is too small.
+    bursts: Gauge,
     /// The start of this period, a stretch of time all through which the sender has had more to send.
     period: Sample,
     best_period_rate: f64,
@@ -73,6 +75,7 @@ impl Window {
                 guess.min(FIRST_FLIGHT_BYTES / round_trip.as_secs_f64()) as u64,
             ),
             last_rise: Rise::default(),
+            bursts: Gauge::new(round_trip / 2, 0),
             period: Sample { at: now, arrived: 0 },
             best_period_rate: 0.0,
             poor_periods: 0,
@@ -152,6 +155,8 @@ impl Window {
         let is_rising = ((self.arrived - self.last_rise.arrived) as f64) < 1.5 * window_bytes;
         self.gauge.set_span(if is_rising { self.round_trip / 2 } else { self.round_trip * 2 });
         self.gauge.count(now - self.began, arrived - self.arrived);
+        self.bursts.set_span(self.round_trip / 2);
+        self.bursts.count(now - self.began, arrived - self.arrived);
         self.arrived = arrived;
         if self.gauge.bytes_per_s() as f64 > RISE * self.last_rise.bytes_per_s as f64 {
             self.last_rise = Rise { arrived, bytes_per_s: self.gauge.bytes_per_s() };
@@ -163,7 +168,9 @@ impl Window {
             / (mark.at - self.period.at).as_secs_f64();
         self.best_period_rate = self.best_period_rate.max(rate);
         self.gauge.end_period();
-        let is_poor = rate < POOR_SHARE * self.best_period_rate.max(self.gauge.bytes_per_s() as f64);
+        let seen_rate = self.gauge.bytes_per_s().max(self.bursts.bytes_per_s());
+        (0..2).for_each(|_| self.bursts.end_period());
+        let is_poor = rate < POOR_SHARE * self.best_period_rate.max(seen_rate as f64);
         self.poor_periods = if is_poor { self.poor_periods.saturating_add(1) } else { 0 };
         self.period = mark;
     }

@@ -239,7 +239,9 @@ impl Publisher {
             return false;
         };
         // Until the archive has welcomed the last visit, the link may be down, and every dial in vain.
-        if !session.is_visiting_since(0) && self.witnesses.seek_clearance(cx, session.conn(), session.rtt()) {
+        if !session.is_visiting_since(0)
+            && self.witnesses.seek_clearance(cx, session.conn(), session.least_rtt())
+        {
             self.move_on_from(cx, session.archive());
             return false;
         }

@@ -40,7 +40,9 @@ pub(super) struct Session {
     pub sequels: crate::wire::Sequels,
     conn: ConnId,
     archive: MachineId,
+    /// The round trip that the dial showed, and the least that it or any challenge has.
     rtt: Duration,
+    least_rtt: Duration,
     watch: Watch,
 
     /// That of the latest challenge.
@@ -97,6 +99,7 @@ impl Session {
             conn,
             archive,
             rtt,
+            least_rtt: rtt,
             watch: Watch::new(cx.now, rtt, vigilance),
             nonce: Nonce([0; 16]),
             challenged_at: cx.now,
@@ -256,7 +259,11 @@ impl Session {
 
     /// The latest challenge has come back signed. Nobody can make that take less than a round trip, and a dial that lost a packet took more.
     pub fn on_signed_challenge(&mut self, cx: &Cx) {
-        self.rtt = self.rtt.min(cx.now - self.challenged_at);
+        self.least_rtt = self.least_rtt.min(cx.now - self.challenged_at);
+    }
+
+    pub fn least_rtt(&self) -> Duration {
+        self.least_rtt
     }
 
     /// An archive has just signed these heads, or declared them in this session.
@@ -403,6 +410,10 @@ impl Session {
 
     pub fn is_waiting(&self) -> bool {
         self.watch.is_waiting()
+    }
+
+    pub fn was_silent(&self) -> bool {
+        self.watch.was_silent()
     }
 
     pub fn on_excuse(&mut self) {

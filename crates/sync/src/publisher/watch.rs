@@ -179,6 +179,11 @@ impl Watch {
         std::mem::replace(&mut self.is_accused, is_accused) != is_accused
     }
 
+    /// Whether the archive had missed a word when it was last judged.
+    pub fn was_silent(&self) -> bool {
+        matches!(self.hedge, Some(Hedge::Silent(_)))
+    }
+
     pub fn begin_hedge(&mut self, now: Now, hedge: Hedge) {
         (self.hedge, self.hedged_at) = (Some(hedge), now);
     }

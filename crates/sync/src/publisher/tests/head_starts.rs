@@ -33,6 +33,7 @@ impl Gateway {
             Frame::Message(Message::Offer { .. }) => 0,
             _ => panic!("only bodies may go early"),
         };
+        kit::frames(&out).iter().for_each(|frame| _ = self.listener.hear(self.kit.roster.mesh(), frame));
         kit::frames(&out).into_iter().map(body_bytes).sum()
     }
 
@@ -108,7 +109,7 @@ fn a_nudge_ends_a_session_that_has_long_been_silent_and_not_one_that_has_only_mi
 }
 
 #[test]
-fn a_live_write_goes_again_at_once_unless_its_archive_had_admitted_to_it() {
+fn a_live_write_goes_again_at_once_unless_its_silent_archive_had_admitted_to_it() {
     for was_admitted in [false, true] {
         let mut gateway = Gateway::new();
         gateway.save(5_000);
@@ -117,6 +118,7 @@ fn a_live_write_goes_again_at_once_unless_its_archive_had_admitted_to_it() {
         if was_admitted {
             gateway.publisher.on_progress(&mut gateway.kit.cx(), first, u64::MAX);
         }
+        gateway.wait(3 * SECOND, None);
         gateway.hang_up(first);
         let (second, nonce) = gateway.connect(ARCHIVES[1]);
         let unchecked = gateway.upload(second);
