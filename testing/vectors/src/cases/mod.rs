@@ -13,6 +13,7 @@ mod orders;
 mod packing;
 mod rosters;
 mod rosters_2;
+mod shares;
 
 use blindmesh_seal::{
     Audience, Chain, Domain, GenerationId, Heads, MachineKey, MeshId, Readers, SeededEntropy, Signer,
@@ -27,7 +28,7 @@ pub use objects::three_chunks;
 use crate::{Case, Judge, Verdict};
 
 /// What makes each kind of case, in the order of [`crate::KINDS`].
-pub const MAKERS: [fn() -> Cases; 21] = [
+pub const MAKERS: [fn() -> Cases; 22] = [
     keys::phrases,
     objects::objects,
     objects::labels,
@@ -49,6 +50,7 @@ pub const MAKERS: [fn() -> Cases; 21] = [
     orders::orders,
     deltas::labels,
     deltas::deltas,
+    shares::shares,
 ];
 
 const OTHER_MESH: MeshId = MeshId::from_bytes([0xaa; 32]);

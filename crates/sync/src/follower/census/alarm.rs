@@ -94,11 +94,11 @@ impl Alarm {
         now >= self.next_census && self.safe_at_version != Some(claims.version())
     }
 
-    /// Takes in a census, and says whether it is alarming.
+    /// Takes in the tallies that were made afresh, which include all that were below three. Says whether they are alarming.
     pub fn observe(&mut self, census: &Census, claims: &Claims, now: Now) -> bool {
         let mut is_alarming = false;
         self.has_scarce_side = false;
-        for (producer, watch) in &mut self.watched {
+        for (producer, watch) in self.watched.iter_mut().filter(|(_, watch)| !watch.below.is_empty()) {
             if census.get(producer).is_none_or(|tally| tally.stretches.is_empty()) {
                 watch.below.clear();
             }
