@@ -55,6 +55,9 @@ The bytes do: the new card has the old one's live log, longer or rotated, so it 
 - **4338 and 4828** had one cause. An old card signed a file's first part again in a new era, so that ranked above another card's file, and its second part ranked below. Proof and rank then made a circle. The name read as the second part, which was also listed aside. A file that its name reads as now has no successor.
 - **4647** was moved while the card was wiped, and an image later brought it back under its first name, where it grew. Nothing linked the two. A file's names now include those of the earlier disks' files that have its first time and size.
 
+Of the new seeds 5,000 to 6,999, only **5333** failed. The logger's folder went back with the card, and a rotation copied the old log before any look. A displaced log is now also compared with the files that the next era found, and that were written between it and its successor.
+None of 7,000 to 8,999 then failed. Each earlier 2,000 had found something, so more seeds may too.
+
 ## Copying, truncating and compressing
 
 If one look found the copy, and the next found the log truncated and the copy compressed, both stayed listed. The log is now merged into the copy, which is still open. A compressor that wrote nothing for one look also had its file saved, so that now waits while it is open or beside its original.

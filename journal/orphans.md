@@ -15,12 +15,14 @@ Only the last was built.
 | The gateway asks for its bases at each visit | The same leak, and bytes at every visit for something that almost never happens. |
 | **The welcome says what is gone** | Chosen. It costs nothing until there is a loss. `put --wait` and `sync` already end with a visit. |
 
-Gone means that the archive listed it, held it or has its announcement, and that nobody claims it. A dark archive's claim counts, or each outage would send databases whole. Nothing is gone while the gateway can still mend it.
+Gone means that the archive listed it, held it or has its announcement, and that nobody claims it. A dark archive's claim counts, or each outage would send databases whole. The gateway believes that only once it has stopped mending the loss from its own copy.
 The archive gives one range for each log, so a second loss has the files between the two sent whole once more than they need be.
 
 We first meant to save again every remembered file in that range. One lying archive could then have a gateway send 400 files at each visit. So only deltas are saved again: they then go whole, and the next lie costs nothing until the file changes.
 
 The first try did not make the file readable. Saved again, it ended with the same mark, so readers had two equal ways to that mark and took the older, through the lost base. It now gets a new mark.
+
+A test then failed about one run in ten: `sync` had confirmed an orphan. We blamed a mending that ended its session early, and the logs showed none. A stand-in goes online before it is asked to sync, so the delta had left before the sync noted what it was to send. A sync now answers for all since the last one.
 
 ## Retractions
 

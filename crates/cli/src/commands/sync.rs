@@ -125,8 +125,8 @@ impl Call for Args {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let timeout = self.timeout.unwrap_or(Duration::MAX);
         let memos = node.saver().ok().and_then(|saver| saver.memos());
-        // What a `put` waits for may have been replicated before it asks.
-        let before = self.follows_write.is_none().then(|| node.outbox_marks());
+        // A stand-in has gone online for this command, and may have sent all before it is asked.
+        let began = caller.stand_in().is_none().then(|| memos.map(|_| node.outbox_marks())).flatten();
         let sync = async {
             if self.follows_write.is_some() && node.role() == Role::Analyst {
                 // A laptop's write is safe before the laptop has caught up, for which it gives frozen archives a while.
@@ -157,7 +157,15 @@ impl Call for Args {
         };
         let (status, is_announced) = tokio::try_join!(syncing, announcing)?;
         let (gone, orphans) = match memos {
-            Some(memos) => (memos.gone(), memos.orphans_put_since(before).await),
+            Some(memos) => {
+                // A `put` picks out its own.
+                let mut since = Default::default();
+                if self.follows_write.is_none() {
+                    let last_sync = memos.note_synced();
+                    since = [last_sync, began.unwrap_or(last_sync)];
+                }
+                (memos.gone(), memos.orphans_put_since(since).await)
+            }
             None => Default::default(),
         };
         caller.output.message(&Synced { status, is_announced, gone, orphans }).await

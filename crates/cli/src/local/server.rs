@@ -113,7 +113,7 @@ impl Caller {
         self.output.warn(text).await
     }
 
-    pub(super) fn stand_in(&self) -> Option<Arc<StandIn>> {
+    pub(crate) fn stand_in(&self) -> Option<Arc<StandIn>> {
         if let Beside::StandIn(stand_in) = &self.beside { Some(stand_in.clone()) } else { None }
     }
 

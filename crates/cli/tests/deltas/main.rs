@@ -125,6 +125,22 @@ impl Site {
         Ok(())
     }
 
+    /// Waits until all that the gateway has saved is announced. An archive announces nothing for a while after it has met rot.
+    fn sync_after_rot(&self) -> Result {
+        Ok(wait_until("the announcement", || match self.gateway().sync() {
+            Err(error) if error.to_string().contains("readers may not see it yet") => Ok(false),
+            synced => synced.map(|_| true),
+        })?)
+    }
+
+    /// No read is certain meanwhile, either.
+    fn wait_to_read_after_rot(&self, name: &str, bytes: &[u8]) -> Result {
+        self.sync_after_rot()?;
+        Ok(wait_until(name, || {
+            Ok(self.analyst().get(format!("gateway-0/{name}")).is_ok_and(|it| it == bytes))
+        })?)
+    }
+
     /// Spoils every large object that waits to be sent. Says whether there was any.
     fn rot_outbox(&self) -> Result<bool> {
         let mut large = files_under(&self.gateway().data_dir().join("outbox"));

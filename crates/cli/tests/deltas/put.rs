@@ -250,15 +250,21 @@ fn a_delta_whose_base_every_archive_has_lost_is_not_confirmed_and_the_next_versi
     gateway.put_replicated("a.db", &one)?;
     site.lose_large_objects()?;
     let changed = with_insertion(&one, 10);
-    let Err(Error::Failed { stderr, .. }) = gateway.put_replicated("a.db", &changed) else {
-        panic!("it was confirmed, and cannot be read")
+    let Err(Error::Failed { stderr, .. }) =
+        gateway.put_many(&["--wait"], [("a.db".to_owned(), &changed)], drop)
+    else {
+        let cost = site.cost_of(&site.versions("a.db")?[0])?;
+        panic!(
+            "{cost} bytes were confirmed, and read as {:?}",
+            site.analyst().get("gateway-0/a.db").map(|it| it.len())
+        )
     };
     assert!(stderr.contains("every archive may have lost"), "{stderr}");
-    gateway.put_replicated("a.db", &changed)?;
-    assert!(site.analyst().get("gateway-0/a.db")? == changed);
-
-    gateway.put_replicated("b.db", &other)?;
-    assert!(site.cost_of(gateway.put_replicated("b.db", &with_insertion(&other, 10))?.id)? < CHANGE_BYTES);
+    gateway.put("a.db", &changed)?;
+    gateway.put("b.db", &other)?;
+    site.wait_to_read_after_rot("a.db", &changed)?;
+    assert!(site.cost_of(gateway.put("b.db", &with_insertion(&other, 10))?.id)? < CHANGE_BYTES);
+    site.sync_after_rot()?;
     Ok(())
 }
 
@@ -273,6 +279,5 @@ fn a_sync_fails_once_if_it_has_sent_a_delta_whose_base_every_archive_has_lost() 
         panic!("it was confirmed, and cannot be read")
     };
     assert!(stderr.contains("every archive may have lost"), "{stderr}");
-    gateway.sync()?;
-    Ok(())
+    site.sync_after_rot()
 }

@@ -191,8 +191,7 @@ impl Holder {
             let Some(visitor) = cx.conns.get(conn).map(|open| open.peer) else { continue };
             let has_room = cx.has_room() && !over_allowance.contains(&visitor);
             let needs_mending = (has_room && needs_mending_by(cx, visitor)).then_some(true);
-            // What the visitor can send again is not lost yet.
-            let gone = needs_mending.is_none().then(|| gone_of(cx, visitor)).filter(|gone| !gone.is_empty());
+            let gone = Some(gone_of(cx, visitor)).filter(|gone| !gone.is_empty());
             let welcome = Message::Welcome { summary, has_room, needs_mending, gone };
             (0..visits).for_each(|_| cx.send(conn, &welcome));
         }

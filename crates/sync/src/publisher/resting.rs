@@ -76,7 +76,17 @@ impl RestingDeltas {
 
 impl Publisher {
     /// A welcome says that no archive has some of the objects in these stretches of our logs.
-    pub fn on_gone(&self, gone: Vec<Range<u64>>) {
+    /// What this machine is about to send again is not lost yet.
+    pub fn on_gone(&mut self, gone: Vec<Range<u64>>) {
+        self.unmended = gone.into_iter().take(Priority::ALL.len()).collect();
+        if !self.is_mending() {
+            self.give_up_mending();
+        }
+    }
+
+    /// Takes what the last welcome called gone for lost. A mending that fails can end its session, and so a sync, with no further welcome.
+    pub fn give_up_mending(&mut self) {
+        let gone = std::mem::take(&mut self.unmended);
         for log in self.flights.logs() {
             let outbox = self.flights.outbox(log);
             if let Some(gone) = gone.iter().find(|it| Priority::at(it.start) == log) {

@@ -152,7 +152,11 @@ impl Matcher {
     /// A rotation that compresses at once may have deleted the copy too, before or during the look that finds the log truncated.
     /// The copy is then still open, and may have later rows. So the log is merged into that.
     fn follow_into_lost_copy(&self, scan: &mut Scan, number: u64) {
-        let is_log = |it: &&Cursor| it.is_log() && it.is_distinct() && it.has_parts_of_its_own();
+        // Every file of its logger begins with a bare header.
+        let has_rows =
+            |it: &Cursor| it.known_len() >= LONG_BYTES || it.rows().is_some_and(|rows| rows.has_a_row);
+        let is_log =
+            |it: &&Cursor| it.is_log() && it.is_distinct() && has_rows(it) && it.has_parts_of_its_own();
         let Some(log) = scan.cursors.get(number).filter(is_log).filter(|_| self.replaced.contains(&number))
         else {
             return;
@@ -161,7 +165,8 @@ impl Matcher {
             let Some(copy) = scan.cursors.get(own).filter(|it| own != number && it.merge.is_none()) else {
                 return Ok(false);
             };
-            Ok(copy.may_be_a_copy_of(log, file)? && scan.is_in(number, log, file)?)
+            let is_deleted = file.stat()?.links == 0 && copy.name.is_some() && !self.replaced.contains(&own);
+            Ok(is_deleted && copy.may_be_a_copy_of(log, file)? && scan.is_in(number, log, file)?)
         };
         let copy = scan.handles.iter().find(|(own, it)| is_its_copy(*own, &it.file).unwrap_or(false));
         if let Some((into, len)) = copy.map(|(own, _)| (own, log.known_len())) {

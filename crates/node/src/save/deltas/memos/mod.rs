@@ -14,6 +14,7 @@ use tokio::sync::{Notify, Semaphore};
 use super::locks::{Key, Window};
 use super::memo::{Losses, Memo, Prospect, Subject};
 use super::shelf::Shelf;
+use crate::OutboxMarks;
 use crate::context::Context;
 use crate::roster_copy::RosterCopy;
 use crate::threads::blocking;
@@ -49,6 +50,8 @@ pub struct Memos {
     held: Mutex<Vec<(Memo, Vec<u8>)>>,
     /// The roster by which the watched files were last judged.
     judged_by: Mutex<Weak<Roster>>,
+    /// How far the outboxes had come when the last `sync` ended, or else at this start.
+    synced: Mutex<OutboxMarks>,
     me: MachineId,
     outboxes: Arc<Outboxes>,
     roster: Arc<RosterCopy>,
@@ -91,6 +94,7 @@ impl Memos {
             room: Arc::new(Semaphore::new(ROOM_BYTES)),
             shelf: Shelf { folder: cx.folder.data_dir().join("memos"), secret: derive("blindmesh/7 memos") },
             judged_by: Mutex::default(),
+            synced: Mutex::new(OutboxMarks::of_all(&outboxes)),
             me: cx.signer.id(),
             entries,
             queued,

@@ -32,9 +32,15 @@ impl Memos {
         files
     }
 
-    /// The orphans that were put, and have not been put again. With `marks`, only those that were unsent then.
-    /// A watched file needs nobody's help.
-    pub async fn orphans_put_since(self: &Arc<Self>, marks: Option<OutboxMarks>) -> Vec<ObjectId> {
+    /// Gives the marks of the last time that this was called.
+    pub fn note_synced(&self) -> OutboxMarks {
+        std::mem::replace(&mut self.synced.lock(), OutboxMarks::of_all(&self.outboxes))
+    }
+
+    /// The orphans that were put, and have not been put again. A watched file needs nobody's help.
+    ///
+    /// It leaves out those that were replicated by these marks: the first if a base is lost, and the second if it is retracted.
+    pub async fn orphans_put_since(self: &Arc<Self>, [lost, retracted]: [OutboxMarks; 2]) -> Vec<ObjectId> {
         let (memos, roster) = (self.clone(), self.roster.get());
         if self.gone().is_empty() && roster.retracted().next().is_none() {
             return Vec::new();
@@ -42,12 +48,12 @@ impl Memos {
         blocking(move || {
             memos.note_the_bereft();
             let entries = memos.entries().lock();
-            let orphans =
-                entries.iter().filter(|it| memos.is_orphan(&it.memo, &roster)).map(|it| it.memo.latest());
-            let put = orphans.filter(|it| {
-                it.file.is_none() && marks.is_none_or(|marks| !marks.is_released_through(it.position + 1))
-            });
-            put.map(|it| it.id).collect()
+            let is_news = |memo: &Memo| {
+                let marks = if memo.is_bereft { lost } else { retracted };
+                memo.latest().file.is_none() && !marks.is_released_through(memo.latest().position + 1)
+            };
+            let orphans = entries.iter().filter(|it| is_news(&it.memo) && memos.is_orphan(&it.memo, &roster));
+            orphans.map(|it| it.memo.latest().id).collect()
         })
         .await
     }
