@@ -9,9 +9,11 @@ mod keys;
 mod labels;
 mod lives;
 mod objects;
+mod orders;
 mod packing;
 mod rosters;
 mod rosters_2;
+mod shares;
 
 use blindmesh_seal::{
     Audience, Chain, Domain, GenerationId, Heads, MachineKey, MeshId, Readers, SeededEntropy, Signer,
@@ -26,7 +28,7 @@ pub use objects::three_chunks;
 use crate::{Case, Judge, Verdict};
 
 /// What makes each kind of case, in the order of [`crate::KINDS`].
-pub const MAKERS: [fn() -> Cases; 20] = [
+pub const MAKERS: [fn() -> Cases; 22] = [
     keys::phrases,
     objects::objects,
     objects::labels,
@@ -45,8 +47,10 @@ pub const MAKERS: [fn() -> Cases; 20] = [
     heads::batches,
     heads::heads,
     heads::accounts,
+    orders::orders,
     deltas::labels,
     deltas::deltas,
+    shares::shares,
 ];
 
 const OTHER_MESH: MeshId = MeshId::from_bytes([0xaa; 32]);

@@ -8,7 +8,7 @@ mod memory;
 mod outlook;
 mod repair;
 mod reports;
-mod stretches;
+pub(super) mod stretches;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -16,14 +16,14 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{MAX_POSITION, MachineId};
+use blindmesh_seal::{MAX_POSITION, MachineId, saturating_u32};
 use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
 use self::memory::Memory;
 use self::repair::{Repair, Scene};
-use self::reports::Reports;
-use self::stretches::Stretch;
+use self::reports::{Reports, Unfit, too_large};
+use self::stretches::{Claim, Stretch};
 use super::need::Ours;
 use super::{Claims, producers};
 use crate::cx::Cx;
@@ -35,9 +35,11 @@ use crate::{Now, Shares};
 
 const KEPT_FILE: &str = "kept";
 
-/// The pause between reviews. It grows with the lists, since a review holds up every connection.
+/// The pause between reviews. It grows with the producers that the last one looked at, since it holds up every connection.
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
-const REVIEW_PAUSE_PER_RUN: Duration = Duration::from_micros(30);
+const REVIEW_PAUSE_PER_PRODUCER: Duration = Duration::from_micros(200);
+/// A review looks at the producers that have news, and at so many of the others in turn.
+const REVIEWED_IN_TURN: usize = 500;
 
 static NOTHING: LazyLock<RangeSet<u64>> = LazyLock::new(RangeSet::new);
 
@@ -53,6 +55,8 @@ pub(crate) struct Share {
     /// How many reviews there have been since the start. The first waits until each archive is heard, or is dark.
     reviews: u64,
     next_review: Now,
+    /// The version of the claims at the last, or 0 if every producer has yet to be looked at.
+    reviewed_version: u64,
 }
 
 /// Whether this node is an archive that is not meant to have everything.
@@ -94,6 +98,15 @@ impl Share {
             && self.repairs.get(&producer).is_some_and(|repair| repair.ours().contains(&position))
     }
 
+    /// Cuts a gap short where a fork that we repair begins or ends. If it then lies within that, gives the claims to fetch
+    /// it from. The other side could take the room that this one needs.
+    pub(super) fn side_to_repair(&self, producer: MachineId, gap: &mut Range<u64>) -> Option<&[Claim]> {
+        let (positions, side) = self.repairs.get(&producer)?.sides().overlapping(gap.clone()).next()?;
+        let is_within = positions.start <= gap.start;
+        gap.end = gap.end.min(if is_within { positions.end } else { positions.start });
+        is_within.then_some(side)
+    }
+
     #[cfg(feature = "testing")]
     pub fn let_time_pass(&mut self, cx: &Cx, claims: &Claims, time: Duration) {
         self.memory.let_time_pass(cx, claims, time);
@@ -105,6 +118,7 @@ impl Share {
             let mut archive = Archive::of(cx.roster, member);
             archive.counts &= !claims.is_discounted(archive.id);
             archive.is_full = self.reports.of(archive.id).is_some_and(|it| it.fullness > Fullness::Open);
+            archive.has_unfit = self.reports.of(archive.id).is_some_and(|it| !it.unfit.is_empty());
             archive
         };
         let mut archives = Vec::from_iter(cx.roster.archives().map(describe));
@@ -127,47 +141,69 @@ impl Share {
         if !cx.has_quorum || claims.live() < cx.roster.archives().len().min(COPIES - 1) {
             return None;
         }
-        let runs: usize = claims.iter().map(|(_, it)| it.list.total_runs()).sum();
-        self.next_review = cx.now + REVIEW_EVERY + REVIEW_PAUSE_PER_RUN * runs.try_into().unwrap_or(u32::MAX);
-        self.reviews += 1;
-
-        let mut wanted = BTreeMap::new();
+        let mut due = Vec::new();
         if is_partial(cx) {
-            let mut claimed = stretches::by_producer(claims);
-            for producer in producers(cx.roster) {
-                let stretches =
-                    stretches::of(&claimed.remove(&producer).unwrap_or_default(), |it| cx.shares.is_full(it));
-                wanted.insert(producer, self.choose(cx, claims, producer, &stretches));
-            }
-            leave_out_what_is_too_large(cx, &mut wanted);
-            wanted.retain(|_, positions| !positions.is_empty());
+            due = self.due_for_review(cx, claims);
         } else {
-            (self.old, self.repairs) = Default::default();
+            (self.old, self.repairs, self.wanted) = Default::default();
+        }
+        self.next_review = cx.now + REVIEW_EVERY + REVIEW_PAUSE_PER_PRODUCER * saturating_u32(due.len());
+        self.reviews += 1;
+        self.reviewed_version = if is_partial(cx) { claims.version() } else { 0 };
+
+        let (too_large, mut unfit, mut changed) =
+            (too_large(cx), self.reports.unfit_by_producer(), Vec::new());
+        for producer in due {
+            let mut wanted = self.choose(cx, claims, producer, &unfit.remove(&producer).unwrap_or_default());
+            too_large
+                .get(&producer)
+                .into_iter()
+                .flat_map(RangeSet::iter)
+                .for_each(|it| wanted.remove(it.clone()));
+            if wanted.is_empty() {
+                self.wanted.remove(&producer);
+            } else if self.wanted.get(&producer) != Some(&wanted) {
+                self.wanted.insert(producer, wanted);
+                changed.push(producer);
+            }
+        }
+        if !cx.store.is_within_quota(0) {
+            (self.wanted, changed) = Default::default();
         }
         cx.save_state_if_changed(KEPT_FILE, &self.old);
-        let before = std::mem::replace(&mut self.wanted, wanted);
-        Some(self.wanted.iter().filter(|&(id, now)| before.get(id) != Some(now)).map(|(&id, _)| id).collect())
+        Some(changed)
     }
 
-    fn choose(
-        &mut self,
-        cx: &mut Cx,
-        claims: &Claims,
-        producer: MachineId,
-        stretches: &[Stretch],
-    ) -> RangeSet<u64> {
-        let mut wanted = RangeSet::new();
+    /// The producers whose claims have changed, and those that are in danger or that we repair. What else can change a plan
+    /// takes minutes or days, and so can wait for the producer's turn.
+    fn due_for_review(&self, cx: &Cx, claims: &Claims) -> Vec<MachineId> {
+        let turns = producers(cx.roster).count().div_ceil(REVIEWED_IN_TURN) as u64;
+        let is_due = |&(place, producer): &(u64, MachineId)| {
+            self.reviewed_version == 0
+                || place % turns == self.reviews % turns
+                || claims.may_have_changed(producer, self.reviewed_version)
+                    && claims.claimers_of(producer).next().is_some()
+                || self.repairs.get(&producer).is_some_and(Repair::is_pressing)
+        };
+        (0..).zip(producers(cx.roster)).filter(is_due).map(|(_, producer)| producer).collect()
+    }
+
+    fn choose(&mut self, cx: &mut Cx, claims: &Claims, producer: MachineId, unfit: &Unfit) -> RangeSet<u64> {
+        let (stretches, mut wanted) = (&stretches::of(claims, producer), RangeSet::new());
         if cx.shares.is_keeper(producer, cx.me()) {
-            wanted = all_but(self.old.entry(producer).or_insert_with(|| old_positions(stretches)));
+            // With no number of copies, history is every open archive's too.
+            let old = || cx.shares.copies().map_or(Vec::new(), |_| old_positions(stretches));
+            wanted = all_but(self.old.entry(producer).or_insert_with(old));
         } else {
             self.old.remove(&producer);
         }
 
         let target = self.memory.target();
-        let scene = Scene { cx, claims, reports: &self.reports, memory: &self.memory, producer, target };
+        let scene =
+            Scene { cx, claims, reports: &self.reports, memory: &self.memory, producer, unfit, target };
         if let Some(repair) = scene.plan(self.repairs.remove(&producer), stretches) {
             // Other archives' lists may be a heartbeat old. They have until the next review to say what they have.
-            if repair.has_new_turn() {
+            if repair.has_new_turn(&wanted) {
                 cx.tell(News::AskAbout(producer));
             }
             wanted.extend(repair.ours().iter().cloned());
@@ -191,16 +227,6 @@ fn old_positions(stretches: &[Stretch]) -> Vec<Range<u64>> {
 
 fn all_but(old: &[Range<u64>]) -> RangeSet<u64> {
     RangeSet::from_iter(old.iter().filter(|it| !it.is_empty()).cloned()).gaps(&(0..MAX_POSITION)).collect()
-}
-
-/// An object that exceeds the room which is left is no part of our share. The next in line takes it.
-fn leave_out_what_is_too_large(cx: &Cx, wanted: &mut BTreeMap<MachineId, RangeSet<u64>>) {
-    if !cx.store.is_within_quota(0) {
-        return wanted.clear();
-    }
-    for (batch, _) in cx.store.unfit().filter(|&(_, bytes)| !cx.store.is_within_quota(bytes)) {
-        wanted.entry(batch.producer).and_modify(|positions| positions.remove(batch.positions()));
-    }
 }
 
 /// The run from which to answer for a position of `asked`. An archive that keeps a share may have that position, and not
