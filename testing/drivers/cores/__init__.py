@@ -1,0 +1,1 @@
+"""What one core for each archive carries, beside other systems."""
