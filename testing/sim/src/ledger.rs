@@ -53,6 +53,8 @@ pub struct Ledger {
     /// Those of them that have had a bit flipped since they were last wiped.
     pub rotted: BTreeSet<usize>,
     pub liars: BTreeSet<MachineId>,
+    /// How each machine's latest wait for an announcement ended.
+    pub announced: BTreeMap<usize, bool>,
     /// The names of those that may, for now, name one of them as slow.
     pub held_up: BTreeSet<String>,
     /// Machines whose disk may have spoiled half an object: it rotted, or lost power.

@@ -22,6 +22,7 @@ mod quorums;
 mod reads;
 #[cfg(test)]
 mod refills;
+mod region;
 #[cfg(test)]
 mod scenes;
 mod shares;
@@ -44,6 +45,7 @@ pub use mishaps::run_mishaps;
 pub use multitude::run_multitude;
 pub use quorums::run_quorums;
 pub use reads::run_reads;
+pub use region::run_region;
 pub use shares::{run_reads_of_shares, run_shares};
 pub use theft::{run_eclipse, run_siege, run_theft};
 pub use tricks::run_tricks;

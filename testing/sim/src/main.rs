@@ -57,6 +57,9 @@ struct Args {
     /// Play the usual faults among 7 to 14 archives.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads"])]
     crowd: bool,
+    /// Play a storm that takes the nearest archives too, and the gateways' power.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "crowd"])]
+    region: bool,
     /// Instead, start this many archives, and say how long they take to meet, to count copies, and to miss one.
     #[arg(long, exclusive = true, value_parser = clap::value_parser!(u16).range(4..=300))]
     archives: Option<u16>,
@@ -89,6 +92,8 @@ impl Args {
             blindmesh_sim::run_reads(seed, verbose)
         } else if self.priorities {
             blindmesh_sim::run_priorities(seed, verbose)
+        } else if self.region {
+            blindmesh_sim::run_region(seed, verbose)
         } else if self.crowd {
             blindmesh_sim::run_crowd(seed, verbose)
         } else if self.cards {

@@ -301,7 +301,10 @@ impl World {
                 self.note_replicated(batch, &ids);
                 return self.check_replicated(batch, ids, &holders);
             }
-            Event::Announced { wait, is_announced } => return self.on_announced(process, wait, is_announced),
+            Event::Announced { wait, is_announced } => {
+                self.ledger.announced.insert(process.0, is_announced);
+                return self.on_announced(process, wait, is_announced);
+            }
             Event::Synced(id) => {
                 self.ledger.synced.insert(process.0, id);
                 return self.check_sync(process);

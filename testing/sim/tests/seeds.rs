@@ -29,6 +29,15 @@ fn the_first_three_hundred_seeds_keep_every_promise() {
 }
 
 #[test]
+fn after_a_storm_that_took_a_region_each_sync_succeeds_though_its_connections_die() {
+    for seed in 0..2 {
+        if let Err(violation) = blindmesh_sim::run_region(seed, false) {
+            panic!("seed {seed}: {violation}\nreplay it with --region --replay {seed}");
+        }
+    }
+}
+
+#[test]
 fn archives_that_tell_each_other_little_keep_every_promise() {
     for seed in 0..20 {
         if let Err(violation) = blindmesh_sim::run_crowd(seed, false) {

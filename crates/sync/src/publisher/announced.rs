@@ -138,6 +138,8 @@ impl Publisher {
             (Some((_, rtt, _)), Some(asked)) => {
                 if cx.is_due(asked.at + 2 * ANNOUNCING + 4 * rtt) {
                     self.on_denied(cx);
+                } else if let Some(session) = &mut self.session {
+                    session.probe_if_unanswered(cx, asked.at);
                 }
             }
             (Some((conn, _, true)), None) => {

@@ -91,6 +91,10 @@ impl Clearance {
         }
     }
 
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
+    }
+
     pub fn is_granted(&self) -> bool {
         self.is_granted
     }

@@ -25,6 +25,7 @@ const SLACK: Duration = Duration::from_millis(100);
 const REDIAL_AFTER: Duration = Duration::from_secs(5);
 /// How many handshakes may be under way at once after trouble, or if two are wanted.
 const RACING_HANDSHAKES: usize = 2;
+const RTT_FILE: &str = "round-trip";
 
 #[derive(Default)]
 pub(super) struct Dials {
@@ -39,6 +40,7 @@ pub(super) struct Dials {
     wants_two: bool,
     /// The round trip of the last session.
     rtt: Option<Duration>,
+    saved_rtt: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -49,8 +51,19 @@ struct Dial {
 }
 
 impl Dials {
-    pub fn set_rtt(&mut self, rtt: Duration) {
+    pub fn load(cx: &mut Cx) -> Self {
+        let rtt = cx.load_state::<Option<u16>>(RTT_FILE).map(|ms| Duration::from_millis(ms.into()).min(REDIAL_AFTER));
+        Self { rtt, saved_rtt: rtt, ..Self::default() }
+    }
+
+    /// If a power cut interrupts a long upload, the next start can then pass dark archives without guessing how long an answer takes.
+    pub fn set_rtt(&mut self, cx: &mut Cx, rtt: Duration) {
         self.rtt = Some(rtt);
+        let is_news = self.saved_rtt.is_none_or(|saved| saved.abs_diff(rtt) > SLACK + saved / 2);
+        if self.wants_two && is_news {
+            self.saved_rtt = Some(rtt);
+            cx.save_state(RTT_FILE, &u16::try_from(rtt.as_millis()).ok());
+        }
     }
 
     pub fn set_wants_two(&mut self, wants_two: bool) {
@@ -109,8 +122,9 @@ impl Dials {
             self.rtt.map_or(FIRST_STAGGER, |rtt| SLACK + if is_hurried { rtt / 3 } else { rtt * 5 / 4 });
         let stagger =
             if self.wants_two && self.pending.is_empty() { stagger.min(HEAD_START) } else { stagger };
-        // The longer nobody answers, the likelier it is that the link is down.
-        self.next_at = cx.now + stagger.max(DIAL_STAGGER.min((cx.now - self.round_began) / 4));
+        // The longer nobody answers, the likelier it is that the link is down. A long upload can afford more dials.
+        let pause = (cx.now - self.round_began) / if self.wants_two { 16 } else { 4 };
+        self.next_at = cx.now + stagger.max(DIAL_STAGGER.min(pause));
         cx.wake_by(self.next_at);
         while let Some(archive) = self.round.pop_front() {
             if self.pending.get(&archive).is_none_or(|dial| cx.now >= dial.began + REDIAL_AFTER) {

@@ -6,6 +6,7 @@ use blindmesh_store::{Bodies, CutBodies, OutboxCursor, Result, Store, WriteNumbe
 
 use super::WRITES;
 use super::flight::Flight;
+use crate::Keep;
 use crate::cx::Cx;
 use crate::statement::VerifiedReceipt;
 
@@ -107,6 +108,11 @@ impl Landed {
     pub fn on_released(&mut self, cursor: OutboxCursor) {
         (self.released, self.is_releasing) = (cursor.position.max(self.released), false);
     }
+}
+
+/// Whether each batch of ours in the store has had three receipts. A node that follows archives lists others too.
+pub(super) fn stores_only_what_landed(cx: &Cx) -> bool {
+    cx.role == Role::Gateway && cx.config.keep == Keep::Own
 }
 
 fn keep_copy(store: &mut Store, flight: Flight) -> Result<()> {

@@ -9,20 +9,18 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_seal::{BatchId, ObjectId, PerPriority, Priority};
-use blindmesh_store::OutboxCursor;
+use blindmesh_store::{OutboxCursor, Shelf};
 use minicbor::{Decode, Encode};
 
 use super::adopt::Adoption;
 use super::outbox::ShiftedOutbox;
+use super::landed::stores_only_what_landed;
 use crate::Now;
 use crate::cx::Cx;
 
 const FILES: PerPriority<&str> = PerPriority::new(["ranges-high", "ranges", "ranges-low", "ranges-hold"]);
-/// A restart that finds an older file asks again about what has landed since, which costs a few radio bytes.
+/// A restart that finds an older file looks in its store, or asks again, for what has landed since.
 const SAVE_EVERY: Duration = Duration::from_secs(60);
-/// If their holders are dark, it sends those again. So once this much has landed, the file is saved sooner.
-const WORTH_SAVING_BYTES: u64 = 64 << 10;
-const SAVE_SOON: Duration = Duration::from_secs(1);
 /// The least time between two jumps. It doubles with each range, so a link that never catches up has few.
 const FIRST_JUMP_PAUSE: Duration = Duration::from_millis(250);
 /// With this many ranges, the rest wait behind an upload that is to be resumed.
@@ -82,6 +80,17 @@ impl SendRange {
         (self.landed.position..self.end()).contains(&position) && Priority::at(position) == self.priority()
     }
 
+    /// If the store has the batch that is to land next, with this outbox's objects: where that ends, and its last object.
+    fn next_in_store(&self, cx: &mut Cx, outbox: &ShiftedOutbox) -> Option<(OutboxCursor, ObjectId)> {
+        let stored = cx.store.at(Shelf::Listed, cx.me(), self.landed.position).ok()?;
+        let mut fitting = stored.into_iter().filter(|it| it.first == self.landed.position && it.end() <= self.end());
+        fitting.find_map(|it| {
+            let last = cx.store.batch(&it).ok()?.items().last()?.id;
+            let cursor = OutboxCursor { position: it.end(), prev: Some(it.id) };
+            outbox.has(it.end() - 1, last).then_some((cursor, last))
+        })
+    }
+
     /// How many of its objects are in no flight, if the outbox ends at `saved_end`.
     pub fn uncut(&self, saved_end: u64) -> u64 {
         self.end().min(saved_end).saturating_sub(self.next_cut)
@@ -104,8 +113,6 @@ struct LogNotes {
     highest: Option<(u64, ObjectId)>,
     /// When the file is to be brought up to date.
     save_at: Option<Now>,
-    /// How much has landed beyond the front since it was.
-    unsaved_bytes: u64,
 }
 
 #[derive(Default, Encode, Decode)]
@@ -151,6 +158,21 @@ impl SendRanges {
             None => ranges[0].landed.position == released.position && are_unlanded(&ranges),
         };
         if fits && is_ours() { self.replace(ranges, highest) } else { self.begin(released) }
+        self.land_what_is_stored(cx, outbox);
+    }
+
+    /// A power cut sets back the cursor and the file, which are not synced for each batch. The store's copies are.
+    /// Asking about those again would do, but if their holders are dark, they would cross the radio ahead of what has no copy.
+    fn land_what_is_stored(&mut self, cx: &mut Cx, outbox: &ShiftedOutbox) {
+        if !stores_only_what_landed(cx) {
+            return;
+        }
+        for index in self.indices(outbox.priority()) {
+            while let Some((cursor, last)) = self.ranges[index].next_in_store(cx, outbox) {
+                self.land(cx, index, cursor, Some(last));
+            }
+        }
+        self.drop_finished(cx);
     }
 
     pub fn save(&mut self, cx: &mut Cx, log: Priority) {
@@ -159,7 +181,7 @@ impl SendRanges {
             let row = |range: &SendRange| (range.landed.position, range.landed.prev, range.closed.clone());
             saved = Saved { ranges: self.of(log).iter().map(row).collect(), highest: self.logs[log].highest };
         }
-        (self.logs[log].save_at, self.logs[log].unsaved_bytes) = (None, 0);
+        self.logs[log].save_at = None;
         cx.save_state_if_changed(FILES[log], &saved);
     }
 
@@ -240,15 +262,13 @@ impl SendRanges {
     }
 
     /// A range has landed as far as `cursor`. `last` is the object before that, unless it has rotted.
-    pub fn land(&mut self, cx: &Cx, index: usize, cursor: OutboxCursor, last: Option<ObjectId>, bytes: u64) {
+    pub fn land(&mut self, cx: &Cx, index: usize, cursor: OutboxCursor, last: Option<ObjectId>) {
         self.ranges[index].landed = cursor;
         let log = self.ranges[index].priority();
         let (is_front, notes) = (index == self.indices(log).start, &mut self.logs[log]);
         notes.highest = notes.highest.max(last.map(|id| (cursor.position - 1, id)));
         if !is_front {
-            notes.unsaved_bytes += bytes;
-            let at = cx.now + if notes.unsaved_bytes >= WORTH_SAVING_BYTES { SAVE_SOON } else { SAVE_EVERY };
-            notes.save_at = Some(notes.save_at.map_or(at, |due| due.min(at)));
+            notes.save_at.get_or_insert(cx.now + SAVE_EVERY);
         }
     }
 

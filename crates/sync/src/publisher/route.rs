@@ -64,6 +64,8 @@ pub(super) struct Route {
     thin: Option<MachineId>,
 
     dials: Dials,
+    /// The last run ended uncleanly, and this one has had no session yet. Whatever took our power may have taken archives too.
+    is_after_crash: bool,
     next_visit: Now,
     next_nudge: Now,
     nudge_pause: Duration,
@@ -87,8 +89,9 @@ pub(super) struct Route {
 /// The line.
 impl Route {
     /// With nothing to resume, a start goes by affinity alone, which spreads the load afresh.
-    pub fn start(&mut self, cx: &mut Cx, has_work: bool) {
-        self.referral = Referral::load(cx);
+    pub fn start(&mut self, cx: &mut Cx, has_work: bool, has_crashed: bool) {
+        (self.referral, self.dials) = (Referral::load(cx), Dials::load(cx));
+        self.is_after_crash = has_crashed;
         // A file that cannot be read costs only part of an object sent again.
         let saved = cx.store.load_file(HOME_FILE).ok().flatten();
         self.saved_home = saved.and_then(|bytes| bytes[..].try_into().ok()).map(MachineId::from_bytes);
@@ -147,7 +150,8 @@ impl Route {
             self.next_move = cx.now + FRESH_FOR;
         }
         self.home = Some(open.peer);
-        self.dials.set_rtt(open.rtt);
+        self.is_after_crash = false;
+        self.dials.set_rtt(cx, open.rtt);
         self.call_off_dials(cx);
         Some((conn, open.peer))
     }
@@ -370,7 +374,7 @@ impl Route {
             return;
         }
         let is_after_trouble = match wanted {
-            Wanted::Home => self.is_after_failure(),
+            Wanted::Home => self.is_after_failure() || self.is_after_crash && backlog_bytes >= FAST_OPEN_BYTES,
             Wanted::Any { is_home_better } => !is_home_better,
             Wanted::Another => true,
         };

@@ -423,6 +423,14 @@ impl Session {
         self.knock(cx, self.rtt * 3 / 2 + PROBE_SLACK);
     }
 
+    /// For a request that gets no `Progress` while it is worked on. Its connection may die meanwhile, like any other.
+    pub fn probe_if_unanswered(&mut self, cx: &mut Cx, asked_at: Now) {
+        let quiet_since = cx.conns.get(self.conn).map_or(cx.now, |open| open.heard_at.max(asked_at));
+        if cx.is_due(quiet_since + PROGRESS + 2 * self.rtt) {
+            self.probe(cx);
+        }
+    }
+
     /// Whether a knock is unanswered, so that the connection is more suspect than the archive.
     pub fn is_probing(&self) -> bool {
         self.watch.expects_word()

@@ -91,7 +91,7 @@ impl Stage {
             gateway.link.connect();
             gateway.launch(true)?;
             gateway.change(|it| it.life = Life::Up);
-            ensure!(self.sync(gateway), "{} could not sync before its backlog", gateway.name);
+            self.sync(gateway).with_context(|| format!("{} could not sync before its backlog", gateway.name))?;
             gateway.retire();
             Ok(())
         })

@@ -23,11 +23,11 @@ impl Stage {
             let before = gateway.link.traffic().total();
             gateway.link.connect();
             let synced = self.sync(gateway);
-            if !synced {
-                self.record.could_not_apply(format!("the empty sync of {}, which did not end", gateway.name));
+            if let Err(error) = &synced {
+                self.record.could_not_apply(format!("the empty sync of {}, which failed: {error:#}", gateway.name));
             }
             self.rest(STILL_FOR + 2 * self.workload.link_of(gateway.name).rtt)?;
-            Ok(synced.then(|| gateway.link.traffic().total() - before))
+            Ok(synced.is_ok().then(|| gateway.link.traffic().total() - before))
         };
         at_most(GATEWAYS_AT_ONCE, &self.members(Role::Gateway), reconnect)
             .into_iter()

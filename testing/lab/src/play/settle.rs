@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use super::actions::resume;
 use super::machine::{Life, Machine};
@@ -212,7 +212,7 @@ impl Stage {
             let rotted = self.record.book(gateway.name.number).rotted_unsent();
             if rotted > 0 && gateway.status().is_some_and(|status| status.has_alert("saved_lost")) {
                 self.write_off(gateway, rotted);
-                self.sync(gateway);
+                self.sync(gateway).ok();
                 is_any_lost = true;
             }
         }
@@ -237,10 +237,12 @@ impl Stage {
         }
     }
 
-    /// Runs `sync` to its end, and says whether it succeeded.
-    pub(super) fn sync(&self, gateway: &Machine) -> bool {
+    /// Runs `sync` to its end.
+    pub(super) fn sync(&self, gateway: &Machine) -> Result<()> {
         let timeout = format!("{}s", (STANDSTILL_BEFORE_HEALING + self.slowest_step).as_secs());
-        gateway.visit(|node| node.output(node.command(["sync", "--timeout", &timeout])).is_ok()) == Some(true)
+        let output = gateway.visit(|node| node.output(node.command(["sync", "--timeout", &timeout])));
+        output.context("it is not running")??;
+        Ok(())
     }
 
     /// Whether a node complains of copies or holders, though every archive in the roster is back.
