@@ -195,20 +195,28 @@ impl Reports {
         send(cx, &[conn], &Vec::from_iter(self.alarms().filter(|it| self.carried.contains(&it.gateway))));
     }
 
-    /// Anyone may pass on alarms, and archives figures too. An archive that has an outdone alarm is told of ours.
+    /// Anyone may pass on alarms, and archives figures too. An archive that has an outdone alarm, or none, is told of ours.
     pub fn on_relayed(&mut self, cx: &mut Cx, conn: ConnId, relayed: Vec<RelayedReport>) {
         let is_from_archive = cx.conns.get(conn).is_some_and(|open| open.is_archive());
-        let mut corrections = BTreeMap::new();
+        let (mut corrections, mut last_alarmed) = (BTreeMap::new(), None);
         for RelayedReport { gateway, report, age_ms, alarm } in relayed.into_iter().take(PER_MESSAGE) {
             if !is_recorded(cx.roster, gateway) {
                 continue;
             }
             let Some(alarm) = alarm else {
                 if is_from_archive {
-                    self.gateways.entry(gateway).or_default().take_visit(cx.now, report, age_ms);
+                    let known = self.gateways.entry(gateway).or_default();
+                    known.take_visit(cx.now, report, age_ms);
+                    // A gateway's alarm comes ahead of its visits. Only an archive that has it can have the gateway end it.
+                    if let Some(ours) =
+                        known.alarm.filter(|it| !it.faults.is_empty() && last_alarmed != Some(gateway))
+                    {
+                        corrections.insert(gateway, RelayedReport::of_alarm(gateway, ours));
+                    }
                 }
                 continue;
             };
+            last_alarmed = Some(gateway);
             self.take_alarm(cx, gateway, alarm);
             let ours = self.gateways.get(&gateway).and_then(|known| known.alarm);
             if let Some(ours) = ours.filter(|ours| ours.rank() > alarm.rank()) {

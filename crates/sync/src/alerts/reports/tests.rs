@@ -188,3 +188,16 @@ fn the_figures_of_the_youngest_visit_stand_and_only_archives_pass_them_on() {
     archive.reports.on_relayed(&mut archive.kit.cx(), laptop, visit(5, Some(0)));
     assert_eq!(archive.report().spent, 2_000);
 }
+
+#[test]
+fn an_alarm_that_only_a_laptop_still_has_goes_back_to_an_archive_that_tells_of_a_visit_without_it() {
+    let (mut laptop, mut wiped) = (Node::new(ADMIN), Node::new(ARCHIVES[0]));
+    laptop.hear(relayed(alarm(1, true)));
+    wiped.visit(None);
+    laptop.hear(wiped.news());
+    wiped.hear(laptop.sent(laptop.archive));
+    assert_eq!(wiped.visit(None), [alarm(1, true)]);
+
+    laptop.hear(wiped.news());
+    assert!(laptop.sent(laptop.archive).is_empty());
+}
