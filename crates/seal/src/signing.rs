@@ -6,6 +6,7 @@ use ed25519_dalek::{Signer as _, SigningKey, VerifyingKey};
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use zeroize::Zeroizing;
 
+use crate::remembered::Fingerprint;
 use crate::{Domain, Entropy, Error, MachineId, MeshId, entropy::random_secret};
 
 /// A machine's secret signing key. Wiped on drop.
@@ -74,7 +75,9 @@ impl Signer {
     }
 
     pub(crate) fn sign_digest(&self, digest: &[u8; 32]) -> Signature {
-        Signature(self.key.0.sign(digest).to_bytes())
+        let signature = Signature(self.key.0.sign(digest).to_bytes());
+        Fingerprint::of(self.id(), digest, &signature).remember();
+        signature
     }
 }
 
@@ -103,9 +106,15 @@ impl Signature {
 
     /// Laxer checks disagree with each other on crafted signatures, which would split the replicas.
     pub(crate) fn verify_digest(&self, author: MachineId, digest: &[u8; 32]) -> Result<(), Error> {
+        let fingerprint = Fingerprint::of(author, digest, self);
+        if fingerprint.is_remembered() {
+            return Ok(());
+        }
         VerifyingKey::from_bytes(author.as_bytes())
             .and_then(|key| key.verify_strict(digest, &ed25519_dalek::Signature::from_bytes(&self.0)))
-            .map_err(|_| Error::BadSignature)
+            .map_err(|_| Error::BadSignature)?;
+        fingerprint.remember();
+        Ok(())
     }
 }
 

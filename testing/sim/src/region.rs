@@ -97,7 +97,8 @@ fn expect_syncs_to_succeed(world: &mut World) -> Result<(), Violation> {
     world.cut(|here, _| GATEWAYS.contains(&here));
     for gateway in GATEWAYS {
         world.nudge(gateway)?;
-        world.drive((gateway, world.machines[gateway].life), |engine, now| _ = engine.await_announced(now))?;
+        world
+            .drive((gateway, world.machines[gateway].life), |engine, now| _ = engine.await_announced(now))?;
     }
     for _ in 0..20 {
         world.run_for(SECOND / 4)?;

@@ -52,7 +52,9 @@ struct Dial {
 
 impl Dials {
     pub fn load(cx: &mut Cx) -> Self {
-        let rtt = cx.load_state::<Option<u16>>(RTT_FILE).map(|ms| Duration::from_millis(ms.into()).min(REDIAL_AFTER));
+        let rtt = cx
+            .load_state::<Option<u16>>(RTT_FILE)
+            .map(|ms| Duration::from_millis(ms.into()).min(REDIAL_AFTER));
         Self { rtt, saved_rtt: rtt, ..Self::default() }
     }
 

@@ -13,8 +13,8 @@ use blindmesh_store::{OutboxCursor, Shelf};
 use minicbor::{Decode, Encode};
 
 use super::adopt::Adoption;
-use super::outbox::ShiftedOutbox;
 use super::landed::stores_only_what_landed;
+use super::outbox::ShiftedOutbox;
 use crate::Now;
 use crate::cx::Cx;
 
@@ -83,7 +83,8 @@ impl SendRange {
     /// If the store has the batch that is to land next, with this outbox's objects: where that ends, and its last object.
     fn next_in_store(&self, cx: &mut Cx, outbox: &ShiftedOutbox) -> Option<(OutboxCursor, ObjectId)> {
         let stored = cx.store.at(Shelf::Listed, cx.me(), self.landed.position).ok()?;
-        let mut fitting = stored.into_iter().filter(|it| it.first == self.landed.position && it.end() <= self.end());
+        let mut fitting =
+            stored.into_iter().filter(|it| it.first == self.landed.position && it.end() <= self.end());
         fitting.find_map(|it| {
             let last = cx.store.batch(&it).ok()?.items().last()?.id;
             let cursor = OutboxCursor { position: it.end(), prev: Some(it.id) };
@@ -157,7 +158,11 @@ impl SendRanges {
             // No object shows that the positions mean what they did, so none may be passed over.
             None => ranges[0].landed.position == released.position && are_unlanded(&ranges),
         };
-        if fits && is_ours() { self.replace(ranges, highest) } else { self.begin(released) }
+        if fits && is_ours() {
+            self.replace(ranges, highest)
+        } else {
+            self.begin(released)
+        }
         self.land_what_is_stored(cx, outbox);
     }
 

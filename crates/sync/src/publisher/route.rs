@@ -374,7 +374,9 @@ impl Route {
             return;
         }
         let is_after_trouble = match wanted {
-            Wanted::Home => self.is_after_failure() || self.is_after_crash && backlog_bytes >= FAST_OPEN_BYTES,
+            Wanted::Home => {
+                self.is_after_failure() || self.is_after_crash && backlog_bytes >= FAST_OPEN_BYTES
+            }
             Wanted::Any { is_home_better } => !is_home_better,
             Wanted::Another => true,
         };

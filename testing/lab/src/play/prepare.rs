@@ -91,7 +91,8 @@ impl Stage {
             gateway.link.connect();
             gateway.launch(true)?;
             gateway.change(|it| it.life = Life::Up);
-            self.sync(gateway).with_context(|| format!("{} could not sync before its backlog", gateway.name))?;
+            self.sync(gateway)
+                .with_context(|| format!("{} could not sync before its backlog", gateway.name))?;
             gateway.retire();
             Ok(())
         })

@@ -24,7 +24,8 @@ impl Stage {
             gateway.link.connect();
             let synced = self.sync(gateway);
             if let Err(error) = &synced {
-                self.record.could_not_apply(format!("the empty sync of {}, which failed: {error:#}", gateway.name));
+                self.record
+                    .could_not_apply(format!("the empty sync of {}, which failed: {error:#}", gateway.name));
             }
             self.rest(STILL_FOR + 2 * self.workload.link_of(gateway.name).rtt)?;
             Ok(synced.is_ok().then(|| gateway.link.traffic().total() - before))
