@@ -4,7 +4,7 @@
 //! It tells them all only while it is *crowded*: its visitors bring more than its line passes on.
 //! Each speaks only of its own line.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::View;
@@ -27,6 +27,8 @@ const LEAST_SPARE_PART: u64 = 32;
 #[derive(Default)]
 pub(super) struct Bookings {
     theirs: BTreeMap<ConnId, Booking>,
+    /// The partners whose connections are holding up what we send them.
+    pub laggards: BTreeSet<ConnId>,
     /// The time for which we count as crowded.
     crowded: std::ops::Range<Now>,
     next_word: Now,
@@ -166,7 +168,7 @@ impl Bookings {
         let is_due = (self.is_crowded(cx.now) || may_be_misjudged) && cx.now >= self.next_word;
         if has_just_begun || is_due {
             self.next_word = cx.now + RETOLD_EVERY;
-            tracing::debug!(?queue, uploads = ?self.our_uploads, "the line is booked");
+            tracing::debug!(?queue, uploads = ?self.our_uploads, bytes_per_s = view.uplink.bytes_per_s(), "the line is booked");
             let mut told = cx.conns.archive_ids();
             told.retain(|&conn| self.is_crowded(cx.now) || self.is_crowded_at(conn, cx.now));
             cx.send_all(&told, &self.word(cx.now, view, queue));

@@ -2,7 +2,8 @@
 //!
 //! - `frontier` shows a publisher what its disk has forgotten.
 //! - `visits` faces the publisher: it welcomes it, and lets it know that we are still here.
-//! - `relay` follows each batch until it has three receipts, and `partners` asks the other archives. `late` gives up on them.
+//! - `relay` follows each batch until it has three receipts, and `partners` asks the other archives. `late` gives up on them,
+//!   and `laggards` on connections that crawl.
 //! - `placement` chooses those, by the `bookings` of their lines. One may be asked to `collect` the batch from the other.
 //! - `crowding` slows or moves gateways that bring more than our line passes on.
 //! - `receipts` signs ours, once the batch is durable, and `reread` checks first what we held already.
@@ -15,6 +16,7 @@ mod collect;
 mod crowding;
 mod frontier;
 mod gathering;
+mod laggards;
 mod late;
 mod lookout;
 mod partners;
@@ -155,6 +157,7 @@ impl Holder {
         self.crowding.keep_house(cx, view, &mut self.bookings, uploads);
         self.drop_failed_collections(cx);
         self.withdraw_overtaken_pushes(cx, view);
+        self.route_around_laggards(cx, view);
         self.tend_relays(cx, view);
         self.tend_visitors(cx, view);
         self.save_stamps_if_due(cx);

@@ -46,6 +46,7 @@ pub(super) struct Placement<'a, 'b> {
 struct Rank {
     fitness: Fitness,
     is_doubted: bool,
+    is_lagging: bool,
     lacks_start: bool,
     /// Zero, unless our line has a queue.
     lot: u64,
@@ -112,6 +113,12 @@ impl<'a, 'b> Placement<'a, 'b> {
         Some((conn, !rank.fitness.lacks_it))
     }
 
+    /// Whether some archive is as fit as this one, and does not lag.
+    pub fn has_better_than(&self, laggard: ConnId) -> bool {
+        let best = self.candidates().map(|(conn, open)| (self.rank(conn, open, 0.0), conn)).min();
+        best.is_some_and(|(rank, conn)| conn != laggard && !rank.is_lagging)
+    }
+
     /// The partner that should be sent the only copy that we send, if any should.
     pub fn carrier(&self) -> Option<ConnId> {
         if self.holders.len() != 1 || self.relay.priority() == Priority::Fresh || self.our_time() <= HOP {
@@ -120,8 +127,11 @@ impl<'a, 'b> Placement<'a, 'b> {
         let rank = |(conn, open)| (self.rank(conn, open, self.time_through(conn).as_secs_f64()), conn);
         let quicker = self.candidates().filter(|&(conn, _)| self.time_through(conn) < self.our_time());
         let ((carrier, conn), (best, _)) = (quicker.map(rank).min()?, self.candidates().map(rank).min()?);
-        (best.fitness.lacks_it && carrier.fitness == best.fitness && self.is_quicker_through(conn))
-            .then_some(conn)
+        (best.fitness.lacks_it
+            && carrier.fitness == best.fitness
+            && !carrier.is_lagging
+            && self.is_quicker_through(conn))
+        .then_some(conn)
     }
 
     /// Whether the third copy would come sooner from this partner than from us.
@@ -187,6 +197,7 @@ impl<'a, 'b> Placement<'a, 'b> {
                 shares_site: self.holders_at_site_of(open.peer) > 0,
             },
             is_doubted: open.heard_at < relay.doubts_since,
+            is_lagging: self.bookings.laggards.contains(&conn),
             lacks_start: 2 * forwarded_bytes < self.size(),
             lot: if self.is_line_full() { draw(dice, cost) } else { 0 },
             is_serving_us: relay.priority() == Priority::Fresh

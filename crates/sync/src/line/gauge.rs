@@ -31,6 +31,8 @@ pub struct Gauge {
     /// The best samples of the last period and of this one.
     best_bytes_per_s: [u64; 2],
     period_so_far: Duration,
+    /// The estimate when the last period began.
+    earlier_bytes_per_s: u64,
 }
 
 impl Gauge {
@@ -47,6 +49,11 @@ impl Gauge {
     /// The estimate.
     pub fn bytes_per_s(&self) -> u64 {
         self.best_bytes_per_s[0].max(self.best_bytes_per_s[1])
+    }
+
+    /// Whether the estimate is a guess, or has lately risen, so that the link may carry more still.
+    pub(crate) fn is_rising(&self) -> bool {
+        self.bytes_per_s() > self.earlier_bytes_per_s + self.earlier_bytes_per_s / 8
     }
 
     /// What the link carries in this long.
@@ -85,6 +92,7 @@ impl Gauge {
 
     /// Forgets all but this period's best sample.
     pub fn end_period(&mut self) {
+        self.earlier_bytes_per_s = self.best_bytes_per_s[0];
         self.best_bytes_per_s = [self.best_bytes_per_s[1], 0];
         self.period_so_far = Duration::ZERO;
     }

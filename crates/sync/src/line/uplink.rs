@@ -15,6 +15,8 @@ use crate::{ConnId, Now};
 
 /// The budget is what the line carries in this long.
 const IN_FLIGHT: Duration = Duration::from_millis(250);
+/// While the gauge is rising, it is this much more.
+const PROBING_GAIN: f64 = 1.5;
 /// A turn is this small a part of the budget, so that little of that is spent on what waits in sockets.
 const TURNS_PER_BUDGET: u64 = 32;
 const LEAST_TURN_BYTES: usize = 4 << 10;
@@ -352,7 +354,9 @@ impl Uplink {
     }
 
     fn has_room_for(&self, now: Now, next: &Flow) -> bool {
-        let budget_bytes = self.bytes_in(next.in_flight());
+        // Acknowledgements may queue at the other end, and the usual budget then never finds out that the line carries more.
+        let gain = if self.gauge.is_rising() { PROBING_GAIN } else { 1.0 };
+        let budget_bytes = self.bytes_in(next.in_flight().mul_f64(gain));
         let equals =
             || self.moving(now).filter(|flow| flow.priority == next.priority && flow.state != State::Held);
         let equals_bytes: u64 = equals().map(Flow::cost_bytes).sum();

@@ -23,7 +23,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 pub(crate) use self::duplicates::LEAST_BYTES_PER_S;
-pub(crate) use self::push::Outline;
+pub(crate) use self::push::{Outline, Overtaken};
 pub(crate) use self::send::UNASKED_BYTES;
 use accept::Arrival;
 pub(crate) use accept::{Hashed, Stored, VerifiedParcel};

@@ -1,10 +1,12 @@
 //! Queuing first copies for partners, in the order of their priorities.
 
-use blindmesh_seal::{Batch, BatchRef, MachineId};
+use std::time::Duration;
+
+use blindmesh_seal::{Batch, BatchId, BatchRef, MachineId};
 use blindmesh_store::Error;
 
 use super::Transfer;
-use super::queue::{Item, Queue};
+use super::queue::{Age, Item, Queue};
 use crate::cx::Cx;
 use crate::limits::{COLD_WAIT, COLD_WAITERS, FRESH_BYTES, LANE_BATCHES};
 use crate::line::Priority;
@@ -46,6 +48,14 @@ impl Outline {
     }
 }
 
+/// A push that is still here, though a batch has left that came later `by` this much.
+pub(crate) struct Overtaken {
+    pub conn: ConnId,
+    pub batch: BatchId,
+    pub by: Duration,
+    pub sent_bytes: u64,
+}
+
 impl Transfer {
     fn push_queues(&self, conn: ConnId) -> impl Iterator<Item = &Queue> {
         self.outbound.get(&conn).into_iter().flat_map(|it| PUSH_LANES.map(|lane| &it.lanes[lane as usize]))
@@ -60,7 +70,7 @@ impl Transfer {
     pub fn push(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef, outline: Outline, since: Now) {
         if cx.conns.get(conn).is_some() && self.can_push(conn) {
             let lanes = &mut self.outbound.entry(conn).or_default().lanes;
-            lanes[outline.lane() as usize].add(Item::Push(batch, outline, since));
+            lanes[outline.lane() as usize].add(Item::Push(batch, outline, Age { since, queued_at: cx.now }));
             cx.wake(conn);
         }
     }
@@ -95,6 +105,20 @@ impl Transfer {
             .filter(|it| it.priority() == Some(priority))
             .filter_map(Queue::first_push)
             .min()
+    }
+
+    /// The pushes that are first for their partners, and that batches of their priority have overtaken.
+    pub fn overtaken_pushes(&self) -> Vec<Overtaken> {
+        let queues =
+            || self.outbound.keys().flat_map(|&conn| self.push_queues(conn).map(move |it| (conn, it)));
+        let youngest_sent =
+            Priority::ALL.map(|priority| queues().map(|(_, it)| it.youngest_sent(priority)).max());
+        let overtaken = queues().filter_map(|(conn, queue)| {
+            let &Item::Push(batch, outline, age) = queue.items().front()? else { return None };
+            let by = youngest_sent[outline.priority as usize]?.checked_sub(age.queued_at)?;
+            Some(Overtaken { conn, batch: batch.id, by, sent_bytes: queue.first_push()?.1 })
+        });
+        overtaken.collect()
     }
 
     /// How much of a producer's upload a partner has been forwarded, and so need not be pushed.

@@ -18,6 +18,8 @@ pub(super) struct Queue {
     items: VecDeque<Item>,
     /// The size of the pushes among them, by priority.
     pushed_bytes: [u64; Priority::ALL.len()],
+    /// Since when the youngest of the pushes that have left had waited, by priority.
+    youngest_sent: [Now; Priority::ALL.len()],
     /// The first item, if it has begun.
     pub open: Option<Open>,
     /// The first item, if it has been proposed and has yet to begin.
@@ -32,13 +34,20 @@ pub(super) enum Proposal {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Item {
-    /// A first copy, and since when it has waited.
-    Push(BatchRef, Outline, Now),
+    /// A first copy.
+    Push(BatchRef, Outline, Age),
     /// A further copy.
     Parcel(BatchRef),
     /// The batch without its bodies.
     Listing(BatchRef),
     Served(u64),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Age {
+    /// Since when its batch has waited, which decides its place.
+    pub since: Now,
+    pub queued_at: Now,
 }
 
 pub(super) struct Open {
@@ -62,7 +71,7 @@ impl Item {
     }
 
     pub fn order(&self) -> (Priority, Option<Now>) {
-        (self.priority(), if let Self::Push(.., since) = *self { Some(since) } else { None })
+        (self.priority(), if let Self::Push(.., age) = self { Some(age.since) } else { None })
     }
 
     fn pushed_bytes(&self) -> u64 {
@@ -100,6 +109,10 @@ impl Queue {
         Some((self.items.front()?.order().1?, self.open.as_ref().map_or(0, |open| open.sent)))
     }
 
+    pub fn youngest_sent(&self, priority: Priority) -> Now {
+        self.youngest_sent[priority as usize]
+    }
+
     /// An item goes ahead of younger ones, and those of a lower priority, unless they have begun.
     pub fn add(&mut self, item: Item) {
         let behind = self.items.iter().rposition(|other| other.order() <= item.order());
@@ -109,6 +122,9 @@ impl Queue {
 
     /// The first item has been sent, or cannot be.
     pub fn pop(&mut self) {
+        if let Some((priority, Some(since))) = self.items.front().map(Item::order) {
+            self.youngest_sent[priority as usize] = self.youngest_sent(priority).max(since);
+        }
         (self.open, self.proposal) = (None, None);
         self.remove(0..1);
     }
