@@ -1,4 +1,4 @@
-"""Writers that each wait for one object before they write the next. They have a process each, or Python would be the limit."""
+"""Writers that wait for each write before the next. They have a process each, or Python would be the limit."""
 
 import multiprocessing
 import os
@@ -9,8 +9,9 @@ from multiprocessing.connection import Connection
 
 from testing.drivers.cores.bench import Bench, Timing, Work
 
-# Given a writer's number, connects it. What it gives writes some objects, from a number on, and waits until they are safe.
+# Writes some objects, from a number on, and waits until they are safe.
 Write = Callable[[int, list[bytes]], None]
+# Connects the writer with this number.
 Connect = Callable[[int], AbstractContextManager[Write]]
 
 

@@ -11,7 +11,7 @@ use super::relay::{Partner, Request};
 use super::{Holder, View};
 use crate::cx::Cx;
 use crate::news::News;
-use crate::transfer::{Overtaken, UNASKED_BYTES};
+use crate::transfer::{Outline, Overtaken, UNASKED_BYTES};
 
 /// A connection lags once its first push has been overtaken by this much, beyond what its own bytes explain.
 const LAG: Duration = Duration::from_millis(750);
@@ -33,6 +33,9 @@ impl Holder {
                     continue;
                 }
                 let Some(sent_bytes) = view.transfer.pushed_bytes(conn, relay.batch) else { continue };
+                let forwarded =
+                    |it: Outline| view.transfer.forwarded_bytes(conn, relay.batch.producer, it.contents);
+                let sent_bytes = sent_bytes.max(relay.outline.map_or(0, forwarded));
                 let is_little_lost = sent_bytes < UNASKED_BYTES.min(relay.size() * 3 / 4);
                 let may_move =
                     sent_bytes == 0 || is_little_lost && hopeless.contains(&(conn, relay.batch.id));

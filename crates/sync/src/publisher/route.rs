@@ -435,6 +435,28 @@ mod tests {
     use crate::kit::{ARCHIVES, GATEWAYS, Kit, id};
 
     #[test]
+    fn a_start_after_a_crash_in_a_long_upload_dials_every_archive_within_three_round_trips() {
+        let (mut kit, mut route) = (Kit::new(GATEWAYS[0]), Route::default());
+        let conn = kit.connect(ARCHIVES[0]);
+        let rtt = kit.conns.get(conn).unwrap().rtt;
+        route.set_wants_two(true);
+        route.choose(&mut kit.cx(), false).unwrap();
+        kit.store.commit().unwrap();
+        kit.disconnect(conn);
+
+        let mut route = Route::default();
+        route.start(&mut kit.cx(), true, true);
+        for _ in 0..100 {
+            route.dial(&mut kit.cx(), Wanted::Home, FAST_OPEN_BYTES);
+            kit.advance(3 * rtt / 100);
+        }
+        assert_eq!(
+            kit.news().iter().filter(|it| matches!(it, crate::news::News::Dial { .. })).count(),
+            ARCHIVES.len()
+        );
+    }
+
+    #[test]
     fn an_archive_that_hangs_up_costs_a_long_wait_only_from_its_second_time() {
         let (mut kit, mut route) = (Kit::new(GATEWAYS[0]), Route::default());
         (route.failures, route.hangups) = (20, 20);

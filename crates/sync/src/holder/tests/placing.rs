@@ -45,6 +45,36 @@ fn a_partner_with_room_carries_the_third_copy() {
 }
 
 #[test]
+fn a_push_goes_to_another_partner_once_a_much_later_batch_has_overtaken_it() {
+    for (later_by, is_moved) in [(HEDGE / 2, false), (HEDGE, true)] {
+        let mut scene = Scene::with_backlog();
+        scene.store_from(scene.gateway);
+        let [first] = scene.pushed()[..] else { panic!("our line carries one copy") };
+        let Scene { kit, transfer, sample, partners, .. } = &mut scene;
+        let since = kit.now;
+        transfer.push(&mut kit.cx(), first, sample.batch.reference(), Outline::of(&sample.batch), since);
+
+        kit.advance(later_by);
+        let later = Sample::new(GATEWAYS[1], 1, 200_000);
+        later.put(&mut kit.store);
+        let other = partners.iter().find(|(it, _)| it.conn != first).unwrap().0;
+        transfer.push(
+            &mut kit.cx(),
+            other.conn,
+            later.batch.reference(),
+            Outline::of(&later.batch),
+            since + later_by,
+        );
+        transfer.transmit(&mut kit.cx(), other, crate::line::Priority::Low, &mut Vec::new(), usize::MAX);
+
+        scene.call(|holder, cx, view| holder.housekeeping(cx, view));
+        let news = scene.kit.news();
+        assert_eq!(news.iter().any(|it| matches!(it, News::Unpush { conn, .. } if *conn == first)), is_moved);
+        assert_eq!(news.iter().any(|it| matches!(it, News::Push { conn, .. } if *conn != first)), is_moved);
+    }
+}
+
+#[test]
 fn nobody_carries_for_us_whose_queue_is_as_long_as_ours() {
     let mut scene = Scene::with_backlog();
     let booked = Booked { queue_ms: 1_000, uploads_ms: 0, spare_bytes_per_s: 0, is_crowded: false };
