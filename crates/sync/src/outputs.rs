@@ -120,11 +120,6 @@ impl Outputs {
         self.commit_due = Some(self.commit_due.map_or(at, |earlier| earlier.min(at)));
     }
 
-    /// Asks for a tick when a commit is due, if one is wanted.
-    pub fn wake_for_commit(&mut self) {
-        self.wake_by(self.commit_due.unwrap_or(Now::MAX));
-    }
-
     /// Whether to begin a commit. If one is wanted later, a tick is asked for then.
     pub fn take_due_commit(&mut self, now: Now) -> bool {
         let Some(due) = self.commit_due else { return false };
