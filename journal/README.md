@@ -22,6 +22,8 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Batch size](batch-size.md) | When to cut a batch |
 | [The first three copies](first-three-copies.md) | Who sends what to whom, before the receipts |
 | [All the uplinks](all-the-uplinks.md) | A partner with room carries the third copy, and a crowded archive moves its gateways |
+| [A connection that crawls](laggards.md) | A push that later ones overtake goes to another partner |
+| [A region goes dark](a-region-goes-dark.md) | After a power cut the store says what has landed, and a `sync` watches its connection to the end |
 | [Placing the first three copies](placing-first-copies.md) | Keepers, sites, a standby that is far away, and leaving a silent partner |
 | [Failover](failover.md) | Leaving an archive that is slow or silent |
 | [A cheaper failover](cheaper-failover.md) | Resuming any batch, TCP Fast Open, and what each rule buys |
@@ -38,6 +40,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Transport](transport.md) | TCP and TLS 1.3 with raw keys and a window of our own on radios, and not QUIC |
 | [A log for each priority](priorities.md) | Readings before photographs, with order still proved, and a reserve of the budget |
 | [What a lone row costs the radio](lone-row.md) | A batch that follows the last, and two signatures for three receipts |
+| [An archive's processor time](archive-processor.md) | Where one core's time goes, and what did not help |
 | [A gateway's processor time](gateway-processor.md) | Page faults cost more than hashing, so a few large blocks are used again |
 | [Radio bytes](radio-bytes.md) | Every byte of an empty sync, and the packets that an upload can do without |
 | [Announcements and roll calls](announcements.md) | How a quorum learns of a write, and how two books are compared |

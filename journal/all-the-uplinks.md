@@ -70,7 +70,7 @@ A fresh write's p99 in `fast-links` went from 6.6 s to 3.2. Its targets, 12 s an
 
 One profile of a drain of 12 MB objects, on a busy machine, gave 9% to all hashing and 7% to all reading. The kernel took 53% in all, and copies in memory 8%. So hashing an object only once, as it arrives, could gain
 about an eighth, where the target needs nearly twice the speed. Among live writes, signatures took over a quarter. But those batches come from different gateways, so one receipt for many would put a
-proof of membership on each radio, while a lone row's bytes are being cut. Neither was built.
+proof of membership on each radio, while a lone row's bytes are being cut. Neither was built. [Later profiles](archive-processor.md) say more.
 
 ## Older scenes that failed once all was merged
 

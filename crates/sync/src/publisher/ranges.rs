@@ -80,9 +80,9 @@ impl SendRange {
         (self.landed.position..self.end()).contains(&position) && Priority::at(position) == self.priority()
     }
 
-    /// If the store has the batch that is to land next, with this outbox's objects: where that ends, and its last object.
+    /// If the store holds the batch that is to land next, with this outbox's objects: where that ends, and its last object.
     fn next_in_store(&self, cx: &mut Cx, outbox: &ShiftedOutbox) -> Option<(OutboxCursor, ObjectId)> {
-        let stored = cx.store.at(Shelf::Listed, cx.me(), self.landed.position).ok()?;
+        let stored = cx.store.at(Shelf::Held, cx.me(), self.landed.position).ok()?;
         let mut fitting =
             stored.into_iter().filter(|it| it.first == self.landed.position && it.end() <= self.end());
         fitting.find_map(|it| {
