@@ -10,6 +10,8 @@ use crate::Keep;
 use crate::cx::Cx;
 use crate::statement::VerifiedReceipt;
 
+const FOLLOWED_FILE: &str = "has-followed";
+
 #[derive(Default)]
 pub(super) struct Landed {
     /// All before this is replicated.
@@ -110,9 +112,14 @@ impl Landed {
     }
 }
 
-/// Whether each batch of ours in the store has had three receipts. A node that follows archives lists others too.
-pub(super) fn stores_only_what_landed(cx: &Cx) -> bool {
-    cx.role == Role::Gateway && cx.config.keep == Keep::Own
+/// Whether each batch of ours in the store has had three receipts. A node that has ever followed archives may have others too.
+pub(super) fn stores_only_what_landed(cx: &mut Cx) -> bool {
+    if cx.role != Role::Gateway {
+        return false;
+    }
+    let has_followed = cx.load_state(FOLLOWED_FILE) || cx.config.keep != Keep::Own;
+    cx.save_state_if_changed(FOLLOWED_FILE, &has_followed);
+    !has_followed
 }
 
 fn keep_copy(store: &mut Store, flight: Flight) -> Result<()> {
@@ -124,4 +131,20 @@ fn keep_copy(store: &mut Store, flight: Flight) -> Result<()> {
         CutBodies::Large(file) => Bodies::Large(file.into_verified()),
     };
     store.put(&signed.batch, bodies).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::kit::{GATEWAYS, Kit};
+
+    #[test]
+    fn a_store_that_has_once_kept_everything_never_again_shows_what_has_landed() {
+        let mut kit = Kit::new(GATEWAYS[0]);
+        for (keep, is_trusted) in [(Keep::Own, true), (Keep::All, false), (Keep::Own, false)] {
+            kit.config.keep = keep;
+            assert_eq!(stores_only_what_landed(&mut kit.cx()), is_trusted);
+            kit.store.commit().unwrap();
+        }
+    }
 }
