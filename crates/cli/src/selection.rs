@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
-use blindmesh_node::{Doubt, Doubts, Mirrored, ObjectId, Reader, Stat, StationName, Want, is_time_doubtful};
+use blindmesh_node::{Doubt, Doubts, KeptUp, ObjectId, Reader, Stat, StationName, Want, is_time_doubtful};
 use blindmesh_seal::Label;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -47,10 +47,6 @@ impl Period {
     pub fn is_all_time(self) -> bool {
         self.since.is_none() && self.until.is_none() && self.arrived_since.is_none()
     }
-
-    pub fn since(self) -> Option<u64> {
-        self.since
-    }
 }
 
 impl Selection {
@@ -66,6 +62,10 @@ impl Selection {
     pub fn of_prefix(prefix: &str) -> Self {
         let period = Period { since: None, until: None, arrived_since: None };
         Self { pattern: prefix.to_owned(), glob: None, period, wrong_clocks: 0, arrived: Default::default() }
+    }
+
+    pub fn since(&self) -> Option<u64> {
+        self.period.since
     }
 
     /// Whether it is more than a prefix.
@@ -98,11 +98,13 @@ impl Selection {
     }
 
     /// Brings the node up to date with what it selects, and says what an answer may lack. The reader that it gives
-    /// knows of that, and need not know of anything else, nor of any file that was last written before `since_ns`.
-    pub async fn check(&mut self, reader: &Reader, since_ns: Option<u64>) -> Result<(Reader, Doubts)> {
-        let wants = Vec::from_iter(
-            self.prefixes(reader).into_iter().map(|prefix| Want::Listing { prefix, since_ns }),
-        );
+    /// knows what is wanted of each of its prefixes, and need know no more.
+    pub async fn check(
+        &mut self,
+        reader: &Reader,
+        want: impl Fn(String) -> Want,
+    ) -> Result<(Reader, Doubts)> {
+        let wants = Vec::from_iter(self.prefixes(reader).into_iter().map(want));
         let (reader, doubts) = reader.check_for(self.start(), &wants).await?;
         self.find_arrivals(&reader).await?;
         let mut doubts = doubts.under(&self.prefixes(&reader));
@@ -154,8 +156,8 @@ impl Selection {
             .collect()
     }
 
-    /// Has the node list what it selects as that reaches the archives, for as long as the result is kept.
-    pub fn keep_up(&self, reader: &Reader) -> Mirrored {
+    /// For a command that goes on as more of what it selects reaches the archives.
+    pub fn keep_up(&self, reader: &Reader) -> KeptUp {
         reader.keep_up_with(literal_start(&self.pattern))
     }
 
@@ -185,11 +187,11 @@ impl Selection {
         if file.is_folder_marker() || !self.has_arrived(file.file.unwrap_or(file.id)) {
             return Ok(false);
         }
-        let is_too_old = self.is_too_old(file.time_ns);
-        let is_doubtful = is_time_doubtful(file.time_ns)
-            || is_too_old
-                && (reader.has_clock_gone_back(file).await?
-                    || !self.once_recent(reader, &file.name).await?.is_empty());
+        let is_doubtful = match self.period.since {
+            _ if is_time_doubtful(file.time_ns) => true,
+            Some(since) if file.time_ns < since => reader.has_clock_gone_back(file, since).await?,
+            _ => false,
+        };
         Ok(self.has_dated(&file.name, file.time_ns, is_doubtful))
     }
 
