@@ -53,6 +53,23 @@ fn a_live_file_is_sent_whole_when_an_old_version_is_retracted_and_not_when_its_l
 }
 
 #[test]
+fn a_copy_is_sent_whole_when_its_original_is_retracted_though_photographs_have_crowded_out_its_memo() -> Result
+{
+    let site = Site::new()?;
+    let original = noise_bytes(0, 300_000);
+    for name in ["a.bin", "b.bin"] {
+        fs::write(site.folder.join("new.tmp"), &original)?;
+        fs::rename(site.folder.join("new.tmp"), site.folder.join(name))?;
+        site.wait_to_read(name, &original)?;
+    }
+    assert!(site.cost_of(&site.versions("b.bin")?[0])? < CHANGE_BYTES);
+    site.gateway().put_many(&[], (1..=18).map(|n| (format!("{n}.jpg"), noise_bytes(n, 100_000))), drop)?;
+    site.restart(true)?;
+    site.ask(&["retract", "gateway-0/a.bin"])?;
+    site.wait_to_read("b.bin", &original)
+}
+
+#[test]
 fn every_state_that_a_database_had_while_offline_arrives_as_a_small_delta() -> Result {
     let site = Site::new()?;
     let path = site.folder.join("a.sdb");
@@ -121,4 +138,18 @@ fn a_file_is_saved_again_before_it_is_deleted_if_its_base_has_rotted_and_its_mem
     site.analyst().sync()?;
     assert!(site.ask(&["get", "--stale", "gateway-0/b.bin"])? == file);
     Ok(())
+}
+
+#[test]
+fn a_file_whose_base_every_archive_has_lost_is_sent_whole_though_it_never_changes_again() -> Result {
+    let site = Site::new()?;
+    site.wait_to_read("a.nc", &site.record("a.nc", 300_000)?)?;
+    let file = site.record("a.nc", 20)?;
+    site.wait_to_read("a.nc", &file)?;
+    let orphan = site.versions("a.nc")?.remove(0);
+    site.lose_large_objects()?;
+    site.gateway().start()?;
+    wait_until("it to be saved again", || Ok(site.versions("a.nc").is_ok_and(|ids| ids[0] != orphan)))?;
+    site.analyst().stop();
+    site.wait_to_read("a.nc", &file)
 }

@@ -1,5 +1,7 @@
 //! What a gateway remembers of one object, so that the next can rest on it.
 
+use std::ops::Range;
+
 use blindmesh_pack::delta::{Map, Sketch};
 use blindmesh_seal::{Base, Entropy, OsEntropy, Priority, leaving_no_plaintext};
 use minicbor::{Decode, Encode};
@@ -30,6 +32,9 @@ pub struct Memo {
     pub changes_throughout: bool,
     #[n(7)]
     pub locks: Vec<Lock>,
+    /// Whether an archive has said that some of its chain may be lost.
+    #[cbor(n(8), default)]
+    pub is_bereft: bool,
 }
 
 /// What is known of an object before its bytes.
@@ -98,6 +103,16 @@ pub struct Secrets {
 impl Memo {
     pub fn latest(&self) -> &Base {
         &self.chain.last().expect("a chain ends with the object itself").base
+    }
+
+    /// Whether its object, or any that it rests on, is at one of these positions.
+    pub fn has_any_among(&self, positions: &[Range<u64>]) -> bool {
+        self.chain.iter().any(|it| positions.iter().any(|positions| positions.contains(&it.base.position)))
+    }
+
+    /// A *stub* has no hashes, and nothing opens it. It only says what a delta rests on.
+    pub fn is_stub(&self) -> bool {
+        self.locks.is_empty()
     }
 
     /// How many bytes of its object lie in this stretch of a file of the same name.
