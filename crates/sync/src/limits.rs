@@ -189,6 +189,12 @@ pub const PARTS_PER_LIST: usize = 4_096;
 pub const RUNS_PER_PRODUCER: usize = 2_048;
 /// Runs of one producer at one position. Each clone of it makes one more, and so can a removal.
 pub const RUNS_SIDE_BY_SIDE: usize = 32;
+/// How many pairs of runs one archive tells apart: of one producer, and in all.
+pub const DIVERGENCES_PER_PRODUCER: usize = 32;
+/// See [`DIVERGENCES_PER_PRODUCER`].
+pub const DIVERGENCES_PER_LIST: usize = 256;
+/// How many stretches an archive names as too large for it. With more, it counts as full.
+pub const UNFIT_STRETCHES: usize = 256;
 /// Runs of one producer that a have-list takes however full it is, so that others' forks cannot crowd it out.
 pub const RUNS_ASSURED: usize = 8;
 /// Runs in one have-list, beyond which it takes only those.
@@ -335,3 +341,24 @@ pub const RELAYED_ENVELOPES: usize = blindmesh_roster::limits::MAX_ANALYSTS + 1;
 
 /// How many reports from couriers' files a gateway passes on in one message.
 pub const CARRIED_REPORTS: usize = 16;
+
+// Orders.
+
+/// The largest description, order or transcript.
+pub const MAIL_BYTES: usize = 12 * KIB;
+/// The largest seal of an order. With all else that an order causes, that stays under 2 kB of radio.
+pub const SEALED_ORDER_BYTES: usize = 800;
+/// The most mail in one message, whose signatures are checked while the engine is held.
+pub const MAIL_PER_MESSAGE: usize = 64;
+/// How many parts mailbags are compared in.
+pub const MAILBAG_PARTS: usize = 64;
+/// The most that one part's orders and transcripts may take. That is about twenty open orders for each of 10,000 gateways.
+pub const ORDER_BYTES_PER_PART: usize = MIB;
+/// The most orders that a gateway is sent before it has said what became of them.
+pub const ORDERS_AT_ONCE: usize = 16;
+/// The largest spool of an order's file. A file of 64 MiB fits.
+pub const ATTACHMENT_BYTES: u64 = 66 << 20;
+/// The most files that open orders may have. Every archive and laptop keeps them.
+pub const ATTACHMENTS: usize = 256;
+/// The most that those may take together.
+pub const ALL_ATTACHMENT_BYTES: u64 = 1 << 30;
