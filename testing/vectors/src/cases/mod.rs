@@ -28,7 +28,7 @@ pub use objects::three_chunks;
 use crate::{Case, Judge, Verdict};
 
 /// What makes each kind of case, in the order of [`crate::KINDS`].
-pub const MAKERS: [fn() -> Cases; 21] = [
+pub const MAKERS: [fn() -> Cases; 22] = [
     keys::phrases,
     objects::objects,
     objects::labels,
