@@ -32,9 +32,11 @@ They were gateways that lost power for 17 to 31 s, which the floor does not coun
 | Save it sooner after a large batch | This was the rule, and it still lost the last seconds. It is gone. |
 | **Read it from the store** | A gateway's store takes a batch only once that has three receipts, and is synced anyway. It costs nothing. |
 
-What the mean killed gateway sent again fell from 72 kB to 5. The p99 wait went from 58.9 s to 56.4, and link bytes from 1.368 to 1.349. Each is one run on a busy machine.
+What the mean killed gateway sent again fell from 72 kB to 5. The p99 wait went from 58.9 s to 56.4, and link bytes from 1.368 to 1.349. The quicker dials then gave 54.6 s and 1.348, and a fresh write's p99 fell from 15.0 s to 12.8. Each is one run on a busy machine.
+
+Three things were wrong at first. A kill can leave a batch listed but not whole, and the outbox must keep that one. A read that may not wait finds nothing in a cold cache. And a gateway that once ran with `--keep all` may have fetched a batch of its own that has fewer receipts, so its store is never trusted.
 
 ## What is left
 
-- **A fresh write's p99 is 15 s,** and its target is 10. A restarted gateway gives dark archives 7.5 s to answer before it signs, and a shorter wait would weaken revocation. The workload also has a partition of 10 s.
+- **A fresh write's p99 is 13 s,** and its target is 10. A restarted gateway gives dark archives 7.5 s to answer before it signs, and a shorter wait would weaken revocation. The workload also has a partition of 10 s.
 - **Link bytes.** We estimate that most of the excess is gateways mending batches that only dark archives hold. That is wanted: those batches have no live copy.

@@ -18,7 +18,7 @@ Each figure is one run of a shortened `fast-links` on packet links, at a load of
 | Fast lines keep 2.5 times as much in flight | 14.1, 14.9, 16.1 | A fifth of their packets were repeats |
 | 1.5 times | 13.7, 14.1 | |
 | That, laggards after 0.4 s, and more moves | 16.9 | |
-| **Laggards after 0.75 s, and 1.5 times while the estimate rises** | 13.6 | No push sat behind one connection any more |
+| **Laggards after 0.75 s, and 1.5 times while the estimate rises** | 13.6 | No push sat behind one connection any more. The whole workload gave 13.1 |
 | Three changes to the thresholds for carriers, on top of that | 13.4, 13.2, 16.6 | Left out |
 
 **The gain in the p99 is within the noise, and the target of 12 s is missed.** We kept the rule for what the trace shows. What is now last is at the fast archives, which have been given

@@ -134,6 +134,7 @@ mod tests {
         let before = unreplicated(&mut world);
         assert!(before.iter().all(|left| (1..25).contains(left)), "{before:?}");
 
+        world.has_cold_disks = true;
         for gateway in GATEWAYS {
             world.stop(gateway, true)?;
             world.start(gateway);

@@ -40,7 +40,7 @@ pub struct World {
     pub tally: Tally,
     pub verbose: bool,
     /// Whether a third of the starts find no read in the cache, so that each has to wait for a job.
-    has_cold_disks: bool,
+    pub(crate) has_cold_disks: bool,
     agenda: BTreeMap<(Now, u64), (Process, Happening)>,
     happenings: u64,
     pub most_happenings: u64,

@@ -12,6 +12,7 @@ use blindmesh_seal::{BatchId, ObjectId, PerPriority, Priority};
 use blindmesh_store::{OutboxCursor, Shelf};
 use minicbor::{Decode, Encode};
 
+use super::WRITES;
 use super::adopt::Adoption;
 use super::landed::stores_only_what_landed;
 use super::outbox::ShiftedOutbox;
@@ -86,7 +87,8 @@ impl SendRange {
         let mut fitting =
             stored.into_iter().filter(|it| it.first == self.landed.position && it.end() <= self.end());
         fitting.find_map(|it| {
-            let last = cx.store.batch(&it).ok()?.items().last()?.id;
+            // This read may wait for the disk. After a power cut, nothing is cached.
+            let last = cx.store.writable(WRITES).batch(&it).ok()?.items().last()?.id;
             let cursor = OutboxCursor { position: it.end(), prev: Some(it.id) };
             outbox.has(it.end() - 1, last).then_some((cursor, last))
         })
