@@ -18,13 +18,14 @@ use crate::news::News;
 /// Between dials, before we know the round trip.
 const FIRST_STAGGER: Duration = Duration::from_secs(1);
 /// The lead of the first dial if two are wanted. Only a mishap should cost it the session.
-const HEAD_START: Duration = Duration::from_millis(250);
+const FIRST_DIALS_LEAD: Duration = Duration::from_millis(250);
 /// Allowed for a host to answer, on top of the round trip.
 const SLACK: Duration = Duration::from_millis(100);
 /// An archive is not dialled again while a dial to it is younger than this, which no round trip is.
 const REDIAL_AFTER: Duration = Duration::from_secs(5);
 /// How many handshakes may be under way at once after trouble, or if two are wanted.
 const RACING_HANDSHAKES: usize = 2;
+const RTT_FILE: &str = "round-trip";
 
 #[derive(Default)]
 pub(super) struct Dials {
@@ -39,6 +40,7 @@ pub(super) struct Dials {
     wants_two: bool,
     /// The round trip of the last session.
     rtt: Option<Duration>,
+    saved_rtt: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -49,8 +51,21 @@ struct Dial {
 }
 
 impl Dials {
-    pub fn set_rtt(&mut self, rtt: Duration) {
+    pub fn load(cx: &mut Cx) -> Self {
+        let rtt = cx
+            .load_state::<Option<u16>>(RTT_FILE)
+            .map(|ms| Duration::from_millis(ms.into()).min(REDIAL_AFTER));
+        Self { rtt, saved_rtt: rtt, ..Self::default() }
+    }
+
+    /// If a power cut interrupts a long upload, the next start can then pass dark archives without guessing how long an answer takes.
+    pub fn set_rtt(&mut self, cx: &mut Cx, rtt: Duration) {
         self.rtt = Some(rtt);
+        let is_news = self.saved_rtt.is_none_or(|saved| saved.abs_diff(rtt) > SLACK + saved / 2);
+        if self.wants_two && is_news {
+            self.saved_rtt = Some(rtt);
+            cx.save_state(RTT_FILE, &u16::try_from(rtt.as_millis()).ok());
+        }
     }
 
     pub fn set_wants_two(&mut self, wants_two: bool) {
@@ -63,6 +78,12 @@ impl Dials {
         eligible
             .min_by_key(|(_, dial)| (dial.handshake_due.is_none(), dial.began))
             .map(|(&archive, _)| archive)
+    }
+
+    /// Whether this archive's handshake is the next that is due to end.
+    pub fn is_winning(&self, cx: &Cx, archive: MachineId) -> bool {
+        let under_way = self.pending.iter().filter(|(_, dial)| dial.handshake_due > Some(cx.now));
+        under_way.min_by_key(|(_, dial)| dial.handshake_due).is_some_and(|(&first, _)| first == archive)
     }
 
     /// Leaves a dial to somebody else.
@@ -108,9 +129,10 @@ impl Dials {
         let stagger =
             self.rtt.map_or(FIRST_STAGGER, |rtt| SLACK + if is_hurried { rtt / 3 } else { rtt * 5 / 4 });
         let stagger =
-            if self.wants_two && self.pending.is_empty() { stagger.min(HEAD_START) } else { stagger };
-        // The longer nobody answers, the likelier it is that the link is down.
-        self.next_at = cx.now + stagger.max(DIAL_STAGGER.min((cx.now - self.round_began) / 4));
+            if self.wants_two && self.pending.is_empty() { stagger.min(FIRST_DIALS_LEAD) } else { stagger };
+        // The longer nobody answers, the likelier it is that the link is down. A long upload can afford more dials.
+        let pause = (cx.now - self.round_began) / if self.wants_two { 16 } else { 4 };
+        self.next_at = cx.now + stagger.max(DIAL_STAGGER.min(pause));
         cx.wake_by(self.next_at);
         while let Some(archive) = self.round.pop_front() {
             if self.pending.get(&archive).is_none_or(|dial| cx.now >= dial.began + REDIAL_AFTER) {

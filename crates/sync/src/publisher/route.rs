@@ -64,6 +64,8 @@ pub(super) struct Route {
     thin: Option<MachineId>,
 
     dials: Dials,
+    /// The last run ended uncleanly, and this one has had no session yet. Whatever took our power may have taken archives too.
+    is_after_crash: bool,
     next_visit: Now,
     next_nudge: Now,
     nudge_pause: Duration,
@@ -87,8 +89,9 @@ pub(super) struct Route {
 /// The line.
 impl Route {
     /// With nothing to resume, a start goes by affinity alone, which spreads the load afresh.
-    pub fn start(&mut self, cx: &mut Cx, has_work: bool) {
-        self.referral = Referral::load(cx);
+    pub fn start(&mut self, cx: &mut Cx, has_work: bool, has_crashed: bool) {
+        (self.referral, self.dials) = (Referral::load(cx), Dials::load(cx));
+        self.is_after_crash = has_crashed;
         // A file that cannot be read costs only part of an object sent again.
         let saved = cx.store.load_file(HOME_FILE).ok().flatten();
         self.saved_home = saved.and_then(|bytes| bytes[..].try_into().ok()).map(MachineId::from_bytes);
@@ -147,7 +150,8 @@ impl Route {
             self.next_move = cx.now + FRESH_FOR;
         }
         self.home = Some(open.peer);
-        self.dials.set_rtt(open.rtt);
+        self.is_after_crash = false;
+        self.dials.set_rtt(cx, open.rtt);
         self.call_off_dials(cx);
         Some((conn, open.peer))
     }
@@ -340,6 +344,10 @@ impl Route {
         rivals.min_by_key(|&id| self.rank(cx, id))
     }
 
+    pub fn is_winning(&self, cx: &Cx, archive: MachineId) -> bool {
+        self.dials.is_winning(cx, archive)
+    }
+
     pub fn on_dial_answered(&mut self, cx: &mut Cx, archive: MachineId) {
         self.dials.on_answered(cx, archive);
     }
@@ -370,7 +378,9 @@ impl Route {
             return;
         }
         let is_after_trouble = match wanted {
-            Wanted::Home => self.is_after_failure(),
+            Wanted::Home => {
+                self.is_after_failure() || self.is_after_crash && backlog_bytes >= FAST_OPEN_BYTES
+            }
             Wanted::Any { is_home_better } => !is_home_better,
             Wanted::Another => true,
         };
@@ -427,6 +437,28 @@ fn is_archive(cx: &Cx, machine: MachineId) -> bool {
 mod tests {
     use super::*;
     use crate::kit::{ARCHIVES, GATEWAYS, Kit, id};
+
+    #[test]
+    fn a_start_after_a_crash_in_a_long_upload_dials_every_archive_within_three_round_trips() {
+        let (mut kit, mut route) = (Kit::new(GATEWAYS[0]), Route::default());
+        let conn = kit.connect(ARCHIVES[0]);
+        let rtt = kit.conns.get(conn).unwrap().rtt;
+        route.set_wants_two(true);
+        route.choose(&mut kit.cx(), false).unwrap();
+        kit.store.commit().unwrap();
+        kit.disconnect(conn);
+
+        let mut route = Route::default();
+        route.start(&mut kit.cx(), true, true);
+        for _ in 0..100 {
+            route.dial(&mut kit.cx(), Wanted::Home, FAST_OPEN_BYTES);
+            kit.advance(3 * rtt / 100);
+        }
+        assert_eq!(
+            kit.news().iter().filter(|it| matches!(it, crate::news::News::Dial { .. })).count(),
+            ARCHIVES.len()
+        );
+    }
 
     #[test]
     fn an_archive_that_hangs_up_costs_a_long_wait_only_from_its_second_time() {
