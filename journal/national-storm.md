@@ -11,3 +11,50 @@ The first run left a second question that needs the same size: with the census c
 A third: 300 archives never settled on our machine, where each had a twentieth of a core or less. Is that the protocol, or only the processors?
 
 A fourth: a thousandth of the bytes makes the floor 10 s, of which a gateway's check at its start takes most. Does the excess stay the same with ten times the bytes, or grow with them? And last, the verdict on the final code.
+
+## How it is played
+
+| Option | |
+|---|---|
+| Spread the lab over machines | Its director, its meters and its checker all reach into every node's folder. Each would need a server on every host. |
+| The older [driver for several hosts](../testing/drivers/hosts/README.md), with its proxy | A proxy shapes only the end that dials, and loses no packets. Homes' thin uplinks are half of this question. |
+| The kernel's `netem` on each host | Our kernels lack it, and it would be a second model of a link. |
+| **That driver, with the lab's own packet links** | Chosen. Each host's switch hands packets for other hosts to their switches over UDP. It took about a hundred lines. |
+
+`national-small` had "given no verdict" only because its one run was interrupted. Left alone for four minutes it keeps every promise.
+Its p99 was 2.35 times the floor on our busy machine, and 1.29 on five others with the same program. So one machine's figures say little of this workload.
+
+## What broke
+
+The first full run (`00a09a46`, with the region lost) replicated everything, at 3.49 times the floor. Then the dark archives returned, and three minutes later one of them still heard only 52 of 96.
+An archive reached 540 MiB. Profiles and a count of bytes by kind of message found these, worst first.
+
+1. **The census held the engine's lock.** It looked every producer up in every list, and took 27% of a rented archive's time in the storm. The slowest 1% of objects waited 20 s for receipts. [Shares](shares.md) has the cure.
+2. **So did the search for what is stranded,** twice a second over all the dark archives' lists: 15 to 25%. It now looks only at producers whose claims have changed, and has left the profile.
+3. **An archive that returned told everyone that everything was stranded.** While it was cut off, that was true as far as it knew. By our estimate it was 1.2 MB for each of 180 followers, down a 15 Mbit/s line. Heartbeats waited behind it, connections were dropped,
+   and each new one was told again. Now a long list goes a little at a time, and is mostly void before its turn. With 500 producers, that took it from 79 kB/s at each archive to 8.
+4. **Its stale announcements spread like a cold.** An archive without the batches cannot tell an old announcement from a fork, so it took them as news, had three holders pledge each away, and caught them again from the next archive that it compared books with.
+   Now a comparison ignores what the book outgrows. With 500 producers, answers to roll calls in the half minute after the return went from 161, 229 and 232 kB/s at each archive to 76, 9 and 21.
+5. **It fetched the whole book from one peer after another,** 130 MB in 25 s, since its own differs in every part until the old announcements are dropped. Now such comparisons have rests between them, which double. We have no figure for this alone.
+6. **Every witness told everyone of every gateway that called on it.** In a first sync that is dozens of reports for one visit. It was 40 kB/s at each archive, of 105, and is now under 2.
+7. **An archive checked some fifty signatures under its lock for each gateway that started:** 22% of its time while 7,000 did. It still spends that, but outside the lock.
+
+## What lost
+
+| Option | Why not |
+|---|---|
+| Say nothing of what is stranded while fewer than half of the archives are in reach | That is also how a real loss of most archives looks, which is when it matters. |
+| Tell a follower only of archives that it cannot reach itself | A lost region is unreachable for all, and keeps something of most producers. Laptops do not say whom they reach. |
+| Make the next comparison wait only while pledges are being asked for | Built first. It was in force when an archive fetched those 130 MB. We did not find out why it let them through, since a plain rest needs no such knowledge. |
+| Only remember the last few announcements that a book has replaced | Kept too. It covers a short outage, and a night's is dozens. |
+
+## 300 archives
+
+They settle, given processors. On 64 cores, and on shaped links, the last connection was dropped within 30 s of the start. Each had a fifth of a core, and used all of it. We did not try the old program there, or the new one on twelve cores, so we cannot say
+what the mends above contributed. A sixth of an archive's time then went on asking whether the archives that only dial were lost, since those can never reach each other. Such pairs no longer count.
+
+## Wrong guesses
+
+- **That the storm would be the hard part.** It was only slow. The return of the dark archives was what did not end.
+- **That crossed dials kept connections from settling.** The logs showed two archives closing each other's connections in turn, for minutes. That stopped once their lines and locks were free, with no change to dialling. The race is still there for an overloaded mesh to find.
+- **That a survey could begin by listing everything on each laptop.** With 10,000 stations that had not ended after 150 s, and two runs lost their verdicts to it. It now goes station by station.
