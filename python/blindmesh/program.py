@@ -40,8 +40,9 @@ class Program:
     """The program, as one machine of a mesh."""
 
     def __init__(self, folder=None, stale=False):
+        folder = (os.environ.get("BLINDMESH_DIR") or None) if folder is None else folder
         command = (_locate(), *([] if folder is None else ["--dir", os.path.abspath(folder)]))
-        self._setting = (command, frozenset(os.environ.items()), os.getcwd())
+        self._setting = (command, frozenset(os.environ.items()))
         self._stale, self._offline_until = stale, float("-inf")
         self._warned, self._idle_since = {}, time.monotonic()
 
@@ -82,4 +83,4 @@ def _locate():
     found = next(filter(os.path.isfile, ours), None) or shutil.which("blindmesh")
     if found is None:
         raise Error("the blindmesh program is not on the PATH")
-    return found
+    return os.path.abspath(found)

@@ -16,9 +16,9 @@ from dataclasses import dataclass, field
 MESSAGE, DATA, END, FAILURE, LACK, WARNING = range(1, 7)
 HEADER = struct.Struct("<BI")
 
-# The program's command, and the environment and the folder that it runs in.
-Setting = tuple[tuple[str, ...], frozenset[tuple[str, str]], str]
-# A program that keeps changing its environment or its folder must not gather processes.
+# The program's command, whose paths are absolute, and its environment.
+Setting = tuple[tuple[str, ...], frozenset[tuple[str, str]]]
+# A program that keeps changing its environment must not gather processes.
 MOST_SETTINGS = 8
 
 
@@ -34,11 +34,11 @@ class Answer:
 
 class Relay:
     def __init__(self, setting: Setting) -> None:
-        command, environment, folder = setting
+        command, environment = setting
         self._said = tempfile.TemporaryFile()
         pipe = subprocess.PIPE
         self._process = subprocess.Popen(
-            [*command, "relay"], stdin=pipe, stdout=pipe, stderr=self._said, env=dict(environment), cwd=folder
+            [*command, "relay"], stdin=pipe, stdout=pipe, stderr=self._said, env=dict(environment), cwd=os.sep
         )
         assert self._process.stdin and self._process.stdout
         self._requests, self._answers = self._process.stdin, self._process.stdout
@@ -89,7 +89,11 @@ def ask(setting: Setting, words: list[str]) -> Answer:
         except IndexError:
             if len(_IDLE) > MOST_SETTINGS:
                 _end_all(but=idle)
-            relay, is_new = Relay(setting), True
+            try:
+                relay, is_new = Relay(setting), True
+            except OSError as error:
+                # Libraries would take an OSError to mean that there is no such file.
+                return Answer(ending=FAILURE, failure=f"the blindmesh program cannot be started: {error}".encode())
         try:
             answer = relay.ask(words)
         except BaseException:

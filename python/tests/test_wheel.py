@@ -349,6 +349,14 @@ class Reading(unittest.TestCase):
                 pandas.read_csv(f"blindmesh://{STORM}")
         self.assertLess(started.call_count, 10)
 
+    def test_a_program_that_cannot_be_started_does_not_pass_for_a_missing_file(self):
+        import blindmesh
+
+        sys.modules["blindmesh.relays"]._end_all()
+        with unittest.mock.patch("subprocess.Popen", side_effect=FileNotFoundError):
+            self.assertRaises(blindmesh.Error, self.mesh.exists, STORM)
+        self.assertTrue(self.mesh.exists(STORM))
+
     def test_a_relay_that_is_killed_is_replaced_and_a_fork_has_its_own(self):
         import multiprocessing
 

@@ -8,6 +8,7 @@ use rangemap::RangeSet;
 
 use super::Follower;
 use crate::cx::Cx;
+use crate::limits::COPIES;
 
 impl Follower {
     /// For each log that has lost any object, the stretch from the first such to the last. A dark archive's claim
@@ -15,6 +16,12 @@ impl Follower {
     pub fn gone_of(&self, cx: &Cx, producer: MachineId, announced: RangeSet<u64>) -> Vec<Range<u64>> {
         let mut gone = announced;
         gone.extend(cx.store.runs(Shelf::Listed, producer).iter().map(Run::positions));
+        // Claims do not outlast our restart, so all three signers may be among those that we have not heard since.
+        let is_unheard =
+            |(id, it): &(MachineId, &super::claims::Claimant)| *id != cx.me() && it.heard_at.is_none();
+        if self.claims.iter().filter(is_unheard).nth(COPIES - 1).is_some() {
+            gone.clear();
+        }
         gone.extend(cx.store.no_longer_held_of(producer).bands().map(|band| band.positions()));
         gone.remove(LOSS_LOG..u64::MAX);
         let mut kept = cx.store.runs(Shelf::Held, producer).iter().chain(self.claims.believed_runs(producer));
@@ -30,5 +37,24 @@ impl Follower {
         let gone = Vec::from_iter(gone);
         let logs = gone.chunk_by(|one, next| Priority::at(one.start) == Priority::at(next.start));
         logs.map(|log| log[0].start..log[log.len() - 1].end).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::kit::{ARCHIVES, GATEWAYS, Kit, id};
+
+    #[test]
+    fn what_is_announced_is_not_gone_while_its_signers_may_be_among_the_unheard() {
+        let (mut kit, mut follower) = (Kit::new(ARCHIVES[0]), Follower::default());
+        let cx = kit.cx();
+        follower.claims.set_archives(cx.roster, cx.me(), cx.now);
+        kit.advance(Duration::from_secs(3600));
+        let cx = kit.cx();
+        assert!(follower.claims.iter().all(|(_, it)| it.is_live || it.is_dark(cx.now)));
+        assert_eq!(follower.gone_of(&cx, id(GATEWAYS[0]), RangeSet::from_iter(Some(0..5))), []);
     }
 }
