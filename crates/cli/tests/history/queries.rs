@@ -92,6 +92,8 @@ fn a_file_that_was_just_read_is_not_fetched_again_and_the_disk_has_none_of_it() 
     blake3::Hasher::new().finalize_xof().fill(&mut noise);
     let id = fleet["gateway-0"].put_replicated("noise", &noise)?.id;
     assert!(laptop.get("gateway-0/noise")? == noise);
+    // The reply to a hedged request may still be on its way.
+    while received_during(laptop, || Ok(laptop.sync()?))?.1 >= 20_000 {}
     let (again, bytes) = received_during(laptop, || Ok(laptop.get("gateway-0/noise")?))?;
     assert!(again == noise && bytes < 100_000, "{bytes}");
 

@@ -11,6 +11,7 @@ fn reads_pass_over_dead_frozen_and_lying_archives() -> Result {
     }
     fleet["gateway-0"].put_replicated("unread", &noise_bytes(4, 300))?;
     fleet.converge()?;
+    assert_eq!(fleet["analyst-0"].get("gateway-0/unread")?, noise_bytes(4, 300));
     for liar in [&fleet["archive-0"], &fleet["archive-1"]] {
         liar.stop();
         liar.set_env("BLINDMESH_PLANT", "garbage-replies");

@@ -112,7 +112,7 @@ fn archive_request(who: usize, port: u16) -> Request {
 
 /// What a machine honestly asks for.
 pub fn request(who: usize) -> &'static Request {
-    &CAST.requests[who][who][MACHINES[who].1 as usize]
+    &CAST.requests[who][who][Role::ALL.partition_point(|&it| it < MACHINES[who].1)]
 }
 
 /// What it would ask for under another machine's name.
