@@ -73,6 +73,7 @@ A gateway's own patterns are files' names, so its description only counts them. 
 
 - An archive handed out orders as soon as it had started. One that was put back could then give an old card a file again, though neither lied. It now first has the mail of two others, as it does their rosters.
 - A gateway hangs up when its budget runs out, and dialled again only if an upload had been cut. So the order that would raise the budget could wait for an hour. It now dials once more.
+- An order for three days from a laptop whose clock was a year ahead held for a year, on a gateway that runs only to sync. The gateway now notes when it came.
 - A report gave the spending as of up to 20 s before, so the visit that followed a quick upload told none of it. The engine is now told at every 250 kB.
 
 ## What was measured

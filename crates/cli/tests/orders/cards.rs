@@ -33,6 +33,7 @@ fn a_courier_carries_orders_to_a_gateway_that_never_has_a_link_and_its_answers_b
         Ok(courier.sync().map(drop)?)
     };
     come_home()?;
+    wait_for_key(ada, WEIR)?;
 
     let program = [&b"BeginProg of a logger"[..], &bytes(1, 700_000)].concat();
     let set = give(ada, &["set", WEIR, "monthly-budget=1GB"])?;
@@ -66,6 +67,7 @@ fn a_card_that_is_put_back_or_wiped_gets_the_standing_orders_and_replays_none() 
     note_arrivals(&fleet, WEIR)?;
     start_all_but_gateways(&fleet)?;
     gateway.sync()?;
+    wait_for_key(ada, WEIR)?;
     let held = give(ada, &["set", WEIR, "hold-back=*.csv"])?;
     give(ada, &["set", WEIR, "monthly-budget=1GB"])?;
     gateway.sync()?;

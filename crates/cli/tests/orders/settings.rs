@@ -119,6 +119,23 @@ fn an_order_for_a_while_ends_with_no_link_and_no_clock_and_the_one_before_holds_
 }
 
 #[test]
+fn a_laptop_whose_clock_is_ahead_does_not_prolong_an_order() -> Result<()> {
+    let fleet = enrolled(1, 3)?;
+    let (ada, gateway) = (&fleet[ADA], &fleet[WEIR]);
+    set_clock(ada, "+1y");
+    start_all_but_gateways(&fleet)?;
+    gateway.sync()?;
+    wait_for_key(ada, WEIR)?;
+    give(ada, &["set", WEIR, "monthly-budget=9GB", "--for", "3d"])?;
+    for (clock, expected) in [("+0d", Some(9_000_000_000)), ("+2d", Some(9_000_000_000)), ("+4d", None)] {
+        set_clock(gateway, clock);
+        gateway.sync()?;
+        assert_eq!(budget(gateway)?, expected, "{clock}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_gateway_that_was_off_for_days_gets_what_still_stands_with_every_laptop_shut() -> Result<()> {
     let fleet = Fleet::running(BINARY, 1, 3, 1)?;
     let (ada, gateway) = (&fleet[ADA], &fleet[WEIR]);

@@ -59,6 +59,7 @@ fn archives_read_no_order_and_a_stolen_gateway_opens_only_its_own() -> Result<()
     fleet[FORD].stop();
     configure(&fleet[FORD], "priority-low = ['telltale-own']")?;
     fleet[FORD].sync()?;
+    [WEIR, FORD].into_iter().try_for_each(|gateway| wait_for_key(ada, gateway))?;
     give(ada, &["set", FORD, "priority-high=telltale-pattern"])?;
     give(ada, &["send", FORD, &file(&fleet, "telltale-name", b"telltale-contents")?])?;
     wait_for_state(ada, WEIR, &give(ada, &["set", WEIR, "priority-high=its-own"])?, "applied")?;

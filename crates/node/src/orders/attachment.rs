@@ -22,6 +22,7 @@ const LENGTH_BYTES: usize = 4;
 #[derive(Debug)]
 pub(super) enum Failure {
     Rotten,
+    Unwanted,
     Unreadable,
     Unwritable(io::Error),
 }

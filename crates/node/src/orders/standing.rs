@@ -32,6 +32,8 @@ pub(super) struct OpenOrder {
     #[n(0)] pub id: OrderId,
     #[n(1)] pub instruction: Instruction,
     #[n(2)] pub attachment: Option<Attachment>,
+    /// When it came, in seconds since 1970.
+    #[n(3)] pub taken_at_s: Option<u64>,
 }
 
 /// Who takes an order, and under which roster.
@@ -39,6 +41,7 @@ pub(super) struct Addressee<'a> {
     pub id: MachineId,
     pub secret: &'a OrderSecret,
     pub roster: &'a Roster,
+    pub now_s: u64,
     /// Says whether the inbox can take files of these sizes.
     pub check_inbox: &'a dyn Fn(&[u64]) -> Result<(), Reason>,
 }
@@ -101,7 +104,12 @@ impl Standing {
             return Err(Reason::BadValue);
         }
         let mut next = self.clone();
-        next.open.push(OpenOrder { id: order.id, instruction, attachment: order.attachment });
+        next.open.push(OpenOrder {
+            id: order.id,
+            instruction,
+            attachment: order.attachment,
+            taken_at_s: Some(to.now_s),
+        });
         next.open.sort_by_key(|it| it.id);
         next.docket.note(
             order.id,

@@ -225,6 +225,7 @@ impl Station {
             id: self.driver.cx().signer.id(),
             secret: &self.secret,
             roster: &roster,
+            now_s: self.now().as_secs(),
             check_inbox: &check_inbox,
         };
         // Reminders first, since they may say that some of these orders have been carried out.
@@ -251,17 +252,20 @@ impl Station {
         standing.weed(&self.driver.roster(), |order| self.time_left(seen_at, order) == Some(Duration::ZERO));
     }
 
-    /// It goes by whichever clock is furthest on: ours, or the last that we were told of. So no wrong or lying one prolongs an order.
-    fn time_left(
-        &self,
-        seen_at: &BTreeMap<OrderId, Instant>,
-        OpenOrder { id, instruction, .. }: &OpenOrder,
-    ) -> Option<Duration> {
+    /// Since 1970, by whichever clock is furthest on: ours, or the last that we were told of. So none prolongs an order.
+    fn now(&self) -> Duration {
         let archives_s =
             self.driver.times().borrow().map_or(0, |(_, since_2020)| START_OF_2020 + u64::from(since_2020));
-        let told = Duration::from_secs(archives_s.max(self.carried_time_s.load(Relaxed)));
-        let at_least = Duration::from_secs(instruction.given_at_s).saturating_add(seen_at.get(id)?.elapsed());
-        Some(Duration::from_secs(instruction.until_s()?).saturating_sub(clock().max(told).max(at_least)))
+        clock().max(Duration::from_secs(archives_s.max(self.carried_time_s.load(Relaxed))))
+    }
+
+    fn time_left(&self, seen_at: &BTreeMap<OrderId, Instant>, order: &OpenOrder) -> Option<Duration> {
+        let (given_at_s, until_s) = (order.instruction.given_at_s, order.instruction.until_s()?);
+        // It was given before it came, whatever its author's clock said.
+        let began_s = given_at_s.min(order.taken_at_s.unwrap_or(u64::MAX));
+        let age =
+            self.now().saturating_sub(Duration::from_secs(began_s)).max(seen_at.get(&order.id)?.elapsed());
+        Some(Duration::from_secs(until_s - given_at_s).saturating_sub(age))
     }
 
     /// Signs a new description if the last is no longer true, and has the card keep it with the orders.
@@ -342,8 +346,12 @@ impl Station {
     fn deliver(&self, order: &OpenOrder) -> Option<std::path::PathBuf> {
         let (file, spool) = order.file()?;
         let author = (self.driver.cx().signer.mesh(), order.id.author);
-        let fill =
-            |out: &mut std::fs::File| attachment::open(&**self.store.disk(), author, (file, spool), out);
+        let fill = |out: &mut std::fs::File| {
+            attachment::open(&**self.store.disk(), author, (file, spool), out)?;
+            // That can take a minute, in which a removal or a cancellation may have come.
+            let has_ended = self.state.lock().standing.docket().has_ended(order.id);
+            if has_ended { Err(Failure::Unwanted) } else { Ok(()) }
+        };
         let put = self.inbox.place().map(|inbox| inbox::put(&inbox, &file.name, fill));
         let state = &mut *self.state.lock();
         self.weed(state);
@@ -363,6 +371,7 @@ impl Station {
                 self.driver.with_engine(|engine, _| engine.doubt_attachment(spool));
                 return None;
             }
+            Ok(Err(Failure::Unwanted)) => return None,
             Ok(Err(Failure::Unreadable)) => Reason::Unreadable,
             Ok(Err(Failure::Unwritable(error))) if error.kind() == std::io::ErrorKind::StorageFull => {
                 Reason::NoRoom

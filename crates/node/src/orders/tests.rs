@@ -88,6 +88,7 @@ impl Weir {
             id: key("weir").id(),
             secret: &self.secret,
             roster: &self.roster,
+            now_s: 0,
             check_inbox: &|_| Ok(()),
         };
         let is_taken = self.standing.take(&to, mail);
