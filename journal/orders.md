@@ -74,9 +74,14 @@ A gateway's own patterns are files' names, so its description only counts them. 
 - An archive handed out orders as soon as it had started. One that was put back could then give an old card a file again, though neither lied. It now first has the mail of two others, as it does their rosters.
 - A gateway hangs up when its budget runs out, and dialled again only if an upload had been cut. So the order that would raise the budget could wait for an hour. It now dials once more.
 - An order for three days from a laptop whose clock was a year ahead held for a year, on a gateway that runs only to sync. The gateway now notes when it came.
+- A cancellation took the place of its order. So a gateway that had been off never learned what that order had replaced, and kept it, while the others did not. The laptop now cancels those too.
+- A cancellation waited for no earlier order, so that it could end one that was stuck. But 33 of them then raised the floor over an order that still awaited its key. It now waits for the last one that is open.
 - A report gave the spending as of up to 20 s before, so the visit that followed a quick upload told none of it. The engine is now told at every 250 kB.
 
 ## What was measured
 
 In `one_command_sets_ten_thousand_gateways_for_under_two_kilobytes_each_and_others_pay_nothing`, an order of two settings cost a connected gateway 755 bytes of TCP payload, both ways and with its answer.
 A gateway that it did not name paid 0. That mesh has 10,001 gateways and four archives, but only two of its gateways are processes.
+
+The same with 30 archives, once, with a debug build on a busy machine: `set '*'` returned in 2.2 s, and every archive had all the orders after 19 s. The laptop sent 8.9 MB, to its three archives.
+The archives sent 70 MB in all, so each got the mail about once. Their median was 0.9 MB, and the busiest sent 24 MB. It has not been tried with 120.

@@ -178,6 +178,7 @@ fn an_order_to_a_gateway_that_has_never_checked_in_goes_once_its_key_has_come() 
     give(ada, &["send", WEIR, &file(&fleet, "logger.cr1", b"BeginProg")?])?;
     wait_for_state(ada, WEIR, &order, "waiting: the gateway has to check in once")?;
     gateway.sync()?;
+    wait_for_key(ada, WEIR)?;
     ada.sync()?;
     gateway.sync()?;
     assert_eq!(budget(gateway)?, Some(1_000_000_000));
@@ -211,6 +212,42 @@ fn two_admins_at_once_settle_alike_everywhere_and_a_later_order_wins_whatever_th
         wait_for_state(ben, gateway, &bens, "overridden: another")?;
         assert_eq!(budget(&fleet[gateway])?, Some(3_000_000_000));
     }
+    Ok(())
+}
+
+#[test]
+fn a_cancellation_settles_alike_whether_or_not_a_gateway_had_the_order() -> Result<()> {
+    let fleet = Fleet::running(BINARY, 2, 3, 1)?;
+    let ada = &fleet[ADA];
+    [WEIR, FORD].into_iter().try_for_each(|gateway| wait_for_key(ada, gateway))?;
+    fleet[FORD].stop();
+    give(ada, &["set", "*", "monthly-budget=1GB"])?;
+    let second = give(ada, &["set", "*", "monthly-budget=5GB"])?;
+    wait_for_state(ada, WEIR, &second, "applied")?;
+    give(ada, &["orders", "--cancel", &second])?;
+    for gateway in [WEIR, FORD] {
+        fleet[gateway].sync()?;
+        assert_eq!(budget(&fleet[gateway])?, None, "{gateway}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_order_that_awaits_a_key_is_not_lost_behind_later_ones_that_are_cancelled() -> Result<()> {
+    let fleet = enrolled(1, 3)?;
+    let (ada, gateway) = (&fleet[ADA], &fleet[WEIR]);
+    start_all_but_gateways(&fleet)?;
+    ada.stop();
+    give_offline(ada, &["set", WEIR, "monthly-budget=1GB"])?;
+    for _ in 0..34 {
+        give_offline(ada, &["orders", "--cancel", &give_offline(ada, &["set", WEIR, "sync-interval=1m"])?])?;
+    }
+    ada.sync()?;
+    gateway.sync()?;
+    wait_for_key(ada, WEIR)?;
+    ada.sync()?;
+    gateway.sync()?;
+    assert_eq!(budget(gateway)?, Some(1_000_000_000));
     Ok(())
 }
 

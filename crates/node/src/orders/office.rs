@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::fleet::Fleet;
 use super::instruction::{Instruction, Task};
+use super::standing::{OpenOrder, Standing};
 use super::{MAX_FILE_BYTES, Setting, attachment, check_file_name, clock, this_program};
 use crate::admin::AdminError;
 use crate::driver::Driver;
@@ -175,12 +176,32 @@ impl Office {
     pub async fn cancel(&self, gateways: Vec<MachineId>, label: &str) -> Result<Given> {
         self.expect_admin()?;
         let _turn = self.signing.lock().await;
-        let (bag, signer) = (self.bag(), &self.driver.cx().signer);
-        let open = gateways.into_iter().flat_map(|gateway| bag.orders_to(gateway)).map(|it| it.0);
-        let ours = open.filter(|it| it.id.author == signer.id() && it.id.label() == label);
-        // It waits for no earlier order, so it also ends one that is stuck behind another.
-        let cancelled = ours.map(|it| Order { stage: Stage::Cancelled, prev: None, attachment: None, ..*it });
-        let mail = Vec::from_iter(cancelled.map(|order| Mail::sign(signer, Paper::Order(order))));
+        let (bag, signer, reader) = (self.bag(), self.driver.cx().signer.clone(), self.reader.clone());
+        let wanted = label.to_owned();
+        let cancel_all = move || {
+            let mut instructions = BTreeMap::new();
+            let mut instruction_of = |id| {
+                let open = || {
+                    minicbor::decode(&open_transcript(
+                        &reader,
+                        signer.mesh(),
+                        bag.get(Slot::Transcript(id))?,
+                    )?)
+                    .ok()
+                };
+                instructions.entry(id).or_insert_with(open).clone()
+            };
+            let mut mail = Vec::new();
+            for gateway in gateways {
+                let ours = Vec::from_iter(
+                    bag.orders_to(gateway).map(|it| it.0).filter(|it| it.id.author == signer.id()),
+                );
+                let cancelled = cancellations(&ours, &wanted, &mut instruction_of);
+                mail.extend(cancelled.into_iter().map(|order| Mail::sign(&signer, Paper::Order(order))));
+            }
+            mail
+        };
+        let mail = blocking(cancel_all).await;
         if mail.is_empty() {
             return Err(OrderError::NotOpen(label.to_owned()).into());
         }
@@ -287,6 +308,32 @@ impl Office {
     fn state(&self) -> PostalState {
         self.driver.with_engine(|engine, now| engine.postal_state(now))
     }
+}
+
+/// What cancels one of an admin's open orders to a gateway, which are given in order.
+///
+/// The orders that it replaces go with it. They have ended at any gateway that has had it, and must not stand at one that has not.
+fn cancellations(
+    orders: &[&Order],
+    label: &str,
+    instruction_of: &mut dyn FnMut(OrderId) -> Option<Instruction>,
+) -> Vec<Order> {
+    let Some(target) = orders.iter().map(|it| it.id).find(|id| id.label() == label) else {
+        return Vec::new();
+    };
+    let opened = orders.iter().filter(|it| it.stage != Stage::Cancelled).filter_map(|it| {
+        Some(OpenOrder {
+            id: it.id,
+            instruction: instruction_of(it.id)?,
+            attachment: it.attachment,
+            taken_at_s: None,
+        })
+    });
+    let replaced = Standing::replaced_through(target, opened.collect());
+    // It still waits for the last order that is open, or a floor could pass over that. It does not for one that has been lost.
+    let prevs = [None].into_iter().chain(orders.iter().map(|it| Some(it.id.serial)));
+    let ending = orders.iter().zip(prevs).filter(|(it, _)| it.id == target || replaced.contains(&it.id));
+    ending.map(|(&it, prev)| Order { stage: Stage::Cancelled, prev, attachment: None, ..*it }).collect()
 }
 
 /// `None` until the gateway has told a key.

@@ -15,6 +15,8 @@ use super::{MAX_FILE_BYTES, SETTING_NAMES, check_file_name};
 
 /// The most open orders that a gateway keeps for settings, and again for files.
 pub const MOST_OPEN_OF_A_KIND: usize = 32;
+/// For how many names a gateway knows which order delivered the file.
+const REMEMBERED_NAMES: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]
@@ -145,8 +147,10 @@ impl Standing {
     pub fn end_delivered(&mut self, order: &OpenOrder, outcome: Outcome) {
         self.end(order.id, outcome);
         let name = order.instruction.file().map(|file| file.name.clone());
+        self.delivered
+            .retain(|((.., author), earlier)| *author != order.id.author || Some(earlier) != name.as_ref());
         self.delivered.extend(name.map(|name| (order.rank(), name)));
-        self.delivered.drain(..self.delivered.len().saturating_sub(MOST_OPEN_OF_A_KIND));
+        self.delivered.drain(..self.delivered.len().saturating_sub(REMEMBERED_NAMES));
     }
 
     fn end_all(&mut self, outcome: Outcome, is_over: impl Fn(&Self, &OpenOrder) -> bool) {
@@ -198,6 +202,19 @@ impl Standing {
             .settings()
             .iter()
             .all(|setting| later.clone().any(|it| it.instruction.sets(setting.key)))
+    }
+
+    /// Those of some orders that are replaced, and would not be without this one.
+    pub fn replaced_through(id: OrderId, open: Vec<OpenOrder>) -> Vec<OrderId> {
+        let without =
+            Self { open: open.iter().filter(|it| it.id != id).cloned().collect(), ..Self::default() };
+        let with = Self { open, ..Self::default() };
+        without
+            .open
+            .iter()
+            .filter(|it| with.is_replaced(it) && !without.is_replaced(it))
+            .map(|it| it.id)
+            .collect()
     }
 
     fn winner_of(&self, key: u8) -> Option<OrderId> {

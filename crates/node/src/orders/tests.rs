@@ -235,3 +235,20 @@ fn the_instruction_of_the_frozen_vector_still_says_the_same() {
     };
     assert_eq!(minicbor::decode::<Instruction>(&bytes).unwrap(), expected);
 }
+
+#[test]
+fn a_late_file_overwrites_no_later_one_however_often_another_was_sent_since() {
+    let mut weir = Weir::new();
+    for serial in 100..500 {
+        weir.take(&order(
+            "ada",
+            serial,
+            serial,
+            send(if serial == 100 { "logger.cr1" } else { "table.dat" }),
+        ));
+        let next = weir.standing.next_files().next().cloned().unwrap();
+        weir.standing.end_delivered(&next, Outcome::Delivered);
+    }
+    weir.take(&order("ben", 1, 1, send("logger.cr1")));
+    assert!(weir.standing.docket().has_ended(id("ben", 1)) && weir.standing.open().is_empty());
+}
