@@ -222,6 +222,7 @@ impl Office {
             let orders = mail.iter().filter_map(Mail::order).filter(|it| is_so(it));
             let mut names = Vec::from_iter(orders.map(|it| roster.station_of(it.gateway).name.to_string()));
             names.sort();
+            names.dedup();
             names
         };
         Ok(Given {
