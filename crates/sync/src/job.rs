@@ -32,6 +32,7 @@ pub(crate) enum Effort {
 
 pub(crate) enum Outcome {
     VerifiedNotes(NoteSource, Result<Vec<Note>, Refusal>),
+    VerifiedHandouts(crate::keys::HandoutRoute, Result<Vec<blindmesh_seal::Handout>, Refusal>),
     Committed(Committed),
     /// Whether reads that were cold are worth trying again.
     IoDone(bool),
@@ -41,6 +42,8 @@ pub(crate) enum Outcome {
     Hashed(Hashed),
     Orders(crate::orders::Finished),
     PartnerReceipt(Result<PartnerReceipt, Refusal>),
+    /// `None` if its signature is false.
+    Answer(ConnId, Option<crate::Answer>),
     Signed(Signed),
     Reread(RereadOutcome),
     /// The bodies, if they match the batch.

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use blindmesh_node::{AsOf, Demand, File, Node, Role, Shortcuts, Target};
+use blindmesh_node::{AsOf, Demand, File, Node, Shortcuts, Target};
 use clap::{CommandFactory, FromArgMatches};
 use futures_util::TryStreamExt;
 use serde::{Deserialize, Serialize};
@@ -68,7 +68,7 @@ fn next_request() -> Option<String> {
 
 fn reach(context: &Context) -> Result<Client> {
     let client = context.client()?;
-    if !client.is_running() && context.folder.role()? == Role::Analyst {
+    if !client.is_running() && context.folder.role()?.reads() {
         client.go_online()?;
     }
     Ok(client)

@@ -42,6 +42,10 @@ impl Args {
             let stations = if stations.is_empty() { vec!["*".to_owned()] } else { stations };
             return Give { stations, what: What::Cancel(order), reaching }.run(context, Vec::new());
         }
+        anyhow::ensure!(
+            context.folder.role()? != Role::Guest,
+            "a guest is not told of orders: ask an analyst"
+        );
         let client = reaching.client(context)?;
         let (mut replies, mut lines) = (client.call(&List { stations, reaching })?, Vec::new());
         while let Some(some) = replies.next()? {
