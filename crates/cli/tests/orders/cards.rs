@@ -1,12 +1,12 @@
 //! Couriers, and cards that are put back or wiped.
 
 use anyhow::Result;
-use blindmesh_lab::harness::{Fleet, Node, Role};
+use blindmesh_lab::harness::{Fleet, Node, Role, wait_until};
 use serde_json::Value;
 
 use crate::field::Image;
 use crate::office::*;
-use crate::support::{bytes, enrolled, start_all_but_gateways};
+use crate::support::{bytes, bytes_under, enrolled, start_all_but_gateways};
 
 fn export(fleet: &Fleet, from: &Node, name: &str) -> Result<String> {
     let path = file(fleet, name, b"")?;
@@ -38,7 +38,9 @@ fn a_courier_carries_orders_to_a_gateway_that_never_has_a_link_and_its_answers_b
     let program = [&b"BeginProg of a logger"[..], &bytes(1, 700_000)].concat();
     let set = give(ada, &["set", WEIR, "monthly-budget=1GB"])?;
     let sent = give(ada, &["send", WEIR, &file(&fleet, "logger.cr1", &program)?])?;
-    courier.sync()?;
+    wait_until("the courier to have the file", || {
+        Ok(courier.sync().map(|_| bytes_under(&courier.data_dir().join("attachments")))? > 705_000)
+    })?;
     let (first_trip, old_card) = (export(&fleet, &courier, "first")?, Image::of(gateway)?);
     assert_eq!(import(gateway, &first_trip)?, 2);
     assert!(inbox(gateway, "logger.cr1") == Some(program));
@@ -102,5 +104,29 @@ fn a_card_that_is_put_back_or_wiped_gets_the_standing_orders_and_replays_none() 
     give(ada, &["send", WEIR, &file(&fleet, "logger.cr1", b"second")?])?;
     gateway.sync()?;
     assert_eq!(arrivals(&fleet, WEIR), ["logger.cr1:first", "logger.cr1:second"]);
+    Ok(())
+}
+
+#[test]
+fn an_order_that_only_its_gateway_still_has_is_shown_as_stuck_and_can_be_cancelled() -> Result<()> {
+    let fleet = enrolled(1, 3)?;
+    let (ada, gateway) = (&fleet[ADA], &fleet[WEIR]);
+    start_all_but_gateways(&fleet)?;
+    gateway.sync()?;
+    wait_for_key(ada, WEIR)?;
+    ada.stop();
+    let backup = Image::of(ada)?;
+    let lost = give_offline(ada, &["send", WEIR, &file(&fleet, "lost.bin", &bytes(1, 900_000))?])?;
+    let stick = export(&fleet, ada, "stick")?;
+    std::fs::File::options().write(true).open(&stick)?.set_len(500_000)?;
+    assert_eq!(refusal(gateway, &["import", &stick])?.0, 3);
+    backup.restore(ada)?;
+
+    give(ada, &["send", WEIR, &file(&fleet, "next.cr1", b"next")?])?;
+    gateway.sync()?;
+    wait_for_state(ada, WEIR, &lost, "waiting: its file is not known here")?;
+    give(ada, &["orders", "--cancel", &lost])?;
+    gateway.sync()?;
+    assert_eq!(inbox(gateway, "next.cr1").unwrap(), b"next");
     Ok(())
 }

@@ -105,7 +105,13 @@ fn one_command_sets_ten_thousand_gateways_for_under_two_kilobytes_each_and_other
         fleet[gateway].sync()?;
         wait_for_key(ada, gateway)?;
     }
-    let before = radios.each_ref().map(Radio::carried);
+    // The last of a sync may still be on its way.
+    let mut before = [0; 2];
+    wait_until("quiet radios", || {
+        before = radios.each_ref().map(Radio::carried);
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        Ok(before == radios.each_ref().map(Radio::carried))
+    })?;
 
     let words = [
         "set",

@@ -249,6 +249,10 @@ impl Fleet {
             (Some(Outcome::InForce(bits)), _) => {
                 (Applied, instruction.and_then(|it| self.reservation(gateway, it, bits)))
             }
+            (Some(Outcome::Receiving), None) if gateway != self.me => because(
+                Waiting,
+                "its file is not known here, and later ones wait: sync the laptop that gave it, or cancel it",
+            ),
             (Some(Outcome::Receiving), _) => because(Waiting, "the gateway is receiving the file"),
             (Some(Outcome::AwaitsBudget), _) => {
                 because(Waiting, "the gateway's monthly budget has no room for the file")

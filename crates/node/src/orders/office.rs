@@ -196,9 +196,7 @@ impl Office {
             };
             let mut mail = Vec::new();
             for gateway in gateways {
-                let ours = Vec::from_iter(
-                    bag.orders_to(gateway).map(|it| it.0).filter(|it| it.id.author == signer.id()),
-                );
+                let ours = open_orders(&bag, signer.id(), gateway);
                 let cancelled = cancellations(&ours, &wanted, &mut instruction_of);
                 mail.extend(cancelled.into_iter().map(|order| Mail::sign(&signer, Paper::Order(order))));
             }
@@ -317,11 +315,25 @@ impl Office {
     }
 }
 
+/// An admin's open orders to a gateway, in order. One that only the gateway still has is given by its id alone.
+fn open_orders(bag: &Mailbag, author: MachineId, gateway: MachineId) -> Vec<Order> {
+    let lines = bag.description(gateway).into_iter().flat_map(|it| it.docket.lines());
+    let listed = lines.filter(|it| it.1.is_open()).map(|(id, _)| Order {
+        id,
+        gateway,
+        stage: Stage::Unsealed,
+        prev: None,
+        attachment: None,
+    });
+    let all = listed.chain(bag.orders_to(gateway).map(|it| it.0.clone())).filter(|it| it.id.author == author);
+    BTreeMap::from_iter(all.map(|it| (it.id, it))).into_values().collect()
+}
+
 /// What cancels one of an admin's open orders to a gateway, which are given in order.
 ///
 /// The orders that it replaces go with it. They have ended at any gateway that has had it, and must not stand at one that has not.
 fn cancellations(
-    orders: &[&Order],
+    orders: &[Order],
     label: &str,
     instruction_of: &mut dyn FnMut(OrderId) -> Option<Instruction>,
 ) -> Vec<Order> {
@@ -340,7 +352,7 @@ fn cancellations(
     // It still waits for the last order that is open, or a floor could pass over that. It does not for one that has been lost.
     let prevs = [None].into_iter().chain(orders.iter().map(|it| Some(it.id.serial)));
     let ending = orders.iter().zip(prevs).filter(|(it, _)| it.id == target || replaced.contains(&it.id));
-    ending.map(|(&it, prev)| Order { stage: Stage::Cancelled, prev, attachment: None, ..*it }).collect()
+    ending.map(|(it, prev)| Order { stage: Stage::Cancelled, prev, attachment: None, ..*it }).collect()
 }
 
 /// `None` until the gateway has told a key.

@@ -35,6 +35,8 @@ pub(crate) struct PostOffice {
     bag: Mailbag,
     /// On a laptop: the orders and transcripts of admins who are out. They are only listed, and never passed on.
     lapsed: Vec<Mail>,
+    /// The files of those that are this laptop's own. A restatement may bring it back, and nobody else has kept them.
+    own_lapsed_files: BTreeSet<Attachment>,
     file: BagFile,
     /// The edition of the mailbag that has what was last posted here.
     posted_edition: u64,
@@ -89,6 +91,7 @@ impl PostOffice {
         let mut office = Self {
             bag: BagFile::load(cx).collect(),
             lapsed: Vec::new(),
+            own_lapsed_files: BTreeSet::new(),
             file: BagFile::default(),
             posted_edition: 0,
             askers: BTreeMap::new(),
@@ -108,7 +111,7 @@ impl PostOffice {
         };
         office.drop_lapsed(cx);
         office.file = BagFile::having(office.bag.edition());
-        office.files.want(office.bag.attachments());
+        office.want_files();
         office
     }
 
@@ -362,6 +365,8 @@ impl PostOffice {
                 self.bag.add(cx.roster, &mail, || true);
             }
             self.lapsed.drain(..self.lapsed.len().saturating_sub(LAPSED));
+            let own = self.lapsed.iter().filter(|mail| mail.author() == cx.me());
+            self.own_lapsed_files = own.filter_map(|mail| mail.order()?.attachment).collect();
         }
     }
 
@@ -397,10 +402,14 @@ impl PostOffice {
         self.answer_the_early(cx);
         self.pass_on_news(cx);
         self.posting.advance(cx, &self.bag);
-        self.files.want(self.bag.attachments());
+        self.want_files();
         self.files.advance(cx, self.may_fetch(cx));
         self.offer_files(cx);
         self.save(cx);
+    }
+
+    fn want_files(&mut self) {
+        self.files.want(self.bag.attachments().chain(self.own_lapsed_files.iter().copied()));
     }
 
     fn answer_the_early(&mut self, cx: &mut Cx) {
