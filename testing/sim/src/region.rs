@@ -9,7 +9,7 @@ use std::time::Duration;
 use blindmesh_sync::{Config, Engine};
 use fastrand::Rng;
 
-use crate::cast::Cast;
+use crate::cast::{self, Cast};
 use crate::line::Line;
 use crate::world::World;
 use crate::{Tally, Violation};
@@ -51,7 +51,9 @@ pub fn run_region(seed: u64, verbose: bool) -> Result<Tally, Violation> {
 
 fn mesh(seed: u64, verbose: bool) -> Result<World, Violation> {
     let cast = Cast { analysts: 1, archives: GATEWAYS.start - 1, gateways: GATEWAYS.len() };
-    let mut world = World::of(cast, Rng::with_seed(seed), verbose);
+    let mut dice = Rng::with_seed(seed);
+    let (recovery, machines) = cast::found(cast, &mut dice);
+    let mut world = World::among(recovery, machines, dice, verbose);
     for n in 0..world.machines.len() {
         let machine = &mut world.machines[n];
         machine.config = Config::for_role(machine.role);
@@ -62,7 +64,6 @@ fn mesh(seed: u64, verbose: bool) -> Result<World, Violation> {
         };
         // No time then goes on measuring lines.
         machine.config.uplink_bytes_per_s = Some(100 * MBIT);
-        world.stop(n, false)?;
         world.start(n);
     }
     world.run_for(15 * SECOND)?;
