@@ -17,6 +17,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Logs of losses](logs-of-losses.md) | A loss as a signed batch, health as one register, and a write-off as a deed |
 | [Packing binary records](binary-records.md) | TOB files and miniSEED as numbers |
 | [Rewraps under shares](rewraps-under-shares.md) | Asking fellow holders, in the place of one tree of all rewraps |
+| [Guests](guests.md) | Who seals a station's seeds to a guest, which invitation counts, and what `du` adds up |
 | [A rescue from several folders](rescue-from-several.md) | Merging folders, and saying what none of them has |
 | [One protocol](one-protocol.md) | Why older programs are no longer served, and how a version can grow |
 | [Batch size](batch-size.md) | When to cut a batch |
@@ -31,6 +32,8 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Bodies before the check](bodies-before-the-check.md) | Where `churn` lost its time, parking, and the wait that has to stay |
 | [Earlier runs of the drain](earlier-runs.md) | Each release's figures |
 | [What the fixes cost](cost-of-the-fixes.md) | The price of mending 400 bugs one by one |
+| [A head start](head-start.md) | Bodies during the handshake, what else a failover lost, and what the floor leaves out |
+| [Jammed lines](jammed-lines.md) | How roll calls and further copies made the worst gateway worse |
 | [Overload](overload.md) | Staying with an archive when all are busy |
 | [Two at once](two-at-once.md) | Why a gateway uploads to one archive at a time |
 | [The newest first](newest-first.md) | Overtaking a backlog without splitting the log |

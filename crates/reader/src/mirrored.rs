@@ -91,6 +91,6 @@ impl KeptUp {
     }
 
     fn producers(&self) -> BTreeSet<MachineId> {
-        producers_under(&self.reader.parts.store.roster(), &self.prefix)
+        producers_under(&self.reader.parts.store.roster(), self.reader.parts.store.id(), &self.prefix)
     }
 }

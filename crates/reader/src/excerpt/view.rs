@@ -98,7 +98,7 @@ impl Reader {
         }
         loop {
             let roster = self.parts.store.roster();
-            let under_prefix = producers_under(&roster, prefix);
+            let under_prefix = producers_under(&roster, self.parts.store.id(), prefix);
             if under_prefix.iter().all(|&id| self.parts.logs.mirrors(id)) {
                 return None;
             }
@@ -107,7 +107,7 @@ impl Reader {
                 Remote::new(self, self.parts.checker.call_roll(&asked, self.demand()).await?, &asked).await;
             // The answers may have come behind the admission of a producer, or the appointment of a librarian.
             let has_asked_all = Arc::ptr_eq(remote.roster(), &roster)
-                || producers_under(remote.roster(), prefix) == under_prefix
+                || producers_under(remote.roster(), self.parts.store.id(), prefix) == under_prefix
                     && remote.roster().librarians().all(|it| asked.contains(&it));
             if has_asked_all {
                 return Some((Arc::new(remote), under_prefix, asked));
@@ -131,8 +131,9 @@ impl Reader {
             return vec![prefix.to_owned()];
         }
         let roster = self.parts.store.roster();
-        let stations =
-            producers_under(&roster, prefix).into_iter().map(|it| roster.station_of(it).name.prefix());
+        let stations = producers_under(&roster, self.parts.store.id(), prefix)
+            .into_iter()
+            .map(|it| roster.station_of(it).name.prefix());
         let ahead = BTreeSet::from_iter(stations.filter(|it| from <= it.as_str() || from.starts_with(it)));
         ahead
             .into_iter()

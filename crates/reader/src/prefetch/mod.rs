@@ -163,7 +163,7 @@ impl Reader {
     /// `None` if the station's files could change while that stays the same.
     async fn hear_of(&self, name: &str) -> Option<Heard> {
         let (roster, checker) = (self.parts.store.roster(), &self.parts.checker);
-        let producers = producers_under(&roster, name);
+        let producers = producers_under(&roster, self.parts.store.id(), name);
         let roll = checker.call_roll(&producers, self.demand()).await?;
         let is_all_announced =
             roll.certainty == Certainty::Certain && !self.parts.indexer.own().may_have(name);

@@ -23,6 +23,7 @@ mod knowledge;
 mod line;
 mod links;
 mod lists;
+mod memory;
 mod pledge;
 mod respond;
 mod roll;
@@ -30,6 +31,8 @@ mod rounds;
 mod rule;
 mod succession;
 mod sweep;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -52,6 +55,7 @@ pub(crate) use self::inquiry::Inquiries;
 pub(crate) use self::knowledge::Knowledge;
 use self::links::Links;
 pub(crate) use self::lists::LiveLists;
+use self::memory::Memory;
 use self::pledge::{Pledging, Wish};
 use self::respond::Responses;
 use self::roll::Aim;
@@ -74,6 +78,7 @@ use crate::{ConnId, Nonce, Refusal};
 pub(crate) struct RollCalls {
     pub knowledge: Knowledge,
     calls: BTreeMap<CallId, Call>,
+    memory: Memory,
     // The rest is only an archive's.
     responses: Responses,
     pub pledging: Pledging,
@@ -207,9 +212,12 @@ impl RollCalls {
                 }
             }
             Finished::Answer(id, nonce, news) => {
-                let is_genuine = news.map(|news| self.knowledge.add(cx, news)).is_some();
+                let has_all = news.map(|news| self.knowledge.add(cx, news));
+                if has_all == Some(false) {
+                    self.memory.on_no_room();
+                }
                 if let Some(call) = self.calls.get_mut(&id) {
-                    call.on_checked(&self.knowledge, nonce, is_genuine);
+                    call.on_checked(&self.knowledge, self.memory.of(call.caller), nonce, has_all.is_some());
                 }
                 self.advance(cx, view, id);
             }
@@ -265,6 +273,7 @@ impl RollCalls {
         what: (Aim, Scope),
         give_up_after: Option<Duration>,
     ) {
+        self.memory.on_new_call(cx, who.1);
         self.calls.insert(who.0, Call::new(cx, &self.knowledge, who, what, give_up_after));
     }
 
@@ -293,11 +302,15 @@ impl RollCalls {
 
     pub fn advance(&mut self, cx: &mut Cx, view: View, id: CallId) {
         let Some(call) = self.calls.get_mut(&id) else { return };
-        let (caller, Some(roll)) = (call.caller, call.advance(cx, view, &mut self.knowledge)) else { return };
+        let (caller, Some(roll)) =
+            (call.caller, call.advance(cx, view, &mut self.knowledge, self.memory.of(call.caller)))
+        else {
+            return;
+        };
         self.calls.remove(&id);
         match caller {
             Caller::CatchUp => self.catch_up.on_read(cx, &self.knowledge, id, roll),
-            Caller::Comparison => self.catch_up.on_compared(cx),
+            Caller::Comparison => self.catch_up.on_compared(cx, &self.knowledge.book),
             Caller::Check => self.confirmations.on_called(cx, view, &mut self.pledging, id, &roll),
             _ => cx.tell(News::Called(caller, id, roll)),
         }

@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::mem;
 
 use anyhow::Result;
-use blindmesh_node::{Absence, Demand, Doubt, Doubts, Node, ObjectId, Role, Shortcuts, Target, Want, Warn};
+use blindmesh_node::{Absence, Demand, Doubt, Doubts, Node, ObjectId, Shortcuts, Target, Want, Warn};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -82,11 +82,11 @@ pub enum Asker {
 
 /// The doubts about single names. A removal can leave thousands, so only the first few are spelled out.
 #[derive(Default)]
-struct Flaws {
+pub struct Flaws {
     first: Vec<String>,
     more: u64,
     /// The first that spoils a listing of names.
-    spoilers: Doubts,
+    pub spoilers: Doubts,
 }
 
 impl Args {
@@ -118,11 +118,11 @@ impl Args {
     }
 
     pub fn run(self, context: &Context) -> Result<()> {
-        let is_analyst = context.folder.role()? == Role::Analyst;
+        let is_laptop = context.folder.role()?.reads();
         let asker = if context.json { Asker::Script } else { Asker::Person };
-        let list = self.into_call(asker, is_analyst && !context.json)?;
+        let list = self.into_call(asker, is_laptop && !context.json)?;
         let client = context.client()?;
-        if is_analyst {
+        if is_laptop {
             client.go_online()?;
         }
         let replies = client.call(&list)?;
@@ -131,9 +131,9 @@ impl Args {
             View::Shallow => print(replies, context, names::HEADING, names::Entry::describe),
             View::Versions => print(replies, context, versions::HEADING, versions::Line::describe),
             View::Objects => {
-                if !(client.is_running() || context.json && is_analyst) {
+                if !(client.is_running() || context.json && is_laptop) {
                     let as_of =
-                        if is_analyst { ", so" } else { ", so this is as of the last `blindmesh sync`, and" };
+                        if is_laptop { ", so" } else { ", so this is as of the last `blindmesh sync`, and" };
                     remark(format!("The node is not running{as_of} copies are not counted."))?;
                 }
                 print(replies, context, objects::HEADING, |line: &objects::Line, out| {
@@ -186,7 +186,7 @@ impl Call for List {
     /// What is at hand is listed even if it is not whole. The failure follows it.
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let mut selection = self.selection()?;
-        if node.role() != Role::Analyst && self.view == View::Objects && self.period.is_all_time() {
+        if !node.role().reads() && self.view == View::Objects && self.period.is_all_time() {
             caller.warn_if_behind(node).await?;
             return objects::list_blind(node, &selection, &mut caller.output).await;
         }
@@ -229,8 +229,9 @@ impl Call for List {
         reader.demand().accept(spoilers)?;
         if self.asker == Asker::Person && !selection.has_station(&reader) {
             let station = self.pattern.split('/').next().unwrap_or_default();
+            let among = if node.role().writes() { "" } else { " among this guest's" };
             output
-                .warn(&format!("No station is known as {station}: `blindmesh members` lists them."))
+                .warn(&format!("No station is known as {station}{among}: `blindmesh members` lists them."))
                 .await?;
         }
         Ok(())
@@ -253,7 +254,7 @@ impl Warn for Flaws {
 }
 
 impl Flaws {
-    fn into_text(mut self) -> String {
+    pub fn into_text(mut self) -> String {
         if self.more > 0 {
             self.first.push(format!(
                 "There are also {}. List fewer names to see those.",
