@@ -12,7 +12,6 @@ use blindmesh_seal::{BatchId, ObjectId, PerPriority, Priority};
 use blindmesh_store::{OutboxCursor, Shelf};
 use minicbor::{Decode, Encode};
 
-use super::WRITES;
 use super::adopt::Adoption;
 use super::landed::stores_only_what_landed;
 use super::outbox::ShiftedOutbox;
@@ -87,8 +86,7 @@ impl SendRange {
         let mut fitting =
             stored.into_iter().filter(|it| it.first == self.landed.position && it.end() <= self.end());
         fitting.find_map(|it| {
-            // This read may wait for the disk. After a power cut, nothing is cached.
-            let last = cx.store.writable(WRITES).batch(&it).ok()?.items().last()?.id;
+            let last = cx.store.batch(&it).ok()?.items().last()?.id;
             let cursor = OutboxCursor { position: it.end(), prev: Some(it.id) };
             outbox.has(it.end() - 1, last).then_some((cursor, last))
         })
