@@ -45,7 +45,8 @@ fn one_holder_can_link_a_run_to_an_announcement_that_has_gone_beyond_it() -> Out
     let gateway = mesh.gateways.start;
     mesh.write()?;
     mesh.world.take_image(gateway);
-    (0..4).try_for_each(|_| mesh.write().map(drop))?;
+    // More than a book remembers having replaced.
+    (0..10).try_for_each(|_| mesh.write().map(drop))?;
     let dark = some(&mesh.keepers(gateway), 2);
     mesh.stop(&dark)?;
     mesh.world.replace_disk(gateway)?;
