@@ -29,6 +29,16 @@ takes a census afresh. The machine was shared, with a load of 50 to 130 on 32 co
 
 `cargo build --release && cargo run --release -p blindmesh-lab --example census`
 
+## At 10,000 producers and 120 archives
+
+A census made several lookups in each of 120 lists for each producer, every two seconds and for each `status`. In the national storm that was about 0.4 s a call, and 27% of an archive's processor time, under the engine's lock.
+
+Taking it on another thread would have needed a copy of all the lists, and saved no work. Instead the claims keep an index from each producer to its few claimers, with the version at which that last changed.
+With the index alone, a whole census takes about 100 ms in a development build. With each tally kept until its producer changes, it takes 5 to 10 ms. A producer that is scarce, or of which the store lists more than it claims, is always counted.
+My first version kept no tallies, and only skipped the quiet producers. That forgot what others had shown of a twin, and left `status` as slow as before.
+
+The review of a share has more inputs than claims: rooms, timers and who is dark. So it does not try to know what has changed. It takes the producers with news, and 500 of the others in turn.
+
 ## What makes an archive live
 
 - *A signed time* needs clocks that agree. A wrong clock would keep a dead archive live.

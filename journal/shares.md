@@ -102,3 +102,25 @@ So it tells the sender to resume at the last byte, and gets the batch alone.
 
 The lab first waited until no object was short of copies. In `shares.toml` two archives are destroyed and not removed, so 1,647 of 10,660 objects rightly stayed short: their dark keepers hold their places for a day. The run never ended.
 It now waits until each archive has nothing left to fetch, and no object has fewer live copies than K less the dark archives. The checker then counts the copies on the disks.
+
+## Where the time goes
+
+All of these are single runs of the lab on a machine with a load of 100 to 200 on 32 cores. Bytes are by the kinds of frame that archives received.
+I tried the simulator first, and gave it up: its queues of 20 ms drop most of what 80 connections offer a thin line, and it ran no faster than real time.
+
+**80 archives against 20.** 404 MB had to be copied five times. At 80 the archives received 2,490 MB of bodies, the gateways' included, so hardly any came twice. But they also received 360 MB of announcements, 220 MB of have-lists, 80 MB of roll calls and 18 MB of `AskAbout`. Those go to every archive, so they grow as fast as the lines do.
+The last 18 s were only the wait for a heartbeat to tell of copies that were already made.
+
+Three changes together took it from 103 s to 98 s, and 20 archives from 235 s to 233 s. They were not measured apart.
+
+- A keeper asked all the others about each producer whose turn had come, though it fetches those anyway.
+- Receipts come far apart on full lines, so a backlog did not look busy, and was announced batch by batch. It now waits for the gap while most lines have a queue.
+- The sweep announced each run again as its pieces joined. That waits too.
+
+What is left is that every archive hears of every write.
+
+**Repair.** On uplinks of 1 Mbit/s, 130 MB took 160 to 177 s, which is three times what the lines allow. I expected duplicates, and found roll calls: 110 MB of the hand-over's gifts and of pages, ahead of every body.
+One announcement that differs makes its whole part of the book travel, between each pair of archives. I guessed that stale announcements were the cause, and had each book remember what it has replaced. The next run took 160 s and had as many pages, so that was not the main cause. It stays, since it also ends an old announcement's going round.
+That cost does not grow with the data: 370 MB on 3 Mbit/s took 1.8 times. There the last 30 s were the tail of the few archives that had most to fetch, from 14 objects to 147. Letting the longest gap go first was not tried, since it would keep live writes behind a refill.
+
+**Stored bytes.** With no fault there are 6.2 for each byte on 20 archives, and 6.4 to 6.6 on 80, although hardly any object has a seventh copy. With a site cut off and two archives replaced there are 6.76 and 6.83.

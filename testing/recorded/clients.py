@@ -133,11 +133,13 @@ class Clients:
         return answer.code == 0
 
     def refill(self, m, dice):
-        """What an archive holds once its `sync` has succeeded."""
+        """What an archive holds once its `sync` has succeeded. Says whether it did."""
         answer = m.call("sync", "--timeout", "6s")
         if answer.code == 0 and (listing := m.call("ls", "--json")).code == 0:
             held = [line["id"][:16] for line in listing.lines() if line["held"]]
             self.record.add("refill", who=m.name, held=held, t0=answer.t0, said=answer.said)
+            return True
+        return False
 
     def logger(self, m, rewrites=True):
         """One file grows, one is rotated, and one is emptied or deleted, and written again."""

@@ -18,7 +18,6 @@ from .content import MARK, ROW
 from .evidence import KEY, digest
 from .judge_ending import ending
 from .judge_events import confirm_writes, receipts
-from .judge_shares import in_its_share
 
 SCAN_S = 4  # A watched row counts as saved once its gateway has run undisturbed for this long: twenty scans.
 MILD = "You still have all that was replicated"
@@ -496,7 +495,10 @@ class Judge:
             ):
                 held = set(event["held"])
                 lacks = [w for w in self.by_id.values() if w["safe"] < event["t0"] and w["id"] not in held]
-                lacks = in_its_share(self, event, lacks) if self.copies else lacks
+                if self.copies:  # Its share is what it went on to hold, once the mesh was calm.
+                    shares = (it for it in self.of["share"] if it["who"] == event["who"] and it["t0"] <= event["t0"])
+                    share = {id for it in shares for id in it["held"]}
+                    lacks = [w for w in lacks if w["id"] in share]
                 self.check(
                     "P4 B15",
                     not lacks or event["said"],

@@ -912,6 +912,17 @@ class Run:
         self.members = members
         self.record.add("links")
 
+    def refill_a_share(self) -> None:
+        """What an archive's share is can be judged only while no other archive is in trouble."""
+        archive, deadline = self.dice.choice(self.losers), time.monotonic() + 180
+        self.strike(archive, "wipe", 0, self.dice)
+        t0 = self.record.now()
+        while not self.do.refill(archive, self.dice):
+            assert time.monotonic() < deadline, f"{archive.name} did not refill in a healthy mesh"
+        self.await_calm(self.members, 120, "refilled")
+        held = [line["id"][:16] for line in archive.call("ls", "--json").lines() if line["held"]]
+        self.record.add("share", who=archive.name, held=held, t0=t0)
+
     def read_in_the_dark(self):
         """A laptop misses a write, and comes back when two of the archives that signed for it have gone."""
         do, dice, name = self.do, random.Random(f"{self.options.seed} reads in the dark"), f"{MARK}-same-0"
@@ -950,6 +961,8 @@ class Run:
 
     def read_all(self):
         do, m, dice, root = self.do, self.m, self.dice, self.fleet.root
+        if self.options.copies:
+            self.refill_a_share()
         self.read_in_the_dark()
         self.record.add("phase", phase="final")
         self.fleet.enrol(m["ada"], [eve := Machine(self.fleet, "eve", "analyst")])  # Admitted after the erasure.
