@@ -139,6 +139,8 @@ pub const PARKING_BYTES: usize = STAGED_BYTES - INTAKE_BYTES;
 pub const FREE_PARKING_BYTES: u64 = 48 << 10;
 /// The parcels that it may park before their ends, on top of that.
 pub const PARKED_BEGUN: usize = 4;
+/// How many parcels that were cut a publisher may ask its new archive to fetch.
+pub const CUT_PARCELS: usize = 8;
 /// Large objects of one connection that are waiting to be hashed.
 pub const FINISHING_PER_CONN: usize = 4;
 /// New spools of one member that the disk has yet to make. They weigh well under [`UNWRITTEN_PAUSE_BYTES`].
@@ -266,6 +268,10 @@ pub const QUERY_BATCHES: usize = 1_024;
 pub const REPLY_BYTES: usize = 512 * KIB;
 /// The most capsules in one page of those that await a rewrap, or a check.
 pub const QUERY_DUE_CAPSULES: usize = 1_024;
+/// The most handouts that one reply says are owed.
+pub const QUERY_UNHANDED: usize = 256;
+/// The most handouts in one message. Checking their signatures holds its connection for a millisecond or two.
+pub const HANDOUTS_PER_MESSAGE: usize = 32;
 
 // Announcements.
 

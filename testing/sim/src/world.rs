@@ -40,7 +40,7 @@ pub struct World {
     pub tally: Tally,
     pub verbose: bool,
     /// Whether a third of the starts find no read in the cache, so that each has to wait for a job.
-    has_cold_disks: bool,
+    pub(crate) has_cold_disks: bool,
     agenda: BTreeMap<(Now, u64), (Process, Happening)>,
     happenings: u64,
     pub most_happenings: u64,
@@ -48,6 +48,7 @@ pub struct World {
 
 pub enum Happening {
     Tick,
+    HeadStart(DialId, usize),
     Answer(DialId, usize),
     Transmit(ConnId),
     Look(ConnId),
@@ -200,6 +201,7 @@ impl World {
                 self.play_tricks(process);
                 Ok(())
             }
+            Happening::HeadStart(dial, to) => self.take_early_frames(process, dial, to),
             Happening::Answer(dial, to) => self.answer_dial(process, dial, to),
             Happening::Transmit(conn) => self.transmit(process, conn).and_then(|()| self.carry_out(process)),
             Happening::Look(conn) => self.look(process, conn),
@@ -301,7 +303,10 @@ impl World {
                 self.note_replicated(batch, &ids);
                 return self.check_replicated(batch, ids, &holders);
             }
-            Event::Announced { wait, is_announced } => return self.on_announced(process, wait, is_announced),
+            Event::Announced { wait, is_announced } => {
+                self.ledger.announced.insert(process.0, is_announced);
+                return self.on_announced(process, wait, is_announced);
+            }
             Event::Synced(id) => {
                 self.ledger.synced.insert(process.0, id);
                 return self.check_sync(process);

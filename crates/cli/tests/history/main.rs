@@ -3,8 +3,10 @@
 mod cards;
 mod clocks;
 mod following;
+mod guests;
 mod librarians;
 mod queries;
+mod sizes;
 mod skipping;
 
 use std::ops::Range;

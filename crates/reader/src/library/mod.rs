@@ -7,10 +7,12 @@
 //! - `leaf`, `summary`, `sheets` and `repack` are what is stored, and `directory` finds it.
 //! - `manifest` writes one producer's, and `rounds` those of all. `clocks` finds where its times are out of order.
 //! - `check` compares a manifest with its batches, and `trust` remembers who has failed that.
+//! - `guests` hands a guest the manifests of its own stations.
 
 mod check;
 mod clocks;
 mod directory;
+mod guests;
 mod leaf;
 mod manifest;
 mod repack;
@@ -22,6 +24,7 @@ mod trust;
 pub(crate) use check::Check;
 pub(crate) use clocks::Uncompared;
 pub(crate) use directory::Library;
+pub(crate) use guests::GuestManifests;
 pub(crate) use leaf::{Folded, Leaf};
 pub(crate) use manifest::{Manifest, Press, Sizes};
 pub(crate) use repack::{Repack, rows_of_checkpoint};

@@ -102,6 +102,15 @@ impl Claimant {
         self.hearsay.iter().map(|(&(producer, word), runs)| (word, producer, runs.as_slice()))
     }
 
+    /// The same, of one producer.
+    pub fn hearsay_of(&self, producer: MachineId) -> impl Iterator<Item = (Word, &[Run])> {
+        let least = MachineId::from_bytes([0; 32]);
+        let onwards = self.hearsay.range((producer, Word { sender: least, witness: least })..);
+        onwards
+            .take_while(move |((of, _), _)| *of == producer)
+            .map(|(&(_, word), runs)| (word, runs.as_slice()))
+    }
+
     fn add_to_list(&mut self, producer: MachineId, heard: &[Run]) -> bool {
         let known = self.list.runs(producer).to_vec();
         let runs = with_hearsay(&known, heard);

@@ -210,7 +210,10 @@ impl PostOffice {
 /// What peers say.
 impl PostOffice {
     pub fn on_greeted(&mut self, cx: &mut Cx, peer: Peer) {
-        if cx.role == Role::Archive && matches!(peer.role, Role::Archive | Role::Analyst) {
+        if cx.role == Role::Archive
+            && matches!(peer.role, Role::Archive | Role::Analyst)
+            && !cx.roster.is_guest(peer.id)
+        {
             // The files first, so that a laptop that has the digest knows of those too.
             Attachments::offer(cx, &[peer.conn], self.files.whole());
             self.exchange.tell_digest(cx, &mut self.bag, peer.conn);

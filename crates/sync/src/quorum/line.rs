@@ -29,7 +29,7 @@ const TRIES: usize = 2;
 /// No honest archive needs more questions than this for one answer: it is a gigabyte of pages.
 const QUESTIONS: u32 = 4_096;
 
-/// The parts of archives' books that a call has learnt, by number and digest.
+/// The parts of archives' books that have been learnt, by number and digest.
 pub(super) type Learnt = BTreeSet<(usize, PartDigest)>;
 
 /// What every line of a call asks about.
@@ -312,7 +312,8 @@ impl Line {
         let State::Answered(mut question, response) = std::mem::take(&mut self.state) else { return None };
         // A digest leaves out who signed. So these would pass for a part that honest archives name, and add nothing to our book.
         question.received.retain(|it| it.has_rightful_signers(cx.roster));
-        let news = question.received.iter().filter(|it| knowledge.is_news(cx, it)).cloned().collect();
+        let is_news = |it: &&Announcement| knowledge.is_news(cx, it) && aim.wants(&knowledge.book, it);
+        let news = question.received.iter().filter(is_news).cloned().collect();
         let nonce = question.nonce;
         self.state = State::Checking(question, response);
         Some((nonce, news))

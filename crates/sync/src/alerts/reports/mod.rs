@@ -195,20 +195,28 @@ impl Reports {
         send(cx, &[conn], &Vec::from_iter(self.alarms().filter(|it| self.carried.contains(&it.gateway))));
     }
 
-    /// Anyone may pass on alarms, and archives figures too. An archive that has an outdone alarm is told of ours.
+    /// Anyone may pass on alarms, and archives figures too. An archive that has an outdone alarm, or none, is told of ours.
     pub fn on_relayed(&mut self, cx: &mut Cx, conn: ConnId, relayed: Vec<RelayedReport>) {
         let is_from_archive = cx.conns.get(conn).is_some_and(|open| open.is_archive());
-        let mut corrections = BTreeMap::new();
+        let (mut corrections, mut last_alarmed) = (BTreeMap::new(), None);
         for RelayedReport { gateway, report, age_ms, alarm } in relayed.into_iter().take(PER_MESSAGE) {
             if !is_recorded(cx.roster, gateway) {
                 continue;
             }
             let Some(alarm) = alarm else {
                 if is_from_archive {
-                    self.gateways.entry(gateway).or_default().take_visit(cx.now, report, age_ms);
+                    let known = self.gateways.entry(gateway).or_default();
+                    known.take_visit(cx.now, report, age_ms);
+                    // A gateway's alarm comes ahead of its visits. Only an archive that has it can have the gateway end it.
+                    if let Some(ours) =
+                        known.alarm.filter(|it| !it.faults.is_empty() && last_alarmed != Some(gateway))
+                    {
+                        corrections.insert(gateway, RelayedReport::of_alarm(gateway, ours));
+                    }
                 }
                 continue;
             };
+            last_alarmed = Some(gateway);
             self.take_alarm(cx, gateway, alarm);
             let ours = self.gateways.get(&gateway).and_then(|known| known.alarm);
             if let Some(ours) = ours.filter(|ours| ours.rank() > alarm.rank()) {
@@ -341,9 +349,9 @@ impl Reports {
         let latest = known.visits().max_by_key(|visit| visit.rank(now));
         let figures = known.reported.and_then(|visit| visit.report).unwrap_or_default();
         let backlogs = latest.and_then(|visit| visit.report).into_iter().flat_map(|report| report.backlogs());
-        let listed = &runs(gateway);
-        let (waiting_objects, waiting_bytes) =
-            backlogs.map(|it| unlisted(it, listed)).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        let (waiting_objects, waiting_bytes) = backlogs
+            .map(|it| unlisted(it, &runs(gateway)))
+            .fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
         Some(GatewayReport {
             ago_s: latest.and_then(|visit| visit.age_ms(now)).map(|age_ms| age_ms / 1_000),
             alerts: self
