@@ -20,6 +20,7 @@ from .judge_ending import ending
 from .judge_events import confirm_writes, receipts
 
 SCAN_S = 4  # A watched row counts as saved once its gateway has run undisturbed for this long: twenty scans.
+NORMAL_BYTES = 64 << 10  # A larger object may be bulky, and so be kept from the link by a budget's reserve.
 MILD = "You still have all that was replicated"
 # None of these says that an answer may be old or short.
 NO_EXCUSE = re.compile(rf"{MILD}|^! Left out \d+|was replaced by a version|is joined from several files|may have rows that")
@@ -114,6 +115,9 @@ class Judge:
         ):  # Until `write-off`, a loss must fail `sync` and `export`.
             if confirm["way"] == "put --wait" or confirm["t1"] > self.phases.get("healed", inf):
                 return False
+        may_wait_for_budget = w["who"] == "budget" and w["size"] > NORMAL_BYTES
+        if may_wait_for_budget and confirm["way"] == "put --wait" and w["id"] != confirm.get("id"):
+            return False
         if w["way"] == "watch":
             return (
                 w["t1"] + SCAN_S < confirm["t0"]

@@ -94,10 +94,9 @@ fn the_page_and_the_metrics_show_the_room_and_what_is_short_of_copies() {
 
     admin.output(admin.command(["drain", "archive-1"])).unwrap();
     page.wait_for("#archives tr:nth-child(2)", "draining");
-    let metrics = get(&address, "/metrics").1;
-    for line in ["blindmesh_objects_short 0\n", "blindmesh_room_bytes 3000000000\n"] {
-        assert!(metrics.contains(line), "{metrics}");
-    }
+    let lines = ["blindmesh_objects_short 0\n", "blindmesh_room_bytes 3000000000\n"];
+    wait_until("the metrics", || Ok(lines.iter().all(|line| get(&address, "/metrics").1.contains(line))))
+        .unwrap();
 }
 
 #[test]

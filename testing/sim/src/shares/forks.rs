@@ -59,12 +59,15 @@ fn the_drain_of_an_archive_that_has_one_side_of_a_fork_copies_that_side() -> Out
 #[test]
 fn a_holder_of_the_shorter_side_of_a_fork_does_not_count_the_longer_as_copies() -> Outcome {
     let (mut mesh, [short, _]) = fork_on_full_archives()?;
-    let (holders, batch) =
-        (mesh.holders()[&short[0]].clone(), *mesh.world.ledger.replicated.iter().nth_back(1).unwrap());
-    for &holder in &holders {
-        let counted =
-            mesh.world.call(mesh.world.process(holder).unwrap(), |engine, now| engine.copies(now, &batch));
-        assert_eq!(counted, holders.len());
+    let mut batches = *mesh.world.ledger.replicated.last_chunk::<2>().unwrap();
+    batches.sort();
+    let holders = mesh.holders();
+    for (id, batch) in short.iter().zip(batches) {
+        for &holder in &holders[id] {
+            let process = mesh.world.process(holder).unwrap();
+            let counted = mesh.world.call(process, |engine, now| engine.copies(now, &batch));
+            assert_eq!(counted, holders[id].len(), "{id:?} on {holder}, of {holders:?}");
+        }
     }
     Ok(())
 }

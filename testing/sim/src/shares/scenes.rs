@@ -254,9 +254,9 @@ fn holders_take_both_sides_of_a_fork_though_each_side_went_to_other_archives() -
     Ok(())
 }
 
-#[test]
-fn a_scarce_side_that_no_archive_has_beside_the_other_is_counted_truly_and_a_lazy_laptop_is_told() -> Outcome
-{
+/// Two archives have one side of a fork, and three have the other. Gives the mesh, once the first of
+/// those counts two copies.
+fn scarce_side(can_sides_connect: bool) -> Outcome<Mesh> {
     let mut mesh = Mesh::on(Terms { copies: None, archives: vec![Default::default(); 5] }, 1)?;
     let gateway = mesh.gateways.start;
     mesh.write()?;
@@ -270,8 +270,12 @@ fn a_scarce_side_that_no_archive_has_beside_the_other_is_counted_truly_and_a_laz
     (3..=5).for_each(|archive| mesh.world.start(archive));
     mesh.world.replace_disk(gateway)?;
     mesh.write()?;
-    assert_eq!(mesh.world.ledger.replicated.last().unwrap().positions(), scarce.positions());
+    let other = *mesh.world.ledger.replicated.last().unwrap();
+    assert!(other != scarce && other.positions() == scarce.positions());
 
+    if !can_sides_connect {
+        mesh.world.network.severed = (3..=5).flat_map(|other| [(1, other), (2, other)]).collect();
+    }
     // No disk has room for the other side.
     for archive in 1..=5 {
         mesh.world.stop(archive, false)?;
@@ -282,10 +286,28 @@ fn a_scarce_side_that_no_archive_has_beside_the_other_is_counted_truly_and_a_laz
     }
     mesh.world.start(ADMIN);
     mesh.world.run_for(MINUTE)?;
+    if !can_sides_connect {
+        // They hear each other's lists through this one, which has no room for either side.
+        mesh.admit(1, offer(1))?;
+    }
     let counted = mesh.world.call(mesh.world.process(1).unwrap(), |engine, now| engine.copies(now, &scarce));
     assert_eq!((mesh.holders()[&id].len(), counted), (2, 2));
+    Ok(mesh)
+}
+
+#[test]
+fn a_lazy_laptop_counts_a_scarce_side_that_no_archive_has_beside_the_other() -> Outcome {
+    let mut mesh = scarce_side(true)?;
     assert!(mesh.alerts(ADMIN).contains_key("below_three"));
     assert_eq!(mesh.world.status_of(ADMIN).objects.below_three, 1);
+    Ok(())
+}
+
+#[test]
+fn its_holders_tell_the_laptop_of_it_if_they_cannot_compare_their_runs_with_the_others() -> Outcome {
+    let mut mesh = scarce_side(false)?;
+    let alerts = [ADMIN, 1].map(|machine| mesh.alerts(machine));
+    assert!(alerts[0].get("archive_below_three").is_some_and(|it| it.contains("archive-0")), "{alerts:#?}");
     Ok(())
 }
 
