@@ -12,6 +12,6 @@
 
 **Attacked.** A tester reran the first script, which passed, and then emptied two signers and restarted the archives: see [W128](bug-W128-restart-forgets-what-was-declined.md).
 
-**It came back with quorums.** An archive's refill now ends once it has what is announced. If the two holders were dark until then, it wanted three claims again, and a replicated write that had never been announced stayed at two copies.
+**It came back with quorums.** An archive's refill now ends without waiting for dark ones. If the second holder was dark until then, it wanted three claims again, and a replicated write stayed at two copies.
 The test then failed about three runs of eight under load. We first blamed the test, for not waiting until the holders were heard, and were wrong. Two claims now also do whenever they are in the first lists that those archives give after our start (`is_any_history`).
 That adds nothing to the cost above but time: the two hostile archives may stay silent for a while first.

@@ -1313,10 +1313,10 @@ fn an_emptied_signer_takes_back_what_two_others_claim_whatever_the_allowance() -
     fs::remove_dir_all(emptied.data_dir())?;
     absent.iter().chain([&emptied]).try_for_each(|archive| archive.start())?;
     wait_until("it to hear the three", || Ok(emptied.status()?.holders.live == 4))?;
-    // Its refill ends, since it lacks nothing that is announced.
+    holders[0].start()?;
+    // With a fourth its refill can end, and one claim is too few to take the write.
     assert_eq!(emptied.sync()?.objects.held, 0);
-    holders.iter().try_for_each(|archive| archive.start())?;
-    // The write was never announced, so a `sync` that has heard only the other three may rightly end without it.
+    holders[1].start()?;
     wait_until("it to hear the holders", || Ok(emptied.status()?.holders.live == 6))?;
     assert_eq!(emptied.sync()?.objects.held, 1);
     Ok(())
