@@ -32,6 +32,8 @@ pub(crate) struct Salvager {
     /// The batch that was tried last, so that a hopeless one does not starve the rest.
     last_tried: Option<BatchRef>,
     next_salvage: Now,
+    /// How much of our own copy has been read in this round of housekeeping.
+    read_bytes: u64,
     /// Batches that failed, and until when they are left alone.
     backoff: BTreeMap<BatchRef, Now>,
 }
@@ -114,6 +116,7 @@ impl Gathered {
 
 impl Salvager {
     pub fn tick(&mut self, cx: &mut Cx, claims: &Claims) {
+        self.read_bytes = 0;
         let is_free = matches!(self.state, State::Idle | State::Warming);
         if is_free && cx.config.keep == Keep::All && cx.now >= self.next_salvage {
             self.next_salvage = cx.now + SALVAGE_EVERY;
@@ -174,16 +177,19 @@ impl Salvager {
 
     /// Takes pieces from our own copy, for as long as they are intact.
     fn read_own(&mut self, cx: &mut Cx, mut salvage: Salvage) -> State {
-        let (batch, step_end) = (salvage.batch.reference(), salvage.offset + STEP_BYTES);
+        let batch = salvage.batch.reference();
         while let Some((.., range)) = salvage.piece() {
             if cx.store.contains(Shelf::Held, &batch) {
                 return State::Idle;
             }
-            if range.start >= step_end {
+            if self.read_bytes >= STEP_BYTES {
                 return State::Paused(salvage);
             }
             let is_intact = match cx.store.prove(&batch, salvage.index, range) {
-                Ok(proof) => salvage.take(&proof),
+                Ok(proof) => {
+                    self.read_bytes += proof.len() as u64;
+                    salvage.take(&proof)
+                }
                 Err(Error::Cold) => return State::Paused(salvage),
                 // This is the damage that is being mended.
                 Err(_) => false,
