@@ -220,9 +220,9 @@ impl Reader {
         self.parts.keys.grant_now()
     }
 
-    /// Seals to guests the seeds that they lack, and returns once the archives in reach have them.
-    pub async fn hand_out_what_is_lacking(&self) {
-        self.parts.keys.hand_out_now().await;
+    /// Seals to guests the seeds that they lack, and returns once the archives in reach have them. False if some may be left.
+    pub async fn hand_out_what_is_lacking(&self) -> bool {
+        self.parts.keys.hand_out_now().await
     }
 
     /// Checks the whole catalog and all that is pinned, and mends them. Returns whether they were intact.

@@ -108,6 +108,8 @@ fn a_guests_disk_and_every_archives_open_only_its_stations_even_beside_a_librari
     }
     assert_fails(&guest, &["ls", "gateway-1/"], "not invited");
     assert_fails(&guest, &["put", env!("CARGO_MANIFEST_PATH")], "a guest only reads");
+    assert_fails(&guest, &["pin", "gateway-1/"], "not invited");
+    assert!(!String::from_utf8_lossy(&guest.output(guest.command(["pin"]))?).contains("gateway-1"));
     assert!(guest.status()?.alerts.is_empty());
 
     let mut attacker = with_every_archive(&mesh, &[&guest]);
@@ -225,6 +227,7 @@ fn a_stolen_admins_guest_is_removed_with_it_and_its_wider_invitation_lapses() ->
     mesh["analyst-0"].remove("analyst-1", &["--trust-nothing"])?;
     assert_eq!(out(&mesh["analyst-0"])?, names("analyst-1 guest-1"));
     assert_fails(&student, &["ls"], "invitation has lapsed");
+    assert!(student.sync()?.has_alert("uninvited"));
     mesh["gateway-1"].sync()?;
     let (own, other) = (publish(&mesh["gateway-0"], "later")?, publish(&mesh["gateway-1"], "later")?);
     invite(&mesh, "analyst-0", &student, &["--stations", "gateway-0"])?;
@@ -254,6 +257,7 @@ fn what_is_saved_after_an_invitation_has_narrowed_or_expired_is_closed_to_the_gu
     let after_expiry = publish(&mesh["gateway-0"], "later")?;
     mesh["analyst-0"].sync()?;
     assert_fails(&guest, &["get", "gateway-0/earlier"], "has expired");
+    assert!(guest.sync()?.has_alert("uninvited"));
     mesh.of(Role::Archive).for_each(|archive| attacker.read_disk(archive));
     assert_closed(&mesh, &attacker, [&after_narrowing, &after_expiry]);
 

@@ -84,10 +84,12 @@ impl KeyDuties {
                     continue;
                 }
                 let _alone = self.handing_out.lock().await;
-                let Page { mut unhanded, through } = self.unhanded_on(archive, sweep.through).await;
+                // A silent archive is asked again after a rest.
+                let page = self.hedger.ask_only(archive, self.unhanded_on(archive, sweep.through)).await;
+                let Page { mut unhanded, through } = page.unwrap_or_default();
                 // What was lately sent to another archive is on its way to this one.
                 unhanded.retain(|it| attempts.get(it).is_none_or(|backoff| backoff.is_over()));
-                self.hand_out(archive, &unhanded).await;
+                self.hand_out(archive, &unhanded, Effort::Hurried).await;
                 for it in unhanded {
                     attempts.insert(it, Backoff::after(attempts.get(&it).copied()));
                 }
@@ -99,12 +101,13 @@ impl KeyDuties {
         }
     }
 
-    /// For a laptop that runs only to sync. It returns once the archives in reach have all that it can hand out.
-    pub async fn hand_out_now(&self) {
+    /// For a laptop that runs only to sync. It returns once the archives in reach have all that it can hand out, and says
+    /// whether that is known to be all that they lacked.
+    pub async fn hand_out_now(&self) -> bool {
         let roster = self.store.roster();
         let is_analyst = roster.analysts().any(|analyst| analyst.id == self.signer.id());
         if !is_analyst || roster.invitations().next().is_none() {
-            return;
+            return true;
         }
         // One that has yet to hear of a new guest would say that nothing is owed.
         let have_our_roster = async {
@@ -121,51 +124,58 @@ impl KeyDuties {
         archives.extend(Vec::from_iter(reporters.filter(|archive| !archives.contains(archive))));
         // Asked together, so that the silent ones cost one wait. They are then served in turn, since each passes on what it gets.
         let first_pages = join_all(archives.iter().map(|&archive| self.unhanded_on(archive, None))).await;
+        let mut is_finished = true;
         for (archive, page) in archives.into_iter().zip(first_pages) {
-            if !page.unhanded.is_empty() || page.through.is_some() {
-                self.hand_out_all_on(archive).await;
-            }
+            is_finished &= match page {
+                Some(page) if page.unhanded.is_empty() && page.through.is_none() => true,
+                Some(_) => self.hand_out_all_on(archive).await,
+                None => false,
+            };
         }
+        is_finished
     }
 
-    async fn hand_out_all_on(&self, archive: MachineId) {
-        let (mut after, mut fruitless_pages, mut handed) = (None, 0, BTreeSet::new());
+    async fn hand_out_all_on(&self, archive: MachineId) -> bool {
+        let (mut after, mut fruitless_pages, mut handed, mut is_any_left) = (None, 0, BTreeSet::new(), false);
         while fruitless_pages < MOST_FRUITLESS_PAGES {
-            let Page { mut unhanded, through } = self.unhanded_on(archive, after).await;
+            let Some(Page { mut unhanded, through }) = self.unhanded_on(archive, after).await else {
+                return false;
+            };
             unhanded.retain(|it| !handed.contains(it));
-            let newly_handed = self.hand_out(archive, &unhanded).await;
+            let newly_handed = self.hand_out(archive, &unhanded, Effort::Thorough).await;
+            is_any_left |= newly_handed.len() < unhanded.len();
             // A stolen gateway's garbage must not keep the other stations waiting.
             let is_all_shut = newly_handed.is_empty() && !unhanded.is_empty();
             after = if is_all_shut { through.map(CapsulePlace::end_of_producer) } else { through };
             fruitless_pages = if newly_handed.is_empty() { fruitless_pages + 1 } else { 0 };
             handed.extend(newly_handed);
             if after.is_none() {
-                break;
+                // An archive takes its messages in order, so any answer shows that it has them.
+                return self.unhanded_on(archive, None).await.is_some() && !is_any_left;
             }
         }
-        if !handed.is_empty() {
-            // An archive takes its messages in order, so any answer shows that it has them.
-            self.unhanded_on(archive, None).await;
-        }
+        false
     }
 
-    async fn unhanded_on(&self, archive: MachineId, after: Option<CapsulePlace>) -> Page {
-        match self.hedger.ask_only(archive, self.network.ask(archive, Query::Unhanded(after))).await {
-            Some(Reply::Unhanded { unhanded, through }) => Page { unhanded, through },
-            _ => Page::default(),
+    /// `None` if the archive does not say.
+    async fn unhanded_on(&self, archive: MachineId, after: Option<CapsulePlace>) -> Option<Page> {
+        match self.network.ask(archive, Query::Unhanded(after)).await? {
+            Reply::Unhanded { unhanded, through } => Some(Page { unhanded, through }),
+            _ => None,
         }
     }
 
     /// Opens what it can of these capsules, and sends `archive` the handouts that their guests may have. Returns which those were.
-    async fn hand_out(&self, archive: MachineId, unhanded: &[Unhanded]) -> Vec<Unhanded> {
-        join_all(unhanded.chunks(QUERY_CAPSULES).map(|lot| self.hand_out_lot(archive, lot))).await.concat()
+    async fn hand_out(&self, archive: MachineId, unhanded: &[Unhanded], effort: Effort<'_>) -> Vec<Unhanded> {
+        join_all(unhanded.chunks(QUERY_CAPSULES).map(|lot| self.hand_out_lot(archive, lot, effort)))
+            .await
+            .concat()
     }
 
-    async fn hand_out_lot(&self, archive: MachineId, lot: &[Unhanded]) -> Vec<Unhanded> {
+    async fn hand_out_lot(&self, archive: MachineId, lot: &[Unhanded], effort: Effort<'_>) -> Vec<Unhanded> {
         let owed = lot.len();
         let capsules = lot.iter().map(|it| it.capsule).collect();
-        let seeds =
-            self.capsules.fetch_from(|| self.sources_led_by(archive), capsules, Effort::Hurried).await;
+        let seeds = self.capsules.fetch_from(|| self.sources_led_by(archive), capsules, effort).await;
         // Taken only now. It has the past of every capsule that opened, and so every removal that their gateways had seen.
         let (roster, signer, lot) = (self.store.roster(), self.signer.clone(), lot.to_vec());
         let seal = move |wanted: Unhanded| {

@@ -124,7 +124,13 @@ impl Reader {
     /// Keeps every name that starts with `prefix` readable with no link, from now on. Returns once all that
     /// exists so far is here, and would outlast a power cut. If that fails, the pin stays, and the node goes on trying.
     pub async fn pin(&self, prefix: &str) -> Result<Answer<()>> {
-        let pins = &self.parts.pins;
+        let (pins, store) = (&self.parts.pins, &self.parts.store);
+        // The check comes first, since it may bring a wider invitation.
+        if store.roster().is_guest(store.id())
+            && let Some(refusal) = self.check(prefix).await?.refusal_of_guest()
+        {
+            return Err(refusal);
+        }
         pins.change_prefixes(|prefixes| prefixes.push(prefix.to_owned()))?;
         pins.scope()?;
         let (doubts, missed) =

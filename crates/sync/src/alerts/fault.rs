@@ -146,6 +146,9 @@ faults! {
     Damaged = 5, "damaged",
         "some data on this disk is damaged",
         "Wait for good copies to be fetched from other archives. If this keeps happening, replace the disk.";
+    Uninvited = 59, "uninvited",
+        "this guest's invitation has expired, or has lapsed with the admin who gave it, so it can read nothing",
+        "Ask an admin to run `blindmesh admit --role guest` again. If it should not have expired, check this machine's clock.";
     FalseManifest = 56, "false_manifest",
         "a librarian's manifest is false, so this laptop no longer goes by it",
         "If that laptop may be stolen, `blindmesh remove` it. Otherwise end its work with `blindmesh librarian dismiss`, and appoint another.";
@@ -163,7 +166,7 @@ faults! {
         "Check that the disk has room and can be written. If the alert then stays, restart the node.";
     PinsBehind = 39, "pins_behind",
         "some of what is pinned has not been fetched, so it cannot be read offline yet",
-        "Run `blindmesh sync` while you have a network, and check that the disk has room.";
+        "Run `blindmesh sync` while you have a network, and check that the disk has room. A guest also needs an analyst's laptop to sync.";
     SuspectCap = 21, "suspect_cap",
         "so much suspect data has come from these removed machines that no more is taken",
         "If you know that the data is honest, run `blindmesh vouch NAME` on an admin's laptop.";

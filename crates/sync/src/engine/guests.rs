@@ -5,8 +5,18 @@
 
 use blindmesh_seal::MachineId;
 
-use crate::Query;
 use crate::wire::{Frame, Message};
+use crate::{Engine, Query};
+
+impl Engine {
+    /// Whether this machine is a guest that is still a member, and may read nothing.
+    pub(super) fn is_uninvited_guest(&self) -> bool {
+        let (me, now_s) = (self.signer.id(), self.config.now_s());
+        self.roster.is_guest(me)
+            && self.roster.member(me).is_some()
+            && self.roster.invitation(me).is_none_or(|invitation| invitation.is_over(now_s))
+    }
+}
 
 pub(super) fn is_forbidden(guest: MachineId, frame: &Frame) -> bool {
     match frame {

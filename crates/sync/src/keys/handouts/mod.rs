@@ -63,7 +63,8 @@ impl Handouts {
         if cx.role != Role::Archive || !cx.roster.has_had_guests() {
             return;
         }
-        let over = cx.roster.invitations().filter(|(_, invitation)| invitation.is_over(now_s(cx))).count();
+        let over =
+            cx.roster.invitations().filter(|(_, invitation)| invitation.is_over(cx.config.now_s())).count();
         let basis = Some((cx.roster.digest(), over));
         if std::mem::replace(&mut self.basis, basis) != basis {
             self.owed.doubt_all(cx.roster);
@@ -171,7 +172,7 @@ pub(crate) fn manifests_for_guest(cx: &mut Cx, guest: MachineId, producer: Machi
 /// Whether its guest is invited to its producer, by our roster and our clock.
 fn is_for_a_guest(cx: &Cx, HandoutHeader { guest, producer, .. }: HandoutHeader) -> bool {
     cx.roster.is_invited_to(guest, producer)
-        && cx.roster.invitation(guest).is_some_and(|it| !it.is_over(now_s(cx)))
+        && cx.roster.invitation(guest).is_some_and(|it| !it.is_over(cx.config.now_s()))
 }
 
 fn is_wanted(cx: &Cx, new: HandoutHeader) -> bool {
@@ -189,9 +190,4 @@ fn is_wanted(cx: &Cx, new: HandoutHeader) -> bool {
 /// Only its guest can tell a handout from garbage. So one by a laptop that is out is served only until another replaces it.
 fn is_by_an_analyst(roster: &Roster, header: HandoutHeader) -> bool {
     roster.member(header.author).is_some_and(|author| author.role == Role::Analyst)
-}
-
-/// With no clock, nothing runs out here.
-fn now_s(cx: &Cx) -> u64 {
-    (cx.config.clock_ns)().map_or(0, |time_ns| time_ns / 1_000_000_000)
 }

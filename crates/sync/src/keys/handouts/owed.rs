@@ -10,7 +10,7 @@ use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{CapsuleId, MachineId};
 use blindmesh_store::{HandoutSlot, Result};
 
-use super::{is_by_an_analyst, now_s};
+use super::is_by_an_analyst;
 use crate::Reply;
 use crate::cx::Cx;
 use crate::limits::QUERY_UNHANDED;
@@ -49,7 +49,7 @@ impl Owed {
     }
 
     pub(in crate::keys) fn on_new_capsule(&mut self, cx: &mut Cx, producer: MachineId) {
-        if !cx.roster.guests_of(producer, now_s(cx)).is_empty() {
+        if !cx.roster.guests_of(producer, cx.config.now_s()).is_empty() {
             self.settled.insert(producer, None);
             self.check_again(cx, producer);
         }
@@ -108,7 +108,8 @@ impl Owed {
     }
 
     fn scan(&mut self, cx: &Cx, producer: MachineId, after: Option<CapsuleId>) -> Result<Scan> {
-        let (settled, mut guests) = (self.settled[&producer], cx.roster.guests_of(producer, now_s(cx)));
+        let (settled, mut guests) =
+            (self.settled[&producer], cx.roster.guests_of(producer, cx.config.now_s()));
         // Only a thief admits more.
         guests.truncate(SCAN_SLOTS);
         let most = SCAN_SLOTS / guests.len().max(1);
