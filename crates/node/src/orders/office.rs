@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::fleet::Fleet;
 use super::instruction::{Instruction, Task};
+use super::standing::{OpenOrder, Standing};
 use super::{MAX_FILE_BYTES, Setting, attachment, check_file_name, clock, this_program};
 use crate::admin::AdminError;
 use crate::driver::Driver;
@@ -178,12 +179,30 @@ impl Office {
     pub async fn cancel(&self, gateways: Vec<MachineId>, label: &str) -> Result<Given> {
         self.expect_admin()?;
         let _turn = self.signing.lock().await;
-        let (bag, signer) = (self.bag(), &self.driver.cx().signer);
-        let open = gateways.into_iter().flat_map(|gateway| bag.orders_to(gateway)).map(|it| it.0);
-        let ours = open.filter(|it| it.id.author == signer.id() && it.id.label() == label);
-        // It waits for no earlier order, so it also ends one that is stuck behind another.
-        let cancelled = ours.map(|it| Order { stage: Stage::Cancelled, prev: None, attachment: None, ..*it });
-        let mail = Vec::from_iter(cancelled.map(|order| Mail::sign(signer, Paper::Order(order))));
+        let (bag, signer, reader) = (self.bag(), self.driver.cx().signer.clone(), self.reader.clone());
+        let wanted = label.to_owned();
+        let cancel_all = move || {
+            let mut instructions = BTreeMap::new();
+            let mut instruction_of = |id| {
+                let open = || {
+                    minicbor::decode(&open_transcript(
+                        &reader,
+                        signer.mesh(),
+                        bag.get(Slot::Transcript(id))?,
+                    )?)
+                    .ok()
+                };
+                instructions.entry(id).or_insert_with(open).clone()
+            };
+            let mut mail = Vec::new();
+            for gateway in gateways {
+                let ours = open_orders(&bag, signer.id(), gateway);
+                let cancelled = cancellations(&ours, &wanted, &mut instruction_of);
+                mail.extend(cancelled.into_iter().map(|order| Mail::sign(&signer, Paper::Order(order))));
+            }
+            mail
+        };
+        let mail = blocking(cancel_all).await;
         if mail.is_empty() {
             return Err(OrderError::NotOpen(label.to_owned()).into());
         }
@@ -204,6 +223,7 @@ impl Office {
             let orders = mail.iter().filter_map(Mail::order).filter(|it| is_so(it));
             let mut names = Vec::from_iter(orders.map(|it| roster.station_of(it.gateway).name.to_string()));
             names.sort();
+            names.dedup();
             names
         };
         Ok(Given {
@@ -293,6 +313,46 @@ impl Office {
     fn state(&self) -> PostalState {
         self.driver.with_engine(|engine, now| engine.postal_state(now))
     }
+}
+
+/// An admin's open orders to a gateway, in order. One that only the gateway still has is given by its id alone.
+fn open_orders(bag: &Mailbag, author: MachineId, gateway: MachineId) -> Vec<Order> {
+    let lines = bag.description(gateway).into_iter().flat_map(|it| it.docket.lines());
+    let listed = lines.filter(|it| it.1.is_open()).map(|(id, _)| Order {
+        id,
+        gateway,
+        stage: Stage::Unsealed,
+        prev: None,
+        attachment: None,
+    });
+    let all = listed.chain(bag.orders_to(gateway).map(|it| it.0.clone())).filter(|it| it.id.author == author);
+    BTreeMap::from_iter(all.map(|it| (it.id, it))).into_values().collect()
+}
+
+/// What cancels one of an admin's open orders to a gateway, which are given in order.
+///
+/// The orders that it replaces go with it. They have ended at any gateway that has had it, and must not stand at one that has not.
+fn cancellations(
+    orders: &[Order],
+    label: &str,
+    instruction_of: &mut dyn FnMut(OrderId) -> Option<Instruction>,
+) -> Vec<Order> {
+    let Some(target) = orders.iter().map(|it| it.id).find(|id| id.label() == label) else {
+        return Vec::new();
+    };
+    let opened = orders.iter().filter(|it| it.stage != Stage::Cancelled).filter_map(|it| {
+        Some(OpenOrder {
+            id: it.id,
+            instruction: instruction_of(it.id)?,
+            attachment: it.attachment,
+            taken_at_s: None,
+        })
+    });
+    let replaced = Standing::replaced_through(target, opened.collect());
+    // It still waits for the last order that is open, or a floor could pass over that. It does not for one that has been lost.
+    let prevs = [None].into_iter().chain(orders.iter().map(|it| Some(it.id.serial)));
+    let ending = orders.iter().zip(prevs).filter(|(it, _)| it.id == target || replaced.contains(&it.id));
+    ending.map(|(it, prev)| Order { stage: Stage::Cancelled, prev, attachment: None, ..*it }).collect()
 }
 
 /// `None` until the gateway has told a key.
