@@ -15,6 +15,8 @@ use super::{MAX_FILE_BYTES, SETTING_NAMES, check_file_name};
 
 /// The most open orders that a gateway keeps for settings, and again for files.
 pub const MOST_OPEN_OF_A_KIND: usize = 32;
+/// For how many names a gateway knows which order delivered the file.
+const REMEMBERED_NAMES: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]
@@ -32,6 +34,8 @@ pub(super) struct OpenOrder {
     #[n(0)] pub id: OrderId,
     #[n(1)] pub instruction: Instruction,
     #[n(2)] pub attachment: Option<Attachment>,
+    /// When it came, in seconds since 1970.
+    #[n(3)] pub taken_at_s: Option<u64>,
 }
 
 /// Who takes an order, and under which roster.
@@ -39,6 +43,7 @@ pub(super) struct Addressee<'a> {
     pub id: MachineId,
     pub secret: &'a OrderSecret,
     pub roster: &'a Roster,
+    pub now_s: u64,
     /// Says whether the inbox can take files of these sizes.
     pub check_inbox: &'a dyn Fn(&[u64]) -> Result<(), Reason>,
 }
@@ -101,7 +106,12 @@ impl Standing {
             return Err(Reason::BadValue);
         }
         let mut next = self.clone();
-        next.open.push(OpenOrder { id: order.id, instruction, attachment: order.attachment });
+        next.open.push(OpenOrder {
+            id: order.id,
+            instruction,
+            attachment: order.attachment,
+            taken_at_s: Some(to.now_s),
+        });
         next.open.sort_by_key(|it| it.id);
         next.docket.note(
             order.id,
@@ -137,8 +147,10 @@ impl Standing {
     pub fn end_delivered(&mut self, order: &OpenOrder, outcome: Outcome) {
         self.end(order.id, outcome);
         let name = order.instruction.file().map(|file| file.name.clone());
+        self.delivered
+            .retain(|((.., author), earlier)| *author != order.id.author || Some(earlier) != name.as_ref());
         self.delivered.extend(name.map(|name| (order.rank(), name)));
-        self.delivered.drain(..self.delivered.len().saturating_sub(MOST_OPEN_OF_A_KIND));
+        self.delivered.drain(..self.delivered.len().saturating_sub(REMEMBERED_NAMES));
     }
 
     fn end_all(&mut self, outcome: Outcome, is_over: impl Fn(&Self, &OpenOrder) -> bool) {
@@ -190,6 +202,19 @@ impl Standing {
             .settings()
             .iter()
             .all(|setting| later.clone().any(|it| it.instruction.sets(setting.key)))
+    }
+
+    /// Those of some orders that are replaced, and would not be without this one.
+    pub fn replaced_through(id: OrderId, open: Vec<OpenOrder>) -> Vec<OrderId> {
+        let without =
+            Self { open: open.iter().filter(|it| it.id != id).cloned().collect(), ..Self::default() };
+        let with = Self { open, ..Self::default() };
+        without
+            .open
+            .iter()
+            .filter(|it| with.is_replaced(it) && !without.is_replaced(it))
+            .map(|it| it.id)
+            .collect()
     }
 
     fn winner_of(&self, key: u8) -> Option<OrderId> {
