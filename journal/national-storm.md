@@ -24,12 +24,29 @@ A fourth: a thousandth of the bytes makes the floor 10 s, of which a gateway's c
 `national-small` had "given no verdict" only because its one run was interrupted. Left alone for four minutes it keeps every promise.
 Its p99 was 2.35 times the floor on our busy machine, and 1.29 on five others with the same program. So one machine's figures say little of this workload.
 
+## The runs
+
+Each is one run, on virtual machines whose speeds differ by up to a factor of two. All of them, the small ones too, took 333 core-hours.
+
+| Commit | Workload | p99 wait | Over floor | Of that, for receipts | Archive, MiB | |
+|---|---|--:|--:|--:|--:|---|
+| `00a09a46` | `national-region` | 36.1 s | 3.49 | 20.1 s | 540 | Had not converged when it was stopped. |
+| `3d06cea9` | `national` | 23.2 s | 2.29 | 8.4 s | 190 | Converged. Not judged: the survey was cut short, and three hosts' records were not collected. |
+| `878fa050` | `national-region`, ten times the bytes | 100.4 s | 1.153 | 4.0 s | 250 | Converged. Not judged, for lack of time. |
+| `6f2ac976` | `national` | 19.8 s | 1.94 | 6.2 s | 192 | All promises held. |
+| `6f2ac976` | `national-region` | 22.0 s | 2.17 | 6.5 s | 240 | All promises held. |
+
+The later commits have other work on the drain too. The time for receipts is the mean of the slowest 1%.
+
+**We doubt that 1.15 can be had with a thousandth of the bytes.** A gateway's session begins after about 2 s, and its check then waits 4 s and six round trips for dark witnesses. That alone is nearly the floor.
+The wait is what lets a removal reach it, so we left it. Nor did we change the workload: the larger objects are a second measurement, and not the target's.
+
 ## What broke
 
 The first full run (`00a09a46`, with the region lost) replicated everything, at 3.49 times the floor. Then the dark archives returned, and three minutes later one of them still heard only 52 of 96.
 An archive reached 540 MiB. Profiles and a count of bytes by kind of message found these, worst first.
 
-1. **The census held the engine's lock.** It looked every producer up in every list, and took 27% of a rented archive's time in the storm. The slowest 1% of objects waited 20 s for receipts. [Shares](shares.md) has the cure.
+1. **The census held the engine's lock.** It looked every producer up in every list, and took 27% of a rented archive's time in the storm. The slowest 1% of objects waited 20 s for receipts. [Its page](census.md) has the cure.
 2. **So did the search for what is stranded,** twice a second over all the dark archives' lists: 15 to 25%. It now looks only at producers whose claims have changed, and has left the profile.
 3. **An archive that returned told everyone that everything was stranded.** While it was cut off, that was true as far as it knew. By our estimate it was 1.2 MB for each of 180 followers, down a 15 Mbit/s line. Heartbeats waited behind it, connections were dropped,
    and each new one was told again. Now a long list goes a little at a time, and is mostly void before its turn. With 500 producers, that took it from 79 kB/s at each archive to 8.
@@ -50,11 +67,11 @@ An archive reached 540 MiB. Profiles and a count of bytes by kind of message fou
 
 ## 300 archives
 
-They settle, given processors. On 64 cores, and on shaped links, the last connection was dropped within 30 s of the start. Each had a fifth of a core, and used all of it. We did not try the old program there, or the new one on twelve cores, so we cannot say
+They settle, given processors. On 64 cores, and on shaped links, the last connection was dropped about 30 s after the start, on the host that we watched. Each had a fifth of a core, and the hosts were overloaded. We did not try the old program there, or the new one on twelve cores, so we cannot say
 what the mends above contributed. A sixth of an archive's time then went on asking whether the archives that only dial were lost, since those can never reach each other. Such pairs no longer count.
 
 ## Wrong guesses
 
 - **That the storm would be the hard part.** It was only slow. The return of the dark archives was what did not end.
 - **That crossed dials kept connections from settling.** The logs showed two archives closing each other's connections in turn, for minutes. That stopped once their lines and locks were free, with no change to dialling. The race is still there for an overloaded mesh to find.
-- **That a survey could begin by listing everything on each laptop.** With 10,000 stations that had not ended after 150 s, and two runs lost their verdicts to it. It now goes station by station.
+- **That a survey could begin by listing everything on each laptop.** With 10,000 stations that had not ended after 150 s, and a run lost its verdict to it. It now goes station by station.
