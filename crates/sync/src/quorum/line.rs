@@ -46,11 +46,20 @@ pub(super) struct Line {
     failed: BTreeSet<Way>,
     /// A go-between has had no answer from it, so another would have none either.
     is_mute: bool,
-    /// The start number of its last response, and what it had then that we have learnt.
+    /// The start number of its last response, and what it had then that we need not be sent.
     start_number: Option<u64>,
     its_parts: Learnt,
+    long_answer: Option<LongAnswer>,
     owed: Owed,
     questions: u32,
+}
+
+/// A read's answer that takes several pages. It counts as the answer to its first question, since the archive's book has only grown
+/// since. So each part is learnt once. To learn every part as it is at the last page, we would chase a busy book for ever.
+struct LongAnswer {
+    asked: Moment,
+    was_sure: bool,
+    lacking_parts: BTreeSet<usize>,
 }
 
 #[derive(Default)]
@@ -185,6 +194,8 @@ impl Line {
         // An archive that is behind would send the same old parts again and again.
         if wants_page {
             self.its_parts.iter().for_each(|&(part, digest)| have[part] = digest);
+        } else {
+            self.long_answer = None;
         }
         let gift = ours.subject.gift.as_ref().and_then(|heads| self.owed.next_gift(heads));
         let given = gift.as_ref().map_or(0, |gift| gift.announcements.len());
@@ -359,7 +370,7 @@ impl Line {
     pub fn unlearnt(&self, ours: &mut Ours, learnt: &mut Learnt) -> Option<usize> {
         let State::Unlearnt(_, response) = &self.state else { return None };
         let mut count = 0;
-        for (part, digest) in differing(response) {
+        for (part, digest) in self.needed(response) {
             if !learnt.contains(&(part, digest)) {
                 if ours.digests()[part] == digest {
                     learnt.insert((part, digest));
@@ -376,11 +387,17 @@ impl Line {
         let State::Unlearnt(question, response) = std::mem::take(&mut self.state) else { return None };
         self.its_parts.clear();
         let Response { start_number, is_sure, .. } = response;
-        (!gives || matches!(self.owed, Owed::Nothing)).then_some(Counted {
-            asked: question.moment,
-            start_number,
-            is_sure,
-        })
+        let (asked, is_sure) = match self.long_answer.take() {
+            Some(LongAnswer { asked, was_sure, .. }) => (asked, was_sure && is_sure),
+            None => (question.moment, is_sure),
+        };
+        (!gives || matches!(self.owed, Owed::Nothing)).then_some(Counted { asked, start_number, is_sure })
+    }
+
+    /// The parts that a response names, less those that an earlier page of the same answer has settled.
+    fn needed<'a>(&'a self, response: &'a Response) -> impl Iterator<Item = (usize, PartDigest)> {
+        differing(response)
+            .filter(|(part, _)| self.long_answer.as_ref().is_none_or(|it| it.lacking_parts.contains(part)))
     }
 
     /// Asks again, for a whole page of what we have yet to learn.
@@ -393,9 +410,15 @@ impl Line {
         learnt: &Learnt,
     ) {
         let State::Unlearnt(question, response) = std::mem::take(&mut self.state) else { return };
-        let its_parts = Learnt::from_iter(differing(&response));
+        let lacking = self.needed(&response).filter(|it| !learnt.contains(it));
+        let lacking_parts = BTreeSet::from_iter(lacking.map(|(part, _)| part));
         self.its_parts.retain(|(part, _)| differing(&response).all(|(other, _)| other != *part));
-        self.its_parts.extend(its_parts.intersection(learnt));
+        self.its_parts.extend(differing(&response).filter(|(part, _)| !lacking_parts.contains(part)));
+        if ours.subject.gift.is_none() {
+            let first = self.long_answer.take().map(|it| (it.asked, it.was_sure));
+            let (asked, was_sure) = first.unwrap_or((question.moment, response.is_sure));
+            self.long_answer = Some(LongAnswer { asked, was_sure, lacking_parts });
+        }
         self.ask(cx, (archive, question.way), moment, ours, true);
     }
 

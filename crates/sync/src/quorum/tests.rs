@@ -54,3 +54,31 @@ fn an_archive_that_lags_is_not_asked_for_a_part_that_an_earlier_call_had_unless_
     kit.roster.remove(&signer(ADMIN), vec![Trust { machine: id(ARCHIVES[2]), tips: [].into() }]).unwrap();
     assert!(asks_for(&mut kit, &mut calls, conn, old));
 }
+
+#[test]
+fn a_read_ends_although_one_part_changes_again_while_the_next_is_being_sent() {
+    let (mut kit, mut calls, mut theirs) = (Kit::new(ADMIN), RollCalls::default(), RollCalls::default());
+    let (conn, follower, dialler) = (kit.connect(ARCHIVES[0]), Follower::default(), Dialler::default());
+    let view = View { follower: &follower, dialler: &dialler, is_roster_stored: true };
+    let (number, scope) = (CallId(kit.cx().next_number()), Scope::Producers(GATEWAYS.map(id).into()));
+    calls.begin_as(&mut kit.cx(), (number, Caller::Driver), (Aim::Compare(id(ARCHIVES[0])), scope), None);
+    calls.advance(&mut kit.cx(), view, number);
+    let lacking_part = u32::from(id(GATEWAYS[0]) > id(GATEWAYS[1]));
+    let lacking = (lacking_part, announce(&mut kit, &mut theirs, 0));
+    let page = Vec::from_iter(theirs.knowledge.book.iter().map(|it| it.to_wire()));
+    for (page, differing) in
+        [(vec![], vec![lacking]), (page, vec![lacking, (1 - lacking_part, PartDigest([7; 16]))])]
+    {
+        let Some(Message::Call { call, .. }) = kit.sent(conn).pop() else { panic!("it has stopped asking") };
+        if !page.is_empty() {
+            // These pledges are not signed, so they must be no news.
+            announce(&mut kit, &mut calls, 0);
+        }
+        let (heads, stage) = (kit.roster.heads().clone(), calls.knowledge.lists.stage().clone());
+        let response = Response { start_number: 1, is_sure: true, heads, is_kept: false, differing, stage };
+        for piece in [Piece::Announcements(page), Piece::Response(Box::new(response), None)] {
+            calls.on_called(&mut kit.cx(), view, conn, call.nonce, piece);
+        }
+    }
+    assert!(calls.calls.is_empty() && kit.sent(conn).is_empty());
+}
