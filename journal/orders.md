@@ -77,6 +77,7 @@ A gateway's own patterns are files' names, so its description only counts them. 
 - A cancellation took the place of its order. So a gateway that had been off never learned what that order had replaced, and kept it, while the others did not. The laptop now cancels those too.
 - A cancellation waited for no earlier order, so that it could end one that was stuck. But 33 of them then raised the floor over an order that still awaited its key. It now waits for the last one that is open.
 - A report gave the spending as of up to 20 s before, so the visit that followed a quick upload told none of it. The engine is now told at every 250 kB.
+- A gateway named its description in a message of its own, ahead of its first visit. An archive of an earlier protocol hung up at that before it had sent its `Hello`, so the gateway never raised `other_version`. The name is now a field of the visit. **A first flight may hold only messages that every earlier release can decode.**
 
 ## What was measured
 

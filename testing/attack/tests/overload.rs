@@ -143,6 +143,7 @@ fn answers_that_a_busy_partner_gives_late_still_reach_the_gateway() {
             shown: None,
             witnesses: None,
             other_ends: None,
+            description: None,
         },
     );
     ring.run_for(2 * LIVE_FOR);

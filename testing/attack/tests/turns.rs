@@ -67,6 +67,7 @@ fn visitors_in_a_crowd_wait_for_one_summary_and_each_visit_is_welcomed_once() {
         shown: None,
         witnesses: None,
         other_ends: None,
+        description: None,
     };
     [first, twice, twice, gone].into_iter().for_each(|line| ring.say(line, &visit));
     ring.hang_up(gone);

@@ -51,6 +51,7 @@ fn a_stolen_gateways_floods_take_bounded_memory_while_honest_objects_are_replica
         shown: None,
         witnesses: None,
         other_ends: None,
+        description: None,
     };
     let offer = |n: u128| {
         let contents = Contents::Large { id: ObjectId::of(&n.to_le_bytes()), size: 1 << 20 };

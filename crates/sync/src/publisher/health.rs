@@ -4,7 +4,7 @@ use blindmesh_seal::{MachineId, PerPriority, Priority};
 
 use super::Publisher;
 use crate::cx::Cx;
-use crate::wire::{Alarm, Message, Post, RelayedReport, Report};
+use crate::wire::{Alarm, RelayedReport, Report};
 use crate::{ConnId, Faults};
 
 impl Publisher {
@@ -38,13 +38,6 @@ impl Publisher {
     /// Takes the short hash of a gateway's new description, and the connection on which that is being sent whole, if any.
     pub fn set_description(&mut self, short_hash: u32, told_on: Option<ConnId>) {
         self.description = Some((short_hash, told_on));
-    }
-
-    /// Goes ahead of a visit, so that whatever the archive says to it has come by the welcome.
-    pub(super) fn name_description(&mut self, cx: &mut Cx) {
-        if let Some((conn, short_hash)) = self.take_untold_description() {
-            cx.send(conn, &Message::Post(Post::Described(short_hash)));
-        }
     }
 
     /// The session's connection and that hash, unless its archive has been told. From now on it is taken to have been.

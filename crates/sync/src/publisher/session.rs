@@ -148,6 +148,7 @@ impl Session {
         (eras, shown): (&super::Eras, Option<u32>),
         report: Option<Report>,
         witnesses: Option<Vec<MachineId>>,
+        description: Option<u32>,
     ) {
         let is_first = self.has_room.is_none() && self.visits.is_empty();
         let mut challenge = None;
@@ -166,7 +167,17 @@ impl Session {
         let (tip, other_ends) = (eras.tip(), Some(eras.other_ends()).filter(|ends| !ends.is_empty()));
         cx.send(
             self.conn,
-            &Message::Visit { challenge, runs, progress_ms, report, tip, shown, witnesses, other_ends },
+            &Message::Visit {
+                challenge,
+                runs,
+                progress_ms,
+                report,
+                tip,
+                shown,
+                witnesses,
+                other_ends,
+                description,
+            },
         );
         cx.wake_by(cx.now);
     }

@@ -123,6 +123,7 @@ fn rare_messages() -> Vec<Message> {
             shown: Some(7),
             witnesses: Some(vec![7]),
             other_ends: None,
+            description: None,
         },
         Message::Reports(vec![report()]),
         Message::Removal(

@@ -31,6 +31,7 @@ fn a_flood_of_challenges_leaves_room_for_an_honest_gateways() {
                         shown: None,
                         witnesses: None,
                         other_ends: None,
+                        description: None,
                     },
                 );
             }
@@ -142,6 +143,7 @@ fn a_peer_that_asks_and_never_reads_is_no_longer_read() {
         shown: None,
         witnesses: None,
         other_ends: None,
+        description: None,
     };
     for request in [Message::Ping(0), visit] {
         let mut ring = archives();

@@ -219,6 +219,7 @@ fn a_gateway_that_syncs_without_a_pause_has_every_challenge_answered() {
             shown: None,
             witnesses: None,
             other_ends: None,
+            description: None,
         };
         ring.say(line, &visit);
         ring.settle();

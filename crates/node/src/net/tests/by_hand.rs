@@ -223,6 +223,7 @@ async fn a_gateway_that_is_back_before_its_old_connection_has_ended_is_told_wher
             shown: None,
             witnesses: None,
             other_ends: None,
+            description: None,
         },
     );
     let (mut upload, lane) = (hello.clone(), Lane::UrgentLarge);
