@@ -18,3 +18,20 @@ Medians, each commit with its own lab. The machines differ between columns, so o
 ¹ The first two had all their history, on 32 cores. Since `9415b0e` small objects overtake large ones, which shortens the wait and lowers the floor too.
 
 ![The first release's storm, on stream links](../docs/storm.svg)
+
+## Storms with failures
+
+Three runs of each build, on packet links, on a 32-core virtual machine that ran nothing else. The first two builds ran in turn, and the third some hours later.
+The first run of `090a275` waited long for its host, and broke the promise `noticed` in `churn`. No other run broke one.
+
+| | `090a275` | `4e958c68` | `50abd790` |
+|---|---|---|---|
+| `churn`: p99 over floor | 1.71, 1.68, 1.75 | 1.23, 1.34, 1.27 | 1.18, 1.16, 1.14 |
+| Its worst gateway | 4.9 to 6.4 | 4.2 to 4.3 | 3.6 to 4.2 |
+| Its link bytes | 1.19 to 1.20 | 1.16 to 1.18 | 1.17 to 1.19 |
+| Its fresh p99, s | 29 to 35 | 24 to 28 | 20 to 22 |
+| `rough-storm`: p99 over floor | 1.45, 1.51, 1.43 | 1.48, 1.42, 1.42 | 1.28, 1.29, 1.31 |
+| Its worst gateway | 4.7 to 6.2 | 9.2 to 11.8 | 3.0 to 5.7 |
+| Its link bytes | 1.20 to 1.23 | 1.18 | 1.17 to 1.18 |
+| Its fresh p99, s | 23 to 27 | 15 to 23 | 17 to 23 |
+| Its archives' processor time for each copy, ms | 1.4 to 1.6 | 1.7 to 1.8 | 1.7 to 2.1 |

@@ -53,6 +53,19 @@ Each row is one run, on a machine whose load was three times its cores. Rows of 
 
 So only the head start stands clear of the noise, at 0.6 s of the mean. The four small cures were not measured singly. Each removes a loss that a few gateways' logs showed, and the p99 is a few gateways.
 
+## The other workloads
+
+[`churn` and `rough-storm`](earlier-runs.md#storms-with-failures) were played on a quiet machine. These are one run each, side by side with `090a275`, on a machine whose load was five times its cores. The later build has other changes too.
+
+| `090a275`, and after | p99 over floor | Worst gateway | Link bytes | Fresh p99, s | Converged, s |
+|---|---|---|---|---|---|
+| `sick-archives` | 1.22, 1.10 | 3.8, 2.0 | 1.139, 1.126 | 24.9, 13.6 | 247, 263 |
+| `field` | 1.47, 1.40 | 4.5, **6.0** | 1.144, 1.147 | 8.0, 8.9 | 59, 66 |
+| `bad-links` | 1.12, 1.14 | 1.44, 1.25 | 1.249, 1.263 | 26.9, **43.5** | 104, 99 |
+
+Another run of `090a275` gave `bad-links` 1.20, 1.49, 1.277 and 37.5 s, and an earlier one with the head start 1.14, 1.37, 1.264 and 25.2 s. Its fresh p99 is one gateway, whose newest object just misses or just beats the outage.
+So these runs do not show that `field` and `bad-links` are no worse. `storm`, alone and with a short history, gave 1.031, 1.27 and 1.089.
+
 ## The wait for a dark witness
 
 After a start, a page waits four seconds and six round trips for each senior archive that has not answered. [Two accidents](bodies-before-the-check.md#what-stays-and-why) stretched that from 11 s to as much as 27 in `churn`, and we have now removed both.

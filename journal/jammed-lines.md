@@ -15,6 +15,12 @@ Roll calls are new since the better figures, so this is the regression, or part 
 
 Now what a call has learnt is kept for later ones, and so are the parts that the caller's own book has had. That is sound because a book drops only what it covers. A change of the roster can end such a cover, so it empties the memory.
 
+**That alone cured nothing:** the next run, on a busier machine, sent 1,390 MB. So we logged each request for a page. The book had grown to 1.2 MB, which is four pages. By the time that a call had the second, the parts of the first had changed again.
+Calls chased the book for over a minute, with 35 parts still to learn, and reads had a p99 of 53 to 98 s.
+
+A read needs each part only as it was at some time after its first question. So a long answer now counts as the answer to that question, and each part is learnt once. A call that gives is left as it was.
+On a quiet machine, reads in `churn` then had a p99 of 7 to 8 s. We have no figure from that machine without it, and did not count the bytes again.
+
 ## Further copies
 
 An archive puts off further copies for 20 s. Then it asked for a second's worth at once, on a line whose queue holds 70 ms. So packets were lost on every connection, and a receipt waited for TCP's timeout.
@@ -40,5 +46,8 @@ The next archive had begun to ask all the others about a batch before it said th
 We took further copies for the whole cause, since the trouble began at just 20 s. Holding them back made `churn` no better, and only then did we count the control messages.
 
 ## What is left
+
+`rough-storm`'s worst gateway is [back at 3.0 to 5.7](earlier-runs.md#storms-with-failures), in a build that has other changes too. We do not know what each cure gave.
+In the last traced run, archives also sent each other 1,030 MB of pages of whole books.
 
 A slow archive's uplink still has 700 to 950 kB in flight, where its path and its queue hold 530. It serves further copies that archives with twenty times its line also have.
