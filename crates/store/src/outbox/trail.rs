@@ -85,16 +85,23 @@ impl Trail {
         }
     }
 
-    /// The disk's last object is now this one.
-    pub(super) fn note_last(&mut self, priority: Priority, saved: Dot, ordinal: u64) {
-        if !priority.is_normal() && self.logs.is_none() {
+    /// An outbox's last object is now this one. Another outbox may have taken a later one of the same group already.
+    pub(super) fn note_last(&mut self, position: u64, saved: Dot, ordinal: u64) {
+        let has_several_logs = ordinal != position;
+        if has_several_logs && self.logs.is_none() {
             let lasts = PerPriority::from_fn(|it| self.last_own(it).filter(|_| it.is_normal()));
             self.logs = Some(Logs { lasts, ..Logs::default() });
         }
         if let Some(logs) = &mut self.logs {
-            (logs.lasts[priority], logs.next_ordinal) = (Some(saved), ordinal + 1);
+            logs.lasts[Priority::at(position)] = Some(saved);
+            logs.next_ordinal = logs.next_ordinal.max(ordinal + 1);
         }
         self.note_saved(saved);
+    }
+
+    /// The objects from this ordinal on were held, and have been replaced before any left.
+    pub(super) fn take_back_from(&mut self, ordinal: u64) {
+        self.logs.iter_mut().for_each(|logs| logs.next_ordinal = ordinal);
     }
 
     /// Takes an outbox's note in its place, unless that is older.
@@ -266,12 +273,7 @@ impl Outbox {
         if !trail.has(Dot::own(capsule.id(), 0)) {
             capsule.after().iter().for_each(|&dot| trail.add(dot));
         }
-        let counted = trail.logs.as_ref().map_or(0, |logs| logs.next_ordinal.saturating_sub(1));
-        trail.note_last(
-            self.priority,
-            Dot::own(capsule.id(), draft.first_link + 1),
-            draft.ordinal().max(counted),
-        );
+        trail.note_last(draft.first, Dot::own(capsule.id(), draft.first_link + 1), draft.ordinal());
         drop(trail);
         // That object's log may go before anything else is saved.
         self.note_trail();
@@ -310,7 +312,7 @@ mod tests {
             trail.note_saved(own(life, 65_536));
             trail.hear(own(1000 + life, 1));
         }
-        Priority::ALL.into_iter().for_each(|priority| trail.note_last(priority, own(999, 65_536), 7));
+        Priority::ALL.into_iter().for_each(|log| trail.note_last(log.first_position(), own(999, 65_536), 7));
         assert_eq!(trail.encode().len(), MAX_TRAIL_BYTES);
         assert_eq!(Trail::decode(&trail.encode()), Some(trail.clone()));
         let named = trail.begin_life(false);

@@ -171,3 +171,19 @@ fn a_bulky_object_waits_for_the_backlog_of_readings_and_is_not_starved_by_those_
         assert!(replicated.len() > BACKLOG);
     }
 }
+
+#[test]
+fn objects_that_share_an_fsync_get_their_own_ordinals_however_their_priorities_are_mixed() {
+    let groups: [&[Priority]; 5] =
+        [&[Normal, Low, Normal, Normal], &[Normal], &[Low, High, Normal, Low], &[Low], &[Normal]];
+    let (mut gateway, mut positions) = (Gateway::new(), Vec::new());
+    for logs in groups {
+        let group = logs.iter().map(|&log| (log, gateway.seal(READING))).collect();
+        let saved = gateway.outboxes.save(gateway.chain.capsule(), group, &mut gateway.entropy, || ());
+        positions.extend(saved.into_iter().map(Result::unwrap));
+    }
+    let ordinal_at =
+        |&at: &u64| gateway.outboxes.at(at).unwrap().cut(at, 0).unwrap().unwrap().draft.ordinal();
+    let counted = Vec::from_iter(positions.iter().map(|at| ordinal_at(at) - positions[0]));
+    assert_eq!(counted, Vec::from_iter(0..11));
+}
