@@ -284,3 +284,21 @@ fn a_file_that_is_held_back_and_then_moved_out_of_its_pattern_is_listed_only_onc
     carry(&station)?;
     station.wait_to_list(&[("level.csv", "1\n"), ("photo.old", &bulky(0))]).map(drop)
 }
+
+#[test]
+fn photographs_that_were_confirmed_are_not_called_unsent_however_often_the_card_is_wiped() -> Result<()> {
+    let station = Station::new()?;
+    let empty = Image::of(station.gateway())?;
+    // From the ninth on, a card may shift its positions.
+    for card in 1..=12 {
+        empty.restore(station.gateway())?;
+        put_and_wait(&station, &format!("{card}.jpg"), &bulky(card))?;
+        put_and_wait(&station, &format!("{card}.csv"), "1\n")?;
+    }
+    for card in 1..=12 {
+        assert_eq!(station.read(&format!("{card}.csv"))?, Read::plainly("1\n"), "card {card}");
+    }
+    let listing = station.analyst().command(["ls", "--names", "gateway-0/"]).output()?;
+    assert_eq!((listing.status.success(), &*String::from_utf8_lossy(&listing.stderr)), (true, ""));
+    Ok(())
+}
