@@ -57,19 +57,22 @@ pub(crate) async fn outbox(
 
 /// Checks all that the deltas at these positions of one log may rest on, and says where that begins.
 ///
-/// An entry names only its earliest unreleased base. Any other lies between the two, and is itself a delta.
+/// An entry may name only its earliest unreleased base. Any other lies between the two, and is itself a delta.
 pub(crate) async fn bases(store: &LocalStore, positions: std::ops::Range<u64>, tasks: &Tasks) -> Result<u64> {
     let start = positions.start;
     let Some(outbox) = store.outboxes().and_then(|all| all.at(start)) else { return Ok(start) };
     let (mut walk, mut earliest) = (OutboxWalk::new([outbox], positions), BTreeSet::new());
     while let Some(cut) = walk.next().await? {
-        earliest.extend(cut.draft.awaits.iter().map(|&(_, base)| base).filter(|&base| base < start));
+        earliest.extend(
+            cut.draft.awaits.iter().filter_map(|(_, it)| it.first_unsent).filter(|&base| base < start),
+        );
     }
     let from = earliest.first().copied().unwrap_or(start);
     let mut walk = OutboxWalk::new([outbox], from..start);
     while let Some(cut) = walk.next().await? {
         if let CutBodies::Large(file) = cut.bodies
-            && (earliest.contains(&cut.draft.first) || !cut.draft.awaits.is_empty())
+            && (earliest.contains(&cut.draft.first)
+                || cut.draft.awaits.iter().any(|(_, it)| it.first_unsent.is_some()))
         {
             let outbox = outbox.clone();
             if_intact(tasks.long_job(move || read_all(&outbox, &file)).await)?;

@@ -45,6 +45,15 @@ impl OwnedItem {
     }
 }
 
+/// The objects that must be replicated for a delta to be, by their positions in their outboxes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Awaited {
+    /// All of them. It is empty if an earlier build saved the delta.
+    pub bases: Vec<u64>,
+    /// The first that was not replicated when the delta was saved. That is in the delta's own outbox.
+    pub first_unsent: Option<u64>,
+}
+
 /// Objects at consecutive positions, wrapped by consecutive links of one chain.
 #[derive(Clone, Debug)]
 pub struct Draft {
@@ -58,9 +67,8 @@ pub struct Draft {
     pub items: Vec<OwnedItem>,
     /// An access record for each.
     pub records: Vec<AccessRecord>,
-    /// Those that are deltas of objects which were not replicated yet, each with the first position of its outbox that
-    /// it rests on. It is not signed.
-    pub awaits: Vec<(ObjectId, u64)>,
+    /// Those that are deltas, each with what it rests on. It is not signed.
+    pub awaits: Vec<(ObjectId, Awaited)>,
     /// Their era, which the publisher settles just before it signs.
     pub era: Era,
     /// See [`Batch::outbox_start`]. It is no greater than `first`.

@@ -281,3 +281,28 @@ fn a_sync_fails_once_if_it_has_sent_a_delta_whose_base_every_archive_has_lost() 
     assert!(stderr.contains("every archive may have lost"), "{stderr}");
     site.sync_after_rot()
 }
+
+#[test]
+fn events_tell_of_no_delta_whose_base_every_archive_has_lost_and_of_every_other() -> Result {
+    let site = Site::new()?;
+    let (gateway, lost, kept) = (site.gateway(), noise_bytes(0, 300_000), noise_bytes(1, 50_000));
+    gateway.put_replicated("lost.db", &lost)?;
+    gateway.put_replicated("kept.db", &kept)?;
+    site.lose_large_objects()?;
+    let archives = || site.fleet.of(blindmesh_lab::harness::Role::Archive);
+    archives().for_each(|archive| archive.pause());
+    site.restart(true)?;
+    let events = gateway.events_with(&["--no-announced"])?;
+    let orphan = gateway.put("lost.db", &with_insertion(&lost, 10))?.id;
+    let sound = gateway.put("kept.db", &with_insertion(&kept, 10))?.id;
+    archives().for_each(|archive| archive.resume());
+    for event in events {
+        let ids = event?.ids;
+        assert!(!ids.contains(&orphan));
+        if ids.contains(&sound) {
+            assert!(site.cost_of(sound)? < CHANGE_BYTES);
+            return Ok(());
+        }
+    }
+    panic!("the gateway has stopped")
+}

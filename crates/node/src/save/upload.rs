@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use blindmesh_pack::BLOCK_BYTES;
 use blindmesh_roster::Role;
-use blindmesh_seal::{Encryptor, LARGE_OBJECT_BYTES, Label, Priority};
+use blindmesh_seal::{Awaited, Encryptor, LARGE_OBJECT_BYTES, Label, Priority};
 use blindmesh_store::outbox::{SavedBody, StagedWriter};
 use tokio::task::JoinHandle;
 
@@ -191,6 +191,7 @@ impl Upload {
         let priority = awaits.map_or(own_priority, Priority::at);
         let memo = differ.and_then(|differ| differ.into_draft(&label, &sealed.item, priority > own_priority));
         let own_bytes = delta.map_or(size, |delta| delta.own_len);
+        let awaits = (!bases.is_empty()).then(|| Awaited { bases: bases.clone(), first_unsent: awaits });
         let saved =
             Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns, position: 0, bases };
         Ok(Unsaved { sealed, body, saved, priority, awaits, memo, own_bytes, is_filed: filing.is_some() })

@@ -6,18 +6,19 @@
 //! spent    zeros in place of a capsule that nothing needs, in a log that is set aside
 //! object   position (8) | capsule's offset (8) and length (4) | link (4) | id (32) | size (8)
 //!          | access record (32) | label's length (2) | ordinal (8), unless that is its position
-//!          | the position that a delta awaits (8), if any | label | body, unless it is large
+//!          | what a delta awaits | label | body, unless it is large
 //! commit   the position after a group of objects (8)
 //! hold     the same, after a group that is held
 //! ```
 //!
 //! The top bit of a label's length is set unless the label is of version 1. The next bit is set if an ordinal follows,
-//! and the third if an awaited position does.
+//! and the third if it is a delta. What that awaits is the position of its first unsent base, or else its own (8). If the
+//! top bit of that is set, a count (1) and the positions of all its bases (8 each) follow.
 //!
 //! The commit record is how a restart tells a last object that rotted from one that was never written.
 
 use blindmesh_seal::{
-    AccessRecord, LARGE_OBJECT_BYTES, LabelVersion, MAX_LINKS, MAX_POSITION, ObjectId, OwnedItem,
+    AccessRecord, Awaited, LARGE_OBJECT_BYTES, LabelVersion, MAX_LINKS, MAX_POSITION, ObjectId, OwnedItem,
 };
 use bytes::{Buf, BufMut, Bytes};
 
@@ -38,6 +39,7 @@ pub const SPACER_BYTES: usize = 4096;
 const NEW_LABEL: u16 = 1 << 15;
 const HAS_ORDINAL: u16 = 1 << 14;
 const AWAITS: u16 = 1 << 13;
+const LISTS_BASES: u64 = 1 << 63;
 
 const OBJECT_FIELDS_BYTES: usize = 8 + 8 + 4 + 4 + 32 + 8 + AccessRecord::BYTES + 2;
 /// No object takes less of a log than this.
@@ -54,7 +56,7 @@ pub struct CapsulePlace {
 pub struct Entry {
     pub position: u64,
     pub ordinal: u64,
-    pub awaits: Option<u64>,
+    pub awaits: Option<Awaited>,
     pub capsule: CapsulePlace,
     pub link: u32,
     pub record: AccessRecord,
@@ -64,7 +66,7 @@ pub struct Entry {
 }
 
 /// Refuses what no batch could carry, since it would block all that is saved after it.
-pub fn check(Saved { item, link, body, .. }: &Saved) -> Result<()> {
+pub fn check(Saved { item, link, body, awaits, .. }: &Saved) -> Result<()> {
     let body_fits = match body {
         SavedBody::Small(bytes) => item.size == bytes.len() as u64 && item.size <= LARGE_OBJECT_BYTES,
         SavedBody::Large(file) => {
@@ -73,6 +75,9 @@ pub fn check(Saved { item, link, body, .. }: &Saved) -> Result<()> {
     };
     if !body_fits {
         return Err(Error::Invalid("the body is not that of its item"));
+    }
+    if awaits.as_ref().is_some_and(|it| u8::try_from(it.bases.len()).is_err()) {
+        return Err(Error::Invalid("a delta has too many bases"));
     }
     if !fits_a_batch(item, *link) {
         return Err(Error::Invalid("no batch can carry this object"));
@@ -105,11 +110,15 @@ pub fn encode(
     let version = if item.label_version == LabelVersion::One { 0 } else { NEW_LABEL };
     let has_ordinal = if ordinal == position { 0 } else { HAS_ORDINAL };
     #[expect(clippy::cast_possible_truncation, reason = "a longer label does not fit a batch")]
-    out.put_u16_le(item.label.len() as u16 | version | has_ordinal | awaits.map_or(0, |_| AWAITS));
+    out.put_u16_le(item.label.len() as u16 | version | has_ordinal | awaits.as_ref().map_or(0, |_| AWAITS));
     if has_ordinal != 0 {
         out.put_u64_le(ordinal);
     }
-    awaits.iter().for_each(|&position| out.put_u64_le(position));
+    if let Some(Awaited { bases, first_unsent }) = awaits {
+        out.put_u64_le(first_unsent.unwrap_or(position) | LISTS_BASES);
+        out.put_u8(bases.len().try_into().expect("it has been checked"));
+        bases.iter().for_each(|&base| out.put_u64_le(base));
+    }
     out.put_slice(&item.label);
     out.put_slice(body.inline());
     out
@@ -121,6 +130,13 @@ pub fn position(record: &Record) -> Option<u64> {
         .try_get_u64_le()
         .ok()
         .filter(|&position| record.kind == OBJECT && position < MAX_POSITION)
+}
+
+fn decode_awaited(payload: &mut Bytes, position: u64) -> Option<Awaited> {
+    let first = payload.try_get_u64_le().ok()?;
+    let count = if first & LISTS_BASES == 0 { 0 } else { payload.try_get_u8().ok()? };
+    let bases = (0..count).map(|_| payload.try_get_u64_le().ok()).collect::<Option<_>>()?;
+    Some(Awaited { bases, first_unsent: Some(first & !LISTS_BASES).filter(|&first| first != position) })
 }
 
 impl Entry {
@@ -138,7 +154,10 @@ impl Entry {
             0 => position,
             _ => payload.try_get_u64_le().ok().filter(|&ordinal| ordinal < MAX_POSITION)?,
         };
-        let awaits = (label_len & AWAITS != 0).then(|| payload.try_get_u64_le()).transpose().ok()?;
+        let awaits = match label_len & AWAITS {
+            0 => None,
+            _ => Some(decode_awaited(&mut payload, position)?),
+        };
         let label = payload.get(..usize::from(label_len & !(NEW_LABEL | HAS_ORDINAL | AWAITS)))?.to_vec();
         payload.advance(label.len());
         let item = OwnedItem { id, size, label, label_version };

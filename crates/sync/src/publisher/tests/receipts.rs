@@ -224,12 +224,66 @@ fn a_delta_is_replicated_only_once_its_base_is() {
     let (position, base) = (gateway.outbox.end(), gateway.save(100));
     let conn = gateway.check_in(ARCHIVES[0]);
     let mut batches = gateway.upload(conn).batches;
-    let delta = blindmesh_store::outbox::Saved { awaits: Some(position), ..gateway.seal(100) };
-    let delta_id = delta.item.id;
-    gateway.outbox.save(gateway.chain.capsule(), &[delta]).unwrap();
+    let delta_id = gateway.save_delta(position, Some(position));
     let row = gateway.save(100);
     batches.extend(gateway.upload(conn).batches);
 
     assert_eq!(gateway.receipts(conn, &batches[1], three), [row]);
     assert_eq!(gateway.receipts(conn, &batches[0], three), [base, delta_id]);
+}
+
+impl Gateway {
+    fn save_delta(&mut self, base: u64, first_unsent: Option<u64>) -> ObjectId {
+        let awaits = Some(blindmesh_seal::Awaited { bases: vec![base], first_unsent });
+        let delta = Saved { awaits, ..self.seal(100) };
+        let id = delta.item.id;
+        self.outbox.save(self.chain.capsule(), &[delta]).unwrap();
+        self.publisher.on_saved(&mut self.kit.cx());
+        id
+    }
+
+    fn visits_made(&mut self, conn: ConnId) -> usize {
+        self.publisher.tick(&mut self.kit.cx());
+        self.kit.sent(conn).iter().filter(|it| matches!(it, Message::Visit { .. })).count()
+    }
+
+    /// Gives the objects that are then called replicated.
+    fn welcome_with_loss(&mut self, conn: ConnId, gone: Option<u64>, needs_mending: bool) -> Vec<ObjectId> {
+        self.welcome(conn);
+        self.publisher.stay_to_mend(&mut self.kit.cx(), needs_mending);
+        self.publisher.on_gone(&mut self.kit.cx(), Vec::from_iter(gone.map(|at| at..at + 1)));
+        let ids = |event| if let Event::Replicated { ids, .. } = event { ids } else { Vec::new() };
+        self.kit.events().into_iter().flat_map(ids).collect()
+    }
+}
+
+#[test]
+fn a_follower_is_told_of_a_delta_only_once_a_later_welcome_has_not_called_its_base_gone() {
+    for is_mended in [false, true] {
+        let (mut gateway, three) = (Gateway::new(), &ARCHIVES[..3]);
+        gateway.kit.config.are_events_followed = Arc::new(true.into());
+        let (lost, _, _) = (gateway.outbox.end(), gateway.save(100), gateway.save(100));
+        let conn = gateway.check_in(ARCHIVES[0]);
+        gateway.drain(conn);
+        let (orphan, sound) = (gateway.save_delta(lost, None), gateway.save_delta(lost + 1, None));
+        for batch in gateway.upload(conn).batches {
+            assert_eq!(gateway.receipts(conn, &batch, three), []);
+        }
+        assert_eq!((gateway.visits_made(conn), gateway.visits_made(conn)), (1, 0));
+        assert_eq!(gateway.welcome_with_loss(conn, Some(lost), true), [sound]);
+
+        gateway.wait(5 * SECOND, Some(conn));
+        let told = gateway.welcome_with_loss(conn, (!is_mended).then_some(lost), false);
+        assert_eq!(told, Vec::from_iter(is_mended.then_some(orphan)));
+    }
+}
+
+#[test]
+fn a_delta_costs_no_visit_while_nobody_follows_the_events() {
+    let mut gateway = Gateway::new();
+    let (base, _, conn) = (gateway.outbox.end(), gateway.save(100), gateway.check_in(ARCHIVES[0]));
+    gateway.drain(conn);
+    let (delta, batch) = (gateway.save_delta(base, None), gateway.upload(conn).batches.remove(0));
+    assert_eq!(gateway.receipts(conn, &batch, &ARCHIVES[..3]), [delta]);
+    assert_eq!(gateway.visits_made(conn), 0);
 }
