@@ -8,7 +8,6 @@ use rangemap::RangeSet;
 
 use super::Follower;
 use crate::cx::Cx;
-use crate::limits::COPIES;
 
 impl Follower {
     /// For each log that has lost any object, the stretch from the first such to the last. A dark archive's claim
@@ -16,10 +15,8 @@ impl Follower {
     pub fn gone_of(&self, cx: &Cx, producer: MachineId, announced: RangeSet<u64>) -> Vec<Range<u64>> {
         let mut gone = announced;
         gone.extend(cx.store.runs(Shelf::Listed, producer).iter().map(Run::positions));
-        // Claims do not outlast our restart, so all three signers may be among those that we have not heard since.
-        let is_unheard =
-            |(id, it): &(MachineId, &super::claims::Claimant)| *id != cx.me() && it.heard_at.is_none();
-        if self.claims.iter().filter(is_unheard).nth(COPIES - 1).is_some() {
+        // Claims do not outlast our restart, so the last copy may be on any archive that we have not heard since.
+        if self.claims.iter().any(|(id, it)| id != cx.me() && it.heard_at.is_none()) {
             gone.clear();
         }
         gone.extend(cx.store.no_longer_held_of(producer).bands().map(|band| band.positions()));
@@ -46,6 +43,19 @@ mod tests {
 
     use super::*;
     use crate::kit::{ARCHIVES, GATEWAYS, Kit, id};
+
+    #[test]
+    fn what_is_announced_is_gone_only_once_the_last_archive_has_been_heard_to_lack_it() {
+        let (mut kit, mut follower) = (Kit::new(ARCHIVES[0]), Follower::default());
+        let cx = kit.cx();
+        follower.claims.set_archives(cx.roster, cx.me(), cx.now);
+        for (index, archive) in ARCHIVES.into_iter().enumerate().skip(1) {
+            follower.claims.make_heard(id(archive), kit.now);
+            kit.advance(Duration::from_secs(3600));
+            let gone = follower.gone_of(&kit.cx(), id(GATEWAYS[0]), RangeSet::from_iter(Some(0..5)));
+            assert_eq!(gone, Vec::from_iter((index == ARCHIVES.len() - 1).then_some(0..5)), "{archive}");
+        }
+    }
 
     #[test]
     fn what_is_announced_is_not_gone_while_its_signers_may_be_among_the_unheard() {
