@@ -1,8 +1,11 @@
 //! The replicated front of the log. The store gets a copy of it, and then the outbox lets it go.
 
+use std::ops::Range;
+
 use blindmesh_roster::Role;
 use blindmesh_seal::{BatchId, Capsule, CapsuleId, MachineId};
-use blindmesh_store::{Bodies, CutBodies, OutboxCursor, Result, Store, WriteNumber};
+use blindmesh_store::{Bodies, CutBodies, OutboxCursor, Result, Run, Shelf, Store, WriteNumber};
+use rangemap::RangeSet;
 
 use super::WRITES;
 use super::flight::Flight;
@@ -10,7 +13,8 @@ use crate::Keep;
 use crate::cx::Cx;
 use crate::statement::VerifiedReceipt;
 
-const FOLLOWED_FILE: &str = "has-followed";
+/// What the store had of ours when this gateway was first known not to follow archives. Earlier builds left no such file.
+const FETCHED_FILE: &str = "may-be-fetched";
 
 #[derive(Default)]
 pub(super) struct Landed {
@@ -112,14 +116,19 @@ impl Landed {
     }
 }
 
-/// Whether each batch of ours in the store has had three receipts. A node that has ever followed archives may have others too.
-pub(super) fn stores_only_what_landed(cx: &mut Cx) -> bool {
+/// The positions at which a batch of ours in the store may have been fetched from an archive, and so have had fewer
+/// than three receipts. Any other came there by landing.
+pub(super) fn may_be_fetched(cx: &mut Cx) -> RangeSet<u64> {
+    let all = RangeSet::from_iter(Some(0..u64::MAX));
     if cx.role != Role::Gateway {
-        return false;
+        return all;
     }
-    let has_followed = cx.load_state(FOLLOWED_FILE) || cx.config.keep != Keep::Own;
-    cx.save_state_if_changed(FOLLOWED_FILE, &has_followed);
-    !has_followed
+    let noted: Option<Vec<Range<u64>>> = cx.load_state(FETCHED_FILE);
+    let stored = || cx.store.runs(Shelf::Listed, cx.me()).iter().map(Run::positions).collect();
+    let is_known = cx.config.keep == Keep::Own && (noted.is_some() || !cx.store.is_indexing());
+    let fetched = is_known.then(|| noted.unwrap_or_else(stored));
+    cx.save_state_if_changed(FETCHED_FILE, &fetched);
+    fetched.map_or(all, |spans| spans.into_iter().filter(|it| !it.is_empty()).collect())
 }
 
 fn keep_copy(store: &mut Store, flight: Flight) -> Result<()> {
@@ -136,15 +145,20 @@ fn keep_copy(store: &mut Store, flight: Flight) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::kit::{GATEWAYS, Kit};
+    use crate::kit::{GATEWAYS, Kit, Sample};
 
     #[test]
-    fn a_store_that_has_once_kept_everything_never_again_shows_what_has_landed() {
+    fn what_a_store_had_while_it_kept_everything_is_never_taken_to_have_landed() {
         let mut kit = Kit::new(GATEWAYS[0]);
-        for (keep, is_trusted) in [(Keep::Own, true), (Keep::All, false), (Keep::Own, false)] {
+        let batch = Sample::new(GATEWAYS[0], 0, 10).batch;
+        for (keep, is_trusted) in
+            [(Keep::Own, true), (Keep::All, false), (Keep::Own, false), (Keep::Own, false)]
+        {
             kit.config.keep = keep;
-            assert_eq!(stores_only_what_landed(&mut kit.cx()), is_trusted);
+            assert_eq!(!may_be_fetched(&mut kit.cx()).contains(&batch.first()), is_trusted);
+            kit.store.put(&batch, Bodies::Absent).unwrap();
             kit.store.commit().unwrap();
         }
+        assert!(!may_be_fetched(&mut kit.cx()).contains(&batch.end()));
     }
 }

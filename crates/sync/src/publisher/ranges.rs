@@ -13,7 +13,7 @@ use blindmesh_store::{OutboxCursor, Shelf};
 use minicbor::{Decode, Encode};
 
 use super::adopt::Adoption;
-use super::landed::stores_only_what_landed;
+use super::landed::may_be_fetched;
 use super::outbox::ShiftedOutbox;
 use crate::Now;
 use crate::cx::Cx;
@@ -169,11 +169,11 @@ impl SendRanges {
     /// A power cut sets back the cursor and the file, which are not synced for each batch. The store's copies are.
     /// Asking about those again would do, but if their holders are dark, they would cross the radio ahead of what has no copy.
     fn land_what_is_stored(&mut self, cx: &mut Cx, outbox: &ShiftedOutbox) {
-        if !stores_only_what_landed(cx) {
-            return;
-        }
+        let fetched = may_be_fetched(cx);
         for index in self.indices(outbox.priority()) {
-            while let Some((cursor, last)) = self.ranges[index].next_in_store(cx, outbox) {
+            while let Some((cursor, last)) = self.ranges[index].next_in_store(cx, outbox)
+                && !fetched.contains(&(cursor.position - 1))
+            {
                 self.land(cx, index, cursor, Some(last));
             }
         }

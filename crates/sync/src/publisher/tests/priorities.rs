@@ -10,7 +10,7 @@ const READING: usize = 200;
 const BULKY: [usize; 2] = [200_000, 1 << 20];
 
 impl Gateway {
-    fn save_as(&mut self, priority: Priority, size: usize) -> ObjectId {
+    pub(super) fn save_as(&mut self, priority: Priority, size: usize) -> ObjectId {
         let object = self.seal(size);
         let id = object.item.id;
         let saved =
