@@ -8,7 +8,7 @@ use blindmesh_seal::leaving_no_plaintext;
 
 use super::following::MAX_CANDIDATES;
 use super::{Matcher, Remnant, Scan};
-use crate::watch::cursors::{Cursor, Origin};
+use crate::watch::cursors::{Cursor, Origin, hash_name};
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
 use crate::watch::landmarks::Landmarks;
@@ -31,7 +31,7 @@ impl Matcher {
             };
             let is_new = scan.cursors.get(own).is_some_and(|it| it.is_arriving && it.known_len() == 0);
             let has_original = beside_originals.contains(name);
-            if !is_new || !has_original && self.lately_gone(scan).next().is_none() {
+            if !is_new || !has_original && self.lately_gone(scan, stem).next().is_none() {
                 continue;
             }
             // A compressor can write nothing for long, and deletes its original only once it has closed the copy.
@@ -56,11 +56,15 @@ impl Matcher {
         found.extend(remnants);
     }
 
-    fn lately_gone<'a>(&self, scan: &'a Scan) -> impl Iterator<Item = (u64, &'a Cursor)> {
+    /// The logs that a file with this stem may be a copy of. Many have the same header, so one with no row goes by its name.
+    fn lately_gone<'a>(&self, scan: &'a Scan, stem: &str) -> impl Iterator<Item = (u64, &'a Cursor)> {
+        let names = [stem, unrotated(stem)].map(|name| Some(hash_name(name)));
         let lost = self.unclaimed.iter().filter_map(|&number| Some((number, scan.cursors.get(number)?)));
-        lost.filter(|(number, it)| {
+        lost.filter(move |(number, it)| {
             let is_recent = !it.is_gone || self.missing.contains_key(number);
-            is_recent && it.merge.is_none() && it.is_log() && it.is_distinct() && it.has_parts_of_its_own()
+            let can_be_told =
+                it.is_log() && it.is_distinct() || it.fits_any_log() && names.contains(&it.name);
+            is_recent && it.merge.is_none() && can_be_told && it.has_parts_of_its_own()
         })
     }
 
@@ -75,7 +79,7 @@ impl Matcher {
         let unpacked = || compression.unpack(copy);
         let (mut start, mut hashes) = (Vec::new(), HashMap::new());
         unpacked()?.take(SAMPLE_BYTES).read_to_end(&mut start)?;
-        let mut logs = Vec::from_iter(self.lately_gone(scan).filter(|(_, it)| {
+        let mut logs = Vec::from_iter(self.lately_gone(scan, stem).filter(|(_, it)| {
             it.landmarks.and_then(Landmarks::opening).is_some_and(|it| it.opens(&start, &mut hashes))
         }));
         logs.sort_by_key(|(_, it)| Reverse(it.saved.len));

@@ -89,6 +89,18 @@ fn a_log_that_is_compressed_is_listed_once_and_is_not_sent_again() {
 }
 
 #[test]
+fn a_log_that_is_compressed_with_only_its_header_is_listed_once() {
+    for rotation in ["gzip a.csv", "mv a.csv a.csv.1 && gzip a.csv.1"] {
+        let mut logger = Logger::new();
+        logger.append("a.csv", "time,level\n");
+        logger.rest();
+        shell(&logger, rotation);
+        logger.rest();
+        logger.assert_lists(&[("a.csv", "time,level\n")]);
+    }
+}
+
+#[test]
 fn a_compressed_file_is_saved_if_its_original_stays_or_was_never_saved_or_is_lost() {
     let mut logger = Logger::new();
     logger.log("kept.csv", &[&readings(0..5)]);
