@@ -14,6 +14,7 @@ use crate::settings;
 
 /// The node keeps the timeout itself. This much later, the command gives up on the node.
 const GRACE: Duration = Duration::from_secs(5);
+const SLOW_LOOK: Duration = Duration::from_millis(1500);
 
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Args {
@@ -118,12 +119,33 @@ fn what_is_left(status: &Status) -> String {
     format!("{} of {} live and {objects}", status.holders.live, count(status.holders.total as u64, "archive"))
 }
 
+/// Saves what is new in the watched folders. If that is slow, the backlog leaves meanwhile, which costs one more visit.
+async fn look_at_folders(node: &Node) {
+    let Ok(saver) = node.saver() else { return };
+    let send_backlog = async {
+        tokio::time::sleep(SLOW_LOOK).await;
+        // The sync that follows meets any failure again.
+        node.exchange().await.ok();
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = saver.looks().look() => {}
+        () = send_backlog => {}
+    }
+}
+
 impl Call for Args {
     const NAME: &str = "sync";
     type Reply = Synced;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let timeout = self.timeout.unwrap_or(Duration::MAX);
+        let asked_at = Instant::now();
+        if self.follows_write.is_none() {
+            // The backlog must have time too.
+            tokio::time::timeout(timeout / 2, look_at_folders(node)).await.ok();
+        }
+        let time_left = timeout.saturating_sub(asked_at.elapsed());
         let memos = node.saver().ok().and_then(|saver| saver.memos());
         // A stand-in has gone online for this command, and may have sent all before it is asked.
         let began = caller.stand_in().is_none().then(|| memos.map(|_| node.outbox_marks())).flatten();
@@ -143,11 +165,11 @@ impl Call for Args {
         };
         // A sync that ends in time has left the data safe, even if the time runs out before that is announced.
         let announcing = async {
-            let in_time = tokio::time::timeout(timeout, node.is_announced()).await;
+            let in_time = tokio::time::timeout(time_left, node.is_announced()).await;
             anyhow::Ok(in_time.unwrap_or(Ok(false))?)
         };
         let syncing = async {
-            let Ok(synced) = tokio::time::timeout(timeout, sync).await else {
+            let Ok(synced) = tokio::time::timeout(time_left, sync).await else {
                 let status = node.status();
                 ensure!(status.state != State::Removed, blindmesh_node::Error::Removed);
                 let timeout = humantime::format_duration(timeout);

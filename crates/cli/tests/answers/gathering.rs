@@ -213,3 +213,21 @@ fn rows_that_were_held_when_a_card_was_copied_are_no_later_than_what_the_other_c
     assert_eq!(station.read("level.csv")?, Read::plainly("begun again\n"));
     Ok(())
 }
+
+#[test]
+fn a_sync_sends_the_rows_that_were_written_since_the_last_look() -> Result<()> {
+    let (station, mut rows) = (Station::new()?, String::new());
+    station.gateway().kill();
+    station
+        .gateway()
+        .set_flags([format!("--watch={}", station.logger.display()), "--watch-interval=1h".to_owned()]);
+    station.gateway().start()?;
+    for row in ["2027-01-08 12:00,1\n", "2027-01-08 12:01,2\n", "2027-01-08 12:02,3\n"] {
+        let file = fs::File::options().create(true).append(true).open(station.logger.join("level.csv"));
+        file?.write_all(row.as_bytes())?;
+        rows += row;
+        station.gateway().sync()?;
+        assert_eq!(station.read("level.csv")?, Read::plainly(&rows));
+    }
+    Ok(())
+}

@@ -61,6 +61,7 @@ use blindmesh_node::orders::WatchTiming;
 use blindmesh_node::{Fault, Gatherer, Node, OutboxMarks, blocking, replace_file};
 use blindmesh_platform::files::path_from_bytes;
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 pub use self::claimed::{NameIsWatched, WatchedNames};
@@ -79,6 +80,8 @@ const LEAST_RETRY_PAUSE: Duration = Duration::from_secs(1);
 const SILENT_INTERVALS: u32 = 8;
 const LEAST_SILENCE: Duration = Duration::from_secs(15);
 const MOST_SILENCE: Duration = Duration::from_secs(600);
+/// A look that is asked for comes no sooner after the last, since a file that two looks find alike counts as still.
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// How long a start waits to hear where the folder really is.
 const START_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -160,7 +163,7 @@ pub fn start(node: &Node, mut options: Options) -> Result<(), Error> {
     roots::check_names(&options.folders)?;
     let at_start = node.outbox_marks();
     match take_up(node, &options, at_start) {
-        Some(tracker) => node.spawn(watch(node.clone(), tracker, node.gatherer())),
+        Some(tracker) => node.spawn(watch(node.clone(), tracker, Requests::of(node)?)),
         None => node.spawn(watch_once_possible(node.clone(), options, at_start)),
     };
     Ok(())
@@ -197,8 +200,10 @@ async fn watch_once_possible(node: Node, options: Options, at_start: OutboxMarks
     loop {
         sleep(options.interval.max(LEAST_RETRY_PAUSE)).await;
         let (handle, options) = (node.clone(), options.clone());
-        if let Some(tracker) = blocking(move || take_up(&handle, &options, at_start)).await {
-            return watch(node.clone(), tracker, node.gatherer()).await;
+        if let Some(tracker) = blocking(move || take_up(&handle, &options, at_start)).await
+            && let Ok(requests) = Requests::of(&node)
+        {
+            return watch(node.clone(), tracker, requests).await;
         }
     }
 }
@@ -250,17 +255,35 @@ fn own_folders(node: &Node) -> Vec<PathBuf> {
     vec![node.folder().identity_dir(), node.folder().data_dir()]
 }
 
-/// The watcher keeps a thread, and sleeps on it. So a scan that finds nothing wakes a gateway only once.
-async fn watch(node: Node, tracker: Tracker, gatherer: Gatherer) {
-    let (ask_to_gather, asked) = mpsc::channel();
-    let pass_on_requests = async {
-        loop {
-            gatherer.wanted().await;
-            if ask_to_gather.send(()).is_err() {
-                return;
-            }
+/// What the node can ask of the watcher between its rounds.
+enum Request {
+    Gather,
+    /// It is dropped when the round has ended.
+    Look(oneshot::Sender<()>),
+}
+
+struct Requests {
+    gatherer: Gatherer,
+    looks: tokio::sync::mpsc::Receiver<oneshot::Sender<()>>,
+}
+
+impl Requests {
+    fn of(node: &Node) -> Result<Self, Error> {
+        Ok(Self { looks: node.saver()?.looks().requests(), gatherer: node.gatherer() })
+    }
+
+    async fn next(&mut self) -> Request {
+        tokio::select! {
+            () = self.gatherer.wanted() => Request::Gather,
+            Some(look) = self.looks.recv() => Request::Look(look),
         }
-    };
+    }
+}
+
+/// The watcher keeps a thread, and sleeps on it. So a scan that finds nothing wakes a gateway only once.
+async fn watch(node: Node, tracker: Tracker, mut requests: Requests) {
+    let (ask, asked) = mpsc::channel();
+    let pass_on_requests = async { while ask.send(requests.next().await).is_ok() {} };
     let alarm = raise_if_hung(node.clone(), tracker.options().clone());
     tokio::join!(blocking(move || make_rounds(&node, tracker, &asked)), pass_on_requests, alarm);
 }
@@ -280,9 +303,9 @@ async fn raise_if_hung(node: Node, Options { folders, interval, .. }: Options) {
     }
 }
 
-/// Makes a round at every interval, and gathers whenever it is asked to, until the node shuts down.
-fn make_rounds(node: &Node, mut tracker: Tracker, asked: &Receiver<()>) {
-    let mut last_outcome = None;
+/// Makes a round at every interval, and gathers or looks whenever it is asked to, until the node shuts down.
+fn make_rounds(node: &Node, mut tracker: Tracker, asked: &Receiver<Request>) {
+    let (mut last_outcome, mut looks) = (None, Vec::new());
     let own_timing = tracker.options().timing();
     loop {
         tracker.set_timing(node.watch_timing(own_timing));
@@ -295,10 +318,18 @@ fn make_rounds(node: &Node, mut tracker: Tracker, asked: &Receiver<()>) {
             node.look_at_alerts();
             last_outcome = outcome;
         }
-        let next_round = Instant::now() + tracker.pause();
+        if !tracker.pause().is_zero() {
+            looks.clear();
+        }
+        let ended_at = Instant::now();
+        let mut next_round = ended_at + tracker.pause();
         loop {
             match asked.recv_timeout(next_round.saturating_duration_since(Instant::now())) {
-                Ok(()) => finish(node, gather(node, &mut tracker)),
+                Ok(Request::Gather) => finish(node, gather(node, &mut tracker)),
+                Ok(Request::Look(look)) => {
+                    looks.push(look);
+                    next_round = next_round.min(ended_at + LEAST_PAUSE);
+                }
                 Err(RecvTimeoutError::Timeout) => break,
                 Err(RecvTimeoutError::Disconnected) => return,
             }

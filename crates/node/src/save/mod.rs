@@ -6,6 +6,7 @@
 mod checkpoints;
 mod deltas;
 mod held;
+mod looks;
 mod marks;
 mod packer;
 mod saver;
