@@ -3,7 +3,7 @@
 One page for each decision that had rivals: the problem, the options with their numbers, what failed, and why
 we chose. Pages say so where an option was argued and not measured, and their figures are as of the day they
 were written. The designs that lost are in [experiments/](../experiments/README.md), and what was measured
-before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bugs) have a page each too.
+before any of this is in [the research](research.md). [The bugs](#the-bugs) have a page each too.
 
 ## From a gateway to three archives
 

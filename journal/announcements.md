@@ -81,6 +81,33 @@ A liar's invented lack or claim now holds nothing up, since only three pledges m
 - **The last of three archives gave no keys after a restart,** since it may have missed a removal. That broke the promise that data outlives any two losses. It now answers an admin, who could force the other two out anyway.
 - **Six is the weakest size.** With two dark, one more restart leaves three sure archives where four are needed, and four steady ones where five are. Seven can stand that.
 
+## The rules, as they were built
+
+An **announcement** is a batch's signed head with three **pledges**. In a pledge, an archive signs that it durably holds the run which
+ends with that batch, from a position that it states. The first archive collects the pledges after the third receipt, and sends
+the announcement to every archive. That takes under a second for a write that is waited for, for the end of an upload, and for a write that comes 2.5 s or more after the last.
+A producer that writes more often is announced every 8 s, and within 2.5 s of its last write. Among five archives or fewer, that is twice a second. If the first archive fails, another holder does so a few seconds later. That also covers
+copies made by repair, and data from before an upgrade. A batch with fewer than three copies is never announced, since it would look like
+one whose holders are dark.
+
+Each archive keeps all announcements in its **book**, which it can do with no room for bodies. A later announcement replaces an earlier
+one only if it spans that one's positions and hashes link their tips. So both sides of a fork stay, and so does a run that is lost.
+
+We assume that at most one archive lies, and that at most two at a time either lie or have lost data and not yet caught up. A snapshot
+that its archive has not noticed counts as a lie.
+
+An archive draws a **start number** when it starts, finds rot, stands still for a minute or has its clock put forward. It is then
+**unsure** until it has made a certain read and stored the result. That takes no bodies, and no archive that is dark.
+
+In a **roll call**, a laptop or an archive puts a fresh nonce to every archive of the list. Each answers with its start number, whether it
+is sure, and what its book has beyond the caller's. Books that agree cost only a digest. An archive that cannot be dialled is asked through
+another, and signs its answer. An archive is **steady** if it answers two rounds with one start number, and the second round began after the first had
+ended. One round would not do, since archives could forget and catch up in turn while it lasted.
+
+A gateway has one connection, and cannot call the roll. When a user waits, it names its runs to its archive. That archive and two others each
+have a quorum store the announcements, and sign that they did. One of any three is honest. If they cannot, the data is replicated but readers
+may not see it yet. Archives compare books when they meet again, so it shows once a split has healed.
+
 ## Open: confirming old runs under shares (2027-01-08)
 
 With three copies and ten live archives, a gateway wrote without waiting, one keeper restarted, and then the keepers filled and others took over.

@@ -28,6 +28,15 @@ for each batch, or 4% of a slow link's 64 KiB. Instead the old capsule travels o
 cover encrypts only the records. A removed analyst gets the old seed, and has nothing to use it on: the attack
 tests give it every byte that left the gateway. One removal costs a gateway 5.7 kB.
 
+## The rules, as they were built
+
+A batch's access records are its **page**.
+The batch carries it, under the same signature, and **follows the bodies**: it is signed, and its
+objects are published, at the moment that it leaves. A batch commits to its capsule's seals, and
+receipts name the batch. An archive holds a batch only when it has the bodies, the batch, the recovery
+seal, and the other seal or a rewrap. For a receipt, it must be the seal, bare or in the archive's own reseal, or a live rewrap by an admin or two analysts, since any other may be garbage. A batch is never changed: objects that need another page are
+signed again in another batch, as twins.
+
 ## A trap that we nearly missed
 
 "At the moment a page is to leave" is not when it is written to the socket. It can sit there for seconds, and

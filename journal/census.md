@@ -99,6 +99,20 @@ changed between those two rows as well, and the loopback runs are too noisy to r
 of its time is Ed25519. Checking signatures on other threads, or many at once, was the remedy not yet tried;
 [the first](engine-lock.md) has since halved it.
 
+## The rules, as they were built
+
+- An archive's **heartbeat** is its answer to our random ping, over TLS, behind the changes to its
+  have-list. Only an archive that cannot be reached directly signs one: our nonce and the hash of its
+  list, relayed by a third. A heartbeat expires 20 s after we *asked*, by our own monotonic clock, so
+  it survives replay and wrong clocks. On a thin line it lasts while what is ahead of the next keeps arriving, unless the other archives have lost it too.
+  It ends early once the archive has left us unanswered for 5 s, and half of the archives in reach say that they have lost it.
+  Meanwhile the node says that it cannot tell (`unsure`), and names the archive. So it does once a heartbeat has run out on a slow line, or during a redial, until there is evidence that the archive is dark and not
+  only slow: a dial that fails, the others' word, or 25 s with no sign of life.
+- Every archive and analyst counts **live copies** from fresh heartbeats only, never from old
+  receipts, including for objects whose holders are all dark, and those that three archives claimed and then lost before their
+  batches were fetched. A claim whose fingerprint does not match
+  counts only as far as it last did. An object that falls below three raises the alarm at once; one still on its way
+
 ## What real processes found, and the simulator had not
 
 - A gateway whose archive could not reach a quorum took the quiet for a dead connection, dialled the same

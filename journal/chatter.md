@@ -10,7 +10,7 @@ heartbeats grew with archives. The targets were 4 GB a day at that load, and 0.2
 
 **An announcement already says that a write exists, and who has it.** So a pledge in it counts as its
 archive's claim, and an archive that makes a further copy says nothing of it at once. Its next heartbeat
-confirms all such copies together. [DESIGN.md](../docs/DESIGN.md) has the rules.
+confirms all such copies together. The rules are [below](#the-rules-as-they-were-built).
 
 **Beyond thirty archives, heartbeats are rarer,** up to 40 s apart. Somebody is still asking each archive
 every few seconds, and whoever finds it silent tells the rest. They then ask for themselves, so nobody is
@@ -54,6 +54,28 @@ be gathered. Of that, 1,978 were capsules, which a connection carries once for e
 
 In `churn`, a copy's processor time fell from about 3.5 ms to 2.6, and an archive's memory from 83 MiB to 70.
 The later build had other changes too, so not all of that is owed to this one.
+
+## The rules, as they were built
+
+Every archive and laptop keeps a copy of every archive's have-list. What keeps those copies current is state, and not a log: a later change replaces an
+earlier one, and changes take an eighth of a line at most. Of dark archives, an archive tells only what no live one claims, and only once.
+If that is much, it tells a megabit a second of it, since most likely it is the one that has been cut off.
+
+Up to five archives tell each other of every change at once. With more, a change takes one of four ways.
+
+- **A new copy is *young* until it is [announced](../docs/DESIGN.md#quorums).** Other archives hear of it from the announcement, and count its three pledges as three claims. So they never see a healthy write with only one.
+  A pledge stops counting with the first heartbeat that should have confirmed it. Laptops get no announcements, so holders tell them of young copies at once.
+  A copy stays young for 2 s at most, or for 10 s if its producer has just been announced. Its youth ends at once when a connection to any archive closes, or when its publisher has waited in vain for the announcement.
+- **What bears on three copies goes to everyone at once:** a loss, a fork, and a copy of something that fewer than three other archives claim.
+- **Any other copy waits for the next heartbeat.** It then takes six bytes, a **mark**, since the follower has seen the same runs on other archives. The producer's keepers are told at once. So is everyone while an archive of a mesh
+  without shares has a queue, and as far as 50 bytes a second allow.
+- **A node that needs to know asks.** `sync` and `remove` ask for everything. An archive asks all the others about one producer when that comes to it after a failover.
+
+A node sends about four pings a second, however many archives there are. So it asks each of thirty every 8 s, each of 120 every 32 s, and none more seldom than every 40 s. A heartbeat
+lasts 12 s longer than that. Nodes ask at different times, so one of them soon misses a dark archive, and says so. Once two have, the others ask it at once.
+Since every node goes by its own question, a liar can neither make an archive dark nor keep one live.
+
+A new follower gets a long have-list whole from two archives, and from the others only the parts that differ. It gets the gateways' reports in the same way.
 
 ## Wrong guesses
 

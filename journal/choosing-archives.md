@@ -62,6 +62,15 @@ would need more than *k* round trips for its backlog. Each cell is p99 over floo
 
 We took 1.5. Between 1 and 4 the differences are hardly beyond the noise.
 
+## The rules, as they were built
+
+**An archive knows its uplink before the storm.** It sends padding for three seconds, or 6 MB at most, and reads its gauge, at each start and every hour, unless its
+operator has declared it or it is refilling, and it tells the other archives. A line is **thin** if a quarter of the archives that listen, and at
+least three, are four times as fast. A thin archive is the last choice as a partner or a standby. While any is thin, an archive **refers** each of
+its gateways to the fast keepers that come first in that gateway's own order, so they stay evenly spread. The gateway keeps that on its
+disk, and dials them first. If it is at a thin archive already, it moves once, and only if its backlog is worth a handshake. A referral changes the order of
+dialling and nothing else. An archive that fails the gateway, or makes it queue for long, is struck from it, and it lapses after 24 starts.
+
 ## The figures
 
 Packet links, 8 cores, medians of three, with the worst run in brackets. These are from before the line's one budget replaced the rules for load.

@@ -59,6 +59,14 @@ and was rotated, and the old mirror's copies were renamed.
 A copy has only a fingerprint, so the node searches the name's parts for it, and follows that file. All moves are made before any fetch, or the new `level.csv` would replace the copy that was to become `level.1.csv`.
 We first had the node offer the names that files had left. But an aside name can vanish without a trace, so the command walks its folder instead.
 
+## The rules, as they were built
+
+**A logger's file is one file here.** Its parts share a random **key**, and it is listed under the name in its last part. Each part also says what became of the file that had that name
+before: it was overwritten, or it is a log with other rows, or the gateway cannot know. A log stays listed **aside**, under a name made from its key. Since every part repeats this, no crash,
+lost part or gathering can lose it. The word counts only if lives show that the same disk had saved the other file, because a card that is put back does not know that it was.
+Where nobody knew, the reader compares bytes: the older file is left out if it is the start of the newer, and otherwise warns if they may share rows. So a file's name and these warnings follow
+from its own parts and from later objects, and a reader that walks back from the newest data need not look further.
+
 ## The model
 
 `blindmesh-histories --rows` plays loggers whose every row is unique, against the real watcher, outbox, catalog and listing. Its oracle knows what they wrote, and when a gateway was left in peace. Its first run failed 446 of 1,000 histories.

@@ -4,7 +4,7 @@
 machines while offline, concurrently, with no one to put their changes in order. Nothing published after a
 removal is seen may be readable by the removed machine.
 
-**What exists,** from [RESEARCH.md](../docs/RESEARCH.md):
+**What exists,** from [the research](research.md):
 
 | System | Why it does not fit |
 |---|---|

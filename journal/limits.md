@@ -39,6 +39,12 @@ Two wrong guesses. Counting archives that were "not yet known to be dark" failed
 first ten seconds, and that is when history is fetched. And "history is free until we have caught up" is not enough: two emptied
 archives catch up with each other before the survivor returns. So history is also what archives claimed when we first met them.
 
+## The allowance, as it was built
+
+Each producer has an **allowance**, 100 GB a month unless an admin sets another. An archive takes up to three
+months' worth at once, and then declines and alerts. It charges only what it stores, once. It never declines what three
+archives have, or all but two of those that are live, and history that it copies is free. A machine that is out is bound by its cap instead.
+
 ## Every such limit
 
 Tests with no file named are in `testing/attack/tests/attack/limits.rs`. A dash means that the honest case was argued from the

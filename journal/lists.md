@@ -57,6 +57,35 @@ It leaves out timing, the first list, lists below three, forks among honest arch
 It can stop reads by backdating the removal of half of the archives, if any member hands that on. That is rule 1 of the roster, and was so before. If it had three archives on the list before it was removed, it can also lead a laptop that has not heard down a chain of its own.
 A restatement ends both.
 
+## The rules, as they were built
+
+A **list** is the set of archives that a roster names. Archives come and go, so a laptop that has been shut may know an old one. It must not get a
+certain read from archives that have since been left behind. So the archives *hand over* from one list to the next, and nobody leads that.
+
+1. An archive whose roster has a new list **votes** for a **proposal**, once a quorum of that list is in its reach, and could be read before its newcomers have caught up. So archives that are admitted and never start stop nothing.
+2. Once the proposal has three votes, both lists are **live**. Every read and every announcement must pass in each live list.
+3. The archive calls the roll of all of them, and so learns all that was announced. It calls again until they have stored that.
+4. It then votes for the **completion**. Three such votes retire the older lists.
+
+The old list's quorum has the proposal before anything is copied. So a write either is copied, or sees the proposal and goes to the new list too.
+An old laptop learns of the proposal from its old list. Of two hand-overs, one sees the other, and begins again with a roster that includes both.
+An answer counts only if the caller has been shown the votes for every list that it names, and a call starts its rounds afresh when it learns of one.
+
+**Only archives of the list before can vote:** three of them, or two of three. So completions form a chain, which a machine follows from the last that it knows.
+A removed admin can backdate the admission of forty archives, but none of them has a vote. An archive that is out never answers, though it counts in N while its list is live.
+
+**The founder signs the first list.** It is that of the founder's first record to have seen three archives, which as a rule is their admission. If another
+admin has admitted them, the founder's laptop signs such a record when it hears of them. So two admins who cannot hear each other cannot start two meshes.
+With fewer than three archives the list is just the roster's, and there is no write to announce.
+In a mesh that is older than lists, each archive first announces what it holds. They vote for a first completion once all but two have done so, at any time.
+
+**Dead archives count until they are removed,** and a hand-over takes a quorum of the old list, or all of a small one. Failing that it is **forced**:
+it hears every archive that stays, and those must be more than half of each live list. So the operator removes all that are silent. What only those knew is lost.
+A small list has no margin, so every removal from one is forced, and the archive that leaves counts as one of the two faults.
+
+**Losing half takes the recovery key.** After a restatement any number may go, if it had seen them admitted, and the archives that it lists vote instead of the old ones.
+Its completion retires every list that lacks it, so nothing that a thief signs on an earlier past can come back.
+
 ## Two faults that a tester found
 
 **A mesh that doubled stopped at a bare quorum.** Three archives admitted three more, and one started. Four of six is a quorum, so the list went live. But the newcomer was unsure, and an even list then needs one answer more,

@@ -6,7 +6,7 @@ hid a batch hid the warning: a jump, rot, a gathering, a courier. Twenty of 100,
 had only added another way to notice a fork.
 
 **The choice.** A read is silent only with evidence of order. The identity that this needs was there already: a chain is only ever in one
-process's memory, and every batch names its capsule and its first link. [DESIGN.md](../docs/DESIGN.md#versions-and-growing-files) has the rule.
+process's memory, and every batch names its capsule and its first link. The rule is [below](#the-rules-as-they-were-built).
 
 Every step of a proof is a true statement about time. Two links of one chain were used by one process, in that order. A dot in a capsule
 was known before the capsule existed. Such a statement stays true when it is copied or restored, and losing one only removes steps. Eras,
@@ -110,6 +110,28 @@ If it is ever decided that those are not served, nothing else rests on shifts.
 
 Naming an object by its life and link, and giving a batch its height when it is signed, would do away with shifts and plans together. It was not built. An archive
 counts twins by comparing batches that overlap, and would need an index by life instead; and [positions given at publishing](positions.md) lost for that reason.
+
+## The rules, as they were built
+
+**A read is silent only with proof that it gives the last write.** Nothing on a disk can name one writer, since a disk can be
+copied. A capsule's chain can: it is only ever in one process's memory, and its links count that process's saves. That is a
+**life**. Each capsule names, as **dots**, what its process knew to have been saved: the earlier lives of its disk, and the batches
+of other disks that it has been shown. Each dot is a true statement about the past, and stays true when it is copied. A version is
+proved earlier than another if dots lead back to it. Any other is a **conflict**: the read is refused, and names it, and it can be read whole.
+So whatever is lost or hidden can add a warning, and cannot remove one. A life ends when the clock is set, since that is all that a
+process sees of being put back from a snapshot.
+
+**Which version is given is a guess,** made apart from the proof. One disk's ordinals order its objects. The rest is settled when a
+batch is signed: an archive, or a courier's file, shows the producer's greatest batch, its **frontier**. If that is another disk's, what is
+unsigned goes into a new and greater **era**. Its number is at least the archive's time, so that of two disks that never heard of each
+other the later usually wins. The latest version of a name is the greatest by station, era and ordinal, unless another is proved to be later.
+The greatest is then still a conflict if its era is the later, since a copy of a running process could have saved it. A wrong clock can cost a wrong
+guess, with a warning, and nothing more.
+
+A disk is also shown the last batch of every other run of its key, once, so the next write of a name ends its conflict. So it is with each object that one of its disks has signed that it lost, since a version is later than that only if lives prove it. Two disks that
+take turns raise an alert, and hear nothing until it is written off. No life joins a gateway to its replacement, but the roster does:
+the admission comes after a record that names the old gateway's batches, and the replacement's capsules name any later record that vouches for more. [KNOWN-LIMITS.md](../docs/KNOWN-LIMITS.md#which-version-is-the-latest)
+lists the cases in which the order cannot be known.
 
 ## A file that is begun again
 

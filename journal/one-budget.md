@@ -6,7 +6,7 @@
 processor, or a line that gateways had filled, read as a thin line; the budget shrank, and the line stood idle. Nine messages spoke
 of load. `overload.toml` took 4.9 to 5.6 times its floor, where its archives' lines need 3.3 before any header.
 
-[DESIGN.md](../docs/DESIGN.md#lines) has what replaced it. Nothing there looks at lateness. The kernel says what has been
+[The rules below](#the-rules-as-they-were-built) replaced it. Nothing there looks at lateness. The kernel says what has been
 acknowledged (`TIOCOUTQ`, read every 25 ms while bytes are in flight), and the simulator models that.
 
 | `scripts/count-load-rules.sh` | `294150e` | Now |
@@ -92,6 +92,30 @@ have not shown that this is why it gained nothing from referrals.
   the wait for the archive that drew the most gateways.
 - Behind a proxy it is the proxy that acknowledges, and off Linux nothing is known, so there TCP alone shares out the line.
 - On a fast line, connections that each have more than 192 KiB to send all take their turn at the front, so the budget does not bound them.
+
+## The rules, as they were built
+
+- **A node counts what crosses its line,** each way: upwards, what the kernel has had acknowledged, and downwards, all that
+  arrives. The line is taken to carry the best recent rate. Lateness plays no part, so a busy processor is not taken for a thin line.
+  The same **gauge** gives a gateway's window and batch size, and how far ahead an analyst reads.
+- **An archive has one queue for all that it sends,** in order: long control messages, live writes, other first copies by priority and then by age, further copies, padding. The first
+  connection in it goes as fast as TCP lets it. The others send only while what is unacknowledged is within a quarter of a second of the
+  line, and no further parcel is begun until a quarter of that is free. Short control messages, heartbeats among them, wait for nothing.
+- **The third copy leaves by whichever line has room.** If a partner would get to it sooner, the first archive sends only the second copy, to that **carrier**, and the third
+  archive collects it from there. While its line is full, an archive draws its partners by lot, in proportion to what each has to spare, and forwards nothing to standbys.
+- **A push that much later ones have overtaken goes to another partner.** It is then that one connection which holds it up, and not the line.
+- **A crowded archive lets backlogs wait at their gateways.** It is **crowded** while they bring more than its line passes on. It grants each a window, in proportion to what that has left.
+  If it has much more than its share of the mesh's uploads, it asks those with the most to move to other keepers. They go between two batches, so nothing is sent twice.
+- **A request waits in that queue, and one message says for how long.** An archive with a queue, or a thin one, is asked only for what
+  nobody better has, and the request is withdrawn when somebody better gets it. A queue excuses silence for 90 s at most, so it is no
+  cover for a false claim. Archives that have to wait ask for a random part of what they lack, so that they can then serve each other.
+- **A node asks for a second's worth at a time,** from the archives that have least to do for it.
+- **A gateway that is told of a queue keeps one batch in it,** or three seconds' worth. More would only take the archive's line from the
+  copies that the queue is waiting for.
+- **Giving up adds no load.** A request or a relay that is given up is withdrawn, and a wait for a node's own line is held
+  against nobody else.
+
+Analysts' reads are outside these budgets. They take what TCP gives them, and the budgets yield.
 
 ## Back within the tests' first limits
 

@@ -5,7 +5,7 @@ A reconnect must cost what differs, in bytes and in CPU, and a radio pays for ea
 
 ## What was measured first
 
-From [RESEARCH.md](../docs/RESEARCH.md): bytes both ways, and round trips.
+From [the research](research.md): bytes both ways, and round trips.
 
 | Difference | Inventory | Negentropy | Rateless IBLT | Have-lists |
 |---|---|---|---|---|

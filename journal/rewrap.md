@@ -56,6 +56,20 @@ their ids, whose root is sent when it changes. One new note among 50,000 costs a
 the note, and an idle mesh sends nothing. `negentropy` would have done as well, but its vector storage is
 sorted and sealed anew for each exchange. This was argued, not measured.
 
+## The rules, as they were built
+
+After a removal, an analyst rewraps each capsule's seed under the current generation, in the
+background, with a deterministic wrap, in signed **notes** that name its roster heads: one a capsule, and not
+one an object. Data is never touched, and gateways never hear of it. One analyst leads, and any other takes over. It resumes after
+a crash, takes in backlog that arrives late, and serves several removals in one pass.
+
+Then archives erase what a removed laptop could open: the seals to old generations, and older
+rewraps. An archive does so only for capsules whose rewrap it has durably, after a grace period (a week
+by default). What it erases must really leave its files, and comes back only with a batch that still
+needs it; a new archive fills without it. An archive cannot tell a good rewrap from garbage, so
+analysts check each other's; it first seals what it erases to the new generation, in a **reseal** that only members can open and that a new archive is given; and **the producer's page and the recovery seal are never erased**: no
+stolen laptop can cost the dataset its keys.
+
 ## What it does not do
 
 - A grace period is counted in time spent running, and saved 64 times in its course. Downtime lengthens it.

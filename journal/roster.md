@@ -56,10 +56,59 @@ works on a copy, so that a refused lot changes nothing, and so two states are al
 - **A bound lets a thief block its own removal,** by filling the roster. Each restatement therefore raises
   the bound, so the recovery key always has room.
 
+## The rules, as they were built
+
+1. **A removal holds** even if its author was removed concurrently. Admins who remove each other are
+   both out. No admission may name a key that was removed, or left out by a restatement, unless a
+   restatement has brought it back.
+2. **An admission is void** if some removal of its author had not seen it, and so is all that rests
+   on it. Otherwise concurrent admissions and removals all take effect. Admins are told of void
+   members, and readmit them with one command; `remove` syncs first when it can.
+3. **The recovery key can restate the roster**: a list of who stays, which the operator confirms. It
+   undoes the removals that it has seen of machines that it lists. Of the records that had not seen
+   it, admissions of unlisted machines are void, and so are removals by unlisted authors. This ends
+   the attack of a thief who backdates removals. But such a removal may have been honest, so it raises an
+   alert until an admin keeps or removes its target, which is out meanwhile, unless that would leave fewer than three archives. That can be done to each machine
+   once after each restatement, and never to the one that restates. A restatement carries forward which batches are trusted.
+4. **A generation is usable only if its past includes every standing removal and every restatement
+   that the publisher knows of.** "The newest" is wrong, and so is "none of its known holders is
+   out": the model shows that both leak.
+5. A **generation** is a key pair: the public half is in the roster, and the secret is sealed to
+   each analyst and the recovery key, in envelopes, which a gateway gets only to take them from an archive that is alone to the others. Every removal, of any
+   role, comes with a new one. After concurrent removals none is usable, and any admin mints one
+   unasked. A laptop keeps a new one out of tickets and couriers' files for gateways until three archives have its envelopes. Among usable ones, the lowest id is current. Analysts grant their secrets, unasked, to
+   analysts that lack them. A thief may have admitted itself again, so `remove` on an admin also
+   removes every analyst that owes its place to it, in depth, even if the thief has removed that admin itself.
+   Its gateways and archives raise an alert until they are **kept**, by being admitted again, or removed. Each admin
+   judges this from where it stands, for a thief's second key that removes a laptop looks just like an honest remover.
+6. A removal names the batches of its target that the admin trusts, by hash and never by
+   time. It names some earlier batches of each run too, so that one which is lost does not hide all before it. The rest, and those of a void member, are **suspect**: a thief's look like honest late ones.
+   Archives refuse the machine itself, but still pass its batches to each other, so the set converges
+   and nothing replicated is lost. Suspect objects are marked, left out of reads by name, readable by
+   id, and an admin can vouch for them. An archive caps the new suspect bytes that it takes from one
+   producer, with an alert; the cap never applies to what three archives have signed for.
+   A removal with a `--trust` flag is a **cut-off**, and prevails over what other admins trusted without having seen it.
+   **What an admin says of objects, names and allowances counts only while it is an admin.** Its remover is shown all of
+   that, and can sign it again. A machine that only former admins removed keeps the batches that they all trusted,
+   and a backdated removal of one of those admins does not void its word.
+7. A node takes a record, with its past, from anyone if its author is now a member or the recovery
+   key; other records only from members. A machine that is out is sent only the proof of that, and
+   restatements, and it deletes nothing. So is a stranger that shows an admission by an admin who is out, and admins are told its name. Nodes keep dialling archives that are out, seldom, for
+   records alone. So no split is permanent, and a restatement needs no field visit.
+8. **No flood hides a removal.** A roster that is full, or has more concurrent removals than a message can
+   name, is **flooded**: nothing is published under it, and an alert asks for a restatement, which always
+   fits. Short of that, a node's heads lead to every removal that it has, however many other records there are.
+   Whatever makes records slow to check weighs more, so the fullest roster is checked in seconds.
+9. **A machine's first admission fixes its name and role**, and takes that name for good. Of concurrent admissions
+   none is first, since a thief chooses its past: the name is **contested**, and is nobody's until an admin settles
+   it. A gateway can **replace** a removed one, and goes on under its prefix, its **station**.
+10. **A guest reads what its latest invitation names, while the admin who gave it is one.** An invitation ends all that it has seen, even if it is void itself.
+    So no removal brings back a wider one. A guest that owes its place to a removed admin goes with it, as an analyst does.
+
 ## How it is checked
 
 The model exports its own random histories, with backdating thieves, and the crate must agree on members,
 void machines and usable generations in every view. 10,000 histories agreed (`ROSTER_HISTORIES=10000`;
 the default is 150). A property test delivers random histories with every kind of record in random orders,
-and compares all that a roster can be asked. The wrong guesses of `docs/RESEARCH.md` are in
+and compares all that a roster can be asked. The wrong guesses of [the research](research.md) are in
 `crates/roster/tests/roster/wrong_guesses.rs`.

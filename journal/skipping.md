@@ -48,6 +48,12 @@ The model has one log and no deltas. Its logs are also shorter than a life, so n
 A whole catalog warns if a life could not name the one before it, even on one card. If that break and the older version are both in the skipped stretch, a lazy read does not warn. It gives the same bytes.
 The same holds if a running process was copied, and the two copies only ever wrote to different logs.
 
+## The rules, as they were built
+
+A read's cost must follow what it reads. So a station with a long history is read from an **excerpt**: a catalog that is made for that read, and judged by the same rules as the laptop's own.
+An unread stretch of a log cannot change the answer if it was all saved before the answer's last object. That is so if it has the same era and lesser ordinals, if lives prove it, or if the roster named it before it admitted
+the answer's gateway. No fork may lie beside it, and no retraction that could matter may lie in it. An answer with a conflict, an heir or a loss needs everything. Where any of this is in doubt, the station is listed whole.
+
 ## A bound on bytes was a bound on speed
 
 The test of a new laptop's first read allowed 0.9 MB, and failed once in a full run, at 918 kB. With free cores, 15 of 16 reads took 0.60 MB, and one 0.92.

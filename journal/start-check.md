@@ -54,6 +54,25 @@ seven runs of `put --wait` took 0.25 to 0.77 s on a laptop, and 4.2 to 4.4 s on 
 
 An archive that withholds the findings could at first stop a gateway for good, where withholding answers had only cost it dials. The gateway now goes to another archive when findings are all that it lacks.
 
+## The rules, as they were built
+
+**A start may have undone what it was shown,** so the first page waits for two things. Bodies wait for neither: the archive **parks** up to 2 MiB of them, until their pages follow.
+
+- A certain read of the roster, which has every removal that was [announced](../docs/DESIGN.md#quorums). A laptop makes its own. A gateway sends a nonce through its one connection,
+  and three archives each make a read and sign a **finding**: the nonce, their heads, and whether it was certain. After a clean stop, three findings of no quorum will do too.
+  No read is needed if every archive has answered anyway, or if a gateway's mesh has five or fewer, of which three are most.
+- An answer from each of the first 64 addresses, and the first 64 of members, or a dial in vain. That catches a removal that is not announced yet, and a thief who has admitted the three signers.
+  A dial counts as in vain only if its session outlasts it, but a gateway waits for no address after eight dials.
+
+If a gateway's last run did not end cleanly, the findings must be certain, and more than half of those members must have answered. It waits for that with no time limit, and raises `too_few_answer`.
+No other upload waits for a witness. A gateway whose disk refuses a removal hands it to all of them at once.
+
+An archive counts in [roll calls](../docs/DESIGN.md#quorums) as soon as it is sure. It is `ready` once it also holds every announced run that a live archive has,
+and its `sync` ends once it holds all that was announced before. If too few answer for it to become sure, `cannot_vouch` names the dark archives.
+A gateway adds up receipts from several sessions only if they show that three archives held the batch at one moment, since a signer may have lost its disk between them.
+A restarted archive gives out no seal or rewrap until it has made a certain read. If no quorum is in reach, or the mesh is small, the rosters of three archives or a majority will do.
+In a mesh of three, one that reaches neither of the others answers only an admin, who could force those out anyway.
+
 ## `--trust-before` beside dead archives
 
 `remove --trust-before` refused two of eight honest gateways while ten of thirty archives were dead. It needs two archives that had the data in time, and only the three that signed receipts noted the time.

@@ -72,6 +72,32 @@ batch in its segment, and about 340 B in the index: nothing in a flood, but a lo
 Six bugs were planted by hand, here and in the tier: five left out a sync or its clean-up, and one trusted
 "not found". A test failed for each.
 
+## The rules, as they were built
+
+Append-only segment files with checksummed records and group commit are the truth. Indexes go by
+producer and position, can be rebuilt, and stay off the commit path; an archive needs no index by
+hash to do its job. Damage costs the damaged record and no more. Seals and notes live apart,
+so they can be erased. Finished segments never change, so they can move to object storage. An analyst's
+catalog is SQLite, clustered by producer; building a by-hash index row by row would write 10 kB an
+object, so it is built in sorted runs. After a failed fsync, acknowledge nothing that it covered; nor
+after any fsync, unless the file's name still leads to it. **What was confirmed is known to have been, whatever one thing
+rots:** how far the outbox reaches, what it has lost, and which large files have rotted are each written in two places, and
+only a log that stops short, beyond its noted reach, is taken for torn. That note is durable before a save is confirmed.
+If the disk takes the save and refuses the note, the save fails, though it may still be sent. `disk_errors` then stands, and nothing more is saved until the note is written.
+
+An archive notes each position that it holds in `data/held`, before it signs for it. It drops nothing, so whatever is noted there and is not held is
+damage, even after a crash or without the index. Across a fork it notes how many different objects each position has, so neither side stands for the other.
+It notes the lives of each producer's last 256 stretches too, so a side that comes after the other was lost counts as a second.
+
+**A producer deletes saved data in one place, and by id.** Whatever the outbox's cursor passes is read again, before it is called replicated. An object may go if a batch with three
+checked receipts names it, if its bytes fail their check, or if the operator has written it off. A log with any other is *set aside*, as `outbox/aside-NAME`, and what is intact in it is sent at its old position.
+A read error is not rot. It is waited out for three seconds. Then later data goes past it, and the file is kept and tried again, at each start and each sync, and after pauses that grow to an hour.
+`saved_lost` stands meanwhile. The two copies of a capsule are a sector apart, and a log in which anything is harmed takes no more saves.
+
+A disk that stalls must not make a machine look dead: heartbeats, roster news and `status` go on, and batches are declined once
+32 MiB wait for it. An archive serves while it rebuilds its index. It claims only what it has found so far, says that it is
+catching up, and fetches nothing until it is done.
+
 ## What is left
 
 - A start still looks at the name of each segment and large file, to claim none that is gone. With 10,000

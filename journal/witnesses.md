@@ -108,6 +108,25 @@ one that never heard. The only cure would be a mark written beforehand, with eve
 all archives had been asked. That would make the first upload wait, and was not built. The schedule's write fails too, so the
 witness that told the gateway is still due.
 
+## The rules, as they were built
+
+A publisher syncs the roster first, and stores it durably, in room set aside so that a full disk takes it too.
+Until a removal is durable it publishes and exports nothing. In each session it wants the heads of three
+archives; once it has had them since its start, it settles for fewer after every archive has been tried.
+
+A gateway also **asks every address that an archive was ever admitted with**, whatever the roster now says of it, on a schedule
+that it keeps on its own disk. Those that are due at a sync are its **witnesses**. It dials those whose signed answer its archive
+does not pass on. An address is due again after 6 syncs for each thirty addresses, up to 24; after 24 if it had to be dialled; and after twice its last wait, up to 24, if it did
+not answer. Those that a restatement has left out share four turns a sync, unless they are among the first 64 that the gateway learned of. So neither a thief's records nor its
+archives can keep a removal from a gateway for more than 25 syncs.
+
+**A gateway in doubt stops.** A removal with a long past is sent ahead of it, with the records that made its author an admin. A gateway that has been shown
+one by anybody who was ever an admin publishes nothing until that past has come, or a restatement has left that author out. So junk can stop it, and cannot mislead it.
+A laptop is shown removals in the same way.
+
+**A removal and a restatement always arrive.** Records flow as the link drains, and a call on a witness lasts for as long as they flow to a gateway that
+is stopped. A restatement's long past is **pulled**, children first, so that each record is proved by its hash and is kept at once, whoever sent it and however full the roster is.
+
 ## The 164 kB
 
 That workload was never kept, so we played ten meshes of 16 archives on packet links, with `294150e` and with `b6b90a5`. None gave 164 with either.

@@ -1,4 +1,4 @@
-//! Rules that looked right and were not. Each is in `docs/RESEARCH.md`.
+//! Rules that looked right and were not. Each is in `journal/research.md`.
 
 use blindmesh_roster::{Error, Role, Standing};
 use blindmesh_seal::{Chain, OsEntropy};
