@@ -117,6 +117,49 @@ number must change its length to become large; putting each extreme in place of 
 one short run, and is now a test. And libFuzzer's `-malloc_limit_mb` does nothing without a sanitizer, so the driver
 caps its own allocator.
 
+## The exact bounds on what gets through
+
+- **A producer that forks on purpose** is held to 2,048 runs on each archive, and 32 at any one position. Its forks
+  beyond that never converge, and keep the alarm raised. Until it is removed they keep the digests apart, and an archive that
+  is refilling may take them first, and decline its honest history. Afterwards, what is trusted is always taken, and digests compare only that. Other producers are
+  replicated, fetched and read as ever, but every change to those runs sends all of them (160 kB) to each follower.
+- **A hostile archive can hold `sync` up,** on an analyst. A claim that it
+  never serves gets it discounted in under 90 s, and so do ten that it takes back unserved, one after another. Saving, receipts and repair go on.
+- **A hostile archive can lie about who has seen a removal,** and when a gateway was last heard from. No rule uses either.
+- **A hostile archive can delay a large object,** by leaving bad bytes in its spool on another archive. The hash catches it, and that
+  archive then lets only the producer write there. Nobody is blamed. What it leaves unfinished makes way for other data, and ends with its removal.
+- **A hostile archive can spend a share of a gateway's budget:** in a month, an eighth on copies and one object more, an eighth on records and old batches and one roster more, and 256 KiB on talk.
+  After that it is called only as a witness, or when no other answers, and is cut off after 40 KiB each time, or what is left of its share for records.
+  With a stolen admin's records it can spend more, until a restatement, since an honest archive would send just the same.
+- **A hostile archive can take an upload slowly.** It has a minute for each 240 kB, and for all that the connection has taken, whatever it says and however often
+  either end starts again. Then the gateway tries another. A link that has itself proved slower than that gives it as long as the link needs.
+- **A hostile archive can claim a long queue,** and so keep a gateway waiting for two minutes in all before it leaves.
+  By dripping a large object to another archive, it can put off that one's repairs by 30 s, or by eight minutes if it sends a MiB first. Several that drip take turns with the honest ones. By claiming a queue, it can keep
+  one request of each asker waiting for 94 s, and with it that producer's repairs. Its copies then stop counting.
+- **An analyst asks an archive that only dials through another archive.** That one cannot answer in its stead, since the answer is signed
+  over the analyst's nonce (`a_hostile_archive_cannot_answer_for_those_that_are_dark`). It can withhold it, and the analyst then asks through another.
+- **A hostile archive can slow a read that goes by claims,** by a few seconds, or for as long as it drips. That is a read of an id that is not found, and one that is not certain.
+- **In a list of five or fewer, one archive can hide a write while two others are dark.** It may lie, or have been put back from a snapshot that has its memory and not have noticed.
+  Nothing tells that from an honest archive that has nothing newer. The read warns that it rests on so few. With six archives or more, a certain read leaves a margin for it.
+- **In such a list, a hostile archive that answers no roll call is as bad as a dead one.** If all the others restart, reads exit 3 until it is removed.
+- **Three archives together can announce a batch that they never hand over,** if its producer signed it. Reads of that station then exit 3 until it is written off. It takes all three (`an_announcement_is_not_taken_if_anything_in_it_is_changed`).
+- A hostile gateway can stop the reads and listings that take in its own folder, until it is removed. Batches of its own that never open make them warn even then, until `write-off` on each laptop.
+- **A removed producer's cap does not cover** positions at which three archives already hold both sides of a fork.
+- **Allowances bind producers, and not archives.** With a stolen gateway, three hostile archives (or two, once after each start of another) can pass off any amount as
+  replicated. Two can where only four archives are live, and one where three are: it looks just like the last holder of history,
+  and a repair is never refused. One can take half of a disk's free room with unfinished uploads, until that is needed. None can spend an honest producer's allowance
+  (`an_archive_that_replays_a_batch_which_it_withholds_does_not_spend_the_gateways_allowance`). A stolen admin can raise allowances, or admit more producers, until it is removed.
+- **A stolen admin can exhaust memory.** No record is ever dropped. With thousands of generations, or machines of its own,
+  up to 64 MiB of its envelopes are in memory, and keep honest ones from spreading until it is removed, a thousand gateways that never finish an upload keep all others queuing, and
+  32 that fork fill a have-list.
+- **The bounds on memory add up.** Uploads share one budget, however many there are: 1,800 gateways at once took an
+  archive to 224 MiB. Hostile archives' have-lists share another, however many those are, and so do members that never read, and archives' waiting queries.
+  So it takes an attack during a storm of that size to pass 256 MiB.
+- **Strangers can crowd out a machine that an archive does not yet know,** but only from its own address, or from 16 others at once. It gets in
+  once that archive has its admission from someone else.
+- **Addresses take turns at the S3 and dashboard ports,** so a stranger can keep out only clients at its own address, unless it has a thousand. Both listen on
+  loopback unless told otherwise. Saving by other means, and replication, go on.
+
 ## Wrong guesses
 
 The decoders were expected to give the findings, and those of the network gave none. Nearly all came from asking,

@@ -27,6 +27,12 @@ archive that does not know two others to have them sends them to the gateway beh
 The test is `a_gateway_brings_the_envelopes_from_the_only_archive_that_heard_of_a_generation`; the same steps as a script failed without it.
 It costs two messages, and 1.3 kB for each analyst to any gateway that hears of a generation that early.
 
+## How envelopes travel now
+
+A generation's envelopes travel ahead of its record, from a laptop and between archives. A ticket for a gateway has no envelopes, so a laptop leaves a
+generation out of its tickets and files until three archives have them. A gateway can still take the record from the first archive to another, so an
+archive that does not know two others to have the envelopes gives them to the gateway first. A node whose disk has no room for them sends them from memory.
+
 ## Gateways that cannot relay, and the moment between
 
 **How it showed.** A gateway of an earlier version relays nothing, and a script showed the same loss with the first release. And the one archive could be lost between sending the record and the envelopes.

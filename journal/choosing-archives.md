@@ -71,6 +71,21 @@ its gateways to the fast keepers that come first in that gateway's own order, so
 disk, and dials them first. If it is at a thin archive already, it moves once, and only if its backlog is worth a handshake. A referral changes the order of
 dialling and nothing else. An archive that fails the gateway, or makes it queue for long, is struck from it, and it lapses after 24 starts.
 
+## What a liar gains
+
+A hostile archive can:
+
+- claim a fast line that it has not. That gets it one share of the gateways among the fast archives, which are at least a quarter of all,
+  and it loses each one that it fails (`an_archive_that_boasts_gets_one_share_of_the_gateways_and_loses_those_referred_once_it_fails_them`)
+  or keeps waiting (`an_archive_that_boasts_and_then_does_its_best_loses_those_referred_in_its_first_storm`).
+  It speaks to other archives only of its own line, and fewer than three liars cannot make another's look thin
+  (`two_liars_cannot_make_an_honest_line_look_thin_and_no_number_can_an_ample_one`);
+- refer a gateway that has come to it to itself, or to an accomplice. That ends when they fail the gateway, when another archive refers it, or after 24 starts
+  (`a_liar_that_says_that_only_it_and_its_accomplices_are_fast_cannot_keep_that_up`). Witnesses take no notice of referrals;
+- ask a gateway to send one batch at a time (`no_window_is_so_small_that_it_stops_a_backlog`), or to move to an accomplice, which it does ever more seldom (`two_archives_cannot_pass_a_gateway_back_and_forth`);
+- claim an idle line, be given third copies to carry, and drop them. Each such batch is a few seconds late (`we_send_the_third_copy_ourselves_if_the_carrier_is_out_of_reach_or_gone_or_never_does`);
+- spoil the start of a parcel that a failover has cut. The gateway then sends that one from its start (`an_archive_that_spoils_the_start_of_a_cut_parcel_costs_it_only_one_more_upload`).
+
 ## The figures
 
 Packet links, 8 cores, medians of three, with the worst run in brackets. These are from before the line's one budget replaced the rules for load.

@@ -38,6 +38,19 @@ one story: in the order in which reads rank batches, the early ones come first, 
 - A gateway that a thief admitted with `--replaces` stayed trusted after `remove --admitted-by`, and outranked the honest station.
 - `remove LAPTOP GATEWAY` skipped the gateway if the thief had removed it first, and so kept the thief's choice of batches.
 
+## The attacks that the tests try
+
+**`--trust-through ID` trusts only what is proved.** It follows the hashes back from that object, and checks that each
+batch opens under a link that the object's own capsule shows to have been used before it. Those links are gone from the gateway.
+So it stops if the thief signs the object again behind a forgery
+(`the_last_good_object_signed_again_behind_a_forgery_stops_the_removal_and_the_honest_one_is_shown`), even if the honest batch
+never left (`a_good_object_that_only_the_thief_published_does_not_lend_its_trust_to_a_forgery`); or fills the place of an unsent
+backlog (`history_before_an_unsent_backlog_stays_trusted_and_a_forgery_in_its_place_stops_the_removal`); or replays an old version
+(`an_old_version_that_is_signed_again_later_in_the_log_stops_either_kind_of_removal`). Garbage that it signs under an honest link casts no doubt on reads
+(`garbage_under_an_honest_objects_link_casts_no_doubt_on_the_honest_history`). It can always make the command stop, which leaves
+`--trust-batch` and `--trust-nothing`. With a laptop's keys too, only the hashes hold, so it stops if a removed laptop could open that object
+(`an_object_whose_capsule_a_removed_laptop_could_open_proves_nothing`): see [KNOWN-LIMITS.md](../docs/KNOWN-LIMITS.md#thefts-what-is-trusted).
+
 ## A stolen admin's deeds
 
 | Option | |
