@@ -140,6 +140,108 @@ Reads gained much, and the drain lost 5% in the cleanest pair. We have not found
 These remain. `testing/together` looks for lost rows only just after the steps that could lose them. The recorded judge does not check that a row is listed once. One test of recovery reads by id before it reads by name.
 No test brings a removed archive back by a restatement. And A12, H18, H90 and H133 have lost their scripts.
 
+## What it found of each promise at `313f794`
+
+In 86 runs, 69 of [the promises](../docs/PROMISES.md#the-list) held, 27 were broken, and 34 were not checked. "Held" gives the number of observations, and is no proof.
+
+| Id | Found |
+|---|---|
+| B1 | held (102,936): with power cuts |
+| B2 | held (110,020) |
+| B3 | held (128,914) |
+| B4 | held (133,599) |
+| B5 | held (4,685) |
+| B6 | held (615): names and plaintext only |
+| B7 | held (56,867): and the same attack did open earlier objects |
+| B9 | held (3,484) |
+| B12 | held (723) |
+| B14 | **BROKEN**: W03, W17 |
+| B15 | **BROKEN**: W02 (seed 213), W02 |
+| B16 | **BROKEN**: L02 (seeds 106, 119, 306). Nothing replicated was lost |
+| P1 | **BROKEN**: L02: durable, but it can never be opened |
+| P2 | held (62,005) |
+| P3 | held (48,376) |
+| P4 | **BROKEN**: on an archive: W02. On gateways and laptops it held |
+| P5 | held (110,020) |
+| P6 | **BROKEN**: L02 |
+| P7 | held (11,254) |
+| P9 | **BROKEN**: L02: the alert comes, but later saves are lost too |
+| P10 | held (4,746): saved, alerted and sent later; bytes not counted |
+| P11 | held (5,329) |
+| P13 | held (79,167): one running clone, and rollbacks |
+| P14 | held (1,629): readers, with two archives frozen or dead; no liar on the wire |
+| P15 | held (128,914) |
+| P16 | held (3,441): reads of 2.5 to 17.5 MB only |
+| P17 | held (706) |
+| P18 | held (17) |
+| P19 | held (138,809) |
+| P20 | **BROKEN**: H28 (seed 211), H32 (seed 107) |
+| P21 | held (9,370) |
+| P22 | **BROKEN**: L02: the second half. No bad bytes were served |
+| P23 | **BROKEN**: W29 (seeds 120, 321) |
+| P26 | **BROKEN**: H08 (seeds 317, 322); also a wiped laptop on a full disk (seed 216) |
+| P28 | held (128,961) |
+| P29 | **BROKEN**: a false alert only: H32. Reads under clock jumps held |
+| P30 | held (1,026,720) |
+| P31 | held (22,428): no silent `get` was old, but see P34 and P58 |
+| P32 | **BROKEN**: W02 (seed 213) |
+| P33 | **BROKEN**: as W02 (seed 213) |
+| P34 | **BROKEN**: W02 (seed 213) |
+| P35 | held (4,970) |
+| P36 | held (15,548): but for the answers under P34 |
+| P38 | held (74,000): the warning, and not its end; but for the S3 listings under P50 |
+| P41 | held (9,773): true bytes only |
+| P42 | held (583,232): but for the answers under P34 |
+| P44 | held (4,156): whole objects only |
+| P45 | **BROKEN**: W17 (seeds 219 to 222, and more) |
+| P46 | held (64,514) |
+| P47 | **BROKEN**: the exit code only: W08. No rescue was short with exit 0 |
+| P50 | **BROKEN**: W02 (seed 213), W07 |
+| P51 | **BROKEN**: W02 |
+| P52 | held (4,668): `VersionId` only |
+| P53 | held (1,747) |
+| P54 | held (1,965) |
+| P56 | **BROKEN**: as W02 (seed 329) |
+| P57 | held (6,154) |
+| P58 | **BROKEN**: W03 |
+| P59 | held (103,156) |
+| P60 | held (80,122): but for the answers under P34 |
+| P61 | held (6,612): fresh, or warned; the warning of lost rows was not required |
+| P63 | held (38,827): but for the answers under P34 |
+| P64 | **BROKEN**: rows that rot are saved again under the dead capsule, and lost again: as L02. The alerts were not checked |
+| P65 | held (4,255) |
+| P66 | held (6,005) |
+| P67 | held (5,773) |
+| P68 | held (615): names, plaintext and metadata only |
+| P69 | held (1,573): names and rows on disks only |
+| P71 | held (3,082) |
+| P73 | **BROKEN**: T15. The rest was not checked |
+| P76 | held (4,685): online removals; one offline by hand |
+| P77 | held (11,190) |
+| P81 | held (68) |
+| P82 | held (1,149) |
+| P83 | held (1,149): an honest history only |
+| P84 | held (5,167): names in listings only; no attack |
+| P86 | held (4,685): digests after concurrent changes only |
+| P92 | held (1,680) |
+| P93 | held (474) |
+| P94 | held (10,273) |
+| P96 | held (36,056): but for the answers under P34 |
+| P97 | held (1,253): rot on disks only |
+| P98 | held (4,672): budgets, allowances and rot only |
+| P99 | **BROKEN**: H28 (seed 211) |
+| P100 | held (94,635): not `/healthz` |
+| P101 | held (1,151) |
+| P102 | held (404) |
+| P103 | **BROKEN**: H32. That a silent station raises it was not checked |
+| P104 | held (56): seen to be raised; never required |
+| P105 | held (3,445): one gateway |
+| P108 | **BROKEN**: W08 |
+| P109 | held (3,843): saves on laptops only |
+| P111 | **BROKEN**: narrowly: a gateway that serves S3 reached 33.6 MiB (seed 102, and more; not reduced). All other nodes held |
+| P112 | held (42,287) |
+| P113 | held (44): `status` on a stalled disk only |
+
 ## After orders, guests and the head start
 
 | Seed of the recorded check | Commit | Mesh | Breaches |
