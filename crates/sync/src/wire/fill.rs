@@ -1,6 +1,6 @@
 //! What an archive says of its room, and of the changes to shares that it makes wait.
 
-#![allow(missing_docs, reason = "docs/PROTOCOL.md defines the plain fields")]
+#![allow(missing_docs, reason = "the plain fields need no comment")]
 
 use std::ops::Range;
 
