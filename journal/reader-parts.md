@@ -5,7 +5,7 @@ protocol of its own, beside the follower's. And a read held a row for every part
 
 ## Parts
 
-Each is now a struct with private fields, and is lent only some of the host's four traits: [ARCHITECTURE.md](../docs/ARCHITECTURE.md#the-readers-parts)
+Each is now a struct with private fields, and is lent only some of the host's four traits: [a table below](#what-each-part-is-lent)
 lists them. They call each other directly, and only upwards in that list. The engine's `News` would not suit them, since a read is one task that waits for answers.
 
 That did not make the crate shorter. With the pages below it grew from 10,137 lines to about 10,600: constructors and imports cost more than was saved by
@@ -32,6 +32,20 @@ the reader's fetch again, in a part that every archive runs. So `whole/fetch.rs`
 
 We had guessed that waiting would be slower too. On an idle mesh it was quicker, since the follower has mostly asked before the read knows what it lacks.
 So a read now takes whichever comes first. Our first try at that gained nothing, because the node's signal of a change comes later than the listing.
+
+## What each part is lent
+
+| Part | Does | Is lent |
+|---|---|---|
+| `Hedger` | Asks the next archive when one is silent or lies | A count of the bytes that arrive |
+| `Locker` | Holds what is pinned | |
+| `Keyring` | Holds the generations' keys | `KeyStore` |
+| `Capsules`, `Ranges` | Fetch seeds, and proven ciphertext | `Network`; `Ranges` also `Store` |
+| `Indexer` | Keeps the catalog up to date, and is the one way to it | `Store`, `KeyStore` |
+| `Checker` | Says whether an answer is whole | `Network`, `Store`, `Logs` |
+| `Opener` | Finds an object's key | `Store` |
+| `Pins` | Fetches what is pinned | `Network`, `Store` |
+| `KeyDuties` | Mints, grants, rewraps and hands out | `Network`, `KeyStore` |
 
 ## A long file
 

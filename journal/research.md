@@ -119,3 +119,16 @@ and for a courier mode (3374). restic's have asked for producers that cannot rea
   (`driver_data_site24.csv`, free to use with a reference).
 - `minicbor` let a signed format gain a field; `postcard` did not. Also fit: `rangemap`, `axum`,
   `notify`, `prometheus-client`, `indicatif`, `object_store`, `proptest`, `bolero`, `cargo-deb`, `sd-notify`.
+
+## Codebases that we learned from
+
+| From | Take | Leave |
+|---|---|---|
+| quinn (`quinn-proto`, its `tests/util.rs`) | Protocol logic that is handed events and the time, and returns what to do. Tests drive two ends in memory until idle. | Its 559-line transmit function. |
+| rustls (`CONTRIBUTING.md`, `manual/implvulns.rs`) | Types that only a verifier can make: here, verified, durable and replicated. Files that read top down. Errors that tell a misbehaving peer from a local fault. | A catch-all string error. |
+| rage (`age/src/keys.rs`, its testkit) | A type for each key's purpose, wiped on drop. Vectors, most of which must fail, each in a named way. Errors that recommend the next step. Snapshot tests of the command line. | Sync and async code in one file. |
+| Tailscale's `tka` (`chaintest_test.go`, `limits.go`) | A file for each concept. Histories drawn as small graphs in tests. All bounds in one place. | Joke names. |
+| TigerBeetle (`TIGER_STYLE.md`, its simulator) | Bound everything. Units in names. Comments that say why. A seed replays a failure. A planted bug proves each checker. | A 12,000-line file. |
+| restic (`doc/design.rst`) | A format document from which a stranger could write a reader, and a threat model that says what each attacker can still do. | |
+
+In the Rust ones, the median file has 170 to 300 lines, and the median function 6 to 11. Nine functions in ten are under 40.
