@@ -1,8 +1,8 @@
-//! The commands in README.md and docs/OPERATIONS.md work, in the order given.
+//! The commands in README.md, docs/RECIPES.md and docs/OPERATIONS.md work, in the order given.
 //!
 //! A line `MACHINES$ COMMAND`, in a `console` block or a comment, is run in a shell for each machine. The
-//! lines after it must be among what it prints. Each machine is a folder, and `handbook.sh` stands in for
-//! the rest of it.
+//! lines after it must be among what it prints. A block of any other kind that follows such a comment is
+//! that command's input. Each machine is a folder, and `handbook.sh` stands in for the rest of it.
 
 use std::fs::{self, File};
 use std::path::Path;
@@ -13,6 +13,11 @@ use tempfile::TempDir;
 
 const STAND_INS: &str = include_str!("handbook.sh");
 const HOSTS: [&str; 4] = ["north", "south", "east", "west"];
+/// News takes time to travel, so these may be asked again.
+const NEWS: [&str; 2] = ["blindmesh status", "blindmesh orders"];
+/// A gateway takes time to notice a file in a watched folder, so reads of it may be repeated too.
+const WATCHED: [&str; 4] =
+    ["blindmesh status", "blindmesh tail", "blindmesh get gauge/camera", "blindmesh ls"];
 
 #[derive(Debug)]
 struct Step {
@@ -30,36 +35,53 @@ struct World {
 
 #[test]
 fn the_readme_deploys_a_mesh() {
-    follow(include_str!("../../../README.md"));
+    follow(include_str!("../../../README.md"), &NEWS);
+}
+
+#[test]
+fn the_recipes_connect_a_logger_and_a_camera_and_query_them() {
+    follow(include_str!("../../../docs/RECIPES.md"), &WATCHED);
 }
 
 #[test]
 fn the_handbook_takes_a_fleet_through_every_mishap() {
-    follow(include_str!("../../../docs/OPERATIONS.md"));
+    follow(include_str!("../../../docs/OPERATIONS.md"), &NEWS);
 }
 
-fn follow(document: &str) {
+fn follow(document: &str, questions: &[&str]) {
     let (world, steps) = (World::new(), steps(document));
     assert!(steps.iter().any(|step| !step.expected.is_empty()), "the document shows no output");
     for step in steps {
-        world.take(&step);
+        world.take(&step, questions);
     }
 }
 
 fn steps(document: &str) -> Vec<Step> {
     let (mut steps, mut in_block) = (Vec::<Step>::new(), false);
-    for line in document.lines() {
+    let mut lines = document.lines();
+    while let Some(line) = lines.next() {
         let comment = line.strip_prefix("<!-- ").and_then(|rest| rest.strip_suffix(" -->"));
         match comment.unwrap_or(line).split_once("$ ") {
             _ if line.starts_with("```") => in_block = line == "```console",
             Some((machines, command)) if in_block || comment.is_some() => {
-                steps.push(Step { machines: machines.into(), command: command.into(), expected: Vec::new() });
+                let command = match comment.and_then(|_| input(lines.clone())) {
+                    Some(input) => format!("{command} <<'END'\n{input}\nEND"),
+                    None => command.into(),
+                };
+                steps.push(Step { machines: machines.into(), command, expected: Vec::new() });
             }
             None if in_block => steps.last_mut().unwrap().expected.push(line.to_owned()),
             _ => {}
         }
     }
     steps
+}
+
+/// The block that comes next, unless that is a `console` block, or there is something before it.
+fn input<'a>(rest: impl Iterator<Item = &'a str>) -> Option<String> {
+    let mut rest = rest.skip_while(|line| line.is_empty());
+    rest.next().filter(|&fence| fence.starts_with("```") && fence != "```console")?;
+    Some(rest.take_while(|&line| line != "```").collect::<Vec<_>>().join("\n"))
 }
 
 impl World {
@@ -69,12 +91,13 @@ impl World {
         let folder = Path::new(env!("CARGO_BIN_EXE_blindmesh")).parent().unwrap();
         let path = format!("{}:{}", folder.display(), std::env::var("PATH").unwrap());
         let shell = Launcher::new("timeout").unwrap().with_env("PATH", path).with_env("WORLD", root.path());
+        let shell = shell.with_env("REPOSITORY", concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
         let [a, b, ..] = *blake3::hash(root.path().as_os_str().as_encoded_bytes()).as_bytes();
         Self { shell, network: format!("127.{}.{b}", 0xf2 | a & 0x05), root }
     }
 
-    /// News takes time to travel, so `status` and `orders` may be asked again. Anything else must work at once.
-    fn take(&self, step: &Step) {
+    /// The `questions` may be asked again. Anything else must work at once.
+    fn take(&self, step: &Step, questions: &[&str]) {
         let machines =
             Command::new("bash").args(["-c", &format!("echo {}", step.machines)]).output().unwrap();
         for machine in String::from_utf8(machines.stdout).unwrap().split_whitespace() {
@@ -84,8 +107,7 @@ impl World {
                 (succeeded, said) = self.run(machine, &step.command);
                 succeeded && step.expected.iter().all(|line| said.contains(line))
             };
-            let is_a_question =
-                ["blindmesh status", "blindmesh orders"].iter().any(|it| step.command.contains(it));
+            let is_a_question = questions.iter().any(|it| step.command.contains(it));
             let worked = if is_a_question { wait_until("it", || Ok(works())).is_ok() } else { works() };
             assert!(worked, "on {machine}, {step:#?} printed:\n{said}");
         }
@@ -95,6 +117,8 @@ impl World {
         let dir = self.root.path().join(machine);
         let mut command = command.replace("/var/lib/blindmesh", dir.to_str().unwrap());
         command = command.replace("$(hostname)", machine);
+        command = command.replace("/tmp/practice", self.root.path().to_str().unwrap());
+        command = command.replace("127.0.0.1", &format!("{}.1", self.network));
         for (host, number) in HOSTS.iter().zip(1..) {
             command = command.replace(&format!("{host}.example.org"), &format!("{}.{number}", self.network));
         }

@@ -7,6 +7,8 @@ blindmesh() {
         init) command blindmesh "$@" | sed -n 's/^    //p' | xargs >"$WORLD/phrase" ;;
         recover) command blindmesh "$@" <"$WORLD/phrase" ;;
         passphrase) echo heron >"$WORLD/passphrase" && command blindmesh "$@" --from "$WORLD/passphrase" ;;
+        # It is always in the background, and `$!` must be the node.
+        run) exec "$(type -P blindmesh)" "$@" ;;
         *) command blindmesh "$@" ;;
     esac
 }
@@ -31,4 +33,17 @@ systemctl() {
 # Of all that an upgrade does, only the restart touches the node. package.rs tests the rest.
 apt() {
     systemctl restart
+}
+
+# Each step has a shell of its own, so the node is not this one's child.
+wait() {
+    flock "$BLINDMESH_DIR/run/lock" true
+}
+
+# As if the wheel were installed. python/tests/test_wheel.py tests installing it.
+python3() {
+    PYTHONPATH=$REPOSITORY/python "$REPOSITORY/.venv/bin/python" -c '
+import blindmesh, fsspec, runpy, sys
+fsspec.register_implementation("blindmesh", blindmesh.FileSystem)
+runpy.run_path(sys.argv[1])' "$@"
 }
