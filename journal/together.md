@@ -58,7 +58,7 @@ These were mended:
 - An archive fetched the other side of a fork at one batch from each source in ten seconds. It took a batch that waited for the disk
   for one that it had declined.
 
-[KNOWN-LIMITS.md](../docs/KNOWN-LIMITS.md#tests) has those that are open, and how many of 2,000 histories fail on them.
+[The state of the tests](state-of-the-tests.md) has those that are open, and how many of 2,000 histories fail on them.
 
 ## Wrong guesses
 
