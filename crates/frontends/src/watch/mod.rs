@@ -318,7 +318,8 @@ fn make_rounds(node: &Node, mut tracker: Tracker, asked: &Receiver<Request>) {
             node.look_at_alerts();
             last_outcome = outcome;
         }
-        if !tracker.pause().is_zero() {
+        let has_more_to_save = tracker.pause() < tracker.options().interval;
+        if !has_more_to_save {
             looks.clear();
         }
         let ended_at = Instant::now();
