@@ -402,6 +402,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W198](bug-W198-fork-after-a-loss.md) | A fork that came after a loss hid it |
 | [W200](bug-W200-noise-splits-a-joined-log.md) | Noise in a `.dat` of text splits it from the deleted rows before it |
 | [W201](bug-W201-backlog-of-an-upgraded-spare.md) | A spare card's later version was passed over in silence if the card was upgraded before it exported |
+| [W210](bug-W210-two-objects-with-one-ordinal.md) | A group of mixed priorities gave two objects one ordinal, so a twin was listed twice |
+| [W211](bug-W211-ninth-wiped-card.md) | From a gateway's ninth wiped card on, reads warned of unsent files |
 
 ### What a thief can do
 

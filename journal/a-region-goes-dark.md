@@ -34,7 +34,8 @@ They were gateways that lost power for 17 to 31 s, which the floor does not coun
 
 What the mean killed gateway sent again fell from 72 kB to 5. The p99 wait went from 58.9 s to 56.4, and link bytes from 1.368 to 1.349. The quicker dials then gave 54.6 s and 1.348, and a fresh write's p99 fell from 15.0 s to 12.8. Each is one run on a busy machine.
 
-Two things were wrong at first. A kill can leave a batch listed but not whole, and the outbox must keep that one. And a gateway that once ran with `--keep all` may have fetched a batch of its own that has fewer receipts, so its store is never trusted.
+Two things were wrong at first. A kill can leave a batch listed but not whole, and the outbox must keep that one. And a gateway that once ran with `--keep all` may have fetched a batch of its own that has fewer receipts, so its store was never trusted.
+That rested on a note which earlier releases never wrote. A gateway now notes what its store has when it first starts without `--keep all`, and trusts only what comes later.
 
 ## What is left
 

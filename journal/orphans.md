@@ -24,6 +24,22 @@ The first try did not make the file readable. Saved again, it ended with the sam
 
 A test then failed about one run in ten: `sync` had confirmed an orphan. We blamed a mending that ended its session early, and the logs showed none. A stand-in goes online before it is asked to sync, so the delta had left before the sync noted what it was to send. A sync now answers for all since the last one.
 
+An archive's claims do not outlast its restart. It first kept silent only while three archives were unheard, since there are three signers. But with one signer wiped, two are enough to hide every copy.
+It now calls nothing gone that it never held while any archive is unheard. In a mesh that is never all up, a restarted archive so reports only what it has lost itself.
+
+## What `events` says
+
+`events` went on calling an orphan replicated, since receipts come before the visit that would show the loss, and the outbox named only a delta's unsent bases.
+
+| | |
+|---|---|
+| Ask the memos, as `sync` does | They have only each file's latest chain, and a backlog has passed over most of its versions. |
+| Tell of no delta that was saved before news of any loss | Sound deltas would never be told of either, after every restart. |
+| Record the first and the last base | A photograph that is lost between them would silence a sound file for ever. |
+| **Record every base in the outbox** | Chosen. It costs the card 8 bytes a base, at most 64 of them, and no radio. |
+
+A session can last an hour between two visits, so a delta also waits for the welcome to a visit that follows its receipts. That visit is made only while someone follows the events. A delta whose base the gateway is mending waits for the outcome.
+
 ## Retractions
 
 We built the simplest cure first: a retraction hides only what it names, and a delta is rebuilt from a retracted base. That deleted a warning, `spared` ids and the resending, and both of the tester's scripts then read every file.

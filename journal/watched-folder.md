@@ -114,3 +114,9 @@ gathered, and a test of gathering failed one run in 48 on a busy machine. A stop
 before saving it would cure a kill, and a power cut only with an fsync for each row. So the listing leaves out a version whose bytes begin a later one of the
 same file, by the comparison that conflicts already had. Only versions of one file are compared: otherwise a year of rotations would all be fetched. For
 that a file must keep its number, so a new cursor is synced.
+
+## A `sync` looks first
+
+A script that ran `sync` and hung up the modem left behind the rows that were written since the last look, and `sync` said that nothing was wrong. Now a running gateway's `sync` asks for a look.
+That comes no sooner than a second after the last, since a file that two looks find alike counts as still. Sending the backlog at once would cost every `sync` a second visit, so that begins only if the look takes over 1.5 s.
+After 10 s the `sync` goes on without it, since a logger's card may hang. A file that must first be seen to hold still may need one more look.
