@@ -1,5 +1,6 @@
 """One mesh of every kind of machine, through a save, a drain, a read and a removal."""
 
+import filecmp
 import random
 import re
 import shutil
@@ -93,7 +94,10 @@ class MixedMesh(MeshTest):
         archive.dir = Path(shutil.move(archive.dir, self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm"))))
         archive.start()
         self.addCleanup(archive.stop)
-        subprocess.run(self.analyst.command("get", f"{gateway.name}/sonar.bin"), stdout=subprocess.DEVNULL, check=True)
+        # One archive of three that has just started cannot make a read certain, and it must serve every byte itself.
+        copy = self.folder / "copy.bin"
+        self.analyst.run("get", "--stale", f"{gateway.name}/sonar.bin", "-o", copy)
+        self.assertTrue(filecmp.cmp(file, copy, shallow=False))
         peak_kib = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{archive.node.pid}/status").read_text())[1]
         self.assertLess(int(peak_kib), 64 << 10)
 

@@ -68,6 +68,7 @@ class Windows(MeshTest):
 
     def use_every_command(self):
         self.read_and_save()
+        self.run_the_fleet()
         self.carry_by_courier()
         self.administer()
         self.recover()
@@ -90,6 +91,26 @@ class Windows(MeshTest):
         self.assertEqual(ada.json("expect", self.gauge.name, "--within", "1h")[0]["limit_s"], 3600)
         self.assertEqual([it["station"] for it in ada.json("stations")], [self.gauge.name])
         self.assertIn(b"Register-ArgumentCompleter", ada.run("completions", "powershell"))
+
+    def run_the_fleet(self):
+        ada, station, program = self.ada, self.gauge.name, self.folder / "weir.cr1"
+        self.assertEqual(ada.run("tail", "-n", "1", self.save("flow.csv", b"3.1\n3.2\n")).split()[-1], b"3.2")
+        self.assertEqual(ada.json("du", station + "/")[-1], {"folder": "", "files": 2, "size": 16})
+
+        program.write_bytes(b"BeginProg\r\n")
+        ada.run("set", station, "monthly-budget=2GB")
+        ada.run("send", station, program)
+        self.gauge.run("sync")
+        wait_until(lambda: all(it["state"] != "waiting" for it in ada.json("orders")))
+        self.assertEqual([it["state"] for it in ada.json("orders")], ["applied"] * 2)
+        self.assertEqual((self.gauge.dir / "inbox/weir.cr1").read_bytes(), program.read_bytes())
+
+        ada.run("librarian", "appoint", "ada")
+        ada.run("librarian", "update")
+        self.assertFalse(ada.json("librarian", "check")[0]["false_manifests"])
+        ada.run("librarian", "dismiss", "ada")
+        self.assertEqual(ada.json("copies", "--dry-run", "3")[0]["archives"], 3)
+        self.assertFalse(ada.json("drain", "--undo", self.archives[0].name)[0]["draining"])
 
     def carry_by_courier(self):
         self.gauge.stop()
