@@ -26,3 +26,13 @@ writing those files in hidden commands, but the block that a reader copies could
 - `sync` sends the rows that the gateway has seen, and does not look at the watched folder first. So a row that was written just before it can stay behind,
   and the recipes tell the reader to repeat the read.
 - The old page on watching did not say that the Debian service needs `ReadWritePaths` for `watch-delete`, or where a cold store's credentials go. Only the unit file did.
+
+## The pages of the design
+
+DESIGN.md listed every rule, and never showed one write from end to end. It now follows one row and one removal. Its finer rules went, word for word, to the pages of this journal that give their reasons.
+PROTOCOL.md repeated each field that the code defines. It now says what each message means, so a second implementation would need the code too.
+
+We meant to put the promises in plainer words as well, and did not. Their wording is what the recorded check judges, and a change to it is easy to miss.
+Comparing them with those of `090a275` showed as much: P3, P17 and P107 had been weakened, on a page that said that no row is ever reworded. The page now lists those three.
+
+FORMAT.md had almost nothing to cut. Comparing its roster records with both readers found one error: it left deeds 13 and 20 out of those that a sequel can hold.
