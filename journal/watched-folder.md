@@ -120,3 +120,15 @@ that a file must keep its number, so a new cursor is synced.
 A script that ran `sync` and hung up the modem left behind the rows that were written since the last look, and `sync` said that nothing was wrong. Now a running gateway's `sync` asks for a look.
 That comes no sooner than a second after the last, since a file that two looks find alike counts as still. Sending the backlog at once would cost every `sync` a second visit, so that begins only if the look takes over 1.5 s.
 After 10 s the `sync` goes on without it, since a logger's card may hang. A file that must first be seen to hold still may need one more look.
+
+## What unpacking a rotated log takes
+
+This is a gateway's peak resident memory while it compared a log of 14 MB with its copy from `xz -6`. The program was the whole x86 release build, of which 17 MiB was resident code. The smaller gateway build was not measured.
+
+| | MiB |
+|---|--:|
+| Saving the log, with no unpacking | 20.8 |
+| Unpacking it | 28.7 |
+| Unpacking it beside two `put`s of 15 MB, the second a delta; two runs | 31.6 and 31.8 |
+
+That is within 32 MiB, with almost no margin in the last case. The tests' build has 2 MiB more code, and took 33.8 there. Unpacking and the comparison of deltas have separate allowances, and one for both would give the margin back. It was not built.
