@@ -38,6 +38,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Two at once](two-at-once.md) | Why a gateway uploads to one archive at a time |
 | [The newest first](newest-first.md) | Overtaking a backlog without splitting the log |
 | [Orders](orders.md) | What carries settings and files down to a gateway, its key for them, and a ranking that went round in a circle |
+| [Orders and old disks](orders-and-old-disks.md) | Gaps under a floor, vouchers against a lying archive, a lapse that can be undone, and an import that reads all first |
 | [Witnesses](witnesses.md) | Why neither a thief nor its archives can keep a removal from a gateway |
 | [Long uploads](long-uploads.md) | Resuming a large object after an outage, or at another archive |
 | [The last resort](last-resort.md) | When a gateway publishes on one archive's roster |

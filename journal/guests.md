@@ -50,7 +50,7 @@ The test's attacker follows every key in every sheet that it can open, and gets 
 
 ## In the engine
 
-About forty places ask whether a node or its peer is an analyst, and nearly all mean "a laptop". So a guest plays the analyst's part, and one gate lists what it may not say. No secret rests on that gate.
+About forty places ask whether a node or its peer is an analyst, and nearly all mean "a laptop". So a guest plays the analyst's part, and one gate lists what it may say ([at first, what it may not](orders-and-old-disks.md#guests)). No secret rests on that gate.
 It does keep seals from a guest, which could otherwise carry them to a removed analyst during the grace period, also by having one archive pass the query on to another.
 
 ## Measured

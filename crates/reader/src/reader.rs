@@ -225,6 +225,15 @@ impl Reader {
         self.parts.keys.hand_out_now().await
     }
 
+    /// Whether a guest lacks a key that a listing of its stations needs.
+    pub async fn awaits_handouts(&self) -> Result<bool> {
+        let listing = crate::Want::Listing { prefix: String::new(), since_ns: None };
+        let (_, doubts) = self.check_for("", &[listing]).await?;
+        Ok(doubts
+            .iter()
+            .any(|it| matches!(it, crate::Doubt::Absent(it) if it.why == crate::Absence::Unhanded)))
+    }
+
     /// Checks the whole catalog and all that is pinned, and mends them. Returns whether they were intact.
     pub async fn verify(&self) -> Result<bool> {
         let is_catalog_intact = self.parts.indexer.verify().await?;

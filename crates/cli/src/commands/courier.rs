@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use blindmesh_node::{Exported, Imported, Node};
+use blindmesh_node::{Exported, Imported, Imports, Node};
 use blindmesh_platform::WholeFile;
 use blindmesh_platform::files::BAD_SECTOR;
 use blindmesh_platform::process::stdin_as_file;
@@ -47,9 +47,10 @@ pub struct Pack {
     enough_bytes: u64,
 }
 
-/// Its input is the file's bytes.
+/// Its input is each file's bytes in turn.
 #[derive(Serialize, Deserialize)]
 pub struct Unpack {
+    files: usize,
     timeout: Duration,
 }
 
@@ -129,26 +130,48 @@ impl Export {
 impl Import {
     pub fn run(self, context: &Context) -> Result<()> {
         refuse_on_a_guest(context)?;
-        let (client, mut is_whole) = (context.client()?, true);
+        let client = context.client()?;
+        let (sender, mut replies) =
+            client.converse(&Unpack { files: self.files.len(), timeout: self.timeout })?;
+        let length_of =
+            |path: &PathBuf| path.metadata().ok().filter(|about| about.is_file()).map(|about| about.len());
+        let bar = output::byte_bar("Importing", self.files.iter().map(length_of).sum());
+
+        // A file is sent only once the last is done, so that an error is always about the one that is awaited.
+        let ((turns, next_paths), progress) = (std::sync::mpsc::channel::<PathBuf>(), bar.clone());
+        let feeding = sender.feed(move |sender| {
+            next_paths.iter().try_for_each(|path| {
+                send_file(
+                    if is_standard(&path) { stdin_as_file()? } else { File::open(path)? },
+                    sender,
+                    &progress,
+                )
+            })
+        });
+        let (mut is_whole, mut has_orders) = (true, false);
         for path in &self.files {
-            let imported = self.read(&client, path).with_context(|| path.display().to_string())?;
+            // If the feeder has gone, the reply says why.
+            turns.send(path.clone()).ok();
+            let imported = match await_import(&client, &mut replies) {
+                Ok(imported) => imported,
+                Err(error) => {
+                    bar.finish_and_clear();
+                    if has_orders {
+                        output::remark(
+                            "No order was carried out, since a file that was not read may take it back.",
+                        )?;
+                    }
+                    return feeding.explain(Err(error)).with_context(|| path.display().to_string());
+                }
+            };
             is_whole &= imported.problems.is_empty();
-            if context.json { say_json(&imported)? } else { describe(&imported, path)? }
+            has_orders |= imported.orders > 0;
+            bar.suspend(|| if context.json { say_json(&imported) } else { describe(&imported, path) })?;
         }
-        if is_whole { Ok(()) } else { Err(Unhealthy.into()) }
-    }
-
-    fn read(&self, client: &Client, path: &Path) -> Result<Imported> {
-        let file = if is_standard(path) { stdin_as_file()? } else { File::open(path)? };
-        let length = Some(file.metadata()?).filter(|about| about.is_file()).map(|about| about.len());
-        let (sender, mut replies) = client.converse(&Unpack { timeout: self.timeout })?;
-        let bar = output::byte_bar("Importing", length);
-
-        let progress = bar.clone();
-        let feeding = sender.feed(move |sender| send_file(file, sender, &progress));
-        let outcome = await_import(client, &mut replies);
         bar.finish_and_clear();
-        feeding.explain(outcome)
+        // The call ends once the orders have been carried out.
+        replies.next()?;
+        if is_whole { Ok(()) } else { Err(Unhealthy.into()) }
     }
 }
 
@@ -165,7 +188,7 @@ fn send_file(mut file: File, sender: &mut Sender, bar: &ProgressBar) -> Result<(
     let mut buffer = vec![0; CHUNK_BYTES];
     loop {
         let read = match read_past_bad_sectors(&mut file, &mut buffer) {
-            Ok(0) => return Ok(sender.end()?),
+            Ok(0) => return Ok(sender.end().and_then(|()| sender.flush())?),
             Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
             read => read?,
         };
@@ -250,10 +273,21 @@ impl Call for Unpack {
     const NAME: &str = "import";
     type Reply = Unpacking;
 
-    async fn serve(self, node: &Node, Caller { input, output, .. }: &mut Caller) -> Result<()> {
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        let imports = node.courier().imports();
+        for _ in 0..self.files {
+            self.take_file(&imports, caller).await?;
+        }
+        imports.finish().await;
+        Ok(())
+    }
+}
+
+impl Unpack {
+    async fn take_file(&self, imports: &Imports, Caller { input, output, .. }: &mut Caller) -> Result<()> {
         let (needs_link, link_needed) = oneshot::channel();
         let importing = async {
-            let mut import = node.courier().import(self.timeout, needs_link).await;
+            let mut import = imports.import(self.timeout, needs_link).await;
             while let Some(bytes) = input.data().await? {
                 import.write(bytes).await?;
             }
@@ -267,7 +301,8 @@ impl Call for Unpack {
             Ok(())
         };
         let (imported, ()) = tokio::try_join!(importing, asking)?;
-        output.message(&Unpacking::Done(imported)).await
+        output.message(&Unpacking::Done(imported)).await?;
+        output.flush().await
     }
 }
 

@@ -4,7 +4,7 @@ use anyhow::Result;
 use blindmesh_lab::harness::{Fleet, Node, Role, wait_until};
 use serde_json::Value;
 
-use crate::field::Image;
+use crate::field::{Image, mend_clock, set_clock};
 use crate::office::*;
 use crate::support::{bytes, bytes_under, enrolled, start_all_but_gateways};
 
@@ -128,5 +128,84 @@ fn an_order_that_only_its_gateway_still_has_is_shown_as_stuck_and_can_be_cancell
     give(ada, &["orders", "--cancel", &lost])?;
     gateway.sync()?;
     assert_eq!(inbox(gateway, "next.cr1").unwrap(), b"next");
+    Ok(())
+}
+
+#[test]
+fn a_restored_laptops_order_is_applied_or_listed_though_its_clock_was_once_fast() -> Result<()> {
+    let fleet = enrolled(2, 3)?;
+    let ada = &fleet[ADA];
+    start_all_but_gateways(&fleet)?;
+    for gateway in [WEIR, FORD] {
+        fleet[gateway].start()?;
+        wait_for_key(ada, gateway)?;
+    }
+    ada.stop();
+    let backup = Image::of(ada)?;
+    // The ford's docket gets more wide gaps than it keeps.
+    give(ada, &["set", FORD, "sync-interval=1m"])?;
+    for days in [1, 100, 150, 170, 180] {
+        set_clock(ada, &format!("+{days}d"));
+        give_offline(ada, &["set", FORD, "sync-interval=1m"])?;
+    }
+    mend_clock(ada);
+    ada.start()?;
+    let mut last = String::new();
+    for minutes in 2..36 {
+        last = give(ada, &["set", "*", &format!("sync-interval={minutes}m")])?;
+    }
+    [WEIR, FORD].into_iter().try_for_each(|gateway| wait_for_state(ada, gateway, &last, "applied"))?;
+    ada.stop();
+    backup.restore(ada)?;
+
+    let order = give_offline(ada, &["set", "*", "monthly-budget=9GB"])?;
+    ada.sync()?;
+    wait_for_state(ada, WEIR, &order, "applied")?;
+    assert_eq!(budget(&fleet[WEIR])?, Some(9_000_000_000));
+    wait_for_state(ada, FORD, &order, "unknown: the gateway takes it for one that ended")?;
+    let listed =
+        || Ok::<_, anyhow::Error>(lines(ada, &["orders", FORD])?.into_iter().find(|it| it["order"] == order));
+    assert_eq!(listed()?.unwrap()["set"]["monthly-budget"], "9GB");
+    wait_for_state(ada, FORD, &give(ada, &["set", FORD, "monthly-budget=9GB"])?, "applied")?;
+    give(ada, &["orders", FORD, "--cancel", &order])?;
+    assert_eq!(listed()?, None);
+    Ok(())
+}
+
+#[test]
+fn one_import_carries_out_nothing_that_any_of_its_files_takes_back() -> Result<()> {
+    let fleet = Fleet::running(crate::support::BINARY, 2, 3, 2)?;
+    let (ada, thief, weir, ford) = (&fleet[ADA], &fleet[BEN], &fleet[WEIR], &fleet[FORD]);
+    for gateway in [WEIR, FORD] {
+        [ada, thief].into_iter().try_for_each(|admin| wait_for_key(admin, gateway))?;
+        fleet[gateway].stop();
+        note_arrivals(&fleet, gateway)?;
+    }
+    let old_card = Image::of(weir)?;
+    give(ada, &["send", "*", &file(&fleet, "logger.cr1", b"good")?])?;
+    let mistake = give(ada, &["send", "*", &file(&fleet, "mistake", b"oops")?])?;
+    import(thief, &export(&fleet, ada, "adas")?)?;
+    give(thief, &["send", "*", &file(&fleet, "logger.cr1", b"evil")?])?;
+    let old = export(&fleet, thief, "old")?;
+    give(ada, &["orders", "--cancel", &mistake])?;
+    ada.remove(BEN, &["--sync-timeout", "100s"])?;
+    let new = export(&fleet, ada, "new")?;
+
+    let (code, said) = refusal(weir, &["import", &old, &format!("{new}-mistyped")])?;
+    assert_eq!(arrivals(&fleet, WEIR), [""; 0]);
+    assert!(
+        code == 1 && said.contains("new-mistyped") && said.contains("No order was carried out"),
+        "{said}"
+    );
+    lines(weir, &["import", &old, &new])?;
+    import(ford, &file(&fleet, "joined", &[std::fs::read(&old)?, std::fs::read(&new)?].concat())?)?;
+    for gateway in [WEIR, FORD] {
+        assert_eq!(arrivals(&fleet, gateway), ["logger.cr1:good"]);
+    }
+
+    import(ada, &export(&fleet, weir, "homeward")?)?;
+    old_card.restore(weir)?;
+    lines(weir, &["import", &new, &export(&fleet, ada, "newest")?])?;
+    assert_eq!(arrivals(&fleet, WEIR).len(), 1);
     Ok(())
 }

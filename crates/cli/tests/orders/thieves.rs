@@ -12,7 +12,7 @@ use blindmesh_unseal::OrderSecret;
 use minicbor::bytes::ByteVec;
 
 use crate::office::*;
-use crate::support::BINARY;
+use crate::support::{BINARY, bytes_under};
 
 #[test]
 fn a_thiefs_orders_lapse_with_its_removal_and_lose_no_data() -> Result<()> {
@@ -80,5 +80,38 @@ fn archives_read_no_order_and_a_stolen_gateway_opens_only_its_own() -> Result<()
     }
     opened.sort();
     assert_eq!(opened, [(false, false), (false, false), (true, true)]);
+    Ok(())
+}
+
+#[test]
+fn a_restated_admins_settings_and_files_stand_whether_or_not_a_gateway_heard_of_its_removal() -> Result<()> {
+    let fleet = Fleet::running(BINARY, 2, 3, 2)?;
+    let (ada, thief, reached, away) = (&fleet[ADA], &fleet[BEN], &fleet[WEIR], &fleet[FORD]);
+    let set = give(ada, &["set", "*", "monthly-budget=7GB"])?;
+    for gateway in [WEIR, FORD] {
+        wait_for_state(ada, gateway, &set, "applied")?;
+        fleet[gateway].stop();
+    }
+    let sent = give(ada, &["send", "*", &file(&fleet, "logger.cr1", b"program")?])?;
+    thief.remove(ADA, &["--keep", BEN, "--force", "--sync-timeout", "100s"])?;
+    reached.sync()?;
+    assert_eq!([budget(reached)?, budget(away)?], [None, Some(7_000_000_000)]);
+    ada.wait_for("its removal", |status| status.has_alert("removed"))?;
+    wait_until("the others to drop the file", || {
+        let mut others = fleet.of(Role::Archive).map(|it| it.data_dir()).chain([thief.data_dir()]);
+        Ok(others.all(|data| bytes_under(&data.join("attachments")) == 0))
+    })?;
+    ada.stop();
+    ada.start()?;
+
+    let phrase = file(&fleet, "phrase", fleet.recovery_phrase().as_bytes())?;
+    let restate = ["restate", "--without", BEN, "--keep", ADA, "--undo-removals", "--yes"];
+    lines(ada, &[&["recover", "--phrase-file", &phrase][..], &restate].concat())?;
+    for gateway in [reached, away] {
+        gateway.start()?;
+        [&sent, &set].into_iter().try_for_each(|it| wait_for_state(ada, gateway.name(), it, "applied"))?;
+        assert_eq!(budget(gateway)?, Some(7_000_000_000));
+        assert_eq!(inbox(gateway, "logger.cr1").unwrap(), b"program");
+    }
     Ok(())
 }

@@ -138,11 +138,13 @@ fn a_guests_read_that_must_wait_for_a_laptop_says_so_and_one_sync_ends_that() ->
 
     gateway.stop();
     gateway.put_replicated("level", b"3\n")?;
+    assert!(guest.sync()?.has_alert("awaits_keys"));
     for args in [&["get", "gateway-0/level"][..], &["tail", "gateway-0/level"], &["ls"]] {
         assert_fails(&guest, args, "from an analyst's laptop");
     }
     assert_eq!(guest.get_stale("gateway-0/level")?, b"2\n");
     laptop.sync()?;
+    assert!(guest.sync()?.alerts.is_empty());
     assert_eq!(guest.get_with_warnings("gateway-0/level")?, (b"3\n".to_vec(), String::new()));
 
     guest.json::<Value>(&["pin", "gateway-0/"])?;

@@ -149,7 +149,7 @@ fn settings_in_brief(facts: &MachineFacts) -> Markup {
 
 fn unfinished(orders: &[OrderLine]) -> Markup {
     html! {
-        @for state in [OrderState::Refused, OrderState::Failed, OrderState::Waiting] {
+        @for state in [OrderState::Refused, OrderState::Failed, OrderState::Unknown, OrderState::Waiting] {
             @let how_many = orders.iter().filter(|it| it.state == state).count() as u64;
             @if how_many > 0 { span.tag .(tone(state)) { (count(how_many, "order")) " " (state.word()) } " " }
         }
@@ -162,7 +162,7 @@ fn told(value: Option<String>) -> Markup {
 
 fn tone(state: OrderState) -> Tone {
     match state {
-        OrderState::Refused | OrderState::Failed => Tone::Bad,
+        OrderState::Refused | OrderState::Failed | OrderState::Unknown => Tone::Bad,
         OrderState::Waiting => Tone::Warn,
         OrderState::Applied => Tone::Good,
         _ => Tone::Unknown,

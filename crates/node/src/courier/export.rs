@@ -135,7 +135,7 @@ impl Export<'_> {
         office.seal_what_awaits_keys().await;
         let bag = office.bag();
         self.done.orders = bag.iter().filter_map(Mail::order).count() as u64;
-        for entry in super::orders::entries_of(&bag) {
+        for entry in super::orders::entries_of(&bag, &office.drawer()) {
             self.write(&entry).await?;
         }
         for file in Vec::from_iter(bag.attachments()) {

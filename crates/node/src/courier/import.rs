@@ -12,12 +12,20 @@ use tokio::sync::oneshot;
 use super::Courier;
 use super::deliver::Deliverer;
 use super::report::{Imported, Tally};
+use crate::orders::TripId;
 use crate::threads::blocking;
 use crate::{Error, Result, Role};
 
-/// An import that is under way.
+/// The files of one command. A gateway carries out their orders when it is finished, and none if it is dropped.
+pub struct Imports {
+    courier: Courier,
+    trip: TripId,
+}
+
+/// The import of one file.
 pub struct Import {
     courier: Courier,
+    trip: TripId,
     scanner: Scanner,
     deliverer: Deliverer,
     /// The pieces of a large object, for as long as none is missing.
@@ -30,14 +38,27 @@ pub struct Import {
 }
 
 impl Courier {
+    /// Begins to import some files.
+    pub fn imports(&self) -> Imports {
+        Imports { courier: self.clone(), trip: TripId::default() }
+    }
+}
+
+impl Imports {
+    /// Waits until the files' orders have been carried out.
+    pub async fn finish(self) {
+        self.courier.finish_orders(self.trip).await
+    }
+
     /// Begins to import a courier's file.
     ///
     /// If it has objects or a loss for the archives, `needs_link` is told, and the node must then be started. They
     /// are given up on once nothing has moved for as long as `stall_timeout`.
     pub async fn import(&self, stall_timeout: Duration, needs_link: oneshot::Sender<()>) -> Import {
         Import {
-            deliverer: Deliverer::new(self, stall_timeout, needs_link).await,
-            courier: self.clone(),
+            deliverer: Deliverer::new(&self.courier, stall_timeout, needs_link).await,
+            courier: self.courier.clone(),
+            trip: self.trip.clone(),
             scanner: Scanner::default(),
             large: None,
             crowded_ends: Vec::new(),
@@ -59,7 +80,6 @@ impl Import {
         self.scanner.end();
         self.take_entries().await?;
         self.join_a_run().await;
-        self.courier.finish_orders().await;
         self.deliverer.finish().await?;
         self.tally.is_loss_untold = !self.deliverer.accounts.is_empty()
             || self.tells_of_loss && !self.deliverer.pass_on_report().await?;
@@ -103,7 +123,9 @@ impl Import {
                 }
                 Found::Entry(Entry::Parcel(parcel)) => self.take_parcel(parcel).await?,
                 Found::Entry(Entry::Proof(proof)) => self.take_proof(proof),
-                Found::Entry(Entry::Mail(mail)) => self.tally.orders += self.courier.take_mail(mail).await,
+                Found::Entry(Entry::Mail(mail)) => {
+                    self.tally.orders += self.courier.take_mail(&self.trip, mail).await
+                }
                 Found::Entry(Entry::Attached { file, offset, pieces }) => {
                     self.courier.take_pieces(file, offset, pieces).await
                 }

@@ -11,7 +11,7 @@ mod report;
 use std::sync::Arc;
 
 pub use export::Exported;
-pub use import::Import;
+pub use import::{Import, Imports};
 pub use report::{Imported, Problem};
 
 use crate::Saver;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
 use blindmesh_sync::orders::{
-    Mail, Mailbag, Order, OrderId, Outcome, OwnSettings, Paper, Program, Stage, Storage,
+    Mail, Mailbag, Order, OrderId, Outcome, OwnSettings, Paper, Program, Slot, Stage, Storage,
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ pub struct Fleet {
     bag: Mailbag,
     /// By gateway.
     lapsed: BTreeMap<MachineId, Vec<OrderId>>,
+    /// This laptop's orders whose end no docket has told.
+    drawer: Mailbag,
     /// Those whose transcripts this machine can open.
     instructions: BTreeMap<OrderId, Instruction>,
 }
@@ -58,6 +60,7 @@ pub struct SettingLine {
 pub enum OrderState {
     Refused,
     Failed,
+    Unknown,
     Waiting,
     Applied,
     Overridden,
@@ -110,18 +113,19 @@ impl Fleet {
         roster: Arc<Roster>,
         bag: Mailbag,
         lapsed_mail: Vec<Mail>,
+        drawer: Vec<Mail>,
         open: impl Fn(&Mail) -> Option<Instruction>,
     ) -> Self {
         let (mut lapsed, mut instructions) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         for order in lapsed_mail.iter().filter_map(Mail::order) {
             lapsed.entry(order.gateway).or_default().push(order.id);
         }
-        for mail in bag.iter().chain(&lapsed_mail) {
+        for mail in bag.iter().chain(&lapsed_mail).chain(&drawer) {
             if let Paper::Transcript(transcript) = mail.paper() {
                 instructions.extend(open(mail).map(|it| (transcript.id, it)));
             }
         }
-        Self { me, roster, bag, lapsed, instructions }
+        Self { me, roster, bag, lapsed, drawer: drawer.into_iter().collect(), instructions }
     }
 
     /// A gateway knows only of itself.
@@ -131,7 +135,14 @@ impl Fleet {
         description: Option<Mail>,
         instructions: BTreeMap<OrderId, Instruction>,
     ) -> Self {
-        Self { me, roster, bag: description.into_iter().collect(), lapsed: BTreeMap::new(), instructions }
+        Self {
+            me,
+            roster,
+            bag: description.into_iter().collect(),
+            lapsed: BTreeMap::new(),
+            drawer: Mailbag::default(),
+            instructions,
+        }
     }
 
     /// What is known of a machine.
@@ -179,7 +190,12 @@ impl Fleet {
         all.extend(
             lapsed.filter(|&&id| docket.is_none_or(|it| !it.has_ended(id))).map(|&id| (id, (None, None))),
         );
-        all.extend(self.bag.orders_to(gateway).map(|(order, _)| (order.id, (Some(order), None))));
+        all.extend(
+            self.bag
+                .orders_to(gateway)
+                .chain(self.drawer.orders_to(gateway))
+                .map(|(order, _)| (order.id, (Some(order), None))),
+        );
         for (id, outcome) in docket.into_iter().flat_map(|it| it.lines()) {
             all.entry(id).or_default().1 = Some(outcome);
         }
@@ -240,8 +256,13 @@ impl Fleet {
                 because(Expired, "by the clock of the gateway or its archive, which is ahead of this one")
             }
             (Some(Outcome::Expired), _) => (Expired, None),
-            (Some(Outcome::Lapsed), _) => (Lapsed, None),
+            (Some(Outcome::Lapsed), _) if !self.roster.is_admin(id.author) => (Lapsed, None),
             (Some(Outcome::Cancelled), _) => (Cancelled, None),
+            (None, _) if self.drawer.get(Slot::Order(gateway, id)).is_some() => because(
+                Unknown,
+                "the gateway takes it for one that ended long ago, and may never have had it if this laptop is from a backup: \
+                 sync and give it again, or cancel it",
+            ),
             _ if !self.roster.is_admin(id.author) => (Lapsed, unconfirmed),
             (_, Some(Stage::Cancelled)) => (Cancelled, unconfirmed),
             _ if has_expired => (Expired, unconfirmed),
@@ -256,6 +277,9 @@ impl Fleet {
             (Some(Outcome::Receiving), _) => because(Waiting, "the gateway is receiving the file"),
             (Some(Outcome::AwaitsBudget), _) => {
                 because(Waiting, "the gateway's monthly budget has no room for the file")
+            }
+            (Some(Outcome::Lapsed), _) => {
+                because(Waiting, "the gateway has yet to hear that its author is back")
             }
             (Some(Outcome::Mislaid), _) => {
                 because(Waiting, "the gateway's card was replaced, and it is getting the order again")

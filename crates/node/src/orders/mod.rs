@@ -4,7 +4,7 @@
 //! - `attachment` encrypts and decrypts the file of an order.
 //! - On a laptop, `office` signs orders, and `fleet` reads what has come of them. An archive has those too, and opens nothing.
 //! - On a gateway, `standing` decides what the orders that it has amount to. `station` acts on that:
-//!   `controls` changes the settings, and `inbox` takes the files.
+//!   `controls` changes the settings, and `inbox` takes the files. A courier's orders wait in a `trip` first.
 
 mod attachment;
 mod controls;
@@ -17,6 +17,7 @@ mod standing;
 mod station;
 #[cfg(test)]
 mod tests;
+mod trip;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -30,7 +31,7 @@ pub use inbox::check_file_name;
 pub use office::{Errand, Given, Office, OrderError};
 pub use setting::{SETTING_NAMES, Setting};
 pub use standing::MOST_OPEN_OF_A_KIND;
-pub(crate) use station::Station;
+pub(crate) use station::{Station, TripId};
 
 /// What a gateway's own settings say that bears on orders.
 #[derive(Clone, Debug, Default)]

@@ -180,7 +180,7 @@ impl Office {
         self.expect_admin()?;
         let _turn = self.signing.lock().await;
         let (bag, signer, reader) = (self.bag(), self.driver.cx().signer.clone(), self.reader.clone());
-        let wanted = label.to_owned();
+        let (wanted, drawer) = (label.to_owned(), Mailbag::from_iter(self.drawer()));
         let cancel_all = move || {
             let mut instructions = BTreeMap::new();
             let mut instruction_of = |id| {
@@ -197,7 +197,13 @@ impl Office {
             let mut mail = Vec::new();
             for gateway in gateways {
                 let ours = open_orders(&bag, signer.id(), gateway);
-                let cancelled = cancellations(&ours, &wanted, &mut instruction_of);
+                let mut cancelled = cancellations(&ours, &wanted, &mut instruction_of);
+                let unknown = drawer.orders_to(gateway).map(|it| it.0).filter(|it| it.id.label() == wanted);
+                cancelled.extend(unknown.map(|it| Order {
+                    stage: Stage::Cancelled,
+                    attachment: None,
+                    ..*it
+                }));
                 mail.extend(cancelled.into_iter().map(|order| Mail::sign(&signer, Paper::Order(order))));
             }
             mail
@@ -293,7 +299,7 @@ impl Office {
         let lapsed = self.driver.with_engine(|engine, _| engine.lapsed_mail());
         let signer = &self.driver.cx().signer;
         let open = |mail: &Mail| minicbor::decode(&open_transcript(&self.reader, signer.mesh(), mail)?).ok();
-        Fleet::new(signer.id(), self.driver.roster(), self.bag(), lapsed, open)
+        Fleet::new(signer.id(), self.driver.roster(), self.bag(), lapsed, self.drawer(), open)
     }
 
     /// Fails unless this machine may give orders.
@@ -308,6 +314,10 @@ impl Office {
 
     pub(crate) fn bag(&self) -> Mailbag {
         self.driver.with_engine(|engine, _| engine.mailbag().cloned().unwrap_or_default())
+    }
+
+    pub(crate) fn drawer(&self) -> Vec<Mail> {
+        self.driver.with_engine(|engine, _| engine.mail_in_drawer())
     }
 
     fn state(&self) -> PostalState {

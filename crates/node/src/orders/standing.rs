@@ -26,6 +26,10 @@ pub(super) struct Standing {
     #[n(1)] open: Vec<OpenOrder>,
     /// The latest files that were delivered. An order of lower rank must not overwrite them.
     #[n(2)] delivered: Vec<(Rank, String)>,
+    /// The same two, of admins who are out. They count again if a restatement brings those back, as they
+    /// still do at a gateway that never heard of the removal.
+    #[cbor(n(3), default)] lapsed: Vec<OpenOrder>,
+    #[cbor(n(4), default)] lapsed_delivered: Vec<(Rank, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -65,6 +69,11 @@ impl Standing {
 
     pub fn open(&self) -> &[OpenOrder] {
         &self.open
+    }
+
+    /// Whether an order has neither ended nor lapsed.
+    pub fn is_open(&self, id: OrderId) -> bool {
+        self.open.iter().any(|it| it.id == id)
     }
 
     /// Takes an order, and says whether it was genuine and new. Any other leaves no trace.
@@ -135,6 +144,7 @@ impl Standing {
     pub fn remind(&mut self, docket: &Docket) {
         self.docket.merge(docket);
         self.open.retain(|it| !self.docket.has_ended(it.id));
+        self.lapsed.retain(|it| !self.docket.has_ended(it.id));
     }
 
     pub fn end(&mut self, id: OrderId, outcome: Outcome) {
@@ -159,12 +169,27 @@ impl Standing {
         }
     }
 
-    /// Ends the orders that have lapsed or expired.
+    /// Sets aside the orders of those who are out, takes back those of admins, and ends what has expired.
     pub fn weed(&mut self, roster: &Roster, has_expired: impl Fn(&OpenOrder) -> bool) {
-        self.end_all(Outcome::Lapsed, |_, it| !roster.is_admin(it.id.author));
+        let is_admin = |author| roster.is_admin(author);
+        let is_any_back = self.lapsed.iter().any(|it| is_admin(it.id.author));
+        (self.open, self.lapsed) =
+            self.lapsed.drain(..).chain(self.open.drain(..)).partition(|it| is_admin(it.id.author));
+        self.open.sort_by_key(|it| it.id);
+        (self.delivered, self.lapsed_delivered) = self
+            .lapsed_delivered
+            .drain(..)
+            .chain(self.delivered.drain(..))
+            .partition(|&((.., author), _)| is_admin(author));
+        self.lapsed_delivered.drain(..self.lapsed_delivered.len().saturating_sub(REMEMBERED_NAMES));
+        self.docket.follow_roster(is_admin);
+        if is_any_back {
+            self.update_docket(|_| false);
+            self.end_all(Outcome::Replaced, Self::is_replaced);
+        }
         self.end_all(Outcome::Expired, |_, it| has_expired(it));
-        self.delivered.retain(|&((.., author), _)| roster.is_admin(author));
-        self.docket.trim(|author| roster.is_admin(author));
+        self.docket.trim(is_admin);
+        self.lapsed.retain(|it| self.docket.outcome(it.id) == Some(Outcome::Lapsed));
     }
 
     /// Has the docket say how each open order stands.

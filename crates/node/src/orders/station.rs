@@ -1,8 +1,8 @@
 //! A gateway acting on its orders: it takes those that have come, applies them, delivers their files, and describes itself.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use blindmesh_store::{Outbox, files};
@@ -17,6 +17,7 @@ use super::attachment::{self, Failure};
 use super::controls::Controls;
 use super::inbox::{self, Inbox};
 use super::standing::{Addressee, OpenOrder, Standing};
+use super::trip::Trip;
 use super::{Fleet, StationOptions, clock, this_program};
 use crate::driver::Driver;
 use crate::local_store::LocalStore;
@@ -33,7 +34,7 @@ const NOTABLE_PART: u64 = 10;
 pub(crate) struct Station {
     /// It is held while the card is written, so only threads that may block take it.
     state: Mutex<State>,
-    /// The time in the courier's file that is being read, in seconds since 1970.
+    /// The latest time in the couriers' files that are being read, in seconds since 1970.
     carried_time_s: AtomicU64,
     /// Held from before a file is put in the inbox until its command has ended.
     delivery: Arc<tokio::sync::Mutex<()>>,
@@ -53,12 +54,23 @@ struct State {
     serial_to_outdo: Option<u64>,
     /// When this process first had each order. One that is for a while lasts no longer from then, even with no clock.
     seen_at: BTreeMap<OrderId, Instant>,
+    /// The imports that are under way.
+    trips: Vec<(Weak<()>, Trip)>,
+}
+
+/// Stands for one `import`. If it is dropped before that has ended, so are the orders.
+#[derive(Clone, Default)]
+pub(crate) struct TripId(Arc<()>);
+
+impl State {
+    fn take_trip(&mut self, id: &TripId) -> Trip {
+        let id = Arc::downgrade(&id.0);
+        self.trips.extract_if(.., |it| it.0.ptr_eq(&id)).next().unwrap_or_default().1
+    }
 }
 
 /// What a review has found, and leaves to be done.
 struct Outlook {
-    /// How many of a courier's orders were new.
-    taken: u64,
     description: Option<Mail>,
     /// An order whose file is here, and is next.
     deliverable: Option<OpenOrder>,
@@ -148,13 +160,36 @@ impl Station {
         }
     }
 
-    /// Takes what a courier's file has for this gateway, and says how many orders were new.
-    pub async fn take_carried(self: &Arc<Self>, mail: Vec<Mail>) -> u64 {
-        self.review(mail).await.taken
+    /// Holds what a courier's file has for this gateway, and says how many orders were new.
+    pub async fn hold_carried(self: &Arc<Self>, id: TripId, mail: Vec<Mail>) -> u64 {
+        let station = self.clone();
+        blocking(move || {
+            let state = &mut *station.state.lock();
+            let mut trip = state.take_trip(&id);
+            station.weed(state);
+            let new_orders = station.as_addressee(|me| trip.add(&state.standing, me, mail));
+            state.trips.push((Arc::downgrade(&id.0), trip));
+            station.review_here(state, &[]);
+            new_orders
+        })
+        .await
     }
 
-    pub fn note_carried_time(&self, seconds_since_2020: Option<u32>) {
-        self.carried_time_s.store(seconds_since_2020.map_or(0, |it| START_OF_2020 + u64::from(it)), Relaxed);
+    /// Carries out what was held, under the roster of all its files.
+    pub async fn end_trip(self: &Arc<Self>, id: TripId) {
+        let station = self.clone();
+        blocking(move || {
+            let state = &mut *station.state.lock();
+            let mail = state.take_trip(&id).into_mail();
+            station.review_here(state, &mail);
+        })
+        .await;
+        self.settle(false).await;
+        self.carried_time_s.store(0, Relaxed);
+    }
+
+    pub fn note_carried_time(&self, seconds_since_2020: u32) {
+        self.carried_time_s.fetch_max(START_OF_2020 + u64::from(seconds_since_2020), Relaxed);
     }
 
     /// What this gateway knows of itself. It blocks.
@@ -183,12 +218,14 @@ impl Station {
     fn review_here(&self, state: &mut State, carried: &[Mail]) -> Outlook {
         let arrived = self.driver.with_engine(|engine, _| engine.take_arrived_mail());
         self.weed(state);
-        let taken = self.take(state, carried).into_iter().filter_map(Mail::order).count() as u64;
+        self.take(state, carried);
         let new_bytes = self.take(state, &arrived).into_iter().map(|mail| 2 * mail.bytes().len()).sum();
         self.weed(state);
         self.controls.apply(&self.driver, state.standing.values());
 
-        let wanted = state.standing.attachments();
+        state.trips.retain(|(id, _)| id.strong_count() > 0);
+        let mut wanted = state.standing.attachments();
+        wanted.extend(state.trips.iter().flat_map(|(_, trip)| trip.attachments()));
         let (whole, may_fetch) = self.driver.with_engine(|engine, now| {
             // Twice their size covers the frames and the words that go with them.
             engine.credit_mail(new_bytes);
@@ -201,7 +238,6 @@ impl Station {
         state.standing.update_docket(|file| !may_fetch && !whole.contains(&file));
         self.describe(state);
         Outlook {
-            taken,
             description: state.description.clone(),
             deliverable: state
                 .standing
@@ -217,20 +253,22 @@ impl Station {
         }
     }
 
-    /// Returns what was genuine and new.
-    fn take<'a>(&self, state: &mut State, mail: &'a [Mail]) -> Vec<&'a Mail> {
-        let (roster, mut new) = (self.driver.roster(), Vec::new());
-        let check_inbox = |sizes: &[u64]| self.inbox.check(sizes);
-        let me = Addressee {
+    fn as_addressee<T>(&self, act: impl FnOnce(&Addressee) -> T) -> T {
+        act(&Addressee {
             id: self.driver.cx().signer.id(),
             secret: &self.secret,
-            roster: &roster,
+            roster: &self.driver.roster(),
             now_s: self.now().as_secs(),
-            check_inbox: &check_inbox,
-        };
+            check_inbox: &|sizes| self.inbox.check(sizes),
+        })
+    }
+
+    /// Returns what was genuine and new.
+    fn take<'a>(&self, state: &mut State, mail: &'a [Mail]) -> Vec<&'a Mail> {
+        let (me, roster, mut new) = (self.driver.cx().signer.id(), self.driver.roster(), Vec::new());
         // Reminders first, since they may say that some of these orders have been carried out.
         for (mail, reminder) in
-            mail.iter().filter_map(|it| Some((it, it.description().filter(|it| it.machine == me.id)?)))
+            mail.iter().filter_map(|it| Some((it, it.description().filter(|it| it.machine == me)?)))
         {
             let is_news = state
                 .description
@@ -242,7 +280,7 @@ impl Station {
                 new.push(mail);
             }
         }
-        new.extend(mail.iter().filter(|mail| state.standing.take(&me, mail)));
+        self.as_addressee(|me| new.extend(mail.iter().filter(|mail| state.standing.take(me, mail))));
         new
     }
 
@@ -263,8 +301,10 @@ impl Station {
         let (given_at_s, until_s) = (order.instruction.given_at_s, order.instruction.until_s()?);
         // It was given before it came, whatever its author's clock said.
         let began_s = given_at_s.min(order.taken_at_s.unwrap_or(u64::MAX));
-        let age =
-            self.now().saturating_sub(Duration::from_secs(began_s)).max(seen_at.get(&order.id)?.elapsed());
+        let age = self
+            .now()
+            .saturating_sub(Duration::from_secs(began_s))
+            .max(seen_at.get(&order.id).map_or(Duration::ZERO, Instant::elapsed));
         Some(Duration::from_secs(until_s - given_at_s).saturating_sub(age))
     }
 
@@ -349,13 +389,12 @@ impl Station {
         let fill = |out: &mut std::fs::File| {
             attachment::open(&**self.store.disk(), author, (file, spool), out)?;
             // That can take a minute, in which a removal or a cancellation may have come.
-            let has_ended = self.state.lock().standing.docket().has_ended(order.id);
-            if has_ended { Err(Failure::Unwanted) } else { Ok(()) }
+            if self.state.lock().standing.is_open(order.id) { Ok(()) } else { Err(Failure::Unwanted) }
         };
         let put = self.inbox.place().map(|inbox| inbox::put(&inbox, &file.name, fill));
         let state = &mut *self.state.lock();
         self.weed(state);
-        if state.standing.docket().has_ended(order.id) {
+        if !state.standing.is_open(order.id) {
             return None;
         }
         let reason = match put {

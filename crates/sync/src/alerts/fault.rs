@@ -149,6 +149,9 @@ faults! {
     Uninvited = 59, "uninvited",
         "this guest's invitation has expired, or has lapsed with the admin who gave it, so it can read nothing",
         "Ask an admin to run `blindmesh admit --role guest` again. If it should not have expired, check this machine's clock.";
+    AwaitsKeys = 55, "awaits_keys",
+        "this guest lacks the keys to some of its stations' data, so reads of those stations fail",
+        "Ask an analyst to run `blindmesh sync`, or to leave `blindmesh run` going.";
     FalseManifest = 56, "false_manifest",
         "a librarian's manifest is false, so this laptop no longer goes by it",
         "If that laptop may be stolen, `blindmesh remove` it. Otherwise end its work with `blindmesh librarian dismiss`, and appoint another.";

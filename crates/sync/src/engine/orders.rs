@@ -61,6 +61,12 @@ impl Engine {
         self.postal.with_office(|it| it.lapsed().cloned().collect())
     }
 
+    /// What the mailbag has dropped, and still matters: descriptions by gateways' other cards, and this laptop's
+    /// orders whose end no docket has told, with their transcripts.
+    pub fn mail_in_drawer(&mut self) -> Vec<Mail> {
+        self.postal.with_office(|it| it.drawer().cloned().collect())
+    }
+
     /// Stores what this laptop has signed, and sends it to three archives when it can.
     pub fn post(&mut self, now: Now, mail: &[Mail]) -> Result<(), NoRoom> {
         self.begin_activity(now);

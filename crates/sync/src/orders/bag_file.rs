@@ -6,13 +6,16 @@ use std::time::Duration;
 use blindmesh_store::{Disk, files};
 use bytes::Bytes;
 
-use super::{Finished, Mail};
+use super::drawer::Drawer;
+use super::{Finished, Mail, Mailbag};
 use crate::Now;
 use crate::cx::Cx;
 use crate::job::{Effort, Outcome};
 use crate::wire::blob;
 
 const FILE: &str = "mailbag";
+/// What comes before the drawer's mail, if there is any.
+const DIVIDER: &[u8] = &[];
 const LEAST_PAUSE: Duration = Duration::from_secs(2);
 /// Saves that nobody waits for are spaced so as to write no more than this. Other machines have what a crash undoes.
 const UNHURRIED_BYTES_PER_S: u32 = 10_000;
@@ -33,11 +36,13 @@ pub(super) struct BagFile {
 }
 
 impl BagFile {
-    /// Blocks. A file that cannot be read is as good as none.
-    pub fn load(cx: &Cx) -> impl Iterator<Item = Mail> + use<> {
+    /// Blocks. A file that cannot be read is as good as none. It gives the mail, and then what was in the drawer.
+    pub fn load(cx: &Cx) -> (Mailbag, Drawer) {
         let file = cx.store.load_file(FILE).ok().flatten().unwrap_or_default();
         let stored: Vec<Stored> = minicbor::decode(&file).unwrap_or_default();
-        stored.into_iter().filter_map(|it| Mail::parse(it.0))
+        let mut stored = stored.into_iter().map(|it| it.0);
+        let bag = stored.by_ref().take_while(|it| *it != DIVIDER).filter_map(Mail::parse).collect();
+        (bag, stored.filter_map(Mail::parse).collect())
     }
 
     pub fn having(edition: u64) -> Self {
@@ -54,8 +59,14 @@ impl BagFile {
         !self.is_saving && self.saved < edition && (self.tried < awaited || now >= self.next_unhurried)
     }
 
-    pub fn begin_save<'a>(&mut self, cx: &mut Cx, edition: u64, mail: impl Iterator<Item = &'a Mail>) {
-        let (disk, written, stored) = (cx.store.disk().clone(), self.written.clone(), stored(mail));
+    pub fn begin_save<'a>(
+        &mut self,
+        cx: &mut Cx,
+        edition: u64,
+        mail: impl Iterator<Item = &'a Mail>,
+        drawer: &Drawer,
+    ) {
+        let (disk, written, stored) = (cx.store.disk().clone(), self.written.clone(), stored(mail, drawer));
         let bytes: u64 = stored.iter().map(|it| it.0.len() as u64).sum();
         self.next_unhurried = cx.now + LEAST_PAUSE.max(Duration::from_secs(bytes) / UNHURRIED_BYTES_PER_S);
         self.is_saving = true;
@@ -70,9 +81,15 @@ impl BagFile {
     }
 
     /// Blocks.
-    pub fn flush<'a>(&mut self, cx: &Cx, edition: u64, mail: impl Iterator<Item = &'a Mail>) {
+    pub fn flush<'a>(
+        &mut self,
+        cx: &Cx,
+        edition: u64,
+        mail: impl Iterator<Item = &'a Mail>,
+        drawer: &Drawer,
+    ) {
         if self.saved < edition {
-            self.note(edition, write(&**cx.store.disk(), &self.written, edition, &stored(mail)));
+            self.note(edition, write(&**cx.store.disk(), &self.written, edition, &stored(mail, drawer)));
         }
     }
 
@@ -84,8 +101,10 @@ impl BagFile {
     }
 }
 
-fn stored<'a>(mail: impl Iterator<Item = &'a Mail>) -> Vec<Stored> {
-    mail.map(|it| Stored(it.bytes().clone())).collect()
+fn stored<'a>(mail: impl Iterator<Item = &'a Mail>, drawer: &Drawer) -> Vec<Stored> {
+    let store = |it: &Mail| Stored(it.bytes().clone());
+    let divider = drawer.iter().next().map(|_| Stored(DIVIDER.into()));
+    mail.map(store).chain(divider).chain(drawer.iter().map(store)).collect()
 }
 
 fn write(disk: &dyn Disk, written: &Mutex<u64>, edition: u64, stored: &[Stored]) -> bool {

@@ -38,7 +38,10 @@ impl Counter {
     ) {
         match bag.get(Slot::Description(gateway.id)).filter(|ours| ours.short_hash() == short_hash) {
             Some(ours) => self.on_description(cx, bag, files, gateway.conn, ours),
-            None => send(cx, gateway.conn, Post::WantDescription),
+            None => {
+                self.forget(gateway.conn);
+                send(cx, gateway.conn, Post::WantDescription)
+            }
         }
     }
 
@@ -71,6 +74,11 @@ impl Counter {
     /// We could not serve a file after all. Its gateways are told again once we can.
     pub fn withdraw_offers(&mut self, file: Attachment) {
         self.customers.values_mut().for_each(|customer| _ = customer.offered.remove(&file));
+    }
+
+    /// What a gateway has said of itself on this connection, unless it has to be reminded.
+    pub fn description_on(&self, conn: ConnId) -> Option<&Mail> {
+        self.customers.get(&conn).map(|customer| &customer.description)
     }
 
     pub fn forget(&mut self, conn: ConnId) {

@@ -207,9 +207,15 @@ impl Mail {
 
     /// Whether a gateway that describes itself as `current` has something to learn from this description of it.
     pub fn is_reminder_for(&self, current: &Self, is_admin: impl Fn(MachineId) -> bool) -> bool {
-        let Some((this, other)) = self.description().zip(current.description()) else { return false };
-        let has_forgotten = !other.docket.knows_all_ends_in(&this.docket, is_admin);
-        this.machine == other.machine && (self.rank() > current.rank() || has_forgotten)
+        let is_of_one_machine =
+            self.description().zip(current.description()).is_some_and(|(a, b)| a.machine == b.machine);
+        is_of_one_machine && (self.rank() > current.rank() || self.has_ends_unknown_to(current, is_admin))
+    }
+
+    /// Of two descriptions of one gateway.
+    pub(super) fn has_ends_unknown_to(&self, other: &Self, is_admin: impl Fn(MachineId) -> bool) -> bool {
+        let both = self.description().zip(other.description());
+        both.is_some_and(|(this, other)| !other.docket.knows_all_ends_in(&this.docket, is_admin))
     }
 }
 

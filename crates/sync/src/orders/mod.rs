@@ -5,8 +5,9 @@
 //!
 //! Every archive and laptop is a `post_office`:
 //! - `mailbag` is all the mail that still counts, and the rules for what replaces what. `bag_file` keeps it on the disk.
+//! - `drawer` has what the mailbag drops, and this machine must not forget.
 //! - `exchange` makes two mailbags alike, and `posting` gets a laptop's mail to three archives.
-//! - `counter` is where an archive deals with its gateways.
+//! - `counter` is where an archive deals with its gateways. By `vouching`, others confirm that a gateway's card is not an old one.
 //!
 //! `recipient` is the gateway's side of that. It opens nothing: the node does, and acts on what it finds.
 //! On every machine, `attachments` fetches and serves the files that orders deliver, each in a `spool`.
@@ -15,6 +16,7 @@ mod attachments;
 mod bag_file;
 mod counter;
 mod docket;
+mod drawer;
 mod exchange;
 mod mail;
 mod mailbag;
@@ -24,6 +26,7 @@ mod recipient;
 pub mod spool;
 #[cfg(test)]
 mod tests;
+mod vouching;
 
 pub use docket::{Docket, Outcome, Reason};
 pub use mail::{

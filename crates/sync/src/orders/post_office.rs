@@ -9,16 +9,18 @@ use bytes::Bytes;
 use super::attachments::{Attachments, Change};
 use super::bag_file::BagFile;
 use super::counter::{Counter, tell_time};
+use super::drawer::Drawer;
 use super::exchange::{Exchange, send, send_mail};
 use super::mailbag::Verdict;
 use super::posting::{Posting, copies_wanted};
+use super::vouching::{Canvass, Question};
 use super::{Attachment, Description, Docket, Finished, Mail, Mailbag, Paper, Program, Slot};
 use crate::cx::Cx;
 use crate::limits::MAIL_PER_MESSAGE;
 use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::wire::Post;
-use crate::{ConnId, Event, Now, Refusal};
+use crate::{ConnId, Event, Nonce, Now, Refusal};
 
 /// In a large mesh, an archive passes on what it was the first to hear no more often than this.
 const GATHER_FOR: Duration = Duration::from_secs(1);
@@ -33,6 +35,7 @@ const LAPSED: usize = 20_000;
 
 pub(crate) struct PostOffice {
     bag: Mailbag,
+    drawer: Drawer,
     /// On a laptop: the orders and transcripts of admins who are out. They are only listed, and never passed on.
     lapsed: Vec<Mail>,
     /// The files of those that are this laptop's own. A restatement may bring it back, and nobody else has kept them.
@@ -60,6 +63,7 @@ pub(crate) struct PostOffice {
     exchange: Exchange,
     posting: Posting,
     counter: Counter,
+    canvass: Canvass,
     pub files: Attachments,
 }
 
@@ -88,8 +92,10 @@ pub struct PostalState {
 impl PostOffice {
     /// Blocks.
     pub fn open(cx: &mut Cx) -> Self {
+        let (bag, drawer) = BagFile::load(cx);
         let mut office = Self {
-            bag: BagFile::load(cx).collect(),
+            bag,
+            drawer,
             lapsed: Vec::new(),
             own_lapsed_files: BTreeSet::new(),
             file: BagFile::default(),
@@ -107,10 +113,11 @@ impl PostOffice {
             exchange: Exchange::default(),
             posting: Posting::default(),
             counter: Counter::default(),
+            canvass: Canvass::default(),
             files: Attachments::open(cx),
         };
         office.drop_lapsed(cx);
-        office.file = BagFile::having(office.bag.edition());
+        office.file = BagFile::having(office.edition());
         office.want_files();
         office
     }
@@ -121,6 +128,15 @@ impl PostOffice {
 
     pub fn lapsed(&self) -> impl Iterator<Item = &Mail> {
         self.lapsed.iter()
+    }
+
+    pub fn drawer(&self) -> impl Iterator<Item = &Mail> {
+        self.drawer.iter()
+    }
+
+    /// It grows at each change to what is saved.
+    fn edition(&self) -> u64 {
+        self.bag.edition() + self.drawer.edition()
     }
 
     /// Signs a description of this machine, unless the one that stands is true.
@@ -156,6 +172,7 @@ impl PostOffice {
             return Err(NoRoom);
         }
         self.bag = bag;
+        mail.iter().for_each(|it| self.drawer.account_for(&self.bag, it));
         self.on_posted(cx, mail.iter().map(Slot::of).collect());
         Ok(())
     }
@@ -172,7 +189,7 @@ impl PostOffice {
         } else {
             self.posting.add(slots)
         }
-        (self.posted_edition, self.next_offer) = (self.bag.edition(), cx.now);
+        (self.posted_edition, self.next_offer) = (self.edition(), cx.now);
         self.advance(cx);
     }
 
@@ -206,7 +223,7 @@ impl PostOffice {
 
     /// Blocks.
     pub fn flush(&mut self, cx: &Cx) {
-        self.file.flush(cx, self.bag.edition(), self.lapsed.iter().chain(self.bag.iter()));
+        self.file.flush(cx, self.edition(), self.lapsed.iter().chain(self.bag.iter()), &self.drawer);
     }
 }
 
@@ -241,6 +258,23 @@ impl PostOffice {
             }
             (Archive, Gateway, Post::Described(hash)) => {
                 self.counter.on_described(cx, &self.bag, &self.files, peer, hash)
+            }
+            (Archive, Gateway, Post::WantVouchers(nonce)) => {
+                // With neither, it has been reminded, and will ask again about its next description.
+                if let Some(description) =
+                    self.early.get(&conn).or(self.counter.description_on(conn)).cloned()
+                {
+                    self.canvass.begin(cx.now, conn, Question { nonce, description });
+                }
+            }
+            (Archive, Archive, Post::Vouch(nonce, description)) => {
+                self.on_vouch(cx, conn, nonce, description)?
+            }
+            (Archive, Archive, Post::Vouched(nonce, voucher)) => {
+                self.canvass.on_voucher(cx, peer.id, nonce, voucher)
+            }
+            (Archive, Archive, Post::Objection(nonce, reminder)) => {
+                self.canvass.on_objection(cx, nonce, &Mail::parse(reminder).ok_or(Refusal::Malformed)?)
             }
             (Archive, Archive | Analyst | Gateway, Post::Mail(mail)) | (_, Archive, Post::Mail(mail)) => {
                 mail.into_iter().try_for_each(|bytes| self.on_mail(cx, peer, bytes))?
@@ -282,6 +316,20 @@ impl PostOffice {
         Ok(())
     }
 
+    /// An archive that may have an old disk says nothing, and is asked again.
+    fn on_vouch(&mut self, cx: &mut Cx, conn: ConnId, nonce: Nonce, description: Bytes) -> Handled {
+        let description =
+            Mail::parse(description).filter(|it| it.description().is_some()).ok_or(Refusal::Malformed)?;
+        if let Some(reminder) = self.drawer.reminder_for(cx, &self.bag, &description) {
+            send(cx, conn, Post::Objection(nonce, reminder.bytes().clone()));
+        } else if self.exchange.has_caught_up(cx)
+            && matches!(self.add(cx, &description), Verdict::New | Verdict::Old)
+        {
+            send(cx, conn, Post::Vouched(nonce, Question { nonce, description }.vouch(cx)));
+        }
+        Ok(())
+    }
+
     fn is_for(&self, gateway: Peer, file: Attachment) -> bool {
         self.bag.orders_to(gateway.id).any(|(order, _)| order.attachment == Some(file))
     }
@@ -295,9 +343,7 @@ impl PostOffice {
             self.early.insert(sender.conn, mail);
             return Ok(());
         }
-        let is_reminder =
-            |ours: &&Mail| is_customers && ours.is_reminder_for(&mail, |id| cx.roster.is_admin(id));
-        if let Some(reminder) = self.bag.get(slot).filter(is_reminder) {
+        if is_customers && let Some(reminder) = self.drawer.reminder_for(cx, &self.bag, &mail) {
             // Its card was wiped or put back. It gets no order until it has said that it knows what it has done.
             self.counter.forget(sender.conn);
             send_mail(cx, &[sender.conn], [reminder]);
@@ -318,7 +364,7 @@ impl PostOffice {
     }
 
     fn add(&mut self, cx: &mut Cx, mail: &Mail) -> Verdict {
-        let verdict = self.bag.add(cx.roster, mail, || mail.is_signed(cx.roster.mesh()));
+        let verdict = self.drawer.add_to(cx, &mut self.bag, mail);
         if verdict != Verdict::New {
             return verdict;
         }
@@ -345,6 +391,7 @@ impl PostOffice {
         self.exchange.on_closed(conn);
         self.posting.on_closed(conn);
         self.counter.forget(conn);
+        self.canvass.forget(conn);
         self.files.on_closed(conn);
     }
 }
@@ -363,6 +410,9 @@ impl PostOffice {
             // A restatement may have brought their author back.
             for mail in self.lapsed.extract_if(.., |mail| cx.roster.is_admin(mail.author())) {
                 self.bag.add(cx.roster, &mail, || true);
+                if mail.author() == cx.me() {
+                    self.drawer.account_for(&self.bag, &mail);
+                }
             }
             self.lapsed.drain(..self.lapsed.len().saturating_sub(LAPSED));
             let own = self.lapsed.iter().filter(|mail| mail.author() == cx.me());
@@ -390,6 +440,7 @@ impl PostOffice {
         if cx.now >= self.next_sweep {
             self.next_sweep = cx.now + SWEEP_EVERY;
             self.bag.drop_spent_transcripts();
+            self.drawer.sweep(cx);
         }
         // News goes ahead of the digest that it has changed, or everyone would pull it.
         self.advance(cx);
@@ -400,6 +451,7 @@ impl PostOffice {
     pub fn advance(&mut self, cx: &mut Cx) {
         self.exchange.advance(cx, &mut self.bag);
         self.answer_the_early(cx);
+        self.canvass.advance(cx);
         self.pass_on_news(cx);
         self.posting.advance(cx, &self.bag);
         self.want_files();
@@ -471,8 +523,8 @@ impl PostOffice {
             }
         }
         let awaited = self.askers.values().map(|it| it.0).fold(self.posted_edition, u64::max);
-        if self.file.is_due(cx.now, self.bag.edition(), awaited) {
-            self.file.begin_save(cx, self.bag.edition(), self.lapsed.iter().chain(self.bag.iter()));
+        if self.file.is_due(cx.now, self.edition(), awaited) {
+            self.file.begin_save(cx, self.edition(), self.lapsed.iter().chain(self.bag.iter()), &self.drawer);
         }
     }
 }

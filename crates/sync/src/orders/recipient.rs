@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use super::attachments::{Attachments, Finished};
 use super::exchange::send_mail;
+use super::vouching::Assurance;
 use super::{Attachment, Mail, Slot};
 use crate::cx::Cx;
 use crate::limits::ORDERS_AT_ONCE;
@@ -22,13 +23,17 @@ const FIRST_OFFER_PATIENCE: Duration = Duration::from_secs(300);
 /// Two lots, since a reminder or a cancellation may follow one before the node has looked.
 const MOST_ARRIVED: usize = 2 * ORDERS_AT_ONCE;
 const MOST_CARRIED: usize = 16;
+const VOUCHER_BYTES: usize = 80;
 
 pub(crate) struct Recipient {
     description: Option<Mail>,
+    /// Whether it has changed during this session, and has not been sent.
+    is_untold: bool,
     /// Where and when the description was sent, until the archive has answered it.
     unanswered: Option<(ConnId, Now)>,
     /// Orders and reminders, whose signatures are still to be checked.
     arrived: Vec<Mail>,
+    assurance: Assurance,
     /// Other gateways' descriptions, which a courier has brought.
     carried: Vec<Mail>,
     /// When to dial, if something is unfinished and there is no session. It stays until an archive has welcomed us.
@@ -58,8 +63,10 @@ impl Recipient {
         files.want(wanted);
         Self {
             description: None,
+            is_untold: false,
             unanswered: None,
             arrived: Vec::new(),
+            assurance: Assurance::default(),
             carried: Vec::new(),
             dial_at: None,
             pause: Duration::ZERO,
@@ -73,7 +80,12 @@ impl Recipient {
 
     /// News of an order is told at once. Anything else waits for the next visit.
     pub fn describe(&mut self, cx: &mut Cx, session: Option<Session>, description: Mail, is_urgent: bool) {
+        let ended_count = |mail: &Mail| mail.description().map_or(0, |it| it.docket.ended_count());
+        let has_new_end =
+            self.description.as_ref().is_some_and(|last| ended_count(last) < ended_count(&description));
+        self.assurance.has_unvouched_end |= has_new_end;
         self.description = Some(description);
+        self.is_untold = session.is_some();
         match session {
             Some(session) if is_urgent || self.unanswered.is_some() => self.tell(cx, session.conn),
             None if is_urgent => self.dial_at = Some(cx.now),
@@ -84,6 +96,7 @@ impl Recipient {
 
     pub fn tell(&mut self, cx: &mut Cx, conn: ConnId) {
         send_mail(cx, &[conn], &self.description);
+        self.is_untold = false;
         self.unanswered = self.description.as_ref().map(|_| (conn, cx.now));
         cx.wake_by(cx.now + ANSWER_TIMEOUT);
     }
@@ -107,6 +120,14 @@ impl Recipient {
                 cx.emit(Event::Orders);
             }
             Post::Noted(_) => {}
+            Post::Vouchers(vouchers) => {
+                if let Some(ours) = &self.description
+                    && self.assurance.on_vouchers(cx, conn, ours, &vouchers)
+                {
+                    cx.wake_by(cx.now);
+                    return Ok(vouchers.len() * VOUCHER_BYTES);
+                }
+            }
             Post::HasFiles(names) => self.files.on_offer(conn, names),
             Post::Pieces(pieces) => {
                 let bytes = self.files.on_pieces(cx, conn, &pieces)?;
@@ -135,7 +156,10 @@ impl Recipient {
     }
 
     pub fn take_arrived(&mut self, cx: &Cx, session: Option<Session>) -> Vec<Mail> {
-        if is_informed(cx, session) { std::mem::take(&mut self.arrived) } else { Vec::new() }
+        if !is_informed(cx, session) {
+            return Vec::new();
+        }
+        self.arrived.extract_if(.., |it| self.assurance.lets_through(it)).collect()
     }
 
     /// A file is as bulky as a photograph, and leaves the same reserve for readings.
@@ -162,14 +186,22 @@ impl Recipient {
     }
 
     fn needs_link(&self, cx: &Cx) -> bool {
+        self.unanswered.is_some() || self.assurance.has_unvouched_end || self.has_more_to_take(cx)
+    }
+
+    fn has_more_to_take(&self, cx: &Cx) -> bool {
         let is_fetching = self.may_fetch(cx) && self.files.has_more_to_fetch(cx.now);
-        self.unanswered.is_some() || !self.arrived.is_empty() || is_fetching
+        !self.arrived.is_empty() || is_fetching
+    }
+
+    fn needs_vouchers(&self, cx: &Cx) -> bool {
+        self.assurance.has_unvouched_end || self.has_more_to_take(cx) && !self.assurance.is_card_current()
     }
 
     /// Says whether the gateway should dial.
     pub fn advance(&mut self, cx: &mut Cx, session: Option<Session>) -> bool {
         let is_informed = is_informed(cx, session);
-        self.files.advance(cx, is_informed && self.may_fetch(cx));
+        self.files.advance(cx, is_informed && self.assurance.is_card_current() && self.may_fetch(cx));
         let Some(session) = session else { return self.dial_at.is_some_and(|at| cx.is_due(at)) };
         if is_informed {
             self.dial_at = None;
@@ -177,14 +209,25 @@ impl Recipient {
                 self.pause = Duration::ZERO;
             }
             send_mail(cx, &[session.conn], &std::mem::take(&mut self.carried));
-            if !self.arrived.is_empty() {
+            self.seek_vouchers(cx, session.conn);
+            if self.arrived.iter().any(|it| self.assurance.lets_through(it)) {
                 cx.emit(Event::Orders);
             }
         }
         false
     }
 
-    /// The connection of an archive that has kept us waiting for a file for too long.
+    fn seek_vouchers(&mut self, cx: &mut Cx, conn: ConnId) {
+        if !self.needs_vouchers(cx) {
+            return self.assurance.withdraw();
+        }
+        if self.is_untold {
+            self.tell(cx, conn);
+        }
+        self.description.iter().for_each(|ours| self.assurance.ask(cx, conn, ours));
+    }
+
+    /// The connection of an archive that has kept us waiting for a file, or for vouchers, for too long.
     pub fn overdue(&mut self, cx: &mut Cx, session: Option<Session>) -> Option<ConnId> {
         // That alone is no reason to leave an archive that may be taking a backlog. The next session tells it again.
         if let Some((conn, at)) = self.unanswered
@@ -193,6 +236,8 @@ impl Recipient {
             self.unanswered = None;
         }
         let overdue = self.files.expire(cx).or_else(|| self.without_offer(cx, session));
+        let idle = session.filter(|it| !it.is_uploading);
+        let overdue = overdue.or_else(|| idle.filter(|_| self.assurance.expire(cx)).map(|it| it.conn));
         overdue.inspect(|_| self.dial_at = Some(cx.now))
     }
 
@@ -218,6 +263,7 @@ impl Recipient {
             self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
         }
         (self.unanswered, self.arrived) = (None, Vec::new());
+        self.assurance.on_session_ended();
         self.files.on_closed(conn);
     }
 }

@@ -5,12 +5,13 @@ use blindmesh_seal::OrderKey;
 use bytes::Bytes;
 
 use super::mailbag::Verdict;
+use super::vouching::Question;
 use super::*;
 use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, id, request, signer};
 use crate::limits::ORDERS_AT_ONCE;
 use crate::peers::Peer;
-use crate::wire::{Message, Post};
-use crate::{ConnId, Refusal, job};
+use crate::wire::{Message, Post, Voucher};
+use crate::{ConnId, Nonce, Refusal, job};
 
 const WEIR: &str = GATEWAYS[0];
 
@@ -239,6 +240,7 @@ fn a_gateway_refuses_a_changed_piece_at_once_and_keeps_those_before_it() {
     let session = Session { conn: kit.connect(ARCHIVES[0]), has_fresh_roster: true, is_uploading: false };
     let start = |kit: &mut Kit| {
         let mut gateway = Recipient::open(&kit.cx(), vec![file]);
+        gateway.describe(&mut kit.cx(), None, old_card(), false);
         gateway
             .on_post(&mut kit.cx(), session.conn, Post::HasFiles(vec![crate::statement::prefix(&file.hash)]))
             .unwrap();
@@ -251,7 +253,15 @@ fn a_gateway_refuses_a_changed_piece_at_once_and_keeps_those_before_it() {
             gateway.on_finished(&mut kit.cx(), finished);
         }
         gateway.advance(&mut kit.cx(), Some(session));
-        let [Post::WantPieces { offset, .. }] = posts(kit, session.conn)[..] else { panic!("it asks once") };
+        let mut asked = posts(kit, session.conn);
+        let is_new_session = gateway.fetched_bytes() == 0;
+        if is_new_session {
+            let [Post::WantVouchers(nonce)] = asked[..] else { panic!("an old card may have had this file") };
+            gateway.on_post(&mut kit.cx(), session.conn, vouchers(nonce, [1, 2])).unwrap();
+            gateway.advance(&mut kit.cx(), Some(session));
+            asked = posts(kit, session.conn);
+        }
+        let [Post::WantPieces { offset, .. }] = asked[..] else { panic!("it asks once") };
         offset
     };
     let mut gateway = start(&mut kit);
@@ -271,9 +281,8 @@ fn a_gateway_refuses_a_changed_piece_at_once_and_keeps_those_before_it() {
 
 #[test]
 fn a_gateway_takes_no_order_before_it_has_the_roster_of_three_archives() {
-    let mut kit = Kit::new(WEIR);
-    let (conn, mut gateway) = (kit.connect(ARCHIVES[0]), Recipient::open(&kit.cx(), vec![]));
-    gateway.on_post(&mut kit.cx(), conn, mail_of([&order(1)])).unwrap();
+    let (mut kit, Session { conn, .. }, mut gateway, nonce) = old_card_with_an_order();
+    gateway.on_post(&mut kit.cx(), conn, vouchers(nonce, [1, 2])).unwrap();
     let taken = [false, true].map(|has_fresh_roster| {
         gateway.take_arrived(&kit.cx(), Some(Session { conn, has_fresh_roster, is_uploading: false })).len()
     });
@@ -314,4 +323,149 @@ fn an_archive_that_may_have_an_old_disk_hands_over_no_order_until_it_has_caught_
     archive.find_alike(ARCHIVES[2]);
     let answer = posts(&mut archive.kit, gateway.conn);
     assert!(matches!(&answer[..], [Post::Mail(mail), Post::Noted(_)] if mail[..] == [later.bytes().clone()]));
+}
+
+fn old_card() -> Mail {
+    description(1, docket([]))
+}
+
+fn voucher(by: &str, nonce: Nonce, description: Mail) -> Voucher {
+    Question { nonce, description }.vouch(&Kit::new(by).cx())
+}
+
+fn vouchers<const N: usize>(nonce: Nonce, archives: [usize; N]) -> Post {
+    Post::Vouchers(archives.map(|it| voucher(ARCHIVES[it], nonce, old_card())).into())
+}
+
+/// It has asked the first archive for vouchers, with this nonce.
+fn old_card_with_an_order() -> (Kit, Session, Recipient, Nonce) {
+    let mut kit = Kit::new(WEIR);
+    let session = Session { conn: kit.connect(ARCHIVES[0]), has_fresh_roster: true, is_uploading: false };
+    let mut gateway = Recipient::open(&kit.cx(), vec![]);
+    gateway.describe(&mut kit.cx(), None, old_card(), false);
+    gateway.advance(&mut kit.cx(), Some(session));
+    assert!(posts(&mut kit, session.conn).is_empty(), "with no order it says nothing");
+    gateway.on_post(&mut kit.cx(), session.conn, mail_of([&order(1)])).unwrap();
+    gateway.advance(&mut kit.cx(), Some(session));
+    assert!(gateway.take_arrived(&kit.cx(), Some(session)).is_empty());
+    let [Post::WantVouchers(nonce)] = posts(&mut kit, session.conn)[..] else { panic!("it asks once") };
+    (kit, session, gateway, nonce)
+}
+
+#[test]
+fn a_lying_archive_replays_no_order_to_an_old_card_and_is_left() {
+    let (mut kit, session, mut gateway, nonce) = old_card_with_an_order();
+    let later = description(2, docket([(1, Outcome::Delivered)]));
+    let with_accomplice = |other| Post::Vouchers(vec![voucher(ARCHIVES[1], nonce, old_card()), other]);
+    for lie in [
+        vouchers(nonce, []),
+        vouchers(nonce, [0, 1, 1]),
+        vouchers(Nonce([7; 16]), [1, 2]),
+        with_accomplice(voucher(ARCHIVES[2], nonce, later)),
+        with_accomplice(voucher(GATEWAYS[1], nonce, old_card())),
+    ] {
+        gateway.on_post(&mut kit.cx(), session.conn, lie).unwrap();
+        assert!(gateway.take_arrived(&kit.cx(), Some(session)).is_empty());
+    }
+    kit.advance(std::time::Duration::from_secs(60));
+    assert_eq!(gateway.overdue(&mut kit.cx(), Some(session)), Some(session.conn));
+}
+
+#[test]
+fn a_gateway_is_not_done_until_other_archives_have_vouched_for_an_orders_end() {
+    let (mut kit, session, mut gateway, nonce) = old_card_with_an_order();
+    gateway.on_post(&mut kit.cx(), session.conn, vouchers(nonce, [1, 2])).unwrap();
+    assert_eq!(gateway.take_arrived(&kit.cx(), Some(session)).len(), 1);
+    let later = description(2, docket([(1, Outcome::Delivered)]));
+    gateway.describe(&mut kit.cx(), Some(session), later.clone(), true);
+    gateway.on_post(&mut kit.cx(), session.conn, Post::Noted(later.short_hash())).unwrap();
+    gateway.advance(&mut kit.cx(), Some(session));
+    assert!(gateway.is_busy(&kit.cx()));
+    let [Post::Mail(_), Post::WantVouchers(nonce)] = posts(&mut kit, session.conn)[..] else {
+        panic!("it asks again")
+    };
+    let vouchers = [1, 2].map(|it| voucher(ARCHIVES[it], nonce, later.clone()));
+    gateway.on_post(&mut kit.cx(), session.conn, Post::Vouchers(vouchers.into())).unwrap();
+    assert!(!gateway.is_busy(&kit.cx()));
+}
+
+#[test]
+fn an_archive_vouches_for_no_card_that_has_forgotten_an_end_even_if_that_outranks_the_other() {
+    let delivered = description(2, docket([(2, Outcome::Delivered)]));
+    let forgetful = description(3, docket([(1, Outcome::Expired)]));
+    let reminded = description(4, docket([(1, Outcome::Expired), (2, Outcome::Delivered)]));
+    for heard in [[delivered.clone(), forgetful.clone()], [forgetful.clone(), delivered.clone()]] {
+        let mut archive = Machine::just_started(ARCHIVES[0], &heard);
+        archive.finish_jobs();
+        archive.office = PostOffice::open(&mut archive.kit.cx());
+        let asker = archive.kit.peer(ARCHIVES[1]);
+        let ask = |archive: &mut Machine, about: &Mail| {
+            let question = Post::Vouch(Nonce([1; 16]), about.bytes().clone());
+            archive.office.on_post(&mut archive.kit.cx(), asker, question).unwrap();
+            posts(&mut archive.kit, asker.conn)
+        };
+        assert!(ask(&mut archive, &reminded).is_empty(), "its own disk may be old");
+        ARCHIVES[3..].iter().for_each(|other| archive.find_alike(other));
+        for card in [&old_card(), &forgetful] {
+            assert!(
+                matches!(&ask(&mut archive, card)[..], [Post::Objection(_, it)] if it == delivered.bytes())
+            );
+        }
+        assert!(matches!(ask(&mut archive, &reminded)[..], [Post::Vouched(..)]));
+        assert!(
+            matches!(&ask(&mut archive, &forgetful)[..], [Post::Objection(_, it)] if it == reminded.bytes())
+        );
+        assert_eq!(archive.office.drawer().count(), 0);
+    }
+}
+
+#[test]
+fn an_archive_passes_on_an_objection_and_asks_past_those_that_are_silent_or_sign_wrongly() {
+    let mut archive = Machine::new(ARCHIVES[0], &[old_card()]);
+    let (gateway, nonce) = (archive.kit.peer(WEIR), Nonce([1; 16]));
+    let [first, second] = [1, 2].map(|it| archive.kit.peer(ARCHIVES[it]));
+    archive.hear(gateway, Post::Described(old_card().short_hash()));
+    archive.hear(gateway, Post::WantVouchers(nonce));
+    archive.kit.advance(std::time::Duration::from_secs(1));
+    archive.office.advance(&mut archive.kit.cx());
+    for other in [first, second] {
+        assert!(posts(&mut archive.kit, other.conn).iter().any(|it| matches!(it, Post::Vouch(..))));
+    }
+    let later = description(2, docket([(1, Outcome::Delivered)]));
+    archive.hear(first, Post::Objection(nonce, later.bytes().clone()));
+    for sender in [first, second] {
+        archive.hear(sender, Post::Vouched(nonce, voucher(ARCHIVES[1], nonce, old_card())));
+    }
+    assert!(matches!(&posts(&mut archive.kit, gateway.conn)[..], [Post::Mail(it)] if it[0] == later.bytes()));
+    archive.hear(second, Post::Vouched(nonce, voucher(ARCHIVES[2], nonce, old_card())));
+    assert!(matches!(&posts(&mut archive.kit, gateway.conn)[..], [Post::Vouchers(it)] if it.len() == 2));
+}
+
+#[test]
+fn two_cards_dockets_merge_to_one_that_has_every_end_of_both_and_lists_the_latest() {
+    let mut kit = Kit::new(WEIR);
+    for _ in 0..300 {
+        let serials = [(); 2].map(|()| Vec::from_iter((0..45).map(|_| 1 + kit.cx().random_below(2_000))));
+        let [mut ours, theirs] =
+            serials.clone().map(|it| docket(it.into_iter().map(|it| (it, Outcome::Delivered))));
+        let before = ours.clone();
+        let knows_all = (1..=2_000).map(order_id).all(|id| ours.has_ended(id) || !theirs.has_ended(id));
+        assert!(knows_all || !ours.knows_all_ends_in(&theirs, |_| true));
+        ours.merge(&theirs);
+        ours.trim(|_| true);
+        assert!(serials.concat().into_iter().all(|serial| ours.has_ended(order_id(serial))));
+        assert!(
+            [before, theirs].iter().all(|it| ours.knows_all_ends_in(it, |_| true)) && ours.is_within_bounds()
+        );
+    }
+    let refused = Outcome::Refused(Reason::NoRoom);
+    let late = docket((1_000..1_040).map(|it| (it, Outcome::Delivered)).chain([(7, refused)]));
+    assert_eq!(late.outcome(order_id(7)), Some(refused));
+}
+
+#[test]
+fn a_docket_that_was_stored_without_gaps_still_opens() {
+    let stored = minicbor::to_vec((40, [(id(ADMIN), 8, [(9, Outcome::InForce(1))])])).unwrap();
+    let docket: Docket = minicbor::decode(&stored).unwrap();
+    assert_eq!([7, 9].map(|it| docket.has_ended(order_id(it))), [true, false]);
 }

@@ -2,11 +2,13 @@
 
 #![allow(missing_docs, reason = "a message's comment covers its fields")]
 
+use blindmesh_seal::Signature;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use super::{blob, bounded};
-use crate::limits::{ATTACHMENTS, MAIL_PER_MESSAGE, MAILBAG_PARTS};
+use crate::Nonce;
+use crate::limits::{ATTACHMENTS, COPIES, MAIL_PER_MESSAGE, MAILBAG_PARTS};
 use crate::orders::Attachment;
 
 /// What a [`Message::Post`](super::Message::Post) says.
@@ -23,6 +25,17 @@ pub enum Post {
     #[n(2)] WantDescription,
     /// Follows all that the archive has to say to the description with this short hash.
     #[n(3)] Noted(#[n(0)] u32),
+    /// Asks for other archives' vouchers for the description that the gateway last sent or named.
+    #[n(15)] WantVouchers(#[n(0)] Nonce),
+    #[n(16)] Vouchers(#[cbor(n(0), decode_with = "bounded::list::<_, _, COPIES>")] Vec<Voucher>),
+
+    // That archive and the others.
+
+    /// Asks for a voucher for this description.
+    #[n(17)] Vouch(#[n(0)] Nonce, #[cbor(n(1), with = "blob")] Bytes),
+    #[n(18)] Vouched(#[n(0)] Nonce, #[n(1)] Voucher),
+    /// Another description by that gateway, from which it has something to learn.
+    #[n(19)] Objection(#[n(0)] Nonce, #[cbor(n(1), with = "blob")] Bytes),
 
     // Archives and laptops.
 
@@ -47,4 +60,13 @@ pub enum Post {
     #[n(13)] WantPieces { #[n(0)] file: Attachment, #[n(1)] offset: u64, #[n(2)] count: u32 },
     /// Answers that. It is empty if the sender cannot.
     #[n(14)] Pieces(#[cbor(n(0), with = "blob")] Bytes),
+}
+
+/// An archive's signature of a gateway's nonce and description: it knows of no order's end that the description lacks.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Voucher {
+    /// The first bytes of its key.
+    #[n(0)] pub signer: u32,
+    #[n(1)] pub signature: Signature,
 }

@@ -73,7 +73,7 @@ fn rows(lines: &[OrderLine]) -> Vec<[String; 7]> {
         [first.order.clone(), first.given_at.map(time).unwrap_or_default(), first.by.clone(), what(first)];
     let row = |((state, why), stations): ((OrderState, &Option<String>), Vec<String>)| {
         let style = match state {
-            OrderState::Refused | OrderState::Failed => BAD,
+            OrderState::Refused | OrderState::Failed | OrderState::Unknown => BAD,
             OrderState::Waiting => WARN,
             OrderState::Applied => GOOD,
             _ => DIM,
