@@ -406,10 +406,8 @@ fn an_archive_vouches_for_no_card_that_has_forgotten_an_end_even_if_that_outrank
         };
         assert!(ask(&mut archive, &reminded).is_empty(), "its own disk may be old");
         ARCHIVES[3..].iter().for_each(|other| archive.find_alike(other));
-        for card in [&old_card(), &forgetful] {
-            assert!(
-                matches!(&ask(&mut archive, card)[..], [Post::Objection(_, it)] if it == delivered.bytes())
-            );
+        for (card, proof) in [(&old_card(), &forgetful), (&forgetful, &delivered)] {
+            assert!(matches!(&ask(&mut archive, card)[..], [Post::Objection(_, it)] if it == proof.bytes()));
         }
         assert!(matches!(ask(&mut archive, &reminded)[..], [Post::Vouched(..)]));
         assert!(
