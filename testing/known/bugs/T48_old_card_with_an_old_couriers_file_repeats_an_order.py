@@ -1,4 +1,4 @@
-"""A gateway's card is put back, and with no link it imports a courier's file that it had imported since the image was made.
+"""A gateway's card is put back, and with no link it imports a courier's file for the second time.
 It delivers that file's order again, and runs its command again. That breaks P133 (an old card replays no order).
 
 Right: the command runs once, as it does if the card is not put back (--control).

@@ -144,7 +144,9 @@ impl Station {
                     if over_link { engine.is_taking_orders(now) } else { engine.is_spooling() }
                 })
         };
+        let mut news = self.driver.order_news();
         loop {
+            news.mark_unchanged();
             if !is_busy() {
                 let outlook = self.review(Vec::new()).await;
                 if over_link {
@@ -153,6 +155,8 @@ impl Station {
                 match outlook.deliverable {
                     Some(_) => self.start_delivering(),
                     None if is_busy() => {}
+                    // An order or the end of a file has come during the review, and the link is idle again.
+                    None if news.has_changed().unwrap_or(false) => {}
                     None => return,
                 }
             }
