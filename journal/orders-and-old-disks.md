@@ -38,6 +38,10 @@ Only the gateway's own archive reminded an old card. Now two others sign the gat
 
 Three archives of 120 are no intersecting quorum. They suffice once the description has spread, and an archive that has just started signs nothing.
 
+In the test of 10,000 gateways, an order of two settings now costs 986 bytes of radio, where it cost 755. A gateway that it does not name still pays 0.
+
+The test of a card that is put back failed once, with its output lost, and then passed 184 times. Reading found a race that would fit: `sync` could end if an order came during its last review. That is closed, but not shown to be the cause.
+
 ## What stays open
 
 An old card with an old courier's file and no link is in exactly the state that it was in when the file was new. Any rule that refuses the second import refuses the first.
