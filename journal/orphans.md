@@ -26,6 +26,7 @@ A test then failed about one run in ten: `sync` had confirmed an orphan. We blam
 
 An archive's claims do not outlast its restart. It first kept silent only while three archives were unheard, since there are three signers. But with one signer wiped, two are enough to hide every copy.
 It now calls nothing gone that it never held while any archive is unheard. In a mesh that is never all up, a restarted archive so reports only what it has lost itself.
+If no archive that the gateway visits reports a loss, `put --wait`, `sync` and `events` go on confirming deltas that rest on it, and a read of that file fails or warns. A `write-off` ends that.
 
 ## What `events` says
 
