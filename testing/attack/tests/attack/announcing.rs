@@ -216,8 +216,8 @@ fn an_announcement_is_not_taken_if_anything_in_it_is_changed() {
         let (mut ring, mut sent) = (Ring::of([ARCHIVES[0]], |_| {}), made.clone().unwrap());
         match change {
             0 => sent.pledges.iter_mut().for_each(|it| it.start -= 1),
-            1 => sent.pledges[2] = sent.pledges[1],
-            2 => sent.pledges[2].signature = Signature::from_bytes([7; 64]),
+            1 => sent.pledges[2] = sent.pledges[1].clone(),
+            2 => sent.pledges[2].signature = Signature::from_bytes([7; 64]).into(),
             3 => sent.passes.0.push((1, BatchId::from_bytes([7; 32]))),
             4 => {
                 sent.head =
