@@ -29,7 +29,8 @@ impl From<Signature> for BundledSignature {
 impl BundledSignature {
     /// Checks that `author` signed `bytes`, for this purpose, in this mesh.
     pub fn verify(&self, mesh: MeshId, author: MachineId, domain: Domain, bytes: &[u8]) -> Result<(), Error> {
-        let root = self.path.iter().fold(domain.digest(mesh, bytes), |node, &sibling| parent(mesh, node, sibling));
+        let root =
+            self.path.iter().fold(domain.digest(mesh, bytes), |node, &sibling| parent(mesh, node, sibling));
         self.signature.verify_digest(author, &root)
     }
 
@@ -113,7 +114,10 @@ mod tests {
         for count in [0, 1, 2, 3, 7, 32, 33, 70] {
             let signatures = ours.sign_in_bundles(Domain::Receipt, &statements(count));
             assert_eq!(signatures.len(), count.into());
-            assert_eq!(signatures.chunk_by(|a, b| a.signature == b.signature).count(), count.div_ceil(32).into());
+            assert_eq!(
+                signatures.chunk_by(|a, b| a.signature == b.signature).count(),
+                count.div_ceil(32).into()
+            );
             for (number, sent) in (0..).zip(signatures) {
                 let it: BundledSignature = minicbor::decode(&minicbor::to_vec(sent).unwrap()).unwrap();
                 assert!(it.verify(mesh, id, Domain::Receipt, &[number]).is_ok());

@@ -2,11 +2,11 @@
 
 use std::{fmt, sync::Arc};
 
-use ed25519_dalek::{Signer as _, SigningKey, VerifyingKey};
+use ed25519_dalek::{Signer as _, SigningKey};
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use zeroize::Zeroizing;
 
-use crate::remembered::Fingerprint;
+use crate::remembered::{Fingerprint, unpacked_key};
 use crate::{Domain, Entropy, Error, MachineId, MeshId, entropy::random_secret};
 
 /// A machine's secret signing key. Wiped on drop.
@@ -110,7 +110,7 @@ impl Signature {
         if fingerprint.is_remembered() {
             return Ok(());
         }
-        VerifyingKey::from_bytes(author.as_bytes())
+        unpacked_key(author)
             .and_then(|key| key.verify_strict(digest, &ed25519_dalek::Signature::from_bytes(&self.0)))
             .map_err(|_| Error::BadSignature)?;
         fingerprint.remember();

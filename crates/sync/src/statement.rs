@@ -45,7 +45,12 @@ impl Receipt {
     /// Stands for the sender's own receipt, under the heads that it last declared. Its connection proves who says so.
     /// That convinces nobody else, so only a batch's producer is given it.
     pub(crate) fn senders_word() -> Self {
-        Self { signer: 0, signature: Signature::from_bytes([0; Signature::BYTES]).into(), heads: None, life: None }
+        Self {
+            signer: 0,
+            signature: Signature::from_bytes([0; Signature::BYTES]).into(),
+            heads: None,
+            life: None,
+        }
     }
 
     pub(crate) fn is_senders_word(&self) -> bool {

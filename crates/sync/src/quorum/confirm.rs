@@ -105,7 +105,8 @@ impl Confirmations {
         pledging.hurry(publisher.id);
         let (signatures, asked, pending, hedge) = Default::default();
         let awaited = Awaited::of(publisher.id, &runs);
-        let wait = Wait { producer: publisher.id, runs, awaited, since: cx.now, signatures, asked, pending, hedge };
+        let wait =
+            Wait { producer: publisher.id, runs, awaited, since: cx.now, signatures, asked, pending, hedge };
         self.waits.insert(publisher.conn, wait);
         Ok(())
     }
@@ -192,7 +193,8 @@ impl Confirmations {
                 self.end_check(cx, &check, roll, None);
             }
         }
-        let statements = Vec::from_iter(passed.iter().map(|it| Awaited::of(it.producer, &it.runs).0.to_vec()));
+        let statements =
+            Vec::from_iter(passed.iter().map(|it| Awaited::of(it.producer, &it.runs).0.to_vec()));
         for (check, signature) in passed.iter().zip(cx.sign_all(Domain::Announced, &statements)) {
             self.end_check(cx, check, roll, Some(signature));
         }
@@ -222,7 +224,10 @@ impl Confirmations {
         for wait in self.waits.values_mut().filter(|wait| wait.pending.contains(&archive.conn)) {
             if wait.awaited.prefix() == prefix {
                 wait.pending.remove(&archive.conn);
-                if signature.as_ref().is_some_and(|it| !wait.awaited.is_signed_by(cx.roster.mesh(), archive.id, it)) {
+                if signature
+                    .as_ref()
+                    .is_some_and(|it| !wait.awaited.is_signed_by(cx.roster.mesh(), archive.id, it))
+                {
                     return Err(Refusal::BadStatement);
                 }
                 wait.signatures.extend(signature.clone().map(|signature| (archive.id, signature)));
@@ -308,10 +313,7 @@ impl Wait {
             life: None,
         };
         let signatures = self.signatures.iter().take(count).map(brief).collect();
-        cx.send(
-            publisher,
-            &Message::Announced { awaited: self.awaited.prefix(), signatures },
-        );
+        cx.send(publisher, &Message::Announced { awaited: self.awaited.prefix(), signatures });
     }
 }
 

@@ -200,7 +200,8 @@ impl Pledging {
                 self.answer(cx, request, None);
             }
         }
-        let statements = Vec::from_iter(held.iter().map(|it| pledged_bytes(it.batch.id, &it.passes, it.start)));
+        let statements =
+            Vec::from_iter(held.iter().map(|it| pledged_bytes(it.batch.id, &it.passes, it.start)));
         for (request, signature) in held.into_iter().zip(cx.sign_all(Domain::Pledge, &statements)) {
             let pledge = Pledge { signer: cx.me(), start: request.start, signature };
             self.answer(cx, request, Some(pledge));
