@@ -30,6 +30,8 @@ struct Grid {
     divisor: u64,
     /// How its numbers are rounded, as a rule.
     rounding: Rounding,
+    /// The fewest places that write every step exactly, if any do.
+    exact_places: Option<usize>,
 }
 
 /// A column with no links or predictor yet. `found` is told each number's cell, and the number with its padding.
@@ -74,6 +76,10 @@ fn sample(numbers: &[Number]) -> Vec<Decimal> {
 }
 
 impl Grid {
+    fn new(divisor: u64, rounding: Rounding) -> Self {
+        Self { divisor, rounding, exact_places: TENS.iter().position(|ten| ten % u128::from(divisor) == 0) }
+    }
+
     /// `sample` is some of `count` numbers, none of which is beyond `largest`.
     fn best(sample: &[Decimal], count: usize, largest: f64) -> Self {
         let rounding = usual_rounding(sample);
@@ -85,18 +91,18 @@ impl Grid {
             kinds.take(if is_telling { usize::MAX } else { 1 }).flat_map(|(factor, is_single)| {
                 let rounding = Rounding { is_single, ..rounding };
                 (0..=max_places)
-                    .map(move |places| Self { divisor: factor * TENS[usize::from(places)] as u64, rounding })
+                    .map(move |places| Self::new(factor * TENS[usize::from(places)] as u64, rounding))
             });
         let fits =
             |grid: &Self| grid.divisor == 1 || grid.divisor as f64 * largest < (VALUE_BOUND / 2) as f64;
         let priced = candidates.filter(fits).map(|grid| (grid.cost(sample), grid));
         let (mut cost, mut best) =
-            priced.min_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or((0.0, Self { divisor: 1, rounding }));
+            priced.min_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or((0.0, Self::new(1, rounding)));
         // Coarser steps fit a few small numbers by chance, and are not worth a longer description.
         let worth = 24.0 / count as f64;
         for prime in [5, 2] {
             while best.divisor % prime == 0 {
-                let coarser = Self { divisor: best.divisor / prime, ..best };
+                let coarser = Self::new(best.divisor / prime, best.rounding);
                 let coarser_cost = coarser.cost(sample);
                 if coarser_cost + worth >= cost {
                     break;
@@ -129,8 +135,7 @@ impl Grid {
     /// A form that makes `number` of `value`.
     fn form(self, value: i64, number: Decimal) -> Option<Form> {
         let full = Rounding { places: MAX_PLACES, digits: MAX_DIGITS, ..self.rounding };
-        let places = TENS.iter().position(|ten| ten % u128::from(self.divisor) == 0);
-        let exact = places.filter(|&places| places <= MAX_PLACES.into() && !full.is_single);
+        let exact = self.exact_places.filter(|&places| places <= MAX_PLACES.into() && !full.is_single);
         let exact = exact.map(|places| Rounding { places: places as u8, ..full });
         [exact.unwrap_or(self.rounding), self.rounding, full].into_iter().find_map(|rounding| {
             let rounded = rounding.apply(value, self.divisor)?;

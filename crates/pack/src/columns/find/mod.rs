@@ -11,6 +11,8 @@ mod scan;
 use std::collections::HashMap;
 use std::hash::Hash;
 
+use foldhash::fast::RandomState;
+
 use super::Cell;
 use super::header::{Link, Table};
 pub(super) use regress::fit as fit_predictors;
@@ -68,7 +70,7 @@ fn link(text: &[u8], numbers: &[Number], members: &[Members], table: &mut Table,
 
 /// The distinct items with the commonest first, and where each item is in that list.
 fn by_frequency<T: Copy + Eq + Hash>(items: impl Iterator<Item = T>) -> (Vec<T>, Vec<u16>) {
-    let (mut distinct, mut numbers) = (Vec::<(T, u16)>::new(), HashMap::new());
+    let (mut distinct, mut numbers) = (Vec::<(T, u16)>::new(), HashMap::with_hasher(RandomState::default()));
     let mut last = 0;
     let number = |item| {
         if distinct.get(last).is_none_or(|&(known, _)| known != item) {

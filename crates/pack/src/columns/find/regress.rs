@@ -15,6 +15,8 @@ const AFTER: usize = 4;
 const MAX_ROWS: usize = 2048;
 /// About what a term adds to the table.
 const TERM_BITS: f64 = 24.0;
+/// So many rows are added to the sums in one pass, since to load and store a sum takes longer than to add to it.
+const ROWS_PER_PASS: usize = 8;
 
 /// Sets each column's predictor. `members` lists each column's cells.
 pub(in crate::columns) fn fit(table: &mut Table, members: &[Members], cells: &[Cell]) {
@@ -105,8 +107,10 @@ impl Rows {
         let unwound = |change: i64| if change < 0 { change + base.period as i64 } else { change };
 
         let mut sums = Sums::new(self.inputs.len());
-        let rows = self.known.chunks(self.inputs.len()).zip(&self.changes).skip(1);
-        rows.for_each(|(known, &change)| sums.add(known, unwound(change), heed(change)));
+        let mut rows = self.known.chunks(self.inputs.len()).zip(&self.changes).skip(1);
+        while rows.len() > 0 {
+            sums.add_next(rows.by_ref().map(|(known, &change)| (known, unwound(change), heed(change))));
+        }
         let fit = sums.select(self.values.len() as f64);
 
         // Weights need be no finer than keeps their rounding well below the errors.
@@ -129,7 +133,8 @@ impl Rows {
 struct Sums {
     side: usize,
     products: Vec<f64>,
-    row: Vec<f64>,
+    /// Room for the rows of one pass.
+    rows: [Vec<f64>; ROWS_PER_PASS],
 }
 
 struct Fit {
@@ -150,16 +155,25 @@ struct FittedTerm {
 impl Sums {
     fn new(inputs: usize) -> Self {
         let side = inputs + 2;
-        Self { side, products: vec![0.0; side * side], row: Vec::new() }
+        Self { side, products: vec![0.0; side * side], rows: std::array::from_fn(|_| vec![1.0; side]) }
     }
 
-    /// Fills only the lower triangle.
-    fn add(&mut self, known: &[i64], change: i64, heed: f64) {
-        self.row.clear();
-        self.row.extend(known.iter().chain(&[change, 1]).map(|&value| value as f64));
+    /// Adds one pass's rows, each given as its inputs, its change and its heed. Fills only the lower triangle.
+    fn add_next<'a>(&mut self, next: impl Iterator<Item = (&'a [i64], i64, f64)>) {
+        // What is left of the last pass gets no heed.
+        let mut heeds = [0.0; ROWS_PER_PASS];
+        for (nth, (known, change, heed)) in next.take(ROWS_PER_PASS).enumerate() {
+            self.rows[nth].iter_mut().zip(known).for_each(|(place, &input)| *place = input as f64);
+            (self.rows[nth][known.len()], heeds[nth]) = (change as f64, heed);
+        }
         for (at, products) in self.products.chunks_mut(self.side).enumerate() {
-            let scaled = self.row[at] * heed;
-            products[..=at].iter_mut().zip(&self.row).for_each(|(sum, value)| *sum += scaled * value);
+            let sums = &mut products[..at + 1];
+            let rows: [&[f64]; ROWS_PER_PASS] = std::array::from_fn(|nth| &self.rows[nth][..sums.len()]);
+            let scaled: [f64; ROWS_PER_PASS] = std::array::from_fn(|nth| rows[nth][at] * heeds[nth]);
+            for other in 0..sums.len() {
+                sums[other] =
+                    (0..ROWS_PER_PASS).fold(sums[other], |sum, nth| sum + scaled[nth] * rows[nth][other]);
+            }
         }
     }
 

@@ -6,6 +6,8 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
+use foldhash::fast::RandomState;
+
 use crate::columns::form::{Decimal, MAX_DIGITS, MAX_PLACES};
 use crate::columns::header::MAX_COLUMNS;
 
@@ -59,7 +61,8 @@ struct Key<'a> {
 
 /// The numbers that are worth a column. Columns are numbered in the order in which they appear.
 pub(super) fn numbers(text: &[u8]) -> Vec<Number> {
-    let (mut numbers, mut keys) = (Vec::with_capacity(MAX_NUMBERS.min(text.len() / 4)), HashMap::new());
+    let mut numbers = Vec::with_capacity(MAX_NUMBERS.min(text.len() / 4));
+    let mut keys = HashMap::with_hasher(RandomState::default());
     let (mut start, mut kind) = (0, Kind::default());
     for line in text.split_inclusive(|&byte| byte == b'\n' || byte == b'\r') {
         // A line that the block cuts short is probably like the one before it.
