@@ -23,10 +23,10 @@ const RETRY: Duration = Duration::from_secs(1);
 const COMPARE_EVERY: Duration = Duration::from_secs(300);
 const COMPARE_IF_APART: Duration = Duration::from_secs(10);
 /// A comparison costs more with a larger book. So its pauses grow by as long again for each so many bytes.
-const BYTES_PER_PAUSE: usize = 256 << 10;
+const BYTES_PER_PAUSE: u32 = 256 << 10;
 
 fn pause_for(book: &Book) -> Duration {
-    COMPARE_IF_APART.saturating_mul(saturating_u32(book.bytes() / BYTES_PER_PAUSE)).min(COMPARE_EVERY)
+    (COMPARE_IF_APART * saturating_u32(book.bytes()) / BYTES_PER_PAUSE).min(COMPARE_EVERY)
 }
 
 /// A large book that has just caught up differs from every other until its old announcements are dropped, and each would
