@@ -180,8 +180,12 @@ impl Pledging {
             Some(request) => self.unsigned.push_back(request),
             None => cx.send(conn, &Message::Pledged { batch, pledge: None }),
         }
-        // The tick signs it, together with those that have come in the same packets.
-        cx.wake_by(cx.now);
+        if cx.out.signing.is_rush(cx.now) {
+            // The tick signs it, together with those that have come in the same packets.
+            cx.wake_by(cx.now);
+        } else {
+            self.sign_what_is_durable(cx);
+        }
     }
 
     fn has_room_for(&self, asker: ConnId) -> bool {

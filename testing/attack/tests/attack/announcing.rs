@@ -385,7 +385,8 @@ fn what_archives_sign_in_a_rush_comes_in_bundles_that_convince_gateways_and_lapt
     let write_together = |ring: &mut Ring, meanwhile: &dyn Fn(&mut Ring)| {
         let now = ring.now;
         for gateway in gateways {
-            ring.save_quietly(gateway);
+            // Each fills a batch.
+            (0..2).for_each(|_| _ = ring.save_sized(gateway, 140_000));
             ring.engine(gateway).await_announced(now);
         }
         while ring.announced.len() < 2 {
@@ -402,7 +403,7 @@ fn what_archives_sign_in_a_rush_comes_in_bundles_that_convince_gateways_and_lapt
         heard.borrow().iter().find(|(_, it)| matches!(it, Message::WantPledge { .. })).unwrap().1.clone();
     let lines = archives.map(|archive| ring.break_in(asker, archive));
     let keep_busy =
-        |ring: &mut Ring| lines.repeat(600).into_iter().for_each(|line| ring.say(line, &question));
+        |ring: &mut Ring| lines.repeat(1_000).into_iter().for_each(|line| ring.say(line, &question));
     (0..2).for_each(|_| write_together(&mut ring, &keep_busy));
     assert_eq!(bundled_kinds(), [true; 3]);
 
@@ -411,6 +412,6 @@ fn what_archives_sign_in_a_rush_comes_in_bundles_that_convince_gateways_and_lapt
     assert_eq!(roll.certainty, Certainty::Certain);
     for gateway in gateways {
         let found = &roll.announced[&CAST.signers[gateway].id()];
-        assert_eq!(found.iter().map(|it| it.run.end - it.run.start).sum::<u64>(), 5);
+        assert_eq!(found.iter().map(|it| it.run.end - it.run.start).sum::<u64>(), 10);
     }
 }
