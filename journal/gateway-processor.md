@@ -20,3 +20,16 @@ Each is one run of an optimised build without LTO, on a busy machine, and includ
 A first run showed 0.9 ns, but its objects were all alike, and so went as deltas.
 
 **Not done.** Batches in flight still hold their bodies, so the window is still 2 MiB. The cipher of objects is unchanged: it costs time when they are saved, and none when they are sent.
+
+## Saving CSV
+
+The target is 12 MB/s a core. Finding the columns took 53 to 70% of a gateway's time, and the least squares alone up to a quarter. Three changes leave the packed sizes as they were:
+the sums take eight rows in a pass, a grid works out its exact places once, and the tables hash with foldhash. They were measured only together, once, on a busy host.
+
+| MB for each second of processor time | Files of 29 kB, before | After | One large file, before | After |
+|---|--:|--:|--:|--:|
+| Campbell TOA5 | 3.3 | 4.1 | 4.0 | 5.0 |
+| Schwingbach | 3.6 | 4.1 | 6.3 | 6.8 |
+| Made-up rows of six readings | 5.4 | 5.2 | 6.7 | 6.7 |
+
+**That misses.** To reach the target, a block would have to use the predictors of the one before it. But a gateway forgets all that it knows of a plaintext after each block, since it may be stolen.

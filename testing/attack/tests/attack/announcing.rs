@@ -408,6 +408,8 @@ fn what_archives_sign_in_a_rush_comes_in_bundles_that_convince_gateways_and_lapt
     assert_eq!(bundled_kinds(), [true; 3]);
 
     archives.into_iter().for_each(|archive| ring.restart(archive));
+    // With all unsure, a read needs the whole of a small list.
+    ring.start(asker, |_| {});
     let roll = read(&mut ring);
     assert_eq!(roll.certainty, Certainty::Certain);
     for gateway in gateways {
