@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use crate::bundling::SigningPace;
 use crate::limits::{ALL_BACKLOG_BYTES, BACKLOG_BYTES, BACKLOG_PAUSE_BYTES};
 use crate::news::News;
 use crate::{Action, ConnId, Now, wire};
@@ -21,7 +20,6 @@ pub(crate) struct Outputs {
     next_tick: Now,
     commit_due: Option<Now>,
     last_number: u64,
-    pub signing: SigningPace,
     /// The hash of what each part's file was last known to have.
     pub files: BTreeMap<&'static str, blake3::Hash>,
 }

@@ -3,10 +3,8 @@
 //! Both name the signer's roster heads, so the archive that passes them on cannot hide a removal.
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{BatchId, BundledSignature, Domain, Heads, MachineId, MeshId, Signature, Signer};
+use blindmesh_seal::{BatchId, Domain, Heads, MachineId, MeshId, Signature, Signer};
 use minicbor::{Decode, Encode};
-
-use crate::bundling::Signing;
 
 /// Makes a challenge fresh.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -23,7 +21,7 @@ pub struct Receipt {
     pub signer: u32,
     /// The signature, over the batch's id and the signer's heads.
     #[n(1)]
-    pub signature: BundledSignature,
+    pub signature: Signature,
     /// The signer's heads, unless they are those that the sender last declared.
     #[n(2)]
     pub heads: Option<Heads>,
@@ -37,7 +35,7 @@ pub struct Receipt {
 pub(crate) struct VerifiedReceipt {
     signer: MachineId,
     heads: Heads,
-    signature: BundledSignature,
+    signature: Signature,
     pub life: Option<u32>,
 }
 
@@ -45,12 +43,7 @@ impl Receipt {
     /// Stands for the sender's own receipt, under the heads that it last declared. Its connection proves who says so.
     /// That convinces nobody else, so only a batch's producer is given it.
     pub(crate) fn senders_word() -> Self {
-        Self {
-            signer: 0,
-            signature: Signature::from_bytes([0; Signature::BYTES]).into(),
-            heads: None,
-            life: None,
-        }
+        Self { signer: 0, signature: Signature::from_bytes([0; Signature::BYTES]), heads: None, life: None }
     }
 
     pub(crate) fn is_senders_word(&self) -> bool {
@@ -68,7 +61,7 @@ impl Receipt {
         let word = || VerifiedReceipt {
             signer: sender,
             heads: declared.clone(),
-            signature: self.signature.clone(),
+            signature: self.signature,
             life: None,
         };
         (is_archive && self.is_senders_word()).then(word)
@@ -92,12 +85,12 @@ impl Receipt {
         is_signed.then(|| VerifiedReceipt {
             signer,
             heads: heads.clone(),
-            signature: self.signature.clone(),
+            signature: self.signature,
             life: self.life,
         })
     }
 
-    fn new(signer: MachineId, signature: BundledSignature, heads: &Heads, declared: &Heads) -> Self {
+    fn new(signer: MachineId, signature: Signature, heads: &Heads, declared: &Heads) -> Self {
         Self {
             signer: key_prefix(signer),
             signature,
@@ -112,16 +105,9 @@ impl Receipt {
 }
 
 impl VerifiedReceipt {
-    /// A receipt for each batch, in order.
-    pub fn sign_all(signer: &Signer, signing: Signing, batches: &[BatchId], heads: &Heads) -> Vec<Self> {
-        let statements = Vec::from_iter(batches.iter().map(|batch| with_heads(batch.as_bytes(), heads)));
-        let receipt = |signature| Self { signer: signer.id(), heads: heads.clone(), signature, life: None };
-        signing.sign(signer, Domain::Receipt, &statements).into_iter().map(receipt).collect()
-    }
-
-    #[cfg(test)]
     pub fn sign(signer: &Signer, batch: BatchId, heads: &Heads) -> Self {
-        Self::sign_all(signer, Signing::Singly, &[batch], heads).remove(0)
+        let signature = signer.sign(Domain::Receipt, &with_heads(batch.as_bytes(), heads));
+        Self { signer: signer.id(), heads: heads.clone(), signature, life: None }
     }
 
     pub fn is_word(&self) -> bool {
@@ -138,7 +124,7 @@ impl VerifiedReceipt {
 
     /// The wire form, for a peer to whom we last declared these heads.
     pub fn to_wire(&self, declared: &Heads) -> Receipt {
-        Receipt::new(self.signer, self.signature.clone(), &self.heads, declared)
+        Receipt::new(self.signer, self.signature, &self.heads, declared)
     }
 }
 
@@ -186,7 +172,7 @@ impl BriefAnswer {
 impl Answer {
     /// The form for a publisher to whom we last declared these heads.
     pub fn in_brief(self, declared: &Heads) -> BriefAnswer {
-        BriefAnswer(Receipt::new(self.signer, self.signature.into(), &self.heads, declared))
+        BriefAnswer(Receipt::new(self.signer, self.signature, &self.heads, declared))
     }
 
     pub(crate) fn sign(signer: &Signer, nonce: Nonce, heads: &Heads, list: Option<[u8; 32]>) -> Self {

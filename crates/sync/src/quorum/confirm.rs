@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindmesh_seal::{BundledSignature, Domain, MachineId, MeshId, Signer};
+use blindmesh_seal::{Domain, MachineId, MeshId, Signature, Signer};
 use blindmesh_store::Run;
 
 use super::ancestry::Ancestry;
@@ -46,11 +46,11 @@ impl Awaited {
     }
 
     /// Says that they are announced.
-    pub fn sign(self, signer: &Signer) -> BundledSignature {
-        signer.sign(Domain::Announced, &self.0).into()
+    pub fn sign(self, signer: &Signer) -> Signature {
+        signer.sign(Domain::Announced, &self.0)
     }
 
-    pub(crate) fn is_signed_by(self, mesh: MeshId, archive: MachineId, signature: &BundledSignature) -> bool {
+    pub(crate) fn is_signed_by(self, mesh: MeshId, archive: MachineId, signature: &Signature) -> bool {
         signature.verify(mesh, archive, Domain::Announced, &self.0).is_ok()
     }
 }
@@ -67,9 +67,8 @@ pub(super) struct Confirmations {
 struct Wait {
     producer: MachineId,
     runs: Vec<Run>,
-    awaited: Awaited,
     since: Now,
-    signatures: BTreeMap<MachineId, BundledSignature>,
+    signatures: BTreeMap<MachineId, Signature>,
     asked: BTreeSet<ConnId>,
     pending: BTreeSet<ConnId>,
     /// Once our own check has passed: who answered it, and when to ask more of them.
@@ -104,9 +103,7 @@ impl Confirmations {
         }
         pledging.hurry(publisher.id);
         let (signatures, asked, pending, hedge) = Default::default();
-        let awaited = Awaited::of(publisher.id, &runs);
-        let wait =
-            Wait { producer: publisher.id, runs, awaited, since: cx.now, signatures, asked, pending, hedge };
+        let wait = Wait { producer: publisher.id, runs, since: cx.now, signatures, asked, pending, hedge };
         self.waits.insert(publisher.conn, wait);
         Ok(())
     }
@@ -166,7 +163,6 @@ impl Confirmations {
 
     pub fn on_called(&mut self, cx: &mut Cx, view: View, pledging: &mut Pledging, id: CallId, roll: &Roll) {
         let has_quorum = roll.certainty == Certainty::Certain;
-        let mut passed = Vec::new();
         for mut check in
             Vec::from_iter(self.checks.extract_if(.., |it| it.call.is_some_and(|call| call.0 == id)))
         {
@@ -187,31 +183,18 @@ impl Confirmations {
                 self.checks.push(check);
                 continue;
             }
-            if has_quorum && was_covered {
-                passed.push(check);
-            } else {
-                self.end_check(cx, &check, roll, None);
+            let awaited = Awaited::of(check.producer, &check.runs);
+            let signature = (has_quorum && was_covered).then(|| awaited.sign(cx.signer));
+            if check.asker.is_archive() {
+                cx.send(check.asker.conn, &Message::Checked { awaited: awaited.prefix(), signature });
+            } else if let Some((wait, signature)) = self.waits.get_mut(&check.asker.conn).zip(signature) {
+                wait.signatures.insert(cx.me(), signature);
+                wait.hedge = Some((roll.answered.clone(), cx.now + FIRST_WORD));
+            } else if let Some(wait) = self.waits.remove(&check.asker.conn) {
+                wait.tell(cx, check.asker.conn);
             }
         }
-        let statements =
-            Vec::from_iter(passed.iter().map(|it| Awaited::of(it.producer, &it.runs).0.to_vec()));
-        for (check, signature) in passed.iter().zip(cx.sign_all(Domain::Announced, &statements)) {
-            self.end_check(cx, check, roll, Some(signature));
-        }
         cx.wake_by(cx.now);
-    }
-
-    /// A check that has failed has no signature.
-    fn end_check(&mut self, cx: &mut Cx, check: &Check, roll: &Roll, signature: Option<BundledSignature>) {
-        if check.asker.is_archive() {
-            let awaited = Awaited::of(check.producer, &check.runs).prefix();
-            cx.send(check.asker.conn, &Message::Checked { awaited, signature });
-        } else if let Some((wait, signature)) = self.waits.get_mut(&check.asker.conn).zip(signature) {
-            wait.signatures.insert(cx.me(), signature);
-            wait.hedge = Some((roll.answered.clone(), cx.now + FIRST_WORD));
-        } else if let Some(wait) = self.waits.remove(&check.asker.conn) {
-            wait.tell(cx, check.asker.conn);
-        }
     }
 
     pub fn on_checked(
@@ -219,18 +202,16 @@ impl Confirmations {
         cx: &mut Cx,
         archive: Peer,
         prefix: u64,
-        signature: Option<BundledSignature>,
+        signature: Option<Signature>,
     ) -> Handled {
         for wait in self.waits.values_mut().filter(|wait| wait.pending.contains(&archive.conn)) {
-            if wait.awaited.prefix() == prefix {
+            let awaited = Awaited::of(wait.producer, &wait.runs);
+            if awaited.prefix() == prefix {
                 wait.pending.remove(&archive.conn);
-                if signature
-                    .as_ref()
-                    .is_some_and(|it| !wait.awaited.is_signed_by(cx.roster.mesh(), archive.id, it))
-                {
+                if signature.is_some_and(|it| !awaited.is_signed_by(cx.roster.mesh(), archive.id, &it)) {
                     return Err(Refusal::BadStatement);
                 }
-                wait.signatures.extend(signature.clone().map(|signature| (archive.id, signature)));
+                wait.signatures.extend(signature.map(|signature| (archive.id, signature)));
             }
         }
         cx.wake_by(cx.now);
@@ -306,14 +287,17 @@ impl Wait {
     /// Fewer than three signatures are worth nothing, and would only cost radio.
     fn tell(&self, cx: &mut Cx, publisher: ConnId) {
         let count = if self.signatures.len() >= COPIES { COPIES } else { 0 };
-        let brief = |(&signer, signature): (_, &BundledSignature)| Receipt {
+        let brief = |(&signer, &signature)| Receipt {
             signer: key_prefix(signer),
-            signature: signature.clone(),
+            signature,
             heads: None,
             life: None,
         };
         let signatures = self.signatures.iter().take(count).map(brief).collect();
-        cx.send(publisher, &Message::Announced { awaited: self.awaited.prefix(), signatures });
+        cx.send(
+            publisher,
+            &Message::Announced { awaited: Awaited::of(self.producer, &self.runs).prefix(), signatures },
+        );
     }
 }
 

@@ -38,7 +38,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{BatchRef, BundledSignature, MachineId};
+use blindmesh_seal::{BatchRef, MachineId, Signature};
 use blindmesh_store::Run;
 
 pub(crate) use self::absence::Absences;
@@ -382,7 +382,7 @@ impl RollCalls {
         batch: BatchRef,
         answer: Option<Pledge>,
     ) -> Handled {
-        if let Some(pledge) = &answer {
+        if let Some(pledge) = answer {
             self.links.on_pledged(cx, &mut self.knowledge, archive, batch, pledge);
         }
         self.pledging.on_pledged(cx, archive.conn, batch, answer)
@@ -411,7 +411,7 @@ impl RollCalls {
         cx: &mut Cx,
         archive: Peer,
         awaited: u64,
-        signature: Option<BundledSignature>,
+        signature: Option<Signature>,
     ) -> Handled {
         self.confirmations.on_checked(cx, archive, awaited, signature)
     }

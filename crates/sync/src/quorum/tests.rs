@@ -14,7 +14,7 @@ fn announce(kit: &mut Kit, calls: &mut RollCalls, position: u64) -> PartDigest {
     let pledge = |name| Pledge {
         signer: id(name),
         start: position,
-        signature: signer(name).sign(Domain::Response, &[]).into(),
+        signature: signer(name).sign(Domain::Response, &[]),
     };
     let head = Sample::new(GATEWAYS[0], position, 10).batch.head().bytes().clone();
     let pledges = [ARCHIVES[0], ARCHIVES[1], ARCHIVES[2]].map(pledge);
