@@ -46,7 +46,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A log for each priority](priorities.md) | Readings before photographs, with order still proved, and a reserve of the budget |
 | [What a lone row costs the radio](lone-row.md) | A batch that follows the last, and two signatures for three receipts |
 | [An archive's processor time](archive-processor.md) | Where one core's time goes, and what did not help |
-| [One signature for many statements](bundles.md) | What bundles gain a busy archive, and why gathering work gains nothing |
+| [One signature for many statements](bundles.md) | What bundles would gain a busy archive, and why they are left out |
 | [A gateway's processor time](gateway-processor.md) | Page faults cost more than hashing, so a few large blocks are used again |
 | [Radio bytes](radio-bytes.md) | Every byte of an empty sync, and the packets that an upload can do without |
 | [Announcements and roll calls](announcements.md) | How a quorum learns of a write, and how two books are compared |

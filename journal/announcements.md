@@ -127,3 +127,11 @@ need hold every stretch. The same probably explains why the first `put --wait` t
 
 Both of the last two are built (`quorum/ancestry.rs`). I meant to build only the walk. But the usual case is a gateway that has not waited for a month, and that would have been a walk of 100,000 batches on each of three signers.
 A walk that outlasts one wait is kept for ten minutes, so the next wait goes on from there.
+
+## Rests between comparisons of a small book
+
+Archives rested between comparisons for 10 s for each *whole* 256 KiB of the book. So a book of under about 450 producers had no rests at all, and an archive that came back in a storm
+compared books with every other at once, and they with it. The rest is now in proportion to the book's size.
+
+In one run of `churn` before and one after, answers to roll calls fell from 568 MB to 442, and their pages from 379 MB to 277. The later build had other changes too.
+We did not find out which calls the remaining pages answer.

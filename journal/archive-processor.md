@@ -29,4 +29,4 @@ Hashing an object only as it arrives would lose the check of what lay idle in a 
 
 ## What is left
 
-Tuning will not give seven times the live writes. That needs one signature for the announcements of many gateways, which is a change to the protocol, and puts a proof of membership on each radio. [That was built later](bundles.md), and did not give seven times either.
+Tuning will not give seven times the live writes. That needs one signature for the announcements of many gateways, which is a change to the protocol, and puts a proof of membership on each radio. [That was tried later](bundles.md), and did not give seven times either.

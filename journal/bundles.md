@@ -1,5 +1,8 @@
 # One signature for many statements
 
+**Bundles are not in the product.** They were finished too late to be checked as a new format, because the time went on the gathering below, which gained nothing.
+They are kept whole as [a patch](../experiments/bundles/bundles.patch) to `50b51bac`. With it the engine's tests and the attacks on it pass. The simulator has no rush, and there are no vectors for a path.
+
 **The problem.** A live write that waits cost an archive two to three times the processor time that it had at `090a275`. For each write, three archives sign
 a receipt, a pledge and a confirmation, and check most of each other's. A profile gave signatures 30% of the time.
 
@@ -14,7 +17,7 @@ The target of 10,000 a second then leaves 61 µs for the sockets, the fsyncs and
 | A receipt that is also a pledge | It saves a third of the signatures at best, and the run's start would cross every radio. Not built. |
 | The first archive passes receipts on unchecked | A lying partner would then get it blamed by the gateway. Not built. |
 | Check signatures in batches | Batch checks accept some signatures that strict ones refuse, which could split the replicas. Not built. |
-| **Sign the root of a tree of hashes** | Chosen. One mechanism serves all three statements, and each can still be checked alone by anybody. |
+| **Sign the root of a tree of hashes** | Built. One mechanism serves all three statements, and each can still be checked alone by anybody. |
 
 A *bundle* has up to 32 statements. Each carries the signature and a *path* of up to five hashes. A bundle of one is an ordinary signature, byte for byte, so what is stored stays valid.
 Archives already remembered good signatures, so checking a bundle only once needed no new code.
@@ -30,7 +33,7 @@ Live writes for each second of an archive's processor time, from 64 writers. Eac
 |---|--:|--:|--:|--:|---|
 | `090a275`, built for release | 3,552 | 2,854 | | 3,520 | |
 | No bundles | 1,608 | 1,140 | 1,345 | | |
-| **Bundles** | 2,335 | 1,602 | 1,575 | 2,266 | Kept |
+| **Bundles** | 2,335 | 1,602 | 1,575 | 2,266 | Too late |
 | And commits and rounds of pledges 3 or 4 ms apart | 2,313 | 1,573 | 1,878 | | Left out |
 | And one roll call at a time, instead | | 1,581 | 1,824 | | Left out |
 | And woken tasks let the sockets go first, instead | | 1,791 | 1,880 | 2,079 | Left out |
@@ -38,7 +41,7 @@ Live writes for each second of an archive's processor time, from 64 writers. Eac
 | All three, with commits 10 ms apart and pledges 50 | | | | 2,557 | Left out: the rate fell by 39% |
 
 The ways of gathering work are in [a patch](../experiments/gathering/rush.patch). Their gains are within the noise of this host.
-An archive also keeps the keys that it has unpacked. By the profile that is worth about 2%, which we could not measure.
+One change is in the product: an archive keeps the keys that it has unpacked. By the profile that is worth about 2%, which we could not measure.
 
 ## Wrong guesses
 
