@@ -4,7 +4,7 @@
 
 **How it showed.** `scripts/test-platforms.sh` found it. That program has 8.6 MB, where it had 7.0 before the fixes.
 
-**Cause.** The fixes added code.
+**Cause.** The fixes added code. With quorums, shares, deltas and orders it has 11.9 MB, at `015043e9`.
 
 **Tried.** LLVM's outliner made it 8.07 MB. That is still too much, so it was not kept.
 

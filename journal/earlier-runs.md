@@ -35,3 +35,104 @@ The first run of `090a275` waited long for its host, and broke the promise `noti
 | Its link bytes | 1.20 to 1.23 | 1.18 | 1.17 to 1.18 |
 | Its fresh p99, s | 23 to 27 | 15 to 23 | 17 to 23 |
 | Its archives' processor time for each copy, ms | 1.4 to 1.6 | 1.7 to 1.8 | 1.7 to 2.1 |
+
+## On packet links
+
+These are from before [the fixes](cost-of-the-fixes.md). Commit `ec75940`, with `--links packet --quiet-spell 0s`, each run on an 8-core virtual machine that ran nothing else.
+A cell lists every run, so some workloads ran only once or twice. No run broke a promise, or left any of its workload unapplied. Targets are in brackets.
+**The two storms had 500,000 objects of history, and not their 2 million,** for want of disk.
+
+| Workload | p99 wait, s | p99 over floor | Worst gateway | Link bytes | Also |
+|---|---|---|---|---|---|
+| `storm` | 29.6, 30.9, 30.6 | 1.06, 1.10, 1.09 (1.05) | 1.3, 1.4, 1.4 (1.3) | 1.085, 1.084, 1.084 (1.085) | Empty sync 2,361 B (2,500) |
+| `storm-sensor` | 7.8 | 0.275 | 0.6 | 0.174 | |
+| `home-servers` | 16.7, 17.0, 17.1 | 1.10, 1.12, 1.12 (1.08) | 2.1, 2.0, 2.9 (1.7) | 1.104, 1.107, 1.103 (1.10) | Converged in 102, 103, 104 s (105) |
+| `field` | 28.9, 28.2, 28.2 | 1.36, 1.34, 1.37 (1.35) | 3.4, 3.7, 6.6 (3) | 1.138, 1.139, 1.136 (1.15) | |
+| The same with `--fast-open` | 26.7 | 1.29 | 2.8 | 1.138 | |
+| `sick-archives` | 33.0, 31.5 | 1.16, 1.11 (1.15) | 2.1, 3.0 (2) | 1.123, 1.139 (1.14) | Converged in 238, 240 s (300) |
+| `overload` | 88.8, 88.7 | 4.11, 4.11 (3.8) | 38, 44 | 1.122, 1.121 (1.13) | |
+| `trickle` | 3.3, 3.6 | 1.11, 1.24 (1.1) | 1.2, 1.4 | 1.79, 1.79 (1.75) | |
+| `dark-third` | 37.4 | 1.27 | 2.2 (3) | 1.190 | Converged in 165 s |
+| `bad-links` | 91.4 | 1.12 | 1.4 | 1.239 | |
+| `readings` | 31.5 | 1.75 | 1.9 | 1.763 | |
+
+A gateway took at most 27 MiB, an archive 59 and an analyst 128. Under loss or overload the dearest empty sync cost 3 to 11 kB.
+The journal has `home-servers` and `field` [with declared lines](first-copies-first.md#the-figures), which gains nothing, and two workloads
+[on separate machines](cheaper-failover.md#on-separate-machines).
+
+## On 32 cores
+
+`bdbcb7d` and `ec75940` in turn, each with its own lab, on a virtual machine that ran nothing else. **Each workload ran once, and not three times.** No promise was broken.
+
+| | `bdbcb7d` | `ec75940` | Target |
+|---|---|---|---|
+| `storm` with all its history, on packet links: p99 wait; over floor | not run | 28.8 s; **1.04** | 1.02 |
+| Its worst gateway; link bytes; empty sync | not run | 1.21; 1.085; 2,361 B | 1.2; 1.085; 2,500 B |
+| `flood`, on stream links: p99 wait; CPU a copy | 2.78 s; 2.51 µs | **3.17 s; 2.64 µs** | 0.8 of the wait; no more CPU |
+| `thousand`, on stream links: p99 wait | 2.93 s | **4.92 s** | No worse |
+| `put --wait` in a loop, by medians | 8.4 ms | 9.1 ms | No worse |
+| A refill, by medians | 0.60 s | 0.25 s | No worse |
+| `ls` of 50,000 names, by medians | 0.21 s | **0.67 s** | |
+| Most MiB: gateway, archive, analyst | 28, 47, 214 | 30, 69, 199 | 32, 256, 512 |
+
+In `revocation`, live writes' p99 during the rewrap was 0.73 s and 1.73 s, but the host was starved for both. An earlier commit gave 0.75 s, and the target is 0.1.
+
+## The misses of `ec75940`
+
+- **`storm` on 8 cores** waits about a second longer than at `9415b0e`, in two runs of three. We have not found out why.
+- **`bad-links`** costs 0.02 more link bytes than at `0b27b38`.
+- **`home-servers`:** a gateway that has never synced loses half a second in leaving a thin archive. [The journal](first-copies-first.md#what-is-left) has the trace.
+- **`overload`** is bound by the archives' downlinks, and a gateway with a fast link waits its turn like the rest.
+- **`thousand`, and live writes during a rewrap,** seem to wait for [a disk that hundreds of processes share](short-of-processors.md). A gateway's first sync takes 13 fsyncs, where it took 5.
+- **`ls`** probably pays for [checking the rows at both ends of each walk](hunt.md) through the catalog, which it does for every name.
+
+## Measured at earlier commits
+
+These have not been repeated on the present one.
+
+### Beside Syncthing
+
+`testing/drivers/compare_syncthing.py`: 10 gateways, 3 archives, 100,000 objects of 256 B, 8 cores, turn and turn about,
+three times on each of two machines. Syncthing is Debian's 1.19.2; version 2 was not measured.
+
+| | blindmesh | Syncthing | Ratio, by medians | Target |
+|---|---|---|---|---|
+| Objects a second | 315,000 to 529,000 | 936 to 1,471 | 356 and 481 | 100 |
+| Gateway bytes an object | 412 | 5,642 to 5,694 | 0.073 | 0.1 |
+
+### Reading
+
+`testing/drivers/reading.py`: an analyst 50 ms from three archives, on 8 cores, beside `rclone serve s3` behind the same delay.
+
+| In seconds | Before | Now | Target | Plain S3 |
+|---|---|---|---|---|
+| A 1 MB file of 17,500 parts | 59 | 1.25, 1.54, 1.58 | 2 | 0.12, as one object |
+| `get -r` of 21,900 small files | 38 | 3.47, 3.50, 3.50 | 5 | 38 |
+| 1 GiB in one stream | 19.2 | **4.68**, 2.85, 2.96 | 3.58 (300 MB/s) | 3.28, 2.69, 2.36 |
+| The same, and one archive of three freezes | | 3.17, 2.27, 2.19 | | |
+| The same, and it dies | | 2.18, 1.69, 2.42 | | |
+
+The first read of the gibibyte missed the target in each of three series, at 4.6 to 4.7 s. We did not find out why.
+DuckDB reads the file of 17,500 parts in 3.3 to 3.6 s on a busy machine, against a target of 3. [The journal](reading-speed.md) has the rest.
+
+### Beside rsync, restic and mosquitto
+
+`testing/drivers/compare_bytes.py`: one gateway sends 20 real logger files of 29 kB over 256 kbit/s and 600 ms, on packet
+links. IP bytes for each raw byte, by the median of three turns. [The journal](compression.md) has more.
+
+| | blindmesh | rsync, zstd 19 | restic | mosquitto; with zstd 19 | Target |
+|---|---|---|---|---|---|
+| Schwingbach CSV | 0.160 | 0.261 | 0.320 | 1.076; 0.272 | 0.23 |
+| Campbell TOA5 | 0.179 | 0.317 | 0.373 | 1.076; 0.333 | 0.23 |
+
+### The rest
+
+These are from a busy machine; [journal/census.md](census.md) has the commands.
+
+| | Target | Measured |
+|---|---|---|
+| A census of 2 million objects | 50 ms, and flat | 5.8 ms; 8.0 ms at 20,000 |
+| Refilling 2 million objects, over a plain TCP copy | 2 | 1.6 to 1.75 at 1 Gbit/s; **5.3 to 6.3** on loopback, [down from 9 to 11.5](engine-lock.md) |
+| Idle bytes a day, in whole packets | gateway 100 kB, archive 200 MB | 66 kB, 188 MB; [since then](chatter.md) 145 MB |
+| A gateway's bytes for one removal | 20 kB | 5.7 kB |
+| Rewrap bytes a record | 64 | 4.3 at 57 objects to a capsule; **245** at one |
