@@ -47,6 +47,19 @@ Positions alone cannot say that beside a fork, so any position that some unpasse
 
 I also took the logs of one card to start near each other, and told cards apart by that. Each log has a random start of its own. It now goes by the eras of the runs' last batches.
 
+### Copies of copies
+
+A script of 45 random wipes, restores and rotations printed 5,165 rows, of which 2,073 were distinct. Each jump came when the follower restarted after two or more wipes.
+A listing pairs a file only with its likeliest heir, so the last card's copy was compared only with the copy of the card before it. That one was in the same news, and so was not yet passed.
+
+| Option | Why it lost, or won |
+|---|---|
+| End each step of news where the card changes | It mends this order, but not a copy whose only pair is still to come. |
+| Compare every copy with every other | A station that is wiped at each boot would fetch all its old copies each time. |
+| **Follow the pairs on through any file that is not wholly passed, and count what is earlier in the same news** | Chosen. The same script now prints 2,085 rows, and misses none. |
+
+Earlier news has a trap. If it then cannot be read, it is put off, and its retry would skip the same rows for the later copy's sake. So it counts only while every earlier object of that station has been read.
+
 ## Losses
 
 The follower went round what the archives had lost, and said nothing. It now judges a station's holes as any read does, whenever a run begins, an account arrives or it has had to go round something. A run that only grows costs nothing.

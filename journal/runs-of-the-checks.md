@@ -253,7 +253,7 @@ In 86 runs, 69 of [the promises](../docs/PROMISES.md#the-list) held, 27 were bro
 
 The judge took a `put --wait` to confirm earlier bulky files that waited for a budget's reserve, which P3 does not promise. It now exempts every object of over 64 KiB on that one gateway. That is a little wider than P3: a second reader's narrower rule also left no breach in those records.
 
-In 33004, a read by id during a split exited 3, rightly, but said that an object of another station was lost, and advised `write-off`. Another laptop called it missing at the same moment, and no disk had been lost. That is not traced.
+In 33004, a read by id during a split exited 3, rightly, but said that an object of another station was lost, and advised `write-off`. Another laptop called it missing at the same moment, and no disk had been lost. [The laptop had restarted](lost-or-out-of-reach.md), and forgotten who held it.
 
 A second reader went through every changed test. Three had become looser, and are strict again. The floor of the driver for separate machines now adds the archive's round trip, and the national workloads declare their rented archives fast, so older figures of those do not compare.
 `clones_are_never_spliced…` failed once at `90aab654` under a load of 150, and its output was lost. It then passed 108 runs in a row, on later code.

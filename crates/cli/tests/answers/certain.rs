@@ -168,3 +168,32 @@ fn a_follower_that_asks_for_no_announcements_is_told_of_none() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_laptop_that_restarts_while_all_of_an_objects_holders_are_dark_does_not_call_it_lost() -> Result<()> {
+    let mesh = Fleet::running(BINARY, 1, 5, 1)?;
+    let analyst = &mesh["analyst-0"];
+    mesh.converge()?;
+    archives(&mesh, 3..5).for_each(|archive| _ = archive.stop());
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    mesh["gateway-0"].stop();
+    analyst
+        .wait_for("it to count three copies", |it| (it.objects.known, it.objects.below_three) == (1, 0))?;
+    analyst.stop();
+    archives(&mesh, 0..3).for_each(|archive| _ = archive.stop());
+    archives(&mesh, 3..5).try_for_each(Node::start)?;
+    analyst.start()?;
+    analyst.wait_for("it to hear the other two", |it| it.holders.live == 2)?;
+
+    let read = attempt(analyst, &["get", LEVEL])?;
+    assert_eq!(read.status.code(), Some(UNHEALTHY), "{read:?}");
+    assert!(said(&read).contains("three have signed for them"), "{read:?}");
+    assert!(!said(&read).contains("write-off"), "{read:?}");
+    assert_eq!(exit_code(analyst, &["write-off"])?, 1);
+    assert!(said(&attempt(analyst, &["get", LEVEL])?).contains("three have signed for them"));
+
+    archives(&mesh, 0..3).try_for_each(Node::start)?;
+    mesh.converge()?;
+    assert_eq!(analyst.get(LEVEL)?, b"1.42");
+    Ok(())
+}

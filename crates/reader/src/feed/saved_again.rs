@@ -1,7 +1,8 @@
 //! Finding the news that only repeats rows which a follower has been through, as when a wiped card saves its files again.
 //!
 //! A listing's own rules say which files may be copies of each other. Bytes then count as repeated only as far as the two
-//! files agree from their starts, and only where the bookmark has passed the other file's part. So no row is left out of both.
+//! files agree from their starts, and only where the other file's part comes first: the bookmark has passed it, or it is earlier
+//! in the same news. So no row is left out of both.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
@@ -35,11 +36,27 @@ const FILES_AT_ONCE: usize = 16;
 #[derive(Default)]
 pub struct SavedAgain {
     /// For each object, the bytes of its file.
-    repeated: HashMap<ObjectId, RangeSet<u64>>,
+    repeated: HashMap<ObjectId, Repeated>,
     /// The files of which later news may repeat rows too.
     unfinished: HashSet<ObjectId>,
     /// About the files that may repeat more rows than those.
     pub doubts: Doubts,
+}
+
+/// The bytes of a file that another has too.
+#[derive(Default)]
+struct Repeated {
+    /// Where the other's part was passed before the news.
+    of_the_passed: RangeSet<u64>,
+    /// Those, and where it is earlier in the news.
+    of_any: RangeSet<u64>,
+}
+
+/// A file that is in a pair.
+struct Paired {
+    layout: Layout,
+    /// Each with the bytes of the file that it has.
+    parts: Vec<(Located, Range<u64>)>,
 }
 
 /// Two names whose files may begin alike.
@@ -52,13 +69,17 @@ struct Pair {
 /// The objects that a follower had been through before its latest news.
 struct Passed {
     positions: BTreeMap<MachineId, RangeSet<u64>>,
-    but: HashSet<ObjectId>,
+    /// These are at such positions too, but have yet to be given. Each is with its turn.
+    news: HashMap<ObjectId, usize>,
+    owed: HashSet<ObjectId>,
 }
 
 impl SavedAgain {
-    /// Whether an object only repeats all these bytes of its file.
-    pub fn has(&self, object: &Arrived, bytes: Range<u64>) -> bool {
-        self.repeated.get(&object.id()).is_some_and(|repeated| repeated.gaps(&bytes).next().is_none())
+    /// Whether an object only repeats all these bytes of its file. Earlier news counts only if all of that `has_been_given`.
+    pub fn has(&self, object: &Arrived, bytes: Range<u64>, has_been_given: bool) -> bool {
+        let Some(Repeated { of_the_passed, of_any }) = self.repeated.get(&object.id()) else { return false };
+        let repeated = if has_been_given { of_any } else { of_the_passed };
+        repeated.gaps(&bytes).next().is_none()
     }
 
     /// Whether the part that follows this object may repeat rows too.
@@ -87,34 +108,45 @@ impl Feed {
         let (reader, doubts) = self.reader.for_another_read().check_for(&prefix, &[want]).await?;
         reader.demand().accept(doubts.only(Doubt::is_cut_off))?;
         let (reader, files) = (reader.at(&prefix), BTreeSet::from_iter(doubted.iter().map(|it| it.file)));
-        let mut copies = Vec::new();
-        for Pair { names: [one, other], doubt } in reader.pairs_under(&prefix).await? {
-            let Some((one, other)) = reader.as_written(one).await?.zip(reader.as_written(other).await?)
-            else {
-                continue;
-            };
-            for (copy, original) in [(one.clone(), other.clone()), (other, one)] {
-                if copy.stat.file.is_some_and(|it| files.contains(&it)) && followed(&labelled(&original.stat))
-                {
+        let (mut paired, mut kin) = (BTreeMap::new(), BTreeMap::<&str, Vec<&str>>::new());
+        let pairs = reader.pairs_under(&prefix).await?;
+        for name in BTreeSet::from_iter(pairs.iter().flat_map(|it| &it.names)) {
+            if let Some(layout) = reader.as_written(name.clone()).await? {
+                paired.insert(name.as_str(), Paired { parts: reader.parts_of(&layout).await?, layout });
+            }
+        }
+        let is_doubted = |it: &Paired| it.layout.stat.file.is_some_and(|it| files.contains(&it));
+        for Pair { names: [one, other], doubt } in &pairs {
+            for (name, other_name) in [(one.as_str(), other.as_str()), (other, one)] {
+                let Some((copy, original)) = paired.get(name).zip(paired.get(other_name)) else { continue };
+                if is_doubted(copy) && followed(&original.label()) {
                     found.doubts.extend(doubt.clone());
-                    // Two gauges can have the same rows under two names.
-                    let is_a_copy = doubt.is_none() || labelled(&copy.stat) == labelled(&original.stat);
-                    copies.extend(is_a_copy.then_some((copy, original)));
+                }
+                // Two gauges can have the same rows under two names.
+                if doubt.is_none() || copy.label() == original.label() {
+                    kin.entry(name).or_default().push(other_name);
                 }
             }
         }
-        let passed = self.passed(station, bookmark, news).await?;
+        let (passed, mut copies) = (self.passed(station, bookmark, news).await?, Vec::new());
+        for (name, copy) in paired.iter().filter(|(_, it)| is_doubted(it)) {
+            let is_passed = |name: &str| paired[name].parts.iter().all(|it| passed.has(&it.0));
+            let originals = originals_of(name, &kin, is_passed).into_iter().map(|name| &paired[name]);
+            copies.extend(originals.filter(|it| followed(&it.label())).map(|original| (copy, original)));
+        }
         for some in copies.chunks(FILES_AT_ONCE) {
             let compared =
-                join_all(Vec::from_iter(some.iter().map(|it| reader.compare(&it.0, &it.1, &passed)))).await;
+                join_all(Vec::from_iter(some.iter().map(|it| reader.compare(it.0, it.1, &passed)))).await;
             for ((copy, original), repeated) in some.iter().zip(compared) {
-                let repeated = repeated?;
-                let agrees_to_its_end = repeated.last().is_some_and(|it| it.end == copy.stat.size);
-                found.unfinished.extend(
-                    copy.stat.file.filter(|_| agrees_to_its_end && copy.stat.size < original.stat.size),
-                );
-                for (part, _) in reader.parts_of(copy).await? {
-                    found.repeated.entry(part.id).or_default().extend(repeated.iter().cloned());
+                let stat = &copy.layout.stat;
+                let agrees_to_its_end = repeated.of_any.last().is_some_and(|it| it.end == stat.size);
+                found
+                    .unfinished
+                    .extend(stat.file.filter(|_| agrees_to_its_end && stat.size < original.layout.stat.size));
+                for (part, _) in &copy.parts {
+                    let all = found.repeated.entry(part.id).or_default();
+                    all.of_the_passed.extend(repeated.of_the_passed.iter().cloned());
+                    all.of_any.extend(repeated.of_any.iter().cloned());
                 }
             }
         }
@@ -154,7 +186,8 @@ impl Feed {
         }
         Ok(Passed {
             positions,
-            but: news.iter().map(Arrived::id).chain(bookmark.owed.iter().map(|it| it.1)).collect(),
+            news: news.iter().map(Arrived::id).enumerate().rev().map(|(turn, id)| (id, turn)).collect(),
+            owed: bookmark.owed.iter().map(|it| it.1).collect(),
         })
     }
 }
@@ -214,19 +247,20 @@ impl Reader {
         Ok(parts)
     }
 
-    /// The bytes that both files have and that were passed in the original, up to the first that differs or cannot be read.
-    async fn compare(&self, copy: &Layout, original: &Layout, passed: &Passed) -> Result<RangeSet<u64>> {
-        let parts = self.parts_of(original).await?;
-        let in_both = &RangeSet::from_iter(self.parts_of(copy).await?.into_iter().map(|it| it.1))
-            & &RangeSet::from_iter(parts.iter().map(|it| it.1.clone()));
-        let given = RangeSet::from_iter(parts.into_iter().filter(|it| passed.has(&it.0)).map(|it| it.1));
+    /// The bytes that both files have and that come first in the original, up to the first that differs or cannot be read.
+    async fn compare(&self, copy: &Paired, original: &Paired, passed: &Passed) -> Repeated {
+        let in_both = &copy.bytes_in(|_| true) & &original.bytes_in(|_| true);
+        let first_turn = copy.parts.iter().filter_map(|it| passed.news.get(&it.0.id)).min();
+        let is_earlier_news =
+            |part: &Located| passed.news.get(&part.id).is_some_and(|turn| Some(turn) < first_turn);
+        let given = original.bytes_in(|part| passed.has(part) || is_earlier_news(part));
         let mut agreed = RangeSet::new();
         'files: for mut rest in in_both.into_iter().filter(|_| !given.is_empty()) {
             while !rest.is_empty() {
                 let stretch = rest.start..rest.end.min(rest.start + STRETCH_BYTES);
                 let (ours, theirs) = tokio::join!(
-                    self.bytes_of(copy, stretch.clone()),
-                    self.bytes_of(original, stretch.clone())
+                    self.bytes_of(&copy.layout, stretch.clone()),
+                    self.bytes_of(&original.layout, stretch.clone())
                 );
                 let same =
                     ours.iter().flatten().zip(theirs.iter().flatten()).take_while(|(a, b)| a == b).count();
@@ -237,14 +271,46 @@ impl Reader {
                 }
             }
         }
-        Ok(&agreed & &given)
+        Repeated {
+            of_the_passed: &agreed & &original.bytes_in(|part| passed.has(part)),
+            of_any: &agreed & &given,
+        }
     }
+}
+
+impl Paired {
+    fn label(&self) -> String {
+        labelled(&self.layout.stat).to_string()
+    }
+
+    fn bytes_in(&self, is_meant: impl Fn(&Located) -> bool) -> RangeSet<u64> {
+        self.parts.iter().filter(|it| is_meant(&it.0)).map(|it| it.1.clone()).collect()
+    }
+}
+
+/// The files that one may be a copy of. After two wipes it is a copy of a copy, so the search goes on through any that is
+/// not wholly passed.
+fn originals_of<'a>(
+    copy: &'a str,
+    kin: &BTreeMap<&'a str, Vec<&'a str>>,
+    is_passed: impl Fn(&str) -> bool,
+) -> BTreeSet<&'a str> {
+    let (mut found, mut unsearched) = (BTreeSet::new(), vec![copy]);
+    while let Some(name) = unsearched.pop() {
+        for &other in kin.get(name).into_iter().flatten() {
+            if other != copy && found.insert(other) && !is_passed(other) {
+                unsearched.push(other);
+            }
+        }
+    }
+    found
 }
 
 impl Passed {
     fn has(&self, object: &Located) -> bool {
         let mut batches = object.places.iter().map(|(batch, _)| batch);
-        !self.but.contains(&object.id)
+        !self.news.contains_key(&object.id)
+            && !self.owed.contains(&object.id)
             && batches
                 .any(|it| self.positions.get(&it.producer).is_some_and(|passed| passed.contains(&it.first)))
     }

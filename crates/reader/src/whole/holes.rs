@@ -381,7 +381,7 @@ impl Losses {
             ));
         }
         for gone in
-            self.logs.vanished(producer).counted.into_iter().filter(|it| may_be_missed(&roster, producer, it))
+            self.logs.vanished(producer).lost().into_iter().filter(|it| may_be_missed(&roster, producer, it))
         {
             losses.push(loss(gone.end - gone.start, Absence::Vanished, ids_of(producer, &gone, &[])));
         }
@@ -394,7 +394,7 @@ impl Losses {
 
     /// The objects that the archives lost before this node had listed them.
     pub fn vanished(&self, producer: MachineId) -> Vec<Doubt> {
-        let Vanished { mut counted, mut written_off } = self.logs.vanished(producer);
+        let Vanished { mut counted, mut written_off, may_be_on_the_dark } = self.logs.vanished(producer);
         if counted.is_empty() && written_off.is_empty() {
             return Vec::new();
         }
@@ -406,7 +406,8 @@ impl Losses {
             written_off.insert(gone);
         }
         let is_trusted = |lost: &Range<u64>| may_be_missed(&roster, producer, lost);
-        let losses = [(Absence::Vanished, counted), (Absence::WrittenOff, written_off)].into_iter();
+        let why = if may_be_on_the_dark { Absence::Unfetched } else { Absence::Vanished };
+        let losses = [(why, counted), (Absence::WrittenOff, written_off)].into_iter();
         losses
             .filter_map(|(why, lost)| {
                 Absent::doubt(&roster, producer, why, lost.into_iter().filter(is_trusted), &runs)

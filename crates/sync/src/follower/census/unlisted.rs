@@ -32,9 +32,16 @@ pub struct Vanished {
     pub counted: RangeSet<u64>,
     /// Those that an operator has given up on.
     pub written_off: RangeSet<u64>,
+    /// Whether an archive that has not been heard may have them. Claims do not outlast a restart, and these positions do.
+    pub may_be_on_the_dark: bool,
 }
 
 impl Vanished {
+    /// Those of the counted that every archive's own list lacks. Only these can be written off.
+    pub fn lost(self) -> RangeSet<u64> {
+        if self.may_be_on_the_dark { RangeSet::new() } else { self.counted }
+    }
+
     fn remove(&mut self, run: &Run) {
         self.counted.remove(run.positions());
         self.written_off.remove(run.positions());
@@ -52,7 +59,10 @@ impl UnlistedObjects {
             ranges.iter().map(|&(start, end)| start..end).filter(|range| !range.is_empty()).collect()
         };
         let by_producer = saved.iter().map(|(&producer, [counted, written_off])| {
-            (producer, Vanished { counted: set(counted), written_off: set(written_off) })
+            (
+                producer,
+                Vanished { counted: set(counted), written_off: set(written_off), ..Vanished::default() },
+            )
         });
         Self { by_producer: by_producer.collect() }
     }
@@ -83,6 +93,7 @@ impl UnlistedObjects {
             for run in claims.believed_runs(producer) {
                 positions.remove(run);
             }
+            positions.may_be_on_the_dark = claims.iter().any(|(_, it)| !it.is_live && it.heard_at.is_none());
         }
         positions
     }
