@@ -10,6 +10,7 @@ use blindmesh_sync::{Keyed, Query, Reply};
 use blindmesh_unseal::{RecoveryKey, Seed};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::coalesce::{self, Coalescer};
@@ -24,7 +25,10 @@ use crate::{KeyStore, Network};
 pub(crate) const SEED_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_CACHED_SEEDS: usize = 4096;
 
-const PARALLEL_QUERIES: usize = 4;
+/// A fetch has no more than this many on their way.
+const CAPSULES_AT_ONCE: usize = 4 * QUERY_CAPSULES;
+/// If archives keep shares, a query is about one producer, and so mostly about one capsule.
+const QUERIES_AT_ONCE: usize = 48;
 const HANDOUT_POLL: Duration = Duration::from_millis(250);
 
 /// A hurried fetch ends once it has had time to pass over a few silent archives.
@@ -209,14 +213,19 @@ impl Capsules {
         let holders = |(_, batch): &(CapsuleId, BatchRef)| keep_shares.then_some(batch.producer);
         let mut missing = Vec::from_iter(capsules.clone());
         missing.sort_by_key(holders);
+        let room = &Semaphore::new(CAPSULES_AT_ONCE);
         let fetch = |lot: &'_ [(CapsuleId, BatchRef)]| {
             let archives =
                 |next: Option<CapsuleId>| self.network.sources(next.and_then(|it| capsules.get(&it)));
-            self.fetch_from_holders(archives, lot.iter().map(|(capsule, _)| *capsule).collect(), effort)
+            let lot = Vec::from_iter(lot.iter().map(|(capsule, _)| *capsule));
+            async move {
+                let _room = room.acquire_many(lot.len() as u32).await;
+                self.fetch_from_holders(archives, lot, effort).await
+            }
         };
         let by_holders = missing.chunk_by(|a, b| holders(a) == holders(b));
         let fetches: Vec<_> = by_holders.flat_map(|all| all.chunks(QUERY_CAPSULES)).map(fetch).collect();
-        let mut fetched = stream::iter(fetches).buffer_unordered(PARALLEL_QUERIES);
+        let mut fetched = stream::iter(fetches).buffer_unordered(QUERIES_AT_ONCE);
         while let Some(mut more) = fetched.next().await {
             seeds.opened.append(&mut more.opened);
             seeds.openers.append(&mut more.openers);

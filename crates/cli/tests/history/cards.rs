@@ -104,7 +104,7 @@ fn the_rows_that_a_wiped_card_saves_again_are_given_once_even_from_a_file_that_w
 
 #[test]
 fn the_rows_that_card_after_card_saves_again_while_nobody_follows_are_given_once() -> Result {
-    const CARDS: u32 = 12;
+    const CARDS: u32 = 20;
     let station = Station::new()?;
     let (gateway, laptop) = (&station.fleet["gateway-0"], &station.fleet["analyst-0"]);
     // The last cards go on from one log, so that their copies come in the same news.

@@ -38,6 +38,8 @@ pub(crate) const DAY_S: u64 = 86_400;
 pub(crate) const DAYS_KEPT: usize = 30;
 
 const LOOK_EVERY: Duration = Duration::from_secs(3);
+/// A look goes through every station, so a larger fleet than this is looked at that much less often.
+const STATIONS_PER_LOOK: usize = 1000;
 /// Arrivals are saved no more often than this. Those that a crash loses are seen again at the next start.
 const SAVE_EVERY: Duration = Duration::from_secs(60);
 /// A sync may never end, as when a batch is rightly declined, and that must not hide a silence for ever.
@@ -170,7 +172,7 @@ impl Monitor {
                 self.look_at_stations(is_any_falling_due, &mut saved_at).await;
                 self.look_at_disks(&status).await;
             }
-            sleep(LOOK_EVERY).await;
+            sleep(LOOK_EVERY * sightings.len().div_ceil(STATIONS_PER_LOOK).max(1) as u32).await;
         }
     }
 
