@@ -219,7 +219,7 @@ impl Capsules {
                 |next: Option<CapsuleId>| self.network.sources(next.and_then(|it| capsules.get(&it)));
             let lot = Vec::from_iter(lot.iter().map(|(capsule, _)| *capsule));
             async move {
-                let _room = room.acquire_many(lot.len() as u32).await;
+                let _room = room.acquire_many(u32::try_from(lot.len()).expect("a lot is short")).await;
                 self.fetch_from_holders(archives, lot, effort).await
             }
         };

@@ -172,7 +172,8 @@ impl Monitor {
                 self.look_at_stations(is_any_falling_due, &mut saved_at).await;
                 self.look_at_disks(&status).await;
             }
-            sleep(LOOK_EVERY * sightings.len().div_ceil(STATIONS_PER_LOOK).max(1) as u32).await;
+            let pauses = sightings.len().div_ceil(STATIONS_PER_LOOK).max(1);
+            sleep(LOOK_EVERY.mul_f64(pauses as f64)).await;
         }
     }
 
