@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 
 use blindmesh_roster::StationName;
-use blindmesh_seal::{Displaces, MachineId, ObjectId, Priority};
+use blindmesh_seal::{BatchId, BatchRef, Displaces, MachineId, ObjectId, Priority};
 use blindmesh_store::Run;
 use futures_util::future::join_all;
 use rangemap::RangeSet;
@@ -16,7 +16,7 @@ use rangemap::RangeSet;
 use super::{Arrived, Bookmark, Feed, unfollowed};
 use crate::catalog::displacement;
 use crate::evidence::Evidence;
-use crate::excerpt::{Outline, walk_back};
+use crate::excerpt::{Outline, batches_at, walk_back};
 use crate::layout::{Layout, Lookup, Parts};
 use crate::list::common_start;
 use crate::naming::{Files, Reach};
@@ -28,6 +28,8 @@ use crate::{Doubt, Doubts, Reader, Result, Want};
 
 /// A card saves what it finds among its first objects. Only those are compared with the files of other names.
 const FIRST_POSITIONS: u64 = 1 << 14;
+/// Beside forks that are still to come, no more of the passed objects than this are looked up. The rest count as not passed.
+const MOST_CONTESTED: u64 = 1 << 14;
 /// Two files are compared this much at a time.
 const STRETCH_BYTES: u64 = 1 << 20;
 const FILES_AT_ONCE: usize = 16;
@@ -68,7 +70,10 @@ struct Pair {
 
 /// The objects that a follower had been through before its latest news.
 struct Passed {
+    /// Those at which every batch has been passed.
     positions: BTreeMap<MachineId, RangeSet<u64>>,
+    /// The passed batches whose positions a fork has too.
+    batches: HashSet<BatchId>,
     /// These are at such positions too, but have yet to be given. Each is with its turn.
     news: HashMap<ObjectId, usize>,
     owed: HashSet<ObjectId>,
@@ -175,6 +180,7 @@ impl Feed {
     /// It calls the roll again, so as to know of every fork that a listing has just seen.
     async fn passed(&self, station: &StationName, bookmark: &Bookmark, news: &[Arrived]) -> Result<Passed> {
         let ((feed, _), mut positions) = (self.reader.feed(&station.prefix()).await?, BTreeMap::new());
+        let (mut batches, mut budget) = (HashSet::new(), MOST_CONTESTED);
         for (&producer, runs) in &bookmark.runs {
             let known = Outline::knowing(&*feed.remote, producer, runs.clone(), Vec::new());
             let present = feed.runs_of(producer).map_err(unfollowed)?;
@@ -182,10 +188,19 @@ impl Feed {
             for unpassed in feed.beyond(known, producer, &present).await.map_err(unfollowed)?.stretches {
                 passed.remove(unpassed.run.positions());
             }
+            for &run in runs {
+                for contested in Vec::from_iter(passed.gaps(&run.positions())) {
+                    let Some(left) = budget.checked_sub(contested.end - contested.start) else { continue };
+                    budget = left;
+                    let found = batches_at(&*feed.remote, producer, run, contested).await;
+                    batches.extend(found.iter().flatten().map(|batch| batch.id()));
+                }
+            }
             positions.insert(producer, passed);
         }
         Ok(Passed {
             positions,
+            batches,
             news: news.iter().map(Arrived::id).enumerate().rev().map(|(turn, id)| (id, turn)).collect(),
             owed: bookmark.owed.iter().map(|it| it.1).collect(),
         })
@@ -308,11 +323,12 @@ fn originals_of<'a>(
 
 impl Passed {
     fn has(&self, object: &Located) -> bool {
-        let mut batches = object.places.iter().map(|(batch, _)| batch);
-        !self.news.contains_key(&object.id)
-            && !self.owed.contains(&object.id)
-            && batches
-                .any(|it| self.positions.get(&it.producer).is_some_and(|passed| passed.contains(&it.first)))
+        let is_passed = |(batch, _): &(BatchRef, u32)| {
+            let positions = self.positions.get(&batch.producer);
+            self.batches.contains(&batch.id) || positions.is_some_and(|it| it.contains(&batch.first))
+        };
+        let is_due = self.news.contains_key(&object.id) || self.owed.contains(&object.id);
+        !is_due && object.places.iter().any(is_passed)
     }
 }
 
