@@ -43,25 +43,9 @@ A wiped card saves every file again under a new key, so the key of file and offs
 | **List the station, and compare the files that a listing would** | Chosen. It runs only for a station whose runs show a second card, and only for a part that does not simply follow the last one. |
 
 My first rule was to skip whatever the other file has. But both sides of a fork have the same rows, so each would have skipped them for the other's sake. Bytes now count as repeated only where the bookmark has *passed* the other file's part.
-Positions alone cannot say that beside a fork, so where an unpassed run covers a position, only the batches on the bookmark's own runs count. Every error therefore repeats a row, and none drops one.
+Positions alone cannot say that beside a fork, so any position that some unpassed run covers counts as unpassed. Every error therefore repeats a row, and none drops one.
 
 I also took the logs of one card to start near each other, and told cards apart by that. Each log has a random start of its own. It now goes by the eras of the runs' last batches.
-
-### Copies of copies
-
-A script of 45 random wipes, restores and rotations printed 5,165 rows, of which 2,073 were distinct. Each jump came when the follower restarted after two or more wipes.
-A listing pairs a file only with its likeliest heir, so the last card's copy was compared only with the copy of the card before it. That one was in the same news, and so was not yet passed.
-
-| Option | Why it lost, or won |
-|---|---|
-| End each step of news where the card changes | It mends this order, but not a copy whose only pair is still to come. |
-| Compare every copy with every other | A station that is wiped at each boot would fetch all its old copies each time. |
-| **Follow the pairs on through any file that is not wholly passed, and count what is earlier in the same news** | Chosen. The same script now prints 2,085 rows, and misses none. |
-
-My first test passed without the fix. Cards that are wiped share a log only rarely, and the script's did so through a fault of the gateway, since mended. A card that is put back again and again does share one.
-That case also showed a second cause. Its copies are forks at the same positions, and a position counted as unpassed while any fork there was still to come. Twelve restores printed 97 rows for 16, and still 58 with only the fix above. So the batches at such positions are now looked up.
-
-Earlier news has a trap. If it then cannot be read, it is put off, and its retry would skip the same rows for the later copy's sake. So it counts only while every earlier object of that station has been read.
 
 ## Losses
 

@@ -300,24 +300,21 @@ impl Follower {
             starts.push(start_of(feed, object, is_known));
         }
         let mut starts = stream::iter(starts).buffered(OBJECTS_AT_ONCE);
-        let mut unread = Vec::<(usize, ReadError)>::new();
+        let mut unread = Vec::new();
         for (index, due) in objects.iter().enumerate() {
             let start = starts.next().await.expect("each object has one");
-            let follows_all = unread.last().is_none_or(|&(last, _)| objects[last].station != due.station);
-            if let Err(error) = self.send_rows_of(feed, due, start, follows_all, output).await {
+            if let Err(error) = self.send_rows_of(feed, due, start, output).await {
                 unread.push((index, error.downcast()?));
             }
         }
         Ok(unread)
     }
 
-    /// It `follows_all` if every earlier object of its station's news could be read.
     async fn send_rows_of(
         &mut self,
         feed: &Feed,
         Due { object, saved_again, .. }: &Due<'_>,
         start: Result<Vec<u8>, ReadError>,
-        follows_all: bool,
         output: &mut Output,
     ) -> Result<()> {
         let before =
@@ -337,7 +334,7 @@ impl Follower {
                     .sent
                     .get(&row.file)
                     .is_some_and(|sent| sent.start <= row.offset && object.offset + object.size <= sent.end);
-                if !was_among_the_last && !saved_again.has(object, row.offset..end, follows_all) {
+                if !was_among_the_last && !saved_again.has(object, row.offset..end) {
                     output.message(&Reply::Row(row)).await?;
                 }
             }
