@@ -6,6 +6,7 @@
 //! than ours, we send only the second, to that *carrier*. Once it has signed, the third archive collects the batch
 //! from it. So the waits at all the lines stay alike, and none is idle while another has a queue.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -34,6 +35,12 @@ pub(super) struct Placement<'a, 'b> {
     relay: &'a Relay,
     /// Those that have signed, or that we count on to.
     holders: BTreeSet<MachineId>,
+    /// Those that have the batch already. Most decisions are to do nothing, so these two are worked out when needed.
+    claimers: OnceCell<BTreeSet<MachineId>>,
+    lines: OnceCell<Lines>,
+}
+
+struct Lines {
     near_rtt: Duration,
     /// None for a live write, which goes to the nearest.
     standbys: Vec<ConnId>,
@@ -70,6 +77,16 @@ struct Fitness {
     shares_site: bool,
 }
 
+impl Fitness {
+    const BEST_STAND_IN: Self = Self {
+        is_last_choice: false,
+        spans_no_sites: false,
+        lacks_it: true,
+        is_stand_in: true,
+        shares_site: false,
+    };
+}
+
 /// A lot, of which the lowest wins. The chance of that is in inverse proportion to the `cost`. Archives choose at the same
 /// moment and by the same figures, so if each took the cheapest, all would take the same.
 pub(super) fn draw(dice: u64, cost: f64) -> u64 {
@@ -89,11 +106,7 @@ impl<'a, 'b> Placement<'a, 'b> {
         let signed = relay.receipts.iter().map(VerifiedReceipt::signer);
         let pending = relay.pending().filter_map(|conn| Some(cx.conns.get(conn)?.peer));
         let holders = signed.chain(pending).chain(will_sign.then(|| cx.me())).collect();
-        let priority = relay.priority();
-        let standbys =
-            if priority == Priority::Fresh { Vec::new() } else { standbys(cx, relay.batch.producer) };
-        let (near_rtt, queue) = (cx.conns.near_rtt(), our_queue(cx, view, priority));
-        Self { cx, view, bookings, relay, holders, near_rtt, standbys, queue }
+        Self { cx, view, bookings, relay, holders, claimers: OnceCell::new(), lines: OnceCell::new() }
     }
 
     /// The next archive to ask, if one more is needed, and whether it has the batch already.
@@ -105,11 +118,17 @@ impl<'a, 'b> Placement<'a, 'b> {
         // One that has fetched it meanwhile can sign at once, where a push may have minutes to go.
         let planned = self.holders.len() + usize::from(self.relay.awaits_carrier());
         let may_send = self.relay.is_held() && planned < COPIES;
-        let candidates =
-            self.candidates().filter(|(_, open)| may_send || self.has_it(open) && !self.spans_no_sites(open));
-        let (rank, conn) = candidates
-            .map(|(conn, open)| (self.rank(conn, open, self.cost_of_receiving(conn)), conn))
-            .min()?;
+        let best_of = |is_meant: &dyn Fn(MachineId) -> bool| {
+            let meant = self.cx.conns.archives().filter(|it| is_meant(it.1.peer) && self.is_candidate(it));
+            let usable =
+                meant.filter(|(_, open)| may_send || self.has_it(open) && !self.spans_no_sites(open));
+            usable.map(|(conn, open)| (self.rank(conn, open, self.cost_of_receiving(conn)), conn)).min()
+        };
+        // With shares, a few archives in a hundred keep the producer or have the batch. As a rule one of those wins.
+        let keepers = self.cx.shares.keepers(self.relay.batch.producer);
+        let favourite = best_of(&|archive| keepers.contains(archive) || self.claimers().contains(&archive));
+        let favourite = favourite.filter(|(rank, _)| rank.fitness < Fitness::BEST_STAND_IN);
+        let (rank, conn) = favourite.or_else(|| best_of(&|_| true))?;
         Some((conn, !rank.fitness.lacks_it))
     }
 
@@ -166,20 +185,42 @@ impl<'a, 'b> Placement<'a, 'b> {
 
     /// No line is full to a live write.
     fn is_line_full(&self) -> bool {
-        self.queue > SHORT_QUEUE
+        self.lines().queue > SHORT_QUEUE
             || self.bookings.is_crowded(self.cx.now) && self.relay.priority() != Priority::Fresh
     }
 
     /// How long ours would.
     pub fn our_time(&self) -> Duration {
-        self.queue + self.bookings.coming_queue(self.cx.now) + self.view.uplink.time_for(self.size())
+        self.lines().queue + self.bookings.coming_queue(self.cx.now) + self.view.uplink.time_for(self.size())
     }
 
     fn candidates(&self) -> impl Iterator<Item = (ConnId, &'a Conn)> {
-        self.cx.conns.archives().filter(|(conn, open)| {
-            !self.relay.partners.contains_key(conn)
-                && !self.holders.contains(&open.peer)
-                && !self.view.claims.is_discounted(open.peer)
+        self.cx.conns.archives().filter(|it| self.is_candidate(it))
+    }
+
+    fn is_candidate(&self, (conn, open): &(ConnId, &Conn)) -> bool {
+        !self.relay.partners.contains_key(conn)
+            && !self.holders.contains(&open.peer)
+            && !self.view.claims.is_discounted(open.peer)
+    }
+
+    fn lines(&self) -> &Lines {
+        let Self { cx, view, relay, .. } = *self;
+        self.lines.get_or_init(|| {
+            let is_live = relay.priority() == Priority::Fresh;
+            let standbys = if is_live { Vec::new() } else { standbys(cx, relay.batch.producer) };
+            Lines { near_rtt: cx.conns.near_rtt(), standbys, queue: our_queue(cx, view, relay.priority()) }
+        })
+    }
+
+    fn claimers(&self) -> &BTreeSet<MachineId> {
+        let (claims, batch) = (self.view.claims, &self.relay.batch);
+        self.claimers.get_or_init(|| {
+            let of_producer = claims.claimers_of(batch.producer).map(|(archive, _)| archive);
+            of_producer
+                .filter(|&archive| claims.covers(archive, batch))
+                .chain(self.relay.likely_holder)
+                .collect()
         })
     }
 
@@ -204,9 +245,9 @@ impl<'a, 'b> Placement<'a, 'b> {
                 && Arrivals::is_receiving(view.transfer, conn, Lane::Bulk),
             is_crowded: open.is_crowded,
             is_thin: open.is_thin,
-            is_no_standby: !self.standbys.contains(&conn),
+            is_no_standby: !self.lines().standbys.contains(&conn),
             is_queuing: view.load.is_queuing(conn),
-            is_far: open.least_rtt > self.near_rtt,
+            is_far: open.least_rtt > self.lines().near_rtt,
             order: cx.shares.rank(relay.batch.producer, open.peer),
         }
     }
@@ -221,7 +262,7 @@ impl<'a, 'b> Placement<'a, 'b> {
     }
 
     fn has_it(&self, open: &Conn) -> bool {
-        self.relay.likely_holder == Some(open.peer) || self.view.claims.covers(open.peer, &self.relay.batch)
+        self.claimers().contains(&open.peer)
     }
 
     fn forwarded_bytes(&self, conn: ConnId) -> u64 {

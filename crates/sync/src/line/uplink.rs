@@ -15,6 +15,8 @@ use crate::{ConnId, Now};
 
 /// The budget is what the line carries in this long.
 const IN_FLIGHT: Duration = Duration::from_millis(250);
+/// About how long it takes us to learn of an acknowledgement that has come.
+const LOOKING_TIME: Duration = Duration::from_millis(25);
 /// While the gauge is rising, it is this much more.
 const PROBING_GAIN: f64 = 1.5;
 /// A turn is this small a part of the budget, so that little of that is spent on what waits in sockets.
@@ -63,6 +65,7 @@ pub(crate) struct Uplink {
     waited_at: Now,
     /// Since the last housekeeping, there has been a moment when little was in flight.
     has_run_low: bool,
+    is_making_way: bool,
 }
 
 /// A connection in the queue.
@@ -157,7 +160,13 @@ impl Uplink {
     pub fn new(bytes_per_s: Option<u64>) -> Self {
         let gauge = Gauge::new(IN_FLIGHT, bytes_per_s.unwrap_or(FIRST_BYTES_PER_S));
         let (queue, handed_over_bytes, wait, waited_at, has_run_low) = Default::default();
-        Self { gauge, queue, handed_over_bytes, wait, waited_at, has_run_low }
+        Self { gauge, queue, handed_over_bytes, wait, waited_at, has_run_low, is_making_way: false }
+    }
+
+    /// Says whether first copies are arriving. Their receipts and relays pass our own queue, but cannot pass the modem's. So
+    /// further copies then get only what is on its way in one round trip, which leaves that queue empty.
+    pub fn make_way(&mut self, are_first_copies_arriving: bool) {
+        self.is_making_way = are_first_copies_arriving;
     }
 
     pub fn bytes_per_s(&self) -> u64 {
@@ -353,6 +362,16 @@ impl Uplink {
         if self.has_room_for(now, next) { self.index_of(next.conn) } else { None }
     }
 
+    /// Whether the line is less than full, if each connection's bytes take just a round trip. Bytes may be waiting for a slow
+    /// peer, so no other counts for more than half.
+    fn leaves_no_queue(&self, now: Now, next: &Flow) -> bool {
+        let part_of_line = |flow: &Flow| {
+            let part = self.time_for(flow.bytes()).div_duration_f64(flow.round_trip + LOOKING_TIME);
+            if flow.conn == next.conn { part } else { part.min(0.5) }
+        };
+        self.moving(now).filter(|flow| flow.priority == Priority::Bulk).map(part_of_line).sum::<f64>() < 1.0
+    }
+
     fn has_room_for(&self, now: Now, next: &Flow) -> bool {
         // Acknowledgements may queue at the other end, and the usual budget then never finds out that the line carries more.
         let gain = if self.gauge.is_rising() { PROBING_GAIN } else { 1.0 };
@@ -363,6 +382,9 @@ impl Uplink {
         // While a higher priority has more to send, it leaves an eighth of the budget.
         if self.moving(now).any(|flow| flow.priority < next.priority && flow.state != State::Done) {
             return equals_bytes < budget_bytes / 8;
+        }
+        if self.is_making_way && next.priority == Priority::Bulk {
+            return self.leaves_no_queue(now, next);
         }
         // The first is free of the budget. But it takes over from the last only as fast as that one's bytes arrive.
         let is_first = equals().next().is_some_and(|first| first.conn == next.conn);

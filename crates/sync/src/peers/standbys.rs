@@ -21,7 +21,7 @@ const FAR_SHARE: usize = 4;
 pub(crate) fn standbys(cx: &Cx, gateway: MachineId) -> Vec<ConnId> {
     let class =
         |open: &Conn| (open.is_being_checked(), !cx.shares.is_keeper(gateway, open.peer), open.is_thin);
-    let mut ranked: Vec<_> = cx.conns.archives().filter(|(_, open)| listens(cx.roster, open.peer)).collect();
+    let mut ranked = contenders(cx, gateway);
     ranked.sort_by_cached_key(|(_, open)| (class(open), succession(cx, gateway, cx.me(), open.peer)));
     let alike = ranked.iter().take_while(|(_, open)| class(open) == class(ranked[0].1)).count();
     if cx.roster.member(cx.me()).is_some_and(|me| me.site.is_none()) {
@@ -40,4 +40,15 @@ pub(crate) fn standbys(cx: &Cx, gateway: MachineId) -> Vec<ConnId> {
         ranked[1..=1 + place].rotate_right(1);
     }
     ranked.into_iter().take(STANDBYS).map(|(conn, _)| conn).collect()
+}
+
+/// The archives that are worth ranking. While enough keepers answer, no other could be chosen.
+fn contenders<'a>(cx: &'a Cx, gateway: MachineId) -> Vec<(ConnId, &'a Conn)> {
+    let keepers = cx.shares.keepers(gateway);
+    let can_be_dialled = |(_, open): &(ConnId, &Conn)| listens(cx.roster, open.peer);
+    let is_answering_keeper = |(_, open): &(ConnId, &Conn)| {
+        keepers.contains(open.peer) && cx.shares.is_open(open.peer) && !open.is_being_checked()
+    };
+    let best = Vec::from_iter(cx.conns.archives().filter(is_answering_keeper).filter(can_be_dialled));
+    if best.len() >= STANDBYS { best } else { cx.conns.archives().filter(can_be_dialled).collect() }
 }

@@ -1,11 +1,13 @@
 //! The object set in a few bytes, by which members can tell that they have converged.
 
+use std::borrow::Borrow;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, saturating_u32};
 use blindmesh_store::{Run, Shelf};
+use foldhash::HashMap;
 use rangemap::RangeSet;
 
 use super::Snapshot;
@@ -17,15 +19,24 @@ use crate::follower::need::Ours;
 use crate::follower::producers;
 use crate::wire::Summary;
 
-/// A summary by runs looks at every archive's list for every producer. So it is kept for some forty times as long as that takes.
-const KEPT_PER_LOOK: Duration = Duration::from_micros(4);
+/// A summary hashes every producer's entry. So it is kept for some hundreds of times as long as that takes.
+const KEPT_PER_PRODUCER: Duration = Duration::from_micros(100);
 
 /// The summary that an archive which keeps a share last told its visitors.
 #[derive(Default)]
 pub(crate) struct LastSummary {
     summary: Summary,
     of_version: Option<u64>,
+    /// The roster's records then, and whether only one archive was live. Either can change any entry.
+    manner: (usize, bool),
+    entries: HashMap<MachineId, Entry>,
     kept_until: Now,
+}
+
+/// One producer's part of a summary.
+struct Entry {
+    objects: u64,
+    digested: Box<[u8]>,
 }
 
 impl LastSummary {
@@ -35,11 +46,25 @@ impl LastSummary {
             return snapshot.summary();
         }
         if self.of_version != version && now >= self.kept_until {
-            let looks = producers(snapshot.roster).count() * snapshot.roster.archives().len();
-            let kept_until = now + KEPT_PER_LOOK * looks.try_into().unwrap_or(u32::MAX);
-            *self = Self { summary: snapshot.summary(), of_version: version, kept_until };
+            self.renew_entries(snapshot);
+            self.summary = snapshot.add_up(producers(snapshot.roster).map(|it| &self.entries[&it]));
+            self.of_version = version;
+            self.kept_until = now + KEPT_PER_PRODUCER * saturating_u32(self.entries.len());
         }
         self.summary
+    }
+
+    fn renew_entries(&mut self, snapshot: &Snapshot) {
+        let manner = (snapshot.roster.record_count(), snapshot.claims.live() == 1);
+        if std::mem::replace(&mut self.manner, manner) != manner {
+            self.entries.clear();
+        }
+        let version = self.of_version.unwrap_or(0);
+        for producer in producers(snapshot.roster) {
+            if snapshot.claims.may_have_changed(producer, version) || !self.entries.contains_key(&producer) {
+                self.entries.insert(producer, snapshot.entry_by_runs(producer));
+            }
+        }
     }
 }
 
@@ -88,21 +113,31 @@ impl Snapshot<'_> {
         if self.claims.live() == 0 && self.lost.last_runs.summary != Summary::default() {
             return Summary { live_archives: 0, ..self.lost.last_runs.summary };
         }
+        self.add_up(producers(self.roster).map(|producer| self.entry_by_runs(producer)))
+    }
+
+    fn entry_by_runs(&self, producer: MachineId) -> Entry {
+        let mut bytes = Vec::new();
+        let lists = BTreeSet::from_iter(self.claims.live_runs(producer).map(|(_, runs)| runs));
+        let (count, mut runs) =
+            (self.live_objects(producer), Vec::from_iter(lists.iter().copied().flatten().copied()));
+        if let Some(mut trusted) =
+            lists.iter().find_map(|runs| all_that_counts_of(self.roster, producer, runs))
+        {
+            trusted.retain(|tip| runs.iter().any(|run| run.positions().contains(&(tip.end - 1))));
+            bytes.extend(trusted.iter().flat_map(|run| run.tip.as_bytes()));
+            runs.clear();
+        }
+        runs.sort_unstable_by_key(|run| (run.end, run.tip));
+        name_stretches(&mut bytes, count, &runs);
+        Entry { objects: count, digested: bytes.as_slice().into() }
+    }
+
+    fn add_up(&self, entries: impl Iterator<Item = impl Borrow<Entry>>) -> Summary {
         let (mut objects, mut bytes) = (0u64, Vec::new());
-        for producer in producers(self.roster) {
-            let lists = BTreeSet::from_iter(self.claims.live_runs(producer).map(|(_, runs)| runs));
-            let (count, mut runs) =
-                (self.live_objects(producer), Vec::from_iter(lists.iter().copied().flatten().copied()));
-            if let Some(mut trusted) =
-                lists.iter().find_map(|runs| all_that_counts_of(self.roster, producer, runs))
-            {
-                trusted.retain(|tip| runs.iter().any(|run| run.positions().contains(&(tip.end - 1))));
-                bytes.extend(trusted.iter().flat_map(|run| run.tip.as_bytes()));
-                runs.clear();
-            }
-            runs.sort_unstable_by_key(|run| (run.end, run.tip));
-            name_stretches(&mut bytes, count, &runs);
-            objects = objects.saturating_add(count);
+        for entry in entries {
+            objects = objects.saturating_add(entry.borrow().objects);
+            bytes.extend_from_slice(&entry.borrow().digested);
         }
         self.summary_of(objects, &bytes)
     }
