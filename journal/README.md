@@ -3,7 +3,7 @@
 One page for each decision that had rivals: the problem, the options with their numbers, what failed, and why
 we chose. Pages say so where an option was argued and not measured, and their figures are as of the day they
 were written. The designs that lost are in [experiments/](../experiments/README.md), and what was measured
-before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bugs) have a page each too.
+before any of this is in [the research](research.md). [The bugs](#the-bugs) have a page each too.
 
 ## From a gateway to three archives
 
@@ -38,6 +38,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Two at once](two-at-once.md) | Why a gateway uploads to one archive at a time |
 | [The newest first](newest-first.md) | Overtaking a backlog without splitting the log |
 | [Orders](orders.md) | What carries settings and files down to a gateway, its key for them, and a ranking that went round in a circle |
+| [Orders and old disks](orders-and-old-disks.md) | Gaps under a floor, vouchers against a lying archive, a lapse that can be undone, and an import that reads all first |
 | [Witnesses](witnesses.md) | Why neither a thief nor its archives can keep a removal from a gateway |
 | [Long uploads](long-uploads.md) | Resuming a large object after an outage, or at another archive |
 | [The last resort](last-resort.md) | When a gateway publishes on one archive's roster |
@@ -153,6 +154,9 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [S3's other calls](s3-calls.md) | Metadata, copies and versions with no coordinator, and what is refused |
 | [Other machines](platforms.md) | 32 bits, a 7 MB gateway, Windows, and what a 4 GiB object showed |
 | [Runs of the checks](runs-of-the-checks.md) | What each run of the checks of the promises found, up to `090a275` |
+| [The state of the tests](state-of-the-tests.md) | What the long and repeated runs have shown, and what they allow for |
+| [A shorter manual](shorter-manual.md) | What was left out of the users' pages, and what trying the recipes found |
+| [The fine print](fine-print.md) | The exact bounds and rare cases that the manual no longer lists |
 
 ## The bugs
 

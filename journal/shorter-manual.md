@@ -1,0 +1,38 @@
+# A shorter manual
+
+**The problem.** The users' pages had 43,000 words. Each fix had added its sentence, and each effort to keep a page short had packed those sentences
+tighter, until they used words that only the code defines. The README's first command was on its 51st line. No page took a newcomer from an empty
+machine to a query.
+
+| Option | For | Against |
+|---|---|---|
+| Keep every fact, in fewer words | Nothing is lost | That is how the pages came to be unreadable |
+| Write a tutorial, and keep the old pages as the reference | Little work | Two accounts of each feature, and the reference stays unreadable |
+| **Leave things out, and spend more words on what stays** | About half the length | Some true facts leave the manual |
+
+These were argued, and not measured. We chose the last.
+
+**What was left out.** The list of fixes in the changelog, which has [a page for each](README.md#the-bugs) here; every upgrade step stayed.
+Advice that an alert or an error prints by itself. [The diary of test runs](state-of-the-tests.md), and [bounds that only a developer needs](fine-print.md).
+A script checked that the handbook still has each of its tested commands and each alert, and that the interface still has each command, flag and JSON field.
+
+**The recipes are run from the page.** A block of TOML, CSV or Python that follows a comment with a command is that command's input. We first thought of
+writing those files in hidden commands, but the block that a reader copies could then drift from the one that is tested.
+
+**What trying them found.**
+
+- The first draft of the camera's recipe had `priority-low = ["camera"]` and `hold-back = ["*.mp4"]`. The video went by radio, since the most urgent
+  match wins. The old page said so in six words, and we still wrote it wrongly.
+- `sync` sends the rows that the gateway has seen, and does not look at the watched folder first. So a row that was written just before it can stay behind,
+  and the recipes tell the reader to repeat the read.
+- The old page on watching did not say that the Debian service needs `ReadWritePaths` for `watch-delete`, or where a cold store's credentials go. Only the unit file did.
+
+## The pages of the design
+
+DESIGN.md listed every rule, and never showed one write from end to end. It now follows one row and one removal. Its finer rules went, word for word, to the pages of this journal that give their reasons.
+PROTOCOL.md repeated each field that the code defines. It now says what each message means, so a second implementation would need the code too.
+
+We meant to put the promises in plainer words as well, and did not. Their wording is what the recorded check judges, and a change to it is easy to miss.
+Comparing them with those of `090a275` showed as much: P3, P17 and P107 had been weakened, on a page that said that no row is ever reworded. The page now lists those three.
+
+FORMAT.md had almost nothing to cut. Comparing its roster records with both readers found one error: it left deeds 13 and 20 out of those that a sequel can hold.
