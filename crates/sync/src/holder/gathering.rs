@@ -58,6 +58,7 @@ pub(super) struct Gathering {
 impl Gathering {
     pub fn new(cx: &Cx, visitor: ConnId, mut challenge: Challenge) -> Self {
         challenge.witnesses.truncate(WITNESSES);
+        challenge.witnesses.sort_unstable();
         let (asked_at, asked, answered, unsent, quorum_at) = Default::default();
         Self {
             visitor,
@@ -111,8 +112,9 @@ impl Gathering {
             return cx.now < self.since + QUEUE_WAIT;
         }
         let quorum_at = *self.quorum_at.get_or_insert(cx.now);
-        let is_last = self.witnesses_round_trip(cx).is_none_or(|round_trip| {
-            cx.now > quorum_at + 3 * round_trip.max(quorum_at - self.since) + WITNESS_WAIT
+        // To give up on a witness costs the visitor a dial.
+        let is_last = self.awaited(cx).all(|open| {
+            cx.now > quorum_at + 3 * open.rtt.min(SILENCE).max(quorum_at - self.since) + WITNESS_WAIT
         });
         let wait = if self.challenge.has_backlog { JOINING_WAIT } else { IDLE_JOINING_WAIT };
         let is_quorum_due = !self.is_quorum_sent && cx.is_due(quorum_at + wait);
@@ -131,11 +133,6 @@ impl Gathering {
             cx.send(self.visitor, &Message::WitnessesAreSilent(silent));
         }
         !is_last
-    }
-
-    /// The round trip to the farthest witness that is still awaited. To give up on one costs the visitor a dial.
-    fn witnesses_round_trip(&self, cx: &Cx) -> Option<Duration> {
-        self.awaited(cx).map(|open| open.rtt.min(SILENCE)).max()
     }
 
     /// The witnesses that are not likely to answer, and of which the visitor has not been told.
@@ -188,7 +185,7 @@ impl Gathering {
     }
 
     fn is_witness(&self, archive: MachineId) -> bool {
-        self.challenge.witnesses.contains(&key_prefix(archive))
+        self.challenge.witnesses.binary_search(&key_prefix(archive)).is_ok()
     }
 }
 

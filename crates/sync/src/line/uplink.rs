@@ -164,7 +164,7 @@ impl Uplink {
     }
 
     /// Says whether first copies are arriving. Their receipts and relays pass our own queue, but cannot pass the modem's. So
-    /// further copies then get only what is on its way in one round trip, which leaves that queue empty.
+    /// further copies and long lists then get only what is on its way in one round trip, which leaves that queue empty.
     pub fn make_way(&mut self, are_first_copies_arriving: bool) {
         self.is_making_way = are_first_copies_arriving;
     }
@@ -369,7 +369,7 @@ impl Uplink {
             let part = self.time_for(flow.bytes()).div_duration_f64(flow.round_trip + LOOKING_TIME);
             if flow.conn == next.conn { part } else { part.min(0.5) }
         };
-        self.moving(now).filter(|flow| flow.priority == Priority::Bulk).map(part_of_line).sum::<f64>() < 1.0
+        self.moving(now).filter(|flow| flow.priority <= next.priority).map(part_of_line).sum::<f64>() < 1.0
     }
 
     fn has_room_for(&self, now: Now, next: &Flow) -> bool {
@@ -383,7 +383,7 @@ impl Uplink {
         if self.moving(now).any(|flow| flow.priority < next.priority && flow.state != State::Done) {
             return equals_bytes < budget_bytes / 8;
         }
-        if self.is_making_way && next.priority == Priority::Bulk {
+        if self.is_making_way && matches!(next.priority, Priority::Control | Priority::Bulk) {
             return self.leaves_no_queue(now, next);
         }
         // The first is free of the budget. But it takes over from the last only as fast as that one's bytes arrive.

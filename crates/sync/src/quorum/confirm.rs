@@ -28,6 +28,15 @@ const CALLS: usize = 2;
 /// How long a run that is not in the book is waited for, before the other archives are asked for it.
 const PAUSE: Duration = Duration::from_millis(400);
 
+/// How much of the time that [`cost_of_call`] charges can be saved up.
+const SAVINGS: Duration = Duration::from_secs(1);
+
+/// How long a call for checks takes to earn. In a storm every archive makes them, and every archive answers each.
+fn cost_of_call(cx: &Cx) -> Duration {
+    let pairs = blindmesh_seal::saturating_u32(cx.roster.archives().len().pow(2));
+    (Duration::from_micros(50) * pairs).min(SAVINGS)
+}
+
 /// What three archives sign: some runs of one producer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Awaited([u8; 32]);
@@ -62,6 +71,8 @@ pub(super) struct Confirmations {
     /// What we are to check, for those and for other archives.
     checks: Vec<Check>,
     pub ancestry: Ancestry,
+    /// When the calls so far will have been earned.
+    spent_until: Now,
 }
 
 struct Wait {
@@ -140,7 +151,8 @@ impl Confirmations {
         knowledge: &Knowledge,
     ) -> Option<(CallId, BTreeSet<MachineId>)> {
         let open = BTreeSet::from_iter(self.checks.iter().filter_map(|check| Some(check.call?.0)));
-        if open.len() >= CALLS {
+        let are_all_called = self.checks.iter().all(|check| check.call.is_some());
+        if are_all_called || open.len() >= CALLS || !cx.is_due(self.spent_until.saturating_sub(SAVINGS)) {
             return None;
         }
         let (mut id, mut producers) = (None, BTreeSet::new());
@@ -158,7 +170,9 @@ impl Confirmations {
                 producers.insert(check.producer);
             }
         }
-        Some((id?, producers))
+        let id = id?;
+        self.spent_until = self.spent_until.max(cx.now) + cost_of_call(cx);
+        Some((id, producers))
     }
 
     pub fn on_called(&mut self, cx: &mut Cx, view: View, pledging: &mut Pledging, id: CallId, roll: &Roll) {
@@ -189,7 +203,7 @@ impl Confirmations {
                 cx.send(check.asker.conn, &Message::Checked { awaited: awaited.prefix(), signature });
             } else if let Some((wait, signature)) = self.waits.get_mut(&check.asker.conn).zip(signature) {
                 wait.signatures.insert(cx.me(), signature);
-                wait.hedge = Some((roll.answered.clone(), cx.now + FIRST_WORD));
+                wait.hedge = Some((roll.answered.clone(), cx.now + FIRST_WORD + cost_of_call(cx)));
             } else if let Some(wait) = self.waits.remove(&check.asker.conn) {
                 wait.tell(cx, check.asker.conn);
             }

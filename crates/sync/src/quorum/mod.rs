@@ -86,6 +86,7 @@ pub(crate) struct RollCalls {
     links: Links,
     catch_up: CatchUp,
     confirmations: Confirmations,
+    next_step: crate::Now,
 }
 
 /// What this part reads of the others.
@@ -106,6 +107,13 @@ pub(crate) enum Finished {
     Answer(CallId, Nonce, Option<Vec<Verified>>),
     /// Those that came with the call of this number.
     Gift(u64, Option<Vec<Verified>>),
+}
+
+/// A step of a call looks at every archive. So where those are many, one step takes in many answers.
+fn pause_between_steps(cx: &Cx) -> Duration {
+    const FEW: usize = 40;
+    Duration::from_micros(100)
+        * blindmesh_seal::saturating_u32(cx.roster.archives().len().saturating_sub(FEW))
 }
 
 fn effort_to_check(announcements: &[Announcement]) -> Effort {
@@ -187,6 +195,10 @@ impl RollCalls {
     }
 
     pub fn tick(&mut self, cx: &mut Cx, view: View) {
+        if !cx.is_due(self.next_step) {
+            return;
+        }
+        self.next_step = cx.now + pause_between_steps(cx);
         if cx.role == Role::Archive {
             self.pledging.advance(cx, view, &mut self.knowledge);
             self.confirmations.advance(cx, view, &self.knowledge);
@@ -322,7 +334,11 @@ impl RollCalls {
             return self.responses.pass_back(cx, conn, nonce, piece);
         };
         call.on_piece(cx, archive, conn, piece);
-        self.advance(cx, view, id);
+        if pause_between_steps(cx).is_zero() {
+            self.advance(cx, view, id);
+        } else {
+            cx.wake_by(self.next_step);
+        }
     }
 }
 
