@@ -97,6 +97,21 @@ fn a_census_counts_again_only_what_has_changed_and_still_notices_a_loss_at_once(
 }
 
 #[test]
+fn the_summary_that_is_kept_for_visitors_follows_writes_and_losses() {
+    let mut node = Node::among(100, 20, 0);
+    for end in 11..30 {
+        node.write(end..end + 3, end as u64);
+        let follower = &mut node.follower;
+        let afresh = super::Snapshot::of(&node.kit.cx(), &follower.claims, &follower.lost).summary();
+        assert_eq!(follower.summary_for_visitors(&node.kit.cx()), afresh);
+
+        let (archive, lost) = node.peers.pop_first().unwrap();
+        node.kit.disconnect(lost.conn);
+        node.follower.on_closed(&node.kit.cx(), lost.conn, archive);
+    }
+}
+
+#[test]
 fn a_keeper_does_not_ask_every_archive_about_what_it_fetches_anyway() {
     let mut node = Node::among(100, 20, 0);
     for end in 11..14 {

@@ -154,3 +154,17 @@ fn a_processor_that_is_late_to_look_is_not_taken_for_a_thin_line() {
     }
     assert!(bench.uplink.bytes_per_s() > 550_000, "{}", bench.uplink.bytes_per_s());
 }
+
+#[test]
+fn while_first_copies_arrive_the_rest_leaves_a_short_queue_and_still_gets_most_of_the_line() {
+    for priority in [Priority::Bulk, Priority::Control] {
+        for bytes_per_s in [600_000, 2_500_000] {
+            let mut bench = Bench::new(bytes_per_s, [priority; 4]);
+            bench.uplink.make_way(true);
+            bench.run_for(20 * SECOND);
+            let (shares, queue) = bench.run_for(20 * SECOND);
+            assert!(queue < SECOND / 10, "{bytes_per_s}: {queue:?}");
+            assert!(shares.iter().sum::<f64>() > 0.8 && shares.iter().all(|&it| it > 0.1), "{shares:?}");
+        }
+    }
+}
