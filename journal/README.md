@@ -68,6 +68,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [The census](census.md) | Counting runs, on heartbeats that answer our own question |
 | [What archives say](chatter.md) | Pledges as claims, and heartbeats that do not grow with the mesh |
 | [The national storm](national-storm.md) | 10,000 gateways and 120 archives on separate machines, and what broke |
+| [Waiting for receipts](waiting-for-receipts.md) | Roll calls that grew with the square of the archives, and live writes behind further copies |
+| [Earlier runs of growth](earlier-growth.md) | The runs and forecasts that GROWTH.md no longer gives in full |
 | [Lost to the others](lost-to-the-others.md) | Calling an archive dark on two facts, before its heartbeat runs out |
 | [Lazy laptops](lazy-laptops.md) | Listing only the stations that are read, and all that had rested on listing everything |
 | [Skipping](skipping.md) | A catalog for one read, and when the rest of a log cannot matter |
