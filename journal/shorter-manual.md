@@ -23,8 +23,8 @@ writing those files in hidden commands, but the block that a reader copies could
 
 - The first draft of the camera's recipe had `priority-low = ["camera"]` and `hold-back = ["*.mp4"]`. The video went by radio, since the most urgent
   match wins. The old page said so in six words, and we still wrote it wrongly.
-- `sync` sends the rows that the gateway has seen, and does not look at the watched folder first. So a row that was written just before it can stay behind,
-  and the recipes tell the reader to repeat the read.
+- `sync` did not look at the watched folder first, so a row that was written just before it could stay behind.
+  It now looks.
 - The old page on watching did not say that the Debian service needs `ReadWritePaths` for `watch-delete`, or where a cold store's credentials go. Only the unit file did.
 
 ## The pages of the design
@@ -36,3 +36,22 @@ We meant to put the promises in plainer words as well, and did not. Their wordin
 Comparing them with those of `090a275` showed as much: P3, P17 and P107 had been weakened, on a page that said that no row is ever reworded. The page now lists those three.
 
 FORMAT.md had almost nothing to cut. Comparing its roster records with both readers found one error: it left deeds 13 and 20 out of those that a sequel can hold.
+
+## Where a newcomer stumbled
+
+The newcomer was a model that had seen no code and no journal. No person has tried these pages. With the program of `015043e9`, on one machine, it ran the demo, the recipes,
+the removal of a gateway, a laptop and a dead archive, and a read through S3. The pages' tests passed all along, since they do not see what a reader expects.
+
+| Page | The stumble | Now |
+|---|---|---|
+| README | "Removal", "recovery phrase", "node" and "sync" came before their meanings. | Each is explained in place. |
+| README | Three machines append to `archives`, which works only if they share a folder. | It says to gather the requests. |
+| Recipes | The first paste prints a phrase to lock away, and eleven hints of what to do next. | It says to ignore them. |
+| Recipes | The first `tail` failed with "no name matches". | It warns of that. |
+| Recipes | After the import, the gateway still called the video held back. "Station" and "courier" were not explained. | It says why, and explains both. |
+| Handbook | `remove` of a dead archive speaks of thieves and suspect data. "Pinned" and "deeds" were not explained, nor where `identity/` is. | It explains or links each. |
+| Shares | `admit *.request` failed on a laptop's request that the handbook had left there. `copies` asked for confirmation. | It names the files, and warns of the question. |
+| S3 | One block of Python mixed two machines, and had no imports. Its upload is refused on a laptop. Nothing said how a service serves S3. | Each half names its machine, and the setting is given. |
+| Design | Rules 2 to 4 took two readings, and used "publisher" and "standing" unexplained. | They are reworded. |
+
+The newcomer did not try DuckDB over S3, a gateway's S3, or a whole drain. rclone refused to start over a custom CA bundle on that machine.
