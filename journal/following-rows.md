@@ -47,6 +47,23 @@ Positions alone cannot say that beside a fork, so any position that some unpasse
 
 I also took the logs of one card to start near each other, and told cards apart by that. Each log has a random start of its own. It now goes by the eras of the runs' last batches.
 
+### Copies of copies
+
+This is open, as W212. A script of 45 random wipes, restores and rotations printed 5,165 rows, of which 2,073 were distinct. Each jump came when the follower restarted after two or more wipes.
+A fault of the gateway had put those cards' copies in one log, and is mended. But a card that is put back again and again still shows it: twelve restores print 97 rows for 16. Two causes are known.
+
+| Cause | Cure, in `experiments/copies-of-copies.patch` | Rows then printed |
+|---|---|--:|
+| A copy is compared only with the files that a listing pairs it with. The copy before it may be in the same news, and so not yet passed. | Follow the pairs on through any file that is not wholly passed, and count what is earlier in the same news. | 58 |
+| Restored cards' copies are forks at the same positions, and a position counts as unpassed while any fork there is still to come. | With the first cure, also look up the batches on the bookmark's own runs. | 16 |
+
+Earlier news has a trap. If it then cannot be read, it is put off, and its retry would skip the same rows for the later copy's sake. So the patch counts it only while every earlier object of that station has been read.
+
+**The patch is not applied.** A follower that begins with `--all` after the restores still prints the tenth card's copy in full, for a cause that is not traced. And one of six random seeds lacked 503 rows 25 s after its end.
+Played again with a longer wait, it had them all, so it was probably only slow. But a repeated row is the lesser fault, and the patch skips more.
+
+My first test passed without the patch. I had assumed that wiped cards share a log from the ninth on, and those that do are cards that are put back.
+
 ## Losses
 
 The follower went round what the archives had lost, and said nothing. It now judges a station's holes as any read does, whenever a run begins, an account arrives or it has had to go round something. A run that only grows costs nothing.
