@@ -54,6 +54,8 @@ class Judge:
                 name = read.get("name", "")
                 station = read.get("station") or name.split("/")[0]
                 is_empty = read["code"] != 0 and not any(read.get(key) for key in ("size", "files", "lines", "found"))
+                # Only two archives ever lose their disks.
+                self.check("P20 nothing replicated is called lost", "lost: three archives" not in read["said"], read)
                 if read["who"] == "guest" and not station.startswith("river-"):
                     self.check("a guest reads no other station", is_empty, read)
                 elif name.endswith(".bak") or (self.is_held_back(name) and read["t1"] < self.courier):
@@ -66,6 +68,8 @@ class Judge:
                         judge(read, station)
                     elif read["code"] == 1 and "not found" in read["said"] and name:
                         self.check("P32 nothing confirmed is not found", self.last_confirmed(read, station) < 0, read)
+                    elif read["code"] == 1 and "no name matches" in read["said"]:
+                        self.check("P32 nothing confirmed is not found", not self.rows_due(read, station), read)
 
     def last_confirmed(self, read: Entry, station: str) -> float:
         """When the last save of this name began that a `sync` or a `put --wait` had confirmed before the read."""
