@@ -257,3 +257,37 @@ In 33004, a read by id during a split exited 3, rightly, but said that an object
 
 A second reader went through every changed test. Three had become looser, and are strict again. The floor of the driver for separate machines now adds the archive's round trip, and the national workloads declare their rented archives fast, so older figures of those do not compare.
 `clones_are_never_spliced…` failed once at `90aab654` under a load of 150, and its output was lost. It then passed 108 runs in a row, on later code.
+
+## The last check, with the newer features
+
+The checker was a language model that had written none of the program. The recorded check did not judge priorities, live databases, `tail`, librarians, orders, guests or `drain`, nor what a delta costs.
+So it wrote a second recording, `testing/recorded/features`. These are all of its runs of both, on a busy host, over loopback. No seed was played twice.
+
+| Seed | Recording | Commit | Shares | Faults | Breaches |
+|---|---|---|---|---|---|
+| 47101 | Second, for 40 s | `dc404f08` | Yes | 37 | 62 of A |
+| 47102 | Second | `4244c1aa` | No | 75 | 33 of A |
+| 47103 | Second | `4244c1aa` | Yes | 81 | 23 of A; and 19 of B, found by reading the record |
+| 47001 | First | `4244c1aa` | No | 125 | None |
+| 47002 | First | `4244c1aa` | Yes | 156 | 19 of C, 1 of D |
+| 47003 | First | `3bb340af` | Yes | 157 | 1 of E |
+| 47104 | Second | `3bb340af` | Yes | 80 | 6 of F, 1 of G |
+| 47004 | First | `50c4cd47` | No | 147 | None |
+| 47005 | First | `50c4cd47` | Yes | 149 | None |
+| 47105 | Second | `50c4cd47` | No | 78 | 6 of F |
+| 47106 | Second | `50c4cd47` | Yes | 74 | None |
+
+- **A. `sync` did not look at the watched folder first.** The judge asked for that before the program promised it, which it does from `3bb340af`.
+- **B. During a split, a read called an object lost that was only out of reach,** as in 33004. `c61ad6e5` mends that. The second judge now checks it, and the last runs did not show it.
+- **C. The judge is wrong.** One `put` was saved during a split, and its card was put back seven seconds later, before any sync had succeeded. That loss is allowed. But the judge takes all that `logger1` writes
+  to outlive its card, which is true only of its watched files. Limiting `outlives_card` to those clears these 19 breaches, and not D. The judge is unchanged, since nobody else has checked that change.
+- **D. `status` took 5.3 s on an archive whose disk was stalled,** and answered as the stall ended. Its bucket was down too. No other `status` was slow just then, so the program is at fault. What it waited for was not found.
+- **E. `verify` exited 0 on a copy of a folder with zeros in its first log of keys,** from byte 630,182. It found zeros elsewhere in the same file. The folder was not kept, so we cannot say whether those bytes were still needed. It counts against the program.
+- **F. A `sync` that began a millisecond after its node was launched exited 0 without a look.** The rows came with the next. `Looks::look` returns at once if no watcher has registered, as in a temporary node or early in a start. The record does not show which this was.
+- **G. A `get -r` lacked 231 confirmed rows, and exited 0 with no warning.** The log was rotated a tenth of a second into a read of four seconds, three seconds after the gateway was wiped. The folder got the new `level.csv`, and not the renamed file.
+  Later reads had both. The likely cause is that `get -r` lists names, and then opens each by its name, which may by then be another file's.
+
+D to G were not mended at `50c4cd47`, so its clean runs do not show that they are gone.
+
+The shorter PROMISES.md had dropped limits of nine rows, and each row has its limit again. Three have narrowed. The catalog's pages now have checksums (P31).
+A wiped gateway's pinned files read with no link and no conflict, whether they were pinned before the wipe or after it (P45). The first release, with its profile restored, failed and left the backlog whole (P106).
