@@ -115,6 +115,7 @@ pub fn play_on(
     world.reform_liar()?;
     world.join_all(SECOND)?;
     world.run_until(World::check_quorum_is_back)?;
+    world.read_with_no_replies(READER)?;
     Ok(world.tally)
 }
 

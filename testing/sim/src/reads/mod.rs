@@ -43,6 +43,8 @@ pub struct Readings {
     /// The questions of the read that is under way.
     queries: BTreeMap<QueryId, oneshot::Sender<Option<Reply>>>,
     calls: BTreeMap<CallId, oneshot::Sender<Roll>>,
+    /// Roll calls are answered, but every other question fails.
+    loses_replies: bool,
 }
 
 /// Plays one seed.
@@ -60,7 +62,7 @@ impl Readings {
         let envelope =
             secret.seal_envelope(founder, roster.heads(), generation, recipient, &mut entropy(dice));
         let (versions, announced, queries, calls) = Default::default();
-        Self { key, envelope, versions, announced, queries, calls }
+        Self { key, envelope, versions, announced, queries, calls, loses_replies: false }
     }
 
     pub fn note_saved(&mut self, gateway: usize, id: ObjectId, plaintext: Vec<u8>) {
@@ -74,6 +76,7 @@ impl Readings {
     }
 
     pub fn on_reply(&mut self, query: QueryId, reply: Option<Reply>) {
+        let reply = reply.filter(|_| !self.loses_replies);
         // The reader may have stopped waiting.
         self.queries.remove(&query).map(|asker| asker.send(reply));
     }
@@ -132,6 +135,15 @@ impl World {
         }
         self.tally.user_reads += 1;
         Ok(doubts.is_empty())
+    }
+
+    /// A read that hears what was announced, and can fetch none of it. Random faults seldom bring that about.
+    pub fn read_with_no_replies(&mut self, reader: usize) -> Result<(), Violation> {
+        let (Some(process), Some(readings)) = (self.process(reader), &mut self.readings) else {
+            return Ok(());
+        };
+        readings.loses_replies = true;
+        self.read_as_a_user(process).map(drop)
     }
 
     /// Lends the world to a new reader, which has no catalog, and runs both until `work` is done.
