@@ -270,9 +270,9 @@ impl Pins {
                         return Ok(());
                     }
                     let (reach, now) = (self.network.reach(), self.fetched.load(Relaxed));
-                    let dark = reach.iter().filter(|(_, reach)| !reach.can_be_asked()).count();
+                    let is_cut_off = !reach.iter().any(|(_, reach)| reach.can_be_asked());
                     let is_stuck = fetched.replace(now) == Some(now);
-                    if dark == reach.len() || is_stuck && dark >= COPIES {
+                    if is_cut_off || is_stuck && heard_if_enough(&reach).is_none() {
                         return Err(Error::NotAllPinned { batches: missed.len() as u64 });
                     }
                     if is_stuck {
@@ -313,13 +313,10 @@ impl Pins {
     /// With fewer than three archives unheard, what none of the rest holds is not replicated, and may never come.
     fn without_copy(&self, missed: Vec<BatchRef>, has_heard_enough: bool) -> Result<Vec<Doubt>> {
         let (roster, mut batches, mut without_copy) = (self.store.roster(), 0, BTreeMap::new());
-        // The link may have gone since the archives were asked. Only one that sends its have-list says what it lacks.
-        let reach = self.network.reach();
-        let heard =
-            Vec::from_iter(reach.iter().filter(|(_, reach)| *reach == Reach::Followed).map(|(id, _)| *id));
-        let has_heard_enough = has_heard_enough && !heard.is_empty() && reach.len() - heard.len() < COPIES;
+        // The link may have gone since the archives were asked.
+        let heard = heard_if_enough(&self.network.reach()).filter(|_| has_heard_enough);
         for batch in missed {
-            if has_heard_enough && !self.is_claimed_by(&heard, &batch) {
+            if heard.as_ref().is_some_and(|heard| !self.is_claimed_by(heard, &batch)) {
                 let none_yet = || Absent::new(&roster, batch.producer, Absence::NoCopy);
                 without_copy.entry(batch.producer).or_insert_with(none_yet).add(batch.positions());
             } else {
@@ -423,5 +420,26 @@ impl Pins {
         self.changed.notify_waiters();
         self.rounds.nudge();
         Ok(())
+    }
+}
+
+/// The archives that say what they lack, unless the rest could have every copy of something replicated.
+///
+/// Only one that sends its have-list says so. One that might be reached through another may as well be dead.
+fn heard_if_enough<T: Copy>(reach: &[(T, Reach)]) -> Option<Vec<T>> {
+    let heard = Vec::from_iter(reach.iter().filter(|(_, it)| *it == Reach::Followed).map(|(id, _)| *id));
+    (!heard.is_empty() && reach.len() - heard.len() < COPIES).then_some(heard)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Reach::{Detour, Followed, Gone, Unfollowed};
+    use super::heard_if_enough;
+
+    #[test]
+    fn an_archive_that_might_be_reached_through_another_may_hold_what_is_missed() {
+        let heard = |third| heard_if_enough(&[(0, Gone), (1, Gone), (2, third), (3, Followed)]);
+        assert_eq!([Detour, Unfollowed, Gone].map(heard), [None, None, None]);
+        assert_eq!(heard(Followed), Some(vec![2, 3]));
     }
 }
