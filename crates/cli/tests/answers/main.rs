@@ -8,6 +8,7 @@ mod gathering;
 mod lives;
 mod losses;
 mod mirror;
+mod moving;
 mod order;
 mod pins;
 mod priorities;

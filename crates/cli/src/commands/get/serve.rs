@@ -1,14 +1,15 @@
 //! `get -r`, the node's side: listing what matches, and sending what the command wants of it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use blindmesh_node::{
     Answer, Browse, Doubt, Doubts, Entry, File, Node, ReadError, Reader, Stat, Step, Want, Warn, Whereabouts,
 };
+use blindmesh_seal::ObjectId;
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
 
@@ -23,6 +24,8 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 const PAUSE_FACTOR: u32 = 4;
 /// The archives are asked this often even if nothing new has come unasked.
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// Without `--follow`, it fails if files move during each of so many passes.
+const MAX_PASSES: usize = 16;
 
 /// What one call keeps from pass to pass.
 struct Source {
@@ -32,6 +35,10 @@ struct Source {
     warnings: Warnings,
     /// The first doubt of this pass that spoils the listing, about a name that is not fetched.
     spoilers: Doubts,
+    /// Which watched file each selected name had when this pass listed it. A name goes once it has opened as that file.
+    unopened: BTreeMap<String, ObjectId>,
+    /// The files that this pass listed and then missed, since their names had ceased to open them.
+    missed: BTreeSet<ObjectId>,
 }
 
 /// Says each thing once for as long as it stays true, though the listing and the read of a file both come on it.
@@ -44,8 +51,8 @@ struct Warnings {
     may_hide_replicated: bool,
 }
 
-/// What goes before a file's bytes, with the doubts that are told then; and which bytes those are.
-type Planned = ((Heading, Doubts), Result<(File, Vec<Range<u64>>), ReadError>);
+/// What goes before a file's bytes, with the doubts that are told then and which watched file it is; and which bytes those are.
+type Planned = ((Heading, Doubts, Option<ObjectId>), Result<(File, Vec<Range<u64>>), ReadError>);
 
 impl Call for Mirror {
     const NAME: &str = "get-all";
@@ -59,12 +66,14 @@ impl Call for Mirror {
             stamper: Stamper::of(node.folder())?,
             warnings: Warnings::default(),
             spoilers: Doubts::default(),
+            unopened: BTreeMap::new(),
+            missed: BTreeSet::new(),
         };
         let mut kept_up = source.selection.keep_up(&source.reader);
-        let mut changes = node.changes();
+        let (mut changes, mut passes) = (node.changes(), 1..MAX_PASSES);
         loop {
             changes.mark_unchanged();
-            source.spoilers = Doubts::default();
+            (source.spoilers, source.unopened, source.missed) = Default::default();
             // The folder may have copies of any date, whose files may have moved.
             let doubts;
             (source.reader, doubts) = source
@@ -84,6 +93,12 @@ impl Call for Mirror {
             source.warnings.say(&mut caller.output).await?;
             source.warnings.end_pass();
             if !self.follow {
+                if source.has_missed_a_move().await? {
+                    passes.next().context(
+                        "files kept moving while they were read, so some are missing: run this again",
+                    )?;
+                    continue;
+                }
                 verdict?;
                 source.reader.demand().accept(source.spoilers)?;
                 if selected == 0 && self.period.is_all_time() {
@@ -135,6 +150,31 @@ impl Source {
         Ok(selected)
     }
 
+    /// Whether a file that this pass missed now has another name that is wanted, as after a rotation.
+    async fn has_missed_a_move(&self) -> Result<bool> {
+        if self.missed.is_empty() {
+            return Ok(false);
+        }
+        for prefix in self.selection.prefixes(&self.reader) {
+            let mut request = Some(Browse { prefix, limit: PAGE_FILES, ..Browse::default() });
+            while let Some(asked) = request {
+                // Doubts are told by the passes.
+                let page = self.reader.browse(asked.clone()).await?.tell(&mut Doubts::default());
+                for Entry { name, answer } in page.files {
+                    if let Some(file) = answer.tell(&mut Doubts::default()).and_then(|it| it.file)
+                        && self.missed.contains(&file)
+                        && self.unopened.get(&name) != Some(&file)
+                        && self.selection.has_name(&name)
+                    {
+                        return Ok(true);
+                    }
+                }
+                request = page.next.map(|last| Browse { after: Some(last), ..asked });
+            }
+        }
+        Ok(false)
+    }
+
     /// Says which of these copies are of files that have left their names.
     async fn trace(&self, copies: Vec<Wanted>) -> Result<Vec<(String, Whereabouts)>> {
         let mut moved = Vec::new();
@@ -159,6 +199,7 @@ impl Source {
         let mut doubts = Doubts::default();
         let offer = match answer.tell(&mut doubts) {
             Some(file) if self.selection.has_file(&self.reader, &file).await? => {
+                self.unopened.extend(file.file.map(|it| (name.clone(), it)));
                 if self.reader.demand().refuses_any(&doubts) {
                     // Its read tells of them.
                     return Ok(Some((name, Offer::Doubtful)));
@@ -179,7 +220,11 @@ impl Source {
         let (mut steps, mut is_open) = (self.reader.read_many(self.open_all(wanted, doubts.clone())), false);
         while let Some(step) = output.flush_unless_ready(steps.next()).await? {
             match step {
-                Step::Begin((heading, doubts)) => {
+                Step::Begin((heading, doubts, opened)) => {
+                    match self.unopened.get(&heading.name) {
+                        Some(&listed) if opened != Some(listed) => _ = self.missed.insert(listed),
+                        _ => _ = self.unopened.remove(&heading.name),
+                    }
                     if is_open {
                         output.end(Ok(())).await?;
                     }
@@ -227,7 +272,7 @@ async fn plan(
     let mut doubts = Doubts::default();
     let file = match file {
         Ok(answer) => answer.tell(&mut doubts),
-        Err(error) => return ((Heading { name, ..Heading::default() }, doubts), Err(error)),
+        Err(error) => return ((Heading { name, ..Heading::default() }, doubts, None), Err(error)),
     };
     let at = match stamp {
         Some(copy) if stamper.is_start_of(&file, copy).await => copy.size,
@@ -236,7 +281,10 @@ async fn plan(
     let ranges = ranges_to_read(reader, &file, at..file.stat().size);
     // With a gap left out it is shorter than the file, and so is fetched again next time.
     let stamp = Stamp { size: at + length(&ranges), ..stamper.stamp(file.stat()) };
-    ((Heading { name, at, stamp, is_watched: file.stat().file.is_some() }, doubts), Ok((file, ranges)))
+    (
+        (Heading { name, at, stamp, is_watched: file.stat().file.is_some() }, doubts, file.stat().file),
+        Ok((file, ranges)),
+    )
 }
 
 impl Warn for Warnings {
