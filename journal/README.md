@@ -410,6 +410,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W201](bug-W201-backlog-of-an-upgraded-spare.md) | A spare card's later version was passed over in silence if the card was upgraded before it exported |
 | [W210](bug-W210-two-objects-with-one-ordinal.md) | A group of mixed priorities gave two objects one ordinal, so a twin was listed twice |
 | [W211](bug-W211-ninth-wiped-card.md) | From a gateway's ninth wiped card on, reads warned of unsent files |
+| [W213](bug-W213-rotation-during-get.md) | `get -r` left out a log that was rotated after it was listed |
 
 ### What a thief can do
 

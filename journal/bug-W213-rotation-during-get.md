@@ -1,0 +1,13 @@
+# W213: `get -r` left out a log that was rotated after it was listed
+
+**How it showed.** In recorded seed 47104, a `get -r` exited 0 in silence with the new `level.csv` and without the renamed one, so 231 confirmed rows were missing.
+
+**Cause.** It listed names in one snapshot of the catalog, and opened them in later ones. The name was by then another file's, and the old file's new name had never been listed.
+
+**Fix.** A pass notes which watched file each name had. If the name opens as another file, or not at all, the node lists again. If the missed file now has another selected name, it makes another pass. After 16 such passes it fails. A read in which every name opens as it was listed does not list again.
+
+**Not built.** To open every file at the listing would hold all their layouts in memory. To pass again at any change would never end beside a file of state that is overwritten all the time.
+
+**Test.** `a_folder_has_the_log_that_was_rotated_after_it_was_listed` holds the command on a full pipe while the log is rotated.
+
+**Still open.** Each page of a listing is its own snapshot, so a file can move from a later page to an earlier one. S3 clients and Python list and open in separate calls. Both follow from the design, and neither was reproduced.
