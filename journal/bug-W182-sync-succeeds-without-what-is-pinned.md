@@ -15,4 +15,4 @@ It can also be so just after the archives have restarted, before they serve read
 
 **Attacked.** It exits 3 when the archives are killed, frozen or cut off, and on a full disk, and finishes the fetch after quick restarts. With all three holders dead and two others in reach, it still exited 0. That is mended, and `nor_does_one_that_reaches_only_archives_without_it` fails without it.
 
-**It came back.** That test later failed once, with two killed holders unheard since the laptop started. `sync` counted as dark only the archives that could not be asked. A dead one can be `Reach::Detour`, since another archive might reach it, and that counts as able to be asked. `pin` counted only those that send their have-lists as heard. Both now use `heard_if_enough`. The cause was found by reading, and the failure was not reproduced; a unit test holds the rule.
+**It came back.** That test later failed once, with two killed holders unheard since the laptop started. `sync` counted as dark only the archives that could not be asked. A dead one can be `Reach::Detour`, since another archive might reach it, and that counts as able to be asked. `pin` counted only those that send their have-lists as heard. Both now use `heard_if_enough`. That was not the whole cause: with it, the test still failed once in ten runs at once.
