@@ -56,6 +56,10 @@ pub enum Error {
         "not all that is pinned is here yet: {batches} batches of it could not be fetched or decrypted. Run `blindmesh sync` to try again"
     )]
     NotAllPinned { batches: u64 },
+    #[error(
+        "some of what is pinned may not be here yet. Run `blindmesh sync` again when more archives answer.\n{0}"
+    )]
+    PinsInDoubt(Doubts),
     #[error("what is pinned cannot be kept on this disk: {0}")]
     PinsStuck(String),
     #[error("{0:?} is not pinned: `blindmesh pin` lists what is")]
@@ -172,6 +176,7 @@ impl Error {
                 | Unreachable(_)
                 | NotHere(_)
                 | NotAllPinned { .. }
+                | PinsInDoubt(_)
                 | PinsStuck(_)
                 | NoKey(_)
                 | NoHandout(_)

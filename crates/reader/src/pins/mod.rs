@@ -146,9 +146,30 @@ impl Reader {
         let prefixes = self.parts.pins.prefixes()?;
         let fetch = || async {
             self.sync().await?;
-            self.parts.pins.fetch_missed().await
+            self.parts.pins.fetch_missed().await?;
+            self.expect_listed(&prefixes).await
         };
         if prefixes.is_empty() { Ok(()) } else { self.fetch_until_intact(&prefixes, fetch).await }
+    }
+
+    /// Fails if the dark archives could have more under these prefixes than is listed here.
+    ///
+    /// A batch is owed only once it has arrived, so no round misses one that never did.
+    async fn expect_listed(&self, prefixes: &[String]) -> Result<()> {
+        if heard_if_enough(&self.parts.pins.network.reach()).is_some() {
+            return Ok(());
+        }
+        let is_unlisted = |doubt: &Doubt| {
+            matches!(doubt, Doubt::Uncertain(_) | Doubt::Absent(Absent { why: Absence::Unfetched, .. }))
+                || doubt.is_cut_off()
+        };
+        for prefix in prefixes {
+            let doubts = self.check(prefix).await?.for_listing();
+            if doubts.iter().any(is_unlisted) {
+                return Err(Error::PinsInDoubt(doubts));
+            }
+        }
+        Ok(())
     }
 
     /// What this disk had already counts only if it can be read back. What cannot is fetched again.
