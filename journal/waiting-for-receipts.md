@@ -33,6 +33,18 @@ They were played together, once for each workload, and took 236 core-hours. The 
 
 The last row is worse, and we have not traced it. Some relays at rented archives still take 5 s at the peak. Four archives' profiles have no one large cause left: the kernel has 15%, signatures 13%, the review of shares 6% and the dialler 4%.
 
+## Measured again at `879f1eee`
+
+These are single runs on one shared machine, at the same time, with a build at optimisation level 2.
+
+With 120 archives, six copies and 20 gateways on loopback, an archive moved 1,269 MB a day at 11 writes a second, and 346 MB idle. Each is scaled up from 20 s.
+[Earlier](chatter.md) those were 1,139 and 214. So the number of archives alone does not explain the national fleet's 3.1 GB.
+
+`shares-repair.toml` converged in 141 s on packet links. The earlier 93 s were 1.8 times what the lines allow.
+
+One guess at the traffic after the storm, from the code and not tested: further copies make way whenever first copies arrive, as the next section describes.
+Live writes never stop in `national`, so the storm's copies may simply be made later.
+
 ## A live write behind further copies
 
 In `churn`, a live write had three receipts in 130 ms until further copies began, at 20 s. Then it took four times that, even at archives with 1 Gbit/s, whose partners are home servers.
