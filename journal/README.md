@@ -34,6 +34,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [What the fixes cost](cost-of-the-fixes.md) | The price of mending 400 bugs one by one |
 | [A head start](head-start.md) | Bodies during the handshake, what else a failover lost, and what the floor leaves out |
 | [Jammed lines](jammed-lines.md) | How roll calls and further copies made the worst gateway worse |
+| [The last seconds](last-seconds.md) | What the check at a start bounds, four small cures, and a window that lost |
 | [Overload](overload.md) | Staying with an archive when all are busy |
 | [Two at once](two-at-once.md) | Why a gateway uploads to one archive at a time |
 | [The newest first](newest-first.md) | Overtaking a backlog without splitting the log |

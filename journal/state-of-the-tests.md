@@ -28,3 +28,11 @@ Allowances that the tests make:
 - The test of T21 allows envelopes three times their bytes in memory. Its first script allowed less, and still fails, though an archive stays well within its 256 MiB.
 - `scripts/repeat-fault-tests.py` does not run many copies of its two hungriest tests at once. Twelve of
   `thousands_who_upload_at_once_take_bounded_memory_and_are_all_served` use up a kernel's memory for TCP, and then all fail.
+
+## A planted bug that was caught by luck
+
+The simulator must catch the planted bug `read-without-missed-runs` within 1,000 seeds. After unrelated changes to the engine its first catch moved to seed 1,090, and the test failed every time.
+The bug shows only if a reader hears a head and then cannot fetch its batches, and random faults rarely fell just so.
+
+To allow more seeds would have passed, until the next change moved it again. Each history of reads now ends with a read whose replies are all lost. The bug is then caught in 4 seeds of 30.
+Without the bug, 300 such histories and 100 with shares all passed.
