@@ -3,17 +3,18 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
-use blindmesh_node::{Fault, Node, Priority, Role, State, Status};
+use anyhow::{Result, anyhow, bail, ensure};
+use blindmesh_node::{Fault, Folder, Looked, Node, Priority, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, status};
-use crate::local::{Call, Caller, Client, Failure};
-use crate::output::{self, count};
+use crate::local::{Call, Caller, Client, Failure, LOOK_FOR_RUN, Socket};
+use crate::output::{self, count, printable, say_json};
 use crate::settings;
 
 /// The node keeps the timeout itself. This much later, the command gives up on the node.
 const GRACE: Duration = Duration::from_secs(5);
+/// The longest that the backlog waits for a look, so as to leave in one visit with what that finds.
 const SLOW_LOOK: Duration = Duration::from_millis(1500);
 
 #[derive(clap::Args, Serialize, Deserialize)]
@@ -36,6 +37,16 @@ pub struct Synced {
     pub gone: Vec<std::ops::Range<u64>>,
     /// The files that this sync sent as deltas of what may be lost, or is retracted.
     pub orphans: Vec<blindmesh_node::ObjectId>,
+    /// What came of the look at the watched folders.
+    #[serde(default)]
+    pub looked: Looked,
+}
+
+#[derive(Serialize)]
+struct WithoutLook<'a> {
+    #[serde(flatten)]
+    status: &'a Status,
+    not_looked: bool,
 }
 
 /// Fails with the exit code 3 for what is replicated, and not known to be announced.
@@ -56,12 +67,28 @@ impl Args {
         }
         let spinner = output::spinner("Syncing");
         let began = Instant::now();
-        let Synced { status, is_announced, orphans, .. } = client.giving_way(&context.folder, |client| {
+        let wait = |client: &Client| {
             let spent = Duration::from_secs(began.elapsed().as_secs());
             Self { timeout: self.timeout.map(|timeout| timeout.saturating_sub(spent)), ..self }.wait(client)
-        })?;
+        };
+        let mut synced = client.giving_way(&context.folder, wait)?;
+        if synced.looked == Looked::NotRunning {
+            drop(client);
+            if let Some(running) = self.node_that_is_starting(&context.folder, began)? {
+                let orphans = synced.orphans;
+                synced = wait(&running)?;
+                synced.orphans.retain(|id| !orphans.contains(id));
+                synced.orphans.extend(orphans);
+            }
+        }
         drop(spinner);
-        status::print(&status, context.json)?;
+        let Synced { status, is_announced, orphans, looked, .. } = synced;
+        if context.json && looked == Looked::NotRunning {
+            say_json(&WithoutLook { status: &status, not_looked: true })?;
+        } else {
+            status::print(&status, context.json)?;
+        }
+        remark_on(&looked)?;
         if status.objects.held_back > 0 {
             let objects = count(status.objects.held_back, "object");
             output::remark(format!(
@@ -80,7 +107,25 @@ impl Args {
              put the latest files again, and they go whole",
             count(orphans.len() as u64, "file")
         );
+        if let Looked::Failed(cause) = looked {
+            bail!(
+                "what was saved is replicated, but the watched folder may have more, which could not be saved: {}",
+                printable(&cause)
+            );
+        }
         expect_announced(is_announced)
+    }
+
+    /// Waits for a `run` that began while a stand-in had the folder, since only that can look at the watched folders.
+    fn node_that_is_starting(&self, folder: &Folder, began: Instant) -> Result<Option<Client>> {
+        while Socket::of(folder.path()).is_claimed() && Socket::of_stand_in(folder.path()).is_claimed() {
+            ensure!(
+                self.timeout.is_none_or(|timeout| began.elapsed() < timeout),
+                "timed out before the node had started, so the watched folder was not looked at: try again soon"
+            );
+            std::thread::sleep(LOOK_FOR_RUN);
+        }
+        Client::running(folder)
     }
 
     /// Returns once the node has caught up, and all that it has saved so far is replicated.
@@ -119,18 +164,46 @@ fn what_is_left(status: &Status) -> String {
     format!("{} of {} live and {objects}", status.holders.live, count(status.holders.total as u64, "archive"))
 }
 
+/// Says what a look has rightly left unsaved.
+fn remark_on(looked: &Looked) -> io::Result<()> {
+    let remarks = match looked {
+        Looked::NoFolder | Looked::Failed(_) => return Ok(()),
+        Looked::NotRunning => {
+            return output::remark(
+                "The watched folder was not looked at, since the node is not running. To send what is new there, \
+                 start the node and sync again.",
+            );
+        }
+        Looked::Saved { unended, changing, absent } => [
+            (*unended > 0).then(|| {
+                format!("Not saved yet: the unended last row of {}.", count(*unended, "watched file"))
+            }),
+            (*changing > 0)
+                .then(|| format!("Not saved yet: {} still being written.", count(*changing, "watched file"))),
+            absent.as_ref().map(|why| format!("Not looked at: {}", printable(why))),
+        ],
+    };
+    remarks.into_iter().flatten().try_for_each(output::remark)
+}
+
 /// Saves what is new in the watched folders. If that is slow, the backlog leaves meanwhile, which costs one more visit.
-async fn look_at_folders(node: &Node) {
-    let Ok(saver) = node.saver() else { return };
+async fn look_at_folders(node: &Node, timeout: Duration) -> Looked {
+    let Ok(saver) = node.saver() else { return Looked::NoFolder };
+    let has_backlog = node.status().objects.unreplicated > 0;
+    let look = saver.looks().ask();
     let send_backlog = async {
-        tokio::time::sleep(SLOW_LOOK).await;
+        tokio::select! {
+            () = tokio::time::sleep(SLOW_LOOK.min(timeout / 2)) => {}
+            () = look.prolonged(), if has_backlog => {}
+        }
         // The sync that follows meets any failure again.
         node.exchange().await.ok();
         std::future::pending().await
     };
     tokio::select! {
-        () = saver.looks().look() => {}
-        () = send_backlog => {}
+        biased;
+        looked = look.ended() => looked,
+        never = send_backlog => never,
     }
 }
 
@@ -141,10 +214,16 @@ impl Call for Args {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let timeout = self.timeout.unwrap_or(Duration::MAX);
         let asked_at = Instant::now();
-        if self.follows_write.is_none() {
-            // The backlog must have time too.
-            tokio::time::timeout(timeout / 2, look_at_folders(node)).await.ok();
-        }
+        let looked = match self.follows_write {
+            None => tokio::time::timeout(timeout, look_at_folders(node, timeout)).await.ok(),
+            Some(_) => Some(Looked::NoFolder),
+        };
+        let timed_out = |status: &Status| {
+            let (timeout, left) = (humantime::format_duration(timeout), what_is_left(status));
+            let look = if looked.is_some() { "" } else { "the look at the watched folder not ended, and " };
+            anyhow!("timed out after {timeout}, with {look}{left}: see `blindmesh status`")
+        };
+        // The sync is begun even with no time left, since that is the nudge.
         let time_left = timeout.saturating_sub(asked_at.elapsed());
         let memos = node.saver().ok().and_then(|saver| saver.memos());
         // A stand-in has gone online for this command, and may have sent all before it is asked.
@@ -172,12 +251,12 @@ impl Call for Args {
             let Ok(synced) = tokio::time::timeout(time_left, sync).await else {
                 let status = node.status();
                 ensure!(status.state != State::Removed, blindmesh_node::Error::Removed);
-                let timeout = humantime::format_duration(timeout);
-                bail!("timed out after {timeout}, with {}: see `blindmesh status`", what_is_left(&status));
+                return Err(timed_out(&status));
             };
             Ok(synced?)
         };
         let (status, is_announced) = tokio::try_join!(syncing, announcing)?;
+        let looked = looked.clone().ok_or_else(|| timed_out(&status))?;
         let (gone, orphans) = match memos {
             Some(memos) => {
                 // A `put` picks out its own.
@@ -190,6 +269,6 @@ impl Call for Args {
             }
             None => Default::default(),
         };
-        caller.output.message(&Synced { status, is_announced, gone, orphans }).await
+        caller.output.message(&Synced { status, is_announced, gone, orphans, looked }).await
     }
 }

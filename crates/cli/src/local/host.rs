@@ -75,6 +75,12 @@ impl Host {
         options.station.watched.extend(watch::last_folders(folder).into_iter().flatten());
         let node = runtime.block_on(Node::open(folder, options))?;
         watch::stand_in(&node);
+        // It must not look, for `run` may have been given patterns to ignore as flags.
+        if let Ok(saver) = node.saver()
+            && (settings.watch.options().is_some() || watch::was_watching(&node))
+        {
+            saver.looks().lack_watcher();
+        }
 
         let network = NetOptions { listen: None, ..settings.network() };
         let (started, abandoned, tether) = (OnceCell::new(), Notify::new(), Mutex::new(tether));

@@ -6,6 +6,7 @@ mod cards;
 mod certain;
 mod gathering;
 mod lives;
+mod looks;
 mod losses;
 mod mirror;
 mod moving;

@@ -155,7 +155,10 @@ fn a_folder_that_hangs_is_an_alert_and_keeps_no_backlog_from_being_sent() -> Res
     fs::create_dir(&folder)?;
     let Some(share) = HungShare::mount(&station.logger) else { return Ok(()) };
     watch(station.gateway(), &folder, &[])?;
-    station.wait_to_read("backlog", "1")?;
+    let sync = attempt(station.gateway(), &["sync"])?;
+    let said = String::from_utf8_lossy(&sync.stderr);
+    assert!(sync.status.code() == Some(1) && said.contains("does not answer"), "{sync:?}");
+    assert_eq!(station.read("backlog")?, Read::plainly("1"));
     assert!(wait_for_alert(station.gateway(), "watch_gone")?.contains("does not answer"));
     drop(share);
     wait_for_no_alert(station.gateway(), "watch_gone")
@@ -233,7 +236,7 @@ fn a_card_that_is_swapped_between_two_looks_hides_no_file_of_the_last() -> Resul
 }
 
 /// Holds up a look as it reads a file for which `CUES` has a cue. That is renamed, and the look goes on once it has gone.
-const HELD_LOOK: &str = r#"
+pub const HELD_LOOK: &str = r#"
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <stdio.h>

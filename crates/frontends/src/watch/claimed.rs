@@ -28,10 +28,8 @@ impl WatchedNames {
     /// There are none if it has never watched, or was last run without a folder.
     pub async fn of(node: &Node) -> Self {
         let state = state_dir(node);
-        blocking(move || {
-            Self(if state.join(RELEASED_FILE).exists() { HashSet::new() } else { cursors::names_in(&state) })
-        })
-        .await
+        blocking(move || Self(if is_released(&state) { HashSet::new() } else { cursors::names_in(&state) }))
+            .await
     }
 
     /// Call it before other bytes are saved under a name.
@@ -42,6 +40,10 @@ impl WatchedNames {
             Ok(())
         }
     }
+}
+
+pub(super) fn is_released(state: &Path) -> bool {
+    state.join(RELEASED_FILE).exists()
 }
 
 pub(super) fn claim(state: &Path) -> io::Result<()> {

@@ -5,6 +5,7 @@
 //! has been still for a moment, again when it is finished, and then less and less often.
 
 use std::num::NonZero;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use super::database::Snapshot;
@@ -17,7 +18,7 @@ use super::source::Source;
 /// only the end is checked, but for once in each wait for it to be finished.
 const SHORT_BYTES: u64 = 4 << 20;
 /// Longer than the tick of any file system's clock.
-const SETTLING: Duration = Duration::from_secs(3);
+pub const SETTLING: Duration = Duration::from_secs(3);
 /// Each check of a finished file comes this many times later than the last.
 const BACKOFF: u32 = 4;
 /// An overdue file that this many scans have failed to save is an alert.
@@ -52,6 +53,8 @@ pub struct Found {
     overdue_scans: u32,
     /// Whether this scan found that it has nothing to save but a line that has not ended.
     pub awaits_ending: bool,
+    /// What this scan found after its last whole row, if holding still for a moment would not have that saved.
+    pub unended_row: Option<Range<u64>>,
     /// If the last part under its name had no bytes: that part's file, and when it was saved.
     announced: Option<(u64, Instant)>,
     /// Where the last part began that had any.
@@ -152,9 +155,15 @@ impl Found {
             unsaved_since: unsaved_since.or(Some(now)),
             overdue_scans,
             awaits_ending: false,
+            unended_row: None,
             announced: before.and_then(|before| before.announced),
             last_part_from: before.and_then(|before| before.last_part_from),
         }
+    }
+
+    /// Whether it may have something to save, and this scan has saved none of that.
+    pub fn is_waiting(&self) -> bool {
+        self.unsaved_since.is_some()
     }
 
     /// Whether it has been waited for long enough, and is to be saved as it is.

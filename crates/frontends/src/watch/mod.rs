@@ -9,6 +9,7 @@
 //!
 //! The folder is polled, since loggers write to cards and shares that send no notifications.
 
+mod asked;
 mod cards;
 mod claimed;
 mod cursors;
@@ -52,18 +53,18 @@ pub mod model {
     pub use super::trouble::Trouble;
 }
 
-use std::path::{self, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use blindmesh_node::orders::WatchTiming;
-use blindmesh_node::{Fault, Gatherer, Node, OutboxMarks, blocking, replace_file};
+use blindmesh_node::{Fault, Looked, Looks, Node, OutboxMarks, blocking, replace_file};
 use blindmesh_platform::files::path_from_bytes;
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use self::asked::Asked;
 pub use self::claimed::{NameIsWatched, WatchedNames};
 pub use self::policy::Policy;
 use self::pulse::Pulse;
@@ -162,9 +163,10 @@ pub fn start(node: &Node, mut options: Options) -> Result<(), Error> {
     }
     roots::check_names(&options.folders)?;
     let at_start = node.outbox_marks();
+    node.saver()?.looks().expect_watcher();
     match take_up(node, &options, at_start) {
-        Some(tracker) => node.spawn(watch(node.clone(), tracker, Requests::of(node)?)),
-        None => node.spawn(watch_once_possible(node.clone(), options, at_start)),
+        Ok(tracker) => node.spawn(watch(node.clone(), tracker)),
+        Err(_) => node.spawn(watch_once_possible(node.clone(), options, at_start)),
     };
     Ok(())
 }
@@ -177,7 +179,7 @@ fn is_known_to_overlap(folder: PathBuf, own: Vec<PathBuf>) -> bool {
 }
 
 /// Opens the cursors for watching, or raises an alert.
-fn take_up(node: &Node, options: &Options, at_start: OutboxMarks) -> Option<Tracker> {
+fn take_up(node: &Node, options: &Options, at_start: OutboxMarks) -> Result<Tracker, Trouble> {
     let opened = open_tracker(node, options.clone(), at_start);
     let tracker = match opened.and_then(|tracker| claimed::claim(&state_dir(node)).map(|()| tracker)) {
         Ok(tracker) => tracker,
@@ -185,7 +187,7 @@ fn take_up(node: &Node, options: &Options, at_start: OutboxMarks) -> Option<Trac
             let mut trouble = Trouble::default();
             trouble.note(CURSORS, error);
             trouble.report(node.alerts());
-            return None;
+            return Err(trouble);
         }
     };
     if last_folders(node.folder()).as_ref() != Some(&options.folders) {
@@ -193,17 +195,18 @@ fn take_up(node: &Node, options: &Options, at_start: OutboxMarks) -> Option<Trac
         // Without this, only a node that is watching can gather.
         let _ = replace_file(&state_dir(node).join(FOLDER_FILE), &paths.join(&0));
     }
-    Some(tracker)
+    Ok(tracker)
 }
 
 async fn watch_once_possible(node: Node, options: Options, at_start: OutboxMarks) {
+    let Ok(saver) = node.saver() else { return };
+    let looks = saver.looks();
     loop {
-        sleep(options.interval.max(LEAST_RETRY_PAUSE)).await;
-        let (handle, options) = (node.clone(), options.clone());
-        if let Some(tracker) = blocking(move || take_up(&handle, &options, at_start)).await
-            && let Ok(requests) = Requests::of(&node)
-        {
-            return watch(node.clone(), tracker, requests).await;
+        timeout(options.interval.max(LEAST_RETRY_PAUSE), looks.wanted()).await.ok();
+        let (handle, options, asked) = (node.clone(), options.clone(), looks.last_asked());
+        match blocking(move || take_up(&handle, &options, at_start)).await {
+            Ok(tracker) => return watch(node.clone(), tracker).await,
+            Err(trouble) => looks.end(asked, Looked::Failed(trouble.to_string())),
         }
     }
 }
@@ -247,6 +250,11 @@ pub fn last_folders(folder: &blindmesh_node::Folder) -> Option<Vec<PathBuf>> {
     Some(paths.split(|&byte| byte == 0).map(|path| path_from_bytes(path.to_vec())).collect())
 }
 
+/// Whether the node watched a folder when it was last run.
+pub fn was_watching(node: &Node) -> bool {
+    last_folders(node.folder()).is_some() && !claimed::is_released(&state_dir(node))
+}
+
 fn state_dir(node: &Node) -> PathBuf {
     node.folder().data_dir().join(STATE_DIR)
 }
@@ -258,34 +266,52 @@ fn own_folders(node: &Node) -> Vec<PathBuf> {
 /// What the node can ask of the watcher between its rounds.
 enum Request {
     Gather,
-    /// It is dropped when the round has ended.
-    Look(oneshot::Sender<()>),
+    Look,
 }
 
-struct Requests {
-    gatherer: Gatherer,
-    looks: tokio::sync::mpsc::Receiver<oneshot::Sender<()>>,
+/// The watcher keeps a thread, and sleeps on it. So a scan that finds nothing wakes a gateway only once.
+async fn watch(node: Node, tracker: Tracker) {
+    let Ok(saver) = node.saver() else { return };
+    let (looks, gatherer, (ask, requests)) = (saver.looks(), node.gatherer(), mpsc::channel());
+    let pass_on_requests = async {
+        let mut passed_on = 0;
+        loop {
+            let request = tokio::select! {
+                () = gatherer.wanted() => Request::Gather,
+                number = looks.asked_after(passed_on) => {
+                    passed_on = number;
+                    Request::Look
+                }
+            };
+            if ask.send(request).is_err() {
+                return;
+            }
+        }
+    };
+    let (handle, options) = (node.clone(), tracker.options().clone());
+    tokio::join!(
+        blocking(move || make_rounds(&handle, tracker, &requests)),
+        pass_on_requests,
+        fail_looks_if_hung(looks, &options.folders),
+        raise_if_hung(node.clone(), options.clone()),
+    );
 }
 
-impl Requests {
-    fn of(node: &Node) -> Result<Self, Error> {
-        Ok(Self { looks: node.saver()?.looks().requests(), gatherer: node.gatherer() })
-    }
-
-    async fn next(&mut self) -> Request {
-        tokio::select! {
-            () = self.gatherer.wanted() => Request::Gather,
-            Some(look) = self.looks.recv() => Request::Look(look),
+/// A look may take any time while the folder answers. This wakes only while one is wanted.
+async fn fail_looks_if_hung(looks: &Looks, folders: &[PathBuf]) {
+    let [folder] = folders else { return };
+    loop {
+        looks.wanted().await;
+        let mut pulse = Pulse::from_now();
+        sleep(LEAST_SILENCE).await;
+        if pulse.has_stopped() {
+            looks.end(looks.last_asked(), Looked::Failed(silence_of(folder)));
         }
     }
 }
 
-/// The watcher keeps a thread, and sleeps on it. So a scan that finds nothing wakes a gateway only once.
-async fn watch(node: Node, tracker: Tracker, mut requests: Requests) {
-    let (ask, asked) = mpsc::channel();
-    let pass_on_requests = async { while ask.send(requests.next().await).is_ok() {} };
-    let alarm = raise_if_hung(node.clone(), tracker.options().clone());
-    tokio::join!(blocking(move || make_rounds(&node, tracker, &asked)), pass_on_requests, alarm);
+fn silence_of(folder: &Path) -> String {
+    format!("{}: it does not answer", folder.display())
 }
 
 /// The end of the round ends the alert.
@@ -296,41 +322,41 @@ async fn raise_if_hung(node: Node, Options { folders, interval, .. }: Options) {
     loop {
         sleep(interval.saturating_mul(SILENT_INTERVALS).clamp(LEAST_SILENCE, MOST_SILENCE)).await;
         if pulse.has_stopped() {
-            node.alerts()
-                .track(Fault::WatchGone, Err::<(), _>(format!("{}: it does not answer", folder.display())));
+            node.alerts().track(Fault::WatchGone, Err::<(), _>(silence_of(folder)));
             node.look_at_alerts();
         }
     }
 }
 
 /// Makes a round at every interval, and gathers or looks whenever it is asked to, until the node shuts down.
-fn make_rounds(node: &Node, mut tracker: Tracker, asked: &Receiver<Request>) {
-    let (mut last_outcome, mut looks) = (None, Vec::new());
+fn make_rounds(node: &Node, mut tracker: Tracker, requests: &Receiver<Request>) {
+    let Ok(saver) = node.saver() else { return };
+    let (looks, mut asked, mut last_outcome) = (saver.looks(), Asked::default(), None);
     let own_timing = tracker.options().timing();
     loop {
         tracker.set_timing(node.watch_timing(own_timing));
+        asked.take_up(looks);
+        let began = Instant::now();
         // A row that is saved and not yet in its cursor would keep all held rows from being gathered.
-        finish(node, node.unbroken(round(node, &mut tracker)));
+        if !finish(node, node.unbroken(round(node, &mut tracker))) {
+            return;
+        }
         let trouble = std::mem::take(tracker.trouble());
         trouble.report(node.alerts());
-        let outcome = Some((trouble, node.outbox_marks()));
-        if outcome != last_outcome {
+        let marks = node.outbox_marks();
+        if last_outcome
+            .is_none_or(|(last_trouble, last_marks)| trouble != last_trouble || marks != last_marks)
+        {
             node.look_at_alerts();
-            last_outcome = outcome;
         }
-        let has_more_to_save = tracker.pause() < tracker.options().interval;
-        if !has_more_to_save {
-            looks.clear();
-        }
-        let ended_at = Instant::now();
-        let mut next_round = ended_at + tracker.pause();
+        asked.answer(looks, &tracker, &trouble, began);
+        last_outcome = Some((trouble, marks));
+        let (ended_at, own_pause) = (Instant::now(), tracker.pause());
         loop {
-            match asked.recv_timeout(next_round.saturating_duration_since(Instant::now())) {
-                Ok(Request::Gather) => finish(node, gather(node, &mut tracker)),
-                Ok(Request::Look(look)) => {
-                    looks.push(look);
-                    next_round = next_round.min(ended_at + LEAST_PAUSE);
-                }
+            let pause = if asked.wants_a_round(looks) { own_pause.min(LEAST_PAUSE) } else { own_pause };
+            match requests.recv_timeout(pause.saturating_sub(ended_at.elapsed())) {
+                Ok(Request::Gather) => _ = finish(node, gather(node, &mut tracker)),
+                Ok(Request::Look) => {}
                 Err(RecvTimeoutError::Timeout) => break,
                 Err(RecvTimeoutError::Disconnected) => return,
             }
@@ -338,8 +364,8 @@ fn make_rounds(node: &Node, mut tracker: Tracker, asked: &Receiver<Request>) {
     }
 }
 
-/// Blocks until the work is done, or the node shuts down.
-fn finish(node: &Node, work: impl Future<Output = ()>) {
+/// Blocks until the work is done, or says false once the node shuts down.
+fn finish(node: &Node, work: impl Future<Output = ()>) -> bool {
     // Work that is cut off is as after a crash, from which the next start recovers.
-    let _ = Handle::current().block_on(node.until_stopped(work));
+    Handle::current().block_on(node.until_stopped(work)).is_ok()
 }

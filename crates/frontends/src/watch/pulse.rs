@@ -25,6 +25,10 @@ pub struct Pulse {
 }
 
 impl Pulse {
+    pub fn from_now() -> Self {
+        Self { answers: ANSWERS.load(Relaxed) }
+    }
+
     /// Whether the watcher has been waiting for one answer ever since this was last asked.
     pub fn has_stopped(&mut self) -> bool {
         let before = std::mem::replace(&mut self.answers, ANSWERS.load(Relaxed));

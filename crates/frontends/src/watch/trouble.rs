@@ -15,6 +15,12 @@ const NAMED: usize = 3;
 pub struct Trouble {
     /// Why the folder itself cannot be read.
     pub gone: Option<String>,
+    /// Whether that is an error of a folder which is there, and so may have files.
+    pub(super) is_unreadable: bool,
+    /// Whether a call to a card was given up.
+    pub(super) has_met_silence: bool,
+    /// Whether there was a fault by the time that all should have been saved. One in deleting a file loses nothing.
+    pub(super) has_hindered_saving: bool,
     /// The first few faults, and how many there were.
     faults: Vec<String>,
     count: usize,
@@ -35,7 +41,7 @@ impl Trouble {
         pulse::note_answer();
         match outcome.or_else(files::unless_gone) {
             Ok(value) => return value,
-            Err(error) if cards::is_silence(&error) => {}
+            Err(error) if cards::is_silence(&error) => self.has_met_silence = true,
             Err(error) => self.note(subject, explained(&error)),
         }
         T::default()
@@ -44,6 +50,12 @@ impl Trouble {
     /// Whether no fault has been noted.
     pub fn is_empty(&self) -> bool {
         self.count == 0
+    }
+
+    /// Why something that is in the folder may be unsaved, if that is through a fault.
+    pub(super) fn failure(&self) -> Option<String> {
+        let unreadable = self.gone.clone().filter(|_| self.is_unreadable);
+        unreadable.or_else(|| self.has_hindered_saving.then(|| self.to_string()))
     }
 
     /// Raises the alerts that it calls for, and ends the others.

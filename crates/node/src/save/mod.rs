@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use deltas::{Memos, hash_name};
 pub use held::Gatherer;
+pub use looks::{Look, Looked, Looks};
 pub use marks::{OutboxMarks, Unreleased};
 pub use saver::{Saver, Saving, Tally, Unsaved};
 pub use upload::Upload;

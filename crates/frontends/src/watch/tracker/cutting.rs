@@ -199,11 +199,13 @@ impl Tracker {
         let left = len - end.unwrap_or(from.len);
         let unended = (left > 0).then(|| Stretch::of(&file, len, left.min(SAMPLE_BYTES))).transpose()?;
         let (used, ends_open) = (shape.used, is_rows && *tail == Tail::Overwritten && shape.used == len);
+        let is_unended = is_rows && left > 0 && uncut.must_be_finished_from(len - left)?;
         self.cursors.update(number, |cursor| {
             cursor.unended = unended.map(|tail| Unended { tail, since_s });
             cursor.ends_open |= ends_open;
         });
         found.has_rows = is_rows;
+        found.unended_row = is_unended.then_some(len - left..used);
         if is_rows && left > 0 && used == len && !found.holds_still() {
             let next = cursor.unended.map_or(Ok(Vec::new()), |it| file.read(it.tail.end, 1))?;
             let was_whole = next.iter().any(is_line_end);
@@ -369,14 +371,26 @@ impl Uncut<'_> {
         })
     }
 
+    /// Whether its logger writes it whole each time, so that its last line needs no ending.
+    fn is_written_whole(&self) -> bool {
+        let cursor = self.cursor;
+        let is_overwritten =
+            cursor.ends_open || self.tail == Tail::Overwritten && self.shape.used == self.found.stamp.len;
+        self.declared == Some(Kind::Overwritten)
+            || is_overwritten && !cursor.has_grown && !cursor.follows_a_log
+    }
+
+    /// Whether the end of a file of rows, which this scan leaves from `start` on, would be left by the next too.
+    fn must_be_finished_from(&self, start: u64) -> io::Result<bool> {
+        let stays_rows = start > 0 && self.shape.has_a_line();
+        Ok(self.found.holds_still()
+            || stays_rows && !self.is_written_whole() && !self.shape.is_closed_from(self.file, start)?)
+    }
+
     /// Whether what follows the last line that has ended, at `start`, is whole as it is.
     fn has_no_more_to_come(&self, start: u64) -> io::Result<bool> {
-        let (found, cursor) = (self.found, self.cursor);
-        let is_overwritten =
-            cursor.ends_open || self.tail == Tail::Overwritten && self.shape.used == found.stamp.len;
-        if self.declared == Some(Kind::Overwritten)
-            || is_overwritten && !cursor.has_grown && !cursor.follows_a_log
-        {
+        let found = self.found;
+        if self.is_written_whole() {
             return Ok(found.holds_still() || found.is_overdue());
         }
         if found.holds_still() && self.shape.is_closed_from(self.file, start)? {

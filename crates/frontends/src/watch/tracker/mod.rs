@@ -3,6 +3,7 @@
 mod cutting;
 mod deletion;
 mod intake;
+mod left;
 mod memos;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -16,6 +17,7 @@ use blindmesh_node::OutboxMarks;
 use blindmesh_seal::{Displaces, Entropy, OsEntropy};
 
 use self::cutting::WallClock;
+pub(super) use self::left::Left;
 use super::cards::{Folder, is_silence};
 use super::cursors::resting::{Key, key_of};
 use super::cursors::{Cursor, Cursors, Fsync, NameHash};
@@ -88,6 +90,8 @@ pub struct Tracker {
     /// Whether the last look found a file in the place of another.
     has_displaced: bool,
     rows_saved_at: Option<Instant>,
+    /// As in [`Left`].
+    stillest_saved: Option<Duration>,
     trouble: Trouble,
 }
 
@@ -129,6 +133,7 @@ impl Tracker {
             unsaved_pieces: 0,
             has_displaced,
             rows_saved_at: None,
+            stillest_saved: None,
             trouble,
         })
     }
@@ -146,6 +151,7 @@ impl Tracker {
         self.look(now);
         let pieces = self.new_pieces(now);
         self.unsaved_pieces = pieces.len();
+        self.stillest_saved = None;
         if self.commit() { pieces } else { Vec::new() }
     }
 
@@ -172,6 +178,7 @@ impl Tracker {
             }
             if let Some(found) = self.found.get_mut(&piece.name) {
                 found.note_saved(piece);
+                self.stillest_saved = self.stillest_saved.max(Some(found.still_for()));
             }
         }
         // A power cut that took back both a cursor and its file, on a share, would leave no sign that rows had gone.
@@ -191,6 +198,7 @@ impl Tracker {
             // A snapshot takes room on the card.
             found.to_save = ToSave::Nothing;
         }
+        self.trouble.has_hindered_saving = !self.trouble.is_empty();
         if self.trouble.is_empty() && !self.has_backlog {
             for (name, _) in self.found.iter().filter(|(_, found)| found.is_elusive()) {
                 self.trouble.note(name, "it is rewritten each time before it can be read");
@@ -282,13 +290,14 @@ impl Tracker {
         (self.options.interval, self.options.gather_for) = (timing.interval, timing.gather_for);
     }
 
+    /// Whether the last scan left something only because it had enough to do.
+    pub(super) fn has_more_to_save(&self) -> bool {
+        self.has_backlog || self.has_deferred && self.room() > 0
+    }
+
     /// How long to wait before the next scan.
     pub fn pause(&self) -> Duration {
-        if self.has_backlog || self.has_deferred && self.room() > 0 {
-            Duration::ZERO
-        } else {
-            self.options.interval
-        }
+        if self.has_more_to_save() { Duration::ZERO } else { self.options.interval }
     }
 
     /// How long to hold further rows once some have left. One of them may have waited for a scan already.
@@ -372,7 +381,11 @@ impl Tracker {
         let (mut present, mut complaints) = (Vec::new(), Vec::new());
         for root in &self.folder.roots {
             match self.presence.check(&self.folder, root, &mut self.trouble) {
-                Err(error) if !is_silence(&error) => complaints.push(complaint(&root.path, &error)),
+                Err(error) if !is_silence(&error) => {
+                    self.trouble.is_unreadable |=
+                        error.raw_os_error().is_some() && error.kind() != io::ErrorKind::NotFound;
+                    complaints.push(complaint(&root.path, &error));
+                }
                 _ => present.push(root.clone()),
             }
         }

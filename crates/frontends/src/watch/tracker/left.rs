@@ -1,0 +1,45 @@
+//! What a round has left unsaved.
+
+use std::time::Duration;
+
+use super::Tracker;
+
+#[derive(Default)]
+pub struct Left {
+    /// How many files lack only a last row that has not ended.
+    pub unended: u64,
+    /// How many lack anything else.
+    pub changing: u64,
+    /// Whether one of those may be saved if it holds still for a moment more.
+    pub may_settle: bool,
+    /// The longest that any file had been still of which the round saved something.
+    pub stillest_saved: Option<Duration>,
+}
+
+impl Tracker {
+    /// Call it straight after a round.
+    pub(in crate::watch) fn left(&self) -> Left {
+        let mut left = Left { stillest_saved: self.stillest_saved, ..Left::default() };
+        for found in self.found.values().filter(|found| !self.is_saved(found)) {
+            match (self.cursor_of(found).map(|(_, cursor)| cursor), &found.unended_row) {
+                (Some(cursor), Some(row)) if cursor.next_from().0.len == row.start => {
+                    left.unended += u64::from(!row.is_empty());
+                }
+                // It was written again with the same bytes, and a part has said so lately.
+                (Some(it), _) if it.stamp == found.stamp && !it.has_unsaved() && !found.may_announce() => {}
+                // It is a second link to a file that is saved.
+                (None, _) if !found.is_waiting() => {}
+                _ => {
+                    left.changing += 1;
+                    left.may_settle |= !found.has_paused();
+                }
+            }
+        }
+        left
+    }
+
+    /// Says so if a card has been silent for too long to be only slow.
+    pub(in crate::watch) fn hung_card(&self) -> Option<String> {
+        self.folder.complaint()
+    }
+}
