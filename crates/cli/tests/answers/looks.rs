@@ -4,7 +4,7 @@ use std::fs;
 use std::io::Write;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
-use std::process::{Child, Output, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 
 use crate::field::*;
 use crate::station::*;
@@ -68,6 +68,20 @@ fn one_sync_sends_more_pictures_than_one_round_takes_up() -> Result<()> {
     }
     assert_eq!(sync(&station, 0)?, "");
     assert_eq!(station.analyst().ls()?.len(), PICTURES);
+    Ok(())
+}
+
+#[test]
+fn one_sync_sends_more_databases_than_a_few_rounds_take_snapshots_of() -> Result<()> {
+    const DATABASES: &str = "import sqlite3
+for number in range(200):
+    sqlite3.connect(f'{number}.db').executescript(f'pragma synchronous=off; create table t{number}(level)')";
+    let station = Station::new()?;
+    watch_when_asked(&station, &[])?;
+    sync(&station, 0)?;
+    assert!(Command::new("python3").args(["-c", DATABASES]).current_dir(&station.logger).status()?.success());
+    assert_eq!(sync(&station, 0)?, "");
+    assert_eq!(station.analyst().ls()?.len(), 200);
     Ok(())
 }
 

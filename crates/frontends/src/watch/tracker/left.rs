@@ -12,7 +12,7 @@ pub struct Left {
     pub changing: u64,
     /// Whether one of those may be saved if it holds still for a moment more.
     pub may_settle: bool,
-    /// The longest that any file had been still of which the round saved something.
+    /// The longest that any file had been still of which the round saved something, or checked a snapshot.
     pub stillest_saved: Option<Duration>,
 }
 
