@@ -44,5 +44,8 @@ The two builds ran one after the other, under differing load, so this does not r
   spent its 32 snapshots on checking the first 32 again. Such a check now counts as progress.
 - **That every `watch_unsaved` should fail a sync.** A file that is saved and cannot be deleted raises it too.
 
-Two older tests needed `sync` to exit 0 beside a hung folder or a refused name. They now need it to fail, and check the
-same reads as before.
+- **That a file which cannot be saved should fail a sync.** We built that first. Two older tests then had to change, since they
+  needed exit 0 beside a hung folder or a refused name, and users' scripts would have had to change as they did. One stray link,
+  or a card's `lost+found`, would fail every sync until someone drove there. A modem's hook that tries until `sync` succeeds would
+  keep the radio up, and no further try can help. So the exit code still speaks of what is saved. The cause is printed, is
+  `not_saved` in the JSON, and reaches the office as an alert. The two tests are as they were.

@@ -184,10 +184,7 @@ fn the_cursor_of_a_live_file_holds_no_name_and_no_plaintext() -> Result<()> {
     let site = Site::new(&[])?;
     site.append("telltale.csv", "telltale\ntelltale, unended")?;
     site.append(&format!("telltale{}.csv", "\u{7}".repeat(240)), "a name that is refused\n")?;
-    assert!(
-        site.gateway().sync().is_err_and(|error| error.to_string().contains("could not be saved: telltale"))
-    );
-    assert_eq!(site.fleet["analyst-0"].get("gateway-0/telltale.csv")?, b"telltale\n");
+    site.wait_to_read("telltale.csv", "telltale\n")?;
     wait_until("the warning", || Ok(site.gateway().log().contains("watch_unsaved")))?;
     site.gateway().kill();
     assert!(!files_under(&site.gateway().data_dir().join("watch")).is_empty());

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use blindmesh_node::{Fault, Folder, Looked, Node, Priority, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
@@ -43,10 +43,13 @@ pub struct Synced {
 }
 
 #[derive(Serialize)]
-struct WithoutLook<'a> {
+struct Printed<'a> {
     #[serde(flatten)]
     status: &'a Status,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     not_looked: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    not_saved: Option<&'a String>,
 }
 
 /// Fails with the exit code 3 for what is replicated, and not known to be announced.
@@ -83,10 +86,11 @@ impl Args {
         }
         drop(spinner);
         let Synced { status, is_announced, orphans, looked, .. } = synced;
-        if context.json && looked == Looked::NotRunning {
-            say_json(&WithoutLook { status: &status, not_looked: true })?;
+        if context.json {
+            let not_saved = if let Looked::Failed(cause) = &looked { Some(cause) } else { None };
+            say_json(&Printed { status: &status, not_looked: looked == Looked::NotRunning, not_saved })?;
         } else {
-            status::print(&status, context.json)?;
+            status::print(&status, false)?;
         }
         remark_on(&looked)?;
         if status.objects.held_back > 0 {
@@ -107,12 +111,6 @@ impl Args {
              put the latest files again, and they go whole",
             count(orphans.len() as u64, "file")
         );
-        if let Looked::Failed(cause) = looked {
-            bail!(
-                "what was saved is replicated, but the watched folder may have more, which could not be saved: {}",
-                printable(&cause)
-            );
-        }
         expect_announced(is_announced)
     }
 
@@ -164,10 +162,16 @@ fn what_is_left(status: &Status) -> String {
     format!("{} of {} live and {objects}", status.holders.live, count(status.holders.total as u64, "archive"))
 }
 
-/// Says what a look has rightly left unsaved.
+/// Says what a look has left unsaved. That fails no sync, since a script that tried again would only spend the radio.
 fn remark_on(looked: &Looked) -> io::Result<()> {
     let remarks = match looked {
-        Looked::NoFolder | Looked::Failed(_) => return Ok(()),
+        Looked::NoFolder => return Ok(()),
+        Looked::Failed(cause) => {
+            let cause = printable(cause);
+            return output::remark(format!(
+                "The watched folder may have more, which could not be saved: {cause}"
+            ));
+        }
         Looked::NotRunning => {
             return output::remark(
                 "The watched folder was not looked at, since the node is not running. To send what is new there, \

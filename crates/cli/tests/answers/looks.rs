@@ -23,23 +23,29 @@ fn begin_sync(station: &Station) -> Result<Child> {
 }
 
 /// Gives what it said on standard error.
-fn expect_exit(mut sync: Child, code: i32) -> Result<String> {
+fn expect_end(mut sync: Child, is_hindered: bool) -> Result<String> {
     wait_until("the sync to end", || Ok(sync.try_wait()?.is_some()))?;
-    let Output { status, stderr, .. } = sync.wait_with_output()?;
+    let Output { status, stdout, stderr } = sync.wait_with_output()?;
     let said = String::from_utf8_lossy(&stderr).into_owned();
-    assert_eq!(status.code(), Some(code), "{said}");
+    assert!(status.success(), "{said}");
+    let printed: serde_json::Value = serde_json::from_slice(&stdout).expect("it prints JSON");
+    assert_eq!(printed["not_saved"].is_string(), is_hindered, "{said}");
     Ok(said)
 }
 
-fn sync(station: &Station, code: i32) -> Result<String> {
-    expect_exit(begin_sync(station)?, code)
+fn sync(station: &Station) -> Result<String> {
+    expect_end(begin_sync(station)?, false)
+}
+
+fn hindered_sync(station: &Station) -> Result<String> {
+    expect_end(begin_sync(station)?, true)
 }
 
 #[test]
 fn one_sync_sends_each_kind_of_file_that_must_be_seen_to_hold_still() -> Result<()> {
     let station = Station::new()?;
     watch_when_asked(&station, &[])?;
-    sync(&station, 0)?;
+    sync(&station)?;
     for (name, text) in [
         ("latest.jpg", "\0\x01one picture"),
         ("latest.jpg", "\0\x02another"),
@@ -51,7 +57,7 @@ fn one_sync_sends_each_kind_of_file_that_must_be_seen_to_hold_still() -> Result<
         ("empty.csv", ""),
     ] {
         fs::write(station.logger.join(name), text)?;
-        assert_eq!(sync(&station, 0)?, "");
+        assert_eq!(sync(&station)?, "");
         assert_eq!(station.analyst().get(format!("gateway-0/{name}"))?, text.as_bytes(), "{name}");
     }
     Ok(())
@@ -62,11 +68,11 @@ fn one_sync_sends_more_pictures_than_one_round_takes_up() -> Result<()> {
     const PICTURES: usize = 1500;
     let station = Station::new()?;
     watch_when_asked(&station, &[])?;
-    sync(&station, 0)?;
+    sync(&station)?;
     for number in 0..PICTURES {
         fs::write(station.logger.join(format!("{number}.jpg")), format!("\0\x01{number}"))?;
     }
-    assert_eq!(sync(&station, 0)?, "");
+    assert_eq!(sync(&station)?, "");
     assert_eq!(station.analyst().ls()?.len(), PICTURES);
     Ok(())
 }
@@ -78,9 +84,9 @@ for number in range(200):
     sqlite3.connect(f'{number}.db').executescript(f'pragma synchronous=off; create table t{number}(level)')";
     let station = Station::new()?;
     watch_when_asked(&station, &[])?;
-    sync(&station, 0)?;
+    sync(&station)?;
     assert!(Command::new("python3").args(["-c", DATABASES]).current_dir(&station.logger).status()?.success());
-    assert_eq!(sync(&station, 0)?, "");
+    assert_eq!(sync(&station)?, "");
     assert_eq!(station.analyst().ls()?.len(), 200);
     Ok(())
 }
@@ -103,7 +109,7 @@ void *opendir(const char *path) {
     preload(station.gateway(), CAMERA)?;
     watch_when_asked(&station, &[])?;
     fs::write(station.logger.join("level.csv"), "12:00,1.25\n12:01,1.")?;
-    let said = sync(&station, 0)?;
+    let said = sync(&station)?;
     assert!(said.contains("last row of 1 watched file") && said.contains("1 watched file still"), "{said}");
     assert_eq!(station.read("level.csv")?, Read::plainly("12:00,1.25\n"));
     assert_eq!(station.analyst().ls()?.len(), 1);
@@ -118,32 +124,32 @@ fn about_to_hang(has_two_folders: bool) -> Result<(Station, PathBuf)> {
     let second = format!("--watch={}", cues.join("camera").display());
     preload(station.gateway(), &HELD_LOOK.replace("CUES", &cues.to_string_lossy()))?;
     watch_when_asked(&station, has_two_folders.then_some(&*second).as_slice())?;
-    sync(&station, 0)?;
+    sync(&station)?;
     station.gateway().put("backlog", b"1")?;
     fs::write(cues.join("a.csv.cue"), "")?;
     fs::write(station.logger.join("a.csv"), "1\n")?;
     Ok((station, cues.join("a.csv.held")))
 }
 
-fn fails_until_the_folder_answers(has_two_folders: bool) -> Result<()> {
+fn is_hindered_until_the_folder_answers(has_two_folders: bool) -> Result<()> {
     let (station, hold) = about_to_hang(has_two_folders)?;
-    let said = sync(&station, 1)?;
+    let said = hindered_sync(&station)?;
     assert!(said.contains("logger: it does not answer"), "{said}");
     assert_eq!(station.read("backlog")?, Read::plainly("1"));
     fs::remove_file(hold)?;
-    sync(&station, 0)?;
+    sync(&station)?;
     assert_eq!(station.read("a.csv")?, Read::plainly("1\n"));
     Ok(())
 }
 
 #[test]
-fn a_sync_fails_while_the_folder_hangs_and_still_sends_the_backlog() -> Result<()> {
-    fails_until_the_folder_answers(false)
+fn a_sync_says_so_while_the_folder_hangs_and_still_sends_the_backlog() -> Result<()> {
+    is_hindered_until_the_folder_answers(false)
 }
 
 #[test]
-fn a_sync_fails_while_one_of_two_folders_hangs() -> Result<()> {
-    fails_until_the_folder_answers(true)
+fn a_sync_says_so_while_one_of_two_folders_hangs() -> Result<()> {
+    is_hindered_until_the_folder_answers(true)
 }
 
 #[test]
@@ -156,32 +162,32 @@ fn a_sync_whose_time_runs_out_in_mid_look_fails_and_says_why() -> Result<()> {
 }
 
 #[test]
-fn a_sync_fails_while_the_watcher_cannot_begin_and_has_it_begin_once_it_can() -> Result<()> {
+fn a_sync_says_so_while_the_watcher_cannot_begin_and_has_it_begin_once_it_can() -> Result<()> {
     let station = Station::new()?;
     let obstacle = station.gateway().data_dir().join("watch/cursors");
     fs::create_dir_all(&obstacle)?;
     fs::write(station.logger.join("level.csv"), "1\n")?;
     watch_when_asked(&station, &[])?;
-    assert!(sync(&station, 1)?.contains("the record of what is saved"));
+    assert!(hindered_sync(&station)?.contains("the record of what is saved"));
     fs::remove_dir(obstacle)?;
-    sync(&station, 0)?;
+    sync(&station)?;
     assert_eq!(station.read("level.csv")?, Read::plainly("1\n"));
     Ok(())
 }
 
 #[test]
-fn a_sync_fails_for_a_file_that_cannot_be_saved_and_remarks_on_a_folder_that_is_not_there() -> Result<()> {
+fn a_sync_names_a_file_that_cannot_be_saved_and_remarks_on_a_folder_that_is_not_there() -> Result<()> {
     let station = Station::new()?;
     let deep = station.logger.join(vec!["telltale".repeat(30); 5].join("/"));
     fs::create_dir_all(&deep)?;
     [&deep, &station.logger].iter().try_for_each(|folder| fs::write(folder.join("level.csv"), "1\n"))?;
     watch_when_asked(&station, &[])?;
-    assert!(sync(&station, 1)?.contains("telltale"));
+    assert!(hindered_sync(&station)?.contains("telltale"));
     assert_eq!(station.read("level.csv")?, Read::plainly("1\n"));
     fs::remove_dir_all(&station.logger)?;
-    assert!(sync(&station, 0)?.contains("Not looked at"));
+    assert!(sync(&station)?.contains("Not looked at"));
     fs::write(&station.logger, "")?;
-    assert!(sync(&station, 1)?.contains("Not a directory"));
+    assert!(hindered_sync(&station)?.contains("Not a directory"));
     Ok(())
 }
 
@@ -215,7 +221,7 @@ fn a_sync_that_a_stand_in_serves_as_the_node_starts_waits_for_that_nodes_look() 
         meanwhile().expect("the backlog leaves without the node");
         put.wait().map(|_| run)
     })?;
-    assert!(!expect_exit(syncing.expect("it was begun"), 0)?.contains("not looked at"));
+    assert!(!expect_end(syncing.expect("it was begun"), false)?.contains("not looked at"));
     assert_eq!(station.read("0001.jpg")?, Read::plainly("\0\x01"));
     Ok(())
 }
@@ -227,13 +233,13 @@ fn a_sync_with_the_node_stopped_says_that_it_has_not_looked_and_saves_no_ignored
     watch_when_asked(&station, &["--watch-ignore=private.csv"])?;
     gateway.stop();
     fs::write(station.logger.join("private.csv"), "1\n")?;
-    assert!(sync(&station, 0)?.contains("was not looked at"));
+    assert!(sync(&station)?.contains("was not looked at"));
     assert_eq!(gateway.json::<serde_json::Value>(&["sync"])?["not_looked"], true);
     assert_eq!(station.analyst().ls()?.len(), 0);
 
     gateway.set_flags([""; 0]);
     gateway.start()?;
     gateway.stop();
-    assert_eq!(sync(&station, 0)?, "");
+    assert_eq!(sync(&station)?, "");
     Ok(())
 }

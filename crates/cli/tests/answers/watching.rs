@@ -155,10 +155,7 @@ fn a_folder_that_hangs_is_an_alert_and_keeps_no_backlog_from_being_sent() -> Res
     fs::create_dir(&folder)?;
     let Some(share) = HungShare::mount(&station.logger) else { return Ok(()) };
     watch(station.gateway(), &folder, &[])?;
-    let sync = attempt(station.gateway(), &["sync"])?;
-    let said = String::from_utf8_lossy(&sync.stderr);
-    assert!(sync.status.code() == Some(1) && said.contains("does not answer"), "{sync:?}");
-    assert_eq!(station.read("backlog")?, Read::plainly("1"));
+    station.wait_to_read("backlog", "1")?;
     assert!(wait_for_alert(station.gateway(), "watch_gone")?.contains("does not answer"));
     drop(share);
     wait_for_no_alert(station.gateway(), "watch_gone")
