@@ -618,3 +618,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H134](bug-H134-shift-waits-for-strays.md) | A gateway with a shift due and a log set aside sent nothing |
 | [H135](bug-H135-refused-file-is-not-named.md) | A file that could not be opened, for lack of permission, was not named |
 | [H136](bug-H136-socket-deleted-under-a-node.md) | Commands cannot reach a node whose socket has been deleted |
+| [47003](bug-verify-skips-erased-keys.md) | `verify` did not read erased keys or handouts |

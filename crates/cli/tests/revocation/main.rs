@@ -19,6 +19,7 @@ mod full_disks;
 mod generations;
 mod guesses;
 mod guests;
+mod key_logs;
 mod lookups;
 mod memory;
 mod mesh;

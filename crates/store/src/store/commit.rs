@@ -10,7 +10,7 @@ use super::Store;
 use super::flush::Flush;
 use crate::index::Checkpoint;
 use crate::index::rows::{Condition, Place, Tag};
-use crate::log::LogName;
+use crate::log::{HEADER_BYTES, LogName};
 use crate::log_set::Unsynced;
 use crate::segment::SEGMENTS;
 use crate::{Error, Result, Run, Shelf};
@@ -44,6 +44,8 @@ pub(super) struct Progress {
     pub blanks: Vec<(Place, usize)>,
     /// What lies between records in key logs, and is to be wiped.
     pub remnants: Vec<(LogName, Range<u64>)>,
+    /// The blanks and remnants that the running commit has taken.
+    overwriting: Vec<(LogName, Range<u64>)>,
     /// Small files to replace.
     pub files: BTreeMap<&'static str, Vec<u8>>,
 }
@@ -64,6 +66,14 @@ impl Progress {
         self.written.0 += 1;
         self.unsynced_bytes += bytes;
         self.bytes_since_checkpoint += bytes;
+    }
+
+    /// The stretches of key logs that this commit or the next overwrites.
+    pub fn overwrites(&self) -> impl Iterator<Item = (LogName, Range<u64>)> {
+        let stretch = |&(at, len): &(Place, usize)| {
+            (at.log, at.offset..at.offset.saturating_add(HEADER_BYTES + len as u64))
+        };
+        self.blanks.iter().map(stretch).chain(self.remnants.iter().chain(&self.overwriting).cloned())
     }
 
     pub fn corrected(&mut self) {
@@ -245,6 +255,7 @@ impl Store {
         // Key logs stay where their records can be erased.
         self.key_logs.finished.clear();
         finished.extend(take(&mut self.segments.finished).iter().map(|name| name.path(SEGMENTS)));
+        self.progress.overwriting = self.progress.overwrites().collect();
         let mut blanks = BTreeMap::<_, Vec<_>>::new();
         for (place, len) in take(&mut self.progress.blanks) {
             blanks.entry(place.log).or_default().push((place.offset, len));
@@ -286,6 +297,7 @@ impl Store {
     }
 
     fn end_flush(&mut self, flush: Flush, outcome: Result<()>) -> Result<()> {
+        self.progress.overwriting = Vec::new();
         if let Err(error) = outcome {
             tracing::error!(%error, "the disk failed to keep a write (fsync), so nothing more is stored here: check the disk, and restart");
             self.progress.state = CommitState::Failed;

@@ -10,9 +10,6 @@ use crate::Result;
 use crate::index::rows::Tag;
 use crate::log::LogName;
 
-/// More than this is no torn record, and may be all that an operator has to work with.
-const MAX_REMNANT_BYTES: u64 = 256 << 10;
-
 impl Store {
     /// Erases reader seals and notes, and returns how many. They are out of reach at once. The next
     /// commit overwrites them in their files, after it has synced the rewraps that take their place.
@@ -46,7 +43,7 @@ impl Store {
     /// Has the next commit wipe what lies between two intact records. No row will name it, so it could never
     /// be erased later, and a seal that lost only its header to a power cut, or one bit to rot, still serves a thief.
     pub(super) fn wipe_remnants(&mut self, name: LogName, gap: Range<u64>) {
-        if !gap.is_empty() && gap.end - gap.start <= MAX_REMNANT_BYTES {
+        if !gap.is_empty() {
             self.progress.remnants.push((name, gap));
             self.progress.wrote(0);
         }

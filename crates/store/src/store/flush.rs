@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use blindmesh_seal::BatchId;
 
+use super::erased::erasable_len;
 use super::erasing::{self, Blanks};
 use super::files;
 use super::rotten::RottenFiles;
@@ -19,6 +20,9 @@ use crate::log::{Log, LogName};
 use crate::log_set::Unsynced;
 use crate::segment::{LARGE, UNCOMMITTED, has_bad_inode, large_path, uncommitted_path};
 use crate::{Disk, Error, Result};
+
+/// More than this is no torn record, and may be all that an operator has to work with.
+const MAX_REMNANT_BYTES: u64 = 256 << 10;
 
 pub(super) struct Flush {
     pub disk: Arc<dyn Disk>,
@@ -89,7 +93,7 @@ impl Flush {
         for (name, gap) in &self.remnants {
             let log = Log::open(&*self.disk, KEYS, *name);
             if let Err(error) =
-                log.and_then(|log| log.wipe(gap.clone(), CAPSULE).and(log.file().sync().map_err(Error::from)))
+                log.and_then(|log| wipe(&log, gap.clone()).and(log.file().sync().map_err(Error::from)))
             {
                 tracing::warn!(%error, log = %name, "what is left of a damaged seal or note could not be erased");
             }
@@ -141,4 +145,19 @@ impl Flush {
         }
         Ok(log.file().sync()?)
     }
+}
+
+/// Leaves nothing in a gap that a scrub would take for an erased record which has rotted.
+fn wipe(log: &Log, mut gap: Range<u64>) -> Result<()> {
+    if gap.end - gap.start <= MAX_REMNANT_BYTES {
+        return log.wipe(gap, CAPSULE, ERASED);
+    }
+    while !gap.is_empty() {
+        let piece = log.piece_at(gap.start, gap.end)?;
+        if let Some(len) = erasable_len(&piece) {
+            log.blank(gap.start, len, ERASED)?;
+        }
+        gap.start += piece.bytes;
+    }
+    Ok(())
 }

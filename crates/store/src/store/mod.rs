@@ -3,6 +3,7 @@
 mod arrivals;
 mod commit;
 mod erase;
+mod erased;
 mod erasing;
 pub mod files;
 mod flush;

@@ -12,21 +12,25 @@ use super::Store;
 use super::keys::{Found, KeyRow};
 use super::read::is_rot;
 use crate::index::rows::{Condition, Place, Row, Tag, after};
+use crate::log_set::LogSet;
 use crate::segment::{Contents, Entries, Entry};
 use crate::{Error, Result};
 
 const LARGE_STEP_BYTES: u64 = 4 * GROUP_BYTES;
 /// So much damage is not stepped over again after a wait, since the disk's answers are not kept for ever.
 const DAMAGE_STEP_BYTES: u64 = 256 << 10;
+/// The tables whose rows name the records of the key logs.
+const KEY_TABLES: [Tag; 4] = [Tag::Capsule, Tag::Seal, Tag::Note, Tag::Handout];
 
 /// How far a pass over the store has come. The default is the start. It can be kept across restarts.
 #[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct Scrub {
-    /// The table of key records that it is in, and the key to go on from.
+    /// The table of key records that it is in, and the key to go on from. After the last come the key logs themselves.
     #[n(0)]
     key_table: usize,
     #[n(1)]
     next_key: Option<Vec<u8>>,
+    /// In the key logs, and then in the segments.
     #[n(2)]
     next_place: Option<Place>,
     /// Large objects that it has come to, with the bytes checked so far.
@@ -46,7 +50,7 @@ pub struct Scrub {
 pub struct ScrubStep {
     /// Objects whose bodies it checked.
     pub checked: u64,
-    /// Objects in batches that have rotted and are not yet repaired, and capsules, seals and notes that
+    /// Objects in batches that have rotted and are not yet repaired, and records of the key logs that
     /// it found rotten.
     pub damaged: u64,
     /// Those batches.
@@ -107,8 +111,10 @@ impl Store {
     fn scrub_something(&mut self, scrub: &mut Scrub, max_bytes: u64, step: &mut ScrubStep) -> Result<()> {
         if self.ledger.index.is_broken() {
             Err(Error::Index)
-        } else if let Some(&table) = [Tag::Capsule, Tag::Seal, Tag::Note].get(scrub.key_table) {
+        } else if let Some(&table) = KEY_TABLES.get(scrub.key_table) {
             self.scrub_key(table, scrub, step)
+        } else if scrub.key_table == KEY_TABLES.len() {
+            self.scrub_key_log(scrub, step)
         } else if let Some((batch, offset)) = scrub.large.front_mut() {
             let next = self.scrub_large(batch, *offset, &mut scrub.doubted, step);
             match next {
@@ -117,7 +123,7 @@ impl Store {
                 _ => drop(scrub.large.pop_front()),
             }
             next.map(drop)
-        } else if let Some((from, size)) = self.next_stretch(scrub.next_place) {
+        } else if let Some((from, size)) = next_stretch(&self.segments, scrub.next_place) {
             let scrubbed = self.scrub_segment(from, size, max_bytes, scrub, step);
             if scrubbed.is_err() && !must_wait(&scrubbed) {
                 scrub.next_place = Some(Place { offset: size, ..from });
@@ -151,7 +157,9 @@ impl Store {
         let first = table.key(&[]);
         let from = scrub.next_key.clone().filter(|key| key.starts_with(&first)).unwrap_or(first);
         let Some((key, row)) = self.ledger.index.scan::<KeyRow>(from, 1).next().transpose()? else {
-            (scrub.key_table, scrub.next_key) = (scrub.key_table + 1, None);
+            // A pass that was saved by a version with fewer tables may be among the segments already.
+            let next = if scrub.next_place.is_some() { KEY_TABLES.len() } else { scrub.key_table } + 1;
+            (scrub.key_table, scrub.next_key) = (next, None);
             return Ok(());
         };
         // An open handle would go on reading a file that has been deleted. The read below meets any error again.
@@ -165,6 +173,29 @@ impl Store {
             self.progress.is_damage_told = false;
         }
         step.bytes += row.len as u64;
+        Ok(())
+    }
+
+    fn scrub_key_log(&mut self, scrub: &mut Scrub, step: &mut ScrubStep) -> Result<()> {
+        let Some((from, size)) = next_stretch(&self.key_logs, scrub.next_place) else {
+            (scrub.key_table, scrub.next_place) = (scrub.key_table + 1, None);
+            return Ok(());
+        };
+        let checked = self.check_erased(from, size);
+        if !must_wait(&checked) {
+            scrub.next_place = Some(Place { offset: checked.as_ref().map_or(size, |it| it.0), ..from });
+        }
+        // Its rows have told of a log that is gone or cut short.
+        if is_rot(&checked) {
+            return Ok(());
+        }
+        let (end, is_damaged) = checked?;
+        // Zeros where a key was look the same, and its row has been counted.
+        if is_damaged && scrub.damaged == 0 {
+            step.damaged += 1;
+            self.progress.is_damage_told = false;
+        }
+        step.bytes += end - from.offset;
         Ok(())
     }
 
@@ -203,14 +234,6 @@ impl Store {
         }
         step.checked += 1;
         Ok(None)
-    }
-
-    /// The first place at or after `from` that is inside a segment, and how far that segment is indexed.
-    fn next_stretch(&self, from: Option<Place>) -> Option<(Place, u64)> {
-        let from = from.unwrap_or(Place::START);
-        let starts = self.segments.extents().range(from.log..);
-        let mut stretches = starts.map(|(&log, extent)| (from.max(Place { log, offset: 0 }), extent.indexed));
-        stretches.find(|(start, size)| start.offset < *size)
     }
 
     /// Compares a stretch of a segment with the rows that point into it.
@@ -316,6 +339,14 @@ impl Store {
         step.checked += u64::from(row.batch.count);
         Ok(())
     }
+}
+
+/// The first place at or after `from` that is inside a log, and how far that log is indexed.
+fn next_stretch(logs: &LogSet, from: Option<Place>) -> Option<(Place, u64)> {
+    let from = from.unwrap_or(Place::START);
+    let starts = logs.extents().range(from.log..);
+    let mut stretches = starts.map(|(&log, extent)| (from.max(Place { log, offset: 0 }), extent.indexed));
+    stretches.find(|(start, size)| start.offset < *size)
 }
 
 fn must_wait<T>(outcome: &Result<T>) -> bool {

@@ -42,6 +42,16 @@ impl Store {
         }
     }
 
+    /// Whether any of a stretch has been noted.
+    pub(super) fn is_set_aside(&self, log: LogName, offsets: Range<u64>) -> Result<bool> {
+        let all: Vec<Unread> = self.ledger.index.values(Tag::Unread.key(&[])).collect::<Result<_>>()?;
+        Ok(all.iter().any(|&Unread { place, bytes, .. }| {
+            place.log == log
+                && place.offset < offsets.end
+                && offsets.start < place.offset.saturating_add(bytes)
+        }))
+    }
+
     /// Notes a record, with a payload of `len` bytes, that could be neither overwritten nor read.
     pub(super) fn erase_later(&mut self, place: Place, len: usize) {
         self.note_unread(Unread { place, bytes: HEADER_BYTES + len as u64, is_erased: true });

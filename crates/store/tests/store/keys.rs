@@ -1,7 +1,7 @@
 //! Capsules, notes and erasure.
 
 use blindmesh_seal::{Capsule, Subject};
-use blindmesh_store::{MemDisk, Options, Shelf};
+use blindmesh_store::{Disk, MemDisk, Options, Shelf, Store};
 
 use crate::fixture::{Producer, find, open, options, options_with_index, rot, scrub};
 
@@ -197,5 +197,80 @@ fn a_rotten_envelope_counts_once_however_many_starts_come_before_the_scrub() {
         let mut store = open(&disk, &options);
         assert_eq!(scrub(&mut store), (0, damaged));
         store.commit().unwrap();
+    }
+}
+
+/// A store whose key log has an erased record in its middle and another at its end, with the log's path and their offsets.
+fn with_erased_records(disk: &MemDisk) -> (Store, String, [std::ops::Range<u64>; 2]) {
+    let (producer, mut store) = (Producer::new(0), open(disk, &options()));
+    producer.fill(&mut store, &producer.small_log(1));
+    let notes = [0, 1, 2].map(|seed| producer.rewrap(seed));
+    notes.iter().for_each(|note| _ = store.put_note(note).unwrap());
+    store.commit().unwrap();
+    let (path, _) = find(disk, notes[0].bytes()).remove(0);
+    let records = [&notes[0], &notes[2]].map(|note| {
+        let payload = find(disk, note.bytes())[0].1;
+        payload - 21..payload + note.bytes().len() as u64
+    });
+    assert_eq!(store.erase(&[], &[notes[0].id(), notes[2].id()]).unwrap(), 2);
+    store.commit().unwrap();
+    (store, path, records)
+}
+
+#[track_caller]
+fn assert_counts_once(store: &mut Store) {
+    for damaged in [1, 0] {
+        assert_eq!(scrub(store), (3, damaged));
+        store.commit().unwrap();
+    }
+}
+
+#[test]
+fn rot_in_any_byte_of_a_key_log_counts_once() {
+    let (.., [_, last]) = with_erased_records(&MemDisk::new());
+    for offset in 0..last.end {
+        let disk = MemDisk::new();
+        let (mut store, path, _) = with_erased_records(&disk);
+        assert!(disk.flip_bit(&path, offset * 8 + offset % 8));
+        assert_counts_once(&mut store);
+    }
+}
+
+#[test]
+fn zeros_over_an_erased_record_count_once_and_it_is_put_back_as_it_was() {
+    for which in 0..2 {
+        let disk = MemDisk::new();
+        let (mut store, path, records) = with_erased_records(&disk);
+        let (log, record) = (disk.open(&path).unwrap(), &records[which]);
+        let sound = log.read_at(0, 1 << 20).unwrap();
+        log.write_at(record.start, &[&vec![0; (record.end - record.start) as usize]]).unwrap();
+        assert_counts_once(&mut store);
+        assert!(log.read_at(0, 1 << 20).unwrap() == sound);
+    }
+}
+
+#[test]
+fn an_erased_record_that_cannot_be_read_counts_once() {
+    let disk = MemDisk::new();
+    let (mut store, path, [_, last]) = with_erased_records(&disk);
+    disk.fail_reads(&path, Some((last.start + 30, std::io::ErrorKind::InvalidData)));
+    assert_counts_once(&mut store);
+    disk.mend_reads();
+    assert_eq!(scrub(&mut store), (3, 0));
+}
+
+#[test]
+fn zeros_that_a_power_cut_leaves_at_the_end_of_a_key_log_are_no_damage_and_later_ones_are() {
+    for len in [5, 21, 4096, 600_000] {
+        let disk = MemDisk::new();
+        let (_, path, [_, last]) = with_erased_records(&disk);
+        let zero = || disk.open(&path).unwrap().write_at(last.end, &[&vec![0; len]]).unwrap();
+        zero();
+        let mut store = open(&disk, &options());
+        assert_eq!(scrub(&mut store), (3, 0), "{len}");
+        if len >= 21 {
+            zero();
+            assert_counts_once(&mut store);
+        }
     }
 }
