@@ -619,3 +619,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H135](bug-H135-refused-file-is-not-named.md) | A file that could not be opened, for lack of permission, was not named |
 | [H136](bug-H136-socket-deleted-under-a-node.md) | Commands cannot reach a node whose socket has been deleted |
 | [47003](bug-verify-skips-erased-keys.md) | `verify` did not read erased keys or handouts |
+| [47002 D](bug-status-waits-for-the-tiers-queue.md) | `status` waited for a stalled disk on an archive with a cold store |

@@ -60,7 +60,10 @@ pub(crate) struct Tier {
     pub local: Arc<dyn Disk>,
     pub bucket: Bucket,
     pub options: Options,
+    /// Never held while the disk is used, since `status` must answer when that has stalled.
     pub queue: Mutex<Queue>,
+    /// Held while a local file is replaced or removed, and until the queue knows of that.
+    pub naming: Mutex<()>,
     pub queued: Notify,
     pub cache: Mutex<Cache>,
     /// A fetch has ended: for readers that block.
@@ -100,6 +103,7 @@ impl TieredDisk {
             bucket,
             options,
             queue: Mutex::default(),
+            naming: Mutex::default(),
             queued: Notify::new(),
             cache: Mutex::default(),
             fetch_ended: Condvar::new(),
@@ -174,9 +178,9 @@ impl TieredDisk {
 
     /// Puts a new file at a path. If the old one is being moved, that must not remove the new.
     fn replacing<T>(&self, path: &str, replace: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        let mut queue = self.tier.queue.lock();
+        let _naming = self.tier.naming.lock();
         let replaced = replace()?;
-        queue.withdraw(path);
+        self.tier.queue.lock().withdraw(path);
         self.tier.refused.lock().retain(|block, _| *block.0 != *path);
         Ok(replaced)
     }
@@ -264,15 +268,16 @@ impl Disk for TieredDisk {
 impl Tier {
     /// Notes how a request went, and logs when an outage begins and ends.
     pub fn note<T>(&self, result: Result<T, impl Display>) -> Option<T> {
-        let mut outage = self.outage.lock();
-        match (&*outage, &result) {
+        // No lock is held while it logs, since the log may be on a disk that has stalled.
+        let before =
+            std::mem::replace(&mut *self.outage.lock(), result.as_ref().err().map(ToString::to_string));
+        match (before, &result) {
             (None, Err(error)) => {
                 tracing::warn!(%error, "the bucket does not answer, so what has moved there cannot be read for now")
             }
             (Some(_), Ok(_)) => tracing::info!("the bucket answers again"),
             _ => {}
         }
-        *outage = result.as_ref().err().map(ToString::to_string);
         result.ok()
     }
 
@@ -300,6 +305,7 @@ impl Tier {
             Err(_) if refused.len() == MAX_REFUSED => {}
             Err(error) => drop(refused.insert(block.clone(), error.to_string())),
         }
+        drop(refused);
         self.note(result)
     }
 

@@ -236,11 +236,11 @@ fn leave_stub(tier: &Tier, path: &str, size: u64) -> io::Result<()> {
 fn remove_moved(tier: &Tier, path: &str) -> io::Result<()> {
     // Freeing a big file's blocks is slow. With a handle open, that happens after the lock is let go.
     let _handle = tier.local.open(path)?;
-    let mut queue = tier.queue.lock();
-    if queue.moving.as_deref() == Some(path) {
+    let _naming = tier.naming.lock();
+    if tier.queue.lock().moving.as_deref() == Some(path) {
         tier.cache.lock().forget(path);
         tier.local.remove(path)?;
-        queue.withdraw(path);
+        tier.queue.lock().withdraw(path);
     }
     Ok(())
 }

@@ -4,6 +4,7 @@
 mod fixture;
 mod refusals;
 mod server;
+mod stalls;
 
 use std::fs;
 use std::io::ErrorKind;
