@@ -620,3 +620,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H136](bug-H136-socket-deleted-under-a-node.md) | Commands cannot reach a node whose socket has been deleted |
 | [47003](bug-verify-skips-erased-keys.md) | `verify` did not read erased keys or handouts |
 | [47002 D](bug-status-waits-for-the-tiers-queue.md) | `status` waited for a stalled disk on an archive with a cold store |
+| [47002 C](bug-judge-takes-a-put-to-outlive-its-card.md) | The judge took a `put` on `logger1` to outlive its card |

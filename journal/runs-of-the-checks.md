@@ -280,7 +280,7 @@ So it wrote a second recording, `testing/recorded/features`. These are all of it
 - **A. `sync` did not look at the watched folder first.** The judge asked for that before the program promised it, which it does from `3bb340af`.
 - **B. During a split, a read called an object lost that was only out of reach,** as in 33004. `c61ad6e5` mends that. The second judge now checks it, and the last runs did not show it.
 - **C. The judge is wrong.** One `put` was saved during a split, and its card was put back seven seconds later, before any sync had succeeded. That loss is allowed. But the judge takes all that `logger1` writes
-  to outlive its card, which is true only of its watched files. Limiting `outlives_card` to those clears these 19 breaches, and not D. The judge is unchanged, since nobody else has checked that change.
+  to outlive its card, which is true only of its watched files. Limiting `outlives_card` to those clears these 19 breaches, and not D. [The judge has since been mended](bug-judge-takes-a-put-to-outlive-its-card.md).
 - **D. `status` took 5.3 s on an archive whose disk was stalled,** and answered as the stall ended. Its bucket was down too. No other `status` was slow just then, so the program is at fault. What it waited for was not found then. [A lock that would explain it](bug-status-waits-for-the-tiers-queue.md) has since been split.
 - **E. `verify` exited 0 on a copy of a folder with zeros in its first log of keys,** from byte 630,182. It found zeros elsewhere in the same file. The folder was not kept, so we cannot say whether those bytes were still needed. It counts against the program. [Two such blind spots](bug-verify-skips-erased-keys.md) have since been mended.
 - **F. A `sync` that began within 4 ms after its node was launched exited 0 without a look.** The rows came with the next. `Looks::look` returns at once if no watcher has registered, as in a temporary node or early in a start. The record does not show which this was.

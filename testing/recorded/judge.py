@@ -37,6 +37,11 @@ WEAR = ("card-rot", "any-rot", "glitch")
 MIB = {"gateway": 32, "archive": 256, "analyst": 512}
 
 
+def outlives_card(write):
+    """Whether its gateway can save it again: `logger1` watches a folder that no fault of its card reaches."""
+    return write["who"] == "logger1" and write["way"] == "watch"
+
+
 class Judge:
     def __init__(self, events):
         self.of, self.seen, self.breaches = defaultdict(list), Counter(), []
@@ -67,13 +72,13 @@ class Judge:
                 confirms[confirm["who"]].append(confirm)
         for w in self.of["write"]:
             self.writes[w["name"]].append(w)
-            is_watched, outlives_card = w["way"] == "watch", w["who"] == "logger1"
+            is_watched = w["way"] == "watch"
             w["end"] = w["t1"] if w["id"] or is_watched else inf  # A save that was not answered may still take effect.
             w["dropped"] = min(
                 (
                     f["at"]
                     for f in self.faults[w["who"]]
-                    if not outlives_card
+                    if not outlives_card(w)
                     and w["t0"] < f.get("at", 0)
                     and (
                         "back_to" in f
@@ -111,7 +116,7 @@ class Judge:
         if w.get("unsure") or not confirm.get("is_all", True):
             return False
         if (
-            (w["rotted"] < confirm["t1"] or w["after_rot"]) and w["who"] != "logger1" and w["id"] != confirm.get("id")
+            (w["rotted"] < confirm["t1"] or w["after_rot"]) and not outlives_card(w) and w["id"] != confirm.get("id")
         ):  # Until `write-off`, a loss must fail `sync` and `export`.
             if confirm["way"] == "put --wait" or confirm["t1"] > self.phases.get("healed", inf):
                 return False
