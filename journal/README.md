@@ -621,3 +621,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [47003](bug-verify-skips-erased-keys.md) | `verify` did not read erased keys or handouts |
 | [47002 D](bug-status-waits-for-the-tiers-queue.md) | `status` waited for a stalled disk on an archive with a cold store |
 | [47002 C](bug-judge-takes-a-put-to-outlive-its-card.md) | The judge took a `put` on `logger1` to outlive its card |
+| [Orders](bug-deliveries-push-out-a-failure.md) | Later deliveries pushed a failed order out of the docket |

@@ -1,8 +1,8 @@
 //! What became of a gateway's orders. Archives go by it to tell which to hand over and which to drop, and a card that
 //! was put back learns from it which have been carried out.
 //!
-//! It lists every open order, and the last few that have ended. Earlier ones are summed up by a *floor* for each
-//! admin: any order up to that serial which is not listed has ended. So it does not grow with the years.
+//! It lists every open order, the last few that have ended, and a few failures before those. The rest are summed up by
+//! a *floor* for each admin: any order up to that serial which is not listed has ended. So it does not grow with the years.
 //!
 //! A floor also passes over serials that no order had, and a laptop that is put back from a backup may yet use those.
 //! So the widest such stretches are kept as *gaps*, in which nothing has ended.
@@ -17,6 +17,8 @@ use super::{Order, OrderId, Stage};
 
 /// How many orders stay listed once they have ended.
 const ENDED_LINES: usize = 32;
+/// How many earlier ones stay listed besides, because they failed.
+const FAILED_LINES: usize = 16;
 /// A gateway keeps fewer than this open by itself. Two cards of one gateway may have more between them.
 const OPEN_LINES: usize = 96;
 const MOST_LINES: usize = 256;
@@ -100,6 +102,10 @@ impl Outcome {
     /// Whether anything more can come of the order.
     pub fn is_open(self) -> bool {
         matches!(self, Self::InForce(_) | Self::Receiving | Self::AwaitsBudget | Self::Mislaid | Self::Lapsed)
+    }
+
+    fn is_failure(self) -> bool {
+        matches!(self, Self::CommandFailed(_) | Self::Refused(_))
     }
 }
 
@@ -219,28 +225,47 @@ impl Docket {
     }
 
     /// Keeps so many lines of a kind. A removed admin's go first, and then the earliest of whoever has most.
-    /// So no admin's orders, and no clock, can push out an end that has only just come.
+    /// So no admin's orders, and no clock, can push out an end that has only just come. Returns those that went, in that order.
     fn trim_lines(
         &mut self,
         most: usize,
         is_of_kind: fn(Outcome) -> bool,
         is_admin: impl Fn(MachineId) -> bool,
-    ) {
+    ) -> Vec<(OrderId, Outcome)> {
+        let mut trimmed = Vec::new();
         let count = |column: &Column| column.lines.iter().filter(|line| is_of_kind(line.1)).count();
         for _ in most..self.columns.iter().map(count).sum() {
             let columns = self.columns.iter_mut().filter(|it| count(it) > 0);
             let column =
                 columns.max_by_key(|it| (!is_admin(it.author), count(it))).expect("some were counted");
             let at = column.lines.iter().position(|line| is_of_kind(line.1)).expect("it has some");
-            let (serial, _) = column.lines.remove(at);
+            let (serial, outcome) = column.lines.remove(at);
             column.sum_up(serial);
+            trimmed.push((OrderId { author: column.author, serial }, outcome));
+        }
+        trimmed
+    }
+
+    /// Lists again the last failures among ends that were trimmed. They take no later end's place.
+    fn keep_failures(&mut self, trimmed: Vec<(OrderId, Outcome)>, is_admin: impl Fn(MachineId) -> bool) {
+        let mut failures = Self::default();
+        for (id, outcome) in trimmed {
+            if outcome.is_failure() && is_admin(id.author) {
+                failures.column_mut(id.author).lines.push((id.serial, outcome));
+            }
+        }
+        let room = FAILED_LINES.min(MOST_LINES.saturating_sub(self.lines().count()));
+        failures.trim_lines(room, Outcome::is_failure, is_admin);
+        for Column { author, lines, .. } in failures.columns {
+            self.column_mut(author).lines.splice(..0, lines);
         }
     }
 
     /// Moves what is too much under the floors.
     pub fn trim(&mut self, is_admin: impl Fn(MachineId) -> bool) {
-        self.trim_lines(ENDED_LINES, |outcome| !outcome.is_open(), &is_admin);
+        let ended = self.trim_lines(ENDED_LINES, |outcome| !outcome.is_open(), &is_admin);
         self.trim_lines(LAPSED_LINES, |outcome| outcome == Outcome::Lapsed, &is_admin);
+        self.keep_failures(ended, &is_admin);
         let gaps_each = (MOST_GAPS / self.columns.len().max(1)).min(GAPS_PER_COLUMN);
         self.columns.iter_mut().for_each(|column| column.trim_gaps(gaps_each));
         let is_spent = |column: &Column| column.lines.is_empty() && !is_admin(column.author);

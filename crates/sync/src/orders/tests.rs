@@ -462,6 +462,33 @@ fn two_cards_dockets_merge_to_one_that_has_every_end_of_both_and_lists_the_lates
 }
 
 #[test]
+fn a_failure_stays_listed_however_many_deliveries_follow() {
+    let failures = [(1, Outcome::Refused(Reason::NoRoom)), (2, Outcome::CommandFailed(Some(1)))];
+    let mut docket = docket(failures.into_iter().chain((3..=200).map(|it| (it, Outcome::Delivered))));
+    assert!(failures.iter().all(|&(serial, outcome)| docket.outcome(order_id(serial)) == Some(outcome)));
+    assert!(docket.lines().map(|line| line.0.serial).eq([1, 2].into_iter().chain(169..=200)));
+
+    let without = self::docket((1..=200).map(|it| (it, Outcome::Delivered)));
+    assert!(docket.knows_all_ends_in(&without, |_| true) && without.knows_all_ends_in(&docket, |_| true));
+    docket.trim(|_| false);
+    assert_eq!(docket, without);
+}
+
+#[test]
+fn old_failures_are_few_and_push_out_no_later_end() {
+    let failures = (1..=100).map(|it| (it, Outcome::CommandFailed(None)));
+    let docket = docket(failures.chain((101..=140).map(|it| (it, Outcome::Delivered))));
+    assert!(docket.lines().map(|line| line.0.serial).eq((85..=100).chain(109..=140)));
+    assert!((1..=140).all(|serial| docket.has_ended(order_id(serial))));
+}
+
+#[test]
+fn old_failures_make_way_for_open_orders_in_a_full_docket() {
+    let failures = (1..=100).map(|it| (it, Outcome::CommandFailed(None)));
+    assert!(docket(failures.chain((101..=324).map(|it| (it, Outcome::Mislaid)))).is_within_bounds());
+}
+
+#[test]
 fn a_docket_that_was_stored_without_gaps_still_opens() {
     let stored = minicbor::to_vec((40, [(id(ADMIN), 8, [(9, Outcome::InForce(1))])])).unwrap();
     let docket: Docket = minicbor::decode(&stored).unwrap();
