@@ -618,3 +618,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H134](bug-H134-shift-waits-for-strays.md) | A gateway with a shift due and a log set aside sent nothing |
 | [H135](bug-H135-refused-file-is-not-named.md) | A file that could not be opened, for lack of permission, was not named |
 | [H136](bug-H136-socket-deleted-under-a-node.md) | Commands cannot reach a node whose socket has been deleted |
+| [47003](bug-verify-skips-erased-keys.md) | `verify` did not read erased keys or handouts |
+| [47002 D](bug-status-waits-for-the-tiers-queue.md) | `status` waited for a stalled disk on an archive with a cold store |
+| [47002 C](bug-judge-takes-a-put-to-outlive-its-card.md) | The judge took a `put` on `logger1` to outlive its card |
+| [Orders](bug-deliveries-push-out-a-failure.md) | Later deliveries pushed a failed order out of the docket |
