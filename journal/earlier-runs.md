@@ -136,3 +136,13 @@ These are from a busy machine; [journal/census.md](census.md) has the commands.
 | Idle bytes a day, in whole packets | gateway 100 kB, archive 200 MB | 66 kB, 188 MB; [since then](chatter.md) 145 MB |
 | A gateway's bytes for one removal | 20 kB | 5.7 kB |
 | Rewrap bytes a record | 64 | 4.3 at 57 objects to a capsule; **245** at one |
+
+## Storms with failures, at `50abd790`
+
+Commit `50abd790`, built for release, with `--links packet --quiet-spell 0s`, on a 32-core virtual machine that ran nothing else. Each workload ran three times, and no run broke a promise.
+Targets are in brackets. [The figures of `090a275`](#storms-with-failures) are from the same kind of machine, but were not taken in turn with these.
+
+| Workload | p99 wait, s | p99 over floor | Worst gateway | Link bytes | Fresh p99, s |
+|---|---|---|---|---|---|
+| `churn` | 27.7, 27.4, 27.0 | 1.18, 1.16, 1.14 (1.12) | 4.2, 3.9, 3.6 (2) | 1.174, 1.172, 1.186 (1.13) | 19.6, 20.2, 21.5 (5) |
+| `rough-storm` | 45.2, 45.4, 46.3 | 1.28, 1.29, 1.31 (1.15) | 3.0, 5.0, 5.7 (2.5) | 1.170, 1.169, 1.176 (1.14) | 21.4, 17.1, 23.4 (10) |
