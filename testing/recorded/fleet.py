@@ -125,6 +125,14 @@ class Machine(machine.Machine):
         self.as_enrolled = fleet.root / f"{name}.enrolled"
         self.shim = shim.Shim(fleet.shim, fleet.root / f"{name}.shim")
         self.env = {**self.shim.env, "NO_COLOR": "1"}
+        # Any machine may rescue a folder that has a bucket. With no keys, it would ask the host's metadata service.
+        self.env |= {
+            "AWS_ACCESS_KEY_ID": "a",
+            "AWS_SECRET_ACCESS_KEY": "b",
+            "AWS_REGION": "x",
+            "AWS_ENDPOINT": fleet.outside.url,
+            "AWS_ALLOW_HTTP": "true",
+        }
         address, self.inside = fleet.links.add(name, line), partial(fleet.links.inside, name)
         places = {"listen": f"{address}:{ARCHIVE_PORT}", "s3": f"{fleet.links.loopback(name)}:{S3_PORT}"}
         self.config = fleet.links.settings(name) | config | {key: places[key] for key in places.keys() & config}

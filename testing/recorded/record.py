@@ -92,13 +92,6 @@ class Run:
             if line is not SERVER and self.options.packets:
                 del config["uplink"]
             self.archives.append(Machine(fleet, f"a{i}", "archive", own_disk=power, line=line, **config))
-        self.m["a5"].env |= {
-            "AWS_ACCESS_KEY_ID": "a",
-            "AWS_SECRET_ACCESS_KEY": "b",
-            "AWS_REGION": "x",
-            "AWS_ENDPOINT": fleet.outside.url,
-            "AWS_ALLOW_HTTP": "true",
-        }
         self.losers = dice.sample(self.archives, 2)
         ada, ben, cara, dan = (
             Machine(fleet, "ada", "analyst", own_disk=power, line=LAPTOP, s3=True),
