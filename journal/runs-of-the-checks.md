@@ -291,3 +291,40 @@ D to G were not mended at `50c4cd47`, so its clean runs do not show that they ar
 
 The shorter PROMISES.md had dropped limits of nine rows, and each row has its limit again. Three have narrowed. The catalog's pages now have checksums (P31).
 A wiped gateway's pinned files read with no link and no conflict, whether they were pinned before the wipe or after it (P45). The first release, with its profile restored, failed and left the backlog whole (P106).
+
+## The check repeated, at `092afd2b`
+
+The checker was a language model that had written none of the program, so this is no outside audit. These are all of its recordings, of a release build on a busy host. No seed was played twice.
+
+| Seed | Recording | Shares | Faults | Breaches |
+|---|---|---|---|---|
+| 48001 | First | No | 129 | None |
+| 48002 | First | Yes | 148 | None, but the run failed, by J. It also showed K. |
+| 48003 | First, stopped early | No | 77 | 1 of L |
+| 48004 | First, stopped early | Yes | 40 | 1 of L |
+| 48005 | First | Yes | 140 | None |
+| 48006 | First | No | 165 | None |
+| 48007 | First | Yes | 139 | None |
+| 48008 | First | No | 120 | None |
+| 48101 | Second | No | 75 | None |
+| 48102 | Second | Yes | 82 | None |
+| 48103 | Second | No | 73 | None |
+| 48104 | Second | Yes | 78 | **1 of H** |
+| 48105 | Second | Yes | 81 | **1 of I** |
+| 48106 | Second | No | 74 | None |
+| 48107 | Second | Yes | 72 | None |
+
+H and I are wrong answers from the program, and were not mended at that commit. Neither lost any data.
+
+- **H. A `get -r` again left out a rotated log, and exited 0 with no warning** (B14, P42). The log was rotated, and the gateway wiped, half a second before the read began. [The fix of G](bug-W213-rotation-during-get.md) looks for the missed file by its id,
+  and the likely cause is that a wiped card saves the file under another. That fix's test, rewritten as a script, failed both times with a wipe after the rotation, and passed both times without.
+- **I. A `tail` of `level*` left out the live log, and exited 0 with no warning** (B14, P31). It printed the four rotated logs, and nothing of `level.csv`, which had 29 confirmed rows. The gateway was wiped 40 ms into the read, and no log was being rotated. The cause was not found.
+- **J. The recorder failed.** It looked for a file to rot on an archive that it had wiped 6 ms before, and found none. That is not mended.
+- **K. The recorder ran `recover read` without the keys of its mock bucket.** The program's S3 library then asked the host's metadata service for keys, and was refused. Each of the four rescues took a minute, and exited 3. From seed 48005 on, every machine has the mock's keys and address.
+- **L. The checker stopped two runs, so that they would not repeat K.** Each breach came as the recorder was killing its commands and deleting its folders: a watched file had gone, and a `put` was killed. These runs count for nothing.
+
+The checker also read two changes of tests, and found both as strict as the promises. `24a6802b` excuses only a `put` that was not replicated when its own card was lost, and still requires an alert for rot.
+`972ee3ea` only adds a read after all the older checks. With it, the simulator's `--reads` passed seeds 48000 to 48199.
+
+The second judge still takes every `sync` that exits 0 to confirm the rows before it. A `sync` need not look if the node is stopped, but this recording begins one only after the node has been launched, so an exemption could hide a return of F.
+None of the 1,076 that succeeded said that it had not looked, though 27 began within 50 ms of a launch.
