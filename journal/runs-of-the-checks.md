@@ -318,7 +318,9 @@ H and I are wrong answers from the program, and were not mended at that commit. 
 
 - **H. A `get -r` again left out a rotated log, and exited 0 with no warning** (B14, P42). The log was rotated, and the gateway wiped, half a second before the read began. [The fix of G](bug-W213-rotation-during-get.md) looks for the missed file by its id,
   and the likely cause is that a wiped card saves the file under another. That fix's test, rewritten as a script, failed both times with a wipe after the rotation, and passed both times without.
-- **I. A `tail` of `level*` left out the live log, and exited 0 with no warning** (B14, P31). It printed the four rotated logs, and nothing of `level.csv`, which had 29 confirmed rows. The gateway was wiped 40 ms into the read, and no log was being rotated. The cause was not found.
+- **I. A `tail` of `level*` left out a log that had just been rotated, and exited 0 with no warning** (B14, P31). It printed the four older logs, and nothing of the fifth under either name, though that had 29 confirmed rows.
+  The rotation came 0.6 s before the read, and a wipe of the gateway 40 ms into it. Later reads had the file. The likely cause is that `tail` lists names, opens them later, and skips in silence a name that is then not found.
+  It was not reproduced: one try, with a wipe and no rotation during the read, showed nothing.
 - **J. The recorder failed.** It looked for a file to rot on an archive that it had wiped 6 ms before, and found none. That is not mended.
 - **K. The recorder ran `recover read` without the keys of its mock bucket.** The program's S3 library then asked the host's metadata service for keys, and was refused. Each of the four rescues took a minute, and exited 3. From seed 48005 on, every machine has the mock's keys and address.
 - **L. The checker stopped two runs, so that they would not repeat K.** Each breach came as the recorder was killing its commands and deleting its folders: a watched file had gone, and a `put` was killed. These runs count for nothing.
