@@ -10,4 +10,11 @@
 
 **Test.** `a_folder_has_the_log_that_was_rotated_after_it_was_listed` holds the command on a full pipe while the log is rotated.
 
+**It came back twice.** In seed 48104 the card was wiped as well, so the renamed log had a new id, and a search by id missed it. In 48105 `tail` skipped such a log, since it had never had the fix.
+The search by id was a second, poorer copy of `Reader::whereabouts`, by which a mirror already follows a file to its heir on another card. Both commands now ask that, through `Moves`, and the second listing is gone. `tail` reads the new name, and prints a file only once.
+The tests play both commands, with and without a wipe.
+
+At first their wiped cases read the whole earlier state, which is a right answer and tests nothing: a read by name had not brought the catalog up to date. They now list first.
+That showed another fault. After a wiped card has saved its files again, `ls` took 3.2 s for 250 of them and 12.6 s for 1,000, against 0.1 s before, and as long the second time. That is one run each, of a release build on loopback. It is not mended.
+
 **Still open.** Each page of a listing is its own snapshot, so a file can move from a later page to an earlier one. S3 clients and Python list and open in separate calls. Both follow from the design, and neither was reproduced.

@@ -49,3 +49,17 @@ The two builds ran one after the other, under differing load, so this does not r
   or a card's `lost+found`, would fail every sync until someone drove there. A modem's hook that tries until `sync` succeeds would
   keep the radio up, and no further try can help. So the exit code still speaks of what is saved. The cause is printed, is
   `not_saved` in the JSON, and reaches the office as an alert. The two tests are as they were.
+
+## Attacked
+
+A language model that had not written this tried it on real processes for half an hour. It found no lost, cut or repeated row, and three faults.
+
+| Fault | Cause | Now |
+|---|---|---|
+| Beside a camera that adds 300 files a second, ten syncs of ten ran out of 45 s. | Any round that left new files for the next began every request's wait again. | Such files are newer than a request for which all were seen. Five syncs took 4.3 to 5.6 s. A sync still waits if no round ever catches up. |
+| In a folder of over 1,024 files, an unended row got no remark. | Its cursor was resting, and only those that are awake were counted. | A resting cursor keeps that fact. |
+| An idle database of 20 MB, open in WAL mode, was called "still being written". | It waits for the allowance of snapshots, which is a stated limit. | The remark names both causes. The wait stays. |
+
+The same tester tried the other changes of that day. 285 random corruptions of a key log overwrote no intact record. 175 runs of `verify`, among 54 kills and 21 removals, raised no false alarm; eleven more exited 1, probably as their node was killed.
+A laptop's `sync` with pins never failed wrongly on 1 to 12 archives, with up to a third dark. None of 110 orders ran twice.
+It also saw that an offline `verify` tells of a damaged note or handout only once, and then exits 0 though nothing has repaired it.

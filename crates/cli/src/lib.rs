@@ -34,6 +34,7 @@ mod glob;
 mod left_out;
 mod local;
 mod logging;
+mod moves;
 mod output;
 mod selection;
 mod settings;

@@ -182,8 +182,12 @@ fn remark_on(looked: &Looked) -> io::Result<()> {
             (*unended > 0).then(|| {
                 format!("Not saved yet: the unended last row of {}.", count(*unended, "watched file"))
             }),
-            (*changing > 0)
-                .then(|| format!("Not saved yet: {} still being written.", count(*changing, "watched file"))),
+            (*changing > 0).then(|| {
+                format!(
+                    "Not saved yet: {} still being written, or open as a database.",
+                    count(*changing, "watched file")
+                )
+            }),
             absent.as_ref().map(|why| format!("Not looked at: {}", printable(why))),
         ],
     };

@@ -243,3 +243,51 @@ fn a_sync_with_the_node_stopped_says_that_it_has_not_looked_and_saves_no_ignored
     assert_eq!(sync(&station)?, "");
     Ok(())
 }
+
+#[test]
+fn a_sync_tells_of_an_unended_row_in_a_folder_so_large_that_its_cursor_rests() -> Result<()> {
+    let station = Station::new()?;
+    watch_when_asked(&station, &[])?;
+    fs::write(station.logger.join("level.csv"), "12:00,1.25\n12:01,1.")?;
+    sync(&station)?;
+    for round in 0..4 {
+        for number in 0..600 {
+            fs::write(
+                station.logger.join(format!("{round}-{number}.jpg")),
+                format!("\0\x01{round}-{number}"),
+            )?;
+        }
+        assert!(sync(&station)?.contains("last row of 1 watched file"), "{round}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sync_ends_though_more_files_come_after_it_than_any_round_takes_up() -> Result<()> {
+    /// A round opens the folder twice. After the round that finds the first picture, this adds 300 more each time.
+    const CAMERA: &str = r#"#include <dlfcn.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+void *opendir(const char *path) {
+    static int listings, count;
+    char name[4096];
+    snprintf(name, sizeof name, "%s/first.jpg", path);
+    if (strstr(path, "/logger") && !access(name, F_OK) && listings++ > 1)
+        for (int left = 300; left--; count++) {
+            snprintf(name, sizeof name, "%s/%d.jpg", path, count);
+            FILE *file = fopen(name, "w");
+            if (file) { fprintf(file, "%c\1%d", 0, count); fclose(file); }
+        }
+    return ((void *(*)(const char *))dlsym((void *)-1, "opendir"))(path);
+}"#;
+    let station = Station::new()?;
+    preload(station.gateway(), CAMERA)?;
+    watch_when_asked(&station, &[])?;
+    sync(&station)?;
+    fs::write(station.logger.join("first.jpg"), "\0\x01first")?;
+    sync(&station)?;
+    station.gateway().kill();
+    assert_eq!(station.analyst().get("gateway-0/first.jpg")?, b"\0\x01first");
+    Ok(())
+}

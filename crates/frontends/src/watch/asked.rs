@@ -43,12 +43,13 @@ impl Asked {
         let too_slow =
             is_too_slow.then(|| "a watched folder or card answers too slowly to be read".to_owned());
         let hung = tracker.hung_card().or(too_slow);
-        if tracker.has_more_to_save() || trouble.has_met_silence && hung.is_none() {
+        if tracker.has_backlog() || trouble.has_met_silence && hung.is_none() {
             // Some files are yet to be seen for the first time, and their wait begins only then.
             self.seen = self.waiting.drain(..).next().map_or(self.seen, |(first, _)| first - 1);
             return looks.prolong(self.taken);
         }
-        if self.taken > self.seen {
+        // Files that are left for the next round are newer than any request for which all had been seen.
+        if self.taken > self.seen && !tracker.has_more_to_save() {
             self.seen = self.taken;
             self.waiting.push((self.taken, Instant::now()));
         }
@@ -59,7 +60,7 @@ impl Asked {
             let saved = Looked::Saved { unended, changing, absent: trouble.gone.clone() };
             looks.end(number, hung.or_else(|| trouble.failure()).map_or(saved, Looked::Failed));
         }
-        if !self.waiting.is_empty() {
+        if self.taken > self.seen || !self.waiting.is_empty() {
             looks.prolong(self.taken);
         }
     }

@@ -87,6 +87,7 @@ pub struct Stillness {
     has_rows: bool,
     /// Whether something is to be done with it once it is finished.
     awaits_finish: bool,
+    pub has_unended_row: bool,
 }
 
 impl Stillness {
@@ -123,6 +124,7 @@ impl Found {
             is_unchecked,
             has_rows: self.has_rows,
             awaits_finish,
+            has_unended_row: self.unended_row.as_ref().is_some_and(|row| !row.is_empty()),
         };
         // One that keeps changing with nothing saved must come to be overdue.
         let has_waited_longer = self.unsaved_since.is_some_and(|unsaved| unsaved < since);

@@ -1,6 +1,6 @@
 //! `get -r`, the node's side: listing what matches, and sending what the command wants of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -17,6 +17,7 @@ use super::folder::{Heading, Mirror, Offer, PAGE_FILES, Reply, Wanted};
 use super::{length, ranges_to_read};
 use crate::destination::{Stamp, Stamper};
 use crate::local::{Call, Caller, Output};
+use crate::moves::Moves;
 use crate::selection::Selection;
 
 /// Under `--follow`, the pause after a pass is this long, or as many times longer than the pass took.
@@ -35,10 +36,7 @@ struct Source {
     warnings: Warnings,
     /// The first doubt of this pass that spoils the listing, about a name that is not fetched.
     spoilers: Doubts,
-    /// Which watched file each selected name had when this pass listed it. A name goes once it has opened as that file.
-    unopened: BTreeMap<String, ObjectId>,
-    /// The files that this pass listed and then missed, since their names had ceased to open them.
-    missed: BTreeSet<ObjectId>,
+    moves: Moves,
 }
 
 /// Says each thing once for as long as it stays true, though the listing and the read of a file both come on it.
@@ -66,14 +64,13 @@ impl Call for Mirror {
             stamper: Stamper::of(node.folder())?,
             warnings: Warnings::default(),
             spoilers: Doubts::default(),
-            unopened: BTreeMap::new(),
-            missed: BTreeSet::new(),
+            moves: Moves::default(),
         };
         let mut kept_up = source.selection.keep_up(&source.reader);
         let (mut changes, mut passes) = (node.changes(), 1..MAX_PASSES);
         loop {
             changes.mark_unchanged();
-            (source.spoilers, source.unopened, source.missed) = Default::default();
+            (source.spoilers, source.moves) = Default::default();
             // The folder may have copies of any date, whose files may have moved.
             let doubts;
             (source.reader, doubts) = source
@@ -93,7 +90,7 @@ impl Call for Mirror {
             source.warnings.say(&mut caller.output).await?;
             source.warnings.end_pass();
             if !self.follow {
-                if source.has_missed_a_move().await? {
+                if !source.moves.take_new_names(&source.reader, &source.selection).await?.is_empty() {
                     passes.next().context(
                         "files kept moving while they were read, so some are missing: run this again",
                     )?;
@@ -150,31 +147,6 @@ impl Source {
         Ok(selected)
     }
 
-    /// Whether a file that this pass missed now has another name that is wanted, as after a rotation.
-    async fn has_missed_a_move(&self) -> Result<bool> {
-        if self.missed.is_empty() {
-            return Ok(false);
-        }
-        for prefix in self.selection.prefixes(&self.reader) {
-            let mut request = Some(Browse { prefix, limit: PAGE_FILES, ..Browse::default() });
-            while let Some(asked) = request {
-                // Doubts are told by the passes.
-                let page = self.reader.browse(asked.clone()).await?.tell(&mut Doubts::default());
-                for Entry { name, answer } in page.files {
-                    if let Some(file) = answer.tell(&mut Doubts::default()).and_then(|it| it.file)
-                        && self.missed.contains(&file)
-                        && self.unopened.get(&name) != Some(&file)
-                        && self.selection.has_name(&name)
-                    {
-                        return Ok(true);
-                    }
-                }
-                request = page.next.map(|last| Browse { after: Some(last), ..asked });
-            }
-        }
-        Ok(false)
-    }
-
     /// Says which of these copies are of files that have left their names.
     async fn trace(&self, copies: Vec<Wanted>) -> Result<Vec<(String, Whereabouts)>> {
         let mut moved = Vec::new();
@@ -199,7 +171,7 @@ impl Source {
         let mut doubts = Doubts::default();
         let offer = match answer.tell(&mut doubts) {
             Some(file) if self.selection.has_file(&self.reader, &file).await? => {
-                self.unopened.extend(file.file.map(|it| (name.clone(), it)));
+                self.moves.note_listed(&name, &file);
                 if self.reader.demand().refuses_any(&doubts) {
                     // Its read tells of them.
                     return Ok(Some((name, Offer::Doubtful)));
@@ -221,10 +193,7 @@ impl Source {
         while let Some(step) = output.flush_unless_ready(steps.next()).await? {
             match step {
                 Step::Begin((heading, doubts, opened)) => {
-                    match self.unopened.get(&heading.name) {
-                        Some(&listed) if opened != Some(listed) => _ = self.missed.insert(listed),
-                        _ => _ = self.unopened.remove(&heading.name),
-                    }
+                    self.moves.note_opened(&heading.name, opened);
                     if is_open {
                         output.end(Ok(())).await?;
                     }

@@ -11,6 +11,7 @@ use futures_util::future::join_all;
 use super::rows::{NotRows, check_is_text, rows_in};
 use super::{Reply, Row, Tail};
 use crate::local::{Failure, Output};
+use crate::moves::Moves;
 use crate::output::count;
 use crate::selection::Selection;
 
@@ -37,6 +38,7 @@ struct Sender<'a> {
     tail: &'a Tail,
     output: &'a mut Output,
     bytes: HashMap<ObjectId, Range<u64>>,
+    moves: Moves,
     found: u64,
     failed: u64,
     is_lack: bool,
@@ -44,7 +46,15 @@ struct Sender<'a> {
 
 pub async fn send_last_rows(tail: &Tail, reader: &Reader, output: &mut Output) -> Result<Sent> {
     let mut selection = Selection::new(&tail.pattern, tail.period)?;
-    let mut sender = Sender { tail, output, bytes: HashMap::new(), found: 0, failed: 0, is_lack: false };
+    let mut sender = Sender {
+        tail,
+        output,
+        bytes: HashMap::new(),
+        moves: Moves::default(),
+        found: 0,
+        failed: 0,
+        is_lack: false,
+    };
     // A name that is given in full takes only the end of each station's log.
     let (mut names, mut last_bytes) = (selection.exact_names(reader).await, (tail.lines + 1) * ROW_BYTES);
     while !names.is_empty() {
@@ -83,7 +93,10 @@ impl Sender<'_> {
                     let mut its_doubts = Doubts::default();
                     match entry.answer.tell(&mut its_doubts) {
                         // Its read tells of its doubts.
-                        Some(file) if selection.has_file(&reader, &file).await? => names.push(entry.name),
+                        Some(file) if selection.has_file(&reader, &file).await? => {
+                            self.moves.note_listed(&entry.name, &file);
+                            names.push(entry.name);
+                        }
                         _ => spoilers.extend(its_doubts.only(Doubt::spoils_listing)),
                     }
                 }
@@ -92,7 +105,9 @@ impl Sender<'_> {
         }
         let mut last_bytes = (self.tail.lines + 1) * ROW_BYTES;
         while !names.is_empty() {
-            (names, last_bytes) = (self.send(&reader, names, &doubts, last_bytes).await?, last_bytes * 4);
+            names = self.send(&reader, names, &doubts, last_bytes).await?;
+            names.extend(self.moves.take_new_names(&reader, selection).await?);
+            last_bytes = last_bytes.saturating_mul(4);
         }
         self.output.warn(&selection.take_warning()).await?;
         spoilers.extend(doubts.for_listing());
@@ -129,9 +144,12 @@ impl Sender<'_> {
                     Ok((_, Ending::TooShort, _)) => too_short.push(name),
                     Ok((file, ending, doubts)) => {
                         told.extend(doubts);
+                        self.moves.note_opened(&name, Some(file));
                         self.send_ending(&name, file, ending).await?;
                     }
-                    Err(ReadError::NotFound { .. } | ReadError::NotAtHand(_)) => {}
+                    Err(ReadError::NotFound { .. } | ReadError::NotAtHand(_)) => {
+                        self.moves.note_opened(&name, None)
+                    }
                     Err(error) => {
                         (self.failed, self.is_lack) = (self.failed + 1, self.is_lack || error.is_lack());
                         self.output.warn(&format!("{name}: {error}")).await?;
@@ -144,6 +162,10 @@ impl Sender<'_> {
     }
 
     async fn send_ending(&mut self, name: &str, file: ObjectId, ending: Ending) -> Result<()> {
+        // One that has moved may have been met under its other name.
+        if self.bytes.contains_key(&file) {
+            return Ok(());
+        }
         self.found += 1;
         let Ending::Rows(rows, bytes) = ending else { return self.output.warn(&NotRows::words(name)).await };
         self.bytes.insert(file, bytes);

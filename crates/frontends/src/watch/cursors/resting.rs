@@ -62,6 +62,11 @@ impl Resting {
         self.all.values().any(|rest| rest.gone.is_none() && rest.inode == stamp.short_inode())
     }
 
+    /// How many of their files have a last row that has not ended.
+    pub fn unended(&self) -> u64 {
+        self.all.values().filter(|rest| rest.stillness.is_some_and(|it| it.has_unended_row)).count() as u64
+    }
+
     pub fn get(&self, key: Key) -> Option<&Rest> {
         self.all.get(&key)
     }

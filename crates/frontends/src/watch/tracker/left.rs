@@ -19,7 +19,11 @@ pub struct Left {
 impl Tracker {
     /// Call it straight after a round.
     pub(in crate::watch) fn left(&self) -> Left {
-        let mut left = Left { stillest_saved: self.stillest_saved, ..Left::default() };
+        let mut left = Left {
+            unended: self.cursors.resting.unended(),
+            stillest_saved: self.stillest_saved,
+            ..Left::default()
+        };
         for found in self.found.values().filter(|found| !self.is_saved(found)) {
             match (self.cursor_of(found).map(|(_, cursor)| cursor), &found.unended_row) {
                 (Some(cursor), Some(row)) if cursor.next_from().0.len == row.start => {

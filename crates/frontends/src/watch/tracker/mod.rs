@@ -293,6 +293,11 @@ impl Tracker {
         (self.options.interval, self.options.gather_for) = (timing.interval, timing.gather_for);
     }
 
+    /// Whether the last scan left bytes of the files that it took up, only because it had enough to do.
+    pub(super) fn has_backlog(&self) -> bool {
+        self.has_backlog
+    }
+
     /// Whether the last scan left something only because it had enough to do.
     pub(super) fn has_more_to_save(&self) -> bool {
         self.has_backlog || self.has_deferred && self.room() > 0
