@@ -137,3 +137,8 @@ Neither of the last two was reproduced. Someone who had not written those change
 The driver for separate machines then failed 16 of 96 runs on loopback, with two digests. A gateway's count includes what only a dark archive has claimed, so the
 survey stopped syncing it too soon. It now surveys the archives first, within the same 120 s. Of 96 runs, 24 at once, none failed in that way. One did not start,
 probably because two runs had chosen the same ports.
+
+## The read of 2 GiB, again
+
+That test failed once more, in one of three full runs on a busy host. The laptop took 64.7 MiB, under a bound of 64. We lowered the window from 16 MiB to 12, and left the test alone.
+By the reasoning above that saves 4 to 8 MiB. It costs speed only on a gigabit link with a round trip of over 100 ms. We did not trace what else has grown since the laptop took 44 MiB.

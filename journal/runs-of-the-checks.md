@@ -330,3 +330,21 @@ The checker also read two changes of tests, and found both as strict as the prom
 
 The second judge still takes every `sync` that exits 0 to confirm the rows before it. A `sync` need not look if the node is stopped, but this recording begins one only after the node has been launched, so an exemption could hide a return of F.
 None of the 1,076 that succeeded said that it had not looked, though 27 began within 50 ms of a launch.
+
+## After the fixes of H and I, at `b8c5c316`
+
+The author of the fixes ran both recordings, unchanged, on new seeds. All 25 scripts of the earlier findings were right too.
+
+| Seed | Recording | Shares | Faults | Breaches |
+|---|---|---|---|---|
+| 49001 | First | No | 135 | 0 |
+| 49002 | First | Yes | 158 | 0 |
+| 49101 | Second | Yes | 74 | 0 |
+| 49102 | Second | No | 71 | **6, of one `sync`** |
+| 49103 | Second | Yes | 81 | 0 |
+| 49104 | Second | Yes | 72 | 0 |
+
+That `sync` began 2 ms after its node was launched. It found no node, said that it had not looked, and exited 0. So F is no longer silent, but it is still a known issue.
+
+Another language model tried the fixes for ten minutes, with one run of most cases. Rotations, chains of them and wipes held. `tail --follow` repeated a log's rows in one of three runs with a copy and a truncation.
+Beside 1,000 new files a second its script gave no result in 35 s. It also found that the reworked test no longer rotated a short log under a running watcher, which it does again. That test's other files are now `put`, and not watched.

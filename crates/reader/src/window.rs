@@ -17,9 +17,9 @@ use tokio::time::Instant;
 
 /// The least for each read.
 const MIN_BYTES: u64 = 2 << 20;
-/// The most for all reads together, which fills a gigabit link of 130 ms. All of it is in memory whenever the caller
+/// The most for all reads together, which fills a gigabit link of 100 ms. All of it is in memory whenever the caller
 /// pauses, and the heap can keep as much again in holes.
-const MAX_BYTES: u64 = 16 << 20;
+const MAX_BYTES: u64 = 12 << 20;
 /// The window is this many round trips' worth.
 const GAIN: u32 = 3;
 

@@ -13,23 +13,24 @@ fn rotate_during(station: &Station, command: &[&str], is_wiped: bool) -> Result<
     let others = (0..4096).map(|number| (format!("{number:0240}.csv"), format!("{number}\n")));
     station.gateway().put_many(&["--wait"], others, drop)?;
     let log = station.logger.join("level.csv");
-    fs::write(&log, old_rows())?;
+    fs::write(&log, old_rows(is_wiped))?;
     station.watch(&[])?;
     station.analyst().start()?;
-    station.wait_to_read("level.csv", &old_rows())?;
+    station.wait_to_read("level.csv", &old_rows(is_wiped))?;
     station.analyst().wait_for("every file", |status| status.objects.known > 4096)?;
 
     let mut reading = station.analyst().plain_command(command).stdout(Stdio::piped()).spawn()?;
     let mut said = reading.stdout.take().unwrap();
     said.read_exact(&mut [0])?;
-    station.gateway().stop();
-    fs::rename(&log, station.logger.join("level.1.csv"))?;
-    fs::write(&log, "new\n")?;
     if is_wiped {
         station.gateway().wipe()?;
     }
-    station.gateway().start()?;
-    station.wait_to_read("level.1.csv", &old_rows())?;
+    fs::rename(&log, station.logger.join("level.1.csv"))?;
+    fs::write(&log, "new\n")?;
+    if is_wiped {
+        station.gateway().start()?;
+    }
+    station.wait_to_read("level.1.csv", &old_rows(is_wiped))?;
     station.wait_to_read("level.csv", "new\n")?;
     // This brings the catalog up to date, which a read by name need not.
     station.analyst().sync()?;
@@ -39,8 +40,10 @@ fn rotate_during(station: &Station, command: &[&str], is_wiped: bool) -> Result<
     Ok(said)
 }
 
-fn old_rows() -> String {
-    (0..150).map(|number| format!("{number},old,{}\n", number * 7919)).collect()
+/// A gateway that sees the rotation must follow even one row.
+fn old_rows(is_wiped: bool) -> String {
+    let first = if is_wiped { 0 } else { 149 };
+    (first..150).map(|number| format!("{number},old,{}\n", number * 7919)).collect()
 }
 
 #[test]
@@ -54,7 +57,7 @@ fn a_folder_has_the_log_that_was_rotated_after_it_was_listed() -> Result<()> {
             is_wiped,
         )?;
         let copy = |name| fs::read_to_string(copies.join("gateway-0").join(name)).unwrap_or_default();
-        assert_eq!(["level.1.csv", "level.csv"].map(copy), [&old_rows(), "new\n"], "{is_wiped}");
+        assert_eq!(["level.1.csv", "level.csv"].map(copy), [&old_rows(is_wiped), "new\n"], "{is_wiped}");
     }
     Ok(())
 }
