@@ -77,7 +77,7 @@ class Station:
         note("put", self.gateway, answer, name=f"{self.name}/{name}", sha=sha(data), wait=wait, ids=ids)
 
     def sync(self, timeout: str = "10s") -> Answer:
-        return note("sync", self.gateway, self.gateway.call("sync", "--timeout", timeout))
+        return note("sync", self.gateway, self.gateway.call("sync", "--allow-held-back", "--timeout", timeout))
 
     def look_in_inbox(self) -> None:
         with self.gateway.used(), suppress(FileNotFoundError):

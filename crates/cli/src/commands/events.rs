@@ -150,7 +150,7 @@ impl Unannounced<'_> {
 
 async fn until_announced(node: &Node) -> Result<()> {
     let mut pause = FIRST_PAUSE;
-    while !node.is_announced().await? {
+    while node.confirm().await?.owed().is_some() {
         tokio::time::sleep(pause).await;
         pause = (pause * 2).min(LONGEST_PAUSE);
     }

@@ -70,7 +70,7 @@ impl Args {
     /// Whether the node got in step with the archives. Only a laptop tries: a gateway's link is metered, and an
     /// archive would begin to fetch all that it has missed.
     fn catch_up(&self, client: &Client, role: Role) -> bool {
-        let sync = sync::Args { timeout: Some(self.sync_timeout), follows_write: None };
+        let sync = sync::Args { timeout: Some(self.sync_timeout), ..Default::default() };
         role.reads() && !self.sync_timeout.is_zero() && sync.wait(client).is_ok()
     }
 }

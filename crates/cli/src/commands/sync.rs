@@ -1,10 +1,10 @@
-//! `sync`: the link-up nudge, and the wait for all to be replicated and announced.
+//! `sync`: the link-up nudge, and the wait for all to be confirmed. It succeeds only if nothing would be lost with this disk.
 
 use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use blindmesh_node::{Fault, Folder, Looked, Node, Priority, Role, State, Status};
+use blindmesh_node::{Confirmed, Fault, Folder, Lack, Looked, Node, Priority, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, status};
@@ -17,11 +17,17 @@ const GRACE: Duration = Duration::from_secs(5);
 /// The longest that the backlog waits for a look, so as to leave in one visit with what that finds.
 const SLOW_LOOK: Duration = Duration::from_millis(1500);
 
-#[derive(clap::Args, Serialize, Deserialize)]
+#[derive(clap::Args, Default, Serialize, Deserialize)]
 pub struct Args {
     /// Give up waiting after this long. A running node goes on trying
     #[arg(long, value_name = "TIME", value_parser = settings::duration)]
     pub timeout: Option<Duration>,
+    // For a station that always has some, and a script that only wants the rest sent. Off, since exit 0 then no longer
+    // means that the card may be thrown away. See journal/confirming.md.
+    /// Succeed even if files are held back, and so have no other copy
+    #[arg(long)]
+    #[serde(default)]
+    pub allow_held_back: bool,
     /// Set by `put --wait`, to the least urgent priority of what it saved.
     #[arg(skip)]
     #[serde(default)]
@@ -31,8 +37,12 @@ pub struct Args {
 #[derive(Serialize, Deserialize)]
 pub struct Synced {
     pub status: Status,
-    /// Whether every certain read has all that was saved.
-    pub is_announced: bool,
+    /// Of what had been saved when the wait began.
+    pub confirmed: Confirmed,
+    /// How many of those objects may not use the link.
+    pub passed_over: u64,
+    /// False if too few archives answered a laptop.
+    pub is_caught_up: bool,
     /// The positions among which every archive has lost something of this gateway's.
     pub gone: Vec<std::ops::Range<u64>>,
     /// The files that this sync sent as deltas of what may be lost, or is retracted.
@@ -52,11 +62,25 @@ struct Printed<'a> {
     not_saved: Option<&'a String>,
 }
 
-/// Fails with the exit code 3 for what is replicated, and not known to be announced.
-pub fn expect_announced(is_announced: bool) -> Result<()> {
-    let message = "the data is safe, since three archives have it, but readers may not see it yet: too few archives are in \
-                   reach to announce it. That ends by itself when they are back, and `blindmesh sync` then succeeds";
-    ensure!(is_announced, Failure { message: message.to_owned(), is_lack: true });
+/// What to say of [what is owed](Confirmed::owed).
+pub fn explain(lack: Lack) -> String {
+    let said = match lack {
+        Lack::Vanished => {
+            "the archives have lost some data of this machine's before it was announced: put those files again, and then run \
+             `blindmesh write-off` here"
+        }
+        _ => {
+            "the data is safe, since three archives have it, but readers may not see it yet: too few archives are in \
+             reach to announce it. That ends by itself when they are back, and `blindmesh sync` then succeeds"
+        }
+    };
+    said.to_owned()
+}
+
+/// Fails with the exit code 3, and says all that is left, if anything is.
+pub fn expect_nothing_left(left: impl IntoIterator<Item = String>) -> Result<()> {
+    let message = Vec::from_iter(left).join(". Besides, ");
+    ensure!(message.is_empty(), Failure { message, is_lack: true });
     Ok(())
 }
 
@@ -85,7 +109,7 @@ impl Args {
             }
         }
         drop(spinner);
-        let Synced { status, is_announced, orphans, looked, .. } = synced;
+        let Synced { status, confirmed, is_caught_up, orphans, looked, .. } = synced;
         if context.json {
             let not_saved = if let Looked::Failed(cause) = &looked { Some(cause) } else { None };
             say_json(&Printed { status: &status, not_looked: looked == Looked::NotRunning, not_saved })?;
@@ -93,11 +117,12 @@ impl Args {
             status::print(&status, false)?;
         }
         remark_on(&looked)?;
-        if status.objects.held_back > 0 {
+        let mut held_back = (status.objects.held_back > 0).then(|| {
             let objects = count(status.objects.held_back, "object");
-            output::remark(format!(
-                "Held back, and so only on this machine: {objects}. `export` gives them to a courier."
-            ))?;
+            format!("only on this machine: {objects}. `blindmesh export` gives them to a courier")
+        });
+        if let Some(said) = held_back.take_if(|_| self.allow_held_back) {
+            output::remark(format!("Held back, and so {said}."))?;
         }
         // A sync does not wait for what can no longer be sent.
         ensure!(
@@ -111,7 +136,14 @@ impl Args {
              put the latest files again, and they go whole",
             count(orphans.len() as u64, "file")
         );
-        expect_announced(is_announced)
+        let behind = "too few archives answered for this machine to have caught up, so it may lack what the others know of";
+        let left = [
+            unseen_by(&looked),
+            held_back.map(|said| format!("some files are held back, and so are {said}")),
+            confirmed.owed().map(explain),
+            (!is_caught_up).then(|| behind.to_owned()),
+        ];
+        expect_nothing_left(left.into_iter().flatten())
     }
 
     /// Waits for a `run` that began while a stand-in had the folder, since only that can look at the watched folders.
@@ -162,36 +194,36 @@ fn what_is_left(status: &Status) -> String {
     format!("{} of {} live and {objects}", status.holders.live, count(status.holders.total as u64, "archive"))
 }
 
-/// Says what a look has left unsaved. That fails no sync, since a script that tried again would only spend the radio.
+/// Says what a look has left since it is still being written. That is no failure.
 fn remark_on(looked: &Looked) -> io::Result<()> {
-    let remarks = match looked {
-        Looked::NoFolder => return Ok(()),
-        Looked::Failed(cause) => {
-            let cause = printable(cause);
-            return output::remark(format!(
-                "The watched folder may have more, which could not be saved: {cause}"
-            ));
-        }
-        Looked::NotRunning => {
-            return output::remark(
-                "The watched folder was not looked at, since the node is not running. To send what is new there, \
-                 start the node and sync again.",
-            );
-        }
-        Looked::Saved { unended, changing, absent } => [
-            (*unended > 0).then(|| {
-                format!("Not saved yet: the unended last row of {}.", count(*unended, "watched file"))
-            }),
-            (*changing > 0).then(|| {
-                format!(
-                    "Not saved yet: {} still being written, or open as a database.",
-                    count(*changing, "watched file")
-                )
-            }),
-            absent.as_ref().map(|why| format!("Not looked at: {}", printable(why))),
-        ],
-    };
+    let &Looked::Saved { unended, changing, .. } = looked else { return Ok(()) };
+    let remarks = [
+        (unended > 0)
+            .then(|| format!("Not saved yet: the unended last row of {}.", count(unended, "watched file"))),
+        (changing > 0).then(|| {
+            format!(
+                "Not saved yet: {} still being written, or open as a database.",
+                count(changing, "watched file")
+            )
+        }),
+    ];
     remarks.into_iter().flatten().try_for_each(output::remark)
+}
+
+/// Why the watched folders may have finished files or rows that are not saved.
+fn unseen_by(looked: &Looked) -> Option<String> {
+    match looked {
+        Looked::NoFolder | Looked::Saved { absent: None, .. } => None,
+        Looked::Saved { absent: Some(why), .. } => Some(format!("a watched folder was not looked at: {}", printable(why))),
+        Looked::Failed(cause) => {
+            Some(format!("the watched folder may have more, which could not be saved: {}", printable(cause)))
+        }
+        Looked::NotRunning => Some(
+            "the watched folder was not looked at, since the node is not running. To send what is new there, start the \
+             node and sync again"
+                .to_owned(),
+        ),
+    }
 }
 
 /// Saves what is new in the watched folders. If that is slow, the backlog leaves meanwhile, which costs one more visit.
@@ -236,25 +268,24 @@ impl Call for Args {
         let memos = node.saver().ok().and_then(|saver| saver.memos());
         // A stand-in has gone online for this command, and may have sent all before it is asked.
         let began = caller.stand_in().is_none().then(|| memos.map(|_| node.outbox_marks())).flatten();
+        let saved = node.outbox_marks();
         let sync = async {
             if self.follows_write.is_some() && node.role() == Role::Analyst {
                 // A laptop's write is safe before the laptop has caught up, for which it gives frozen archives a while.
                 tokio::select! {
                     replicated = node.replicate() => replicated?,
-                    announced = node.is_announced() => announced.map(drop)?,
+                    confirmed = node.confirm() => confirmed.map(drop)?,
                 }
-                Ok(node.status())
+                Ok((node.status(), true))
             } else if let Some(down_to) = self.follows_write {
-                node.replicate_down_to(down_to).await.map(|()| node.status())
+                node.replicate_down_to(down_to).await.map(|()| (node.status(), true))
             } else {
                 node.sync_and_report().await
             }
         };
-        // A sync that ends in time has left the data safe, even if the time runs out before that is announced.
-        let announcing = async {
-            let in_time = tokio::time::timeout(time_left, node.is_announced()).await;
-            anyhow::Ok(in_time.unwrap_or(Ok(false))?)
-        };
+        // A sync that ends in time has left the data safe, even if the time runs out before that is confirmed.
+        let confirming =
+            async { anyhow::Ok(tokio::time::timeout(time_left, node.confirm()).await.ok().transpose()?) };
         let syncing = async {
             let Ok(synced) = tokio::time::timeout(time_left, sync).await else {
                 let status = node.status();
@@ -263,7 +294,13 @@ impl Call for Args {
             };
             Ok(synced?)
         };
-        let (status, is_announced) = tokio::try_join!(syncing, announcing)?;
+        let ((status, is_caught_up), so_far) = tokio::try_join!(syncing, confirming)?;
+        if so_far.is_some_and(|confirmed| confirmed.owed().is_none()) {
+            let time_left = timeout.saturating_sub(asked_at.elapsed());
+            tokio::time::timeout(time_left, node.confirm_landed(saved)).await.ok().transpose()?;
+        }
+        let (confirmed, passed_over) =
+            (node.confirmed_before(saved), node.outbox_marks().still_waiting_of(saved));
         let looked = looked.clone().ok_or_else(|| timed_out(&status))?;
         let (gone, orphans) = match memos {
             Some(memos) => {
@@ -277,6 +314,9 @@ impl Call for Args {
             }
             None => Default::default(),
         };
-        caller.output.message(&Synced { status, is_announced, gone, orphans, looked }).await
+        caller
+            .output
+            .message(&Synced { status, confirmed, passed_over, is_caught_up, gone, orphans, looked })
+            .await
     }
 }

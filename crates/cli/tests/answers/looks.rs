@@ -27,7 +27,8 @@ fn expect_end(mut sync: Child, is_hindered: bool) -> Result<String> {
     wait_until("the sync to end", || Ok(sync.try_wait()?.is_some()))?;
     let Output { status, stdout, stderr } = sync.wait_with_output()?;
     let said = String::from_utf8_lossy(&stderr).into_owned();
-    assert!(status.success(), "{said}");
+    let is_short = is_hindered || said.contains("was not looked at");
+    assert_eq!(status.code(), Some(if is_short { UNHEALTHY } else { 0 }), "{said}");
     let printed: serde_json::Value = serde_json::from_slice(&stdout).expect("it prints JSON");
     assert_eq!(printed["not_saved"].is_string(), is_hindered, "{said}");
     Ok(said)
@@ -185,7 +186,7 @@ fn a_sync_names_a_file_that_cannot_be_saved_and_remarks_on_a_folder_that_is_not_
     assert!(hindered_sync(&station)?.contains("telltale"));
     assert_eq!(station.read("level.csv")?, Read::plainly("1\n"));
     fs::remove_dir_all(&station.logger)?;
-    assert!(sync(&station)?.contains("Not looked at"));
+    assert!(sync(&station)?.contains("a watched folder was not looked at"));
     fs::write(&station.logger, "")?;
     assert!(hindered_sync(&station)?.contains("Not a directory"));
     Ok(())
@@ -234,7 +235,10 @@ fn a_sync_with_the_node_stopped_says_that_it_has_not_looked_and_saves_no_ignored
     gateway.stop();
     fs::write(station.logger.join("private.csv"), "1\n")?;
     assert!(sync(&station)?.contains("was not looked at"));
-    assert_eq!(gateway.json::<serde_json::Value>(&["sync"])?["not_looked"], true);
+    assert_eq!(
+        serde_json::from_slice::<serde_json::Value>(&attempt(gateway, &["sync", "--json"])?.stdout)?["not_looked"],
+        true
+    );
     assert_eq!(station.analyst().ls()?.len(), 0);
 
     gateway.set_flags([""; 0]);

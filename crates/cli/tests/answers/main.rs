@@ -4,6 +4,7 @@
 mod alerts;
 mod cards;
 mod certain;
+mod confirming;
 mod gathering;
 mod lives;
 mod looks;

@@ -188,7 +188,7 @@ fn what_is_held_back_leaves_only_with_a_courier_or_once_the_setting_has_gone() -
     gateway.start()?;
     let names = ["camera/a", "level", "camera/b", "alarm"];
     gateway.put_many(&[], (0..200).map(|n| (names[n % 4].to_owned(), n.to_string())), drop)?;
-    let status = gateway.sync()?;
+    let status = gateway.sync_all_but_held_back()?;
     assert_eq!((status.objects.unreplicated, status.alerts.len()), (100, 0));
     assert_eq!(
         [station.read("level")?, station.read("alarm")?],
@@ -197,7 +197,7 @@ fn what_is_held_back_leaves_only_with_a_courier_or_once_the_setting_has_gone() -
     assert!(put_and_wait(&station, "camera/a", "last").unwrap_err().to_string().contains("hold-back"));
     gateway.stop();
     // A command that stands in for `run` has none of its flags.
-    assert_eq!(gateway.sync()?.objects.unreplicated, 101);
+    assert_eq!(gateway.sync_all_but_held_back()?.objects.unreplicated, 101);
 
     carry(&station)?;
     assert_eq!(gateway.status()?.objects.unreplicated, 0);
@@ -257,7 +257,8 @@ fn a_logs_start_can_be_read_while_a_bulky_part_in_its_middle_waits() -> Result<(
     {
         station.watch(&[&format!("--hold-back={held_back}")])?;
         station.log("level.csv", rows)?;
-        station.sync_and_kill()?;
+        station.gateway().sync_all_but_held_back()?;
+        station.gateway().kill();
         all += rows;
     }
     assert!(read(&[]).unwrap_err().to_string().contains("has a gap: bytes 2 to 4"));
@@ -276,10 +277,10 @@ fn a_file_that_is_held_back_and_then_moved_out_of_its_pattern_is_listed_only_onc
     station.watch(&["--hold-back=*.new"])?;
     station.log("level.csv", "1\n")?;
     station.log("photo.new", &bulky(0))?;
-    let before = gateway.sync()?.objects.held;
+    let before = gateway.sync_all_but_held_back()?.objects.held;
     fs::rename(station.logger.join("photo.new"), station.logger.join("photo.old"))?;
     gateway.wait_for("the move", |status| status.objects.held > before)?;
-    gateway.sync()?;
+    gateway.sync_all_but_held_back()?;
     run(station.analyst(), &["get", "-r", "gateway-0/", "-o", &copy.to_string_lossy()])?;
     carry(&station)?;
     station.wait_to_list(&[("level.csv", "1\n"), ("photo.old", &bulky(0))]).map(drop)

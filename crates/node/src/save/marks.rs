@@ -74,6 +74,14 @@ impl OutboxMarks {
         self.around(end).is_some_and(|unreleased| end <= unreleased.start)
     }
 
+    /// How many objects that had been saved by those marks are still in the outboxes that may be kept from the link.
+    pub fn still_waiting_of(&self, earlier: Self) -> u64 {
+        let left = |(now, then): (&Option<Unreleased>, &Option<Unreleased>)| {
+            Some(then.as_ref()?.end.saturating_sub(now.as_ref()?.start))
+        };
+        self.others.values().zip(earlier.others.values()).filter_map(left).sum()
+    }
+
     /// The positions of the objects that are held.
     pub fn held(&self) -> Range<u64> {
         self.end - self.held_count..self.end

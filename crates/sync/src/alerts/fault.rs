@@ -85,10 +85,10 @@ faults! {
         "Bring back any archive that does not answer, and new copies are made without you. If some objects are gone for good, run `blindmesh write-off`.";
     SavedLost = 1, "saved_lost",
         "some saved objects rotted on the disk before they were sent",
-        "Replace the card. A watched folder is saved again without you; `put` any other files again. Then run `blindmesh write-off`.";
+        "A watched folder is saved again without you; `put` any other files again. Then run `blindmesh write-off`. Replace the card, but keep it until `blindmesh sync` has succeeded with it: files that are held back have no other copy, and need `blindmesh export`.";
     Cloned = 32, "cloned",
         "two copies of this machine's folder are both in use",
-        "Find the other copy, and run `blindmesh sync` there. Once that has succeeded, delete its folder, and enrol that machine under a new name. Then run `blindmesh sync` and `blindmesh write-off` here, in that order.";
+        "Find the other copy, and run `blindmesh sync` there. If it holds files back, `blindmesh export` them. Once that sync has succeeded, delete its folder, and enrol that machine under a new name. Then run `blindmesh sync` and `blindmesh write-off` here, in that order.";
     WatchGone = 2, "watch_gone",
         "the watched folder cannot be read, so new readings are not being saved",
         "Run `blindmesh status` on that machine for the reason. Mount the logger's card again, let the node's user read the folder, or correct the `watch` setting.";

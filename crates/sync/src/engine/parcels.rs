@@ -145,7 +145,11 @@ impl Engine {
             let over_allowance = self.follower.over_allowance(cx!(self));
             let needs_mending_by = |cx: &mut Cx, visitor| self.follower.needs_mending_by(cx, visitor);
             let book = &self.roll_calls.knowledge.book;
-            let gone_of = |cx: &Cx, visitor| self.follower.gone_of(cx, visitor, book.positions(visitor));
+            let gone_of = |cx: &Cx, visitor, had_receipts: &[_]| {
+                let mut once_held = book.positions(visitor);
+                once_held.extend(had_receipts.iter().cloned());
+                self.follower.gone_of(cx, visitor, once_held)
+            };
             self.side
                 .with_holder(|it| it.welcome(cx!(self), summary, &over_allowance, needs_mending_by, gone_of));
         }

@@ -99,6 +99,8 @@ pub(super) struct Visitor {
     /// Its batches that we are relaying.
     pub relays: usize,
     has_visited: bool,
+    /// The positions for which it says that it has had receipts.
+    had_receipts: Vec<std::ops::Range<u64>>,
     /// The write that has what it last reported, if that was news.
     report_write: Option<WriteNumber>,
     challenge: Option<Gathering>,
@@ -143,6 +145,13 @@ impl Holder {
         *self.visits.ungreeted.entry(conn).or_default() += 1;
     }
 
+    pub fn on_had_receipts(&mut self, cx: &Cx, conn: ConnId, mut positions: Vec<std::ops::Range<u64>>) {
+        if let Some(visitor) = self.visits.visitor(cx, conn) {
+            positions.retain(|it| !it.is_empty());
+            visitor.had_receipts = positions;
+        }
+    }
+
     /// A visitor has said how much it has to send.
     pub fn on_backlog(&mut self, cx: &Cx, view: View, conn: ConnId, size_kb: u32) {
         if let Some(visitor) = self.visits.visitor(cx, conn) {
@@ -183,7 +192,7 @@ impl Holder {
         summary: Summary,
         over_allowance: &[MachineId],
         needs_mending_by: impl Fn(&mut Cx, MachineId) -> bool,
-        gone_of: impl Fn(&Cx, MachineId) -> Vec<std::ops::Range<u64>>,
+        gone_of: impl Fn(&Cx, MachineId, &[std::ops::Range<u64>]) -> Vec<std::ops::Range<u64>>,
     ) {
         self.visits.next_welcome =
             cx.now + WELCOME_PER_MACHINE * saturating_u32(cx.roster.machines().count());
@@ -191,7 +200,8 @@ impl Holder {
             let Some(visitor) = cx.conns.get(conn).map(|open| open.peer) else { continue };
             let has_room = cx.has_room() && !over_allowance.contains(&visitor);
             let needs_mending = (has_room && needs_mending_by(cx, visitor)).then_some(true);
-            let gone = Some(gone_of(cx, visitor)).filter(|gone| !gone.is_empty());
+            let had_receipts = self.visits.visitors.get(&conn).map_or(&[][..], |it| &it.had_receipts);
+            let gone = Some(gone_of(cx, visitor, had_receipts)).filter(|gone| !gone.is_empty());
             let welcome = Message::Welcome { summary, has_room, needs_mending, gone };
             (0..visits).for_each(|_| cx.send(conn, &welcome));
         }

@@ -86,6 +86,10 @@ impl LossLog {
         self.batches.iter().filter(|(_, is_replicated)| !is_replicated).map(|(batch, _)| batch)
     }
 
+    pub fn last_if_replicated(&self) -> Option<&Batch> {
+        self.batches.last().filter(|(_, is_replicated)| *is_replicated).map(|(batch, _)| batch)
+    }
+
     pub fn on_replicated(&mut self, cx: &mut Cx, id: BatchId) {
         if let Some((_, is_replicated)) = self.batches.iter_mut().find(|(batch, _)| batch.id() == id) {
             *is_replicated = true;

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 
 use blindmesh_seal::{Awaited, BatchRef, Draft, MachineId, ObjectId, Priority};
+use rangemap::RangeSet;
 
 use super::Publisher;
 use super::lineage::Lineage;
@@ -25,6 +26,8 @@ pub(super) struct RestingDeltas {
     welcomed: u64,
     /// The positions of the outboxes that it called gone, while this machine may yet send them again.
     unmended: Vec<Range<u64>>,
+    /// The same, as positions of the logs.
+    called_gone: Option<RangeSet<u64>>,
 }
 
 struct Waiting {
@@ -78,7 +81,7 @@ impl RestingDeltas {
 
     /// All of a log before `front` is replicated, set aside or lost. A delta whose base may be lost is never told of.
     pub fn tell(&mut self, cx: &mut Cx, lineage: &Lineage, front: u64) {
-        let (log, Self { waiting, welcomed, unmended }) = (Priority::at(front), self);
+        let (log, Self { waiting, welcomed, unmended, .. }) = (Priority::at(front), self);
         let outbox = lineage.outbox(log);
         let is_due = |it: &Waiting| {
             it.log() == log
@@ -145,6 +148,8 @@ impl Publisher {
             Some(outbox.to_outbox(gone.start).max(outbox.unshifted().start())..outbox.to_outbox(gone.end))
         };
         self.flights.resting.unmended = self.flights.logs().filter_map(in_outbox).collect();
+        let is_of_objects = |it: &Range<u64>| it.start < it.end && it.end <= blindmesh_seal::LOSS_LOG;
+        self.flights.resting.called_gone = Some(gone.into_iter().filter(is_of_objects).collect());
         self.flights.resting.welcomed = self.welcomed;
         if self.is_mending() {
             self.flights.tell_of_deltas(cx);
@@ -158,6 +163,10 @@ impl Publisher {
     pub fn give_up_mending(&mut self, cx: &mut Cx) {
         for gone in std::mem::take(&mut self.flights.resting.unmended) {
             self.flights.outboxes().at(gone.start).inspect(|outbox| outbox.note_gone(gone));
+        }
+        if let Some(gone) = self.flights.resting.called_gone.take() {
+            self.flights.owed.on_gone(&gone);
+            self.flights.keep_owed(cx);
         }
         self.flights.tell_of_deltas(cx);
     }

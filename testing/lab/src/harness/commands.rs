@@ -69,6 +69,11 @@ impl Node {
         self.json(&["sync", "--timeout", &format!("{}s", PATIENCE.as_secs())])
     }
 
+    /// The same on a gateway that may hold files back.
+    pub fn sync_all_but_held_back(&self) -> Result<Status> {
+        self.json(&["sync", "--allow-held-back", "--timeout", &format!("{}s", PATIENCE.as_secs())])
+    }
+
     /// The same where no quorum is in reach: `sync` must say that the data is replicated, and is not announced.
     pub fn sync_without_quorum(&self) -> Result<()> {
         match self.sync() {

@@ -141,7 +141,7 @@ impl Call for Update {
             round = Round { added: round.added + next.added, ..next };
         }
         // Once the directory is announced, every read finds it.
-        node.is_announced().await?;
+        node.confirm().await?;
         caller.output.message(&round).await
     }
 }

@@ -1,0 +1,35 @@
+//! Whether what this machine has saved is confirmed. Whoever says so, or gives up another copy, goes by a [`Confirmed`].
+
+use super::Node;
+use crate::{Confirmed, OutboxMarks, Result};
+
+impl Node {
+    /// What is known to be confirmed. It asks nobody, and a restart forgets none of it.
+    pub fn confirmed(&self) -> Confirmed {
+        self.0.driver.with_engine(|engine, _| engine.confirmed())
+    }
+
+    /// The same, of what had been saved by these marks.
+    pub fn confirmed_before(&self, saved: OutboxMarks) -> Confirmed {
+        let others = saved.others.values().flatten().map(|outbox| outbox.end);
+        self.confirmed().before(&Vec::from_iter(others.chain([saved.end])))
+    }
+
+    /// Waits until all that is saved so far, and may use the link, is replicated. Then it asks the archives for the rest.
+    /// That costs a gateway a few hundred bytes, so it is only for someone who waits.
+    pub async fn confirm(&self) -> Result<Confirmed> {
+        let saved = self.outbox_marks();
+        if self.0.driver.announced().await? {
+            self.confirm_landed(saved).await
+        } else {
+            Ok(self.confirmed_before(saved))
+        }
+    }
+
+    /// Asks about whatever was saved by these marks and has been replicated since the last question, as when an order
+    /// has released it. If there is nothing, it costs nothing.
+    pub async fn confirm_landed(&self, saved: OutboxMarks) -> Result<Confirmed> {
+        while self.confirmed_before(saved).owed().is_some() && self.0.driver.announced().await? {}
+        Ok(self.confirmed_before(saved))
+    }
+}

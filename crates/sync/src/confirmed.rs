@@ -1,0 +1,70 @@
+//! The one answer to whether a write is confirmed.
+
+use std::ops::Range;
+
+use blindmesh_seal::{LOSS_LOG, Priority};
+use serde::{Deserialize, Serialize};
+
+/// Which of a machine's writes are *confirmed*: three archives have signed for each, a quorum has its announcement, and the
+/// archives have shown all that it rests on. Only [`Engine::confirmed`](crate::Engine::confirmed) works that out.
+///
+/// Positions are those of the outboxes. After a restart it knows only where the latest objects rotted, so a maker of objects
+/// that keeps positions for longer must watch the count of losses too.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confirmed {
+    /// How far each outbox is released.
+    released: Vec<u64>,
+    lacks: Vec<(Range<u64>, Lack)>,
+}
+
+/// Why a write is not confirmed. The worst comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lack {
+    /// Three archives have it, and it is not known to be announced.
+    Unannounced,
+    /// It has fewer than three receipts.
+    Unsent,
+    /// Three archives had it, and lost it before it was known to be announced. That lasts until it is written off.
+    Vanished,
+    /// It has rotted here, or every archive may have lost it.
+    Lost,
+}
+
+impl Confirmed {
+    pub(crate) fn new(released: Vec<u64>, lacks: Vec<(Range<u64>, Lack)>) -> Self {
+        Self { released, lacks }
+    }
+
+    /// Whether every write at these positions of one log is confirmed.
+    pub fn covers(&self, positions: Range<u64>) -> bool {
+        self.lack_of(positions).is_none()
+    }
+
+    /// If not, the worst that any of them lacks.
+    pub fn lack_of(&self, positions: Range<u64>) -> Option<Lack> {
+        let last = positions.clone().next_back()?;
+        let is_released =
+            self.released.iter().any(|&end| Priority::at(end) == Priority::at(last) && last < end);
+        let lacks = self.lacks.iter().filter(|(it, _)| it.start < positions.end && positions.start < it.end);
+        lacks.map(|&(_, lack)| lack).chain((!is_released).then_some(Lack::Unsent)).max()
+    }
+
+    /// What the archives have yet to show of the writes that they have signed for, and of the accounts of losses.
+    pub fn owed(&self) -> Option<Lack> {
+        let is_owed = |lack: &Lack| matches!(lack, Lack::Unannounced | Lack::Vanished);
+        self.lacks.iter().map(|&(_, lack)| lack).filter(is_owed).max()
+    }
+
+    /// Leaves out what was saved after the outboxes had these ends.
+    #[must_use]
+    pub fn before(self, ends: &[u64]) -> Self {
+        let end_for = |position: u64| match position {
+            LOSS_LOG.. => Some(u64::MAX),
+            _ => ends.iter().copied().find(|&end| Priority::at(end) == Priority::at(position)),
+        };
+        let released = self.released.into_iter().filter_map(|it| Some(it.min(end_for(it)?)));
+        let lacks =
+            self.lacks.into_iter().filter(|(it, _)| end_for(it.start).is_some_and(|end| it.start < end));
+        Self { released: released.collect(), lacks: lacks.collect() }
+    }
+}

@@ -1,0 +1,37 @@
+# Confirming
+
+## The problem
+
+"Confirmed" was a boolean that each command put together from several waits. Three testers found three ways to make it true of a write that no quorum knew:
+[a kill](bug-core1-kill-forgets-an-unannounced-write.md), [a `write-off`](bug-core2-write-off-confirms.md) and [an order](bug-core11-released-by-an-order.md).
+And `sync` exited 0 beside files that it had not looked at or held back, while two cures told the operator to delete a card on that word.
+
+## One answer
+
+`Engine::confirmed` gives a `Confirmed`, which says of any position what it lacks. It is worked out from the outboxes and from one ledger, `publisher/owed.rs`, and never from how a wait ended.
+A wait only changes the ledger. So a wait that ends too early can now cause a needless exit 3, and no false exit 0.
+
+## Keeping the ledger
+
+No option here was timed.
+
+| | |
+|---|---|
+| Write it with each batch | It is the simplest. But a gateway that sends a row a minute would replace a file, with two fsyncs, each minute for years. |
+| Keep only how far each log is confirmed, and wait for one run from there | A hole, where an object has rotted, breaks the chain. No announcement can span it, so that wait would never end. Nor would it cover what has overtaken a backlog. |
+| Work it out from the store's copies | A disk budget or a full card drops those. |
+| **Write it only when a start could not work it out** | Chosen. After each landing, the publisher does what a start would do with the old file, and writes a new one if that gives another result. No list of special cases has to be kept right. |
+
+The store's copies still serve where there is no file, as after an upgrade from a release that was killed.
+
+The ledger once dropped its oldest run when it had more than 16 that could not be joined. It now asks about 16 at a time.
+
+## A write that will never be announced
+
+If all three holders lose a write before it is announced, no archive knows that it existed. `write-off` used to clear the whole ledger for that case.
+Our first plan was to clear only what a welcome had called gone, but a welcome knows only of what its archive has listed or heard announced. So after a denial, the gateway says which positions it had receipts for.
+
+## What `sync` says
+
+Exit 3 for a failed look was once built and taken out, since a script that tries again spends the radio ([the look](sync-and-the-look.md)). But scripts and people also delete cards on exit 0, and that cannot be undone.
+We considered a `sync --all` for them. That leaves the unsafe meaning as the default, so the flag goes the other way: `--allow-held-back`.
