@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use blindmesh_seal::MachineId;
 use blindmesh_sync::{LinkCosts, START_OF_2020};
+use blindmesh_store::{FsDisk, files};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -19,7 +20,7 @@ use tokio::time::Instant;
 use crate::context::Context;
 use crate::driver::Driver;
 use crate::net::Meter;
-use crate::{Fault, LinkStatus, Role, replace_file};
+use crate::{Fault, LinkStatus, Role};
 
 /// How often the calendar is looked at, and a save that failed is tried again.
 const CHECK_EVERY: Duration = Duration::from_secs(20);
@@ -34,7 +35,11 @@ const DOUBT_EVERY: Duration = Duration::from_secs(24 * 3600);
 /// The reserve is at least this share of the budget, since a flood brings more readings than the days before it.
 const LEAST_RESERVE_SHARE: u64 = 5;
 const DAYS_IN_MONTH: u64 = 31;
-const FILE: &str = "spending.json";
+const FILE: &str = "spending";
+/// Where earlier releases kept the count, with no checksum.
+const EARLIER_FILE: &str = "spending.json";
+/// A crash forgets no more than an eighth of what was spent since the start, or else this much.
+const LEAST_STEP_BYTES: u64 = 4 << 10;
 /// A clock before this has not been set. A board that boots into 1970 has not been given a new budget.
 const FIRST_MONTH: &str = "2025-01";
 
@@ -171,7 +176,9 @@ impl Account {
 impl Budget {
     pub fn load(cx: Arc<Context>) -> Self {
         // A count that cannot be read starts again, which must not stop a gateway.
-        let json = std::fs::read(cx.folder.data_dir().join(FILE)).unwrap_or_default();
+        let data = cx.folder.data_dir();
+        let saved = || Some(files::load(&FsDisk::for_reading(&data), FILE).ok()??.to_vec());
+        let json = std::fs::read(data.join(EARLIER_FILE)).ok().or_else(saved).unwrap_or_default();
         let spending: Spending = serde_json::from_slice(&json).unwrap_or_default();
         let account = Mutex::new(Account {
             spending: spending.clone(),
@@ -251,7 +258,7 @@ impl Budget {
             let total = meter.total();
             let step = match self.enforce(&driver) {
                 Spending { spent, budget: Some(budget), .. } if spent < budget => {
-                    (budget - spent).min(budget.div_ceil(SAVES_PER_BUDGET))
+                    (budget - spent).min(budget.div_ceil(SAVES_PER_BUDGET)).min(LEAST_STEP_BYTES.max(total / 8))
                 }
                 _ => u64::MAX,
             };
@@ -313,8 +320,14 @@ impl Budget {
         if (Spending { month: month.clone(), ..spending.clone() }) == *saved {
             return;
         }
-        let json = serde_json::to_vec(&spending).map_err(std::io::Error::from);
-        let written = json.and_then(|json| replace_file(&self.cx.folder.data_dir().join(FILE), &json));
+        let (json, data) = (serde_json::to_vec(&spending).expect("it has no map"), self.cx.folder.data_dir());
+        // Or the folder would be made again, which would hide that it has gone.
+        let written = std::fs::metadata(&data).map_err(Into::into);
+        let written = written.and_then(|_| files::save(&FsDisk::new(&data), FILE, &json));
+        if written.is_ok() {
+            // If it stays, the next save tries again.
+            std::fs::remove_file(data.join(EARLIER_FILE)).ok();
+        }
         self.has_save_failed.store(written.is_err(), Relaxed);
         if self.cx.alerts.track_about(Fault::DiskErrors, FILE, written).is_some() {
             *saved = spending;

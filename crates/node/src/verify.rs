@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use blindmesh_platform::files::drop_cache;
 use blindmesh_platform::stand_in;
-use blindmesh_store::{self as store, CutBodies, LargeFile, Outbox, Scrub, ScrubStep};
+use blindmesh_store::{self as store, Cut, CutBodies, LargeFile, Outbox, Outboxes, Scrub, ScrubStep};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -42,17 +42,25 @@ pub(crate) async fn outbox(
     let Some(outboxes) = store.outboxes() else { return Ok(Verified::default()) };
     outboxes.iter().for_each(|outbox| outbox.forget_read_ahead());
     let mut walk = OutboxWalk::new(outboxes.iter(), positions);
-    let mut checked = 0;
+    let (mut checked, mut copies) = (0, 0);
     while let Some(cut) = walk.next().await? {
         checked += cut.draft.items.len() as u64;
-        if let CutBodies::Large(file) = cut.bodies
-            && let Some(outbox) = outboxes.at(cut.draft.first).cloned()
-        {
-            if_intact(tasks.long_job(move || read_all(&outbox, &file)).await)?;
-        }
-        progress(Verified { checked, damaged: outboxes.total(Outbox::lost_unreleased) });
+        copies += rest_of(cut, outboxes, tasks).await?;
+        progress(Verified { checked, damaged: copies + outboxes.total(Outbox::lost_unreleased) });
     }
-    Ok(Verified { checked, damaged: outboxes.total(Outbox::lost_unreleased) })
+    Ok(Verified { checked, damaged: copies + outboxes.total(Outbox::lost_unreleased) })
+}
+
+/// Reads what cutting a batch has not: a large body, and second copies. Says how many objects had lost one of two copies.
+pub(crate) async fn rest_of(cut: Cut, outboxes: &Outboxes, tasks: &Tasks) -> Result<u64> {
+    let Some(outbox) = outboxes.at(cut.draft.first).cloned() else { return Ok(0) };
+    let check = move || {
+        if let CutBodies::Large(file) = &cut.bodies {
+            read_all(&outbox, file)?;
+        }
+        Ok(outbox.scrub_twins(cut.positions()))
+    };
+    Ok(if_intact(tasks.long_job(check).await)?.unwrap_or(0))
 }
 
 /// Checks all that the deltas at these positions of one log may rest on, and says where that begins.

@@ -37,6 +37,11 @@ pub fn sync_dir(path: &Path) -> io::Result<()> {
     open_dir_to_sync(path)?.sync_all().map_err(lacking("fsync"))
 }
 
+/// The same for a folder that [`open_dir`] gave. On Windows that handle has no right to flush.
+pub fn sync_open_dir(folder: &std::fs::File, path: &Path) -> io::Result<()> {
+    if cfg!(windows) { sync_dir(path) } else { folder.sync_all().map_err(lacking("fsync")) }
+}
+
 /// Makes a file's bytes durable, unless its file system has no way to, as on some shares.
 pub fn sync_if_possible(file: &std::fs::File) -> io::Result<()> {
     file.sync_all().or_else(|error| if is_unsupported(&error) { Ok(()) } else { Err(error) })

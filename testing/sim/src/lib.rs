@@ -5,6 +5,7 @@
 
 mod cards;
 mod cast;
+mod confirming;
 mod erasure;
 mod faults;
 #[cfg(test)]
@@ -39,6 +40,7 @@ mod world;
 
 use std::time::Duration;
 
+pub use confirming::run_confirming;
 pub use erasure::run_erasure;
 pub use ledger::Violation;
 pub use mishaps::run_mishaps;
@@ -64,6 +66,8 @@ pub struct Tally {
     pub syncs_to_hear: u64,
     /// Waits that ended with three signatures.
     pub announced: u64,
+    /// Deltas that were confirmed once their gateway had sent a base again.
+    pub mended_bases: u64,
     /// Reads that were certain, and so were checked.
     pub certain_reads: u64,
     /// Reads by the real reader that gave an answer, and so were checked.

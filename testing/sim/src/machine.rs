@@ -177,7 +177,7 @@ impl Machine {
         })
     }
 
-    fn seal_and_write(
+    pub fn seal_and_write(
         &mut self,
         plaintexts: &[Vec<u8>],
         dice: &mut Rng,

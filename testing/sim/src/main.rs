@@ -60,6 +60,9 @@ struct Args {
     /// Play a storm that takes the nearest archives too, and the gateways' power.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "crowd"])]
     region: bool,
+    /// Check each write as it is confirmed, under splits, kills and rot in the bases of deltas.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "shares", "priorities", "crowd", "region"])]
+    confirming: bool,
     /// Instead, start this many archives, and say how long they take to meet, to count copies, and to miss one.
     #[arg(long, exclusive = true, value_parser = clap::value_parser!(u16).range(4..=300))]
     archives: Option<u16>,
@@ -82,6 +85,8 @@ impl Args {
             blindmesh_sim::run_tricks(seed, verbose)
         } else if self.mishaps {
             blindmesh_sim::run_mishaps(seed, verbose)
+        } else if self.confirming {
+            blindmesh_sim::run_confirming(seed, verbose)
         } else if self.quorums {
             blindmesh_sim::run_quorums(seed, verbose)
         } else if self.shares && self.reads {

@@ -120,7 +120,7 @@ pub fn play_on(
 }
 
 /// Quick lines and no scrubs or audits, so that a run is nearly all roll calls.
-fn calm(machine: &mut Machine, dice: &mut Rng) {
+pub fn calm(machine: &mut Machine, dice: &mut Rng) {
     machine.line = Line::new(dice.u64(2..80), 10_000_000, 10_000_000);
     machine.config = Config::for_role(machine.role);
     if machine.role != Role::Archive {
@@ -140,7 +140,7 @@ impl World {
     }
 
     /// Leaves only the links that `is_kept` picks. The others hang up, or else fall silent.
-    fn keep_links(&mut self, is_kept: impl Fn(usize, usize) -> bool) -> Result<(), Violation> {
+    pub fn keep_links(&mut self, is_kept: impl Fn(usize, usize) -> bool) -> Result<(), Violation> {
         let pairs = (0..self.machines.len()).flat_map(|a| (a + 1..self.machines.len()).map(move |b| (a, b)));
         self.network.severed = pairs.filter(|&(a, b)| !is_kept(a, b)).collect();
         if self.dice.u8(..4) == 0 {
@@ -163,7 +163,7 @@ impl World {
         Ok(())
     }
 
-    fn join_all(&mut self, time: Duration) -> Result<(), Violation> {
+    pub fn join_all(&mut self, time: Duration) -> Result<(), Violation> {
         self.tell(0, "== all are joined");
         self.keep_links(|_, _| true)?;
         (0..self.machines.len()).for_each(|machine| self.start(machine));

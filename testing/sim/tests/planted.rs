@@ -39,6 +39,14 @@ fn a_holder_that_is_counted_twice_is_caught() {
 }
 
 #[test]
+fn a_write_that_is_confirmed_too_soon_is_caught() {
+    for (bug, words) in [("forget-what-is-owed", "have its announcement"), ("trust-the-bases", "intact")] {
+        let violation = first_violation(bug, &["--confirming"]);
+        assert!(violation.contains(": read: ") && violation.contains(words), "{bug}: {violation}");
+    }
+}
+
+#[test]
 fn a_backlog_that_is_not_sealed_again_is_caught() {
     assert_caught("skip-reseal", "revoked");
 }

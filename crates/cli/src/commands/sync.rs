@@ -32,6 +32,10 @@ pub struct Args {
     #[arg(skip)]
     #[serde(default)]
     pub follows_write: Option<Priority>,
+    /// And to the positions that it answers for, so that no `sync` need tell of an orphan there.
+    #[arg(skip)]
+    #[serde(default)]
+    pub own: Vec<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,8 +47,8 @@ pub struct Synced {
     pub passed_over: u64,
     /// False if too few archives answered a laptop.
     pub is_caught_up: bool,
-    /// The positions among which every archive has lost something of this gateway's.
-    pub gone: Vec<std::ops::Range<u64>>,
+    /// How many deltas have been found to rest on what no archive can give, and no command has told of.
+    pub bereft: u64,
     /// The files that this sync sent as deltas of what may be lost, or is retracted.
     pub orphans: Vec<blindmesh_node::ObjectId>,
     /// What came of the look at the watched folders.
@@ -68,6 +72,10 @@ pub fn explain(lack: Lack) -> String {
         Lack::Vanished => {
             "the archives have lost some data of this machine's before it was announced: put those files again, and then run \
              `blindmesh write-off` here"
+        }
+        Lack::Unfounded => {
+            "three archives have the data, but readers may not see it yet: some of it is a change to earlier files, which the \
+             archives in reach have yet to show. Keep your own copies until `blindmesh sync` succeeds"
         }
         _ => {
             "the data is safe, since three archives have it, but readers may not see it yet: too few archives are in \
@@ -96,20 +104,26 @@ impl Args {
         let began = Instant::now();
         let wait = |client: &Client| {
             let spent = Duration::from_secs(began.elapsed().as_secs());
-            Self { timeout: self.timeout.map(|timeout| timeout.saturating_sub(spent)), ..self }.wait(client)
+            Self {
+                timeout: self.timeout.map(|timeout| timeout.saturating_sub(spent)),
+                own: Vec::new(),
+                ..self
+            }
+            .wait(client)
         };
         let mut synced = client.giving_way(&context.folder, wait)?;
         if synced.looked == Looked::NotRunning {
             drop(client);
             if let Some(running) = self.node_that_is_starting(&context.folder, began)? {
-                let orphans = synced.orphans;
+                let Synced { orphans, bereft, .. } = synced;
                 synced = wait(&running)?;
+                synced.bereft += bereft;
                 synced.orphans.retain(|id| !orphans.contains(id));
                 synced.orphans.extend(orphans);
             }
         }
         drop(spinner);
-        let Synced { status, confirmed, is_caught_up, orphans, looked, .. } = synced;
+        let Synced { status, confirmed, is_caught_up, bereft, orphans, looked, .. } = synced;
         if context.json {
             let not_saved = if let Looked::Failed(cause) = &looked { Some(cause) } else { None };
             say_json(&Printed { status: &status, not_looked: looked == Looked::NotRunning, not_saved })?;
@@ -130,16 +144,19 @@ impl Args {
             "an object may have rotted on this disk before it was sent, and the rest are replicated: check the disk, \
              and then run `blindmesh write-off`"
         );
-        ensure!(
-            orphans.is_empty(),
-            "{} went as a change to what is retracted, or every archive may have lost, and the rest are replicated: \
-             put the latest files again, and they go whole",
-            count(orphans.len() as u64, "file")
-        );
+        let orphans = bereft.max(orphans.len() as u64);
+        let orphans = (orphans > 0).then(|| {
+            format!(
+                "{} went as a change to what is retracted, or every archive may have lost, and the rest are replicated. \
+                 Files that are still in a watched folder go again by themselves: put the others again, and they go whole",
+                count(orphans, "file")
+            )
+        });
         let behind = "too few archives answered for this machine to have caught up, so it may lack what the others know of";
         let left = [
             unseen_by(&looked),
             held_back.map(|said| format!("some files are held back, and so are {said}")),
+            orphans,
             confirmed.owed().map(explain),
             (!is_caught_up).then(|| behind.to_owned()),
         ];
@@ -302,7 +319,9 @@ impl Call for Args {
         let (confirmed, passed_over) =
             (node.confirmed_before(saved), node.outbox_marks().still_waiting_of(saved));
         let looked = looked.clone().ok_or_else(|| timed_out(&status))?;
-        let (gone, orphans) = match memos {
+        let bereft =
+            node.take_orphans(|position| self.follows_write.is_none() || self.own.contains(&position));
+        let orphans = match memos {
             Some(memos) => {
                 // A `put` picks out its own.
                 let mut since = Default::default();
@@ -310,13 +329,13 @@ impl Call for Args {
                     let last_sync = memos.note_synced();
                     since = [last_sync, began.unwrap_or(last_sync)];
                 }
-                (memos.gone(), memos.orphans_put_since(since).await)
+                memos.orphans_put_since(since, self.follows_write.is_none()).await
             }
             None => Default::default(),
         };
         caller
             .output
-            .message(&Synced { status, confirmed, passed_over, is_caught_up, gone, orphans, looked })
+            .message(&Synced { status, confirmed, passed_over, is_caught_up, bereft, orphans, looked })
             .await
     }
 }

@@ -322,7 +322,12 @@ fn an_archives_sync_fails_while_enough_others_are_dark_to_hide_a_replicated_obje
 fn a_laptops_sync_says_that_it_cannot_tell_as_soon_as_three_archives_are_dark() -> Result<()> {
     let fleet = Fleet::running(env!("CARGO_BIN_EXE_blindmesh"), 0, 6, 1)?;
     let laptop = &fleet["analyst-0"];
-    let is_sure = || Ok(laptop.json::<Value>(&["sync"])?["unsure"].is_null());
+    let is_sure = || {
+        let sync = attempt(laptop, &["sync", "--json"])?;
+        let is_sure = serde_json::from_slice::<Value>(&sync.stdout)?["unsure"].is_null();
+        assert!(sync.status.success() || sync.status.code() == Some(UNHEALTHY) && !is_sure, "{sync:?}");
+        Ok(is_sure)
+    };
     fleet.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
     wait_until("the laptop to hear every archive", is_sure)?;
     fleet.of(Role::Archive).take(3).for_each(|archive| archive.kill());

@@ -1,5 +1,7 @@
 //! `sync` and `put --wait` succeed only for what is confirmed, whatever happened since it was sent.
 
+use std::os::unix::fs::FileExt;
+
 use crate::field::*;
 use crate::station::Station;
 
@@ -143,4 +145,58 @@ fn a_cure_that_gives_up_a_card_first_has_a_sync_succeed_and_names_export() {
     for cure in [blindmesh_node::Fault::SavedLost, blindmesh_node::Fault::Cloned].map(|fault| fault.cure()) {
         assert!(cure.contains("has succeeded") && cure.contains("blindmesh export"), "{cure}");
     }
+}
+
+#[test]
+fn the_scrub_finds_rot_in_a_file_that_is_held_back_while_the_logger_still_has_it() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    std::fs::write(station.logger.join("weir.jpg"), noise_bytes(0, 400_000))?;
+    station.watch(&["--hold-back=*.jpg", "--scrub-interval=1s"])?;
+    gateway.sync_all_but_held_back()?;
+    let bodies = || {
+        let files = files_under(&gateway.data_dir().join("outbox")).into_iter();
+        Vec::from_iter(files.filter(|path| path.to_string_lossy().contains("/large-")))
+    };
+    let rotten = bodies().remove(0);
+    std::fs::File::options().write(true).open(&rotten)?.write_all_at(b"rotten", 200_000)?;
+    wait_until("it to be saved again", || Ok(bodies().iter().any(|body| *body != rotten)))
+}
+
+#[test]
+fn a_moment_with_too_few_file_descriptors_does_not_stop_later_saves() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    for spare in 1..=4 {
+        gateway.start()?;
+        gateway.sync()?;
+        let pid = gateway.pid().expect("it runs");
+        let is_free = |fd: &usize| std::fs::symlink_metadata(format!("/proc/{pid}/fd/{fd}")).is_err();
+        let set_limit = |most: usize| {
+            let args = [format!("--pid={pid}"), format!("--nofile={most}:")];
+            assert!(std::process::Command::new("prlimit").args(args).status().unwrap().success());
+        };
+        set_limit((0..).filter(is_free).nth(spare).expect("there is no last"));
+        gateway.put("level", b"1").ok();
+        set_limit(1024);
+        gateway.put_replicated("level", b"2")?;
+        gateway.stop();
+    }
+    Ok(())
+}
+
+#[test]
+fn a_tar_stream_that_has_one_name_twice_is_remarked_on() -> Result<()> {
+    let station = Station::new()?;
+    let path = station.mesh.root().join("both.tar");
+    let mut tar = tar::Builder::new(std::fs::File::create(&path)?);
+    for text in ["north", "south"] {
+        let mut header = tar::Header::new_gnu();
+        header.set_size(5);
+        tar.append_data(&mut header, "level.csv", text.as_bytes())?;
+    }
+    tar.finish()?;
+    let put = attempt(station.gateway(), &["put", "--tar", path.to_str().unwrap()])?;
+    assert!(put.status.success() && String::from_utf8_lossy(&put.stderr).contains("more than once"), "{put:?}");
+    Ok(())
 }

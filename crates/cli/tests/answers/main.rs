@@ -2,6 +2,7 @@
 //! clocks, spare cards, full disks, and rot.
 
 mod alerts;
+mod budgets;
 mod cards;
 mod certain;
 mod confirming;

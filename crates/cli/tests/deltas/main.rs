@@ -1,5 +1,6 @@
 //! Only what has changed crosses the radio, and every way of reading gives the whole file.
 
+mod bases;
 mod model;
 mod put;
 mod watched;

@@ -15,6 +15,11 @@ impl Node {
         self.confirmed().before(&Vec::from_iter(others.chain([saved.end])))
     }
 
+    /// How many of the deltas at the positions that this picks are orphans. Each is counted once, so tell the user.
+    pub fn take_orphans(&self, is_picked: impl Fn(u64) -> bool) -> u64 {
+        self.0.driver.with_engine(|engine, _| engine.take_orphans(is_picked))
+    }
+
     /// Waits until all that is saved so far, and may use the link, is replicated. Then it asks the archives for the rest.
     /// That costs a gateway a few hundred bytes, so it is only for someone who waits.
     pub async fn confirm(&self) -> Result<Confirmed> {

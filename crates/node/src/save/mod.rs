@@ -62,8 +62,6 @@ pub struct Saved {
     pub time_ns: u64,
     /// Where it is in this machine's logs. [`Priority::at`] says in which.
     pub position: u64,
-    /// If it is a delta, the positions of all that it rests on.
-    pub bases: Vec<u64>,
 }
 
 impl Meta {

@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use blindmesh_platform::files::{Stat, open_dir};
+use blindmesh_platform::files::{Stat, open_dir, sync_dir, sync_open_dir};
 use parking_lot::RwLock;
 
 /// The error of any work in a folder that is no longer where it was.
@@ -17,15 +18,21 @@ pub struct Gone(PathBuf);
 
 /// The folders that are in use. Each is held open, so that no new one can get its number.
 #[derive(Debug, Default)]
-pub(super) struct Folders(RwLock<BTreeMap<PathBuf, File>>);
+pub(super) struct Folders(RwLock<BTreeMap<PathBuf, Arc<File>>>);
 
 impl Folders {
     /// Takes a folder into use, unless it is in use already.
     pub fn hold(&self, path: &Path) -> io::Result<()> {
         if !self.0.read().contains_key(path) {
-            self.0.write().insert(path.to_owned(), open_dir(path)?);
+            self.0.write().insert(path.to_owned(), open_dir(path)?.into());
         }
         Ok(())
+    }
+
+    /// One that is in use takes no further file descriptor, for want of which this would pass for a failed fsync.
+    pub fn sync(&self, path: &Path) -> io::Result<()> {
+        let held = self.0.read().get(path).cloned();
+        held.map_or_else(|| sync_dir(path), |folder| sync_open_dir(&folder, path))
     }
 
     /// Fails if any has gone.

@@ -40,8 +40,14 @@ impl Outboxes {
     pub fn open(disk: Arc<dyn Disk>, mesh: MeshId, entropy: &mut dyn Entropy) -> Result<Self> {
         let outboxes = Self::from(Arc::new(Outbox::open(disk.clone(), mesh, entropy)?));
         for name in disk.list(DIR)? {
-            if let Some(priority) = Pages::owner_of(&name).or(names::position_in(&name).map(Priority::at)) {
-                outboxes.get_or_open(priority, entropy)?;
+            if let Some(priority) = Pages::owner_of(&name) {
+                match outboxes.get_or_open(priority, entropy) {
+                    // A full disk has refused its first save, and left a blank cursor. If it has any object, that fails below.
+                    Ok(_) | Err(Error::Full) => {}
+                    Err(error) => return Err(error),
+                }
+            } else if let Some(position) = names::position_in(&name) {
+                outboxes.get_or_open(Priority::at(position), entropy)?;
             }
         }
         Ok(outboxes)
@@ -56,8 +62,9 @@ impl Outboxes {
         if let Some(outbox) = self.get(priority) {
             return Ok(outbox);
         }
-        let Outbox { disk, mesh, trail, .. } = &**self.normal();
-        let outbox = Outbox::open_as(priority, disk.clone(), *mesh, trail.clone(), entropy)?;
+        let Outbox { disk, mesh, trail, has_failed, .. } = &**self.normal();
+        let outbox =
+            Outbox::open_as(priority, disk.clone(), *mesh, trail.clone(), has_failed.clone(), entropy)?;
         Ok(self.all[priority].get_or_init(|| Arc::new(outbox)))
     }
 

@@ -1,20 +1,24 @@
 //! The file of a large object, from its first byte until it has a position.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use blindmesh_seal::ObjectId;
 
 use super::DIR;
 use crate::large::LargeWriter;
-use crate::{Disk, Result};
+use crate::{Disk, Error, Result};
 
 const STAGED: &str = "staged-";
 const LARGE: &str = "large-";
+/// What follows the name of a body, in that of its second copy.
+pub const OF_TWIN: &str = "-twin";
 
 /// Takes a large object's ciphertext.
 pub struct StagedWriter {
     writer: LargeWriter,
     name: Temporary,
+    has_disk_failed: Arc<AtomicBool>,
 }
 
 /// A large object's ciphertext, whole and durable. It is kept only if it is saved.
@@ -31,9 +35,9 @@ pub(super) struct Temporary {
 }
 
 impl StagedWriter {
-    pub(super) fn create(disk: Arc<dyn Disk>) -> Result<Self> {
+    pub(super) fn create(disk: Arc<dyn Disk>, has_disk_failed: Arc<AtomicBool>) -> Result<Self> {
         let name = Temporary::new(disk)?;
-        Ok(Self { writer: LargeWriter::create(&*name.disk, &name.path)?, name })
+        Ok(Self { writer: LargeWriter::create(&*name.disk, &name.path)?, name, has_disk_failed })
     }
 
     /// Adds to the ciphertext.
@@ -43,7 +47,14 @@ impl StagedWriter {
 
     /// Hashes what reached the file, and syncs it. That takes about a second a gigabyte.
     pub fn finish(self) -> Result<StagedFile> {
-        let file = self.writer.finish()?;
+        let id = self.writer.add_outboard()?;
+        let file = self.writer.sync(id).map_err(|error| match error {
+            Error::Full => error,
+            _ => {
+                self.has_disk_failed.store(true, Relaxed);
+                Error::Failed
+            }
+        })?;
         Ok(StagedFile { id: file.id(), size: file.size(), name: self.name })
     }
 }
@@ -81,7 +92,7 @@ pub fn large_position(name: &str) -> Option<u64> {
 
 /// The same, of a whole path.
 pub fn position_at(path: &str) -> Option<u64> {
-    large_position(path.strip_prefix(DIR)?.strip_prefix('/')?)
+    large_position(path.strip_prefix(DIR)?.strip_prefix('/')?.trim_end_matches(OF_TWIN))
 }
 
 pub fn is_staged(name: &str) -> bool {

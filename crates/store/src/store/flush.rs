@@ -126,7 +126,7 @@ impl Flush {
         let unerased = |&(offset, len)| (Place { log: name, offset }, len);
         let log = match Log::open(&*self.disk, KEYS, name) {
             Err(Error::Missing) => return Ok(()),
-            Err(Error::Damaged) => {
+            Err(Error::Damaged | Error::Io(_)) => {
                 self.unerased.extend(records.iter().map(unerased));
                 return Ok(());
             }

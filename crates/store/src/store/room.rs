@@ -79,7 +79,10 @@ impl Store {
         match oldest.filter(|_| self.options.is_spare && !self.is_indexing()) {
             None => Ok(false),
             Some(_) if matches!(self.progress.state, CommitState::Running) => Err(Error::Cold),
-            Some(oldest) => self.drop_segment(oldest).map(|()| true),
+            Some(oldest) => {
+                let segment = self.oldest_without_bases()?.unwrap_or(oldest);
+                self.drop_segment(segment).map(|()| true)
+            }
         }
     }
 
@@ -101,13 +104,24 @@ impl Store {
             return Ok(());
         }
         let spares_limit = self.spares_limit();
-        while let Some(&oldest) = self.segments.extents().keys().next() {
+        let limit = spares_limit.into_iter().chain(self.options.budget_bytes).min();
+        while limit.is_some_and(|limit| self.stored_bytes() > limit)
+            && let Some(&oldest) = self.segments.extents().keys().next()
+        {
+            let is_far_over =
+                self.options.budget_bytes.is_some_and(|budget| self.stored_bytes() / 2 > budget);
+            let Some(oldest) = (if is_far_over { Some(oldest) } else { self.oldest_without_bases()? }) else {
+                break;
+            };
             let is_over_budget = self.options.budget_bytes.is_some_and(|budget| self.stored_bytes() > budget)
                 && self.segments.active_name() != Some(oldest);
             if !is_over_budget && spares_limit.is_none_or(|limit| self.stored_bytes() <= limit) {
                 break;
             }
-            let Some(segment) = self.next_to_drop()? else { break };
+            let Some(segment) = (if self.options.keeps_lists { self.next_to_drop()? } else { Some(oldest) })
+            else {
+                break;
+            };
             self.drop_segment(segment)?;
         }
         Ok(())

@@ -1,8 +1,10 @@
 //! A laptop's batches stay listed whatever the budget, since its reads and its pins rest on them. Only their bodies go.
+//! A gateway keeps longest what its unconfirmed deltas rest on, since it may have to send that again.
 
 use std::collections::BTreeSet;
 
 use blindmesh_seal::Batch;
+use rangemap::RangeSet;
 
 use super::{Store, WriteNumber};
 use crate::index::rows::{Condition, Row};
@@ -16,15 +18,36 @@ pub(super) struct Spared {
     bare: BTreeSet<LogName>,
     /// The last write that moved a batch out of a segment.
     moved: Option<WriteNumber>,
+    /// The positions whose batches go last, and the segments that are known to have any.
+    bases: RangeSet<u64>,
+    with_bases: BTreeSet<LogName>,
 }
 
 impl Store {
+    /// Has the batches at these positions dropped only at twice the budget, or for a save that would not fit otherwise.
+    pub fn keep_longest(&mut self, positions: RangeSet<u64>) {
+        if positions != self.spared.bases {
+            (self.spared.bases, self.spared.with_bases) = (positions, BTreeSet::new());
+        }
+    }
+
+    /// The oldest segment that has none of those.
+    pub(super) fn oldest_without_bases(&mut self) -> Result<Option<LogName>> {
+        for segment in Vec::from_iter(self.segments.extents().keys().copied()) {
+            if !self.spared.with_bases.contains(&segment) {
+                let rows = if self.spared.bases.is_empty() { Vec::new() } else { self.rows_in(segment)? };
+                if !rows.iter().any(|row| self.spared.bases.overlaps(&row.batch.positions())) {
+                    return Ok(Some(segment));
+                }
+                self.spared.with_bases.insert(segment);
+            }
+        }
+        Ok(None)
+    }
+
     /// The oldest segment that has something to drop, once what is spared of it is durable in the newest.
     pub(super) fn next_to_drop(&mut self) -> Result<Option<LogName>> {
         let mut segments = Vec::from_iter(self.segments.extents().keys().copied());
-        if !self.options.keeps_lists {
-            return Ok(segments.first().copied());
-        }
         segments.retain(|segment| !self.spared.bare.contains(segment));
         for segment in segments {
             if self.segments.active_name() == Some(segment) {

@@ -77,7 +77,11 @@ impl Engine {
                 if saved_ends.as_ref().and_then(|ends| publisher.landed_through(cx!(self), ends)).is_none() {
                     return;
                 }
-                publisher.await_announced(cx!(self), *wait);
+                match publisher.settle_bases(cx!(self), saved_ends.as_deref().unwrap_or_default(), wait.0) {
+                    None => return,
+                    Some(true) => publisher.await_announced(cx!(self), *wait),
+                    Some(false) => publisher.give_up_wait(cx!(self), *wait),
+                }
             } else {
                 cx!(self).emit(crate::Event::Announced { wait: *wait, is_announced: true });
             }

@@ -11,6 +11,7 @@
 //! - `stamps` remembers when, for cut-offs, and `arrivals` does for readers.
 
 mod arrivals;
+mod bases;
 mod bookings;
 mod collect;
 mod crowding;
@@ -65,6 +66,7 @@ pub(crate) struct Holder {
     usual_waits: UsualWaits,
     /// When we next look for late partners.
     next_look: Now,
+    base_questions: bases::BaseQuestions,
     bookings: Bookings,
     collections: Collections,
     crowding: Crowding,

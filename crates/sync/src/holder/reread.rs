@@ -10,12 +10,12 @@ use blindmesh_store::{Error, LargeRead, Shelf};
 
 use super::relay::OurCopy;
 use super::{Asker, Holder, View};
-use crate::Now;
 use crate::cx::Cx;
 use crate::job::{Effort, Outcome};
 use crate::keys::has_sure_keys;
 use crate::limits::{COLD_WAIT, REREADS};
 use crate::wire::Message;
+use crate::{ConnId, Now};
 
 #[expect(clippy::cast_possible_truncation, reason = "a group has some kilobytes")]
 const STEP_BYTES: usize = 16 * GROUP_BYTES as usize;
@@ -24,6 +24,8 @@ const STEP_BYTES: usize = 16 * GROUP_BYTES as usize;
 pub(super) struct Rereads {
     /// Those who asked for each batch that is being read, or waits to be.
     askers: BTreeMap<BatchRef, BTreeSet<Asker>>,
+    /// Those who only want to know that it can be read, each with the position that it asked about.
+    seekers: BTreeMap<BatchRef, BTreeSet<(ConnId, u64)>>,
     /// Batches whose bytes are on their way from the disk, and since when.
     cold: BTreeMap<BatchRef, Now>,
     /// Large objects that wait for the one that is being read.
@@ -37,6 +39,14 @@ pub(super) struct Rereads {
 impl Rereads {
     pub fn has(&self, id: BatchId) -> bool {
         self.askers.keys().any(|batch| batch.id == id)
+    }
+
+    fn is_wanted(&self, batch: BatchRef) -> bool {
+        self.askers.contains_key(&batch) || self.seekers.contains_key(&batch)
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.askers.len() >= REREADS
     }
 
     fn start_next(&mut self, cx: &mut Cx) {
@@ -76,11 +86,20 @@ impl Reread {
 impl Holder {
     /// Signs for a batch once it has been read back, or tells the asker that we will not.
     pub(super) fn attest(&mut self, cx: &mut Cx, batch: BatchRef, asker: Asker) {
-        let is_crowded = self.rereads.askers.len() >= REREADS;
+        let (is_first, is_crowded) = (!self.rereads.is_wanted(batch), self.rereads.is_crowded());
         let askers = self.rereads.askers.entry(batch).or_default();
-        let is_first = askers.is_empty();
         askers.retain(|asker| !matches!(*asker, Asker::Partner(conn) if cx.conns.get(conn).is_none()));
         askers.insert(asker);
+        if is_first {
+            self.read_back(cx, batch, Some(cx.now).filter(|_| !is_crowded));
+        }
+    }
+
+    pub(super) fn reread_base(&mut self, cx: &mut Cx, batch: BatchRef, seeker: ConnId, position: u64) {
+        let (is_first, is_crowded) = (!self.rereads.is_wanted(batch), self.rereads.seekers.len() >= REREADS);
+        let seekers = self.rereads.seekers.entry(batch).or_default();
+        seekers.retain(|&(conn, _)| cx.conns.get(conn).is_some());
+        seekers.insert((seeker, position));
         if is_first {
             self.read_back(cx, batch, Some(cx.now).filter(|_| !is_crowded));
         }
@@ -92,7 +111,11 @@ impl Holder {
         let read = has_keys.and_then(|it| if it { cx.store.read_back(&batch) } else { Err(Error::Missing) });
         match (read, since) {
             (Ok(Some(large)), Some(_)) => {
-                self.rereads.large.push_back(Reread(batch, large));
+                // A receipt does not wait behind the bases of deltas.
+                let Rereads { askers, large: queue, .. } = &mut self.rereads;
+                let first_base =
+                    queue.iter().position(|it| askers.contains_key(&batch) && !askers.contains_key(&it.0));
+                queue.insert(first_base.unwrap_or(queue.len()), Reread(batch, large));
                 self.rereads.start_next(cx);
             }
             (Err(Error::Cold), Some(since)) if cx.now < since + COLD_WAIT => {
@@ -104,6 +127,9 @@ impl Holder {
 
     fn answer_askers(&mut self, cx: &mut Cx, batch: BatchRef, is_intact: bool) {
         let is_held = cx.store.contains(Shelf::Held, &batch);
+        for (conn, position) in self.rereads.seekers.remove(&batch).unwrap_or_default() {
+            self.on_base_read(cx, conn, batch.producer, position, is_held && is_intact);
+        }
         for asker in self.rereads.askers.remove(&batch).unwrap_or_default() {
             let relay =
                 self.relays.get_mut(&batch.id).filter(|relay| !relay.is_held() && relay.batch == batch);

@@ -3,6 +3,8 @@
 //! The file is not written for each batch. It says where the logs had yet to land, and a start takes all that has landed
 //! there since to be owed too. It is written whenever a start could not work that out, and before the outbox lets go.
 
+mod deltas;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -19,6 +21,7 @@ use crate::statement::key_prefix;
 use crate::{Confirmed, Lack};
 
 const FILE: &str = "unannounced";
+const RESERVED_BYTES: usize = 8 << 10;
 
 #[derive(Default)]
 pub(super) struct Owed {
@@ -26,6 +29,8 @@ pub(super) struct Owed {
     saved: Ledger,
     /// Whether the file may no longer do.
     has_changed: bool,
+    /// The positions of the outboxes that have had their receipts in this session.
+    fresh: RangeSet<u64>,
 }
 
 #[derive(Clone, Default, Encode, Decode)]
@@ -41,6 +46,7 @@ struct Ledger {
     #[cbor(n(4), default)] is_denied: bool,
     /// Their positions that, by the last welcome, no archive has any longer.
     #[cbor(n(5), default)] vanished: Vec<Range<u64>>,
+    #[cbor(n(6), default)] deltas: deltas::Deltas,
 }
 
 /// What is known of the chains in a producer's logs.
@@ -54,6 +60,10 @@ struct Chains {
 impl Owed {
     /// `accounts` are the last of each log of losses, if those are replicated.
     pub fn load(cx: &mut Cx, ranges: &SendRanges, lineage: &Lineage, accounts: &[&Batch]) -> Self {
+        // Without this room, a full disk would refuse the file, and a kill then forget some of what is owed.
+        if cx.role == blindmesh_roster::Role::Gateway {
+            blindmesh_store::files::reserve(&**cx.store.disk(), FILE, RESERVED_BYTES).ok();
+        }
         let saved: Ledger = cx.load_state(FILE);
         let (mut now, mut chains) = (saved.clone(), Chains::of(ranges, &saved));
         let stored = cx.store.runs(Shelf::Listed, cx.me()).to_vec();
@@ -61,12 +71,13 @@ impl Owed {
         let mut unsaved = saved.landed_since(ranges, lineage);
         unsaved.extend(saved.landed_in_unknown_logs(ranges, lineage, &stored));
         for positions in unsaved {
+            now.deltas.recall(lineage.outbox(Priority::at(positions.start)), positions.clone());
             let last = cx.store.at(Shelf::Listed, cx.me(), positions.end - 1).unwrap_or_default();
             last.iter().for_each(|batch| _ = chains.tips.entry(batch.end()).or_insert(batch.id));
             chains.runs_at(positions).into_iter().for_each(|run| now.add(run, 0));
         }
         accounts.iter().filter(|it| !saved.landed.contains(&it.id())).for_each(|it| now.add(run_of(it), 0));
-        Self { now, saved, has_changed: true }
+        Self { now, saved, has_changed: true, fresh: RangeSet::new() }
     }
 
     /// Writes the file, unless a start would come to what is owed now with the one that there is, and with no copy in the store.
@@ -171,6 +182,7 @@ impl Owed {
     pub fn confirmed(&self, lineage: &Lineage, logs: impl Iterator<Item = Priority>) -> Confirmed {
         let accounts = self.now.runs.iter().filter(|(run, _)| run.is_of_losses());
         let mut lacks = Vec::from_iter(accounts.map(|(run, _)| (run.positions(), Lack::Unannounced)));
+        lacks.extend(self.now.deltas.lacks(lineage.outboxes()));
         let mut released = Vec::new();
         for log in logs {
             let (shifted, outbox) = (lineage.outbox(log), lineage.outbox(log).unshifted());
@@ -225,6 +237,7 @@ impl Ledger {
             BTreeMap::from_iter(joined.runs.into_iter().map(|(run, _)| (run.tip, run.positions())))
         };
         chains(self) == chains(other)
+            && self.deltas == other.deltas
             && (self.is_denied, &self.vanished) == (other.is_denied, &other.vanished)
     }
 

@@ -65,8 +65,16 @@ impl Node {
     }
 
     /// `sync`: returns once this node has caught up, and all that it saved is replicated and announced.
+    /// A node that is stopped looks at no watched folder. It may say so, and exit 3, if nothing else is left.
     pub fn sync(&self) -> Result<Status> {
-        self.json(&["sync", "--timeout", &format!("{}s", PATIENCE.as_secs())])
+        let mut command = self.command(["sync", "--timeout", &format!("{}s", PATIENCE.as_secs())]);
+        let output = command.output()?;
+        let said = String::from_utf8_lossy(&output.stderr);
+        let has_only_not_looked = said.contains("since the node is not running") && !said.contains("Besides");
+        if !(has_only_not_looked && output.status.code() == Some(3)) {
+            self.succeeded(&command, output.status, &output.stderr)?;
+        }
+        Ok(serde_json::from_slice(&output.stdout)?)
     }
 
     /// The same on a gateway that may hold files back.

@@ -102,6 +102,15 @@ pub fn all(sources: &[Source], is_awaited: bool, sender: &mut Sender, progress: 
     Ok(sender.into_inner().end()?)
 }
 
+/// A stream may never end, so only so many of its names are remembered.
+fn is_repeated(name: &str, recent: &mut HashSet<u64>) -> bool {
+    const MOST_NAMES: usize = 50_000;
+    if recent.len() == MOST_NAMES {
+        recent.clear();
+    }
+    !recent.insert(std::hash::BuildHasher::hash_one(recent.hasher(), name))
+}
+
 impl Feed<'_, '_> {
     fn source(&mut self, source: &Source) -> Result<()> {
         let within = |path: &Path| path.display().to_string();
@@ -144,7 +153,7 @@ impl Feed<'_, '_> {
     fn tar(&mut self, stream: impl Read) -> Result<()> {
         let stream = BufReader::with_capacity(CHUNK_BYTES, Live { stream, sender: self.sender });
         let mut archive = tar::Archive::new(Ending { stream, has_ended: false });
-        let mut names = Vec::new();
+        let (mut names, mut recent) = (Vec::new(), Some(HashSet::new()));
         for entry in archive.entries()? {
             let mut entry = entry?;
             let kind = entry.header().entry_type();
@@ -162,6 +171,10 @@ impl Feed<'_, '_> {
                          it are not saved. Give one of the two another name"
                     );
                     names.push(name.clone());
+                }
+                if recent.take_if(|recent| is_repeated(&name, recent)).is_some() {
+                    let said = format!("The tar stream has {name:?} more than once. Each later file of a name is saved as its next version, which a read gives in place of the earlier.");
+                    self.progress.suspend(|| crate::output::remark(said))?;
                 }
                 let written = entry.header().mtime().ok().map(Duration::from_secs);
                 self.object(&name, written, entry, Some(size))?;

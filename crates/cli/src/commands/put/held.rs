@@ -37,9 +37,9 @@ impl Held {
         Self { folder, file: None, blocks: Vec::new(), recent: Vec::new(), lasts: PerPriority::default() }
     }
 
-    pub fn push(&mut self, mut line: Line) -> Result<()> {
+    pub fn push(&mut self, line: Line) -> Result<()> {
         let log = line.position.map(Priority::at).unwrap_or_default();
-        self.lasts[log] = Some(HasSaved(line.id, line.position.take()));
+        self.lasts[log] = Some(HasSaved(line.id, line.position));
         serde_json::to_writer(&mut self.recent, &line)?;
         if self.recent.len() >= BLOCK_BYTES { self.spill() } else { Ok(()) }
     }
@@ -107,14 +107,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mut held = Held::new(folder.path().to_owned());
         for size in 0..10_000 {
-            held.push(Line {
-                id: ObjectId::of(b""),
-                name: format!("telltale/{size}"),
-                size,
-                position: None,
-                bases: Vec::new(),
-            })
-            .unwrap();
+            held.push(Line { id: ObjectId::of(b""), name: format!("telltale/{size}"), size, position: None })
+                .unwrap();
             assert!(held.recent.len() < BLOCK_BYTES);
         }
         let mut on_disk = vec![0; 2 * BLOCK_BYTES];

@@ -192,6 +192,7 @@ impl Differ {
             changes_throughout,
             locks,
             is_bereft,
+            has_left: false,
         };
         let seal = |it: Notes| memo.seal(Secrets { sketch: it.sketcher.finish(), maps }, &it.picker.windows);
         let sealed = notes.map(seal).unwrap_or_default();
@@ -257,6 +258,9 @@ impl Differ {
         let Some(Secrets { sketch, mut maps }) = memo.open(sealed, windows, self.memos.seed) else { return };
         let count = self.versions_to_rest_on(memo);
         if count == 0 || maps[..count - 1].iter().map(Map::count).sum::<usize>() > MAX_COPIES_IN_CHAIN {
+            return;
+        }
+        if !self.memos.secure(memo.chain[..count].iter().map(|it| it.base.position).collect()).await {
             return;
         }
         let to_base =

@@ -35,6 +35,9 @@ pub struct Memo {
     /// Whether an archive has said that some of its chain may be lost.
     #[cbor(n(8), default)]
     pub is_bereft: bool,
+    /// Whether it is the stub of a file that has left the watched folder.
+    #[cbor(n(9), default)]
+    pub has_left: bool,
 }
 
 /// What is known of an object before its bytes.
@@ -103,6 +106,11 @@ pub struct Secrets {
 impl Memo {
     pub fn latest(&self) -> &Base {
         &self.chain.last().expect("a chain ends with the object itself").base
+    }
+
+    /// The key of its file, if the watcher can save that again.
+    pub fn watched_file(&self) -> Option<u64> {
+        self.latest().file.filter(|_| !self.has_left)
     }
 
     /// Whether its object, or any that it rests on, is at one of these positions.

@@ -1,3 +1,4 @@
+mod disks;
 mod gate;
 
 use std::collections::BTreeMap;

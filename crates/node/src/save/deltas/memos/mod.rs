@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Base, MachineId};
+use blindmesh_seal::MachineId;
 use blindmesh_store::{Outbox, Outboxes};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -111,7 +111,35 @@ impl Memos {
             memos.shelf.sync();
         }
         memos.forget_unused();
+        memos.recall_bases();
         memos
+    }
+
+    /// Has the store keep what the deltas rest on that an earlier process left unsent.
+    fn recall_bases(&self) {
+        if self.shelf.positions().into_iter().all(|position| self.is_released(position)) {
+            return;
+        }
+        for Entry { memo, .. } in
+            self.entries().lock().iter().filter(|it| !self.is_released(it.memo.latest().position))
+        {
+            let (delta, bases) = (memo.latest().position, memo.chain.iter().rev().skip(1));
+            if let Some(outbox) = self.outboxes.at(delta) {
+                outbox.note_bases(delta, bases.map(|it| it.base.position));
+            }
+        }
+    }
+
+    /// Whether all of these would outlast damage to any one copy. If not, a delta would be less safe than the whole file.
+    /// One that is unsent is given a second copy here. One that is replicated must be in the store, to be sent again.
+    pub(super) async fn secure(self: &Arc<Self>, positions: Vec<u64>) -> bool {
+        let is_secured = |outbox: &Arc<Outbox>, position| {
+            position >= outbox.cursor().position && outbox.keep_twice(position).is_ok()
+                || outbox.has_copy(position)
+        };
+        let outboxes = self.outboxes.clone();
+        blocking(move || positions.into_iter().all(|at| outboxes.at(at).is_some_and(|it| is_secured(it, at))))
+            .await
     }
 
     fn has_had(&self, position: u64) -> bool {
@@ -221,25 +249,33 @@ impl Memos {
     }
 
     /// Forgets the memos of the parts whose files have gone, given a file's key and the hash of its name.
+    /// A delta that no `sync` has answered for leaves a stub with no name, since it may yet turn out to be an orphan.
     pub fn forget_files(&self, has_gone: impl Fn(u64, [u8; 32]) -> bool) {
-        self.retain(|it| {
-            !it.memo.latest().file.is_some_and(|file| has_gone(file, it.memo.subject.name_hash))
+        let (synced, mut stubs) = (*self.synced.lock(), Vec::new());
+        self.retain(|Entry { memo, .. }| {
+            let has_gone = memo.watched_file().is_some_and(|file| has_gone(file, memo.subject.name_hash));
+            if has_gone && memo.chain.len() > 1 && !synced.is_released_through(memo.latest().position + 1) {
+                let subject = Subject { name_hash: [0; 32], ..memo.subject };
+                stubs.push(Memo { subject, locks: Vec::new(), has_left: true, ..Memo::clone(memo) });
+            }
+            !has_gone
         });
+        for stub in stubs {
+            self.shelf.write(&stub, &[]);
+            let prospect = stub.prospect;
+            self.entries().lock().push(Entry { memo: Arc::new(stub), bytes: 0, unwritten: None });
+            self.make_room(prospect);
+        }
     }
 
     /// Nothing tells a gateway that a file which was put has gone, so its memo goes once it has not been put for long.
     fn forget_unused(&self) {
         let old = self.shelf.older_than(KEPT_FOR);
         if !old.is_empty() {
-            let is_unused = |it: &Base| it.file.is_none() && old.contains(&it.position);
+            let is_unused = |it: &Memo| it.watched_file().is_none() && old.contains(&it.latest().position);
             // One that is unsent may yet turn out to be an orphan.
-            self.make_stubs(
-                |memo| is_unused(memo.latest()) && !self.is_released(memo.latest().position),
-                false,
-            );
-            self.retain(|Entry { memo, .. }| {
-                !is_unused(memo.latest()) || !self.is_released(memo.latest().position)
-            });
+            self.make_stubs(|memo| is_unused(memo) && !self.is_released(memo.latest().position), false);
+            self.retain(|Entry { memo, .. }| !is_unused(memo) || !self.is_released(memo.latest().position));
         }
     }
 
@@ -313,8 +349,8 @@ impl Memos {
         self.retain(|entry| {
             let memo = &entry.memo;
             if memo.is_stub() {
-                stubs_of_puts += usize::from(memo.latest().file.is_none());
-                return memo.latest().file.is_some() || stubs_of_puts <= MAX_STUBS_OF_PUTS;
+                stubs_of_puts += usize::from(memo.watched_file().is_none());
+                return memo.watched_file().is_some() || stubs_of_puts <= MAX_STUBS_OF_PUTS;
             }
             if memo.prospect != prospect {
                 return true;

@@ -1,0 +1,95 @@
+//! A delta is no less safe than the whole file would have been.
+
+use std::path::Path;
+
+use super::*;
+
+fn rot(path: &Path) -> Result {
+    Ok(fs::File::options().write(true).open(path)?.write_all_at(b"rotten", 100_000)?)
+}
+
+fn rot_on_every_archive(site: &Site) -> Result {
+    site.fleet.converge()?;
+    let mut copies = site.fleet.of(Role::Archive).flat_map(|it| files_under(&it.data_dir().join("large")));
+    copies.try_for_each(|path| rot(&path))
+}
+
+#[test]
+fn a_base_that_has_rotted_unnoticed_on_every_archive_is_sent_again_before_its_delta_is_confirmed() -> Result {
+    let site = Site::new()?;
+    let (gateway, file) = (site.gateway(), noise_bytes(0, 300_000));
+    gateway.put_replicated("a.db", &file)?;
+    rot_on_every_archive(&site)?;
+    site.restart(true)?;
+    let changed = with_insertion(&file, 10);
+    assert!(site.cost_of(gateway.put("a.db", &changed)?.id)? < CHANGE_BYTES);
+    site.sync_after_rot()?;
+    gateway.stop();
+    assert!(site.analyst().get_stale("gateway-0/a.db")? == changed);
+    Ok(())
+}
+
+#[test]
+fn a_file_goes_whole_if_the_gateway_has_no_copy_of_its_base() -> Result {
+    let site = Site::new()?;
+    let (gateway, file) = (site.gateway(), noise_bytes(0, 300_000));
+    gateway.put_replicated("a.db", &file)?;
+    gateway.stop();
+    gateway.set_flags(["--disk-budget=1kB"]);
+    gateway.start()?;
+    wait_until("the copy to be dropped", || {
+        gateway.put_replicated("level", b"1")?;
+        Ok(files_under(&gateway.data_dir().join("large")).is_empty())
+    })?;
+    let id = gateway.put_replicated("a.db", &with_insertion(&file, 10))?.id;
+    assert!(site.fleet["archive-0"].get_raw(id)?.len() > file.len());
+    Ok(())
+}
+
+#[test]
+fn rot_in_one_unsent_file_costs_none_of_those_that_are_like_it() -> Result {
+    let site = Site::new()?;
+    site.restart(false)?;
+    let files = Vec::from_iter(
+        (0..5).map(|day| (format!("day-{day}"), with_insertion(&noise_bytes(0, 300_000), 290_000 + day))),
+    );
+    for (day, (name, bytes)) in files.iter().enumerate() {
+        assert_eq!(site.cost_of(site.gateway().put(name, bytes)?.id)? < CHANGE_BYTES, day > 0);
+    }
+    site.gateway().stop();
+    let bodies = files_under(&site.gateway().data_dir().join("outbox")).into_iter();
+    rot(&bodies
+        .filter(|path| path.to_string_lossy().contains("/large-"))
+        .min()
+        .expect("the first is large"))?;
+    site.restart(true)?;
+    files.iter().try_for_each(|(name, bytes)| site.wait_to_read(name, bytes))
+}
+
+#[test]
+fn a_sync_fails_once_for_an_orphan_whose_file_has_left_the_folder() -> Result {
+    for is_retracted in [true, false] {
+        let site = Site::new()?;
+        let (gateway, monday) = (site.gateway(), site.record("monday.bin", 300_000)?);
+        site.wait_to_read("monday.bin", &monday)?;
+        if !is_retracted {
+            site.lose_large_objects()?;
+        }
+        site.restart(false)?;
+        fs::write(site.fleet.root().join("next"), with_insertion(&monday, 290_000))?;
+        fs::rename(site.fleet.root().join("next"), site.folder.join("tuesday.bin"))?;
+        gateway.wait_for("a save", |status| status.objects.unreplicated > 0)?;
+        fs::remove_file(site.folder.join("tuesday.bin"))?;
+        if is_retracted {
+            site.ask(&["retract", "gateway-0/monday.bin"])?;
+        }
+        site.restart(true)?;
+        gateway.wait_for("receipts", |status| status.objects.unreplicated == 0)?;
+        gateway.kill();
+        gateway.start()?;
+        let said = gateway.sync().expect_err("it cannot be read").to_string();
+        assert!(said.contains("1 file went as a change"), "{said}");
+        site.sync_after_rot()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,45 @@
+//! What the maker of deltas and the keeper of the store's copies have to know of each other.
+
+use std::ops::Range;
+
+use rangemap::RangeSet;
+
+use super::Outbox;
+
+#[derive(Default)]
+pub struct Bases {
+    /// What this outbox's unreleased deltas rest on, in any log.
+    needed: RangeSet<u64>,
+    /// The last of those deltas.
+    needed_by: u64,
+    /// This outbox's positions of which the store has an intact copy.
+    copies: Vec<Range<u64>>,
+}
+
+impl Outbox {
+    /// Says what the delta at this position rests on. A save does so unasked, and a restart forgets it.
+    pub fn note_bases(&self, delta: u64, positions: impl IntoIterator<Item = u64>) {
+        let mut bases = self.bases.lock();
+        bases.needed.extend(positions.into_iter().map(|position| position..position + 1));
+        bases.needed_by = delta.max(bases.needed_by);
+    }
+
+    /// All of those, for as long as any such delta is unreleased.
+    pub fn needed_bases(&self) -> RangeSet<u64> {
+        let (released, mut bases) = (self.cursor().position, self.bases.lock());
+        if bases.needed_by < released {
+            bases.needed.clear();
+        }
+        bases.needed.clone()
+    }
+
+    /// Says of which positions the store has copies now.
+    pub fn set_copies(&self, copies: Vec<Range<u64>>) {
+        self.bases.lock().copies = copies;
+    }
+
+    /// Whether this machine could send an object again that it has released.
+    pub fn has_copy(&self, position: u64) -> bool {
+        self.bases.lock().copies.iter().any(|it| it.contains(&position))
+    }
+}
