@@ -11,8 +11,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use blindmesh_seal::MachineId;
-use blindmesh_sync::{LinkCosts, START_OF_2020};
 use blindmesh_store::{FsDisk, files};
+use blindmesh_sync::{LinkCosts, START_OF_2020};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -257,9 +257,9 @@ impl Budget {
         loop {
             let total = meter.total();
             let step = match self.enforce(&driver) {
-                Spending { spent, budget: Some(budget), .. } if spent < budget => {
-                    (budget - spent).min(budget.div_ceil(SAVES_PER_BUDGET)).min(LEAST_STEP_BYTES.max(total / 8))
-                }
+                Spending { spent, budget: Some(budget), .. } if spent < budget => (budget - spent)
+                    .min(budget.div_ceil(SAVES_PER_BUDGET))
+                    .min(LEAST_STEP_BYTES.max(total / 8)),
                 _ => u64::MAX,
             };
             let budget = self.clone();

@@ -197,6 +197,9 @@ fn a_tar_stream_that_has_one_name_twice_is_remarked_on() -> Result<()> {
     }
     tar.finish()?;
     let put = attempt(station.gateway(), &["put", "--tar", path.to_str().unwrap()])?;
-    assert!(put.status.success() && String::from_utf8_lossy(&put.stderr).contains("more than once"), "{put:?}");
+    assert!(
+        put.status.success() && String::from_utf8_lossy(&put.stderr).contains("more than once"),
+        "{put:?}"
+    );
     Ok(())
 }

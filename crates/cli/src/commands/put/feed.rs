@@ -173,7 +173,9 @@ impl Feed<'_, '_> {
                     names.push(name.clone());
                 }
                 if recent.take_if(|recent| is_repeated(&name, recent)).is_some() {
-                    let said = format!("The tar stream has {name:?} more than once. Each later file of a name is saved as its next version, which a read gives in place of the earlier.");
+                    let said = format!(
+                        "The tar stream has {name:?} more than once. Each later file of a name is saved as its next version, which a read gives in place of the earlier."
+                    );
                     self.progress.suspend(|| crate::output::remark(said))?;
                 }
                 let written = entry.header().mtime().ok().map(Duration::from_secs);

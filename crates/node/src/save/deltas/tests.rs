@@ -28,6 +28,7 @@ fn memo_of(file: &[u8]) -> (Memo, Vec<u8>, Vec<u8>) {
         changes_throughout: false,
         locks: Vec::new(),
         is_bereft: false,
+        has_left: false,
     };
     let sketch = sketcher.finish();
     let sealed = memo.seal(Secrets { sketch: sketch.clone(), maps: Vec::new() }, &picker.windows);
