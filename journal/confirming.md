@@ -31,6 +31,11 @@ The ledger once dropped its oldest run when it had more than 16 that could not b
 If all three holders lose a write before it is announced, no archive knows that it existed. `write-off` used to clear the whole ledger for that case.
 Our first plan was to clear only what a welcome had called gone, but a welcome knows only of what its archive has listed or heard announced. So after a denial, the gateway says which positions it had receipts for.
 
+## The simulator's check
+
+`blindmesh-sim --confirming` looks every 10 ms at what a gateway calls confirmed. A quorum must have each such write's announcement, and its bytes and those of its bases must be intact on some archive.
+It does not run the real reader, and its deltas only name their bases. The plants `forget-what-is-owed` and `trust-the-bases` put core1 and K1 back.
+
 ## What `sync` says
 
 Exit 3 for a failed look was once built and taken out, since a script that tries again spends the radio ([the look](sync-and-the-look.md)). But scripts and people also delete cards on exit 0, and that cannot be undone.

@@ -1,5 +1,7 @@
 # Orphans
 
+The gateway has since come to [ask about its bases](safe-deltas.md) too.
+
 ## The problem
 
 An *orphan* is a [delta](deltas.md) that cannot be read by name, because its base is lost or retracted. A tester rotted every copy of a base. The gateway went on saving deltas, and `put --wait` confirmed each, until an admin wrote the loss off.

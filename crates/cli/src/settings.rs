@@ -107,7 +107,7 @@ pub struct Settings {
 
     // Leaves room on a disk that has other uses; nothing was measured. Off, since a machine's own copies can
     // mend what archives lose, and a gateway's make way by themselves when its card fills. Set it where other
-    // programs need the room. See journal/deletions.md and journal/bug-L09-spare-copies.md.
+    // programs need the room. What unconfirmed deltas rest on stays up to twice this. See journal/deletions.md and journal/bug-L09-spare-copies.md.
     /// Beyond this, delete the oldest data that three archives have. An archive never does
     #[arg(long, value_name = "SIZE", value_parser = bytes, help_heading = "Budgets")]
     disk_budget: Option<u64>,

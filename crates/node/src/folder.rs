@@ -238,7 +238,7 @@ impl Folder {
     /// The bytes of an identity file, if it exists.
     pub fn read_identity(&self, file: IdentityFile) -> Result<Option<Zeroizing<Vec<u8>>>> {
         let path = self.identity_path(file);
-        match self.read_or_spare(file) {
+        match self.read_sound_copy(file) {
             Ok(bytes) => self.reveal(file, Zeroizing::new(bytes)).map(Some),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(source) => Err(blame_inode(Error::File { path, source }, [self.identity_dir()])),

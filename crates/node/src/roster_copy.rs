@@ -168,7 +168,7 @@ impl Folder {
     }
 
     /// What is intact of that, and whether it is all of the file.
-    fn read_spare_roster(&self, mesh: MeshId) -> Option<(Roster, bool)> {
+    pub(crate) fn read_spare_roster(&self, mesh: MeshId) -> Option<(Roster, bool)> {
         let file = std::mem::take(&mut *self.read_identity(IdentityFile::Roster).ok()??).into();
         let roster = Roster::from_buffer(mesh, &file).ok()?;
         let records = Vec::from_iter(roster.records().cloned());

@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 
 use blindmesh_platform::files::{FileExt, is_bad_inode};
 use blindmesh_platform::stand_in::{has_bad_inode, is_there};
+use blindmesh_seal::MachineKey;
+use blindmesh_unseal::OpeningKey;
 use zeroize::Zeroizing;
 
 use crate::folder::replace_file;
@@ -27,6 +29,15 @@ impl Folder {
         for file in WITH_SPARES.into_iter().filter(|&file| is_there(&self.identity_path(file))) {
             let (read, spare) =
                 (fs::read(self.identity_path(file)).map(Zeroizing::new), self.spare_path(file));
+            if let Some(sound) = read.as_ref().ok().and_then(|bytes| self.spare_in_place_of(file, bytes)) {
+                tracing::warn!(
+                    file = file.name(),
+                    "a file of identity/ has rotted, and its spare takes its place"
+                );
+                let mended = replace_file(&self.identity_path(file), &sound);
+                alerts.track_about(Fault::DiskErrors, &format!("mending identity/{}", file.name()), mended);
+                continue;
+            }
             if let Some(bytes) =
                 alerts.track_about(Fault::DiskErrors, &format!("reading identity/{}", file.name()), read)
                 && !fs::read(&spare).map(Zeroizing::new).is_ok_and(|kept| kept == bytes)
@@ -90,6 +101,42 @@ impl Folder {
         match fs::read(self.identity_path(file)) {
             Err(error) if is_bad_inode(&error) => fs::read(self.spare_path(file)).or(Err(error)),
             read => read,
+        }
+    }
+
+    /// The same, but the spare also stands in for a file that is shown to have rotted.
+    pub(crate) fn read_sound_copy(&self, file: IdentityFile) -> io::Result<Vec<u8>> {
+        let mut bytes = Zeroizing::new(self.read_or_spare(file)?);
+        let mut spare = self.spare_in_place_of(file, &bytes);
+        Ok(std::mem::take(&mut **spare.as_mut().unwrap_or(&mut bytes)))
+    }
+
+    fn spare_in_place_of(&self, file: IdentityFile, stored: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+        let spare = Zeroizing::new(fs::read(self.spare_path(file)).ok()?);
+        let is_better = *spare != stored
+            && self.is_sound(file, stored) != Some(true)
+            && self.is_sound(file, &spare) == Some(true);
+        is_better.then_some(spare)
+    }
+
+    /// Any 32 bytes are a key, so only the roster can tell. A profile of any version is JSON.
+    fn is_sound(&self, file: IdentityFile, stored: &[u8]) -> Option<bool> {
+        let seed =
+            || <[u8; 32]>::try_from(&self.reveal(file, Zeroizing::new(stored.to_vec())).ok()?[..]).ok();
+        let roster = || {
+            let mesh = self.profile().ok()?.mesh?;
+            self.read_spare_roster(mesh).map(|(roster, _)| roster).or_else(|| self.stored_roster(mesh))
+        };
+        match file {
+            IdentityFile::Profile => Some(serde_json::from_slice::<serde_json::Value>(stored).is_ok()),
+            IdentityFile::MachineKey => {
+                Some(roster()?.machine(MachineKey::from_seed(seed()?).id()).is_some())
+            }
+            IdentityFile::OpeningKey => Some(roster()?.was_admitted_with(
+                self.machine_key().ok()?.id(),
+                &OpeningKey::from_seed(seed()?).sealing_key(),
+            )),
+            _ => None,
         }
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use blindmesh_platform::files::drop_cache;
 use blindmesh_platform::stand_in;
-use blindmesh_store::{self as store, Cut, CutBodies, LargeFile, Outbox, Outboxes, Scrub, ScrubStep};
+use blindmesh_store::{self as store, Cut, CutBodies, FsDisk, LargeFile, Outbox, Outboxes, Scrub, ScrubStep};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -143,7 +143,7 @@ fn has_byte_on_medium(path: &Path) -> io::Result<bool> {
     file.read(&mut start).map(|len| start[..len].iter().any(|&byte| byte != 0))
 }
 
-/// The check of the store's small files and those of `identity/`.
+/// The check of all that is neither data nor its keys.
 #[derive(Default)]
 pub(crate) struct SmallFiles {
     /// Only `fsck` mends these. As with a segment, the check that first meets one counts it, and `disk_errors` goes on naming it.
@@ -162,6 +162,16 @@ impl SmallFiles {
         rotten.extend((!has_envelopes).then(|| folder.identity_path(IdentityFile::Envelopes)));
         let files = stand_in::in_use(&folder.data_dir().join("files"), |_| false);
         rotten.extend(store::files::scrub(&**store.disk())?.iter().map(|name| files.join(name)));
+        let disk = FsDisk::for_reading(folder.data_dir());
+        let notes = ["announced", "held"].map(|dir| store::log::Log::rotten_in(&disk, dir)).concat();
+        if notes.iter().any(|path| !stand_in::has_bad_inode(&folder.data_dir().join(path))) {
+            driver.with_engine(|engine, _| engine.renew_notes());
+        }
+        let outboxes =
+            store.outboxes().into_iter().flat_map(|all| all.iter()).filter(|it| !it.scrub_cursor());
+        let cursors = outboxes.map(|outbox| format!("outbox/{}", outbox.priority().file_name("cursor")));
+        let others = notes.into_iter().chain(cursors).chain(blindmesh_sync::orders::spool::rotten(&disk));
+        rotten.extend(others.map(|path| folder.data_dir().join(path)));
 
         rotten.retain(|path| !stand_in::has_bad_inode(path) || self.bad_inodes.lock().insert(path.clone()));
         rotten.iter().for_each(|path| tracing::warn!(file = %path.display(), "a small file has rotted"));

@@ -68,6 +68,11 @@ impl EverHeld {
         noted
     }
 
+    /// Has the next commit write all of it afresh.
+    pub(crate) fn distrust(&mut self) {
+        (self.tail, self.is_unsaved) = (None, true);
+    }
+
     /// What is noted of each producer, and is not in these layers.
     pub fn lacking(&self, layers: impl Fn(MachineId) -> Layers) -> Vec<(MachineId, Band)> {
         let mut lacks = Vec::new();

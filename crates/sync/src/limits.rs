@@ -343,6 +343,8 @@ pub const ARRIVAL_STRETCHES: usize = 1_024;
 pub const UNKEYED_EACH: usize = 4;
 /// See [`UNKEYED_EACH`].
 pub const UNKEYED_RUNS: usize = 1024;
+/// How many archives that have such runs one archive names to a reader.
+pub const KEYLESS_ARCHIVES: usize = 64;
 
 /// How many envelopes a gateway keeps, for archives that lack them.
 pub const RELAYED_ENVELOPES: usize = blindmesh_roster::limits::MAX_ANALYSTS + 1;

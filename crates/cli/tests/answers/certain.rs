@@ -197,3 +197,37 @@ fn a_laptop_that_restarts_while_all_of_an_objects_holders_are_dark_does_not_call
     assert_eq!(analyst.get(LEVEL)?, b"1.42");
     Ok(())
 }
+
+#[test]
+fn a_version_that_has_come_back_without_its_keys_keeps_a_read_from_giving_the_one_before() -> Result<()> {
+    let mesh = Fleet::running(BINARY, 1, 3, 1)?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("level", b"old")?;
+    analyst.stop();
+    let backup = |archive: &Node| mesh.root().join(format!("{}.backup", archive.name()));
+    for archive in archives(&mesh, 0..3) {
+        archive.stop();
+        blindmesh_lab::harness::copy_folder(&archive.data_dir(), &backup(archive))?;
+        archive.start()?;
+    }
+    gateway.put("level", b"new")?;
+    wait_until("a sync to succeed", || Ok(exit_code(gateway, &["sync"])? == 0))?;
+    gateway.stop();
+    for archive in archives(&mesh, 0..3) {
+        archive.stop();
+        fs::remove_dir_all(archive.data_dir())?;
+        fs::rename(backup(archive), archive.data_dir())?;
+    }
+    archives(&mesh, 0..3).chain([gateway]).try_for_each(Node::start)?;
+    wait_until("every archive to know", || {
+        attempt(gateway, &["sync", "--timeout", "10s"])?;
+        let knows = |archive| {
+            attempt(archive, &["status", "--json"])
+                .is_ok_and(|it| String::from_utf8_lossy(&it.stdout).contains("keys_lost"))
+        };
+        Ok(archives(&mesh, 0..3).all(knows))
+    })?;
+    let read = attempt(analyst, &["get", LEVEL])?;
+    assert_eq!(read.status.code(), Some(UNHEALTHY), "{read:?}");
+    Ok(())
+}

@@ -194,6 +194,7 @@ fn a_key_that_has_rotted_is_named_and_nothing_is_saved_under_it() -> Result<()> 
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
     let waiting = gateway.put("waiting", b"1.42")?.id;
     let keys = [gateway.dir().join("identity/machine.key"), analyst.dir().join("identity/opening.key")];
+    let keys = keys.map(|key| [key.with_added_extension("spare"), key]).concat();
     keys.iter().try_for_each(|key| spoil(key, 7, 1))?;
     assert!(gateway.put("doomed", b"1.57").unwrap_err().to_string().contains("machine.key is damaged"));
     let read = attempt(analyst, &["get", "gateway-0/waiting"])?;

@@ -67,16 +67,61 @@ fn a_rescue_does_not_take_what_a_running_archive_stores_meanwhile_for_damage() -
 }
 
 #[test]
-fn a_key_that_has_rotted_does_not_replace_its_spare_which_the_error_names() -> Result<()> {
+fn a_key_that_has_rotted_is_mended_from_its_spare() -> Result<()> {
     let mesh = mesh()?;
-    let (analyst, key) = (&mesh["analyst-0"], mesh["analyst-0"].dir().join("identity/opening.key"));
+    let analyst = &mesh["analyst-0"];
     mesh["gateway-0"].put_replicated("level", b"1.42")?;
     analyst.stop();
-    rot(&key, 25)?;
-    let said = String::from_utf8_lossy(&attempt(analyst, &["get", "gateway-0/level"])?.stderr).into_owned();
-    fs::copy(key.with_added_extension("spare"), key)?;
-    assert_eq!(attempt(analyst, &["get", "gateway-0/level"])?.stdout, b"1.42");
-    assert!(said.contains(".spare"), "{said}");
+    for key in ["opening.key", "machine.key"].map(|name| analyst.dir().join("identity").join(name)) {
+        let good = fs::read(&key)?;
+        rot(&key, 25)?;
+        assert_eq!(attempt(analyst, &["get", "gateway-0/level"])?.stdout, b"1.42");
+        assert!(fs::read(key.with_added_extension("spare"))? == good && fs::read(key)? == good);
+    }
+    Ok(())
+}
+
+/// Each folder of `data/` is either checked, or has a reason here for why it need not be.
+#[test]
+fn verify_finds_rot_in_every_kind_of_file_that_an_archive_or_a_gateway_keeps() -> Result<()> {
+    // A memo is checked whenever it is used, and one that has rotted costs only radio.
+    const UNCHECKED: [&str; 1] = ["memos"];
+    let mesh = mesh()?;
+    let (gateway, archive, file) = (&mesh["gateway-0"], &mesh["archive-0"], mesh.root().join("logger.cr1"));
+    gateway.put_replicated("photo", &noise_bytes(0, MIB))?;
+    gateway.sync()?;
+    fs::write(&file, noise_bytes(1, 10_000))?;
+    assert_eq!(exit_code(&mesh["analyst-0"], &["send", "gateway-0", file.to_str().unwrap()])?, 0);
+    archive.sync()?;
+    gateway.set_flags(OFFLINE);
+    gateway.start()?;
+    gateway.put("unsent", &noise_bytes(2, MIB))?;
+    for node in [archive, gateway] {
+        let mut kinds = Vec::from_iter(fs::read_dir(node.data_dir())?.map(|entry| entry.unwrap().path()));
+        kinds.retain(|kind| kind.is_dir() && !UNCHECKED.iter().any(|name| kind.ends_with(name)));
+        // Damage to these may last, and so hide that none is found later.
+        kinds.sort_by_key(|kind| {
+            (
+                ["attachments", "outbox", "large", "keys", "segments"]
+                    .iter()
+                    .position(|it| kind.ends_with(it)),
+                kind.clone(),
+            )
+        });
+        for kind in kinds {
+            let mut files = files_under(&kind);
+            files
+                .retain(|file| file.extension().is_none() && fs::metadata(file).is_ok_and(|it| it.len() > 0));
+            // The node may write a file afresh before it is checked.
+            wait_until(&format!("rot in {} to be found", kind.display()), || {
+                let largest = files_under(&kind).into_iter().filter(|it| it.extension().is_none());
+                let largest = largest.max_by_key(|file| fs::metadata(file).map_or(0, |it| it.len()));
+                Ok(files.is_empty()
+                    || largest.is_some_and(|it| rot(&it, 50).is_ok())
+                        && exit_code(node, &["verify"])? == UNHEALTHY)
+            })?;
+        }
+    }
     Ok(())
 }
 

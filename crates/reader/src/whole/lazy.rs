@@ -7,7 +7,7 @@ use blindmesh_roster::Standing;
 use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_store::Run;
 use blindmesh_sync::limits::COPIES;
-use blindmesh_sync::{Certainty, Query, Reply, Roll};
+use blindmesh_sync::{Query, Reply, Roll};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use rangemap::RangeSet;
@@ -55,25 +55,19 @@ impl Checker {
         self.network.seconded(producer).into_iter().map(|(run, _)| run)
     }
 
-    /// What each archive that answered holds of these producers, if so few did that it may never have been announced.
+    /// What the archives hold of these producers, if that may never have been announced.
     pub async fn claims_that_count(
         &self,
         roll: &Roll,
         producers: &BTreeSet<MachineId>,
     ) -> BTreeMap<MachineId, BTreeSet<Run>> {
         let mut claimed = BTreeMap::<_, BTreeSet<_>>::new();
-        if roll.certainty != Certainty::Certain || self.store.roster().archives().len() < COPIES {
-            let ask = |&archive: &MachineId| {
-                self.fetcher.hedger.ask_only(archive, claims::ask(&*self.network, archive, producers))
-            };
-            for (producer, run) in join_all(Vec::from_iter(roll.answered.iter().map(ask)))
-                .await
-                .into_iter()
-                .flatten()
-                .flat_map(|it| it.runs)
-            {
-                claimed.entry(producer).or_default().insert(run);
-            }
+        let ask =
+            |archive| self.fetcher.hedger.ask_only(archive, claims::ask(&*self.network, archive, producers));
+        let asking =
+            Vec::from_iter(roll.witnesses(self.store.roster().archives().len()).into_iter().map(ask));
+        for (producer, run) in join_all(asking).await.into_iter().flatten().flat_map(|it| it.runs) {
+            claimed.entry(producer).or_default().insert(run);
         }
         claimed
     }

@@ -29,7 +29,6 @@ use std::time::Duration;
 use blindmesh_roster::{Role, Roster, Standing, StationName};
 use blindmesh_seal::{BatchId, BatchRef, MachineId};
 use blindmesh_store::files;
-use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::{Certainty, Reach};
 use futures_util::StreamExt;
 use futures_util::future::join;
@@ -416,10 +415,7 @@ impl Checker {
             }
             let mut doubts =
                 Doubts::from_iter(Doubt::of_roll(&roster, &roll, || self.network.list_trouble()));
-            if roll.certainty != Certainty::Certain || roster.archives().len() < COPIES {
-                // With so few archives, what they hold may never have been announced.
-                self.fetcher.fetch_claimed(&roll.answered, &asked).count().await;
-            }
+            self.fetcher.fetch_claimed(&roll.witnesses(roster.archives().len()), &asked).count().await;
             if doubts.is_cut_off() {
                 return Ok(doubts);
             }

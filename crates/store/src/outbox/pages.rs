@@ -74,6 +74,22 @@ impl Pages {
         self.file.write_at(page_at as u64, &[&bytes[page_at..page_at + PAGE_BYTES]])
     }
 
+    /// Says whether the file has what it should. If not, it is written again.
+    pub fn scrub(&self) -> bool {
+        let bytes = self.bytes.lock();
+        let is_intact = bytes
+            .chunks(PAGE_BYTES)
+            .enumerate()
+            .all(|(index, page)| read_page(&*self.file, index).is_some_and(|it| it == page));
+        let is_mended = !is_intact && self.file.write_at(0, &[&bytes]).is_ok();
+        drop(bytes);
+        if is_mended {
+            // If this fails, the next save writes it again.
+            self.sync().ok();
+        }
+        is_intact
+    }
+
     /// What a failed fsync may have dropped is written again first.
     pub fn sync(&self) -> io::Result<()> {
         let mut has_failed = self.has_sync_failed.lock();

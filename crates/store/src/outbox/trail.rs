@@ -151,9 +151,14 @@ impl Trail {
 
     /// The first dot stays, since it is the one whose capsule readers are sure to have. So does that of the last unheld
     /// object: the lives after it may have their rows gathered, and then publish nothing that leads back to it.
+    /// And so does that of each outbox's last object, since the lives after it may save only in logs that wait.
     fn trim_to(&mut self, most: usize) {
         while self.dots.len() > most {
-            let oldest = if Some(self.dots[1].life) == self.last_unheld { 2 } else { 1 };
+            let lasts =
+                || self.logs.iter().flat_map(|logs| logs.lasts.values().flatten()).map(|dot| dot.life);
+            let may_go =
+                |&index: &usize| lasts().chain(self.last_unheld).all(|life| life != self.dots[index].life);
+            let oldest = (1..self.dots.len()).find(may_go).unwrap_or(1);
             self.dots.remove(oldest);
         }
     }
@@ -303,6 +308,16 @@ mod tests {
         assert_eq!(trail.begin_life(true), []);
         assert_eq!(trail.begin_life(false), [Dot { is_heard: true, ..own(7, 1) }]);
         assert!(!trail.has_news() && !trail.has(own(7, 1)));
+    }
+
+    #[test]
+    fn a_life_names_that_of_each_outboxs_last_object_however_many_came_between() {
+        let mut trail = Trail::default();
+        for life in 0..200 {
+            let log = if life == 5 { Priority::Low } else { Priority::HeldBack };
+            trail.note_last(log.first_position() + life, own(life, 1), life);
+        }
+        assert!(trail.begin_life(false).contains(&own(5, 1)));
     }
 
     #[test]

@@ -108,6 +108,12 @@ impl Store {
         Ok(step)
     }
 
+    /// The note of what this archive has ever held has rotted, and is to be written again from memory.
+    pub fn renew_what_was_held(&mut self) {
+        self.ever_held.iter_mut().for_each(|noted| noted.distrust());
+        self.progress.wrote(0);
+    }
+
     fn scrub_something(&mut self, scrub: &mut Scrub, max_bytes: u64, step: &mut ScrubStep) -> Result<()> {
         if self.ledger.index.is_broken() {
             Err(Error::Index)

@@ -150,7 +150,9 @@ impl Engine {
 
     pub(super) fn on_called(&mut self, caller: Caller, call: CallId, roll: Roll) {
         match (caller, &self.full_sync.stage) {
-            (Caller::Driver, _) => self.out.act(Action::Roll { call, roll }),
+            (Caller::Driver, _) => {
+                self.out.act(Action::Roll { call, roll: Roll { keyless: self.keyless_archives(), ..roll } })
+            }
             (Caller::Sync, &Stage::Reading(began)) if roll.certainty > Certainty::Uncertain => {
                 self.full_sync.stage = Stage::Fetching(began, self.announced_runs());
             }

@@ -92,6 +92,20 @@ pub fn read(disk: &dyn Disk, file: Attachment, offset: u64, count: u32) -> Optio
     reach.after(file, &pieces).map(|_| pieces)
 }
 
+/// The paths of the spools that have their whole length, and are not intact.
+pub fn rotten(disk: &dyn Disk) -> Vec<String> {
+    let is_whole = |file: &Attachment| {
+        disk.open(&path(*file)).and_then(|it| it.size()).is_ok_and(|size| size == file.size)
+    };
+    list(disk)
+        .into_iter()
+        .filter(is_whole)
+        .filter(|&file| scan(disk, file).bytes < file.size)
+        .filter(is_whole)
+        .map(path)
+        .collect()
+}
+
 /// How much of a spool is there, and intact.
 pub(super) fn scan(disk: &dyn Disk, file: Attachment) -> Reach {
     let mut reach = Reach::start_of(file);

@@ -288,7 +288,15 @@ impl Call {
         };
         let mut announced = BTreeMap::<_, Vec<_>>::new();
         found.into_iter().for_each(|it| announced.entry(it.producer()).or_default().push(it.announced()));
-        Roll { certainty, answered, unsure, dark, awaits_list: knowledge.lists.is_awaited(), announced }
+        Roll {
+            certainty,
+            keyless: BTreeSet::new(),
+            answered,
+            unsure,
+            dark,
+            awaits_list: knowledge.lists.is_awaited(),
+            announced,
+        }
     }
 }
 

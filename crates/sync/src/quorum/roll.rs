@@ -96,6 +96,17 @@ pub struct Roll {
     pub awaits_list: bool,
     /// Each producer's announced runs, if the engine's driver made the call.
     pub announced: BTreeMap<MachineId, Vec<Announced>>,
+    /// The archives that are said to have batches whose keys are lost. Those are not announced, so a reader has to ask.
+    pub keyless: BTreeSet<MachineId>,
+}
+
+impl Roll {
+    /// The archives whose own word on what they have counts too, in a mesh of so many. With few answers, what any of them
+    /// holds may never have been announced.
+    pub fn witnesses(&self, archives: usize) -> BTreeSet<MachineId> {
+        let are_few = self.certainty != Certainty::Certain || archives < crate::limits::COPIES;
+        if are_few { &self.answered | &self.keyless } else { self.keyless.clone() }
+    }
 }
 
 /// Who is told of a call's outcome.

@@ -82,7 +82,7 @@ impl Readings {
     }
 
     pub fn on_roll(&mut self, call: CallId, roll: Roll) {
-        self.calls.remove(&call).map(|caller| caller.send(roll));
+        self.calls.remove(&call).map(|caller| caller.send(roll).ok());
     }
 }
 

@@ -97,3 +97,22 @@ fn a_full_disk_opens_after_it_has_refused_the_first_save_of_a_priority() {
     assert!(!saves(&mut producer, &outboxes, Priority::Low));
     assert_eq!(open_all(&mut producer).total(Outbox::pending), 1);
 }
+
+#[test]
+fn the_next_life_names_a_save_that_a_failed_fsync_may_have_left_in_the_log() {
+    let mut producer = Producer::new();
+    producer.save(&[100]).unwrap();
+    producer.disk.fail_syncs(true);
+    assert!(producer.save(&[100]).is_err());
+    producer.disk.fail_syncs(false);
+    assert_eq!(producer.restart(1).outbox.begin_life(), [Dot::own(producer.chain.capsule().id(), 2)]);
+}
+
+#[test]
+fn a_scrub_mends_the_cursors_file() {
+    let mut producer = Producer::new();
+    producer.save(&[100]).unwrap();
+    assert!(producer.outbox.scrub_cursor());
+    producer.disk.flip_bit("outbox/cursor", 9);
+    assert_eq!([0, 1].map(|_| producer.outbox.scrub_cursor()), [false, true]);
+}

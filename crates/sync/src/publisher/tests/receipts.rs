@@ -252,38 +252,69 @@ impl Gateway {
         self.welcome(conn);
         self.publisher.stay_to_mend(&mut self.kit.cx(), needs_mending);
         self.publisher.on_gone(&mut self.kit.cx(), Vec::from_iter(gone.map(|at| at..at + 1)));
+        self.told()
+    }
+
+    fn told(&mut self) -> Vec<ObjectId> {
+        self.publisher.tick(&mut self.kit.cx());
         let ids = |event| if let Event::Replicated { ids, .. } = event { ids } else { Vec::new() };
         self.kit.events().into_iter().flat_map(ids).collect()
     }
 }
 
-#[test]
-fn a_follower_is_told_of_a_delta_only_once_a_later_welcome_has_not_called_its_base_gone() {
-    for is_mended in [false, true] {
-        let (mut gateway, three) = (Gateway::new(), &ARCHIVES[..3]);
-        gateway.kit.config.are_events_followed = Arc::new(true.into());
-        let (lost, _, _) = (gateway.outbox.end(), gateway.save(100), gateway.save(100));
-        let conn = gateway.check_in(ARCHIVES[0]);
-        gateway.drain(conn);
-        let (orphan, sound) = (gateway.save_delta(lost, None), gateway.save_delta(lost + 1, None));
-        for batch in gateway.upload(conn).batches {
-            assert_eq!(gateway.receipts(conn, &batch, three), []);
-        }
-        assert_eq!((gateway.visits_made(conn), gateway.visits_made(conn)), (1, 0));
-        assert_eq!(gateway.welcome_with_loss(conn, Some(lost), true), [sound]);
+/// A gateway that has receipts for two deltas, on the bases at this position and the next.
+fn with_two_deltas(is_followed: bool) -> (Gateway, ConnId, u64, [ObjectId; 2]) {
+    let mut gateway = Gateway::new();
+    gateway.kit.config.are_events_followed = Arc::new(is_followed.into());
+    let (base, _, _) = (gateway.outbox.end(), gateway.save(100), gateway.save(100));
+    let conn = gateway.check_in(ARCHIVES[0]);
+    gateway.drain(conn);
+    gateway.commit();
+    let deltas = [base, base + 1].map(|base| gateway.save_delta(base, None));
+    for batch in gateway.upload(conn).batches {
+        assert_eq!(gateway.receipts(conn, &batch, &ARCHIVES[..3]), []);
+    }
+    assert_eq!((gateway.visits_made(conn), gateway.visits_made(conn)), (usize::from(is_followed), 0));
+    (gateway, conn, base, deltas)
+}
 
+#[test]
+fn beside_an_earlier_release_a_delta_is_told_of_once_a_later_welcome_has_not_called_its_base_gone() {
+    for is_mended in [false, true] {
+        let (mut gateway, conn, lost, deltas) = with_two_deltas(true);
+        assert_eq!(gateway.welcome_with_loss(conn, Some(lost), true), []);
         gateway.wait(5 * SECOND, Some(conn));
         let told = gateway.welcome_with_loss(conn, (!is_mended).then_some(lost), false);
-        assert_eq!(told, Vec::from_iter(is_mended.then_some(orphan)));
+        assert_eq!(told, deltas[usize::from(!is_mended)..]);
     }
 }
 
 #[test]
-fn a_delta_costs_no_visit_while_nobody_follows_the_events() {
-    let mut gateway = Gateway::new();
-    let (base, _, conn) = (gateway.outbox.end(), gateway.save(100), gateway.check_in(ARCHIVES[0]));
-    gateway.drain(conn);
-    let (delta, batch) = (gateway.save_delta(base, None), gateway.upload(conn).batches.remove(0));
-    assert_eq!(gateway.receipts(conn, &batch, &ARCHIVES[..3]), [delta]);
-    assert_eq!(gateway.visits_made(conn), 0);
+fn a_follower_is_told_of_a_delta_only_once_the_archives_have_shown_its_base() {
+    for is_mended in [false, true] {
+        let (mut gateway, conn, lost, [orphan, sound]) = with_two_deltas(true);
+        for round in 0..12 {
+            gateway.publisher.on_seeking_bases(conn);
+            assert_eq!(gateway.welcome_with_loss(conn, None, false), []);
+            let lacking = Vec::from_iter((round < 11 || !is_mended).then_some(lost));
+            // No try counts while the base may be on its way.
+            gateway.publisher.on_bases(&mut gateway.kit.cx(), conn, &lacking, false, round < 7);
+            let due = [(round == 0).then_some(sound), lacking.is_empty().then_some(orphan)];
+            assert_eq!(gateway.told(), Vec::from_iter(due.into_iter().flatten()));
+            gateway.wait(2 * SECOND, Some(conn));
+        }
+        gateway.commit();
+        gateway.restart();
+        let counts = [0, 1].map(|_| gateway.publisher.take_orphans(&mut gateway.kit.cx(), |_| true));
+        assert_eq!(counts, [u64::from(!is_mended), 0]);
+    }
+}
+
+#[test]
+fn a_delta_costs_no_visit_while_nobody_follows_the_events_and_a_restart_leaves_it_unconfirmed() {
+    let (mut gateway, _, base, _) = with_two_deltas(false);
+    gateway.commit();
+    gateway.do_tasks();
+    gateway.restart();
+    assert_eq!(gateway.publisher.confirmed().lack_of(base + 2..base + 3), Some(crate::Lack::Unfounded));
 }
