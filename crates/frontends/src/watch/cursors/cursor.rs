@@ -279,6 +279,14 @@ impl Cursor {
         Self { saved, held: None, landmarks: None, offered: None, unended: None, ..self.clone() }
     }
 
+    /// The same, without the hint that is cheapest to lose. A last line then waits afresh, or the landmarks are hashed again,
+    /// or a file with held rows is saved again.
+    pub(super) fn with_fewer_hints(&self) -> Option<Self> {
+        let mut it = self.clone();
+        (it.unended.take().is_some() || it.landmarks.take().is_some() || it.held.take().is_some())
+            .then_some(it)
+    }
+
     /// A file that an earlier build saved has displaced whatever it was going to.
     pub fn displaces(&self) -> Displaces {
         self.displaces.unwrap_or(Displaces::Log)

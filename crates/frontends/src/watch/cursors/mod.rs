@@ -311,10 +311,18 @@ fn read_slot(file: &File, slot: u64) -> io::Result<Option<Slot>> {
 }
 
 impl Slot {
+    /// A cursor that is too long gives up its hints, until it fits.
     pub fn encode(&self) -> io::Result<[u8; SLOT_BYTES]> {
         let mut bytes = [0; SLOT_BYTES];
         let (checksum, cbor) = bytes.split_at_mut(CHECKSUM_BYTES);
-        minicbor::encode(self, &mut *cbor).map_err(io::Error::other)?;
+        if let Err(error) = minicbor::encode(self, &mut *cbor) {
+            if let Self::Cursor(number, cursor) = self
+                && let Some(shorter) = cursor.with_fewer_hints()
+            {
+                return Self::Cursor(*number, shorter.into()).encode();
+            }
+            return Err(io::Error::other(error));
+        }
         checksum.copy_from_slice(&blake3::hash(cbor).as_bytes()[..CHECKSUM_BYTES]);
         Ok(bytes)
     }

@@ -222,23 +222,58 @@ fn a_version_whose_forerunner_has_rotted_does_not_hide_the_log_before_that() {
     logger.assert_lists(&[("a.csv~", "1\n"), ("a.csv", "3\n")]);
 }
 
+/// It names every field, so that one which is added must be given its longest value here.
 #[test]
-fn the_fullest_cursor_fits_its_slot() {
-    use crate::watch::cursors::{Origin, Slot};
+fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
+    use crate::watch::cursors::{Cursor, Forerunner, Merge, Offered, Origin, Slot};
+    use crate::watch::files::Stamp;
     use crate::watch::fingerprint::Fingerprint;
     let mut logger = Logger::new();
     logger.append("a.csv", &(readings(0..500) + "1,"));
     let pieces = logger.scan();
     let slots = fs::read(logger.dir.path().join("state/cursors")).unwrap();
-    let Some(Slot::Cursor(number, mut cursor)) = Slot::decode(&slots.as_chunks().0[1]) else { panic!() };
+    let Some(Slot::Cursor(_, mut real)) = Slot::decode(&slots.as_chunks().0[1]) else { panic!() };
     let far = 1 << 60;
-    cursor.note_saved(&pieces[0], far, &(far..far + 1));
-    let (held, offered, unended) =
-        (cursor.held.as_mut().unwrap(), cursor.offered.as_mut().unwrap(), cursor.unended.as_mut().unwrap());
-    (held.before, held.from, offered.len, unended.tail.end) = (far, Fingerprint::blank(far), far, far);
-    (cursor.saved, cursor.origin, cursor.stamp.len, cursor.stamp.inode) =
-        (Fingerprint::blank(far), Origin::Unmarked(far), far, far);
-    (cursor.earlier.len, cursor.earlier.mark) = (far, far);
-    cursor.merge = Some(crate::watch::cursors::Merge { into: far, len: far });
-    Slot::Cursor(number, cursor).encode().unwrap();
+    real.note_saved(&pieces[0], far, &(far..far + 1));
+    (real.saved, real.mark, real.origin) = (Fingerprint::blank(far), far, Origin::Unmarked(far));
+    (real.earlier.len, real.earlier.mark) = (far, far);
+    let mut stat = blindmesh_platform::files::Stat::at(&logger.path("a.csv")).unwrap();
+    (stat.id.inode, stat.len, stat.born) = (far, far, Some((0, 999_999_999)));
+    [stat.changed, stat.written] = [(i64::MAX, i64::MAX), (i64::MAX, 999_999_999)];
+    let fullest = Cursor {
+        name: real.name,
+        is_announced: true,
+        stamp: Stamp::from_stat(stat),
+        saved: real.saved,
+        is_unchecked: true,
+        unsent_until: Some(far),
+        origin: real.origin,
+        held: Some(real.held.unwrap()),
+        mark: far,
+        unsent_from: far,
+        also_unsent: Some(vec![far..far + 1; 3].into()),
+        is_gone: true,
+        earlier: real.earlier,
+        habit: None,
+        is_rotated: true,
+        has_grown: true,
+        displaces: Some(Displaces::Unknown),
+        is_arriving: true,
+        follows_a_log: true,
+        landmarks: Some(real.landmarks.unwrap()),
+        offered: Some(Offered::of(real.saved)),
+        unended: Some(real.unended.unwrap()),
+        ends_open: true,
+        snapshot_len: Some(far),
+        forerunner: Some(
+            Forerunner::of(far, &Cursor { earlier: Default::default(), ..*real.clone() }).unwrap(),
+        ),
+        is_overwritten: true,
+        merge: Some(Merge { into: far, len: far }),
+        anchor: Some(blindmesh_seal::Anchor { offset: far, mark: far }),
+        last_slow_log: Some(blindmesh_seal::Priority::Low),
+    };
+    let bytes = Slot::Cursor(far, fullest.clone().into()).encode().unwrap();
+    let Some(Slot::Cursor(_, kept)) = Slot::decode(&bytes) else { panic!() };
+    assert_eq!(*kept, Cursor { unended: None, landmarks: None, held: None, ..fullest });
 }
