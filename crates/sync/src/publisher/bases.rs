@@ -83,6 +83,8 @@ impl Publisher {
             self.conclude(cx, &asked, &lacking, true);
         } else if self.base_check.asked.take_if(|asked| cx.is_due(asked.at + PATIENCE)).is_some() {
             self.base_check.fail(cx);
+        } else if let Some((session, asked)) = self.session.as_mut().zip(self.base_check.asked.as_ref()) {
+            session.probe_if_unanswered(cx, asked.at);
         }
         if super::resting::is_followed(cx) || self.flights.owed.deltas().count() >= MANY_DELTAS {
             self.ask_for_bases(cx);
