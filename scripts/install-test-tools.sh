@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the real clients and tools that the tests drive, on Debian. Does nothing if they are there.
-# Python packages, from scripts/requirements.txt, promtool and nextest go into .venv.
+# Python packages, from scripts/requirements.txt, promtool, nextest and two S3 servers go into .venv.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -67,10 +67,19 @@ install_nextest() {
     cargo install --quiet --locked --root .venv cargo-nextest@0.9.143
 }
 
+# Debian has neither server. The few scripts in testing/known that need one are skipped without it.
+install_bucket_servers() {
+    [ -x .venv/servers/bin/garage ] && [ -x .venv/servers/bin/minio ] && return
+    command -v micromamba >/dev/null &&
+        micromamba create --yes --quiet --prefix "$PWD/.venv/servers" --channel conda-forge garage minio-server ||
+        echo "Bugs with real buckets will not be played: they need micromamba to install Garage and MinIO." >&2
+}
+
 command -v cargo >/dev/null || { echo "Install Rust first: https://rustup.rs" >&2; exit 1; }
 install_debian_packages
 install_python_packages
 install_promtool
 install_nextest
+install_bucket_servers
 cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 cargo clippy --version >/dev/null 2>&1 || rustup component add clippy

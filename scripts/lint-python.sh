@@ -6,7 +6,7 @@ cd "$(dirname "$0")/.."
 export PATH="$PWD/.venv/bin:$PATH"
 
 before=090a27509f5887f7655aa13e4419e92cf46fabdc
-tests='(^|/)(tests/|test_[^/]*$)|^testing/(known/bugs|known/settled|together/features)/'
+tests='(^|/)(tests/|test_[^/]*$)|^testing/(known/bugs|known/props|known/settled|together/features)/'
 
 if ! git cat-file -e "$before^{commit}" 2>/dev/null; then
     echo "Python will not be linted: this copy has no commit $before, which tells new files from old." \

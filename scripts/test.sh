@@ -11,6 +11,12 @@ export PATH="$PWD/.venv/bin:$PATH"
 cores=$(nproc)
 export RUST_TEST_THREADS="${RUST_TEST_THREADS:-$((cores < 8 ? cores : 8))}"
 
+# Only the last steps need the earlier releases, so they are built meanwhile, on processors that nothing else wants.
+if [ $# = 0 ] && [ -z "${BLINDMESH_OLDS:-}" ]; then
+    setsid nice -n 19 scripts/build-earlier-releases.sh >/dev/null &
+    trap "kill -- -$! 2>/dev/null || true" EXIT
+fi
+
 scripts/lint-python.sh
 python3 -m testing.known --check
 cargo fmt --all --check
@@ -24,6 +30,10 @@ cargo nextest run --workspace --locked --test-threads="$RUST_TEST_THREADS" "$@"
 [ $# = 0 ] || exit 0
 
 cargo test --workspace --locked --doc
+wait
+trap - EXIT
+BLINDMESH_OLDS="${BLINDMESH_OLDS:-$(scripts/build-earlier-releases.sh)}"
+export BLINDMESH_OLDS
 BLINDMESH_OLD="${BLINDMESH_OLD:-$(scripts/build-first-release.sh)}"
 export BLINDMESH_OLD BLINDMESH_PROGRAMS="${CARGO_TARGET_DIR:-target}/debug"
 scripts/test-first-release.sh

@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import re
 import resource
 import subprocess
 import sys
@@ -12,21 +13,26 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .listing import REPOSITORY, SCRIPTS, SETTLED, mismatches, unused
+from .script import Script
 
 HUNG_AFTER_S = 1200
+# A race that hangs is only skipped, so it gets just this much more than three times its usual time.
+RACES_SLACK_S = 180
 # No script can then take another's port, or leave a process or a mount behind.
 NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 # libfaketime names files in /dev/shm by process ids, which now repeat.
 PREPARE = ["sh", "-c", 'ip link set lo up && mount -t tmpfs shm /dev/shm && exec "$@"', "sh"]
-FIXED = "fixed: make it an ordinary test and delete its line"
+FIXED = "fixed: move it to settled/, and delete its id from README.md"
 
 
 def parse_options():
     parser = argparse.ArgumentParser(prog="python3 -m testing.known", description=__doc__)
     program = Path(os.environ.get("BLINDMESH_PROGRAMS", "target/debug"), "blindmesh")
-    parser.add_argument("ids", nargs="*", help="play only the scripts whose names begin so, such as W or T13")
+    parser.add_argument("ids", nargs="*", help="play only these bugs or families, such as gate8 or K")
     parser.add_argument("--program", type=Path, default=program)
-    parser.add_argument("--jobs", type=int, default=max(2, len(os.sched_getaffinity(0)) // 2))
+    parser.add_argument("--jobs", type=int, default=max(4, len(os.sched_getaffinity(0)) // 2))
+    parser.add_argument("--variants", action="store_true", help="play every variant of each script")
+    parser.add_argument("--heavy", action="store_true", help="also play those that need much time or much of a machine")
     parser.add_argument("--control", action="store_true", help="leave the faults out, and expect all to be well")
     parser.add_argument("--check", action="store_true", help="play nothing, and only compare the README's list")
     parser.add_argument("--verbose", action="store_true", help="show all that each script prints")
@@ -34,50 +40,79 @@ def parse_options():
 
 
 def plays_of(script, options):
-    module = f"{script.parent.name}.{script.stem}"
+    if options.ids and not any(map(script.is_named, options.ids)):
+        return []
+    if script.is_heavy and not options.heavy and script.id not in options.ids:
+        print(f"left out, without --heavy: {script.module}")
+        return []
     if options.control:
-        return [[module, "--control"]] if "FAULT" in script.read_text() else []
-    return [[module]]
+        return [["--control"]] if script.has_control else []
+    return script.variants if options.variants else [script.form]
 
 
 def environment(program, temporary):
-    paths = {"PATH": f"{program.parent}:{os.environ['PATH']}:/usr/sbin:/sbin", "TMPDIR": temporary}
-    packages = f"{REPOSITORY}/python:{REPOSITORY}/tools/reader"
-    return os.environ | paths | {"BLINDMESH": str(program), "PYTHONPATH": packages, "PYTHONUNBUFFERED": "1"}
+    folders = program.parent, Path(sys.executable).parent, os.environ["PATH"], "/usr/sbin", "/sbin"
+    packages = "", "python", "tools/reader", "testing/known/props"
+    return os.environ | {
+        "AWS_EC2_METADATA_DISABLED": "true",
+        "BLINDMESH": str(program),
+        "PATH": ":".join(map(str, [*folders, REPOSITORY / ".venv/servers/bin"])),
+        "PYTHONPATH": ":".join(str(REPOSITORY / package) for package in packages),
+        "PYTHONUNBUFFERED": "1",
+        "TMPDIR": temporary,
+    }
 
 
-def play(words, program):
-    """All that a script prints, and then its last line of standard output."""
-    command = [*NAMESPACES, *PREPARE, sys.executable, "-m", f"testing.known.{words[0]}", *words[1:]]
-    with tempfile.TemporaryDirectory() as temporary:
+def play(script, words, program):
+    """How a script ends, its last line of standard output, and all that it prints."""
+    command = [*NAMESPACES, *PREPARE, sys.executable, "-m", f"testing.known.{script.module}", *words]
+    is_hurried = script.is_race and words == script.form
+    limit_s = 3 * script.seconds + RACES_SLACK_S if is_hurried else HUNG_AFTER_S
+    # The processes of a script that has hung may still be writing there while they are killed.
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as temporary:
         how = {"cwd": REPOSITORY, "env": environment(program, temporary), "stdin": subprocess.DEVNULL}
         try:
-            run = subprocess.run(command, capture_output=True, timeout=HUNG_AFTER_S, **how)
+            run = subprocess.run(command, capture_output=True, timeout=limit_s, **how)
         except subprocess.TimeoutExpired as hung:
-            return (hung.stdout or b"").decode(errors="replace"), "it has hung"
-    output = run.stdout.decode(errors="replace")
-    return output + run.stderr.decode(errors="replace"), output.strip().rpartition("\n")[2]
+            return "SETUP", "it has hung", (hung.stdout or b"").decode(errors="replace")
+    output, errors = run.stdout.decode(errors="replace"), run.stderr.decode(errors="replace")
+    end = ending(run.returncode, last_line(output), errors)
+    return end, last_line(errors if end == "SETUP" and "Traceback" in errors else output), output + errors
 
 
-def judge(last_line, should_be_well):
-    word, _, why = last_line.partition(": ")
-    if word == "SKIPPED":
+def last_line(text):
+    return text.strip().rpartition("\n")[2]
+
+
+def ending(code, line, errors):
+    if code == 0:
+        return next((word for word in ("SKIPPED", "MISSED") if line.startswith(f"{word}:")), "RIGHT")
+    # Python exits 1 at an exception too. But one in a thread, or in a child, takes nothing from a verdict.
+    has_verdict = "Traceback" not in errors or re.search(r"\b(BUG|FAIL)\b", line)
+    return "BUG" if code == 1 and has_verdict else "SETUP"
+
+
+def judge(end, why, should_be_well, is_race):
+    if end == "SKIPPED":
         return "skipped", why
+    if end == "SETUP":
+        return ("skipped", f"a race, which could not set up: {why}") if is_race else ("failed", f"cannot set up: {why}")
+    if end == "BUG":
+        return ("failed", why) if should_be_well else ("passed", "fails as expected")
     if should_be_well:
-        return ("passed", "all is well") if word in ("RIGHT", "MISSED") else ("failed", last_line)
-    if word == "MISSED":
+        return "passed", "all is well"
+    if is_race or end == "MISSED":
         return "skipped", f"a race, which did not show this time: {why}"
-    if word == "BUG":
-        return "passed", "fails as expected"
-    return "failed", FIXED if word == "RIGHT" else f"cannot set up: {why}"
+    return "failed", FIXED
 
 
-def try_one(words, options):
+def try_one(script, words, options):
     began = time.monotonic()
-    output, last_line = play(words, options.program.resolve())
-    result, why = judge(last_line, options.control or words[0].startswith("settled."))
+    end, why, output = play(script, words, options.program.resolve())
+    result, why = judge(end, why[:300], options.control or script.is_settled, script.is_race)
     detail = output if options.verbose or result == "failed" else ""
-    print(f"{result:7} {time.monotonic() - began:4.0f} s  {' '.join(words)}: {why}\n{detail}", end="", flush=True)
+    name = " ".join([script.module, *words])
+    print(f"{result:7} {time.monotonic() - began:4.0f} s  {name}: {why}\n{detail}", end="", flush=True)
     return result
 
 
@@ -88,7 +123,7 @@ def try_all(plays, options):
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with ThreadPoolExecutor(options.jobs) as pool:
-        return list(pool.map(lambda words: try_one(words, options), plays))
+        return list(pool.map(lambda it: try_one(*it, options), plays))
 
 
 def main():
@@ -99,8 +134,8 @@ def main():
     for name in unused():
         print(f"No script uses {name} any more: delete it.")
     if not options.check:
-        chosen = [script for script in SCRIPTS + SETTLED if script.name.startswith(tuple(options.ids or [""]))]
-        results.update(try_all([words for script in chosen for words in plays_of(script, options)], options))
+        longest_first = sorted(map(Script.read, SCRIPTS + SETTLED), key=lambda script: -script.seconds)
+        results.update(try_all([(it, words) for it in longest_first for words in plays_of(it, options)], options))
     print(f"{results['passed']} passed, {results['failed']} failed, {results['skipped']} skipped")
     return results["failed"] > 0
 

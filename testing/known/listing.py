@@ -4,21 +4,26 @@ import ast
 import re
 from pathlib import Path
 
+from .script import ID
+
 HERE = Path(__file__).resolve().parent
 REPOSITORY = HERE.parents[1]
-SCRIPTS = sorted(HERE.glob("bugs/[A-Z]*.py"))
-SETTLED = sorted(HERE.glob("settled/[a-z]*.py"))
+SCRIPTS = sorted(HERE.glob("bugs/[A-Za-z]*.py"))
+SETTLED = sorted(HERE.glob("settled/[A-Za-z]*.py"))
 # The recorded check's lying archive is built from the shared modules too.
-USERS = [*SCRIPTS, *SETTLED, REPOSITORY / "testing/recorded/liar.py"]
-SHARED = [path for path in sorted(HERE.glob("[a-z]*.py")) if path.stem != "listing"]
+USERS = [*SCRIPTS, *SETTLED, *HERE.glob("props/*.py"), REPOSITORY / "testing/recorded/liar.py"]
+SHARED = [path for path in sorted(HERE.glob("[a-z]*.py")) if path.stem not in ("listing", "script")]
+UNTESTED = "Bugs with no test yet"
 
 
 def mismatches():
     section = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    listed = set(re.findall(r"^- \*\*([A-Z]\d+)\*\*", section, re.MULTILINE))
+    first, _, second = section.partition(f"\n### {UNTESTED}\n")
+    listed, untested = (set(re.findall(f"`({ID})`", part)) for part in (first, second))
     shown = {script.name.partition("_")[0] for script in SCRIPTS}
-    yield from (f"{id} is a known issue in README.md, and has no script" for id in sorted(listed - shown))
-    yield from (f"{id} has a script, and is no known issue in README.md" for id in sorted(shown - listed))
+    yield from (f"{id} is a known issue in README.md, and has no script in bugs/" for id in sorted(listed - shown))
+    yield from (f"{id} has a script, and is no known issue in README.md" for id in sorted(shown - listed - untested))
+    yield from (f'{id} has a script, and README.md has it under "{UNTESTED}"' for id in sorted(shown & untested))
 
 
 def unused():

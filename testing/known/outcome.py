@@ -1,4 +1,4 @@
-"""How a script ends. The runner goes by the first word of the last line that it prints."""
+"""How a script ends. The runner goes by its exit code, and the first word of the last line that it prints."""
 
 import os
 import sys

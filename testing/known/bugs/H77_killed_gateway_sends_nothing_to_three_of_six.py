@@ -1,0 +1,25 @@
+"""Three of six archives are dead, and three are well. A gateway is killed, and starts again. It never sends what it
+saves, though three archives would sign. That breaks P6 (all that is saved reaches the archives without help).
+
+Right: it is replicated, as after a clean stop (--control). The journal shows that this would reopen T05.
+"""
+
+# Play: 60 s, steady
+
+import signal
+
+from ..mesh import Mesh, alerts
+from ..outcome import FAULT, said, verdict
+
+with Mesh() as mesh:
+    (gauge,) = mesh.usual(6)
+    gauge.start()
+    gauge.put("a", b"one", "--wait")
+    for archive in mesh.archives[:3]:
+        archive.stop(signal.SIGKILL)
+    gauge.put("b", b"two", "--wait")
+    gauge.stop(signal.SIGKILL if FAULT else signal.SIGTERM)
+    gauge.start()
+    gauge.put("c", b"three")
+    sync = gauge.call("sync", "--timeout", "30s", check=False)
+    verdict(sync.returncode == 0, f"sync gave {said(sync)}, with the alerts {alerts(gauge)}")

@@ -1,0 +1,66 @@
+"""A temporary order never ends on a gateway with no link and no clock, since each restart begins its time again. And
+one archive whose clock is ahead ends it at once, though the gateway's clock and the other archives' are right. That
+breaks P134 and P29.
+
+Right: the order lasts for its time.
+"""
+
+# Play: 81 s, race, restarts_renew_it
+
+from _known import *
+
+LIBRARY = sp.run(
+    ["faketime", "now", "printenv", "LD_PRELOAD"], capture_output=True, text=True, check=True
+).stdout.strip()
+clock = lambda setting: dict(
+    LD_PRELOAD=LIBRARY, FAKETIME=setting, FAKETIME_DONT_FAKE_MONOTONIC="1", NO_FAKE_STAT="1", FAKETIME_DISABLE_SHM="1"
+)
+
+
+def order(mesh, lasting):
+    mesh.gauge.start()("sync")
+    time.sleep(2)
+    mesh.ada("set", "gauge", "hold-back=*.jpg", "--for", lasting)
+    until(lambda: mesh.gauge("sync") and obeys(mesh.gauge), "the order does not arrive", 10)
+
+
+def obeys(gauge):
+    before = gauge.count("held_back")
+    gauge.put(f"{time.time()}.jpg", os.urandom(100))
+    return within(1, lambda: gauge.count("held_back") > before)
+
+
+def restarts_renew_it():
+    mesh = Mesh()
+    radio, mesh.gauge.env = Firewall([mesh.gauge], mesh.A), clock("@1970-01-02 00:00:00")
+    order(mesh, "20s")
+    radio.allow([])
+    for _ in range(5):
+        FAULT and mesh.gauge.restart()
+        time.sleep(12)
+    still = obeys(mesh.gauge)
+    return still, f"after 60 s of running, the order of 20 s is in force: {still}"
+
+
+def one_archives_clock_ends_it():
+    """Each archive in turn has the wrong clock, since any may be the gateway's own."""
+    mesh = Mesh()
+    order(mesh, "1d")
+    for archive in mesh.A:
+        archive.env = clock("+2d") if FAULT else {}
+        archive.restart()
+        mesh.settle()
+        mesh.gauge.restart()
+        mesh.gauge.settle(1), mesh.gauge.settle(1)
+        archive.env = {}
+        archive.restart()
+    mesh.settle()
+    mesh.gauge.settle()
+    still = obeys(mesh.gauge)
+    return (
+        not still,
+        f"within a minute, with all clocks right again, the order of a day is in force: {still}; it is {mesh.ada.j('orders')[0]['state']}",
+    )
+
+
+play(restarts_renew_it, one_archives_clock_ends_it)

@@ -1,0 +1,47 @@
+"""One archive's full disk stalls a hand-over that `remove` has allowed, and `put --wait` then fails beside four healthy
+archives.
+
+Another program fills the disk of a1, one of four archives. It still answers, but cannot store an announcement. The
+admin retires a2 as the handbook says: she admits b1, syncs it, and removes a2 with no `--force`, which exits 0. She
+switches a2 off, and admits b2. But the old list is never handed over, since that needs a1 to store, and `remove` took
+a1 for able. From then on every `put --wait` exits 3, though four of five members are well. `list_unsettled` is never
+raised, since no archive is dark, and `remove a1` is refused.
+
+That breaks the handbook's "`list_unsettled`: a change to the list of archives is stuck", and DESIGN.md's table, by
+which two of five archives may be dark for `put --wait`. Right would be for `remove` to refuse, for the write to be
+confirmed, or for that alert to stand.
+
+With --control the disk is not filled. It needs root, for a small file system in a namespace of its own.
+"""
+
+# Play: 84 s, race
+
+import os
+import sys
+
+if not os.environ.get("IN_NS"):
+    os.execvpe("unshare", ["unshare", "-m", sys.executable, "-B", *sys.argv], os.environ | {"IN_NS": "1"})
+from _core import *
+
+os.mkdir(f"{ROOT}/a1")
+sp.run(["mount", "-t", "tmpfs", "-o", "size=200m,mode=700", "small", f"{ROOT}/a1"], check=True)
+atexit.register(sp.run, ["umount", "-l", f"{ROOT}/a1"])
+ada, (gauge,), archives = mesh(4)
+a1, a2, a3, a4 = archives
+gauge.put("level.csv", b"old", "--wait")
+assert within(40, lambda: all(it.status()["objects"]["held"] == 1 for it in archives))
+a1.stop()
+if FAULT:
+    sp.run(["cp", "--sparse=never", "/dev/zero", f"{a1.dir}/junk"], stderr=sp.DEVNULL)
+a1.start()
+
+enrol(ada, "archive", ["b1"])[0].start()("sync")
+removal = ada("remove", "a2", "--yes", "--not-stolen", ok=False)
+if removal.rc == 0:
+    a2.stop()
+enrol(ada, "archive", ["b2"])[0].start()("sync", "--timeout", "20s", ok=False)
+
+put = gauge.put("level.csv", b"new", "--wait", ok=False)
+alerts = lambda: [it["code"] for it in a4.status()["alerts"]]
+is_told = put.rc == 0 or within(70, lambda: "list_unsettled" in alerts())
+verdict(not is_told, f"remove exits {removal.rc}, and put --wait {put.rc}; a4's alerts are {alerts()}")
