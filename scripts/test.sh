@@ -13,7 +13,9 @@ export RUST_TEST_THREADS="${RUST_TEST_THREADS:-$((cores < 8 ? cores : 8))}"
 
 # Only the last steps need the earlier releases, so they are built meanwhile, on processors that nothing else wants.
 if [ $# = 0 ] && [ -z "${BLINDMESH_OLDS:-}" ]; then
-    setsid nice -n 19 scripts/build-earlier-releases.sh >/dev/null &
+    set -m
+    nice -n 19 scripts/build-earlier-releases.sh </dev/null >/dev/null &
+    set +m
     trap "kill -- -$! 2>/dev/null || true" EXIT
 fi
 

@@ -4,7 +4,7 @@ all the room that it gives them, and stay just within every bound. The bounds ad
 Right: the archive stays within 256 MiB. (--control: the uploads alone.)
 """
 
-# Play: 60 s, race
+# Play: 20 s, race
 
 import os
 import re

@@ -4,7 +4,7 @@ sends nothing until a courier calls. That breaks P6 (all that is saved reaches t
 Right: it is replicated, as it is once the gateway has imported a laptop's file (--control).
 """
 
-# Play: 60 s, steady
+# Play: 25 s, steady
 
 from ..mesh import Mesh
 from ..outcome import FAULT, said, verdict

@@ -4,7 +4,7 @@ no answer".
 Right: the read gives the file, as it does with no restart (--control).
 """
 
-# Play: 60 s, race, two_of_six_dark
+# Play: 35 s, race, two_of_six_dark
 
 from _known import *
 

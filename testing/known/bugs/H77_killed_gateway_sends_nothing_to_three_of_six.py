@@ -4,12 +4,12 @@ saves, though three archives would sign. That breaks P6 (all that is saved reach
 Right: it is replicated, as after a clean stop (--control). The journal shows that this would reopen T05.
 """
 
-# Play: 60 s, steady
+# Play: 55 s, race
 
 import signal
 
-from ..mesh import Mesh, alerts
-from ..outcome import FAULT, said, verdict
+from ..mesh import Mesh, alerts, syncs_until
+from ..outcome import FAULT, said, verdict, within
 
 with Mesh() as mesh:
     (gauge,) = mesh.usual(6)
@@ -17,9 +17,11 @@ with Mesh() as mesh:
     gauge.put("a", b"one", "--wait")
     for archive in mesh.archives[:3]:
         archive.stop(signal.SIGKILL)
-    gauge.put("b", b"two", "--wait")
+    is_sent = lambda: gauge.status()["objects"]["unreplicated"] == 0
+    gauge.put("b", b"two")
+    syncs_until(gauge, is_sent, "three archives take nothing")
     gauge.stop(signal.SIGKILL if FAULT else signal.SIGTERM)
     gauge.start()
     gauge.put("c", b"three")
     sync = gauge.call("sync", "--timeout", "30s", check=False)
-    verdict(sync.returncode == 0, f"sync gave {said(sync)}, with the alerts {alerts(gauge)}")
+    verdict(within(15, is_sent), f"sync gave {said(sync)}, with the alerts {alerts(gauge)}")

@@ -5,7 +5,7 @@ So it takes those bytes for signs of life on a full line, and for about a minute
 Right: it raises `holders_dark` or `offline` within 30 s, as it does if the proxy stops both ways (--control).
 """
 
-# Play: 60 s, race
+# Play: 50 s, race
 
 import itertools
 import os

@@ -5,7 +5,7 @@ breaks P31 to P33 and B14.
 Right: nothing is called replicated until every certain read has it, or the read warns.
 """
 
-# Play: 14 s, race
+# Play: 15 s, race
 
 from _known import *
 

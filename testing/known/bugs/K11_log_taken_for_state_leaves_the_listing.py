@@ -4,7 +4,7 @@
 Right: the rows stay in some listed file, as if the name were declared a log (--control), or the read warns.
 """
 
-# Play: 21 s, race, daily_file_of_one_row
+# Play: 10 s, race, daily_file_of_one_row
 
 from _known import *
 

@@ -3,7 +3,7 @@
 Right: the rows are sent, or `sync` does not exit 0.
 """
 
-# Play: 22 s, race, node_stopped
+# Play: 5 s, race, node_stopped
 
 from _known import *
 

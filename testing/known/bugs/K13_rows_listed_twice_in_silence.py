@@ -3,7 +3,7 @@
 Right: each row is in one listed file, or the read warns.
 """
 
-# Play: 60 s, race, moved_and_touched_while_wiped
+# Play: 10 s, race, moved_and_touched_while_wiped
 
 import gzip
 import lzma

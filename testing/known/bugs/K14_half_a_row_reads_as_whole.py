@@ -4,7 +4,7 @@ with no warning. That breaks "a read always gives a state that the file really h
 Right: the half is left out, or the read warns of it.
 """
 
-# Play: 8 s, race
+# Play: 10 s, race
 
 from _known import *
 

@@ -5,7 +5,7 @@ has each once. That breaks P58.
 Right: each row once, as when no look falls between (--control).
 """
 
-# Play: 6 s, race
+# Play: 10 s, race
 
 from _known import *
 

@@ -5,7 +5,7 @@ P82.
 Right: the plan names the suspect data, or reads go on warning of it.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 from _known import *
 

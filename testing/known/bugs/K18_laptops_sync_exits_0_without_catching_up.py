@@ -4,7 +4,7 @@ not caught up. That breaks P4 and P108.
 Right: it exits 3.
 """
 
-# Play: 6 s, race
+# Play: 10 s, race
 
 from _known import *
 

@@ -4,7 +4,7 @@ and `sync` confirm that, though nobody can ever read it. That breaks B16, P3, P5
 Right: the new version is sent whole, or is not confirmed.
 """
 
-# Play: 60 s, race, one_archive_dark
+# Play: 55 s, race, one_archive_dark
 
 from _known import *
 

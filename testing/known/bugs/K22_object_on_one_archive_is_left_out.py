@@ -5,7 +5,7 @@ archives").
 Right: it is listed, as on a laptop that keeps the catalog (--control), or the commands warn.
 """
 
-# Play: 19 s, race
+# Play: 20 s, race
 
 from _known import *
 

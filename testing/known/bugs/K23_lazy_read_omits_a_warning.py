@@ -5,7 +5,7 @@ same answers".
 Right: both answer alike.
 """
 
-# Play: 20 s, race
+# Play: 10 s, race
 
 from _known import *
 

@@ -5,7 +5,7 @@ That breaks P29 and P31.
 Right: the later version, or a warning.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 from _known import *
 

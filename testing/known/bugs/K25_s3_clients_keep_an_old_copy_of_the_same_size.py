@@ -4,7 +4,7 @@ keep the old copy. That breaks P50.
 Right: they fetch the new version, as they do if its size differs (--control).
 """
 
-# Play: 17 s, race, aws_s3_sync
+# Play: 10 s, race, aws_s3_sync
 
 from _known import *
 

@@ -5,7 +5,7 @@ name, the later stands".
 Right: the later stays, as it does after fewer other files (--control).
 """
 
-# Play: 40 s, race
+# Play: 30 s, race
 
 from _known import *
 

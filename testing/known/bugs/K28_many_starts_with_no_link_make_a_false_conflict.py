@@ -5,7 +5,7 @@ and P38.
 Right: the read gives the newest version, as it does after ten starts (--control).
 """
 
-# Play: 18 s, steady
+# Play: 15 s, steady
 
 from _known import *
 

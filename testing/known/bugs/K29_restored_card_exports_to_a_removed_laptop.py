@@ -5,7 +5,7 @@ not heard. That breaks B7, B15, P25 and P65.
 Right: `export` catches up first, or refuses.
 """
 
-# Play: 7 s, race
+# Play: 10 s, race
 
 from _known import *
 

@@ -4,7 +4,7 @@ rows for good, where without that flag they are saved again (--control). That br
 Right: a file is deleted only once it is replicated.
 """
 
-# Play: 19 s, race
+# Play: 20 s, race
 
 from _known import *
 

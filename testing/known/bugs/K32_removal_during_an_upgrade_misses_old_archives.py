@@ -5,7 +5,7 @@ breaks B9, P76 and P79.
 Right: the removal reaches them, or `remove` fails and names them.
 """
 
-# Play: 5 s, race
+# Play: 35 s, race
 
 from _known import *
 

@@ -5,7 +5,7 @@ That breaks P35, P13 and B4.
 Right: the other stations are listed, and the honest card's data is taken.
 """
 
-# Play: 63 s, race, loss_stops_listings
+# Play: 5 s, race, loss_stops_listings
 
 from _known import *
 

@@ -4,7 +4,7 @@ version before, with exit 0 and no warning. That breaks P31 and P40.
 Right: a read warns or exits 3, until an admin has written the possible loss off.
 """
 
-# Play: 19 s, race, remove_force
+# Play: 10 s, race, remove_force
 
 from _known import *
 

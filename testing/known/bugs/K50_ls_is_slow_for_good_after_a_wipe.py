@@ -4,7 +4,7 @@ next. That breaks P113.
 Right: a repeated listing costs about what it did before.
 """
 
-# Play: 60 s, race
+# Play: 125 s, race
 
 from _known import *
 

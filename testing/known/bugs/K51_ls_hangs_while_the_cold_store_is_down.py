@@ -4,7 +4,7 @@
 Right: it exits 3 within a minute or so.
 """
 
-# Play: 60 s, race
+# Play: 100 s, race
 
 import boto3
 from _known import *

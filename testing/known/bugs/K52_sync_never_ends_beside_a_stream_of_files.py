@@ -4,7 +4,7 @@ has replicated more files than were there when it began. That breaks P62 and P11
 Right: it waits only for the earlier files, and those go first.
 """
 
-# Play: 36 s, race
+# Play: 35 s, race
 
 from _known import *
 

@@ -5,7 +5,7 @@ arrives in the end".
 Right: a snapshot arrives within `watch-finished-after`, and a database that leaves is saved as it last was.
 """
 
-# Play: 92 s, race, rollback_journal
+# Play: 60 s, race, rollback_journal
 
 import sqlite3
 

@@ -5,7 +5,7 @@ breaks P134 and P29.
 Right: the order lasts for its time.
 """
 
-# Play: 81 s, race, restarts_renew_it
+# Play: 70 s, race, restarts_renew_it
 
 from _known import *
 

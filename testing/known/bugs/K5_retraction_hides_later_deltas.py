@@ -4,7 +4,7 @@ name, though `events` calls it replicated and announced. That breaks P5, P30 and
 Right: the later version reads, or is not confirmed.
 """
 
-# Play: 40 s, race, events_confirm_an_orphan
+# Play: 10 s, race, events_confirm_an_orphan
 
 from _known import *
 

@@ -4,7 +4,7 @@ while its third holder, which declared --sleeps, is gone. That breaks P19 and P2
 Right: both are repaired without help.
 """
 
-# Play: 60 s, race, full_archives_own_damage
+# Play: 55 s, race, full_archives_own_damage
 
 from _known import *
 

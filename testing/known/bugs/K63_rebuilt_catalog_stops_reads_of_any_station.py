@@ -4,7 +4,7 @@ because another station has a batch that does not open. That breaks P35 and P41.
 Right: it gives the sound station's names.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 from _known import *
 

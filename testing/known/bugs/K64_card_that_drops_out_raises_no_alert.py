@@ -4,7 +4,7 @@ alert, and `sync` says nothing. That breaks P64 and P98.
 Right: `watch_gone`, as for a card that drops out while the gateway runs (--control).
 """
 
-# Play: 47 s, race, bind_mount
+# Play: 25 s, race, bind_mount
 
 from _known import *
 

@@ -4,7 +4,7 @@ the gateway is off. They are never saved, and nothing says so. That breaks P58 a
 Right: they are saved, or an alert or a warning says that the file shrank or went unseen.
 """
 
-# Play: 15 s, race, truncated_between_looks
+# Play: 10 s, race, truncated_between_looks
 
 from _known import *
 

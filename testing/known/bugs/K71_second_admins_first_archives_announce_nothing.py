@@ -5,7 +5,7 @@ is in charge".
 Right: the mesh works, or `admit` refuses.
 """
 
-# Play: 43 s, steady
+# Play: 45 s, steady
 
 from _known import *
 

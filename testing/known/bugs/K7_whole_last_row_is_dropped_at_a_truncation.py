@@ -4,7 +4,7 @@ and that row is in no file and no version, and nothing says so.
 Right: the row is saved, or an alert or a warning tells of it.
 """
 
-# Play: 35 s, race, logger_keeps_it_open
+# Play: 20 s, race, logger_keeps_it_open
 
 from _known import *
 

@@ -4,7 +4,7 @@ the new rows beside the uncorrected one, which the file never had together. That
 Right: after that `sync`, a read gives the file as it is.
 """
 
-# Play: 14 s, race
+# Play: 15 s, race
 
 from _known import *
 

@@ -4,7 +4,7 @@ reads give the older version with no warning. That breaks P40.
 Right: the read exits 3, as it does with no budget (--control).
 """
 
-# Play: 23 s, race
+# Play: 25 s, race
 
 from _known import *
 

@@ -5,7 +5,7 @@ warning. That breaks P60 and P61.
 Right: it reads as the file that has it now, as it does if the card is not put back (--control), or the read warns.
 """
 
-# Play: 12 s, race
+# Play: 15 s, race
 
 from _known import *
 

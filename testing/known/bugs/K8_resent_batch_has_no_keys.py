@@ -5,7 +5,7 @@ P6 and P19.
 Right: the file reads, as it does if the gateway has not restarted (--control).
 """
 
-# Play: 39 s, race
+# Play: 40 s, race
 
 from _known import *
 

@@ -5,7 +5,7 @@ with no warning. That breaks B12, P18 and P40.
 Right: an alert or a warning, or the new version.
 """
 
-# Play: 42 s, race
+# Play: 40 s, race
 
 from _known import *
 

@@ -4,7 +4,7 @@ have not heard. It publishes to them, and the removed laptop reads that. That br
 Right: it publishes nothing that the removed laptop opens.
 """
 
-# Play: 26 s, race, not_announced
+# Play: 20 s, race, not_announced
 
 from _known import *
 

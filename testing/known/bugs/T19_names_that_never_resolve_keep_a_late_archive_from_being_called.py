@@ -5,6 +5,8 @@ thief's removal. That breaks "a gateway that can reach one honest archive learns
 Right: it hears within 25.
 """
 
+# Play: 145 s, steady
+
 from ..links import Firewall
 from ..mesh import Mesh, free_address, knows, out, preload, syncs_until
 from ..outcome import FAULT, verdict

@@ -5,6 +5,8 @@ thief's removal. The thief's cut every call, and the radio cuts the gateway's fi
 Right: it hears within 25.
 """
 
+# Play: 90 s, steady
+
 import contextlib
 import socket
 import threading

@@ -6,7 +6,7 @@ phrase".
 Right: the laptop reads it. The journal shows that no rule can bring that about.
 """
 
-# Play: 60 s, race
+# Play: 20 s, race
 
 import cbor2
 

@@ -4,7 +4,7 @@ for a few seconds, twice. The archive calls itself `ready`, for good, and `sync`
 Right: `sync` goes on waiting, or fails, and the archive stays `catching_up`.
 """
 
-# Play: 60 s, race
+# Play: 50 s, race
 
 import os
 import subprocess

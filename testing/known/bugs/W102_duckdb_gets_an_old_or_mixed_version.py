@@ -4,7 +4,7 @@ and a query that names one CSV twice mixes two versions. Both only warn. That br
 Right: the latest version, and one version, or else `NotWhole`.
 """
 
-# Play: 12 s, steady, parquet_beside_an_open_result
+# Play: 10 s, steady, parquet_beside_an_open_result
 
 import io
 import warnings

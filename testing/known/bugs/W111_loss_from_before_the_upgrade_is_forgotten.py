@@ -4,7 +4,7 @@ After the archives and the laptop are upgraded, reads give the older version wit
 Right: they warn or exit 3, as they do if the gateway was upgraded first (--control).
 """
 
-# Play: 5 s, race, from_313f794
+# Play: 10 s, race, from_313f794
 
 from _known import *
 

@@ -7,7 +7,7 @@ for the snapshot here, and a process on a copy of its folder for the archive tha
 seconds, and its clock is not set, so it has nothing to tell that by.
 """
 
-# Play: 60 s, race
+# Play: 10 s, race
 
 import signal
 import socket

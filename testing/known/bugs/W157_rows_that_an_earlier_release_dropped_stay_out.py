@@ -4,7 +4,7 @@ upgrade, the first file's rows are in no listed file, and nothing warns. That br
 Right: all the rows, or a warning, as if the gateway had been upgraded first (--control).
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 from _known import *
 

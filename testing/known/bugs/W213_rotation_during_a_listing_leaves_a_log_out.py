@@ -4,7 +4,7 @@ were confirmed long before, are left out with no warning. That breaks B14, P33, 
 Right: the client gets those rows under some name, or an error or a warning.
 """
 
-# Play: 29 s, race, s3_list_then_get
+# Play: 5 s, race, s3_list_then_get
 
 import warnings
 

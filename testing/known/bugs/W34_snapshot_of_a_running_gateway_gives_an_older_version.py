@@ -6,7 +6,7 @@ Right: the later bytes, or a warning. Two processes are given one chain here, as
 same random bytes and clocks for their first save only. The clocks run on from there. (--control: they are not.)
 """
 
-# Play: 60 s, race
+# Play: 10 s, race
 
 import os
 import shutil

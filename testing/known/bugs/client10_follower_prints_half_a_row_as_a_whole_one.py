@@ -10,7 +10,7 @@ file has. Right: every ended row that it prints is a row of the file, and each o
 radio stays up.
 """
 
-# Play: 56 s, race
+# Play: 55 s, race
 
 import os
 import time

@@ -10,7 +10,7 @@ none). Right: the rows are printed once they have arrived. With --control the fo
 arrived.
 """
 
-# Play: 54 s, race
+# Play: 55 s, race
 
 import os
 import time

@@ -9,7 +9,7 @@ only after a crash or a new card. Right: each row once, or under one file id, or
 appended.
 """
 
-# Play: 12 s, race
+# Play: 15 s, race
 
 import os
 

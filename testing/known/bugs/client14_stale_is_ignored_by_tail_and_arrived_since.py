@@ -8,7 +8,7 @@ for the archives, or not at all with --no-wait"). Right: both answer at once, wi
 archives answer.
 """
 
-# Play: 24 s, race
+# Play: 25 s, race
 
 import signal
 import time

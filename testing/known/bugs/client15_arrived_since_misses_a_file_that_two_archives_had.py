@@ -9,7 +9,7 @@ It breaks READING.md (`--arrived-since` finds what has reached the archives sinc
 back) and B14/P33. Right: each try lists it. With --control nothing is cut off, and the file is saved just after T.
 """
 
-# Play: 42 s, race
+# Play: 35 s, race
 
 import signal
 import sys

@@ -10,7 +10,7 @@ header"), P32 and P51. Right: 409 or 503, or a HEAD that describes it as doubtfu
 for it.
 """
 
-# Play: 5 s, steady
+# Play: 10 s, steady
 
 from _client import put
 from _mesh import FAULT, bm, mesh, serve_s3, verdict

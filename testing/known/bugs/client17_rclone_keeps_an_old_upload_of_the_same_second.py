@@ -9,7 +9,7 @@ It breaks S3.md ("Use `rclone copy` without `--checksum`") and P50. Right: the c
 both versions are saved with `put`.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 import os
 import subprocess

@@ -9,7 +9,7 @@ It breaks P50 (a read by name has every announced write, or is refused) and P53 
 Right: the second read has the new rows, or it fails. With --control the folder is not listed first.
 """
 
-# Play: 49 s, race
+# Play: 50 s, race
 
 import time
 

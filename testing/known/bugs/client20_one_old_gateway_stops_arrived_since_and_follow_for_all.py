@@ -10,7 +10,7 @@ others). Right: the healthy station's file is written, and its rows are printed.
 `--keep-deeds`.
 """
 
-# Play: 7 s, race
+# Play: 10 s, race
 
 from _client import Follower, put
 from _mesh import FAULT, ROOT, bm, enrol, mesh, verdict, within

@@ -10,7 +10,7 @@ P57. Right: the answer of one version, or an error, or a `Doubt`. With --control
 It needs the checkout's python/ folder on PYTHONPATH.
 """
 
-# Play: 9 s, race
+# Play: 15 s, race
 
 import os
 import sys

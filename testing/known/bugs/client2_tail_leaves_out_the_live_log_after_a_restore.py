@@ -10,7 +10,7 @@ It breaks READING.md ("tail prints the last ten rows of each text file that matc
 of each file that `ls` lists. With --control the card is not put back, and the log is begun again.
 """
 
-# Play: 11 s, race
+# Play: 15 s, race
 
 import json
 import os

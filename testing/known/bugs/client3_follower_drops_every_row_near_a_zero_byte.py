@@ -9,7 +9,7 @@ It breaks READING.md ("prints each row that arrives", and a program that keeps t
 Right: every row that has no zero in it is printed. With --control the noise is a 0xff byte.
 """
 
-# Play: 19 s, race
+# Play: 20 s, race
 
 import time
 

@@ -7,7 +7,7 @@ It breaks READING.md ("the same command goes on where it stopped") and P58 (a ro
 new row. With --control the follower is not restarted.
 """
 
-# Play: 13 s, race
+# Play: 15 s, race
 
 import collections
 import os

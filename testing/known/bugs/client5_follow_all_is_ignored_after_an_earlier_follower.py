@@ -9,7 +9,7 @@ left out.
 Right: every row, or a refusal or a warning that tells of the bookmarks. With --control nobody has looked first.
 """
 
-# Play: 6 s, race
+# Play: 10 s, race
 
 from _client import Follower, put
 from _mesh import FAULT, csv, mesh, verdict, within

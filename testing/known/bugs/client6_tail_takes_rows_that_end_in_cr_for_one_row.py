@@ -9,7 +9,7 @@ It breaks READING.md ("prints each row that arrives") and P58 (a row is never re
 warning that the file is left out. With --control the rows end in CR LF.
 """
 
-# Play: 7 s, race
+# Play: 10 s, race
 
 import json
 

@@ -8,7 +8,7 @@ old exits 3, because scripts do not read warnings"). Right: a hundred rows, or e
 arrives first.
 """
 
-# Play: 10 s, race
+# Play: 15 s, race
 
 import random
 import subprocess

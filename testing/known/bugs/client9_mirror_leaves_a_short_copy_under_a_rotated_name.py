@@ -10,7 +10,7 @@ has left alone though that is no longer current"). Right: the copy is completed,
 With --control a run comes just before the rotation too.
 """
 
-# Play: 9 s, race
+# Play: 10 s, race
 
 import os
 

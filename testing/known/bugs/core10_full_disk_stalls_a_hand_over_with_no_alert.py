@@ -14,7 +14,7 @@ confirmed, or for that alert to stand.
 With --control the disk is not filled. It needs root, for a small file system in a namespace of its own.
 """
 
-# Play: 84 s, race
+# Play: 85 s, race
 
 import os
 import sys

@@ -12,7 +12,7 @@ That breaks P4 ("`put --wait` and `sync` exit 0 only once the data is announced 
 With --control nothing is held back.
 """
 
-# Play: 7 s, race
+# Play: 10 s, race
 
 from _core import *
 

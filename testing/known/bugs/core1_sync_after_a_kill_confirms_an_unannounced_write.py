@@ -12,7 +12,7 @@ nothing"), P31 and B14. Right would be for `sync` to fail, or for the read to gi
 With --control the gateway is stopped cleanly, and not killed.
 """
 
-# Play: 12 s, race
+# Play: 15 s, race
 
 from _core import *
 

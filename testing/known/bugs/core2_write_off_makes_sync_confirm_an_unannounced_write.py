@@ -12,7 +12,7 @@ or refuse.
 With --control no `write-off` is run.
 """
 
-# Play: 7 s, race
+# Play: 10 s, race
 
 from _core import *
 

@@ -14,7 +14,7 @@ the two lost disks that it allows. Right would be for the read to give the new v
 With --control the backup of `identity` is taken after all five have been admitted.
 """
 
-# Play: 12 s, race
+# Play: 15 s, race
 
 from _core import *
 

@@ -13,7 +13,7 @@ keep the file until it has heard an archive that has the removal.
 With --control a3 keeps its disk.
 """
 
-# Play: 7 s, race
+# Play: 10 s, race
 
 from _core import *
 

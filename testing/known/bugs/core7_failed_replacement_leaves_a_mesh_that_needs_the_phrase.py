@@ -12,7 +12,7 @@ machine losses. Right would be for reads and `put --wait` to work once the two a
 With --control b1 never starts.
 """
 
-# Play: 62 s, race
+# Play: 65 s, race
 
 from _core import *
 

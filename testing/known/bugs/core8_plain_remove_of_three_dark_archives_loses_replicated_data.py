@@ -14,7 +14,7 @@ network heals.
 With --control only two of the three are removed.
 """
 
-# Play: 51 s, race
+# Play: 55 s, race
 
 from _core import *
 

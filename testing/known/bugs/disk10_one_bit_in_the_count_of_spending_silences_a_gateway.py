@@ -6,7 +6,7 @@ That breaks P6 (all that is saved is sent once there is a link), P22 and P23 (`v
 right to notice the damage, and to go on from a second copy, or else from nothing. The control flips no bit.
 """
 
-# Play: 17 s, race
+# Play: 20 s, race
 
 from _disk import *
 

@@ -9,7 +9,7 @@ That breaks P26 (a node starts by itself, even on a full disk) and P6 (all that 
 would be right to start, and send the backlog. The control is refused a small file instead.
 """
 
-# Play: 8 s, race
+# Play: 10 s, race
 
 from _disk import *
 

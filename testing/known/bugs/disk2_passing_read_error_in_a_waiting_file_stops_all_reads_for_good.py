@@ -9,7 +9,7 @@ That breaks "data that merely cannot be read is kept and tried again" and P20 (a
 would be right to read it again, as the control's gateway does, whose file only waits for its link to return.
 """
 
-# Play: 67 s, race
+# Play: 70 s, race
 
 from _disk import *
 

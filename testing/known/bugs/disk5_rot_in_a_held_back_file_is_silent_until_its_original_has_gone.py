@@ -9,7 +9,7 @@ That breaks P9 (rot in unsent data is never silent), P64 (what rots unsent is sa
 for the scrub to find it, as `verify` does in the control.
 """
 
-# Play: 23 s, race
+# Play: 25 s, race
 
 from _disk import *
 

@@ -8,7 +8,7 @@ That breaks P8 (nothing is acknowledged after a failed fsync) and P130 (an order
 would be right to say `synced: false`, or to store the file again. In the control no fsync fails.
 """
 
-# Play: 18 s, race
+# Play: 20 s, race
 
 from _disk import *
 

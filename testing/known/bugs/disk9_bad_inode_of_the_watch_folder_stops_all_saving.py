@@ -7,7 +7,7 @@ That breaks P58 and P22 (damage costs only the damaged record). It would be righ
 as when the bad inode is that of `data/watch/cursors`, which is the control.
 """
 
-# Play: 23 s, race
+# Play: 25 s, race
 
 from _disk import *
 

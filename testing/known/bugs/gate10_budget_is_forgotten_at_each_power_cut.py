@@ -8,7 +8,7 @@ budget.
 It breaks P10 and P138. Right: data stops at about the budget. --control stops the node cleanly each time.
 """
 
-# Play: 26 s, race
+# Play: 25 s, race
 
 import os
 import signal

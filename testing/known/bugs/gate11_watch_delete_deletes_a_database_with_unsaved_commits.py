@@ -10,7 +10,7 @@ It breaks P63 ("only when it is finished, saved, read back") and "its last commi
 commit arrives, or the database stays. --control has no `watch-ignore`.
 """
 
-# Play: 18 s, race
+# Play: 20 s, race
 
 import sqlite3
 import subprocess

@@ -9,7 +9,7 @@ It breaks "in whole records". It is not K14: the logger has neither closed the f
 with a whole row. --control has rows of 3.5 kB.
 """
 
-# Play: 26 s, race
+# Play: 30 s, race
 
 import time
 

@@ -11,7 +11,7 @@ The log of the day before, which had that name, is hidden.
 It breaks "Announced" (P33). Right: the first file stays listed, or the read warns. --control has no budget.
 """
 
-# Play: 12 s, race
+# Play: 15 s, race
 
 import os
 import shutil

@@ -10,7 +10,7 @@ It breaks "Announced" (P31, P42), P59 and P58 ("never repeated": the whole log c
 level.csv keeps all its rows. --control keeps start.csv.
 """
 
-# Play: 14 s, race
+# Play: 15 s, race
 
 import random
 import shutil

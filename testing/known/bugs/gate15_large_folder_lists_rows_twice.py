@@ -9,7 +9,7 @@ It breaks P58. It is not K13, since year.csv does not grow again. Right: each ro
 files.
 """
 
-# Play: 47 s, race
+# Play: 35 s, race
 
 import collections
 

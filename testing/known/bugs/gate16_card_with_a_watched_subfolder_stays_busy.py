@@ -6,7 +6,7 @@ WATCHING.md says that `umount` finds a card busy "for a minute after the last wr
 Right: `umount` works after a minute. --control watches the mount point itself. It needs root.
 """
 
-# Play: 96 s, race
+# Play: 100 s, race
 
 import atexit
 import subprocess

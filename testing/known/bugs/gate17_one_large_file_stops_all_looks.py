@@ -10,7 +10,7 @@ It breaks P62, P58 and P98. Right: other files are looked at between the blocks 
 do not compress.
 """
 
-# Play: 104 s, race
+# Play: 105 s, race
 
 import os
 import time

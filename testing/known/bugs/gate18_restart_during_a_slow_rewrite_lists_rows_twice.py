@@ -8,7 +8,7 @@ memory.
 It breaks P58 and B14. Right: each row is listed once, or the read warns. --control has no restart.
 """
 
-# Play: 9 s, race
+# Play: 10 s, race
 
 import collections
 import time

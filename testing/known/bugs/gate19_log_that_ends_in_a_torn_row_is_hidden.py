@@ -8,7 +8,7 @@ its next version.
 It breaks "hides the older only if that is the start of the newer". Right: both stay listed. --control has no torn row.
 """
 
-# Play: 10 s, race
+# Play: 15 s, race
 
 from _gate import HEADER, Station
 from _mesh import FAULT, csv, mesh, verdict

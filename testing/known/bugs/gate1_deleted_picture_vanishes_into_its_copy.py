@@ -12,7 +12,7 @@ It breaks WATCHING.md ("A file that is deleted, or moved out of the folder, stay
 every deleted file stays listed under its own name. --control writes no copy.
 """
 
-# Play: 11 s, race
+# Play: 15 s, race
 
 import os
 import sys

@@ -14,7 +14,7 @@ It breaks "Announced" (P31 to P33, P42) and P60. Right: today.csv stays listed u
 the read warns or exits 3. --control leaves out the budget, the pattern and the slow link.
 """
 
-# Play: 10 s, race
+# Play: 15 s, race
 
 import os
 import random

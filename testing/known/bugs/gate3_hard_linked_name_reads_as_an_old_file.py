@@ -10,7 +10,7 @@ alert). Right: latest.jpg reads as the present picture, or else `sync` and an al
 --control copies the picture instead.
 """
 
-# Play: 18 s, race
+# Play: 20 s, race
 
 import os
 import shutil

@@ -12,7 +12,7 @@ It breaks P62 and WATCHING.md, "What sync waits for". Right: the row is there, o
 --control closes the database before the `sync`.
 """
 
-# Play: 31 s, race
+# Play: 35 s, race
 
 import sqlite3
 import sys

@@ -10,7 +10,7 @@ only if that is the start of the newer", and "A file that was deleted or moved o
 listed". Right: both are listed, or the read warns, or the `put` is refused. --control has both files watched.
 """
 
-# Play: 8 s, race
+# Play: 10 s, race
 
 import sys
 

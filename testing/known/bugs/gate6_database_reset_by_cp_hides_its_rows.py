@@ -8,7 +8,7 @@ It breaks that row, and P60. Right: the old database stays listed, as readings~â
 place.
 """
 
-# Play: 12 s, race
+# Play: 15 s, race
 
 import os
 import shutil

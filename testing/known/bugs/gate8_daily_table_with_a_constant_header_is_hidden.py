@@ -13,7 +13,7 @@ is only header if:
 It breaks P60. Right: every day stays listed. --control has a header of one line.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 import sys
 import time

@@ -10,7 +10,7 @@ It breaks B16 and P60. Right: the rows are still in a listed file. --control kil
 It needs root, to mount the card.
 """
 
-# Play: 9 s, race
+# Play: 15 s, race
 
 import atexit
 import fcntl

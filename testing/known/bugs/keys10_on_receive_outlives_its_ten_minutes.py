@@ -7,7 +7,7 @@ That breaks "`on-receive` runs once for each file ... for at most ten minutes". 
 command's processes. With --control the line begins with `exec`, so that the shell is the loader.
 """
 
-# Play: 16 s, race
+# Play: 20 s, race
 
 from _keys import *
 

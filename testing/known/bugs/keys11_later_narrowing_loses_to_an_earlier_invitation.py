@@ -9,7 +9,7 @@ That breaks "Admitting a guest again replaces its invitation". It would be right
 it does between two removals, or at least for an alert to say that the two disagree. With --control Ben has a network.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 from _keys import *
 

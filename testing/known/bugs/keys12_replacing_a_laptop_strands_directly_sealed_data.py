@@ -11,7 +11,7 @@ laptop runs"). The handbook calls the rewrap "urgent only for a stolen laptop". 
 read the files, or for `remove` to refuse. With --control Ada removes Ben, which makes a generation.
 """
 
-# Play: 28 s, race
+# Play: 30 s, race
 
 from _keys import *
 

@@ -11,7 +11,7 @@ to erase the stolen laptop's seals `retire-after` after the first rewrap that re
 is removed.
 """
 
-# Play: 52 s, race
+# Play: 55 s, race
 
 from _keys import *
 

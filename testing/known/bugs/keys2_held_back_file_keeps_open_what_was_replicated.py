@@ -12,7 +12,7 @@ model allows only the backlog itself, and "the current capsule, which is at most
 opened only the videos. With --control no file is held back.
 """
 
-# Play: 9 s, race
+# Play: 15 s, race
 
 from _keys import *
 

@@ -11,7 +11,7 @@ and with --restate P91. It would be right to deliver both, or at least to list t
 is never out.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 from _keys import *
 

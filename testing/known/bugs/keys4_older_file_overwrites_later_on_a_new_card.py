@@ -10,7 +10,7 @@ That breaks P134 ("concurrent orders settle alike on every gateway") and "Of two
 stands". It would be right for both gateways to keep Ada's file. With --control the card is left alone.
 """
 
-# Play: 6 s, race
+# Play: 10 s, race
 
 from _keys import *
 

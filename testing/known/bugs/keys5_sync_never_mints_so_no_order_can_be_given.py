@@ -10,7 +10,7 @@ node" and P109. It would be right for `sync` or `set` to make the generation. Wi
 concurrent.
 """
 
-# Play: 10 s, race
+# Play: 15 s, race
 
 from _keys import *
 

@@ -11,7 +11,7 @@ That breaks P93 ("the removed laptop with an honest archive's whole disk opens n
 archive is down.
 """
 
-# Play: 16 s, race
+# Play: 15 s, race
 
 from _keys import *
 

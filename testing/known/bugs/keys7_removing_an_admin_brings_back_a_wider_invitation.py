@@ -10,7 +10,7 @@ That breaks rule 10 of DESIGN.md ("Removing the admin never brings back an earli
 would be right if Sam could read nothing, or only `weir`. With --control Ada has a network.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 from _keys import *
 

@@ -11,7 +11,7 @@ That breaks rules 6 and 10 of DESIGN.md (decisions count while their admin is on
 member.
 """
 
-# Play: 7 s, steady
+# Play: 10 s, steady
 
 from _keys import *
 

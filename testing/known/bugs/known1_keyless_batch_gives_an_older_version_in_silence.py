@@ -6,7 +6,7 @@ gives an older version in its stead".
 Right: exit 3, or the latest version, as when the gateway has not restarted (--control).
 """
 
-# Play: 24 s, race
+# Play: 25 s, race
 
 from _known import *
 

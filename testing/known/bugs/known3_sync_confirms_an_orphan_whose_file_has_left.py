@@ -6,7 +6,7 @@ nothing, though the new file cannot be read and will never be sent again. That b
 Right: the file reads, as it does if it is still in the folder (--control), or `sync` fails.
 """
 
-# Play: 51 s, race, base_is_retracted
+# Play: 20 s, race, base_is_retracted
 
 from _known import *
 

@@ -5,7 +5,7 @@ the damaged records".
 Right: the other nineteen arrive, as they do with --no-compress, which makes no deltas (--control).
 """
 
-# Play: 6 s, race
+# Play: 10 s, race
 
 from _known import *
 

@@ -11,7 +11,7 @@ That breaks P33 (a listing that gives no warning has every replicated write) and
 the read warns. With --control the logger renames the log instead.
 """
 
-# Play: 20 s, race
+# Play: 25 s, race
 
 from _lazy import *
 from _mesh import *

@@ -9,7 +9,7 @@ That breaks P45 (`pin` returns once all of the prefix is on the laptop; that the
 reads with no link, or else `pin` fails. With --control the second folder is pinned only afterwards.
 """
 
-# Play: 39 s, race
+# Play: 40 s, race
 
 from _lazy import *
 from _mesh import *

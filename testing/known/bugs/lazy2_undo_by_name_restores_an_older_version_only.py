@@ -11,7 +11,7 @@ reads as three again, or the command fails and says that the laptop is behind. W
 station first.
 """
 
-# Play: 6 s, steady
+# Play: 10 s, steady
 
 from _lazy import *
 from _mesh import *

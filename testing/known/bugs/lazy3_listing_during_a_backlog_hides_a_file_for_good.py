@@ -13,7 +13,7 @@ log is never hidden by a later file that lacks any of its bytes". Right: `get -r
 laptop does not look during the backlog.
 """
 
-# Play: 13 s, race
+# Play: 15 s, race
 
 from _lazy import *
 from _mesh import *

@@ -10,7 +10,7 @@ That breaks READING's "a station's files together have each row once", WATCHING'
 share rows", and B14. Right: each row once, or a warning. With --control the laptop does not look during the backlog.
 """
 
-# Play: 14 s, race
+# Play: 20 s, race
 
 from _lazy import *
 from _mesh import *

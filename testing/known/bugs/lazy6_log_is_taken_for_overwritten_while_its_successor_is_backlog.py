@@ -11,7 +11,7 @@ That breaks P33 (a listing that gives no warning has every replicated write) and
 listed, or the read warns. With --control the logger adds a row, and corrects none.
 """
 
-# Play: 19 s, race
+# Play: 20 s, race
 
 from _lazy import *
 from _mesh import *

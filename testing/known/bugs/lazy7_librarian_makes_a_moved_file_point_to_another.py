@@ -8,7 +8,7 @@ That breaks READING's "with a librarian, every laptop gets the same answers" and
 has gone". Right: the name that it gives has the file's rows. With --control the read is made with --from-batches.
 """
 
-# Play: 10 s, race
+# Play: 15 s, race
 
 import re
 

@@ -8,7 +8,7 @@ That breaks P45 and P32. Right: the file reads with no link, or `pin` fails. Wit
 `gauge/level~`.
 """
 
-# Play: 16 s, race
+# Play: 20 s, race
 
 from _lazy import *
 from _mesh import *

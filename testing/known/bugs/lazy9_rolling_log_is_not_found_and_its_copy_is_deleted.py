@@ -10,7 +10,7 @@ That breaks P32, P33, and READING's "it deletes a copy only if all its rows are 
 replicated rows stay listed, or the read warns. With --control the logger only adds a row.
 """
 
-# Play: 18 s, race
+# Play: 20 s, race
 
 from _lazy import *
 from _mesh import *

@@ -9,7 +9,7 @@ with exit 0 and no warning.
 That breaks P32, P33 and B15. Right: the reads exit 3, as with --control, where the laptop is not put back.
 """
 
-# Play: 19 s, race
+# Play: 20 s, race
 
 from _core import *
 

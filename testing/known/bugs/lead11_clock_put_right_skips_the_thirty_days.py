@@ -10,7 +10,7 @@ That breaks P29 ("no rule depends on a clock being right"). Right: the wait goes
 right.
 """
 
-# Play: 25 s, race
+# Play: 30 s, race
 
 from _share import *
 

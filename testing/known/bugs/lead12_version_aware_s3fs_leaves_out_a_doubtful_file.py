@@ -8,7 +8,7 @@ That breaks P50, P51 and S3.md ("A query over many files fails as a whole"). Rig
 refused, as with --control, where s3fs is not version-aware.
 """
 
-# Play: 5 s, steady
+# Play: 10 s, steady
 
 import s3fs
 from _client import put, start_s3

@@ -9,7 +9,7 @@ That breaks "a file that the logger makes again is a second file, and both stay 
 are listed, as with --control, where each day has other readings.
 """
 
-# Play: 10 s, race
+# Play: 15 s, race
 
 from _client import QUICK, log
 from _lazy import lines, said

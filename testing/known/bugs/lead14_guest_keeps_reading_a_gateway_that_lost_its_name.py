@@ -9,7 +9,7 @@ That breaks "a guest opens nothing of other stations even with every archive's d
 --control, where the station is taken from the guest by a narrower invitation.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 from _keys import *
 

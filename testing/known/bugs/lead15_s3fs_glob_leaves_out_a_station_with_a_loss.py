@@ -9,7 +9,7 @@ That breaks S3.md ("A query over many files fails as a whole") for the client th
 fails, as it would if the names were listed and their reads refused. With --control nothing is lost.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 import s3fs
 from _client import put, start_s3

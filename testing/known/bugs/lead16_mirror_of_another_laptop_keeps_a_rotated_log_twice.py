@@ -8,7 +8,7 @@ That breaks "names each copy that it has left alone though that is no longer cur
 renamed or named, as with --control, where one laptop makes both runs.
 """
 
-# Play: 6 s, race
+# Play: 10 s, race
 
 from _client import QUICK, log
 from _lazy import laptop

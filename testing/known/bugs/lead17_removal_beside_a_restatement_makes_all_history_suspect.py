@@ -9,7 +9,7 @@ That breaks P86 (concurrent removals all take effect), P32 and P82. Right: the f
 founder has not left.
 """
 
-# Play: 5 s, steady
+# Play: 10 s, steady
 
 from _keys import *
 

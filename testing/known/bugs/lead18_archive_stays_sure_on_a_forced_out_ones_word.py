@@ -10,7 +10,7 @@ That breaks B15, P25, P31, with just the two lost disks that those allow. Right:
 never reaches a3.
 """
 
-# Play: 43 s, race
+# Play: 45 s, race
 
 from _core import *
 

@@ -11,7 +11,7 @@ look, arrives in the end") and P64 ("the rest goes on"). Right: every row arrive
 back.
 """
 
-# Play: 33 s, race
+# Play: 35 s, race
 
 from _client import log
 from _mesh import *

@@ -10,7 +10,7 @@ nothing but what it had pinned". Right: erased once the runs add up to `retire-a
 s.
 """
 
-# Play: 161 s, race
+# Play: 165 s, race
 
 from _keys import *
 

@@ -9,7 +9,7 @@ That breaks the rule that a follower "prints each row that arrives". Right: it p
 With --control a look falls between the last rows and the rotation.
 """
 
-# Play: 37 s, race
+# Play: 40 s, race
 
 from _client import Follower, log
 from _mesh import *

@@ -9,7 +9,7 @@ That breaks P56 ("every Python answer is whole or raises") and P43. Right: the f
 refused or warned of. With --control the laptop's zone is UTC. The package (python/) must be on PYTHONPATH.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 import warnings
 from datetime import datetime, timedelta

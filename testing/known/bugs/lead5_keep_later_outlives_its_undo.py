@@ -9,7 +9,7 @@ That breaks `retract --help` ("Without this, they are hidden too"). Right: the r
 leaves out the first retraction and its undoing.
 """
 
-# Play: 5 s, steady
+# Play: 10 s, steady
 
 from _client import put
 from _mesh import *

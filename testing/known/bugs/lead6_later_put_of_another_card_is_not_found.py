@@ -10,7 +10,7 @@ That breaks P32, P33, P38 ("the read warns and names the other version") and P42
 a conflict is reported, as it is with --control, where the watched file is not renamed.
 """
 
-# Play: 17 s, race
+# Play: 20 s, race
 
 from _client import QUICK, log, put
 from _lazy import copy_folder, said

@@ -10,7 +10,7 @@ That breaks "Retracting a name hides its latest version", and the rule that what
 not read warnings". Right: it exits 3 and signs nothing, or retracts the latest. With --control the link is up.
 """
 
-# Play: 24 s, race
+# Play: 25 s, race
 
 from _client import put
 from _lazy import said

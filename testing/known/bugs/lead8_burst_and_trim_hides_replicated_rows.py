@@ -11,7 +11,7 @@ K11, where under a quarter is trimmed. Right: the dropped rows stay listed, as w
 between the two steps.
 """
 
-# Play: 8 s, race
+# Play: 10 s, race
 
 from _client import log
 from _lazy import said

@@ -10,7 +10,7 @@ That breaks B7, B15 and P25. It is not T05, which takes the image of a clean sto
 nothing, which is what --control plays. Right: the laptop waits too.
 """
 
-# Play: 11 s, race
+# Play: 10 s, race
 
 from _keys import *
 

@@ -9,7 +9,7 @@ That breaks P58, P37, P96 and READING.md ("a station's files together have each 
 each row once, or to warn. With --control the camera takes 10 pictures.
 """
 
-# Play: 7 s, race
+# Play: 10 s, race
 
 import collections
 

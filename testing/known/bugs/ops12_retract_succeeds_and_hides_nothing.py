@@ -9,7 +9,7 @@ That breaks P44. It would be right to hide the file, or for `retract` to refuse.
 nor replaces.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 from _ops import *
 

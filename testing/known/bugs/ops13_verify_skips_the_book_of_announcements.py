@@ -9,7 +9,7 @@ That breaks P23 (`verify` checks every byte that a node holds, and exits 3 if an
 3 at least once for each. --control flips nothing.
 """
 
-# Play: 6 s, race
+# Play: 10 s, race
 
 from _ops import *
 

@@ -9,7 +9,7 @@ That breaks P44 (a retracted object is left out of reads by name, and a cut part
 rotate.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 from _ops import *
 

@@ -10,7 +10,7 @@ That breaks P44 (a retracted object is left out of reads by name, and a cut part
 do when a new card saves them again. With --control the logger only appends.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 from _ops import *
 

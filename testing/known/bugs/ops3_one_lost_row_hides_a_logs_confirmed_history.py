@@ -11,7 +11,7 @@ that avoids a gap works"), the rule that one write-off lets every reader go on a
 1,002 intact rows, with a warning that names the true gap. --control does not rot.
 """
 
-# Play: 12 s, race
+# Play: 15 s, race
 
 from _ops import *
 

@@ -8,7 +8,7 @@ record"). It would be right to write the intact rows, under any name, say where 
 not rot.
 """
 
-# Play: 11 s, steady
+# Play: 15 s, steady
 
 from _ops import *
 

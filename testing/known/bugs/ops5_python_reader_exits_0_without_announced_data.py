@@ -8,7 +8,7 @@ That breaks "what cannot be read is named on standard error, and the exit code i
 that a reader does not need the announcements. It would be right to exit 3. --control gives it every folder.
 """
 
-# Play: 9 s, race
+# Play: 15 s, race
 
 from _ops import *
 

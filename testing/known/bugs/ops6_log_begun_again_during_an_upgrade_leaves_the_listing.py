@@ -11,7 +11,7 @@ once"). It would be right to list each row once, or to warn. With --control the 
 has started.
 """
 
-# Play: 5 s, race
+# Play: 15 s, race
 
 import collections
 import gzip

@@ -7,7 +7,7 @@ The logger appends today.csv to year.csv each night, and begins it again. The ga
 That breaks P37 and P48. It would be right to write what `recover read` does, or to warn. --control keeps the gateway.
 """
 
-# Play: 11 s, race
+# Play: 15 s, race
 
 import collections
 

@@ -9,7 +9,7 @@ That breaks P46, P47 and P108 (exit 3 is for a damaged folder or missing data). 
 keeps the bucket.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 from _ops import *
 

@@ -11,7 +11,7 @@ That breaks P33 (a listing with no warning has every announced write), P42, P46,
 all thirteen files, with or without a warning. With --control, it rains a little on that day in June.
 """
 
-# Play: 10 s, steady
+# Play: 15 s, steady
 
 from _ops import *
 

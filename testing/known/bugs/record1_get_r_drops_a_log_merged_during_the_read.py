@@ -9,7 +9,7 @@ That breaks P42 and B14. Right: the folder has those rows, or the command warns 
 renames the file, and does not merge it.
 """
 
-# Play: 18 s, race
+# Play: 25 s, race
 
 import fcntl
 import os

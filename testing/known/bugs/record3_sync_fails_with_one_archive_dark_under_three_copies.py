@@ -8,7 +8,7 @@ is down and P14. Right: each `sync` exits 0. With --control the archive that fal
 --six there are six copies, and it shows less often.
 """
 
-# Play: 51 s, race
+# Play: 45 s, race
 
 from _mesh import *
 

@@ -10,7 +10,7 @@ That breaks P20's "healthy mesh". Right: all three work. With --control the larg
 is written.
 """
 
-# Play: 76 s, race
+# Play: 80 s, race
 
 from _mesh import *
 

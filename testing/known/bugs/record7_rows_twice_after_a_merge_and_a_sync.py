@@ -9,7 +9,7 @@ counts those rows twice.
 That breaks P58 ("never repeated"). Right: each row once, or a warning. With --control there is a second `sync`.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 from _mesh import *
 

@@ -10,7 +10,7 @@ That breaks the rule that the copy is saved only for `xz -7` or over 2 MiB unsav
 warning. With --control the gateway runs for three more looks before it is stopped.
 """
 
-# Play: 28 s, race
+# Play: 30 s, race
 
 import gzip
 

@@ -9,7 +9,7 @@ That breaks P15 and INTERFACE.md's `recover keys`. Right: `missed` is 0. With --
 another is retired.
 """
 
-# Play: 8 s, race
+# Play: 10 s, race
 
 from _share import *
 

@@ -9,7 +9,7 @@ That strains P4 and P130, and costs only time. Right: `sync` exits 0 within seco
 have room.
 """
 
-# Play: 31 s, race
+# Play: 35 s, race
 
 from concurrent.futures import ThreadPoolExecutor
 

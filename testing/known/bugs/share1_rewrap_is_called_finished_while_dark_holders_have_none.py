@@ -9,7 +9,7 @@ That breaks P92 and P93. Right: `to_rewrap` stays above 0 until what is announce
 erased. With --control only the three holders are switched off.
 """
 
-# Play: 49 s, race
+# Play: 50 s, race
 
 from _share import *
 

@@ -9,7 +9,7 @@ That breaks P47 (exit 3 if data is missing) and P40. Right: exit 3, or the lates
 not removed.
 """
 
-# Play: 22 s, race
+# Play: 25 s, race
 
 from _share import *
 

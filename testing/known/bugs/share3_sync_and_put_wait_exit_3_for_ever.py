@@ -9,7 +9,7 @@ That breaks P3, P4, P108 and B14. Right: both exit 0. With --control the new arc
 the same.
 """
 
-# Play: 81 s, race
+# Play: 85 s, race
 
 from _share import *
 

@@ -8,7 +8,7 @@ That breaks P4, P15 and B4. Right: it fetches them through an archive that it ca
 fails. With --control the rented archive stays.
 """
 
-# Play: 29 s, race
+# Play: 30 s, race
 
 from _share import *
 

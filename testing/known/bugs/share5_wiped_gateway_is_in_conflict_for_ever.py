@@ -9,7 +9,7 @@ That breaks P61, P38 (the next write, after a sync, ends it) and P15. Right: the
 --control the rented archive stays.
 """
 
-# Play: 59 s, race
+# Play: 60 s, race
 
 from _share import *
 

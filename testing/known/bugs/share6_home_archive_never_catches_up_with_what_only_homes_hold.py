@@ -8,7 +8,7 @@ That breaks P19, P26 (catching up never deadlocks) and P15. Right: it gets every
 not. With --control the rented archive stays.
 """
 
-# Play: 82 s, race
+# Play: 85 s, race
 
 from _share import *
 

@@ -9,7 +9,7 @@ That breaks P93 and P15. Right: it gets the rewraps through another archive and 
 With --control the rented archive stays.
 """
 
-# Play: 70 s, race
+# Play: 75 s, race
 
 from _share import *
 

@@ -9,7 +9,7 @@ INTERFACE.md (`--not-stolen` "trusts all of it"). Right: the files stay readable
 --control the admin does not give `copies all`.
 """
 
-# Play: 41 s, race
+# Play: 40 s, race
 
 from _share import *
 

@@ -8,7 +8,7 @@ That breaks SHARES.md's rule 3 (a gateway never waits for a keeper that is down)
 With --control the allowance is left at its default.
 """
 
-# Play: 72 s, race
+# Play: 75 s, race
 
 from _share import *
 

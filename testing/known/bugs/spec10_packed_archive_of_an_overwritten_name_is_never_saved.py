@@ -10,7 +10,7 @@ listed and P58.
 Right: the station's files have every row. With --control the days are archived by `cp`, in place of `gzip`.
 """
 
-# Play: 23 s, race
+# Play: 25 s, race
 
 import gzip
 

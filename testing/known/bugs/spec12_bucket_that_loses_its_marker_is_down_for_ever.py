@@ -8,7 +8,7 @@ That breaks the rule that single objects that the bucket loses are fetched again
 Right: the archive sees that its files are there, and goes on moving. With --control the bucket loses an object of data.
 """
 
-# Play: 5 s, race
+# Play: 65 s, race
 
 from _bucket import *
 

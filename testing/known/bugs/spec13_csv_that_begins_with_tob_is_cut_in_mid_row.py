@@ -7,7 +7,7 @@ That breaks the rule of whole records and the rule that a last line with no endi
 Right: the read ends with a whole row. With --control the river is "MIRAMICHI".
 """
 
-# Play: 7 s, race
+# Play: 10 s, race
 
 from _mesh import *
 

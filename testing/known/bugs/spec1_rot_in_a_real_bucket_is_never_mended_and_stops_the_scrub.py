@@ -10,7 +10,7 @@ Right: within many scrub intervals, both objects are whole again in the bucket o
 the first object is deleted too, in place of rotting. With --minio the bucket is MinIO, and otherwise Garage.
 """
 
-# Play: 5 s, race
+# Play: 120 s, race
 
 from _bucket import *
 

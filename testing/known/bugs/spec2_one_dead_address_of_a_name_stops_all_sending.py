@@ -9,7 +9,7 @@ Right: the data is replicated over the address that works. With --control the IP
 dropping.
 """
 
-# Play: 102 s, race
+# Play: 105 s, race
 
 from _isolated import *
 

@@ -9,7 +9,7 @@ That breaks P58 and the rule of each row once, P59 (never a splice).
 Right: the CSV files together have each row once, or the read warns. With --control each day is packed on its own.
 """
 
-# Play: 17 s, race
+# Play: 20 s, race
 
 from collections import Counter
 

@@ -10,7 +10,7 @@ Right: `get` gives a sound database with every row, or `sync` or an alert says t
 --control the database's folder is mounted, in place of the file.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 import sqlite3
 

@@ -9,7 +9,7 @@ That breaks the rule that a database reads as a snapshot at one commit, and its 
 Right: the database that `get -r` writes has the new rows. With --control the side files go together with the database.
 """
 
-# Play: 19 s, race
+# Play: 20 s, race
 
 import sqlite3
 

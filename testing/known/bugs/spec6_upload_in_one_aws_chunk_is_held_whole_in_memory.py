@@ -7,7 +7,7 @@ That breaks P111: no whole object is ever in memory, and a gateway stays within 
 Right: the upload is saved, or refused, in bounded memory. With --control the same upload has chunks of 64 KiB.
 """
 
-# Play: 13 s, steady
+# Play: 10 s, steady
 
 import base64
 import http.client

@@ -8,7 +8,7 @@ Right: the upload is saved, or at least the gateway raises an alert. With --cont
 slow.
 """
 
-# Play: 7 s, race
+# Play: 10 s, race
 
 import glob
 

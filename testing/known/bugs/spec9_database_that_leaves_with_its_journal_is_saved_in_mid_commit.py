@@ -9,7 +9,7 @@ That breaks the rule of a snapshot at one commit and P60.
 Right: the name reads as the last commit. With --control the logger is stopped just after its commit.
 """
 
-# Play: 15 s, race
+# Play: 20 s, race
 
 import sqlite3
 

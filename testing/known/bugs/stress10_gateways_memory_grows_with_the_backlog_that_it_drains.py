@@ -8,7 +8,7 @@ That breaks P111 (a gateway stays within 32 MiB) and P113 (every queue has a bou
 show.
 """
 
-# Play: 35 s, race
+# Play: 45 s, race
 
 from _stress import *
 

@@ -9,7 +9,7 @@ That breaks P2, P58, P26 and P20 (an alert ends when its cause does). Right: it 
 exits to be restarted. With --control the limit is left alone.
 """
 
-# Play: 44 s, race
+# Play: 45 s, race
 
 import resource
 

@@ -6,7 +6,7 @@ gathers the three signatures of a confirmation only from those that it is connec
 That breaks P4 and P14. Right: every one exits 0. With --control no link is broken.
 """
 
-# Play: 9 s, race
+# Play: 10 s, race
 
 from _stress import *
 

@@ -9,7 +9,7 @@ That breaks P6, P15, P26, and stops the drain after a storm. Right: `sync` exits
 one of them is a home. With --one, two of seven archives have addresses, and only one archive is dark.
 """
 
-# Play: 74 s, race
+# Play: 75 s, race
 
 from _stress import *
 

@@ -7,7 +7,7 @@ P6. Right: it listens on both families. In the control the name has an IPv4 addr
 its own hosts file.
 """
 
-# Play: 28 s, race
+# Play: 30 s, race
 
 import os
 import sys

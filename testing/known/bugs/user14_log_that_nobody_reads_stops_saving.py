@@ -6,7 +6,7 @@ was typed. The line here is that of a passing alert, which then never ends. That
 dropped, and rows go on arriving. In the control, the pipe has room.
 """
 
-# Play: 50 s, race
+# Play: 55 s, race
 
 import fcntl
 

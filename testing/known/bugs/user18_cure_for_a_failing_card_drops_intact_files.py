@@ -5,7 +5,7 @@ The handbook says that the gateway "goes on sending whatever is intact". Neither
 After its steps a video that had no damage is "not found", where an export would have saved it. That breaks B16. Right: the cure tells of `export`, or the file arrives. The control holds nothing back.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 from _user import *
 

@@ -6,7 +6,7 @@ exits 1 with "every archive must answer: bring back those that do not, or remove
 archives answer. That breaks P114. Right: it exits 0. In the control, the copy that has the alert is kept.
 """
 
-# Play: 5 s, race
+# Play: 10 s, race
 
 from _user import *
 

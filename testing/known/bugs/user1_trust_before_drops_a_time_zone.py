@@ -7,7 +7,7 @@ and no warning. `ls --since` reads the same text rightly. That breaks P82. Right
 refused, as it is without the fraction. The control gives the same moment in UTC.
 """
 
-# Play: 9 s, race
+# Play: 10 s, race
 
 from datetime import datetime, timedelta, timezone
 

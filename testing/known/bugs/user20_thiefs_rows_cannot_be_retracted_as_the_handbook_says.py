@@ -7,7 +7,7 @@ P114 and P44. Right: retracting what `ls --versions` marks lets the honest rows 
 only once.
 """
 
-# Play: 18 s, race
+# Play: 20 s, race
 
 from _user import *
 

@@ -8,7 +8,7 @@ warning"), P33. Right: reads refuse or warn until `vouch` or `retract`. In the c
 has another name.
 """
 
-# Play: 11 s, race
+# Play: 10 s, race
 
 from _user import *
 

@@ -8,7 +8,7 @@ warning. That breaks B9, P76 and P81 in effect. Right: it removes the station's 
 still in. The control names gauge-4.
 """
 
-# Play: 12 s, race
+# Play: 15 s, race
 
 from _user import *
 

@@ -5,7 +5,7 @@ day.
 refuses it, or an idle gateway spends under 5 kB a second. The control leaves the line out.
 """
 
-# Play: 12 s, race
+# Play: 15 s, race
 
 from _user import *
 

@@ -8,7 +8,7 @@ suspect. The thief's version still reads with no warning. That breaks P96. Right
 refuses and names both. In the control, the replacement has another name.
 """
 
-# Play: 22 s, race
+# Play: 25 s, race
 
 from _user import *
 

@@ -7,7 +7,7 @@ and removes a gateway with them. That breaks P72 ("a machine's keys never leave 
 own folder, or refuses. The control puts only the folder of notes.
 """
 
-# Play: 6 s, race
+# Play: 10 s, race
 
 from _user import *
 

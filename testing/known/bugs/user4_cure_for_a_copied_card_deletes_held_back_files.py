@@ -6,7 +6,7 @@ wrong", `ls` gives no warning, and the video that `put` had confirmed is "not fo
 tells of `export`, or `sync` does not succeed there, or the file arrives. The control holds nothing back.
 """
 
-# Play: 6 s, race
+# Play: 10 s, race
 
 from _user import *
 

@@ -6,7 +6,7 @@ done. If the other copy syncs within `notify-after`, no message is sent at all. 
 alert stands on the archives until `write-off`. In the control, the other copy does not sync again.
 """
 
-# Play: 11 s, race
+# Play: 10 s, race
 
 from _user import *
 

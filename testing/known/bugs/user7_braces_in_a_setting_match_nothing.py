@@ -6,7 +6,7 @@ starts with no word, and takes the braces for letters. What is saved can never b
 `hold-back`. Right: the pattern matches, or the node refuses it. The control lists each ending by itself.
 """
 
-# Play: 6 s, race
+# Play: 10 s, race
 
 from _user import *
 

@@ -7,7 +7,7 @@ whoever took the advice to "declare the files that matter". Right: it covers the
 it does not. The control says "daily/*".
 """
 
-# Play: 8 s, race
+# Play: 10 s, race
 
 from _user import *
 

@@ -6,7 +6,7 @@ that ends before 24 waits (two hours by default) makes no message, for its start
 each machine's alert that stands for `notify-after` is told. In the control, the other station stays well.
 """
 
-# Play: 93 s, race
+# Play: 95 s, race
 
 from _user import *
 
