@@ -23,14 +23,14 @@ All were on the debug program of `3246982c`, on 32 cores with a load of about 10
 - One form of each of 260 scripts took 5,984 s in all, which was eleven minutes on eleven jobs. They mostly wait, so they are played beside the other tests in Python, with the longest first.
 - Thirty scripts that were judged steady showed their bugs in each of three more passes, on two cores.
 - The guess that so busy a machine would break many scripts was wrong. None failed to set up for want of time. So `race` is a cautious label.
-- Six are `heavy`, and are played only on request. `core5`, `stress4` and `stress5` had not ended after four minutes. `stress2` starts 130 nodes, `stress6` takes 155 s of processor, and `H18` boots a gateway 2,064 times.
+- Six are `heavy`, and are played only on request. `core5` took 536 s, `stress5` took 343 s, and `stress4` had not ended after ten minutes. `stress2` starts 130 nodes, `stress6` takes 155 s of processor, and `H18` boots a gateway 2,064 times.
 
 ## What was changed in the scripts
 
 They were formatted, and lost their references to a list of promises that is not in this repository. Two modules drew ports at random, and could give one to two archives, so they now count.
-One took a killed node's old socket for a started node, and now connects to it. `W01` was moved to `outcome.py`, and its link made three times as fast.
+One took a killed node's old socket for a started node, and now connects to it. `W01` was moved to `outcome.py`, and its link made three times as fast. It showed in two runs of ten before that, and has not shown in the two runs since.
 
 The scripts of `A12`, `H18`, `H35`, `H77`, `H90`, `T30`, `W34` and `W130` had been deleted although their bugs were not wholly fixed. They came back from the history, and all eight still show.
 `W130` now asks for a refusal, and not only for another warning. `H77` now goes by what is replicated, since three of six archives can no longer announce a write.
 
-The earlier releases are built once, in one target folder so that they share their dependencies, and kept in the user's cache. `scripts/test.sh` does that at the lowest priority, while the other tests run.
+The earlier releases are built once, in one target folder so that they share their dependencies, and kept in the user's cache. `scripts/test.sh` does that at the lowest priority, while the other tests run. On that busy machine the five took 72 minutes of processor.
