@@ -22,8 +22,9 @@ All were on the debug program of `3246982c`, on 32 cores with a load of about 10
 
 - One form of each of 260 scripts took 5,984 s in all, which was eleven minutes on eleven jobs. They mostly wait, so they are played beside the other tests in Python, with the longest first.
 - Thirty scripts that were judged steady showed their bugs in each of three more passes, on two cores.
+- All 246 plays with `--control` found all well.
 - The guess that so busy a machine would break many scripts was wrong. None failed to set up for want of time. So `race` is a cautious label.
-- Six are `heavy`, and are played only on request. `core5` took 536 s, `stress5` took 343 s, and `stress4` had not ended after ten minutes. `stress2` starts 130 nodes, `stress6` takes 155 s of processor, and `H18` boots a gateway 2,064 times.
+- Six are `heavy`, and are played only on request. `core5` took 536 s, `stress5` took 343 s, and `stress4` took 721 s. `stress2` starts 130 nodes, `stress6` takes 155 s of processor, and `H18` boots a gateway 2,064 times.
 
 ## What was changed in the scripts
 
