@@ -21,6 +21,7 @@ use crate::reader::Parts;
 use crate::rebuild::Plaintext;
 use crate::seeds::Effort;
 use crate::tasks::blocking;
+use crate::whole::Unanswered;
 use crate::{Demand, Reader};
 
 /// No sheet or repack is longer, packed or not.
@@ -124,8 +125,40 @@ impl Remote {
         }
     }
 
-    /// One archive may lie. A read that is not certain has already said that it trusts those that it has heard.
+    /// An archive can answer only if it has all from the position to the tip, and with shares none need. So this goes back in
+    /// steps: through an announced piece, which three archives hold, or else through a page, whose hashes need no second witness.
     async fn fetch_head(&self, producer: MachineId, run: Run, position: u64) -> Tried<Head> {
+        let mut rest = run;
+        loop {
+            let head = match self.head_from_two(producer, rest, position).await {
+                Err(NoShortcut::Unfetched) => {
+                    self.step_back(producer, Run { start: position, ..rest }).await?
+                }
+                head => head?,
+            };
+            if head.first() <= position {
+                self.parts.fetched.heads.insert((run.tip, position), head.clone(), head.bytes().len());
+                return Ok(head);
+            }
+            let tip = head.prev().ok_or(NoShortcut::Unproved("a run is shorter than was claimed"))?;
+            rest = Run { end: head.first(), tip, ..rest };
+        }
+    }
+
+    /// The head of a run's batch, as near to its start as one question reaches.
+    async fn step_back(&self, producer: MachineId, run: Run) -> Tried<Head> {
+        let announced = self.roll.announced.get(&producer).into_iter().flatten().map(|it| it.run);
+        let pieces = announced.filter(|it| run.start < it.start && it.positions().contains(&(run.end - 1)));
+        if let Some(start) = pieces.map(|it| it.start).min()
+            && let Ok(head) = self.head_from_two(producer, Run { start, ..run }, start).await
+        {
+            return Ok(head);
+        }
+        self.page(producer, run).await?.last().map(Batch::head).ok_or(NoShortcut::Unfetched)
+    }
+
+    /// One archive may lie. A read that is not certain has already said that it trusts those that it has heard.
+    async fn head_from_two(&self, producer: MachineId, run: Run, position: u64) -> Tried<Head> {
         let best = self.parts.checker.best_source(&last_of(producer, &run));
         let ask = |but: Option<MachineId>| self.head_from_one(producer, run, position, but);
         let (first, mut second) = join(ask(None), ask(best)).await;
@@ -134,10 +167,7 @@ impl Remote {
             second = ask(Some(archive)).await;
         }
         match second {
-            Ok((_, same)) if same == head => {
-                self.parts.fetched.heads.insert((run.tip, position), same, head.bytes().len());
-                Ok(head)
-            }
+            Ok((_, same)) if same == head => Ok(head),
             Ok(_) => Err(NoShortcut::Unproved("two archives disagree on its history")),
             Err(_) if self.roll.certainty != Certainty::Certain => Ok(head),
             Err(error) => Err(error),
@@ -171,11 +201,12 @@ impl Remote {
         query: &Query,
         useless: &BTreeSet<MachineId>,
     ) -> Tried<(MachineId, Vec<Bytes>)> {
-        self.parts
-            .checker
-            .ask_for_batches(&last_of(producer, run), query, useless)
-            .await
-            .ok_or(NoShortcut::Unfetched)
+        self.parts.checker.ask_for_batches(&last_of(producer, run), query, useless).await.map_err(|why| {
+            match why {
+                Unanswered::Lacked => NoShortcut::Unfetched,
+                Unanswered::PutOff => NoShortcut::PutOff,
+            }
+        })
     }
 
     async fn ciphertext(&self, &Address { batch, index, id, size, .. }: &Address) -> Tried<Bytes> {

@@ -22,6 +22,8 @@ pub(crate) const NEAR_POSITIONS: u64 = 16;
 pub(crate) enum NoShortcut {
     #[error("the archives in reach did not hand over some of its data")]
     Unfetched,
+    #[error("some of its data is in cold stores that do not answer")]
+    PutOff,
     #[error("this laptop has no key yet for some of its data, and waits for an analyst's laptop to sync")]
     Sealed,
     #[error("the answer depends on most of its history")]

@@ -29,6 +29,14 @@ use crate::ranges::{Patience, READ_TIMEOUT};
 use crate::tasks::blocking;
 use crate::{Logs, Network};
 
+/// Why no archive gave the batches that were asked for.
+pub(crate) enum Unanswered {
+    /// None in reach has them.
+    Lacked,
+    /// They are in a bucket, which has been waited for in vain.
+    PutOff,
+}
+
 /// Each has one reply on its way, so they take 64 MiB at most.
 const PRODUCERS_AT_ONCE: usize = 128;
 /// The pause before an archive is asked again for batches that lie in its bucket.
@@ -275,7 +283,7 @@ impl Fetcher {
                     let is_best = |it| holders.contains(&it) && roll.answered.contains(&it);
                     let rank =
                         |it: &MachineId| (!likely.contains(it), !is_best(*it), !roll.answered.contains(it));
-                    self.await_batches(&last, || self.ask_each_once(&query, &useless, rank)).await
+                    self.await_batches(&last, || self.ask_each_once(&query, &useless, rank)).await.ok()
                 }
             };
             let Some((source, batches)) = found else {
@@ -300,7 +308,7 @@ impl Fetcher {
         last: &BatchRef,
         query: &Query,
         useless: &BTreeSet<MachineId>,
-    ) -> Option<(MachineId, Vec<Bytes>)> {
+    ) -> Result<(MachineId, Vec<Bytes>), Unanswered> {
         let best = self.network.sources(Some(last));
         let rank = |archive: &MachineId| best.iter().position(|it| it == archive).unwrap_or(usize::MAX);
         self.await_batches(last, || self.ask_each_once(query, useless, rank)).await
@@ -311,11 +319,11 @@ impl Fetcher {
         &self,
         last: &BatchRef,
         ask: impl Fn() -> F,
-    ) -> Option<(MachineId, Vec<Bytes>)> {
+    ) -> Result<(MachineId, Vec<Bytes>), Unanswered> {
         let (mut patience, mut is_coming, mut answered_at) = (Patience::new(), false, Instant::now());
         loop {
             match ask().await {
-                Heard::Batches(archive, batches) => return Some((archive, batches)),
+                Heard::Batches(archive, batches) => return Ok((archive, batches)),
                 Heard::PutOff(archives) => {
                     (answered_at, is_coming) = (Instant::now(), !archives.is_empty());
                     if archives.into_iter().any(|archive| self.network.holds_soundly(archive, last)) {
@@ -327,8 +335,11 @@ impl Fetcher {
                     is_coming &= !is_offline(&*self.network) || answered_at.elapsed() < READ_TIMEOUT
                 }
             }
-            if !is_coming || patience.is_spent() {
-                return None;
+            if !is_coming {
+                return Err(Unanswered::Lacked);
+            }
+            if patience.is_spent() {
+                return Err(Unanswered::PutOff);
             }
             sleep(ASK_AGAIN).await;
         }

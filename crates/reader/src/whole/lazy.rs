@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use rangemap::RangeSet;
 
-use super::{Checker, Demand, Doubt, Doubts, claims, is_offline};
+use super::{Checker, Demand, Doubt, Doubts, Unanswered, claims, is_offline};
 
 /// A roll call that a read has made.
 pub(crate) struct Heard {
@@ -88,7 +88,7 @@ impl Checker {
         last: &BatchRef,
         query: &Query,
         useless: &BTreeSet<MachineId>,
-    ) -> Option<(MachineId, Vec<Bytes>)> {
+    ) -> Result<(MachineId, Vec<Bytes>), Unanswered> {
         self.fetcher.ask_for(last, query, useless).await
     }
 

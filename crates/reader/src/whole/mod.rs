@@ -38,6 +38,7 @@ use tokio::time::timeout;
 
 pub use self::demand::{Demand, Weight};
 pub use self::doubt::{Absence, Absent, Doubt, Doubts};
+pub(crate) use self::fetch::Unanswered;
 use self::fetch::{Fetcher, Missed};
 use self::holes::Losses;
 pub(crate) use self::holes::{Fate, Hole, Log, all_holes, doubts_about};
