@@ -60,6 +60,8 @@ pub(crate) enum News {
     RosterIsFresh,
     /// A laptop needs a read of the roster before its first page.
     ReadRoster,
+    /// A laptop wants a certain read of all announcements, to tell whether a rewrap has ended.
+    ReadForRewrap,
 
     // From transfer and the holder.
     Stored(Stored),

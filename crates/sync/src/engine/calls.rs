@@ -162,8 +162,17 @@ impl Engine {
                 );
                 self.out.wake_by(self.now);
             }
+            (Caller::Rewrap, _) => {
+                let book = self.roll_calls.knowledge.book.iter().map(|it| (it.producer(), it.announced()));
+                let announced = (roll.certainty > Certainty::Uncertain).then(|| book.collect());
+                self.side.with_keys(|it| it.on_announcements_read(cx!(self), announced));
+            }
             (Caller::CatchUp | Caller::Comparison | Caller::Check, _) => {}
         }
+    }
+
+    pub(super) fn read_for_rewrap(&mut self) {
+        self.roll_calls.begin(cx!(self), Caller::Rewrap, Purpose::Read, Scope::All, None);
     }
 
     pub(super) fn announced_runs(&self) -> Vec<(MachineId, Run)> {

@@ -11,6 +11,7 @@
 //! - `handouts` keeps what analysts seal to guests. A guest is sent no note.
 
 mod early;
+mod ending;
 mod fellows;
 mod handouts;
 mod inbox;
@@ -71,6 +72,7 @@ pub(crate) struct Keys {
     heard: Option<(GenerationId, u64, u64)>,
     /// The generation under which archives that hold all the data between them have had nothing left to rewrap.
     ended: Option<GenerationId>,
+    reading: ending::Reading,
     rounds: Rounds,
     /// The last write of a note, until it is durable. Meanwhile, nothing is reported or erased.
     written: Option<WriteNumber>,

@@ -4,8 +4,6 @@ use std::collections::BTreeMap;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{MachineId, RecordId};
-use blindmesh_store::Run;
-use rangemap::RangeSet;
 
 use crate::cx::Cx;
 use crate::follower::Claims;
@@ -126,29 +124,6 @@ impl Keys {
         })
     }
 
-    /// A capsule whose holders are all dark is on nobody's list. So the rewrap has ended only once the archives that
-    /// have nothing left hold all that any archive is known to.
-    pub(super) fn note_if_ended(&mut self, cx: &mut Cx, claims: &Claims) {
-        let generation = cx.roster.current_generation();
-        if cx.role != Role::Analyst || self.ended == generation || !self.has_stale_generation(cx) {
-            return;
-        }
-        let reports = self.rewrap_reports(cx);
-        let has_lists = reports.iter().any(|&(archive, _)| claims.counts(archive));
-        if !has_lists || reports.iter().any(|(_, report)| report.to_rewrap > 0) {
-            return;
-        }
-        let is_covered = |producer| {
-            let runs = reports.iter().flat_map(|&(archive, _)| claims.runs(archive, producer));
-            let covered = RangeSet::from_iter(runs.map(Run::positions));
-            claims.believed_runs(producer).all(|run| covered.gaps(&run.positions()).next().is_none())
-        };
-        if cx.roster.machines().all(|machine| is_covered(machine.id)) {
-            self.ended = generation;
-            self.note_access(cx);
-        }
-    }
-
     /// A count that has only moved waits for [`Self::save_heard`], since reports come thick and fast during a rewrap.
     pub(super) fn note_access(&mut self, cx: &mut Cx) {
         if cx.role == Role::Analyst
@@ -221,6 +196,7 @@ impl Keys {
             self.rounds.note_news();
         }
         self.note_if_spread(cx);
+        self.ask_what_is_announced(cx);
         self.note_access(cx);
         self.start_pull(cx);
         cx.wake_by(cx.now);

@@ -383,11 +383,11 @@ fn an_archive_asks_only_fellow_holders_for_a_rewrap_and_less_and_less_often() {
     assert_eq!((sent.len(), kit.sent(other).len()), (7, 0));
 }
 
-#[test]
-fn a_rewrap_has_not_ended_while_the_only_holders_of_some_data_are_unheard() {
+/// What a laptop shows as left to rewrap, as each archive in turn says that it has nothing left.
+fn left_after_each_report(claimants: &[&str], announced: Option<&[[&str; 3]]>) -> [u64; 5] {
     let (mut kit, mut keys) = (Kit::new(ADMIN), Keys::default());
     kit.roster = after_a_removal().0.roster;
-    let claims = held_by(&mut kit, &ARCHIVES[2..]);
+    let claims = held_by(&mut kit, claimants);
     let rewraps = Some(crate::wire::RewrapReport {
         to_rewrap: 0,
         to_erase: 0,
@@ -396,9 +396,33 @@ fn a_rewrap_has_not_ended_while_the_only_holders_of_some_data_are_unheard() {
     });
     let report =
         crate::wire::KeyReport { roster: kit.roster.digest().into(), envelopes: [0; 32].into(), rewraps };
-    for (archive, to_rewrap) in ARCHIVES.into_iter().zip([1, 1, 0]) {
+    let run =
+        blindmesh_store::Run { start: 0, end: 1, base: None, tip: Sample::new(GATEWAYS[1], 0, 1).batch.id() };
+    let by =
+        |holders: &[&str; 3]| (id(GATEWAYS[1]), crate::quorum::Announced { run, holders: holders.map(id) });
+    ARCHIVES.map(|archive| {
         let peer = kit.peer(archive);
         keys.on_message(&mut kit.cx(), peer, NoteMessage::Report(report)).unwrap();
-        assert_eq!(keys.access(&mut kit.cx(), &claims).to_rewrap, to_rewrap, "with {archive}");
-    }
+        if kit.news().iter().any(|it| matches!(it, crate::news::News::ReadForRewrap)) {
+            keys.on_announcements_read(&mut kit.cx(), announced.map(|all| all.iter().map(by).collect()));
+        }
+        keys.access(&mut kit.cx(), &claims).to_rewrap
+    })
+}
+
+#[test]
+fn a_rewrap_has_not_ended_while_the_only_holders_of_some_data_are_unheard() {
+    assert_eq!(left_after_each_report(&ARCHIVES[2..], Some(&[])), [1, 1, 0, 0, 0]);
+}
+
+#[test]
+fn a_rewrap_has_not_ended_while_only_an_announcement_tells_of_some_data() {
+    let holders = [ARCHIVES[1], ARCHIVES[2], ARCHIVES[3]];
+    assert_eq!(left_after_each_report(&ARCHIVES, Some(&[holders])), [1, 1, 1, 0, 0]);
+    assert_eq!(left_after_each_report(&ARCHIVES, Some(&[])), [0; 5]);
+}
+
+#[test]
+fn with_no_certain_read_a_rewrap_ends_only_on_the_word_of_every_archive() {
+    assert_eq!(left_after_each_report(&ARCHIVES, None), [1, 1, 1, 1, 0]);
 }

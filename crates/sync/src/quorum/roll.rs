@@ -116,4 +116,6 @@ pub(crate) enum Caller {
     Clearance,
     /// This archive's `sync`.
     Sync,
+    /// This laptop, to tell whether a rewrap has ended.
+    Rewrap,
 }
