@@ -2,16 +2,18 @@
 
 use std::io;
 use std::mem::MaybeUninit;
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 #[cfg(unix)]
 use std::os::fd::AsFd as AsSocket;
 #[cfg(windows)]
 use std::os::windows::io::AsSocket;
 use std::time::Duration;
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use socket2::SockRef;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::timeout;
 
 #[cfg(target_os = "linux")]
 use crate::fast_open;
@@ -24,11 +26,25 @@ const BACKLOG: u32 = 4096;
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 16 << 10;
 
+/// How long one of a name's addresses is tried alone. It is a little more than a satellite's round trip, since each try costs radio.
+const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(800);
+
+/// Where to [`listen`] on every interface, for IPv4 and for IPv6 too, unless the kernel has none.
+pub fn every_interface(port: u16) -> SocketAddr {
+    match TcpSocket::new_v6() {
+        Ok(_) => (Ipv6Addr::UNSPECIFIED, port).into(),
+        Err(_) => (Ipv4Addr::UNSPECIFIED, port).into(),
+    }
+}
+
 /// Call it within a runtime.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = socket_for(address)?;
     // On Windows this would let two programs share the port, and is not needed after a restart.
     socket.set_reuseaddr(cfg!(unix))?;
+    if address.is_ipv6() {
+        SockRef::from(&socket).set_only_v6(false)?;
+    }
     socket.bind(address)?;
     #[cfg(target_os = "linux")]
     fast_open::allow(&socket);
@@ -45,16 +61,33 @@ pub fn origin(from: SocketAddr) -> IpAddr {
     }
 }
 
-/// Tries each address in turn, and sends `first_bytes`: with the SYN, if it can.
+/// Connects to whichever address answers first, and sends `first_bytes`: with the SYN, if it can.
+///
+/// The next address is tried as soon as one has failed or been silent for a while, and a silent one is still waited for.
 pub async fn connect(addresses: &[SocketAddr], first_bytes: &[u8]) -> io::Result<TcpStream> {
-    let mut outcome = Err(io::Error::new(io::ErrorKind::NotFound, "the name has no address"));
-    for &address in addresses {
-        outcome = connect_to(address, first_bytes).await;
-        if outcome.is_ok() {
-            break;
+    let mut untried = with_families_in_turn(addresses).into_iter();
+    let mut tries = FuturesUnordered::new();
+    let mut failure = io::Error::new(io::ErrorKind::NotFound, "the name has no address");
+    loop {
+        tries.extend(untried.next().map(|address| connect_to(address, first_bytes)));
+        let patience = if untried.len() == 0 { Duration::MAX } else { NEXT_ADDRESS_AFTER };
+        match timeout(patience, tries.next()).await {
+            Ok(Some(Ok(stream))) => return Ok(stream),
+            Ok(Some(Err(error))) => failure = error,
+            Ok(None) => return Err(failure),
+            Err(_silence) => {}
         }
     }
-    outcome
+}
+
+/// As in RFC 8305. If one family has no route, all of its addresses are dead.
+fn with_families_in_turn(addresses: &[SocketAddr]) -> Vec<SocketAddr> {
+    let turn = |index: usize| {
+        addresses[..index].iter().filter(|earlier| earlier.is_ipv4() == addresses[index].is_ipv4()).count()
+    };
+    let mut order = Vec::from_iter(0..addresses.len());
+    order.sort_by_cached_key(|&index| turn(index));
+    order.into_iter().map(|index| addresses[index]).collect()
 }
 
 async fn connect_to(address: SocketAddr, first_bytes: &[u8]) -> io::Result<TcpStream> {
@@ -185,4 +218,30 @@ fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
         SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES).ok();
     }
     Ok(socket)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_address_does_not_keep_the_next_from_being_tried() {
+        // A listener whose queue is full drops each SYN.
+        let (any_port, full) = (SocketAddr::from((Ipv4Addr::LOCALHOST, 0)), TcpSocket::new_v4().unwrap());
+        full.bind(any_port).unwrap();
+        let full = full.listen(0).unwrap();
+        let _queued = TcpStream::connect(full.local_addr().unwrap()).await.unwrap();
+        let open = listen(any_port).unwrap();
+
+        let addresses = [full.local_addr().unwrap(), open.local_addr().unwrap()];
+        // The kernel would go on trying the first for two minutes.
+        let stream = timeout(Duration::from_secs(60), connect(&addresses, &[])).await.unwrap().unwrap();
+        assert_eq!(stream.peer_addr().unwrap(), addresses[1]);
+    }
+
+    #[test]
+    fn the_families_take_turns_in_the_resolvers_order() {
+        let [a, b, c, d] = ["[::1]:1", "[::1]:2", "127.0.0.1:3", "127.0.0.1:4"].map(|it| it.parse().unwrap());
+        assert_eq!(with_families_in_turn(&[a, b, c, d]), [a, c, b, d]);
+    }
 }

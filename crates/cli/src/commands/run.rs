@@ -183,6 +183,7 @@ fn advertised_port(folder: &Folder) -> Result<Option<SocketAddr>> {
     Ok(folder.profile()?.address.and_then(|address| match address.parse::<SocketAddr>() {
         Ok(address) if address.ip().is_loopback() => Some(address),
         Ok(SocketAddr::V6(address)) => Some((Ipv6Addr::UNSPECIFIED, address.port()).into()),
-        _ => Some((Ipv4Addr::UNSPECIFIED, address.rsplit_once(':')?.1.parse().ok()?).into()),
+        Ok(SocketAddr::V4(address)) => Some((Ipv4Addr::UNSPECIFIED, address.port()).into()),
+        Err(_) => Some(blindmesh_platform::tcp::every_interface(address.rsplit_once(':')?.1.parse().ok()?)),
     }))
 }
