@@ -69,6 +69,7 @@ impl Bucket {
         let (disk, bucket) =
             Self::over(Arc::new(local), tier::Options { local_bytes, ..Default::default() })?;
         if let Some(tier) = bucket.tier.as_ref().filter(|_| options.moves_files) {
+            tier.check_keys()?;
             // A removal counts on the copies of an archive whose heartbeat names no outage, and that goes for its first.
             tier.probe(FIRST_ANSWER_WAIT);
             bucket.track_outage(&cx.alerts);
@@ -77,8 +78,14 @@ impl Bucket {
     }
 
     fn over(local: Arc<dyn Disk>, options: tier::Options) -> Result<(Arc<dyn Disk>, Self)> {
+        let options = tier::Options { uses_host_role: tier::is_host_role_wanted(), ..options };
         let tier = TieredDisk::open(local.clone(), options)?.map(Arc::new);
         Ok((tier.clone().map_or(local, |tier| tier), Self { tier, unopened: None }))
+    }
+
+    /// For work that cannot do without the bucket.
+    pub fn check_keys(&self) -> Result<()> {
+        Ok(self.tier.iter().try_for_each(|tier| tier.check_keys())?)
     }
 
     pub fn is_some(&self) -> bool {
@@ -121,10 +128,13 @@ impl Folder {
         self.check_version()?;
         let options = tier::Options { read_timeout: RECOVERY_TIMEOUT, ..Default::default() };
         let local: Arc<dyn Disk> = Arc::new(FsDisk::for_reading(self.data_dir()));
-        Ok(Bucket::over(local.clone(), options).unwrap_or_else(|error| {
-            let unopened =
-                Some(format!("the bucket that data/cold/location names cannot be opened: {error}"));
-            (local, Bucket { tier: None, unopened })
-        }))
+        let opened = Bucket::over(local.clone(), options);
+        Ok(opened.and_then(|(disk, bucket)| bucket.check_keys().map(|()| (disk, bucket))).unwrap_or_else(
+            |error| {
+                let unopened =
+                    Some(format!("the bucket that data/cold/location names cannot be opened: {error}"));
+                (local, Bucket { tier: None, unopened })
+            },
+        ))
     }
 }

@@ -23,6 +23,10 @@ impl Bucket {
         Ok((without_bucket(local)?, Self))
     }
 
+    pub fn check_keys(&self) -> Result<()> {
+        Ok(())
+    }
+
     pub fn is_some(&self) -> bool {
         false
     }

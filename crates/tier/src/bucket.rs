@@ -7,12 +7,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
+use object_store::Error::{PermissionDenied, Unauthenticated};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
 use object_store::{ClientConfigKey, GetOptions, MultipartId, ObjectStore, ObjectStoreExt, RetryConfig};
 
 use crate::Error;
+use crate::credentials;
+use crate::disk::RETRY_AFTER;
 use crate::pauses::HeedingPauses;
 
 /// An object that is always there. A wrong endpoint, a wrong prefix and a bucket still being restored
@@ -24,6 +27,9 @@ const SILENCE: Duration = Duration::from_secs(30);
 /// Only TCP can see an upload's bytes arrive, and it ends a connection on which they have stopped. This is for a server
 /// that takes them all and never answers: it is waited for as if the line were this slow.
 const SLOWEST_BYTES_PER_S: u64 = 1_000;
+
+/// A wrong verdict of rot costs only the fetching of another copy, since nothing is deleted from the bucket.
+const TRIES_TO_PROVE_ROT: u32 = 3;
 
 pub(crate) type Result<T> = object_store::Result<T>;
 
@@ -72,11 +78,13 @@ pub(crate) struct Unfinished {
 pub(crate) struct Bucket {
     client: AmazonS3,
     prefix: Path,
+    /// Without them, every request fails before it is sent.
+    pub has_keys: bool,
 }
 
 impl Bucket {
     /// Makes a client from the `AWS_*` variables and then from `settings`. Sends nothing.
-    pub fn new(location: &Location, settings: &[(String, String)]) -> Result<Self> {
+    pub fn new(location: &Location, settings: &[(String, String)], uses_host_role: bool) -> Result<Self> {
         // This fails only if the process has a provider already.
         #[allow(
             deprecated,
@@ -106,7 +114,11 @@ impl Bucket {
             builder = builder.with_allow_http(true);
         }
         builder = builder.with_http_connector(HeedingPauses);
-        Ok(Self { client: builder.build()?, prefix: location.prefix.clone() })
+        let has_keys = uses_host_role || credentials::are_in(&builder);
+        if !has_keys {
+            builder = builder.with_credentials(credentials::none());
+        }
+        Ok(Self { client: builder.build()?, prefix: location.prefix.clone(), has_keys })
     }
 
     pub async fn set_landmark(&self) -> Result<()> {
@@ -127,28 +139,49 @@ impl Bucket {
         self.size_if_there(LANDMARK).await.is_ok()
     }
 
-    /// Reads a range. It comes back short, or empty, only if the bucket has surely lost those bytes.
+    /// Reads a range. It comes back short, or empty, only if the bucket has lost the rest, or that has rotted.
+    ///
+    /// A store that checks its own blocks shows rot by failing the read, with no code of its own. So bytes count as rotten
+    /// once they have failed several times running, while the bucket gave another object after each try.
     pub async fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
-        let error = match self.get(path, range.clone()).await {
-            Ok(bytes) => return Ok(bytes),
-            Err(error) => error,
-        };
-        self.check_landmark().await?;
-        match self.size(path).await {
-            Ok(size) if size > range.start => Err(error),
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(Bytes::new()),
-            Err(error) => Err(error),
+        let (mut bytes, mut vain_tries) = (Vec::new(), 0);
+        loop {
+            let had = bytes.len();
+            let rest = range.start + had as u64..range.end;
+            let Err(error) = self.get(path, rest.clone(), &mut bytes).await else { break };
+            if bytes.len() as u64 >= range.end - range.start {
+                break;
+            }
+            // A line that cuts long answers is no rot.
+            if bytes.len() > had {
+                vain_tries = 0;
+                continue;
+            }
+            self.get(LANDMARK, 0..1, &mut Vec::new()).await?;
+            if self.size_if_there(path).await?.is_none_or(|size| size <= rest.start) {
+                break;
+            }
+            if matches!(error, PermissionDenied { .. } | Unauthenticated { .. }) {
+                return Err(error);
+            }
+            vain_tries += 1;
+            if vain_tries == TRIES_TO_PROVE_ROT {
+                tracing::warn!(%error, path, "the bucket cannot give part of a file, which counts as damaged");
+                break;
+            }
+            tokio::time::sleep(RETRY_AFTER).await;
         }
+        Ok(bytes.into())
     }
 
-    async fn get(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
+    /// Adds what arrives to `bytes`, even if it then fails.
+    async fn get(&self, path: &str, range: Range<u64>, bytes: &mut Vec<u8>) -> Result<()> {
         let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
         let mut pieces = unless_silent(self.client.get_opts(&self.key(path), options)).await?.into_stream();
-        let mut bytes = Vec::new();
         while let Some(piece) = unless_silent(pieces.try_next()).await? {
             bytes.extend_from_slice(&piece);
         }
-        Ok(bytes.into())
+        Ok(())
     }
 
     pub async fn size(&self, path: &str) -> Result<u64> {

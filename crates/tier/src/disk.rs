@@ -39,6 +39,8 @@ pub struct Options {
     pub read_timeout: Duration,
     /// Settings of `object_store`'s S3 client, such as `endpoint`, that override the `AWS_*` variables.
     pub settings: Vec<(String, String)>,
+    /// Whether a client that has no keys may ask the host's metadata service for some.
+    pub uses_host_role: bool,
 }
 
 /// How the bucket is doing.
@@ -96,7 +98,7 @@ impl TieredDisk {
     /// Opens a disk with the bucket that it remembers, or gives `None` if it has none. Needs no network.
     pub fn open(local: Arc<dyn Disk>, options: Options) -> Result<Option<Self>, Error> {
         let Some(location) = stubs::location(&*local)? else { return Ok(None) };
-        let bucket = Bucket::new(&location, &options.settings)?;
+        let bucket = Bucket::new(&location, &options.settings, options.uses_host_role)?;
         let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
         let tier = Arc::new(Tier {
             local,
@@ -123,6 +125,11 @@ impl TieredDisk {
             runtime.shutdown_timeout(RETRY_AFTER);
         })?;
         Ok(Some(Self { tier, worker: Some((stop, thread)) }))
+    }
+
+    /// Fails if no request could be signed. What does not need the bucket works all the same.
+    pub fn check_keys(&self) -> Result<(), Error> {
+        if self.tier.bucket.has_keys { Ok(()) } else { Err(Error::NoKeys) }
     }
 
     /// Blocks until [`status`](Self::status) can say whether what has moved is in reach, which it cannot at first.

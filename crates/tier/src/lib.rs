@@ -16,7 +16,7 @@
 //! use blindmesh_store::MemDisk;
 //! use blindmesh_tier::{Options, TieredDisk};
 //!
-//! let options = || Options { local_bytes: None, read_timeout: Duration::from_secs(30), settings: Vec::new() };
+//! let options = || Options { read_timeout: Duration::from_secs(30), ..Options::default() };
 //! let disk = Arc::new(MemDisk::new());
 //! assert!(TieredDisk::open(disk.clone(), options())?.is_none());
 //!
@@ -30,6 +30,7 @@
 
 mod bucket;
 mod cache;
+mod credentials;
 mod disk;
 #[cfg(feature = "testing")]
 #[doc(hidden)]
@@ -39,6 +40,7 @@ mod pauses;
 mod stubs;
 
 pub use bucket::Location;
+pub use credentials::is_host_role_wanted;
 pub use disk::{Options, Status, TieredDisk};
 
 /// Why a disk could not be tiered.
@@ -47,6 +49,12 @@ pub enum Error {
     /// The location is not one.
     #[error("a bucket is written as s3://BUCKET or s3://BUCKET/PREFIX")]
     BadLocation,
+    /// It has no keys, and was not told to ask for any.
+    #[error(
+        "there are no keys for the bucket: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or set {}=true to use this host's role",
+        credentials::HOST_ROLE_VARIABLE
+    )]
+    NoKeys,
     /// The settings make no S3 client.
     #[error("cannot use the bucket: {0}")]
     Client(#[from] object_store::Error),

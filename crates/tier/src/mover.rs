@@ -171,11 +171,26 @@ fn allowance(tier: &Tier) -> Option<u64> {
 /// Makes sure that the bucket is the one to which files have moved before, or makes it so for the first.
 async fn reach(tier: &Arc<Tier>) -> Result<(), Failure> {
     if on_disk(tier, |tier| stubs::is_in_use(&*tier.local)).await? {
-        tier.bucket.check_landmark().await?;
+        match tier.bucket.check_landmark().await {
+            Err(object_store::Error::NotFound { .. }) if has_a_moved_file(tier).await? => {
+                tier.bucket.set_landmark().await?
+            }
+            checked => checked?,
+        }
         return Ok(abort_unfinished(tier).await?);
     }
     tier.bucket.set_landmark().await?;
     Ok(on_disk(tier, |tier| stubs::set_in_use(&*tier.local)).await?)
+}
+
+/// Whether this is the right place, though it lacks the landmark. A wrong or emptied one has none of the files either.
+async fn has_a_moved_file(tier: &Arc<Tier>) -> Result<bool, Failure> {
+    for (path, size) in on_disk(tier, |tier| stubs::last_few(&*tier.local)).await? {
+        if tier.bucket.size_if_there(&path).await? == Some(size) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Drops the parts that a failure, a stop or a crash has left in the bucket.

@@ -2,6 +2,7 @@
 //!
 //! The stub of `large/NAME` is `cold-large/NAME`. A local file always wins over its stub.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 
 use blindmesh_store::{Disk, File};
@@ -11,12 +12,14 @@ use crate::{Error, Location};
 
 const SETTINGS: &str = "cold";
 const LOCATION: &str = "cold/location";
-/// Present once the bucket has its landmark, which must then never be set again.
+/// Present once the bucket has its landmark, which is then set again only beside a file that has moved there.
 const IN_USE: &str = "cold/in-use";
 /// The upload in parts that was last begun, until it has been finished or aborted: its path, and its id, a line each.
 const UNFINISHED: &str = "cold/unfinished";
 const MAX_LOCATION_BYTES: usize = 4096;
 const STUB_BYTES: usize = 16;
+const FOLDERS: [&str; 2] = ["segments", "large"];
+const FEW: usize = 4;
 
 /// The path of the stub, or of the folder of stubs, for a path.
 pub(crate) fn of(path: &str) -> String {
@@ -49,7 +52,21 @@ pub(crate) fn write_hollow(disk: &dyn Disk, path: &str, size: u64) -> io::Result
 
 /// Makes the folders of stubs, which each take a block.
 pub(crate) fn make_folders(disk: &dyn Disk) -> io::Result<()> {
-    ["segments", "large"].iter().try_for_each(|folder| disk.create_dir(&of(folder)))
+    FOLDERS.iter().try_for_each(|folder| disk.create_dir(&of(folder)))
+}
+
+/// The paths and sizes of the moved files whose names sort last. A tool that copies a bucket comes to those last.
+pub(crate) fn last_few(disk: &dyn Disk) -> io::Result<Vec<(String, u64)>> {
+    let mut last = BTreeSet::new();
+    for folder in FOLDERS {
+        disk.visit(&of(folder), &mut |name| {
+            last.insert(format!("{folder}/{name}"));
+            if last.len() > FEW {
+                last.pop_first();
+            }
+        })?;
+    }
+    Ok(last.into_iter().filter_map(|path| read(disk, &path).ok().map(|size| (path, size))).collect())
 }
 
 pub(crate) fn location(disk: &dyn Disk) -> Result<Option<Location>, Error> {

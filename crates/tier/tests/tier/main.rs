@@ -2,7 +2,9 @@
 
 #[path = "../../../store/tests/store/fixture.rs"]
 mod fixture;
+mod keys;
 mod refusals;
+mod rot;
 mod server;
 mod stalls;
 
@@ -308,7 +310,7 @@ fn recovery_waits_for_as_long_as_the_buckets_bytes_are_arriving() {
     drop(archive.open_cold());
     let settings = vec![("aws_endpoint".to_owned(), archive.server.thin_line(LARGE_BYTES / 4))];
     let disk =
-        archive.disk(Options { read_timeout: Duration::from_millis(100), settings, local_bytes: None });
+        archive.disk(Options { read_timeout: Duration::from_millis(100), settings, ..Options::default() });
     let mut bodies = Vec::new();
     let scanned: Result<_> = scan::batches(&*disk, MESH, |found| {
         let FoundBodies::Large(file) = found.bodies else { panic!("nothing was lost") };
