@@ -44,6 +44,13 @@ def main():
         problems.append(subject)
         print(subject, problem, file=sys.stderr)
 
+    def write_piece(name, pieces):
+        try:
+            write_whole(arguments.out, name, pieces, {})
+            report(name, "is an intact piece of it")
+        except (Refused, Unreadable, OSError) as reason:
+            report(name, f"was not written: {reason}")
+
     try:
         key = RecoveryKey(getpass.getpass("Recovery phrase: ") if sys.stdin.isatty() else sys.stdin.read())
         folders = [Folder(path, report) for path in arguments.folders]
@@ -64,6 +71,8 @@ def main():
             write_whole(arguments.out, free_name, dataset.contents(latest), written)
         except (Refused, Unreadable, OSError) as reason:
             report(name, f"was not written: {reason}")
+            for first, last, pieces in () if isinstance(reason, OSError) else dataset.intact_stretches(latest):
+                write_piece(f"{name}@bytes-{first}-{last}", pieces)
     hidden = sum(o.hidden for o in dataset.objects)
     print(f"Wrote {sum(map(len, written.values()))} of {len(files)} files. Left out {hidden} suspect or retracted objects.")
     return 3 if problems else 0

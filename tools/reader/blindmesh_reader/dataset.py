@@ -8,14 +8,15 @@ from tempfile import SpooledTemporaryFile
 from blake3 import blake3
 
 from . import deltas, labels, objects
-from .batches import AccountBatch, read_batch, Item
+from .batches import AccountBatch, read_batch, read_head, Item
 from .capsules import Capsule, Dot
 from .conflicts import History
 from .conventions import Refused, derive
 from .folder import Place
-from .losses import gaps, overtaken, signed_losses, unused_spans, without
+from .losses import announced_head, gaps, overtaken, signed_losses, unused_spans, without
 from .places import Evidence, Places, file_of, said
 from .roster import Roster
+from .stretches import sound_stretches
 
 _LATEST_TIME = 2**63 - 1
 
@@ -317,6 +318,13 @@ class Dataset:
             raise Unreadable("no folder has a sound copy")
         return latest.plaintext(place)
 
+    def intact_stretches(self, latest):
+        """Yields the first and last offset, and then the pieces, of each stretch that can be read of a file that grew."""
+        parts = self._parts[latest.producer, latest.label.part.file] if latest.label.part else []
+        for stretch in sound_stretches(parts, latest) if parts else []:
+            pieces = (piece for part in stretch for piece in part.plaintext(part.sound_place()))
+            yield stretch[0].label.part.offset, stretch[-1].end() - 1, pieces
+
     def _lateness(self, found):
         return self.roster.machines[found.producer].place, found.lateness()
 
@@ -373,6 +381,22 @@ class Dataset:
             if (count := overtaken(log)) > 0:
                 said = f"has lost {count} of the objects that more urgent ones overtook, or has yet to send them, {doubt}"
                 self._report(self.roster.machines[producer].station, said)
+        self._report_what_is_only_announced({batch.id for log in logs.values() for batch in log} | self._accounts.keys())
+
+    def _report_what_is_only_announced(self, batch_ids):
+        def read(announcement):
+            head = read_head(self._key.mesh, announced_head(announcement))
+            write_off = derive("blindmesh/6 write-off", head.producer + head.end.to_bytes(8, "little") + head.id[:8])
+            is_owed = head.producer in self._producers and self.roster.machines[head.producer].standing == "member"
+            if is_owed and head.id not in batch_ids and write_off not in written_off:
+                said = f"has announced objects up to {head.end} that no folder has, so its files may be missing or old"
+                missed.add((self.roster.machines[head.producer].station, said))
+
+        missed, written_off = set(), self.roster.retracted()
+        for folder in self._folders:
+            self._each("an announcement", folder.announcements(), read)
+        for station, said in sorted(missed):
+            self._report(station, said)
 
     def _open_capsules(self):
         chains = {}

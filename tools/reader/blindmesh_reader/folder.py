@@ -11,7 +11,7 @@ from .conventions import Fields, Refused
 
 _SECTOR_BYTES, _STEP_BYTES = 4096, 1 << 20
 _ENTRY = struct.Struct("<QBIII")
-_CAPSULE, _BARE_BATCH, _BATCH_WITH_BODIES = 1, 1, 2
+_CAPSULE, _ANNOUNCEMENT, _BARE_BATCH, _BATCH_WITH_BODIES = 1, 1, 1, 2
 
 
 class Place(NamedTuple):
@@ -43,11 +43,15 @@ class Folder:
         return filter(None, map(self._small_file, paths))
 
     def capsules(self):
-        return (payload for kind, payload, _ in self._entries("keys") if kind == _CAPSULE)
+        return (payload for kind, payload, _ in self._entries("keys", self.report) if kind == _CAPSULE)
+
+    def announcements(self):
+        """A power cut may tear these, and other archives have them too. So damage to them is no loss."""
+        return (payload for kind, payload, _ in self._entries("announced", lambda *_: None) if kind == _ANNOUNCEMENT)
 
     def batches(self):
         """Yields each batch, and where its bodies would be if they are small and came with it."""
-        for kind, payload, end in self._entries("segments"):
+        for kind, payload, end in self._entries("segments", self.report):
             if kind == _BARE_BATCH:
                 yield payload, None
             elif kind == _BATCH_WITH_BODIES:
@@ -79,11 +83,11 @@ class Folder:
         self.report(path, "is missing or damaged")
         return b""
 
-    def _entries(self, folder):
+    def _entries(self, folder, report):
         for path in sorted(path for each in self._folders(folder) for path in each.glob("*")):
             name = re.fullmatch("[0-9a-f]{16}-([0-9a-f]{16})", path.name)
             if name:
-                yield from self._log(path, self._read(path), struct.pack("<Q", int(name[1], 16)))
+                yield from self._log(path, self._read(path), struct.pack("<Q", int(name[1], 16)), report)
 
     def _read(self, path):
         """A file's bytes, with zeros for any that the disk has lost. A log has about 128 MiB at most."""
@@ -99,7 +103,7 @@ class Folder:
             self.report(path, f"cannot be read: {reason}")
         return data
 
-    def _log(self, path, log, marker):
+    def _log(self, path, log, marker, report):
         sound_to, at = 0, log.find(marker, 0)
         while at >= 0:
             entry = _entry_at(log, at)
@@ -107,13 +111,13 @@ class Folder:
                 at = log.find(marker, at + 1)
                 continue
             if at > sound_to:
-                self.report(path, f"is damaged from byte {sound_to} to {at}")
+                report(path, f"is damaged from byte {sound_to} to {at}")
             kind, payload = entry
             sound_to = at + _ENTRY.size + len(payload)
             yield kind, payload, Place(path, sound_to)
             at = log.find(marker, sound_to)
         if sound_to < len(log):
-            self.report(path, f"is torn or damaged from byte {sound_to} to its end")
+            report(path, f"is torn or damaged from byte {sound_to} to its end")
 
 
 def _entry_at(log, at):

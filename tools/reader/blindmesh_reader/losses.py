@@ -32,6 +32,11 @@ def unused_spans(contents):
             yield byte_string(producer, 32), *(typed(it, int) for it in array(span, 2))
 
 
+def announced_head(announcement: bytes) -> bytes:
+    """The head of the last batch of an announced run."""
+    return typed(array(one_cbor_item(announcement), 1)[0], bytes)
+
+
 def gaps(batches):
     """Yields the positions before and between one producer's batches that are of their outboxes, and that none of them has."""
     reached, is_last_named = None, False

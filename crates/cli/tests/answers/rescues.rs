@@ -28,8 +28,16 @@ fn two_folders_make_up_for_each_others_rot() -> Result<()> {
         large.sort();
         spoil(&large[which], 1 << 20, 16)?;
     }
-    let (code, files, said) = rescue(&fleet, &[])?;
-    assert!(code == UNHEALTHY && files.len() == 1, "{code}: {said}");
+    let (code, mut files, said) = rescue(&fleet, &[])?;
+    let pieces = Vec::from_iter(files.extract_if(.., |name, _| name.contains("@bytes-")));
+    assert!(code == UNHEALTHY && files.len() == 1 && pieces.len() == 2, "{code}: {said}");
+    let rotten = text(if files.contains_key("a") { 2 } else { 1 });
+    for (name, piece) in &pieces {
+        let bounds = Vec::from_iter(name.split('-').skip(1).map(|it| it.parse::<usize>().unwrap()));
+        assert!(*piece == rotten[bounds[0]..=bounds[1]], "{name}");
+    }
+    let lost = rotten.len() - pieces.iter().map(|(_, piece)| piece.len()).sum::<usize>();
+    assert!(lost <= 512 << 10, "16 rotten bytes cost {lost}");
     let (code, files, said) = rescue_with_second(&fleet)?;
     assert!(code == 0 && files["a"] == text(1) && files["b"] == text(2), "{code}: {said}");
     Ok(())

@@ -985,7 +985,10 @@ pub fn rescue(mesh: &Fleet, flags: &[&str]) -> Result<(i32, BTreeMap<String, Str
     command.arg(mesh["archive-0"].dir()).arg("-o").arg(out.path()).arg("--phrase-file").arg(phrase);
     let output = command.args(flags).output()?;
     let read = |path: PathBuf| {
-        (path.file_name().unwrap().to_string_lossy().into(), fs::read_to_string(path).unwrap())
+        (
+            path.file_name().unwrap().to_string_lossy().into(),
+            String::from_utf8_lossy(&fs::read(path).unwrap()).into(),
+        )
     };
     let files = files_under(out.path()).into_iter().map(read).collect();
     Ok((output.status.code().unwrap(), files, String::from_utf8_lossy(&output.stderr).into()))

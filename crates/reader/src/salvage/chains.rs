@@ -19,7 +19,7 @@ pub(super) struct Chains {
     suspect_losses: BTreeMap<MachineId, Vec<Run>>,
     /// The positions of the objects whose batch is here, and whose names cannot be read.
     nameless: BTreeMap<BatchRef, Vec<u64>>,
-    /// The announced runs whose last batch no folder has.
+    /// The announced or trusted runs whose last batch no folder has.
     missed: BTreeMap<MachineId, BTreeSet<Run>>,
     /// How many places of the folder's files cannot be read.
     pub damaged: u64,
@@ -133,8 +133,7 @@ impl Chains {
             let log = Shelved(shelf, &[&runs[..], &suspect].concat());
             let holes = all_holes(&log, (roster, producer), &runs, &earlier, &suspect);
             doubts.extend(doubts_about(roster, producer, &runs, &holes, why));
-            // Of a machine that is out, the roster says what must be there.
-            let missed = self.missed.remove(&producer).filter(|_| roster.member(producer).is_some());
+            let missed = self.missed.remove(&producer);
             doubts.extend(missed.and_then(|it| doubt_of_missed(roster, producer, it, &runs, &holes)));
             let nameless = self.nameless.iter().filter(|(batch, _)| batch.producer == producer);
             let positions = nameless.flat_map(|(_, positions)| positions).map(|&at| at..at + 1);

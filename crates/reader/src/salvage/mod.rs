@@ -4,6 +4,7 @@
 //! Names go through a catalog of their own, so that a name reads here as it does on any laptop.
 
 mod chains;
+mod file;
 mod shelf;
 mod source;
 
@@ -24,6 +25,7 @@ use bytes::Bytes;
 use tempfile::TempDir;
 
 use self::chains::Chains;
+pub use self::file::SalvagedFile;
 use self::shelf::Shelf;
 pub use self::source::ArchiveFolder;
 use self::source::{Expected, lost_small_files};
@@ -42,7 +44,7 @@ use crate::seeds::Seeds;
 use crate::slices::{Joiner, plannable};
 use crate::tasks::at_once;
 use crate::visibility::Visibility;
-use crate::{Answer, Doubt, Doubts, Error, Flaw, Result, Stat};
+use crate::{Answer, Doubt, Doubts, Error, Flaw, Result};
 
 /// Objects that share one transaction of the catalog.
 const PAGE_OBJECTS: usize = 1 << 16;
@@ -85,12 +87,6 @@ pub enum Salvaged<'a> {
     Earlier(ObjectId),
     /// A version that is suspect or retracted.
     Hidden,
-}
-
-/// A file that can be read from a [`Salvage`].
-pub struct SalvagedFile<'a> {
-    salvage: &'a Salvage,
-    layout: Box<Layout>,
 }
 
 /// What a walk through the folders has found.
@@ -159,12 +155,12 @@ impl Salvage {
         is_wanted: impl Fn(MachineId) -> bool,
     ) -> Result<Chains> {
         let Listing { mut chains, with_bodies, unreadable, .. } = listing;
-        for (expected, unreadable) in expected.into_iter().zip(unreadable) {
-            for (producer, run) in expected.announced {
-                if is_wanted(producer) && self.shelf.batch(run.tip)?.is_none() {
-                    chains.add_missed(producer, run);
-                }
+        for (producer, run) in self.runs_that_must_be_there(&expected) {
+            if is_wanted(producer) && self.shelf.batch(run.tip)?.is_none() {
+                chains.add_missed(producer, run);
             }
+        }
+        for (expected, unreadable) in expected.into_iter().zip(unreadable) {
             // Nothing says what lay in a damaged place, so no other folder can make up for it.
             let places = expected.lost_segments + unreadable;
             let lacks_lost_batch =
@@ -175,6 +171,20 @@ impl Salvage {
             chains.earlier_losses.extend(expected.earlier_losses);
         }
         Ok(chains)
+    }
+
+    /// What is announced of a member, and what the roster trusts of a machine that is out. Each is sought by its tip's id,
+    /// since the other side of a fork has the same positions.
+    fn runs_that_must_be_there(&self, expected: &[Expected]) -> Vec<(MachineId, Run)> {
+        let mut runs = Vec::from_iter(expected.iter().flat_map(|it| &it.announced).copied());
+        runs.retain(|&(producer, _)| self.including.suspect || self.roster.member(producer).is_some());
+        for machine in self.roster.machines().map(|machine| machine.id) {
+            let tips = self.roster.trusted(machine).into_iter().flatten().filter(|tip| tip.start < tip.end);
+            runs.extend(
+                tips.map(|tip| (machine, Run { start: tip.start, end: tip.end, base: None, tip: tip.id })),
+            );
+        }
+        runs
     }
 
     /// Whether the folders have no batch at all.
@@ -480,36 +490,5 @@ impl Evidence for Salvage {
             (SalvagedFile { salvage: self, layout: Box::new(layout.clone()) }, Vec::new());
         file.write_range(range, &mut bytes).await.ok()?;
         Some(bytes)
-    }
-}
-
-impl SalvagedFile<'_> {
-    /// Its name, size and time.
-    pub fn stat(&self) -> &Stat {
-        &self.layout.stat
-    }
-
-    /// Writes its plaintext. After an error, what was written is true but not all of it.
-    pub fn write_to(&self, out: &mut dyn Write) -> Result<()> {
-        match at_once(self.write_range(0..self.stat().size, out)) {
-            // Here there is no other seal to try, and no other copy.
-            Err(Error::Garbage(id) | Error::BadDelta(id) | Error::NoBase { base: id, .. }) => {
-                Err(Error::NotIntact(id))
-            }
-            Err(Error::Store(error)) => {
-                tracing::debug!(%error, "an object cannot be read from the folder");
-                Err(Error::NotIntact(self.stat().id))
-            }
-            written => written,
-        }
-    }
-
-    async fn write_range(&self, range: Range<u64>, out: &mut dyn Write) -> Result<()> {
-        for index in self.layout.pieces_within(&range)? {
-            for (object, bytes) in self.layout.objects_at(index, &range, self.salvage).await? {
-                self.salvage.write_object(&object, bytes, out).await?;
-            }
-        }
-        Ok(())
     }
 }

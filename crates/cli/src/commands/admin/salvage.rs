@@ -178,12 +178,18 @@ impl Rescue<'_> {
         }
         let size = file.stat().size;
         let written = self.destination.update(name, 0, Stamp::plain(file.stat()), |out| {
-            Ok(file.write_to(&mut self.bar.wrap_write(out))?)
+            Ok(file.write_to(0..size, &mut self.bar.wrap_write(out))?)
         });
         if let Err(error) = written {
             self.failed += 1;
-            self.is_damaged |= crate::is_lack(&error);
-            return Ok(self.bar.suspend(|| output::failed(name, &error))?);
+            self.bar.suspend(|| output::failed(name, &error))?;
+            if crate::is_lack(&error) {
+                self.is_damaged = true;
+                if let Err(error) = self.write_intact_ranges(name, &file) {
+                    self.bar.suspend(|| output::failed(name, &error))?;
+                }
+            }
+            return Ok(());
         }
         if let Some(said) = self.destination.remark_on(name) {
             self.bar.suspend(|| remark(printable(&said)))?;
@@ -193,6 +199,18 @@ impl Rescue<'_> {
         if self.json {
             let doubts: Vec<_> = doubts.iter().map(Doubt::code).collect();
             say_json(&json!({"name": name, "size": size, "id": file.stat().id, "doubts": doubts}))?;
+        }
+        Ok(())
+    }
+
+    /// Each gets a file of its own, so that nobody takes it for the whole, and no row is spliced across a gap.
+    fn write_intact_ranges(&mut self, name: &str, file: &SalvagedFile<'_>) -> Result<()> {
+        for range in file.intact_ranges()? {
+            let piece = format!("{name}@bytes-{}-{}", range.start, range.end - 1);
+            self.destination.update(&piece, 0, Stamp::plain(file.stat()), |out| {
+                Ok(file.write_to(range.clone(), &mut self.bar.wrap_write(out))?)
+            })?;
+            self.bar.suspend(|| remark(printable(&format!("Wrote an intact piece of it as {piece}"))))?;
         }
         Ok(())
     }
