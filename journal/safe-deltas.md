@@ -32,4 +32,6 @@ The drain does not wait for it. The question is put when a user waits or follows
 A read that meets rot withdraws that archive's claim, and the visit that follows has the archives fetch the gateway's copy. So the gateway rests a delta only on what its store has, and drops that last.
 If five answers in a row lack a base, with nothing arriving, its deltas are orphans. That is a guess, but a wrong one only sends a file whole.
 
+The simulator found a slip in our first version, in 2 seeds of 400: an archive vouched for a base that had just been sent again, and was not yet on its disk. It now waits for its fsync, as for a receipt.
+
 A base that is sent again after the gateway's restart comes without its keys. That does if the archives still have those, as after rot. If they have lost those too, the delta is an orphan.

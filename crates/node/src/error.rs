@@ -59,7 +59,7 @@ pub enum Error {
     )]
     BudgetWhileKeeping,
     #[error(
-        "this machine's monthly budget is spent, so it cannot catch up: raise --monthly-budget, or wait for the month to end"
+        "this machine's monthly budget is spent, so it can neither send nor catch up: raise --monthly-budget, or wait for the month to end"
     )]
     BudgetSpent,
     #[error(

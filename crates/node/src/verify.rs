@@ -161,7 +161,17 @@ impl SmallFiles {
         let has_envelopes = Authority::new(driver.clone()).scrub_envelopes();
         rotten.extend((!has_envelopes).then(|| folder.identity_path(IdentityFile::Envelopes)));
         let files = stand_in::in_use(&folder.data_dir().join("files"), |_| false);
-        rotten.extend(store::files::scrub(&**store.disk())?.iter().map(|name| files.join(name)));
+        for name in store::files::scrub(&**store.disk())? {
+            // A read error may pass, so only a file that can be read is given up.
+            let is_beyond_mending = || {
+                matches!(store::files::load(&**store.disk(), &name), Err(store::Error::Damaged))
+                    && fs::read(files.join(&name)).is_ok()
+            };
+            if is_beyond_mending() && driver.with_engine(|engine, _| engine.gives_up_file(&name)) {
+                store::files::remove(&**store.disk(), &name)?;
+            }
+            rotten.push(files.join(name));
+        }
         let disk = FsDisk::for_reading(folder.data_dir());
         let notes = ["announced", "held"].map(|dir| store::log::Log::rotten_in(&disk, dir)).concat();
         if notes.iter().any(|path| !stand_in::has_bad_inode(&folder.data_dir().join(path))) {

@@ -42,6 +42,13 @@ pub enum Error {
     Io(io::Error),
 }
 
+impl Error {
+    /// `ENFILE` or `EMFILE`, which have these numbers on every Unix.
+    pub(crate) fn is_want_of_descriptors(&self) -> bool {
+        cfg!(unix) && matches!(self, Self::Io(error) if matches!(error.raw_os_error(), Some(23 | 24)))
+    }
+}
+
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         match error.kind() {

@@ -186,7 +186,7 @@ fn a_read_from_archives_that_keep_shares_has_all_that_was_announced() {
 #[test]
 fn whatever_is_confirmed_could_be_read_with_any_quorum() {
     let (mut confirmed, mut mended) = (0, 0);
-    for seed in 0..40 {
+    for seed in (0..40).chain([89, 165]) {
         match blindmesh_sim::run_confirming(seed, false) {
             Ok(tally) => (confirmed, mended) = (confirmed + tally.announced, mended + tally.mended_bases),
             Err(violation) => panic!("seed {seed}: {violation}\nreplay it with --confirming --replay {seed}"),

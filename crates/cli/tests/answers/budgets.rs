@@ -43,3 +43,20 @@ fn rot_in_the_count_changes_nothing_and_is_found() -> Result<()> {
     assert_eq!(spent(gateway)?, before);
     Ok(())
 }
+
+#[test]
+fn a_sync_and_a_put_that_waits_fail_at_once_while_the_budget_is_spent() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, file) = (&mesh["gateway-0"], mesh.root().join("level"));
+    gateway.set_flags(["--monthly-budget", "100kB"]);
+    gateway.start()?;
+    (0..30).try_for_each(|seed| gateway.put("level", &noise_bytes(seed, 50_000)).map(drop))?;
+    wait_for_alert(gateway, "budget_spent")?;
+    std::fs::write(&file, "1")?;
+    for args in [["sync", "--timeout", "100s"], ["put", "--wait", file.to_str().unwrap()]] {
+        let failed = attempt(gateway, &args)?;
+        let is_said = String::from_utf8_lossy(&failed.stderr).contains("budget is spent");
+        assert!(failed.status.code() == Some(1) && is_said && failed.stdout.is_empty(), "{failed:?}");
+    }
+    Ok(())
+}

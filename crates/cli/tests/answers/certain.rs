@@ -210,6 +210,8 @@ fn a_version_that_has_come_back_without_its_keys_keeps_a_read_from_giving_the_on
         blindmesh_lab::harness::copy_folder(&archive.data_dir(), &backup(archive))?;
         archive.start()?;
     }
+    // So that it has a capsule which the backups lack.
+    gateway.stop();
     gateway.put("level", b"new")?;
     wait_until("a sync to succeed", || Ok(exit_code(gateway, &["sync"])? == 0))?;
     gateway.stop();

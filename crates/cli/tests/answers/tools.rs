@@ -301,3 +301,23 @@ fn a_check_of_another_users_node_that_is_stopped_exits_3() -> Result<()> {
     assert_eq!(exit_code(archive, &["status"])?, 1);
     Ok(())
 }
+
+#[test]
+fn a_put_that_waits_fails_until_an_earlier_loss_is_written_off() -> Result<()> {
+    let mesh = after_a_loss()?;
+    let (gateway, file) = (&mesh["gateway-0"], mesh.root().join("level"));
+    fs::write(&file, "1")?;
+    let put = || exit_code(gateway, &["put", "--wait", file.to_str().unwrap()]);
+    assert_eq!([put()?, exit_code(gateway, &["write-off"])?, put()?], [1, 0, 0]);
+    Ok(())
+}
+
+#[test]
+fn a_small_file_that_has_rotted_in_both_copies_is_counted_once() -> Result<()> {
+    let mesh = mesh()?;
+    let archive = &mesh["archive-0"];
+    archive.stop();
+    fs::write(archive.data_dir().join("files/dark-since"), [0; 10])?;
+    assert_eq!([exit_code(archive, &["verify"])?, exit_code(archive, &["verify"])?], [UNHEALTHY, 0]);
+    Ok(())
+}

@@ -85,7 +85,8 @@ fn a_gateway_whose_folder_is_missing_at_its_start_sends_its_backlog_and_says_so(
     fs::remove_dir(&station.logger)?;
     station.watch(&[])?;
     station.analyst().start()?;
-    station.wait_to_read("backlog", "1")?;
+    assert_eq!(exit_code(station.gateway(), &["sync"])?, UNHEALTHY);
+    assert_eq!(station.read("backlog")?, Read::plainly("1"));
     wait_for_alert(station.analyst(), "gateway_watch_gone")?;
 
     std::os::unix::fs::symlink(station.gateway().dir(), &station.logger)?;
@@ -155,7 +156,8 @@ fn a_folder_that_hangs_is_an_alert_and_keeps_no_backlog_from_being_sent() -> Res
     fs::create_dir(&folder)?;
     let Some(share) = HungShare::mount(&station.logger) else { return Ok(()) };
     watch(station.gateway(), &folder, &[])?;
-    station.wait_to_read("backlog", "1")?;
+    assert_eq!(exit_code(station.gateway(), &["sync"])?, UNHEALTHY);
+    assert_eq!(station.read("backlog")?, Read::plainly("1"));
     assert!(wait_for_alert(station.gateway(), "watch_gone")?.contains("does not answer"));
     drop(share);
     wait_for_no_alert(station.gateway(), "watch_gone")

@@ -93,7 +93,7 @@ fn an_order_releases_rows_that_were_being_gathered_and_changes_what_is_held_back
 
     wait_for_setting(ada, WEIR, "hold-back", "*.jpg,*.raw")?;
     gateway.put("bank.raw", b"reeds")?;
-    gateway.sync()?;
+    gateway.sync_all_but_held_back()?;
     assert_eq!(status_number(gateway, "/objects/held_back")?, 1);
     give(ada, &["orders", "--cancel", &order])?;
     wait_until("the picture", || Ok(ada.get("gateway-0/bank.raw").is_ok()))?;

@@ -1,7 +1,9 @@
 //! Whether what this machine has saved is confirmed. Whoever says so, or gives up another copy, goes by a [`Confirmed`].
 
+use blindmesh_sync::Engine;
+
 use super::Node;
-use crate::{Confirmed, OutboxMarks, Result};
+use crate::{Confirmed, Error, OutboxMarks, Priority, Result};
 
 impl Node {
     /// What is known to be confirmed. It asks nobody, and a restart forgets none of it.
@@ -13,6 +15,22 @@ impl Node {
     pub fn confirmed_before(&self, saved: OutboxMarks) -> Confirmed {
         let others = saved.others.values().flatten().map(|outbox| outbox.end);
         self.confirmed().before(&Vec::from_iter(others.chain([saved.end])))
+    }
+
+    /// A sync waits for no object while the budget is spent. This fails if it still is, and else waits for the readings that
+    /// had been saved by these marks.
+    pub(super) async fn send_the_rest(&self, saved: OutboxMarks) -> Result<()> {
+        let is_behind = |log: Priority| {
+            let [now, then] = [self.outbox_marks(), saved].map(|marks| marks.around(log.first_position()));
+            now.zip(then).is_some_and(|(now, then)| now.start < then.end.min(now.end))
+        };
+        while [Priority::High, Priority::Normal].into_iter().any(is_behind) {
+            if self.0.driver.with_engine(|engine, _| engine.is_frugal()) {
+                return Err(Error::BudgetSpent);
+            }
+            self.0.driver.sync(Engine::replicate).await?;
+        }
+        Ok(())
     }
 
     /// How many of the deltas at the positions that this picks are orphans. Each is counted once, so tell the user.

@@ -126,7 +126,7 @@ impl Flush {
         let unerased = |&(offset, len)| (Place { log: name, offset }, len);
         let log = match Log::open(&*self.disk, KEYS, name) {
             Err(Error::Missing) => return Ok(()),
-            Err(Error::Damaged | Error::Io(_)) => {
+            Err(error) if error.is_want_of_descriptors() || matches!(error, Error::Damaged) => {
                 self.unerased.extend(records.iter().map(unerased));
                 return Ok(());
             }

@@ -162,7 +162,7 @@ faults! {
         "other machines cannot connect to this one",
         "Raise the node's limit on open files, or free some memory.";
     KeysLost = 43, "keys_lost",
-        "every archive has lost the keys to some data, which only the recovery phrase opens now, and reads leave it out",
+        "every archive has lost the keys to some data, which only the recovery phrase opens now",
         "Run `blindmesh recover keys` on an admin's laptop.";
     KeysStuck = 27, "keys_stuck",
         "this analyst cannot make or pass on keys, so others may be unable to read",

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_seal::{MAX_POSITION, MachineId};
-use blindmesh_store::Shelf;
+use blindmesh_store::{Shelf, WriteNumber};
 
 use super::{Holder, View};
 use crate::cx::Cx;
@@ -22,7 +22,11 @@ const AT_ONCE: usize = 8;
 const READING: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
-pub(super) struct BaseQuestions(BTreeMap<ConnId, Question>);
+pub(super) struct BaseQuestions {
+    open: BTreeMap<ConnId, Question>,
+    /// Bases that have been read back, each with who asked. One may only just have been sent again, so it counts once this write is durable.
+    read: Vec<(WriteNumber, ConnId, MachineId, u64)>,
+}
 
 struct Question {
     producer: MachineId,
@@ -44,7 +48,7 @@ impl Holder {
     pub fn on_want_bases(&mut self, cx: &mut Cx, gateway: Peer, unsought: Vec<u64>) {
         let question =
             Question { producer: gateway.id, unsought, searches: BTreeMap::new(), lacking: Vec::new() };
-        self.base_questions.0.insert(gateway.conn, question);
+        self.base_questions.open.insert(gateway.conn, question);
         cx.send(gateway.conn, &Message::SeekingBases);
         cx.wake_by(cx.now);
     }
@@ -57,6 +61,28 @@ impl Holder {
         }
     }
 
+    pub(super) fn show_base_when_durable(
+        &mut self,
+        cx: &mut Cx,
+        asker: ConnId,
+        producer: MachineId,
+        position: u64,
+    ) {
+        self.base_questions.read.push((cx.store.written(), asker, producer, position));
+        cx.commit_now();
+        self.show_durable_bases(cx);
+    }
+
+    pub(super) fn show_durable_bases(&mut self, cx: &mut Cx) {
+        let (durable, is_stuck) = (cx.store.durable(), !cx.store.can_commit());
+        let over = Vec::from_iter(
+            self.base_questions.read.extract_if(.., |(write, ..)| *write <= durable || is_stuck),
+        );
+        for (write, asker, producer, position) in over {
+            self.on_base_read(cx, asker, producer, position, write <= durable);
+        }
+    }
+
     pub(super) fn on_base_read(
         &mut self,
         cx: &mut Cx,
@@ -65,7 +91,7 @@ impl Holder {
         position: u64,
         is_intact: bool,
     ) {
-        if let Some(question) = self.base_questions.0.get_mut(&asker) {
+        if let Some(question) = self.base_questions.open.get_mut(&asker) {
             question.searches.entry(position).and_modify(|search| search.has_tried_ours = true);
             question.searches.retain(|&sought, _| !(is_intact && sought == position));
             cx.wake_by(cx.now);
@@ -82,7 +108,7 @@ impl Holder {
         position: u64,
         is_intact: bool,
     ) {
-        for question in self.base_questions.0.values_mut().filter(|it| it.producer == producer) {
+        for question in self.base_questions.open.values_mut().filter(|it| it.producer == producer) {
             let was_asked =
                 question.searches.get_mut(&position).and_then(|search| search.pending.remove(&conn));
             if was_asked.is_some() && is_intact {
@@ -93,8 +119,9 @@ impl Holder {
     }
 
     pub fn seek_bases(&mut self, cx: &mut Cx, view: View) {
+        self.show_durable_bases(cx);
         let mut to_read = Vec::new();
-        self.base_questions.0.retain(|&conn, Question { producer, unsought, searches, lacking }| {
+        self.base_questions.open.retain(|&conn, Question { producer, unsought, searches, lacking }| {
             let failed =
                 searches.extract_if(.., |&position, search| !search.goes_on(cx, view, *producer, position));
             lacking.extend(failed.map(|(position, _)| position));

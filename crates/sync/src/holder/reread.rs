@@ -77,6 +77,8 @@ pub(crate) struct RereadOutcome {
 impl Reread {
     pub fn run(self) -> RereadOutcome {
         let failed_at = self.1.open().map_or(Some(0), |file| {
+            // The kernel's copy shows only what was meant to be written.
+            file.forget_cached();
             (0..file.size()).step_by(STEP_BYTES).find(|&offset| file.read(offset, STEP_BYTES).is_err())
         });
         RereadOutcome { batch: self.0, failed_at }
@@ -128,7 +130,11 @@ impl Holder {
     fn answer_askers(&mut self, cx: &mut Cx, batch: BatchRef, is_intact: bool) {
         let is_held = cx.store.contains(Shelf::Held, &batch);
         for (conn, position) in self.rereads.seekers.remove(&batch).unwrap_or_default() {
-            self.on_base_read(cx, conn, batch.producer, position, is_held && is_intact);
+            if is_held && is_intact {
+                self.show_base_when_durable(cx, conn, batch.producer, position);
+            } else {
+                self.on_base_read(cx, conn, batch.producer, position, false);
+            }
         }
         for asker in self.rereads.askers.remove(&batch).unwrap_or_default() {
             let relay =
