@@ -6,7 +6,7 @@
 
 **Fix.** That spare is replaced only by the key with which the machine was admitted. The error for any damaged key names the spare as the first cure.
 
-**Test.** `a_key_that_has_rotted_does_not_replace_its_spare_which_the_error_names` failed without the fix.
+**Test.** `a_key_that_has_rotted_is_mended_from_its_spare` failed without the fix.
 
 **Cost.** None.
 

@@ -21,7 +21,7 @@ for n in range(70 if FAULT else 10):
     gauge.stop()
 gauge.start().put("level.txt", b"new")
 radio.allow(mesh.A)
-gauge("sync")
+gauge("sync", "--allow-held-back")
 read = mesh.ada.may("get", "gauge/level.txt")
 gauge.put("level.txt", b"newer", "--wait")
 verdict(

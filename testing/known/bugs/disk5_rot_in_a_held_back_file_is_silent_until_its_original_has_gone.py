@@ -21,7 +21,7 @@ flags = ["--watch", str(camera), "--watch-interval", "200ms", "--hold-back", "*.
 gauge.start()
 picture = os.urandom(400_000)
 (camera / "weir.jpg").write_bytes(picture)
-assert within(30, lambda: gauge("sync") and gauge.j("status")[0]["objects"]["held_back"])
+assert within(30, lambda: gauge("sync", "--allow-held-back") and gauge.j("status")[0]["objects"]["held_back"])
 
 (body,) = glob.glob(gauge.dir + "/data/outbox/large-*")
 flip(body, 200_000)
