@@ -48,7 +48,7 @@ impl Publisher {
 
     /// The session's connection, and whether it has shown a fresh roster.
     pub fn session_state(&self) -> Option<(ConnId, bool)> {
-        self.session.as_ref().map(|session| (session.conn(), session.has_fresh_roster()))
+        self.session.as_ref().map(|session| (session.conn(), session.has_shown_fresh_roster()))
     }
 
     /// Has the session's archive visited after this point of the engine's counter.

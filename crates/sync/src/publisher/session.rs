@@ -255,9 +255,14 @@ impl Session {
         std::mem::take(&mut self.is_held)
     }
 
-    /// Whether we have the roster of three archives, and of every signer since.
+    /// The same as [`has_shown_fresh_roster`](Self::has_shown_fresh_roster), with an archive that has room.
     pub fn has_fresh_roster(&self) -> bool {
-        self.is_welcomed() && self.freshness.is_reached() && !self.is_withholding()
+        self.is_welcomed() && self.has_shown_fresh_roster()
+    }
+
+    /// Whether we have the roster of three archives, and of every signer since.
+    pub fn has_shown_fresh_roster(&self) -> bool {
+        self.has_room.is_some() && self.freshness.is_reached() && !self.is_withholding()
     }
 
     fn is_withholding(&self) -> bool {

@@ -1,7 +1,7 @@
 //! What an archive learns only over days, and the changes that it makes wait.
 //!
-//! No record has a date that could be believed, so each archive times these itself. A stolen admin can sign anything at once,
-//! but cannot hurry this.
+//! No record has a date that could be believed, and no clock can be either. So each archive counts the time for which it has run.
+//! A stolen admin can sign anything at once, but cannot hurry this.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -26,8 +26,10 @@ const GIVEN_UP_AFTER: Duration = DAY.saturating_mul(14);
 /// If one archive in this many stops counting within a day, and at least three do, repairs stop at [`BRAKED_COPIES`].
 const MASS_LOSS: usize = 10;
 pub(super) const BRAKED_COPIES: usize = 4;
-/// A crash forgets at most this much of the time that has passed.
-const SAVE_EVERY: Duration = Duration::from_secs(3600);
+/// A stop forgets an eighth of the run at most, within these bounds. So even short runs add up.
+const SAVES_PER_RUN: u32 = 8;
+const LEAST_BETWEEN_SAVES: Duration = Duration::from_secs(60);
+const MOST_BETWEEN_SAVES: Duration = Duration::from_secs(3600);
 /// Growth over less time than this says nothing.
 const SHORTEST_GROWTH: Duration = Duration::from_secs(60);
 
@@ -43,10 +45,8 @@ pub(super) struct Memory {
 #[derive(Default, Encode, Decode)]
 #[rustfmt::skip]
 struct Saved {
-    /// How long this disk has been in use. All times below are such ages.
+    /// How long a node has run on this disk. All times below are such ages.
     #[n(0)] age: Duration,
-    /// What the clock showed at that age. It tells how long the node was then stopped.
-    #[n(1)] clock_s: Option<u32>,
     #[n(2)] copies: Delayed<Option<usize>>,
     #[n(3)] archives: BTreeMap<MachineId, Acquaintance>,
     /// When each archive stopped counting, or was removed.
@@ -88,10 +88,7 @@ impl<T: PartialEq> Delayed<T> {
 
 impl Memory {
     pub fn load(cx: &mut Cx) -> Self {
-        let mut saved: Saved = cx.load_state(FILE);
-        if let Some((then_s, now_s)) = saved.clock_s.zip((cx.config.clock)()) {
-            saved.age += Duration::from_secs(now_s.saturating_sub(then_s).into());
-        }
+        let saved: Saved = cx.load_state(FILE);
         Self { saved_at_age: saved.age, saved, reviewed_at: cx.now }
     }
 
@@ -136,8 +133,9 @@ impl Memory {
         lost.retain(|id, at| known.contains_key(id) || age < *at + PROBATION);
 
         let has_changed = (&before.0, &before.1, before.2) != (&*copies, &*known, lost.len());
-        if has_changed || age >= self.saved_at_age + SAVE_EVERY {
-            (self.saved.clock_s, self.saved_at_age) = ((cx.config.clock)(), age);
+        let pause = ((cx.now - cx.started_at) / SAVES_PER_RUN).clamp(LEAST_BETWEEN_SAVES, MOST_BETWEEN_SAVES);
+        if has_changed || age >= self.saved_at_age + pause {
+            self.saved_at_age = age;
             cx.save_state(FILE, &self.saved);
         }
     }

@@ -99,12 +99,15 @@ impl Share {
         let counts = |&id: &MachineId| cx.shares.archive(id).is_some_and(|it| it.counts);
         let most = if self.notices(claims).is_braked { BRAKED_COPIES } else { usize::MAX };
         let target = copies.unwrap_or(COPIES).min(most).min(archives.keys().copied().filter(counts).count());
+        let listens = |id| cx.shares.archive(id).is_some_and(|it| it.listens);
+        let can_be_in_reach = archives.keys().any(|&id| listens(id) && cx.shares.is_open(id));
         let mut short = 0u64;
         for producer in producers(cx.roster) {
             for stretch in stretches::of(claims, producer) {
                 let objects = stretch.positions.end.min(LOSS_LOG).saturating_sub(stretch.positions.start);
                 let counting = || stretch.holders.iter().copied().filter(counts);
-                let is_short = counting().count() < target.max(COPIES);
+                let is_short =
+                    counting().count() < target.max(COPIES) || can_be_in_reach && !counting().any(listens);
                 // Copies on dark archives count, but `remove` wants three that are live.
                 let rests_on_the_draining = counting().filter(|&it| claims.counts(it)).count() < COPIES;
                 short = short.saturating_add(if is_short { objects } else { 0 });

@@ -3,6 +3,9 @@
 //! Every archive works out the same line for each stretch, and as many as there are copies missing step forward. Each producer
 //! has its own order, so a lost archive is repaired by all the others together. Nobody is asked, and nobody answers. If the
 //! copies do not come, more of the line steps forward.
+//!
+//! Gateways, laptops and archives that only dial can connect only to archives that have addresses. So a stretch that none of
+//! those has is short too, however many copies it has.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,6 +35,8 @@ pub(super) struct Repair {
     danger: Wait,
     /// Fewer copies that count than the admins ask for.
     shortage: Wait,
+    /// No copy that counts on an archive that can be dialled.
+    out_of_reach: Wait,
     /// What it was our turn to fetch at the last review.
     turn: RangeSet<u64>,
     /// The part of that which was so at the review before, too. Archives come back one by one, and lists are late.
@@ -80,6 +85,12 @@ impl Wait {
         }
     }
 
+    /// The same, where the line moves up once a day.
+    fn observe_daily(&mut self, now: Now, lacking: RangeSet<u64>) {
+        self.observe(now, lacking);
+        self.passes = ((now - self.began).as_secs() / DAY.as_secs()).try_into().unwrap_or(u32::MAX);
+    }
+
     /// What falls to the archive at this place in a stretch's line.
     fn turn_at(&self, place: usize, missing: usize, stretch: &Stretch) -> RangeSet<u64> {
         let whole = RangeSet::from([stretch.positions.clone()]);
@@ -122,17 +133,18 @@ impl Scene<'_, '_> {
         };
         let in_danger = lacking(COPIES, &|it| self.claims.counts(it) || self.is_asleep(it));
         let short = lacking(self.target.unwrap_or(0), &|it| self.counting(it).is_some());
-        if in_danger.is_empty() && short.is_empty() {
+        let out_of_reach = lacking(1, &|it| self.counting(it).is_some_and(|it| it.listens));
+        if in_danger.is_empty() && short.is_empty() && out_of_reach.is_empty() {
             return None;
         }
         let mut repair = earlier.unwrap_or_default();
         let ranked = self.cx.shares.ranked(self.producer);
         let (mut turn, mut sides) = (RangeSet::new(), RangeMap::new());
         let in_danger = self.turn_in_danger(&mut repair.danger, &in_danger, &ranked);
+        let short = self.turn_in_shortage(&mut repair.shortage, &short, &ranked);
+        let out_of_reach = self.turn_to_bring_in_reach(&mut repair.out_of_reach, &out_of_reach, &ranked);
         // A side that is in danger comes last, and so takes the place of one that is only short.
-        for (stretch, ours) in
-            self.turn_in_shortage(&mut repair.shortage, &short, &ranked).into_iter().chain(in_danger)
-        {
+        for (stretch, ours) in short.into_iter().chain(out_of_reach).chain(in_danger) {
             sides
                 .extend(ours.iter().filter_map(|positions| Some((positions.clone(), stretch.side.clone()?))));
             turn.extend(ours);
@@ -167,8 +179,7 @@ impl Scene<'_, '_> {
     fn turn_in_shortage<'s>(&self, wait: &mut Wait, lacking: &Lacking<'s>, ranked: &[&Archive]) -> Turn<'s> {
         let (cx, keepers) = (self.cx, self.cx.shares.keepers(self.producer));
         let now = self.memory.age();
-        wait.observe(now, positions_of(lacking));
-        wait.passes = ((now - wait.began).as_secs() / DAY.as_secs()).try_into().unwrap_or(u32::MAX);
+        wait.observe_daily(now, positions_of(lacking));
         let (mut turn, mut places) = (Vec::new(), BTreeMap::new());
         for &(stretch, missing) in lacking {
             let too_small =
@@ -192,6 +203,25 @@ impl Scene<'_, '_> {
             }
         }
         turn
+    }
+
+    /// The first live and open archive that has an address takes one more copy.
+    fn turn_to_bring_in_reach<'s>(
+        &self,
+        wait: &mut Wait,
+        lacking: &Lacking<'s>,
+        ranked: &[&Archive],
+    ) -> Turn<'s> {
+        wait.observe_daily(self.memory.age(), positions_of(lacking));
+        // One whose list we have never had keeps its place, since it may well have the stretch.
+        let is_in_line = |it: &&&Archive| {
+            it.listens && it.is_open() && (self.claims.counts(it.id) || !self.has_heard(it.id))
+        };
+        let turn_for = |&(stretch, missing): &(&'s Stretch, usize)| {
+            let mut line = ranked.iter().filter(is_in_line).filter(|it| self.can_fetch(it, stretch));
+            Some((stretch, wait.turn_at(line.position(|it| it.id == self.cx.me())?, missing, stretch)))
+        };
+        lacking.iter().filter_map(turn_for).collect()
     }
 
     /// The open archives that lack a stretch: keepers first, then by rank, within the limits.
