@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
-use blindmesh_node::Folder;
+use blindmesh_node::{Error, Folder};
 use blindmesh_platform::process::{is_ours_to_use, other_owner};
 use zeroize::Zeroizing;
 
@@ -41,12 +41,19 @@ pub fn unlock(folder: &Folder) -> Result<Folder> {
         Some(file) => read_passphrase(file.as_ref())?,
         None => ask_passphrase("Passphrase: ", "set BLINDMESH_PASSPHRASE_FILE")?,
     };
-    Ok(folder.unlock(&passphrase)?)
+    match folder.unlock(&passphrase) {
+        // Earlier releases took a file's byte order mark for the start of the passphrase.
+        Err(Error::WrongPassphrase) => {
+            Ok(folder.unlock(&Zeroizing::new(["\u{feff}", &passphrase].concat()))?)
+        }
+        unlocked => Ok(unlocked?),
+    }
 }
 
 /// The first line of a file.
 pub fn read_passphrase(file: &Path) -> Result<Zeroizing<String>> {
-    let text = fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let read = || crate::text::decode(&Zeroizing::new(fs::read(file)?));
+    let text = read().with_context(|| format!("cannot read {}", file.display()))?;
     Ok(Zeroizing::new(Zeroizing::new(text).lines().next().unwrap_or_default().to_owned()))
 }
 

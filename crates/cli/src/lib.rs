@@ -29,7 +29,6 @@ mod folder;
 #[cfg(feature = "testing")]
 #[doc(hidden)]
 pub mod fuzz;
-mod glob;
 #[cfg(not(feature = "full"))]
 mod left_out;
 mod local;
@@ -39,6 +38,7 @@ mod output;
 mod selection;
 mod settings;
 mod stale;
+mod text;
 
 use std::ffi::OsString;
 use std::io::{self, Write};

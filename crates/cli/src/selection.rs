@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, HashSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
-use blindmesh_node::{Doubt, Doubts, KeptUp, ObjectId, Reader, Stat, StationName, Want, is_time_doubtful};
+use blindmesh_node::{
+    Doubt, Doubts, Glob, KeptUp, ObjectId, Reader, Stat, StationName, Want, is_time_doubtful,
+};
 use blindmesh_seal::Label;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -12,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
-use crate::glob::Glob;
 use crate::output::count;
 
 const WILDCARDS: [char; 5] = ['*', '?', '[', '{', '\\'];
@@ -265,6 +266,17 @@ pub fn moment_ns(text: &str, into_day: Duration) -> Result<u64> {
     let moment = ago().or_else(day).or_else(|| ["", "Z", ":00Z"].into_iter().find_map(on));
     let nanos = moment.and_then(|moment| moment.as_nanos().try_into().ok());
     nanos.context("expected a day such as 2027-01-04, a time such as 2027-01-04T18:30, or an age such as 7d")
+}
+
+/// The same in seconds, where a span such as 90d counts on from now.
+pub fn moment_ahead_s(text: &str, into_day: Duration) -> Result<u64> {
+    let moment = match humantime::parse_duration(text) {
+        Ok(span) => SystemTime::UNIX_EPOCH.elapsed()?.checked_add(span),
+        Err(_) => moment_ns(text, into_day).ok().map(Duration::from_nanos),
+    };
+    let moment_s = moment.filter(|it| u64::try_from(it.as_nanos()).is_ok()).map(|it| it.as_secs());
+    moment_s
+        .context("expected a day such as 2027-06-30, a time such as 2027-06-30T18:00, or a span such as 90d")
 }
 
 #[cfg(test)]

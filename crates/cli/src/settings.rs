@@ -93,13 +93,13 @@ pub struct Settings {
     notify_after: Duration,
 
     /// The longest that a gateway goes without syncing [default: at most 1h]
-    #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
+    #[arg(long, value_name = "TIME", value_parser = interval, help_heading = "Timers")]
     sync_interval: Option<Duration>,
     /// How long it takes to check everything on this disk once [default: 7d]
-    #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
+    #[arg(long, value_name = "TIME", value_parser = interval, help_heading = "Timers")]
     scrub_interval: Option<Duration>,
     /// How often an archive checks a random piece of another's data [default: 5m]
-    #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
+    #[arg(long, value_name = "TIME", value_parser = interval, help_heading = "Timers")]
     audit_interval: Option<Duration>,
     /// After a removal, how long an archive waits before it erases the old keys [default: 7d]
     #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
@@ -121,7 +121,7 @@ pub struct Settings {
     // repair. Set it on a line that is shared. It has no journal entry of its own: journal/one-budget.md
     // tells how a line is shared out without it.
     /// The most to send, and to receive, in a second
-    #[arg(long, value_name = "SIZE", value_parser = bytes, help_heading = "Budgets")]
+    #[arg(long, value_name = "SIZE", value_parser = rate_limit, help_heading = "Budgets")]
     rate_limit: Option<u64>,
 
     // Lets an archive, which grows by 6 TB a year, outgrow its disk; nothing was measured. Off, since it
@@ -302,9 +302,9 @@ impl Settings {
 /// The lines of `config.toml` as flags, each with the name of the field that it sets.
 pub fn file_flags(folder: &Folder) -> Result<Vec<(String, String)>> {
     let path = folder.path().join("config.toml");
-    let read = || match fs::read_to_string(&path) {
+    let read = || match fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-        text => flags(text?.parse()?),
+        bytes => flags(crate::text::decode(&bytes?)?.parse()?),
     };
     read().with_context(|| path.display().to_string())
 }
@@ -333,6 +333,16 @@ pub fn flags(table: toml::Table) -> Result<Vec<(String, String)>> {
 
 pub fn duration(text: &str) -> Result<Duration> {
     Ok(parse_duration(text).ok().context("expected a time such as 0s, 90s, 1h or 7d")?.min(MAX_DURATION))
+}
+
+fn interval(text: &str) -> Result<Duration> {
+    Some(duration(text)?)
+        .filter(|it| !it.is_zero())
+        .context("0 would mean no pause at all: leave it out for the default")
+}
+
+fn rate_limit(text: &str) -> Result<u64> {
+    Some(bytes(text)?).filter(|&it| it > 0).context("0 would let nothing be sent: leave it out for no limit")
 }
 
 pub fn bytes(text: &str) -> Result<u64> {

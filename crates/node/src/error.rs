@@ -89,6 +89,10 @@ pub enum Error {
         "not saved: an earlier part of it could not be written. Look at `blindmesh status`, and save it again"
     )]
     Unfinished,
+    #[error(
+        "not saved: it has a machine's secret key in it, which every analyst could then read for ever. Leave out the `identity` of any node's folder"
+    )]
+    HasKey,
     #[error("this node does not hold {0}")]
     NotHeld(ObjectId),
     #[error("this node is still catching up, and does not hold {0} yet: run `blindmesh sync`, and try again")]

@@ -3,11 +3,16 @@
 use std::str::FromStr;
 
 use blindmesh_seal::{Priority, name_before_aside};
-use glob::MatchOptions;
+
+use crate::Glob;
 
 /// Matches names, without their station. One with no slash matches the last part of a name, in any folder.
 #[derive(Clone, Debug)]
-pub struct Pattern(glob::Pattern);
+pub struct Pattern {
+    /// In lower case, since a FAT card may give a name in either.
+    glob: Glob,
+    has_slash: bool,
+}
 
 /// The patterns that are given a priority.
 #[derive(Clone, Debug, Default)]
@@ -23,8 +28,28 @@ impl FromStr for Pattern {
                     .into(),
             );
         }
-        glob::Pattern::new(text).map(Self).map_err(|error| error.to_string())
+        if text.contains('\\') {
+            return Err("folders are parted by /, on Windows too. To match a * itself, write [*]".into());
+        }
+        if is_a_list(text) || text.trim() != text {
+            return Err("give each pattern by itself, with no space around it. [,] matches a comma".into());
+        }
+        let glob = Glob::new(&text.to_ascii_lowercase()).map_err(|error| error.to_string())?;
+        Ok(Self { glob, has_slash: text.contains('/') })
     }
+}
+
+/// Whether it has a comma that is in no braces or brackets.
+fn is_a_list(text: &str) -> bool {
+    let mut depth = 0_usize;
+    text.chars().any(|letter| {
+        match letter {
+            '{' | '[' => depth += 1,
+            '}' | ']' => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+        letter == ',' && depth == 0
+    })
 }
 
 impl Pattern {
@@ -35,11 +60,10 @@ impl Pattern {
 
     /// Case does not matter.
     pub fn matches(&self, name: &str) -> bool {
-        let name = if self.0.as_str().contains('/') { name } else { name.rsplit('/').next().unwrap_or(name) };
-        // A FAT card may give a name in either case.
-        let options =
-            MatchOptions { case_sensitive: false, require_literal_separator: true, ..MatchOptions::new() };
-        self.0.matches_with(name, options)
+        let name = name.to_ascii_lowercase();
+        // Each of a choice such as `{*.mp4,camera/*}` must match as it would alone.
+        self.glob.is_match(name.rsplit('/').next().unwrap_or(&name))
+            || self.has_slash && self.glob.is_match(&name)
     }
 }
 
@@ -70,6 +94,17 @@ impl Priorities {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_setting_takes_the_patterns_that_a_listing_does_and_refuses_what_could_only_match_nothing() {
+        let pattern: Pattern = "{*.{MP4,avi},camera/*}".parse().unwrap();
+        let names = ["2027/flood.mp4", "flood.AVI", "camera/1.jpg", "old/camera/1.jpg", "level.csv"];
+        assert_eq!(names.map(|name| pattern.covers(name)), [true, true, true, false, false]);
+        assert!("a[,]b".parse::<Pattern>().unwrap().matches("a,b"));
+        for bad in ["*.mp4, *.avi", "*.mp4,*.avi", "camera\\*.mp4", " *.mp4", "*.{mp4"] {
+            assert!(bad.parse::<Pattern>().is_err(), "{bad}");
+        }
+    }
 
     #[test]
     fn the_most_urgent_pattern_gives_a_name_its_priority() {

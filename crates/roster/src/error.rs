@@ -66,8 +66,8 @@ pub enum Error {
     /// No machine has this name or id.
     #[error("there is no machine called {0}: `blindmesh members` lists them")]
     UnknownName(String),
-    /// Several keys have asked for this name, and one may be a thief's decoy. Each is described.
-    #[error("more than one machine was admitted as {name}, so say which: {}", .machines.join("; "))]
+    /// Several keys have asked for this name, or served the station that has it. Each is described.
+    #[error("more than one machine was admitted as {name}, or for that station, so say which: {}", .machines.join("; "))]
     AmbiguousName {
         /// The name.
         name: String,

@@ -261,28 +261,53 @@ impl Roster {
         Some(self.at(by_name[at]))
     }
 
-    /// The machine that an operator means, even if a thief has had it called something else. A name that
-    /// keys of several stations were admitted under will not do, whoever owns it, since any of them may be a
-    /// thief's decoy: it takes `name~id`, or the id.
+    /// The machine that an operator means, even if a thief has had it called something else. A name that has meant
+    /// several machines will not do, whoever owns it: it takes `name~id`, or the id. One of them may be a thief's decoy,
+    /// and a station's name stands for each gateway that it has had.
     pub fn identify(&self, name_or_id: &str) -> Result<MachineId, Error> {
-        let unknown = || Error::UnknownName(name_or_id.to_owned());
-        if name_or_id.parse::<MachineId>().is_ok() {
-            return Ok(self.find(name_or_id).ok_or_else(unknown)?.id);
-        }
-        let (name, digits) = name_or_id.split_once('~').unwrap_or((name_or_id, ""));
-        let mut namesakes = self.namesakes(name);
-        namesakes.retain(|id| id.to_string().starts_with(digits));
-        let station = self.find(name_or_id).map(|it| self.station_mates(it.id)).unwrap_or_default();
-        let is_mate = |id| station.iter().any(|it| it.id == id) && !self.is_void_successor(id);
-        match (&namesakes[..], self.find(name_or_id)) {
-            ([], _) => Err(unknown()),
-            ([only], _) => Ok(*only),
-            (all, Some(latest)) if all.iter().all(|&id| is_mate(id)) => Ok(latest.id),
-            (all, _) => {
-                let machines = all.iter().filter_map(|&id| self.describe_namesake(name, id)).collect();
+        match self.meanings_of(name_or_id)[..] {
+            [] => Err(Error::UnknownName(name_or_id.to_owned())),
+            [only] => Ok(only),
+            ref all => {
+                let name = name_or_id.split_once('~').map_or(name_or_id, |(name, _)| name);
+                let machines = all.iter().filter_map(|&id| self.describe_meaning(name, id)).collect();
                 Err(Error::AmbiguousName { name: name.to_owned(), machines })
             }
         }
+    }
+
+    /// The gateway that a new one is to replace. Only a station's last can be, so a name that stays within one station will do.
+    pub fn identify_replaced(&self, name_or_id: &str, new: MachineId) -> Result<MachineId, Error> {
+        self.identify(name_or_id).or_else(|error| {
+            let mates = self.find(name_or_id).map(|it| self.station_mates(it.id)).unwrap_or_default();
+            let mut line = Vec::from_iter(mates.iter().map(|it| it.id));
+            let is_one_station = self.meanings_of(name_or_id).iter().all(|id| line.contains(id));
+            line.retain(|&id| id != new && !self.is_void_successor(id));
+            line.pop().filter(|_| is_one_station).ok_or(error)
+        })
+    }
+
+    /// The shortest word by which [`identify`](Self::identify) finds a machine.
+    pub fn unambiguous_name(&self, machine: MachineId) -> String {
+        let name = self.name_of(machine).to_string();
+        match position(self.state().membership.entries(), machine) {
+            Some(at) if self.identify(&name) != Ok(machine) => {
+                suffixed(&name, self.state().membership.entries(), at)
+            }
+            _ => name,
+        }
+    }
+
+    fn meanings_of(&self, name_or_id: &str) -> Vec<MachineId> {
+        if let Ok(id) = name_or_id.parse() {
+            return Vec::from_iter(self.machine(id).map(|it| it.id));
+        }
+        let (name, digits) = name_or_id.split_once('~').unwrap_or((name_or_id, ""));
+        let mut meanings = BTreeSet::from_iter(self.namesakes(name));
+        if let Some(owner) = self.find(name).filter(|it| self.station_of(it.id).name.as_str() == name) {
+            meanings.extend(self.station_mates(owner.id).iter().map(|it| it.id));
+        }
+        meanings.into_iter().filter(|id| id.to_string().starts_with(digits)).collect()
     }
 
     /// Every key that was ever admitted under a name, in order.
@@ -290,10 +315,13 @@ impl Roster {
         Vec::from_iter(BTreeSet::from_iter(self.graph().namesakes(name, &self.graph().all)))
     }
 
-    fn describe_namesake(&self, name: &str, machine: MachineId) -> Option<String> {
+    fn describe_meaning(&self, name: &str, machine: MachineId) -> Option<String> {
         let entries = self.state().membership.entries();
         let at = position(entries, machine)?;
-        let (Entry { member, standing, .. }, admitter) = (&entries[at], self.name_of_admitter(machine));
+        let (Entry { member, standing, grant, .. }, admitter) =
+            (&entries[at], self.name_of_admitter(machine));
+        let is_namesake = self.graph().grants_to(machine).any(|it| self.graph().profile(it).name == name);
+        let name = if is_namesake { name } else { self.graph().profile(grant).name.as_str() };
         Some(format!("{} ({}, {standing}, admitted by {admitter})", suffixed(name, entries, at), member.role))
     }
 

@@ -19,6 +19,11 @@ const ANY_MESH: MeshId = MeshId::from_bytes([0; 32]);
 pub struct Request(Profile);
 
 impl Request {
+    /// Cuts a text, such as a file of requests or a mail, into pieces that are to be parsed as one request each.
+    pub fn split(text: &str) -> impl Iterator<Item = &str> {
+        armor::split(PREFIX, text)
+    }
+
     /// Signs a request. An analyst or a guest, and no other, gives a sealing key.
     pub fn new(
         key: &MachineKey,
@@ -96,11 +101,9 @@ impl fmt::Display for Request {
 impl FromStr for Request {
     type Err = Error;
 
-    fn from_str(line: &str) -> Result<Self, Error> {
-        if line.len() > MAX_REQUEST_BYTES {
-            return Err(Error::DamagedRequest);
-        }
-        let bytes = armor::unwrap(PREFIX, line).ok_or(Error::DamagedRequest)?;
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let bytes = armor::unwrap(PREFIX, text).filter(|it| it.len() <= MAX_REQUEST_BYTES);
+        let bytes = bytes.ok_or(Error::DamagedRequest)?;
         let profile = decode(&bytes).filter(|it: &Profile| it.has_consent() && it.replaces.is_none());
         let profile = profile.ok_or(Error::DamagedRequest)?;
         profile.check_shape()?;

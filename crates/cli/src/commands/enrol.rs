@@ -239,16 +239,5 @@ fn read_text(path: &Path) -> Result<String> {
     let read = source.and_then(|source| source.take(MAX_TEXT_BYTES).read_to_end(&mut bytes));
     let len = read.with_context(|| format!("cannot read {}", path.display()))?;
     ensure!((len as u64) < MAX_TEXT_BYTES, "{} is too large to be a ticket or requests", path.display());
-    Ok(decode(&bytes))
-}
-
-/// Windows PowerShell's `>` writes UTF-16, and Notepad may begin UTF-8 with a byte order mark.
-fn decode(bytes: &[u8]) -> String {
-    match bytes {
-        [0xFF, 0xFE, utf16 @ ..] => {
-            let units = Vec::from_iter(utf16.as_chunks().0.iter().copied().map(u16::from_le_bytes));
-            String::from_utf16_lossy(&units)
-        }
-        [0xEF, 0xBB, 0xBF, utf8 @ ..] | utf8 => String::from_utf8_lossy(utf8).into_owned(),
-    }
+    Ok(crate::text::decode_lossily(&bytes))
 }

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::SystemTime;
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Result, ensure};
 use blindmesh_node::{Machine, StationName};
 use blindmesh_roster::{Invitation, Role};
 
 use super::usage;
 use crate::output::{COMMAND, count, paint, remark, say, time};
-use crate::selection::{DAY, moment_ns};
+use crate::selection::{DAY, moment_ahead_s};
 
 const NANOS_PER_S: u64 = 1_000_000_000;
 const STATIONS_SHOWN: usize = 20;
@@ -86,13 +86,7 @@ pub fn say_if_guest(Machine { name, stations, until_s, removed, .. }: &Machine) 
 }
 
 fn end_s(text: &str) -> Result<u64> {
-    let end_s = match humantime::parse_duration(text) {
-        Ok(span) => now_s().checked_add(span.as_secs()).filter(|it| it.checked_mul(NANOS_PER_S).is_some()),
-        Err(_) => moment_ns(text, DAY).ok().map(|end_ns| end_ns / NANOS_PER_S),
-    };
-    let end_s = end_s.context(
-        "expected a day such as 2027-06-30, a time such as 2027-06-30T18:00, or a span such as 90d",
-    )?;
+    let end_s = moment_ahead_s(text, DAY)?;
     ensure!(now_s() < end_s, "that is in the past. To end a guest's reading now, use `blindmesh remove`");
     Ok(end_s)
 }

@@ -1,8 +1,8 @@
 //! `stations`, `expect` and `test-notify`: whose data has stopped, and who is told.
 
-use std::time::UNIX_EPOCH;
+use std::time::Duration;
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Result, ensure};
 use blindmesh_frontends::monitor::{self, Expectation, Flow, Monitor, StationView, unix_now};
 use blindmesh_frontends::words::{ago_s, in_order, span_s};
 use blindmesh_node::{Node, Role};
@@ -117,13 +117,7 @@ fn limit_s(text: &str) -> Result<u64> {
 }
 
 fn future_time(text: &str) -> Result<u64> {
-    let time = match humantime::parse_rfc3339(&format!("{text}T00:00:00Z")) {
-        Ok(midnight) => midnight.duration_since(UNIX_EPOCH)?.as_secs(),
-        Err(_) => {
-            let rest = settings::duration(text).ok();
-            unix_now() + rest.context("expected a date such as 2027-04-01, or a time such as 90d")?.as_secs()
-        }
-    };
+    let time = crate::selection::moment_ahead_s(text, Duration::ZERO)?;
     ensure!(time > unix_now(), "that has passed already; to end a rest, use --as-usual");
     Ok(time)
 }

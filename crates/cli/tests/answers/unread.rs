@@ -128,7 +128,7 @@ fn a_removal_trusts_what_is_announced_though_all_that_hold_it_are_dark() -> Resu
 #[test]
 fn a_cutoff_with_no_link_is_refused_if_it_would_make_unread_history_suspect() -> Result<()> {
     let mesh = unread_mesh()?;
-    let refused = offline(&mesh, &["remove", "gateway-0", "--trust-before", "2100-01-01T00:00:00Z"])?;
+    let refused = offline(&mesh, &["remove", "gateway-0", "--trust-before", "0s"])?;
     let said = String::from_utf8_lossy(&refused.stderr);
     assert!(!refused.status.success() && said.contains("has not read all"), "{said}");
     assert_eq!(mesh["analyst-0"].status()?.roster.removed, 0);

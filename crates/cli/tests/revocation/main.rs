@@ -21,6 +21,7 @@ mod guesses;
 mod guests;
 mod key_logs;
 mod lookups;
+mod meanings;
 mod memory;
 mod mesh;
 mod names;

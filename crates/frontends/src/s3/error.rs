@@ -19,7 +19,7 @@ pub(super) fn to_s3(error: impl Into<Error>) -> S3Error {
         Error::CannotRead | Error::CannotWrite | Error::GuestCannotWrite | Error::Removed => {
             S3ErrorCode::AccessDenied
         }
-        Error::Seal(_) => S3ErrorCode::InvalidArgument,
+        Error::Seal(_) | Error::HasKey => S3ErrorCode::InvalidArgument,
         _ => S3ErrorCode::InternalError,
     };
     S3Error::with_message(code, error.to_string())

@@ -47,14 +47,18 @@ pub struct Admitted {
 impl Admin {
     /// Admits every request, or none of them. New analysts are granted every generation
     /// that this machine holds.
-    pub async fn admit(&self, admission: Admission) -> Result<Admitted> {
+    pub async fn admit(&self, mut admission: Admission) -> Result<Admitted> {
         if admission.invitation.is_some() != (admission.role == Role::Guest) {
             return Err(AdminError::StationsAreForGuests.into());
         }
+        self.authority.check_is_admin()?;
+        let (text, role) = (std::mem::take(&mut admission.requests), admission.role);
+        let requests = crate::blocking(move || parse_requests(&text, role)).await?;
         let mut tips = BTreeMap::new();
         if let Some(old) = &admission.replaces {
             let roster = self.authority.roster()?;
-            let mates = Vec::from_iter(roster.station_mates(roster.identify(old)?).iter().map(|it| it.id));
+            let old = roster.identify_replaced(old, requests[0].id())?;
+            let mates = Vec::from_iter(roster.station_mates(old).iter().map(|it| it.id));
             let announced = self.hear_of(&mates).await;
             for mate in mates {
                 tips.insert(mate, self.known_tips(mate, &announced).await);
@@ -62,11 +66,10 @@ impl Admin {
         }
         self.run(move |this| {
             let mut roster = this.authority.roster()?;
-            let requests = parse_requests(&admission.requests, admission.role)?;
             match (&admission.replaces, &requests[..]) {
                 (None, _) => roster.admit(&this.cx.signer, &requests, admission.admin)?,
                 (Some(old), [request]) => {
-                    let old = roster.identify(old)?;
+                    let old = roster.identify_replaced(old, request.id())?;
                     let mates: Vec<_> = roster.station_mates(old).iter().map(|mate| mate.id).collect();
                     for machine in mates.into_iter().filter(|&mate| mate != request.id()) {
                         roster.date(
@@ -149,19 +152,23 @@ impl Admin {
 
 pub(crate) fn parse_requests(text: &str, expected: Role) -> Result<Vec<Request>, AdminError> {
     // Checking a request takes a signature, so a hopeless number is refused first.
-    let count = BTreeSet::from_iter(text.lines().map(str::trim).filter(|line| !line.is_empty())).len();
+    let count = BTreeSet::from_iter(Request::split(text).map(str::trim)).len();
     if count > MAX_GATEWAYS {
         return Err(AdminError::TooManyRequests { count, role: expected });
     }
-    let mut requests = Vec::new();
-    for (line, number) in text.lines().filter(|line| !line.trim().is_empty()).zip(1..) {
-        let request: Request = line.parse().map_err(|source| AdminError::BadRequest { number, source })?;
+    let (mut requests, mut by_key) = (Vec::<Request>::new(), BTreeMap::new());
+    for (text, number) in Request::split(text).zip(1..) {
+        let request: Request = text.parse().map_err(|source| AdminError::BadRequest { number, source })?;
         if request.role() != expected {
             return Err(AdminError::WrongRole {
                 name: request.name().to_owned(),
                 asked: request.role(),
                 expected,
             });
+        }
+        let first = requests.get(*by_key.entry(request.id()).or_insert(requests.len()));
+        if let Some(first) = first.filter(|&first| *first != request) {
+            return Err(AdminError::OneKey(first.name().to_owned(), request.name().to_owned()));
         }
         requests.push(request);
     }

@@ -34,6 +34,10 @@ pub enum AdminError {
     BadRequest { number: usize, source: blindmesh_roster::Error },
     #[error("{name} asks for the role {asked}, and not {expected}: admit each role on its own")]
     WrongRole { name: String, asked: Role, expected: Role },
+    #[error(
+        "the requests of {0} and {1} differ and have one key, so nothing was changed. If they are of two machines whose folders were copied from one image, run `blindmesh request` on each again, in an empty folder"
+    )]
+    OneKey(String, String),
 
     #[error(
         "that would leave no admin, so that only the recovery phrase could change the list of members: admit another first, or add --force"

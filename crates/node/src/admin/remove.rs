@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindmesh_roster::{Deeds, Role, Roster, Trust};
+use blindmesh_roster::{Deeds, Role, Roster, Standing, Trust};
 use blindmesh_seal::{GenerationId, MachineId};
 use blindmesh_sync::limits::COPIES;
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,9 @@ pub struct RemovalOutline {
     pub cutoffs: Vec<(String, Tally)>,
     /// The machines that are out already, and that this says were not stolen.
     pub not_stolen: Vec<String>,
+    /// The targets that have been removed already.
+    #[serde(default)]
+    pub were_out: Vec<String>,
 }
 
 /// A removal that is ready to be signed.
@@ -70,6 +73,9 @@ pub struct RemovalPlan {
 pub struct Removed {
     /// The machines' names.
     pub removed: Vec<String>,
+    /// Those of them that had been removed already.
+    #[serde(default)]
+    pub were_out: Vec<String>,
     /// The generation that came with it. A machine that removes itself leaves that to another admin.
     pub generation: Option<GenerationId>,
     /// Those of them of which an admin has yet to say whether they were stolen.
@@ -150,6 +156,10 @@ impl Admin {
             deeds,
             cutoffs,
             not_stolen: names_of(&roster, not_stolen.clone()),
+            were_out: names_of(
+                &roster,
+                targets.iter().copied().filter(|&it| roster.standing(it) == Standing::Removed),
+            ),
         };
         let checks_within = (!removal.force).then_some(removal.timeout);
         Ok(RemovalPlan { outline, roster, whom, trusted, kept_deeds, not_stolen, checks_within })
@@ -164,7 +174,8 @@ impl Admin {
 
     /// Checks the plan again, signs it, and mints the generation that comes with it.
     pub async fn remove(&self, mut plan: RemovalPlan) -> Result<Removed> {
-        let removed = names_of(&plan.roster, plan.leaving());
+        let leaving = plan.leaving();
+        let removed = names_of(&plan.roster, leaving.clone());
         if let Some(timeout) = plan.checks_within {
             let mut gone = Vec::new();
             while let Some(pair) = self.next_to_retire(&plan, &gone, timeout).await? {
@@ -176,7 +187,7 @@ impl Admin {
             }
         }
         self.run(move |this| {
-            let RemovalPlan { mut roster, whom, trusted, kept_deeds, not_stolen, .. } = plan;
+            let RemovalPlan { mut roster, whom, trusted, kept_deeds, not_stolen, outline, .. } = plan;
             let only_answers = trusted.is_empty() && kept_deeds.is_none() && !not_stolen.is_empty();
             roster.deny_theft(&this.cx.signer, &not_stolen)?;
             // Signed on the roster that the operator was shown. Whomever a thief has admitted
@@ -193,9 +204,10 @@ impl Admin {
                 this.authority.enact(&roster)?;
                 None
             };
-            let mut theft_unanswered = names_of(&roster, roster.open_thefts());
-            theft_unanswered.retain(|name| removed.contains(name));
-            Ok(Removed { removed, generation, theft_unanswered })
+            let open = roster.open_thefts().into_iter().filter(|it| leaving.contains(it));
+            let mut theft_unanswered = Vec::from_iter(open.map(|it| roster.unambiguous_name(it)));
+            theft_unanswered.sort_unstable();
+            Ok(Removed { removed, were_out: outline.were_out, generation, theft_unanswered })
         })
         .await
     }

@@ -81,15 +81,8 @@ impl Setting {
                 parse_size::parse_size(text).or(Err("expected a size such as 500MB, or none"))?,
             )),
             (PATTERNS.., "none") => Value::Patterns(Vec::new()),
-            (PATTERNS.., _)
-                if text.contains(',')
-                    || text.starts_with("[\"")
-                    || text.starts_with("['")
-                    || text == "[]" =>
-            {
-                return Err(format!(
-                    "give {name}=PATTERN once for each pattern, or {name}=none. A ? matches a comma"
-                ));
+            (PATTERNS.., _) if text.starts_with("[\"") || text.starts_with("['") || text == "[]" => {
+                return Err(format!("give {name}=PATTERN once for each pattern, or {name}=none"));
             }
             (PATTERNS.., _) => Value::Patterns(vec![text.to_owned()]),
             _ => {
@@ -129,7 +122,7 @@ fn check_time(ms: u64, allowed: RangeInclusive<u64>) -> Result<(), String> {
     if allowed.contains(&ms) { Ok(()) } else { Err(format!("an order can set it from {least} to {most}")) }
 }
 
-/// Matching takes time that grows steeply with the stars, and every save would wait for it.
+/// A thief may give the order, and every save waits for the matching.
 fn check_pattern(text: &str) -> Result<(), String> {
     const MOST_STARS: usize = 4;
     if text.replace("**", "*").matches('*').count() > MOST_STARS || text.contains(char::is_control) {

@@ -10,6 +10,7 @@ mod looks;
 mod marks;
 mod packer;
 mod saver;
+mod secrets;
 #[cfg(test)]
 mod tests;
 mod upload;
@@ -22,6 +23,7 @@ pub use held::Gatherer;
 pub use looks::{Look, Looked, Looks};
 pub use marks::{OutboxMarks, Unreleased};
 pub use saver::{Saver, Saving, Tally, Unsaved};
+pub use secrets::is_key_file;
 pub use upload::Upload;
 
 /// What is said of an object. It is sealed with the object, and the node adds the time.

@@ -11,6 +11,7 @@ use tokio::task::JoinHandle;
 
 use super::deltas::{Differ, Resting};
 use super::packer::Packer;
+use super::secrets::{Seam, is_key_file};
 use super::{Meta, Saved, Saver, Saving, Unsaved};
 use crate::threads::joined;
 use crate::{Error, Result};
@@ -29,6 +30,7 @@ pub struct Upload {
     unpacked_len: u64,
     encryptor: Encryptor,
     size: u64,
+    seam: Seam,
     ciphertext: Vec<u8>,
     file: Spill,
     /// Stays set if a write fails or is cancelled, since the object can then no longer be finished.
@@ -53,6 +55,7 @@ impl Upload {
             encryptor,
             saver,
             size: 0,
+            seam: Seam::default(),
             ciphertext: Vec::new(),
             file: Spill::default(),
             is_writing: false,
@@ -72,6 +75,7 @@ impl Upload {
     /// Adds to the plaintext. After an error, the object cannot be finished.
     pub async fn write(&mut self, plaintext: &[u8]) -> Result<()> {
         self.begin_writing()?;
+        self.saver.secrets.refuse_in(plaintext, &mut self.seam)?;
         self.size += plaintext.len() as u64;
         for plaintext in plaintext.chunks(BLOCK_BYTES) {
             let own = match &mut self.differ {
@@ -136,6 +140,9 @@ impl Upload {
     /// Ends the object, and leaves it to the caller to have it saved.
     pub async fn seal(mut self, meta: Meta) -> Result<Unsaved> {
         self.begin_writing()?;
+        if is_key_file(&meta.name) {
+            return Err(Error::HasKey);
+        }
         let (rest, delta) = match &mut self.differ {
             Some(differ) => Box::pin(differ.end()).await,
             None => Default::default(),

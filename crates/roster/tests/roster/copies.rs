@@ -166,11 +166,13 @@ fn a_restatements_plan_brings_back_whom_the_thief_removed_and_leaves_out_the_thi
 }
 
 #[test]
-fn a_name_that_a_replacement_has_taken_over_means_the_replacement_and_only_the_last_can_be_replaced() {
+fn a_name_that_a_replacement_has_taken_over_is_not_guessed_at_and_only_the_last_can_be_replaced() {
     let mut roster = founded().enrols("a", Role::Gateway, "weir").removes("a", "weir");
     let spare = request_as("spare", "weir", Role::Gateway);
     roster.replace(&signer("a"), &spare, id("weir")).unwrap();
-    assert_eq!(roster.identify("weir"), Ok(id("spare")));
+    assert!(matches!(roster.identify("weir"), Err(Error::AmbiguousName { .. })));
+    assert_eq!(roster.identify_replaced("weir", id("spare")), Ok(id("weir")));
+    assert_eq!(roster.identify_replaced("weir", id("late")), Ok(id("spare")));
     assert!(roster.replace(&signer("a"), &spare, id("weir")).unwrap().is_empty());
     let late = roster.replace(&signer("a"), &request("late", Role::Gateway), id("weir"));
     assert_eq!(late.err(), Some(Error::CannotReplace("late".into())));

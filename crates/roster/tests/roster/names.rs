@@ -115,7 +115,13 @@ fn a_replacement_goes_on_under_the_station_and_comes_later_there() {
         let station = third.station_of(id(machine));
         assert_eq!((station.name.as_str(), station.place as usize), ("weir", place));
     }
-    assert_eq!(third.identify("weir"), Ok(id("newest")));
+    assert!(
+        matches!(third.identify("weir"), Err(Error::AmbiguousName { machines, .. }) if machines.len() == 3)
+    );
+    assert_eq!(third.identify("new"), Ok(id("new")));
+    for machine in ["weir", "new", "newest"].map(id) {
+        assert_eq!(third.identify(&third.unambiguous_name(machine)), Ok(machine));
+    }
 }
 
 #[test]

@@ -119,9 +119,9 @@ fn read_phrase(file: Option<&Path>) -> Result<Zeroizing<String>> {
         }
         None => Box::new(io::stdin()),
     };
-    let mut phrase = Zeroizing::new(String::with_capacity(saturating_usize(MAX_PHRASE_BYTES)));
-    source.take(MAX_PHRASE_BYTES).read_to_string(&mut phrase).context("cannot read the recovery phrase")?;
-    Ok(phrase)
+    let mut bytes = Zeroizing::new(Vec::with_capacity(saturating_usize(MAX_PHRASE_BYTES)));
+    source.take(MAX_PHRASE_BYTES).read_to_end(&mut bytes).context("cannot read the recovery phrase")?;
+    Ok(crate::text::decode(&bytes).context("cannot read the recovery phrase")?.into())
 }
 
 impl Join {
@@ -159,7 +159,7 @@ impl Join {
             return Ok(admin::roster_in(&Folder::new(&self.from), recovery)?);
         }
         let bytes = fs::read(&self.from).with_context(|| format!("cannot read {}", self.from.display()))?;
-        let ticket = str::from_utf8(&bytes).ok().and_then(|text| text.parse::<Ticket>().ok());
+        let ticket = crate::text::decode_lossily(&bytes).parse::<Ticket>().ok();
         let roster = ticket
             .map(|ticket| ticket.roster)
             .or_else(|| Roster::from_bytes(recovery.mesh_id(), &bytes).ok());

@@ -71,15 +71,22 @@ pub struct Readmitted {
 
 impl Remove {
     pub fn run(self, context: &Context) -> Result<()> {
+        let show = |out: &mut dyn Write, outline: &_| show(out, outline, &self.cutoff);
         let Some(report) = self.consent.obtain(context, self.syncing, &self, show)? else { return Ok(()) };
-        report.print(context, |Removed { removed, generation, .. }| {
+        report.print(context, |Removed { removed, were_out, generation, .. }| {
             if removed.is_empty() && !self.keep_deeds {
                 return say!("{} that there was no theft.", paint(GOOD, "Noted"));
             }
             if removed.is_empty() {
                 return say!("{} their decisions. The machines themselves had been removed already.", paint(GOOD, "Kept"));
             }
-            say!("{} {}.", paint(GOOD, "Removed"), removed.join(", "))?;
+            let were_in = Vec::from_iter(removed.iter().filter(|it| !were_out.contains(it)).map(String::as_str));
+            if !were_in.is_empty() {
+                say!("{} {}.", paint(GOOD, "Removed"), were_in.join(", "))?;
+            }
+            if !were_out.is_empty() {
+                say!("{} what is trusted of {}, which had been removed already.", paint(GOOD, "Noted"), were_out.join(", "))?;
+            }
             if let Some(generation) = generation {
                 say!("Each machine that hears of this encrypts all that it sends with the new key, {}.", short(generation))?;
             }
@@ -117,7 +124,7 @@ impl Remove {
             }
             match CutoffFlags::before(&answer) {
                 Ok(cutoff) => return Ok(Some(Self { cutoff, ..again })),
-                Err(error) => remark(format!("Please {error}."))?,
+                Err(error) => remark(format!("That will not do: {error}."))?,
             }
         }
     }
@@ -146,15 +153,25 @@ impl Call for Remove {
     }
 }
 
-fn show(out: &mut dyn Write, outline: &RemovalOutline) -> io::Result<()> {
-    let RemovalOutline { targets, dependants, staying, machines, deeds, cutoffs, not_stolen } = outline;
+fn show(out: &mut dyn Write, outline: &RemovalOutline, cutoff: &CutoffFlags) -> io::Result<()> {
+    let RemovalOutline { targets, dependants, staying, machines, deeds, cutoffs, not_stolen, were_out } =
+        outline;
     if !not_stolen.is_empty() {
         writeln!(out, "This says that these were not stolen: {}.", not_stolen.join(", "))?;
         if targets.is_empty() && dependants.is_empty() && !deeds.are_kept {
             return Ok(());
         }
     }
-    show_tallies(out, "This removes, for good:", targets, machines)?;
+    let (out_already, members): (Vec<_>, Vec<_>) =
+        targets.iter().cloned().partition(|it| were_out.contains(&it.name));
+    show_tallies(out, "This removes, for good:", &members, machines)?;
+    show_tallies(
+        out,
+        "These are removed already. This only says what is trusted of them:",
+        &out_already,
+        machines,
+    )?;
+    cutoff.show_moment(out)?;
     let heading = "These laptops were admitted by an admin that you are removing. They are removed too, unless you name them with --keep:";
     show_tallies(out, heading, dependants, machines)?;
     let heading = "These machines were admitted by an admin that you are removing. They go on working, with an alert until you `keep` or `remove` them:";

@@ -1,9 +1,9 @@
 //! `vouch`, and the flags that say how much of a machine's log to trust.
 
 use std::io::{self, Write};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Result, ensure};
 use blindmesh_node::admin::{Cutoff, SuspectFile, Tally};
 use blindmesh_node::{BatchId, Node, ObjectId};
 use serde::{Deserialize, Serialize};
@@ -11,13 +11,17 @@ use serde::{Deserialize, Serialize};
 use super::{Facts, MAX_NAMES_SHOWN, Report, Syncing};
 use crate::commands::Context;
 use crate::local::{Call, Caller};
-use crate::output::{GOOD, count, number, paint, printable, say};
+use crate::output::{GOOD, count, number, paint, printable, say, time};
+use crate::selection::moment_ns;
+
+/// A time that was read off another clock may be this far ahead of this one.
+const CLOCKS_APART: Duration = Duration::from_secs(300);
 
 #[derive(clap::Args, Clone, Default, Serialize, Deserialize)]
 #[group(multiple = false)]
 pub struct CutoffFlags {
     /// Trust only what it saved before this, by its own clock: 2027-01-04T09:30:00Z, or 3d for three days ago
-    #[arg(long, value_name = "TIME", value_parser = moment_ns)]
+    #[arg(long, value_name = "TIME", value_parser = past_moment_ns)]
     trust_before: Option<u64>,
     /// Trust only this object, and what it had saved before it. No false clock gets past this
     #[arg(long, value_name = "ID")]
@@ -46,7 +50,18 @@ pub struct Vouch {
 impl CutoffFlags {
     /// As `--trust-before` would give.
     pub fn before(time: &str) -> Result<Self> {
-        Ok(Self { trust_before: Some(moment_ns(time)?), ..Self::default() })
+        Ok(Self { trust_before: Some(past_moment_ns(time)?), ..Self::default() })
+    }
+
+    /// Says how a time was understood, if one was given.
+    pub fn show_moment(&self, out: &mut dyn Write) -> io::Result<()> {
+        self.trust_before.map_or(Ok(()), |time_ns| {
+            writeln!(
+                out,
+                "This trusts what was saved before {} UTC, by the machine's own clock.",
+                time(time_ns)
+            )
+        })
     }
 
     pub fn cutoff(&self) -> Cutoff {
@@ -67,6 +82,7 @@ impl Vouch {
             |tally @ Tally { name, trusted, suspect, .. }| {
                 let (trusted, suspect) = (count(*trusted, "object"), number(*suspect));
                 say!("{} for {name}: {trusted} trusted, {suspect} still suspect.", paint(GOOD, "Vouched"))?;
+                self.cutoff.show_moment(&mut anstream::stdout())?;
                 show_suspect_files(&mut anstream::stdout(), tally)
             },
         )
@@ -114,10 +130,12 @@ pub fn show_suspect_files(out: &mut dyn Write, tally: &Tally) -> io::Result<()> 
     }
 }
 
-fn moment_ns(text: &str) -> Result<u64> {
-    let ago = || SystemTime::now().checked_sub(humantime::parse_duration(text).ok()?);
-    let moment = humantime::parse_rfc3339_weak(text).ok().or_else(ago);
-    let since_1970 = moment.and_then(|moment| moment.duration_since(UNIX_EPOCH).ok());
-    let time_ns = since_1970.and_then(|since| since.as_nanos().try_into().ok());
-    time_ns.context("give a time in UTC, such as 2027-01-04T09:30:00Z, or an age, such as 3d")
+fn past_moment_ns(text: &str) -> Result<u64> {
+    let time_ns = moment_ns(text, Duration::ZERO)?;
+    ensure!(
+        UNIX_EPOCH + Duration::from_nanos(time_ns) <= SystemTime::now() + CLOCKS_APART,
+        "{} UTC is yet to come. A time with no zone, such as +02:00, is in UTC. If that machine's clock was ahead, use --trust-through",
+        time(time_ns)
+    );
+    Ok(time_ns)
 }

@@ -8,11 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use blindmesh_node::orders::Errand;
-use blindmesh_node::{MachineId, Node, Role};
+use blindmesh_node::{Glob, MachineId, Node, Role};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
-use crate::glob::Glob;
 use crate::local::Client;
 use crate::settings;
 

@@ -8,6 +8,7 @@ use std::path::{Component, Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
+use blindmesh_node::is_key_file;
 use blindmesh_platform::process;
 use indicatif::ProgressBar;
 use walkdir::WalkDir;
@@ -121,9 +122,16 @@ impl Feed<'_, '_> {
     }
 
     fn folder(&mut self, folder: &Path, name: &Path) -> Result<()> {
-        for entry in WalkDir::new(folder).sort_by_file_name() {
-            let entry = entry?;
-            if entry.file_type().is_file() {
+        let mut entries = WalkDir::new(folder).sort_by_file_name().into_iter();
+        while let Some(entry) = entries.next().transpose()? {
+            if !entry.file_type().is_file() && is_of_a_node(entry.path()) {
+                let why = "belongs to a node, whose keys must never be saved";
+                ensure!(entry.depth() > 0, "{folder:?} {why}. Name the files in it that you mean");
+                self.skip_since(entry.path(), why);
+                if entry.file_type().is_dir() {
+                    entries.skip_current_dir();
+                }
+            } else if entry.file_type().is_file() {
                 self.file(entry.path(), &name.join(entry.path().strip_prefix(folder)?))?;
             } else if !entry.path().is_dir() || (entry.path_is_symlink() && entry.depth() > 0) {
                 self.skip(entry.path());
@@ -150,6 +158,10 @@ impl Feed<'_, '_> {
             let kind = entry.header().entry_type();
             if kind.is_file() || kind.is_gnu_sparse() || kind.is_contiguous() {
                 let (name, size) = (object_name(&entry.path()?)?, entry.size());
+                if is_key_file(&name) {
+                    self.skip_since(name.as_ref(), "is a machine's secret key");
+                    continue;
+                }
                 ensure!(
                     !is_pax_sparse(&mut entry)?,
                     "{name:?} is a sparse file in a form that cannot be read, so it and the files after it are not \
@@ -214,7 +226,11 @@ impl Feed<'_, '_> {
     }
 
     fn skip(&self, path: &Path) {
-        let warning = format!("{} {path:?} is not a plain file\n", paint(WARN, "skipped:"));
+        self.skip_since(path, "is not a plain file");
+    }
+
+    fn skip_since(&self, path: &Path, why: &str) {
+        let warning = format!("{} {path:?} {why}\n", paint(WARN, "skipped:"));
         // That the terminal has gone is no reason to leave the other files unsaved.
         let _ = self.progress.suspend(|| anstream::stderr().write_all(warning.as_bytes()));
     }
@@ -234,6 +250,13 @@ impl<R: Read> Read for Ending<R> {
         self.has_ended |= len == 0 && !buffer.is_empty();
         Ok(len)
     }
+}
+
+/// Whether it is any node's folder, or that one's `identity`.
+fn is_of_a_node(path: &Path) -> bool {
+    [path.to_owned(), path.join("identity")]
+        .iter()
+        .any(|it| it.join("machine.key").is_file() && it.join("profile.json").is_file())
 }
 
 fn is_all_zeros(stream: impl BufRead) -> io::Result<bool> {
