@@ -215,9 +215,23 @@ impl Reader {
         self.parts.keys.generation_key(generation)
     }
 
-    /// Grants the generations that other analysts lack, and returns whether there were any.
-    pub fn grant_what_is_lacking(&self) -> bool {
-        self.parts.keys.grant_now()
+    /// Mints a generation if none is usable, and grants those that other analysts lack. Returns whether it did either.
+    pub async fn grant_what_is_lacking(&self) -> bool {
+        self.parts.keys.mint_and_grant_now().await
+    }
+
+    /// Spends a few seconds on the rewrap, if any of it is left.
+    pub async fn rewrap_what_is_due(&self) {
+        self.parts.keys.rewrap_now().await;
+    }
+
+    /// Whether it can be shown in time that the other analysts open all that these do.
+    pub async fn opens_all_without(
+        &self,
+        analysts: &[blindmesh_seal::MachineId],
+        patience: std::time::Duration,
+    ) -> bool {
+        self.parts.keys.opens_all_without(analysts, patience).await
     }
 
     /// Seals to guests the seeds that they lack, and returns once the archives in reach have them. False if some may be left.

@@ -90,7 +90,18 @@ impl Roster {
 
     /// Takes responsibility for members, by admitting them again as they are. That ends any doubt about them.
     /// One that [has several names](Self::has_several_names) is passed over, since a thief may have chosen how it is described.
+    /// A guest whose only invitation has lapsed is given that again.
     pub fn keep(&mut self, signer: &Signer, machines: &[MachineId]) -> Result<Vec<Record>, Error> {
+        let records = self.admit_again(signer, machines)?;
+        self.invite_again(signer, machines).map(|()| records)
+    }
+
+    /// The same, but it invites nobody.
+    pub(crate) fn admit_again(
+        &mut self,
+        signer: &Signer,
+        machines: &[MachineId],
+    ) -> Result<Vec<Record>, Error> {
         let (mut admins, mut others) = (Vec::new(), Vec::new());
         for &machine in BTreeSet::from_iter(machines.iter().filter(|&&it| !self.has_several_names(it))) {
             let profile = self.profile(machine).ok_or(Error::UnknownMachine(machine))?.clone();
@@ -102,9 +113,7 @@ impl Roster {
                 others.push(profile);
             }
         }
-        let records =
-            self.sign_all(signer, [admissions(admins, true), admissions(others, false)].concat())?;
-        self.invite_again(signer, machines).map(|()| records)
+        self.sign_all(signer, [admissions(admins, true), admissions(others, false)].concat())
     }
 
     /// Admits a gateway again, under one of the names that it has been admitted under, and for one of those stations.
@@ -338,7 +347,7 @@ impl Roster {
         &mut self,
         signer: &Signer,
         deed: Deed,
-        sign: fn(&Signer, Heads, Deed) -> Result<Record, Error>,
+        sign: impl FnOnce(&Signer, Heads, Deed) -> Result<Record, Error>,
     ) -> Result<Record, Error> {
         let is_recovery = signer.id() == self.recovery_id();
         if self.is_full() && !is_recovery {

@@ -96,12 +96,10 @@ impl Roster {
         }
 
         let invited =
-            crate::guests::in_force(&view, |admin| view.has_authority(admin) || admins.contains(&admin));
-        for (guest, index) in invited {
-            if admins.contains(&view.graph.record(index).author()) && self.member(guest).is_some() {
-                deeds.invitations.insert(guest, self.invitation_at(index).1.clone());
-            }
-        }
+            self.invitations_under(&view, |admin| view.has_authority(admin) || admins.contains(&admin));
+        let theirs =
+            invited.into_iter().filter(|(_, it)| it.givers.iter().all(|giver| admins.contains(giver)));
+        deeds.invitations = theirs.map(|(guest, it)| (guest, it.invitation)).collect();
         for (gateway, parting) in partings(view.graph, statements(&view, &(&authors | &with.heeded))) {
             // To name it again would be to give it the station.
             deeds.settled.remove(&gateway);

@@ -230,4 +230,13 @@ impl Roster {
             graph.is_recovery_key(author) || is_analyst && view.is_member(author)
         })
     }
+
+    /// Whether every removal and restatement had seen this analyst admitted. A capsule is sealed straight to the analysts
+    /// only after one of those, so this one is among the readers of each.
+    pub fn is_named_by_every_direct_seal(&self, analyst: MachineId) -> bool {
+        let graph = self.graph();
+        let mut barriers = graph.removals.values().flatten().chain(&graph.restatements);
+        graph.removals_of(analyst).next().is_none()
+            && barriers.all(|&it| graph.grants_to(analyst).any(|grant| graph.saw(it, grant.record())))
+    }
 }

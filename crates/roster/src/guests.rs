@@ -1,9 +1,11 @@
-//! Rule 10: a guest reads the gateways of the stations that its latest invitation names.
+//! Rule 10: a guest reads the gateways of the stations that all its latest invitations name.
 //!
-//! An invitation ends every earlier one that it has seen, whatever becomes of its author. It counts only while that author
-//! is an admin. So nothing that a thief signs or undoes leaves a guest with more than an admin in office has given it.
+//! An invitation ends every earlier one that it has seen, whatever becomes of its author. It gives something only while that
+//! author is an admin, but it goes on narrowing those that were given beside it. So nothing that a thief signs or undoes leaves
+//! a guest with more than an admin in office has given it, and no removal gives a guest more.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_seal::{MachineId, SealingKey, Signer};
 
@@ -11,35 +13,27 @@ use crate::past::{Index, Past};
 use crate::view::View;
 use crate::{Deed, Error, Invitation, Role, Roster};
 
-/// The records that decide what guests may read.
+/// What guests may read.
 #[derive(Default)]
 pub(crate) struct Invitations {
-    /// One for each guest that has an invitation in force, in the order of their ids.
-    in_force: Vec<Index>,
+    in_force: BTreeMap<MachineId, InForce>,
     was_any_signed: bool,
 }
 
-/// For each guest, the invitation that is in force if these admins are in office.
-pub(crate) fn in_force(
-    view: &View<'_>,
-    is_in_office: impl Fn(MachineId) -> bool,
-) -> BTreeMap<MachineId, Index> {
-    let (graph, mut by_guest) = (view.graph, BTreeMap::<_, Vec<_>>::new());
-    for (index, record) in graph.records() {
-        if let Deed::Invite { guest, .. } = *record.deed() {
-            by_guest.entry(guest).or_default().push(index);
-        }
-    }
-    let latest = |all: Vec<Index>| {
-        let mut ended = Past::default();
-        all.iter().for_each(|&index| ended.extend(graph.past(index)));
-        let counts = |&index: &Index| is_in_office(graph.record(index).author()) && view.is_authorised(index);
-        all.into_iter()
-            .filter(|&index| !ended.contains(index))
-            .filter(counts)
-            .max_by_key(|&it| graph.rank(it))
-    };
-    by_guest.into_iter().filter_map(|(guest, all)| Some((guest, latest(all)?))).collect()
+/// What one guest may read.
+pub(crate) struct InForce {
+    /// All that its latest invitations agree on.
+    pub invitation: Invitation,
+    /// The admins in office who gave any of them.
+    pub givers: Vec<MachineId>,
+    is_one_record: bool,
+}
+
+/// Whether the author of one record knew that the author of another was out.
+fn knew_to_be_out(view: &View<'_>, record: Index, other: Index) -> bool {
+    let (graph, author) = (view.graph, view.graph.record(other).author());
+    let leaving_out = graph.restatements.iter().copied().filter(|&it| !graph.spares(it, other, author));
+    view.standing_removals(author).chain(leaving_out).any(|it| graph.saw(record, it))
 }
 
 fn invitation_in(deed: &Deed) -> Option<(MachineId, &Invitation)> {
@@ -59,14 +53,12 @@ impl Roster {
 
     /// A member's invitation, if one is in force. It may have run out.
     pub fn invitation(&self, guest: MachineId) -> Option<&Invitation> {
-        let in_force = &self.worked_out_invitations().in_force;
-        let at = in_force.binary_search_by_key(&guest, |&index| self.invitation_at(index).0).ok()?;
-        Some(self.invitation_at(in_force[at]).1)
+        Some(&self.worked_out_invitations().in_force.get(&guest)?.invitation)
     }
 
     /// Every invitation that is in force, with its guest.
     pub fn invitations(&self) -> impl Iterator<Item = (MachineId, &Invitation)> {
-        self.worked_out_invitations().in_force.iter().map(|&index| self.invitation_at(index))
+        self.worked_out_invitations().in_force.iter().map(|(&guest, it)| (guest, &it.invitation))
     }
 
     /// Whether a guest's answers must account for a producer. An analyst is never among them, whatever it is called, since a
@@ -93,8 +85,10 @@ impl Roster {
     /// Changes when a guest stops being invited to a gateway, and so must not get more from the seed that it has.
     pub fn former_guests_digest(&self, gateway: MachineId, now_s: u64) -> [u8; 32] {
         let mut hasher = blake3::Hasher::new();
+        // A gateway that loses its station's name loses the guests of that name too.
+        let station = self.station_of(gateway).name;
+        hasher.update(station.as_str().as_bytes());
         if self.has_had_guests() {
-            let station = self.station_of(gateway).name;
             let is_current = |it: &Invitation| it.names(station.as_str()) && !it.is_over(now_s);
             for (guest, invitation) in self.records().filter_map(|record| invitation_in(record.deed())) {
                 if invitation.names(station.as_str()) && !self.invitation(guest).is_some_and(is_current) {
@@ -113,10 +107,9 @@ impl Roster {
         invitation: &Invitation,
     ) -> Result<(), Error> {
         invitation.check()?;
-        let is_repeat = self.worked_out_invitations().in_force.iter().any(|&index| {
-            self.invitation_at(index) == (guest, invitation)
-                && self.graph().record(index).author() == signer.id()
-        });
+        let in_force = self.worked_out_invitations().in_force.get(&guest);
+        let is_repeat = in_force
+            .is_some_and(|it| it.is_one_record && it.invitation == *invitation && it.givers == [signer.id()]);
         if !is_repeat {
             self.sign(signer, Deed::Invite { guest, invitation: Box::new(invitation.clone()) })?;
         }
@@ -154,8 +147,41 @@ impl Roster {
         line.chain([gateway]).any(|id| self.has_several_names(id) || self.is_contestant(id))
     }
 
-    pub(crate) fn invitation_at(&self, index: Index) -> (MachineId, &Invitation) {
-        invitation_in(self.graph().record(index).deed()).expect("only invitations are in force")
+    /// What each guest may read, if these admins are in office.
+    pub(crate) fn invitations_under(
+        &self,
+        view: &View<'_>,
+        is_in_office: impl Fn(MachineId) -> bool,
+    ) -> BTreeMap<MachineId, InForce> {
+        let (graph, mut by_guest) = (view.graph, BTreeMap::<_, Vec<_>>::new());
+        for (index, record) in graph.records() {
+            if let Some((guest, invitation)) = invitation_in(record.deed())
+                && self.member(guest).is_some_and(|it| it.role == Role::Guest)
+            {
+                by_guest.entry(guest).or_default().push((index, invitation));
+            }
+        }
+        let stations = LazyCell::new(|| {
+            let gateways = self.machines().filter(|it| it.role == Role::Gateway);
+            let names = gateways.map(|it| self.station_of(it.id).name.to_string());
+            BTreeSet::from_iter(names.chain(self.disputed_names().map(|it| it.0.to_owned())))
+        });
+        let in_force = |mut latest: Vec<(Index, &Invitation)>| {
+            let mut ended = Past::default();
+            latest.iter().for_each(|it| ended.extend(graph.past(it.0)));
+            latest.retain(|it| !ended.contains(it.0));
+            let counts = |&it: &Index| is_in_office(graph.record(it).author()) && view.may_decide(it);
+            let given = Vec::from_iter(latest.iter().map(|it| it.0).filter(counts));
+            // A thief could otherwise go on narrowing it for ever.
+            latest.retain(|&(it, _)| {
+                given.contains(&it) || !given.iter().all(|&one| knew_to_be_out(view, one, it))
+            });
+            let all = BTreeSet::from_iter(latest.iter().map(|it| it.1));
+            let invitation = Invitation::common_to(&all, || &stations)?;
+            let givers = given.iter().map(|&it| graph.record(it).author()).collect();
+            Some(InForce { invitation, givers, is_one_record: latest.len() == 1 })
+        };
+        by_guest.into_iter().filter_map(|(guest, all)| Some((guest, in_force(all)?))).collect()
     }
 
     fn worked_out_invitations(&self) -> &Invitations {
@@ -164,9 +190,8 @@ impl Roster {
                 return Invitations::default();
             }
             let view = self.view();
-            let mut in_force = in_force(&view, |admin| view.has_authority(admin));
-            in_force.retain(|&guest, _| self.member(guest).is_some_and(|it| it.role == Role::Guest));
-            Invitations { in_force: in_force.into_values().collect(), was_any_signed: true }
+            let in_force = self.invitations_under(&view, |admin| view.has_authority(admin));
+            Invitations { in_force, was_any_signed: true }
         })
     }
 }

@@ -1,5 +1,7 @@
 //! Which stations a guest may read, and until when.
 
+use std::collections::BTreeSet;
+
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +35,22 @@ impl Invitation {
     /// Whether it has run out, by a clock that gives these seconds since 1970.
     pub fn is_over(&self, now_s: u64) -> bool {
         self.until_s.is_some_and(|until_s| until_s <= now_s)
+    }
+
+    /// What all of these allow, if anything. Where their patterns differ, it names each of the `stations` that all match.
+    pub(crate) fn common_to<'a>(
+        all: &BTreeSet<&Self>,
+        stations: impl FnOnce() -> &'a BTreeSet<String>,
+    ) -> Option<Self> {
+        let first = &all.first()?.stations;
+        let stations = if all.iter().all(|it| it.stations == *first) {
+            first.clone()
+        } else {
+            let names = stations().iter().map(String::as_str);
+            Vec::from_iter(names.filter(|name| all.iter().all(|it| it.names(name)))).join(",")
+        };
+        (!stations.is_empty())
+            .then(|| Self { stations, until_s: all.iter().filter_map(|it| it.until_s).min() })
     }
 
     /// Whether each pattern is one.

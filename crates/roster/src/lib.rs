@@ -78,6 +78,7 @@ mod text;
 mod theft;
 mod ticket;
 mod trust;
+mod unheard;
 mod view;
 
 pub use addresses::Address;
@@ -98,3 +99,4 @@ pub use text::Text;
 pub use theft::{RemovalPlan, RestatementPlan};
 pub use ticket::Ticket;
 pub use trust::NamedRuns;
+pub use unheard::{PossibleLoss, Unheard};

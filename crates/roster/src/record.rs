@@ -11,7 +11,7 @@ use minicbor::{Decode, Decoder, Encode};
 
 use crate::limits::{MAX_RECORD_BYTES, MAX_RESTATEMENT_BYTES};
 use crate::list::Source;
-use crate::{Error, Invitation, Objects, Offer, Role, Text, Tips};
+use crate::{Error, Invitation, Objects, Offer, Role, Text, Tips, Unheard};
 
 /// The layout's version, which every release can read. A [`Sequel`] makes a record one of version 2.
 const LAYOUT: u8 = 1;
@@ -222,7 +222,7 @@ pub struct Profile {
     #[n(7)]
     pub replaces: Option<Box<MachineId>>,
     /// What an archive offers, if it has said. Its consent covers this too.
-    #[cbor(n(8), decode_with = "offer_or_ignored")]
+    #[cbor(n(8), decode_with = "value_or_ignored")]
     pub offer: Option<Box<Offer>>,
 }
 
@@ -291,7 +291,7 @@ struct Body {
 }
 
 /// What the first release does not write, and ignores.
-#[derive(Encode, Decode)]
+#[derive(Default, Encode, Decode)]
 #[cbor(context_bound = "Source")]
 struct Sequel {
     /// The true deed, where that release must see [`NOTHING`] in its place.
@@ -303,6 +303,8 @@ struct Sequel {
     /// See [`Record::leaves_theft_open`].
     #[cbor(n(2), decode_with = "true_or_ignored")]
     leaves_theft_open: Option<bool>,
+    #[cbor(n(3), decode_with = "value_or_ignored")]
+    unheard: Option<Box<Unheard>>,
 }
 
 /// Earlier versions took a record whatever it had in this place.
@@ -332,12 +334,12 @@ fn choice_or_ignored<C>(
 }
 
 /// Likewise.
-fn offer_or_ignored<C>(
-    d: &mut Decoder<'_>,
+fn value_or_ignored<'a, C, T: Decode<'a, ()>>(
+    d: &mut Decoder<'a>,
     _: &mut C,
-) -> Result<Option<Box<Offer>>, minicbor::decode::Error> {
-    let offer = d.probe().decode().ok();
-    d.skip().map(|()| offer)
+) -> Result<Option<T>, minicbor::decode::Error> {
+    let value = d.probe().decode().ok();
+    d.skip().map(|()| value)
 }
 
 /// A deed that does nothing but join its parents.
@@ -393,26 +395,32 @@ impl Record {
         if deed.is_unknown_to_first_release() {
             return Self::sign_hidden(signer, parents, deed);
         }
-        let sequel = Some(Sequel { deed: None, is_wary: None, leaves_theft_open: None });
+        let sequel = Some(Sequel::default());
         Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
     }
 
     /// Signs a removal that is a cut-off, a vouching that denies a theft, a restatement under which a removal that it had
     /// not seen suspends any machine, or the founding of a mesh whose founder signs its first list of archives.
     pub fn sign_wary(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
-        let sequel = Some(Sequel { deed: None, is_wary: Some(true), leaves_theft_open: None });
+        let sequel = Some(Sequel { is_wary: Some(true), ..Sequel::default() });
         Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
     }
 
     /// Signs a removal whose author has not said whether its targets were stolen.
     pub fn sign_open(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
-        let sequel = Some(Sequel { deed: None, is_wary: None, leaves_theft_open: Some(true) });
+        let sequel = Some(Sequel { leaves_theft_open: Some(true), ..Sequel::default() });
         Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
+    }
+
+    /// Signs a record that only says which archives could not be accounted for.
+    pub(crate) fn sign_unheard(signer: &Signer, parents: Heads, unheard: Unheard) -> Result<Self, Error> {
+        let sequel = Some(Sequel { unheard: Some(unheard.into()), ..Sequel::default() });
+        Self::of(signer, Body { author: signer.id(), parents, deed: NOTHING, sequel })
     }
 
     /// Signs a record in which the first release sees no deed.
     pub fn sign_hidden(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
-        let sequel = Some(Sequel { deed: Some(deed.into()), is_wary: None, leaves_theft_open: None });
+        let sequel = Some(Sequel { deed: Some(deed.into()), ..Sequel::default() });
         Self::of(signer, Body { author: signer.id(), parents, deed: NOTHING, sequel })
     }
 
@@ -487,6 +495,10 @@ impl Record {
     /// Whether it was signed [so](Self::sign_open).
     pub(crate) fn leaves_theft_open(&self) -> bool {
         self.0.body.sequel.as_ref().is_some_and(|sequel| sequel.leaves_theft_open.is_some())
+    }
+
+    pub(crate) fn unheard(&self) -> Option<&Unheard> {
+        self.0.body.sequel.as_ref()?.unheard.as_deref()
     }
 
     /// Who signed it.

@@ -27,9 +27,11 @@ pub(crate) struct State {
     pub generations: Generations,
     pub decisions: Decisions,
     pub copies: Option<usize>,
+    pub has_had_shares: bool,
     /// Only readers ask, so these are found then.
     pub doubted_stations: OnceLock<BTreeMap<String, BTreeSet<MachineId>>>,
     pub invitations: OnceLock<crate::guests::Invitations>,
+    pub unheard: OnceLock<crate::unheard::Notes>,
 }
 
 impl Roster {
@@ -39,6 +41,8 @@ impl Roster {
         let (membership, generations, decisions) =
             (Membership::of(&view), Generations::of(&view), Decisions::of(&view));
         let copies = crate::shares::copies(&view);
+        let has_had_shares =
+            graph.records().any(|(_, it)| matches!(it.deed(), crate::Deed::Copies { copies: Some(_) }));
         let (heads, digest) = (graph.named_heads(&generations.barriers), digest(&graph));
         Ok(Self(Arc::new(State {
             mesh,
@@ -50,8 +54,10 @@ impl Roster {
             generations,
             decisions,
             copies,
+            has_had_shares,
             doubted_stations: OnceLock::new(),
             invitations: OnceLock::new(),
+            unheard: OnceLock::new(),
         })))
     }
 

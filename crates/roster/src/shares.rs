@@ -32,7 +32,7 @@ pub(crate) fn copies(view: &View<'_>) -> Option<usize> {
     let (mut said, mut seen_by_any, mut seen_by_authorised) = (Vec::new(), Past::default(), Past::default());
     for (index, record) in view.graph.records() {
         if let Deed::Copies { copies } = *record.deed() {
-            let is_authorised = view.is_authorised(index);
+            let is_authorised = view.may_decide(index);
             said.push((index, is_authorised, copies));
             seen_by_any.extend(view.graph.past(index));
             if is_authorised {
@@ -48,6 +48,11 @@ pub(crate) fn copies(view: &View<'_>) -> Option<usize> {
 }
 
 impl Roster {
+    /// Whether a number of copies was ever set. Archives keep only shares for a while after that has ended.
+    pub fn has_had_shares(&self) -> bool {
+        self.state().has_had_shares
+    }
+
     /// How many copies of each object the admins ask for. With `None`, every archive that has room keeps everything.
     pub fn copies(&self) -> Option<usize> {
         self.state().copies

@@ -39,8 +39,6 @@ pub struct RestatementPlan {
     /// those that the laptop made before it was stolen, so only the operator can say that these are to return.
     pub returning: Vec<MachineId>,
     admin: MachineId,
-    /// The machines that the operator has asked to keep.
-    kept: Vec<MachineId>,
     /// What those of them asked to be that a thief has since admitted as gateways.
     recast: Vec<Profile>,
 }
@@ -92,7 +90,7 @@ impl Roster {
         let mut next = self.clone();
         let kept: Vec<_> = plan.kept.iter().copied().filter(|&id| self.member(id).is_some()).collect();
         let leaving: Machines = trusted.iter().map(|trust| trust.machine).collect();
-        unless_full(next.keep(signer, &kept))?;
+        unless_full(next.admit_again(signer, &kept))?;
         if !trusted.is_empty() {
             let remove = match plan {
                 RemovalPlan { is_cutoff: true, .. } => Self::cut_off,
@@ -113,7 +111,6 @@ impl Roster {
             .collect();
         if next.is_admin(signer.id()) {
             unless_full(next.settle(signer, &owners))?;
-            unless_full(next.invite_again(signer, &kept))?;
             // A removal has room only for each machine's longest runs, and a thief can make longer ones.
             unless_full(next.vouch(signer, next.still_untrusted(trusted)))?;
         }
@@ -158,7 +155,7 @@ impl Roster {
         let returns = |id: &MachineId| self.standing(*id) == Standing::Removed || doubted.contains(id);
         let returning = stay.iter().copied().filter(|id| returns(id) && !keep.contains(id)).collect();
         let recast = stay.iter().filter_map(|&id| self.recast(&view, id)).cloned().collect();
-        RestatementPlan { stay, returning, admin, kept: keep, recast }
+        RestatementPlan { stay, returning, admin, recast }
     }
 
     /// If a machine is a gateway only because a thief has voided its admission as something else, that admission.
@@ -190,7 +187,6 @@ impl Roster {
             |id: &MachineId| self.machine(*id).map(|it| &it.name) != next.machine(*id).map(|it| &it.name);
         let owners: Vec<_> = owners.filter(|id| accounted.contains(id) && moved(id)).collect();
         next.settle(recovery, &owners)?;
-        next.invite_again(recovery, &plan.kept)?;
         *self = next;
         Ok(())
     }
@@ -230,7 +226,7 @@ impl Roster {
 }
 
 /// A roster that a thief has all but filled still takes the removal itself.
-fn unless_full<T>(signed: Result<T, Error>) -> Result<(), Error> {
+pub(crate) fn unless_full<T>(signed: Result<T, Error>) -> Result<(), Error> {
     match signed {
         Ok(_) | Err(Error::Full(_) | Error::Flooded) => Ok(()),
         Err(error) => Err(error),

@@ -203,8 +203,7 @@ impl Decisions {
         let is_suspended = view
             .standing_removals(machine)
             .all(|it| view.effect(it, machine) == Effect::Suspends && is_wary(it));
-        let mut removals =
-            view.standing_removals(machine).filter(|&it| is_suspended || view.is_authorised(it));
+        let mut removals = view.standing_removals(machine).filter(|&it| is_suspended || view.may_decide(it));
         let Some(first) = removals.next() else { return };
         let mut tips = tips_in(graph.record(first), machine);
         for theirs in removals.map(|other| tips_in(graph.record(other), machine)) {
@@ -221,7 +220,7 @@ pub(crate) fn statements<'a>(
 ) -> impl Iterator<Item = (Index, &'a Record)> {
     view.graph
         .records()
-        .filter(|&(index, record)| authors.contains(&record.author()) && view.is_authorised(index))
+        .filter(|&(index, record)| authors.contains(&record.author()) && view.may_decide(index))
 }
 
 /// Whom an allowance is for. `None` stands for all that have none of their own.
@@ -277,7 +276,7 @@ impl Roster {
         let mut trusted = BTreeMap::new();
         for (index, record) in self.graph().records() {
             for runs in record.deed().runs().iter().filter(|runs| machines.contains(&runs.machine)) {
-                let is_in_force = decisions.heeded.contains(&record.author()) && view.is_authorised(index);
+                let is_in_force = decisions.heeded.contains(&record.author()) && view.may_decide(index);
                 let trusted = trusted
                     .entry(runs.machine)
                     .or_insert_with(|| decisions.trusted(self.graph(), runs.machine));

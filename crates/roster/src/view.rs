@@ -257,11 +257,23 @@ impl<'a> View<'a> {
 
     /// Rule 2: every removal of the record's author had seen it, and what made the author an admin
     /// is not void either.
-    pub(crate) fn is_authorised(&self, record: Index) -> bool {
+    fn is_authorised(&self, record: Index) -> bool {
+        self.is_authorised_by(record, |appointment| self.graph.saw(record, appointment))
+    }
+
+    /// The same for a decision, which lets nobody in. A restatement that keeps its author as an admin does as well as an
+    /// appointment that it had seen, since the restatement has voided that one if it left out whoever made it.
+    pub(crate) fn may_decide(&self, record: Index) -> bool {
+        self.is_authorised_by(record, |it| self.graph.saw(record, it) || self.restatements.contains(&it))
+    }
+
+    fn is_authorised_by(&self, record: Index, counts: impl Fn(Index) -> bool) -> bool {
         let author = self.graph.record(record).author();
         let was_seen = self.removals(author).is_none_or(|removals| self.was_seen_by_all(&removals, record))
             || self.seen_by_believed.get(&author).is_some_and(|seen| seen.contains(record));
-        self.graph.is_recovery_key(author) || was_seen && self.was_appointed(author, self.graph.past(record))
+        let is_appointed =
+            || self.appointments.get(&author).is_some_and(|all| all.iter().any(|&it| counts(it)));
+        self.graph.is_recovery_key(author) || was_seen && is_appointed()
     }
 
     fn was_appointed(&self, machine: MachineId, past: &Past) -> bool {

@@ -76,7 +76,7 @@ pub fn say_if_guest(Machine { name, stations, until_s, removed, .. }: &Machine) 
     let invitation = Invitation { stations: patterns.join(","), until_s: *until_s };
     if patterns.is_empty() {
         say!(
-            "The guest {name} may read nothing: its invitation lapsed with the admin who gave it. Admit it again, or remove it."
+            "The guest {name} may read nothing: its invitation lapsed with the admin who gave it, or two admins' have no station in common. Admit it again, or remove it."
         )
     } else if invitation.is_over(now_s()) {
         say!("The guest {name} could read {}. That has expired, so remove it.", in_words(&invitation))

@@ -20,6 +20,7 @@ mod generations;
 mod guesses;
 mod guests;
 mod key_logs;
+mod last_copies;
 mod lookups;
 mod meanings;
 mod memory;

@@ -102,6 +102,7 @@ impl Monitor {
     pub async fn start(node: &Node, notify: Option<Notify>) -> Self {
         let monitor = Self(Arc::new(Shared { notify, is_watching: true, ..Shared::load(node).await }));
         monitor.raise_alert();
+        node.admin().watch_over_roster();
         node.spawn(monitor.clone().watch());
         node.spawn(monitor.clone().read_clock());
         if let Some(notify) = &monitor.0.notify {

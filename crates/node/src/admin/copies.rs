@@ -18,6 +18,8 @@ use crate::Result;
 
 /// Archives that are in reach have this long to answer a roll call, however short the command's timeout.
 const LEAST_WAIT: Duration = Duration::from_secs(10);
+/// A removal that is forced waits this long for the copies of new objects, before it notes that they may be lost.
+const ON_THEIR_WAY: Duration = Duration::from_secs(1);
 
 impl Admin {
     /// Whether a quorum of the archives has this laptop's roster on their disks, so that every certain read will find it.
@@ -54,8 +56,8 @@ impl Admin {
         if members.is_empty() {
             return self.check_void(&void, timeout).await.map(|()| Vec::new());
         }
-        let (unheard, heard) = self.hear_from(&members, timeout).await;
-        let archives = [unheard, heard].concat();
+        let (unheard, mut archives) = (self.unheard_archives(timeout).await, members);
+        archives.sort_by_key(|it| !unheard.contains(it));
         let roll = self.read_all(timeout).await;
         if roll.certainty == Certainty::Uncertain
             || self.check_copies(&archives, timeout).await? == Counted::No
@@ -64,6 +66,7 @@ impl Admin {
         }
         self.check_last_copies(&roll, &[&archives[..], &void].concat(), timeout).await?;
         self.check_quorum(&archives[..archives.len().min(COPIES - 1)], timeout).await?;
+        self.check_unheard(&archives, &unheard)?;
         self.check_what_is_left(&self.driver.roster(), leaving)?;
         Ok(archives)
     }
@@ -174,6 +177,11 @@ impl Admin {
             Err(crate::Error::Admin(AdminError::TooFewCopies(objects))) => Some(objects),
             Ok(Counted::No) | Err(_) => None,
         }
+    }
+
+    /// Whether the others have three copies of all that these archives hold.
+    pub(super) async fn is_all_elsewhere(&self, archives: &[MachineId]) -> bool {
+        archives.is_empty() || matches!(self.check_copies(archives, ON_THEIR_WAY).await, Ok(Counted::Yes))
     }
 
     /// Refuses to take an object below three copies. New objects always have few for a moment, so only those

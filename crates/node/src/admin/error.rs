@@ -62,6 +62,15 @@ pub enum AdminError {
     )]
     UncountedCopies,
     #[error(
+        "these archives do not answer, so their copies cannot be counted: {}. Three such, with any that were forced out before, may hold a write that no other knows of. Bring some back first, or add --force",
+        .0.join(", ")
+    )]
+    Unheard(Vec<String>),
+    #[error(
+        "some data may be sealed only to {0}, and would then take the recovery phrase to read. Run `blindmesh sync` on an admin's laptop and then on {0}, until `status` shows 0 to rewrap, and try again with a link. Or add --force, and run `blindmesh recover keys` afterwards"
+    )]
+    LastToOpen(String),
+    #[error(
         "too few archives would be left answering to hand the list over, since these do not: {}. Bring them back, or remove them all with --force",
         .0.join(", ")
     )]

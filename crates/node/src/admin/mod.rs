@@ -11,6 +11,7 @@ mod enrol;
 mod error;
 mod keep;
 mod landmarks;
+mod last_keys;
 mod log;
 mod recover;
 mod remove;
@@ -18,6 +19,7 @@ mod restate;
 mod retract;
 mod shares;
 mod trust;
+mod unheard;
 mod unread;
 
 use std::sync::Arc;
@@ -37,7 +39,7 @@ pub use error::AdminError;
 pub use keep::{Keeping, KeepingPlan};
 pub use log::Unclear;
 pub use recover::{Recovered, rejoin, roster_in, salvage};
-pub use remove::{Removal, RemovalOutline, RemovalPlan, Removed};
+pub use remove::{Removal, RemovalOutline, RemovalPlan, Removed, Risks};
 pub use restate::{Restated, Restatement, RestatementOutline, RestatementPlan};
 pub use retract::Retraction;
 pub use shares::CopiesOutline;
@@ -86,6 +88,11 @@ impl Admin {
     /// Waits for the changes that earlier commands had begun to write, even if those commands have gone.
     pub async fn finish_earlier_changes(&self) {
         drop(self.under_way.write().await);
+    }
+
+    /// Has this node show the alerts that wait for an admin's decision, even if it is no admin's.
+    pub fn watch_over_roster(&self) {
+        self.driver.with_engine(|engine, _| engine.watch_over_roster());
     }
 
     fn id(&self) -> MachineId {

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use blindmesh_roster::{Deeds, Role, Roster, Standing, Trust};
+use blindmesh_roster::{Deeds, Role, Roster, Standing, Trust, Unheard};
 use blindmesh_seal::{GenerationId, MachineId};
 use blindmesh_sync::limits::COPIES;
 use serde::{Deserialize, Serialize};
 
+use super::unheard::may_lose_writes;
 use super::{Admin, AdminError, Cutoff, DeedsOutline, Described, Tally, describe, find_all, names_of};
 use crate::{Error, Result};
+
+/// How long a removal that waits for no proof looks for one, which only spares its plan a warning.
+pub(super) const A_GLANCE: Duration = Duration::from_millis(500);
 
 /// What an operator asks for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -52,6 +56,19 @@ pub struct RemovalOutline {
     /// The targets that have been removed already.
     #[serde(default)]
     pub were_out: Vec<String>,
+    /// What may be given up with them.
+    #[serde(flatten)]
+    pub risks: Risks,
+}
+
+/// What may be given up with machines that are put out with no proof that they can be spared.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Risks {
+    /// Whether archives that go may hold writes of which no other knows.
+    pub may_lose_writes: bool,
+    /// The laptops that go, if they may be the last that can open some data.
+    pub last_to_open: Vec<String>,
 }
 
 /// A removal that is ready to be signed.
@@ -64,6 +81,7 @@ pub struct RemovalPlan {
     trusted: Vec<Trust>,
     kept_deeds: Option<Deeds>,
     not_stolen: Vec<MachineId>,
+    unheard: Option<Unheard>,
     /// How long its checks may wait. A removal that is forced has none.
     checks_within: Option<Duration>,
 }
@@ -106,6 +124,23 @@ impl Admin {
         }
         if !removal.force {
             self.check_removal(&leaving, removal.timeout).await?;
+        }
+
+        // A laptop that may be a thief's goes at once.
+        let needs_proof = removal.not_stolen && !removal.force;
+        let patience = if needs_proof { removal.timeout } else { removal.timeout.min(A_GLANCE) };
+        let last_to_open = names_of(&roster, self.last_to_open(&roster, &leaving, patience).await);
+        if needs_proof && !last_to_open.is_empty() {
+            return Err(AdminError::LastToOpen(last_to_open.join(" and ")).into());
+        }
+        let archives = Vec::from_iter(roster.archives().map(|it| it.id).filter(|it| leaving.contains(it)));
+        let unheard = if removal.force { self.note_for(&archives, removal.timeout).await } else { None };
+        let mut risks = Risks { may_lose_writes: false, last_to_open };
+        if let Some(unheard) = unheard.clone() {
+            let (mut after, nothing) = (roster.clone(), |&machine| Trust { machine, tips: [].into() });
+            after.note_unheard(&self.cx.signer, unheard)?;
+            after.remove(&self.cx.signer, archives.iter().map(nothing).collect())?;
+            risks.may_lose_writes = may_lose_writes(&roster, &after);
         }
 
         // A guest has no batches, so its removal waits for no archive.
@@ -155,6 +190,7 @@ impl Admin {
             machines,
             deeds,
             cutoffs,
+            risks,
             not_stolen: names_of(&roster, not_stolen.clone()),
             were_out: names_of(
                 &roster,
@@ -162,7 +198,7 @@ impl Admin {
             ),
         };
         let checks_within = (!removal.force).then_some(removal.timeout);
-        Ok(RemovalPlan { outline, roster, whom, trusted, kept_deeds, not_stolen, checks_within })
+        Ok(RemovalPlan { outline, roster, whom, trusted, kept_deeds, not_stolen, unheard, checks_within })
     }
 
     /// Who chose to trust fewer than so many of a machine's objects, and how many.
@@ -187,9 +223,13 @@ impl Admin {
             }
         }
         self.run(move |this| {
-            let RemovalPlan { mut roster, whom, trusted, kept_deeds, not_stolen, outline, .. } = plan;
+            let RemovalPlan { mut roster, whom, trusted, kept_deeds, not_stolen, outline, unheard, .. } =
+                plan;
             let only_answers = trusted.is_empty() && kept_deeds.is_none() && !not_stolen.is_empty();
             roster.deny_theft(&this.cx.signer, &not_stolen)?;
+            if let Some(unheard) = unheard {
+                roster.note_unheard(&this.cx.signer, unheard)?;
+            }
             // Signed on the roster that the operator was shown. Whomever a thief has admitted
             // since is then unseen, and so void.
             roster.remove_as_planned(&this.cx.signer, &whom, trusted)?;

@@ -1,11 +1,15 @@
 //! Restating the roster with the recovery key: first a plan, for the operator to confirm.
 
-use blindmesh_roster::{Deeds, Member, Role, Roster, Standing, Trust};
+use std::time::Duration;
+
+use blindmesh_roster::{Deeds, Member, Role, Roster, Standing, Trust, Unheard};
 use blindmesh_seal::{GenerationId, MachineId};
 use blindmesh_unseal::RecoveryKey;
 use serde::{Deserialize, Serialize};
 
-use super::{Admin, AdminError, DeedsOutline, Described, describe, find_all, names_of};
+use super::remove::A_GLANCE;
+use super::unheard::may_lose_writes;
+use super::{Admin, AdminError, DeedsOutline, Described, Risks, describe, find_all, names_of};
 use crate::Result;
 
 /// What an operator asks for.
@@ -20,6 +24,8 @@ pub struct Restatement {
     pub undo_removals: bool,
     /// Sign again all that would end with the admins that it leaves out.
     pub keep_deeds: bool,
+    /// How long to wait for the archives that it leaves out.
+    pub timeout: Duration,
 }
 
 /// What a restatement would do.
@@ -39,6 +45,9 @@ pub struct RestatementOutline {
     pub machines: Vec<Described>,
     /// What else the admins that it leaves out have signed.
     pub deeds: DeedsOutline,
+    /// What may be given up with the machines that it leaves out.
+    #[serde(flatten)]
+    pub risks: Risks,
 }
 
 /// A restatement that is ready to be signed.
@@ -51,6 +60,7 @@ pub struct RestatementPlan {
     whom: blindmesh_roster::RestatementPlan,
     trusted: Vec<Trust>,
     kept_deeds: Option<Deeds>,
+    unheard: Option<Unheard>,
 }
 
 /// The outcome of a restatement.
@@ -90,6 +100,10 @@ impl Admin {
         deeds.removed.retain(is_left_out);
         deeds.trust.retain(|machine, _| is_left_out(machine));
         let announced = self.hear_of(&leaving).await;
+        let archives = roster.archives().map(|it| it.id).chain(roster.archives_left_out_unseen());
+        let unheard = self.note_for(&Vec::from_iter(archives.filter(is_left_out)), asked.timeout).await;
+        let last_to_open =
+            names_of(&roster, self.last_to_open(&roster, &leaving, asked.timeout.min(A_GLANCE)).await);
         let mut trusted = Vec::new();
         for machine in leaving {
             let tips =
@@ -98,21 +112,24 @@ impl Admin {
         }
         let mut after = roster.clone();
         after.restate(&recovery.signer(), stay, trusted.clone())?;
+        unheard.iter().try_for_each(|it| after.note_unheard(&recovery.signer(), it.clone()))?;
         let outline = RestatementOutline {
+            risks: Risks { may_lose_writes: may_lose_writes(&roster, &after), last_to_open },
             losing_trust: losing_trust(&roster, &after, &trusted, &deeds),
             deeds: self.outline_deeds(&roster, (&deeds, &ended), asked.keep_deeds).await?,
             ..outline(&roster, stay)
         };
         self.add_landmarks(&mut trusted).await;
         let kept_deeds = asked.keep_deeds.then_some(deeds);
-        Ok(RestatementPlan { outline, recovery, roster, whom, trusted, kept_deeds })
+        Ok(RestatementPlan { outline, recovery, roster, whom, trusted, kept_deeds, unheard })
     }
 
     /// Signs the restatement, makes this machine an admin, and mints a generation.
     pub async fn restate(&self, plan: RestatementPlan) -> Result<Restated> {
         self.run(move |this| {
-            let RestatementPlan { recovery, mut roster, whom, trusted, kept_deeds, .. } = plan;
+            let RestatementPlan { recovery, mut roster, whom, trusted, kept_deeds, unheard, .. } = plan;
             let signer = recovery.signer();
+            unheard.into_iter().try_for_each(|it| roster.note_unheard(&signer, it))?;
             roster.restate_as_planned(&signer, &whom, trusted)?;
             if let Some(deeds) = kept_deeds {
                 roster.adopt(&signer, &deeds)?;

@@ -166,7 +166,8 @@ impl Admin {
         let roster = self.authority.roster()?;
         let mut named = Vec::from_iter(losses.iter().flat_map(|loss| loss.ids.iter().copied()));
         // This is how a gateway learns that it may no longer rest deltas on what it has sent.
-        let producers = BTreeSet::from_iter(losses.iter().filter(|it| it.objects > 0).map(|it| it.producer));
+        let producers =
+            BTreeSet::from_iter(losses.iter().filter(|it| it.may_have_objects()).map(|it| it.producer));
         named.extend(producers.into_iter().map(|it| ObjectId::of_write_offs(it, roster.write_offs_of(it))));
         self.sign(roster, |roster, signer| roster.retract_at(signer, &placeless(&named))).await?;
         Ok(())

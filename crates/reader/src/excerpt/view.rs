@@ -155,8 +155,11 @@ impl Reader {
                 [Some(name.as_str()), None].into_iter().filter_map(|it| by_station.get(&it)).flatten();
             let mut wanted = Vec::from_iter(of_it.filter_map(|want| want.of_station(&name)));
             // Only the runs that are listed here show which files are later than what the archives have lost.
-            let must_be_listed =
-                |&id: &MachineId| self.parts.logs.mirrors(id) || !self.parts.checker.vanished(id).is_empty();
+            let must_be_listed = |&id: &MachineId| {
+                self.parts.logs.mirrors(id)
+                    || !self.parts.checker.vanished(id).is_empty()
+                    || remote.roster().possible_losses(id).next().is_some()
+            };
             if wanted.len() > 1 || ids.iter().any(must_be_listed) {
                 continue;
             }

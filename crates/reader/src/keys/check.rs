@@ -91,7 +91,7 @@ impl KeyDuties {
         reports.sort_by_cached_key(|(archive, _)| {
             *blake3::keyed_hash(me.as_bytes(), archive.as_bytes()).as_bytes()
         });
-        if self.store.roster().copies().is_none() {
+        if !self.store.roster().has_had_shares() {
             reports.truncate(ARCHIVES_CHECKED);
         }
         reports

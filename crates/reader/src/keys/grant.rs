@@ -40,22 +40,28 @@ pub fn envelope_for(
     Some(secret.seal_envelope(signer, roster.heads(), generation, (recipient, key), &mut OsEntropy))
 }
 
+/// Any record would join the heads of a flood, which peers send each other again until one does.
+fn wants_generation(roster: &Roster) -> bool {
+    roster.current_generation().is_none() || roster.has_unnamed_heads()
+}
+
 impl KeyDuties {
+    fn must_mint(&self, roster: &Roster) -> bool {
+        wants_generation(roster) && roster.is_admin(self.signer.id()) && !roster.is_full()
+    }
+
     /// Even the first admin waits a turn, because a heal brings its removals one side at a time.
     pub(super) async fn mint_when_needed(&self) {
         let mut turn = Turn::default();
         loop {
             let roster = self.next_poll().await;
-            // Any record would join the heads of a flood, which peers send each other again until one does.
-            let is_wanted = roster.current_generation().is_none() || roster.has_unnamed_heads();
-            let is_needed = is_wanted && roster.is_admin(self.signer.id()) && !roster.is_full();
-            if turn.has_come(is_needed, TURN + self.wait(&roster)) {
+            if turn.has_come(self.must_mint(&roster), TURN + self.wait(&roster)) {
                 turn = Turn::default();
                 self.store.mint().await;
             }
             // A generation in the roster is not enough: a failed mint may have left one whose envelopes are not stored.
             let has_key = roster.current_generation().and_then(|current| self.keyring.key(current)).is_some();
-            if has_key && !is_wanted {
+            if has_key && !wants_generation(&roster) {
                 self.store.alerts().clear_about(Fault::KeysStuck, "minting");
             }
         }
@@ -80,10 +86,14 @@ impl KeyDuties {
         }
     }
 
-    /// For a laptop that runs only to sync, and so is gone before its turn comes. Returns whether it granted any.
-    pub fn grant_now(&self) -> bool {
+    /// For a laptop that runs only to sync, and so is gone before its turn comes. Returns whether there is anything new to send.
+    pub async fn mint_and_grant_now(&self) -> bool {
+        let must_mint = self.store.has_quorum() && self.must_mint(&self.store.roster());
+        if must_mint {
+            self.store.mint().await;
+        }
         let grants = self.missing_grants(&self.store.roster());
-        !grants.is_empty() && self.grant(&grants)
+        !grants.is_empty() && self.grant(&grants) || must_mint
     }
 
     /// An envelope from a machine that is out counts for nothing: only its recipient can tell if it is garbage.

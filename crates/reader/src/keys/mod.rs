@@ -7,6 +7,7 @@ mod check;
 mod grant;
 mod hand_out;
 mod keyring;
+mod last;
 mod rewrap;
 
 use std::collections::BTreeMap;

@@ -15,13 +15,16 @@ use blindmesh_sync::{Query, Reply};
 use blindmesh_unseal::{OpeningKey, RecoveryKey, Seed};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{KeyDuties, Shut, Turn};
 use crate::seeds::Effort;
 use crate::{Error, Result, Store};
 
 const PARALLEL_QUERIES: usize = 4;
+
+/// The longest that a sync spends on rewrapping.
+const REWRAP_IN_A_SYNC: Duration = Duration::from_secs(5);
 
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LAST_RETRY: Duration = Duration::from_secs(600);
@@ -121,7 +124,7 @@ impl KeyDuties {
         after: Option<CapsuleId>,
         attempts: &mut BTreeMap<CapsuleId, Backoff>,
     ) -> Option<CapsuleId> {
-        let mut due = self.due_on(archive, after).await;
+        let mut due = self.due_on(archive, after).await.unwrap_or_default();
         let next = due.get(QUERY_DUE_CAPSULES - 1).copied();
         due.retain(|capsule| attempts.get(capsule).is_none_or(|backoff| backoff.is_over()));
         let rewrapped = self.rewrap(archive, &due, Effort::Thorough).await;
@@ -132,13 +135,36 @@ impl KeyDuties {
         next
     }
 
-    async fn due_on(&self, archive: MachineId, after: Option<CapsuleId>) -> Vec<CapsuleId> {
+    pub(super) async fn due_on(
+        &self,
+        archive: MachineId,
+        after: Option<CapsuleId>,
+    ) -> Option<Vec<CapsuleId>> {
         let ask = self.network.ask(archive, Query::Due(after));
-        let Some(Reply::Due(mut due)) = self.hedger.ask_only(archive, ask).await else {
-            return Vec::new();
-        };
+        let Reply::Due(mut due) = self.hedger.ask_only(archive, ask).await? else { return None };
         due.truncate(QUERY_DUE_CAPSULES);
-        due
+        Some(due)
+    }
+
+    /// For a laptop that runs only to sync, and so is gone before its turn comes.
+    pub async fn rewrap_now(&self) {
+        self.keyring.refresh();
+        if self.keyring.is_a_guests() || self.rewrapping_key().is_none() || !self.store.has_quorum() {
+            return;
+        }
+        let sweeps = async {
+            let mut attempts = BTreeMap::new();
+            for (archive, _) in self.store.rewrap_reports().into_iter().filter(|(_, it)| it.to_rewrap > 0) {
+                let mut after = self.sweep_page(archive, None, &mut attempts).await;
+                while after.is_some() {
+                    after = self.sweep_page(archive, after, &mut attempts).await;
+                }
+                // An archive takes its messages in order, so any answer shows that it has our rewraps.
+                self.due_on(archive, None).await;
+            }
+        };
+        // What is left is for the next sync.
+        _ = timeout(REWRAP_IN_A_SYNC, sweeps).await;
     }
 
     /// The batches say which capsules there are. This node's own copies do not: a crash or rot can cost it one

@@ -51,6 +51,9 @@ impl Doubt {
             // The founder of a new mesh must be able to list what it has saved, before it has admitted any archive.
             Self::NoArchives => Weight::Accepted,
             Self::Uncertain(_) | Self::NoList(_) | Self::Conflict(_) => Weight::Real,
+            // The admin who forced those archives out was told of that.
+            Self::Unaccounted { is_unannounced: true, .. } => Weight::Accepted,
+            Self::Unaccounted { is_unannounced: false, .. } => Weight::Real,
             Self::Dark(_) => Weight::Note,
             Self::Absent(absent) => absent.why.weight(),
             Self::Flaw(_, flaw) => flaw.weight(),
@@ -84,7 +87,7 @@ impl Absence {
             // No archive ever signed for a backlog. Had it been sent in order, nothing would have shown that it exists.
             Self::Abandoned | Self::NoCopy => Weight::Note,
             Self::WrittenOff => Weight::Accepted,
-            Self::SealedSuspect | Self::Capped => Weight::Real,
+            Self::SealedSuspect | Self::Capped | Self::Unaccounted => Weight::Real,
             Self::HeldUp
             | Self::Lost
             | Self::Vanished

@@ -51,6 +51,13 @@ pub enum Doubt {
         /// What each machine goes by.
         machines: Vec<String>,
     },
+    /// Archives were put out that may have had the only copies of some of a station's writes.
+    Unaccounted {
+        /// The station.
+        station: StationName,
+        /// Whether those can only be writes that were never confirmed.
+        is_unannounced: bool,
+    },
     /// A store's files have this many places that cannot be read, and nothing says what lay there.
     Damaged(u64),
     /// Gateways were admitted both for this station and otherwise, so it may lack their objects, or have them wrongly.
@@ -127,6 +134,8 @@ pub enum Absence {
     Capped,
     /// They are missing from the one archive's folder that is being read, or are damaged there.
     NotInFolder,
+    /// If there are any, they went with archives that were put out.
+    Unaccounted,
 }
 
 impl Absence {
@@ -161,7 +170,9 @@ impl Doubt {
     /// The only station that it bears on.
     fn folder(&self) -> Option<&StationName> {
         match self {
-            Self::Absent(Absent { folder, .. }) | Self::Moved { station: folder, .. } => Some(folder),
+            Self::Absent(Absent { folder, .. })
+            | Self::Moved { station: folder, .. }
+            | Self::Unaccounted { station: folder, .. } => Some(folder),
             _ => None,
         }
     }
@@ -205,6 +216,7 @@ impl Doubt {
             Self::Flaw(_, flaw) => flaw.code(),
             Self::Conflict(_) => "conflict",
             Self::Damaged(_) => "damaged",
+            Self::Unaccounted { .. } => "lost",
             Self::Absent(absent) => match absent.why {
                 Absence::HeldUp | Absence::NoCopy => "unsent",
                 Absence::Abandoned | Absence::Lost | Absence::Vanished | Absence::WrittenOff => "lost",
@@ -212,6 +224,7 @@ impl Doubt {
                 Absence::Sealed | Absence::Unhanded => "sealed",
                 Absence::SealedSuspect | Absence::Capped => "suspect",
                 Absence::NotInFolder => "damaged",
+                Absence::Unaccounted => "lost",
             },
         }
     }
@@ -509,6 +522,11 @@ impl Display for Doubt {
                 "The station {station} is contested: a thief may have moved {} into it or out of it. An admin settles that with `blindmesh keep STATION/NAME`, even for a gateway that has been removed.",
                 spell_out(gateways, " and ")
             ),
+            Self::Unaccounted { station, is_unannounced } => write!(
+                f,
+                "Some of {station}'s {} may be lost, since archives were put out that may have had the only copies. Its files may be missing, short, or an old version. This ends once it sends more and shows that nothing is missing, or an admin runs `blindmesh write-off`.",
+                if *is_unannounced { "unconfirmed writes" } else { "writes" }
+            ),
             Self::Damaged(places) => write!(
                 f,
                 "The folder is damaged in {places} {}, which may have held anything: try another archive's.",
@@ -574,6 +592,7 @@ impl Display for Absent {
                  version that was left out. If that is honest data, an admin can run `blindmesh vouch`. If not, \
                  `blindmesh write-off` on your laptop ends this warning."
             }
+            Absence::Unaccounted => "perhaps lost, with archives that were put out.",
             Absence::NotInFolder => "missing or damaged in this folder: try another archive's.",
         })
     }

@@ -18,6 +18,7 @@ mod lazy;
 mod missed;
 mod outboxes;
 mod roll_call;
+mod unaccounted;
 mod write_off;
 
 use std::cell::LazyCell;
@@ -180,6 +181,7 @@ impl Checker {
         followed.rebuilds.store(if doubts.is_cut_off() { u64::MAX } else { rebuilds }, SeqCst);
         doubts.extend(self.losses.holes(&producers, &doubts));
         doubts.extend(producers.iter().flat_map(|&producer| self.losses.vanished(producer)));
+        doubts.extend(producers.iter().filter_map(|&producer| self.losses.unaccounted(producer)));
         doubts.extend(self.doubts_of_the_roster(prefix));
         doubts.extend(self.indexer.rotten_under(prefix));
         Ok(doubts)

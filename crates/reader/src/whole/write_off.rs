@@ -16,12 +16,19 @@ pub struct Loss {
     pub producer: MachineId,
     /// Whose it is.
     pub station: StationName,
-    /// How many objects it has, at least. With none, it only ends the alert of its gateway.
+    /// How many objects it has, at least. With none, it is only possible, or only ends the alert of its gateway.
     pub objects: u64,
     /// Why they are missing.
     pub why: Absence,
     /// What the admin's retraction names.
     pub ids: Vec<ObjectId>,
+}
+
+impl Loss {
+    /// Whether it may be of any data.
+    pub fn may_have_objects(&self) -> bool {
+        self.objects > 0 || self.why == Absence::Unaccounted
+    }
 }
 
 /// What stands for the loss of these positions, and of the objects of these lives that were named among them.

@@ -57,7 +57,79 @@ fn the_latest_invitation_counts_and_concurrent_ones_settle_alike_everywhere() {
     let (one, two) = (invites(&wide, "b", "gauge-1"), invites(&wide, "c", "gauge-2"));
     assert_eq!(shared(&one), "gauge-1");
     assert_eq!(shared(&one.and(&two)), shared(&two.and(&one)));
-    assert!(["gauge-1", "gauge-2"].contains(&shared(&one.and(&two)).as_str()));
+    assert_eq!(shared(&one.and(&two)), "");
+}
+
+#[test]
+fn concurrent_invitations_give_what_all_allow_and_no_removal_widens_that() {
+    let until = Invitation { until_s: Some(100), ..invitation("gauge-[13]") };
+    let narrow = fleet().then(|it| it.invite(&signer("b"), id("guest"), &until));
+    // Either may have the longer past.
+    for (wide, narrow) in
+        [(fleet().mints("a"), narrow.clone()), (fleet(), invites(&fleet().mints("b"), "b", "gauge-[13]"))]
+    {
+        let wide = invites(&wide, "a", "*");
+        let both = wide.and(&narrow);
+        assert_eq!(shared(&both), "gauge-1");
+        assert_eq!(
+            both.invitation(id("guest")).unwrap().until_s,
+            narrow.invitation(id("guest")).unwrap().until_s
+        );
+        assert_eq!(shared(&both.enrols("a", Role::Gateway, "gauge-3")), "gauge-1 gauge-3");
+        for after in [
+            both.removes("a", "b"),
+            both.removes("c", "a"),
+            both.restates_on("a", "b"),
+            wide.removes("a", "b").and(&narrow),
+        ] {
+            assert_eq!(shared(&after), "gauge-1");
+        }
+        assert_eq!(shared(&invites(&both, "b", "gauge-1").removes("a", "b")), "");
+        assert_eq!(shared(&invites(&both, "a", "*")), "gauge-1 gauge-2 secret");
+    }
+}
+
+#[test]
+fn sparing_a_thiefs_guest_does_not_renew_the_thiefs_invitation() {
+    let stolen =
+        invites(&founded().enrols("a", Role::Gateway, "secret").enrols("d", Role::Guest, "guest"), "d", "*");
+    let (thief, guest) = ([id("d")], [id("guest")]);
+    let removal = stolen.plan_removal(id("a"), &thief, &guest);
+    let restatement = stolen.plan_restatement(id("a"), &thief, &guest);
+    let remove =
+        |roster: &Roster| roster.then(|it| it.remove_as_planned(&signer("a"), &removal, trust("d", &[])));
+    for after in [
+        remove(&stolen),
+        remove(&remove(&stolen)),
+        stolen.then(|it| it.restate_as_planned(&signer(ROOT), &restatement, Vec::new())),
+    ] {
+        assert!(after.member(id("guest")).is_some());
+        assert_eq!(shared(&after), "");
+    }
+}
+
+#[test]
+fn a_restatement_keeps_the_decisions_of_an_admin_whose_appointer_has_left() {
+    let before = fleet().admits("b", "e").removes("a", "b");
+    let decided = invites(&before, "e", "gauge-1").then(|it| it.remove(&signer("e"), trust("secret", &[5])));
+    for after in
+        [decided.restates("a e guest gauge-1"), before.restates("a e guest gauge-1 secret").and(&decided)]
+    {
+        assert_eq!(shared(&after), "gauge-1");
+        assert_eq!(after.trusted(id("secret")), Some(vec![tip(5)]));
+    }
+}
+
+#[test]
+fn a_gateway_that_loses_its_name_has_to_begin_a_capsule() {
+    let invited = invites(&fleet(), "a", "gauge-1");
+    let rival =
+        founded().then(|it| it.admit(&signer("b"), &[request_as("spare", "gauge-1", Role::Gateway)], false));
+    let settled = invited.and(&rival).then(|it| it.settle(&signer("a"), &[id("spare")]));
+    assert_ne!(
+        settled.former_guests_digest(id("gauge-1"), 0),
+        invited.former_guests_digest(id("gauge-1"), 0)
+    );
 }
 
 #[test]

@@ -1,18 +1,38 @@
-//! The alerts that follow from the roster alone. Only an admin has them, since only it can end them.
+//! The alerts that follow from the roster alone. An admin has them, since only it can end them. So does a node that
+//! watches over the mesh, since admins' laptops are mostly shut.
+
+use std::collections::BTreeSet;
 
 use blindmesh_roster::{Roster, Standing};
 use blindmesh_seal::MachineId;
 
 use super::alerts::list;
-use crate::Fault;
+use crate::{Engine, Fault};
 
-pub(super) fn roster_alerts(roster: &Roster, me: MachineId) -> Vec<(Fault, String)> {
-    if !roster.is_admin(me) {
-        return Vec::new();
+impl Engine {
+    /// Has this node show what any admin's laptop would of the roster.
+    pub fn watch_over_roster(&mut self) {
+        self.watches_over_roster = !self.roster.is_guest(self.me());
     }
+
+    pub(super) fn roster_alerts(&self) -> Vec<(Fault, String)> {
+        if self.roster.is_admin(self.me()) {
+            roster_alerts(&self.roster, &[self.me()])
+        } else if self.watches_over_roster {
+            roster_alerts(
+                &self.roster,
+                &Vec::from_iter(self.roster.analysts().filter(|it| it.admin).map(|it| it.id)),
+            )
+        } else {
+            Vec::new()
+        }
+    }
+}
+
+fn roster_alerts(roster: &Roster, admins: &[MachineId]) -> Vec<(Fault, String)> {
     let name = |id: MachineId| roster.name_of(id).to_string();
     let with_admitter = |id| format!("{} (by {})", name(id), roster.name_of_admitter(id));
-    let doubted = roster.doubted(me);
+    let doubted = BTreeSet::from_iter(admins.iter().flat_map(|&admin| roster.doubted(admin)));
     let void =
         roster.with_standing(Standing::Void).map(|machine| machine.id).filter(|id| !doubted.contains(id));
     let contested = roster.disputed_names().filter_map(|(_, owner, machines)| {
@@ -29,7 +49,8 @@ pub(super) fn roster_alerts(roster: &Roster, me: MachineId) -> Vec<(Fault, Strin
         let open = gateways.iter().filter(move |&&id| is_uncontested || has_heir(id));
         open.map(move |&id| format!("{} may belong to {station}", with_admitter(id)))
     });
-    let mut unaccounted = roster.unaccounted(me);
+    let mut unaccounted =
+        Vec::from_iter(BTreeSet::from_iter(admins.iter().flat_map(|&admin| roster.unaccounted(admin))));
     // Analysts first: they can read, and the list may be cut short.
     unaccounted.sort_by_key(|&id| std::cmp::Reverse(roster.machine(id).map(|machine| machine.role)));
 

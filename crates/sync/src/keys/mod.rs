@@ -118,15 +118,17 @@ fn is_envelope(note: &Note) -> bool {
 /// Whether a note is worth spreading: an envelope for an analyst, or an analyst's rewrap under a
 /// generation that no removed machine has.
 fn is_live(roster: &Roster, note: &Note) -> bool {
-    let is_trusted = |machine| {
-        roster.member(machine).is_some_and(|member| member.role == Role::Analyst)
-            || machine == roster.recovery_id()
-    };
+    let is_trusted = |machine| is_trusted(roster, machine);
     match note.subject() {
         Subject::Envelope { recipient } => roster.contains(&note.generation()) && is_trusted(recipient),
         Subject::Rewrap { .. } if note.is_reseal() => false,
         Subject::Rewrap { .. } => roster.is_usable_generation(note.generation()) && is_trusted(note.author()),
     }
+}
+
+fn is_trusted(roster: &Roster, machine: MachineId) -> bool {
+    roster.member(machine).is_some_and(|member| member.role == Role::Analyst)
+        || machine == roster.recovery_id()
 }
 
 /// Whether a capsule's live rewraps may be relied on. An archive cannot tell one from garbage, and a
@@ -253,7 +255,7 @@ impl Keys {
         self.store_refused(cx);
         self.erase_retired(cx);
         self.handouts.begin_if_outdated(cx);
-        self.save_grace(cx);
+        self.save_grace_if_due(cx);
         self.note_if_ended(cx, claims);
         self.save_heard(cx);
         self.send_reports(cx);

@@ -54,6 +54,69 @@ fn an_old_seal_is_erased_only_once_its_rewrap_is_durable_and_has_stood_for_the_g
     assert!(!has_old_seal(&kit, capsule));
 }
 
+/// Lets some of a grace period pass.
+fn serve(kit: &mut Kit, keys: &mut Keys, share: f64) {
+    keys.access(&mut kit.cx(), &Claims::default());
+    kit.store.commit().unwrap();
+    keys.on_committed(&mut kit.cx());
+    kit.advance(kit.config.retire_after.mul_f64(share));
+    keys.keep_house(&mut kit.cx(), &Claims::default());
+}
+
+fn restart(kit: &mut Kit) -> Keys {
+    kit.store.commit().unwrap();
+    kit.run_jobs();
+    let mut keys = Keys::default();
+    keys.start(&mut kit.cx());
+    keys
+}
+
+fn remove(kit: &mut Kit, keys: &mut Keys, name: &str) {
+    let trust = blindmesh_roster::Trust { machine: id(name), tips: [].into() };
+    kit.roster.remove(&signer(ADMIN), vec![trust]).unwrap();
+    kit.roster.mint(&signer(ADMIN), sealing_key(name)).unwrap();
+    keys.on_roster_changed(&mut kit.cx());
+    keys.access(&mut kit.cx(), &Claims::default());
+}
+
+#[test]
+fn only_the_removal_of_its_author_puts_off_the_end_of_a_rewraps_grace_period() {
+    for case in 0..8 {
+        let [removes_author, restarts, rewraps_again] = [1, 2, 4].map(|bit| case & bit != 0);
+        let (mut kit, mut keys, capsule) = after_a_removal();
+        kit.roster.admit(&signer(ADMIN), &[request("author", Role::Analyst)], true).unwrap();
+        keys.access(&mut kit.cx(), &Claims::default());
+        push_rewrap(&mut kit, &mut keys, "author", capsule).unwrap();
+        let first = kit.store.rewraps(&capsule).unwrap()[0].id();
+        serve(&mut kit, &mut keys, 0.6);
+        remove(&mut kit, &mut keys, if removes_author { "author" } else { GATEWAYS[0] });
+        if rewraps_again {
+            push_rewrap(&mut kit, &mut keys, ADMIN, capsule).unwrap();
+        }
+        serve(&mut kit, &mut keys, 0.3);
+        assert!(has_old_seal(&kit, capsule), "{case}");
+        if restarts {
+            keys = restart(&mut kit);
+        }
+        serve(&mut kit, &mut keys, 0.2);
+        assert_eq!(has_old_seal(&kit, capsule), removes_author, "{case}");
+        assert!(kit.store.has_note(&first), "a later rewrap has not stood for long enough to replace it");
+    }
+}
+
+#[test]
+fn short_runs_add_up_to_a_grace_period() {
+    let (mut kit, mut keys, capsule) = after_a_removal();
+    keys.access(&mut kit.cx(), &Claims::default());
+    push_rewrap(&mut kit, &mut keys, ADMIN, capsule).unwrap();
+    for run in 1..=101 {
+        serve(&mut kit, &mut keys, 0.01);
+        assert!(run >= 100 || has_old_seal(&kit, capsule));
+        keys = restart(&mut kit);
+    }
+    assert!(!has_old_seal(&kit, capsule));
+}
+
 #[test]
 fn a_rewrap_by_the_removed_laptop_counts_for_nothing() {
     let (mut kit, mut keys, capsule) = after_a_removal();

@@ -193,7 +193,7 @@ impl Call for Restate {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let RestateFlags { without, keep, undo_removals, keep_deeds, syncing, .. } = self.flags;
-        let asked = Restatement { without, keep, undo_removals, keep_deeds };
+        let asked = Restatement { without, keep, undo_removals, keep_deeds, timeout: syncing.sync_timeout };
         let mut change = syncing.begin(node, Facts::AllThatIsReplicated).await;
         let plan = node.admin().plan_restatement(RecoveryKey::from_phrase(&self.phrase)?, &asked).await?;
         change.await_consent(caller, &plan.outline).await?;
@@ -227,6 +227,7 @@ fn show(out: &mut dyn Write, outline: &RestatementOutline) -> io::Result<()> {
         &pick(&outline.machines, &outline.losing_trust),
     )?;
     show_deeds(out, &outline.deeds)?;
+    super::remove::show_risks(out, &outline.risks)?;
     writeln!(out, "Any machine that this laptop has not heard of is left out too.")
 }
 

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use blindmesh_node::Node;
-use blindmesh_node::admin::{Described, Removal, RemovalOutline, Removed, Tally};
+use blindmesh_node::admin::{Described, Removal, RemovalOutline, Removed, Risks, Tally};
 use serde::{Deserialize, Serialize};
 
 use super::deeds::show_deeds;
@@ -154,8 +154,17 @@ impl Call for Remove {
 }
 
 fn show(out: &mut dyn Write, outline: &RemovalOutline, cutoff: &CutoffFlags) -> io::Result<()> {
-    let RemovalOutline { targets, dependants, staying, machines, deeds, cutoffs, not_stolen, were_out } =
-        outline;
+    let RemovalOutline {
+        targets,
+        dependants,
+        staying,
+        machines,
+        deeds,
+        cutoffs,
+        not_stolen,
+        were_out,
+        risks,
+    } = outline;
     if !not_stolen.is_empty() {
         writeln!(out, "This says that these were not stolen: {}.", not_stolen.join(", "))?;
         if targets.is_empty() && dependants.is_empty() && !deeds.are_kept {
@@ -188,7 +197,26 @@ fn show(out: &mut dyn Write, outline: &RemovalOutline, cutoff: &CutoffFlags) -> 
             "{admin} chose to trust only {trusted} of {name}, and may have known of a forgery. This trusts more."
         )?;
     }
-    show_deeds(out, deeds)
+    show_deeds(out, deeds)?;
+    show_risks(out, risks)
+}
+
+pub fn show_risks(out: &mut dyn Write, Risks { may_lose_writes, last_to_open }: &Risks) -> io::Result<()> {
+    if *may_lose_writes {
+        writeln!(
+            out,
+            "WRITES MAY BE LOST: three or more archives will have gone with no proof that the others have all that they held. \
+             Reads of each station say so, until it sends more and shows that nothing is missing, or you run `blindmesh write-off`."
+        )?;
+    }
+    if !last_to_open.is_empty() {
+        writeln!(
+            out,
+            "Some data may be sealed only to {}. If reads then say that no key opens it, run `blindmesh recover keys`.",
+            last_to_open.join(" and ")
+        )?;
+    }
+    Ok(())
 }
 
 fn show_tallies(out: &mut dyn Write, heading: &str, tallies: &[Tally], all: &[Described]) -> io::Result<()> {

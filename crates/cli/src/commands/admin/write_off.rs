@@ -69,11 +69,12 @@ impl WriteOff {
 impl Plan {
     fn of(losses: &[Loss]) -> Self {
         let mut stations = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for loss in losses.iter().filter(|loss| loss.objects > 0) {
+        for loss in losses.iter().filter(|loss| loss.may_have_objects()) {
             let why = match loss.why {
                 Absence::HeldUp => "held up on its disk",
                 Absence::Lost => "damaged on its disk",
                 Absence::Abandoned => "never sent",
+                Absence::Unaccounted => "whatever went with archives that were put out",
                 _ => "gone from the archives",
             };
             *stations.entry(loss.station.to_string()).or_default().entry(why.to_owned()).or_default() +=
@@ -92,7 +93,10 @@ fn show(out: &mut dyn Write, plan: &Plan) -> io::Result<()> {
         "Every laptop will then read the older files of these stations, which may be short, or old versions:"
     )?;
     for (station, losses) in &plan.stations {
-        let losses = losses.iter().map(|(why, &objects)| format!("{} {why}", count(objects, "object")));
+        let losses = losses.iter().map(|(why, &objects)| match objects {
+            0 => why.clone(),
+            _ => format!("{} {why}", count(objects, "object")),
+        });
         writeln!(out, "  {station}: {}", Vec::from_iter(losses).join(", "))?;
     }
     Ok(())
@@ -119,7 +123,7 @@ impl Call for WriteOff {
 
         // What is gone from the archives may be known only to this laptop, whose own count of copies gives it up.
         let is_given_up_here =
-            |loss: &Loss| loss.objects == 0 || loss.why == Absence::Vanished && prefix.is_empty();
+            |loss: &Loss| !loss.may_have_objects() || loss.why == Absence::Vanished && prefix.is_empty();
         let needs_admin = !losses.iter().all(is_given_up_here);
         let is_admin = node.roster().member(node.id()).is_some_and(|me| me.admin);
         let accepted: u64 = if is_admin { losses.iter().map(|loss| loss.objects).sum() } else { 0 };

@@ -45,7 +45,7 @@ impl Snapshot<'_> {
     /// A producer's runs that two archives claim, and those that two did and that nothing has taken the place of.
     pub fn last_runs(&self, producer: MachineId) -> Vec<Run> {
         let mut runs = agreed(self.claims, producer);
-        if self.roster.copies().is_some() {
+        if self.roster.has_had_shares() {
             runs.extend(staggered(self.claims, producer, &runs));
             runs.sort_unstable();
         }

@@ -17,6 +17,8 @@ use crate::statement::prefix;
 const GRACE_FILE: &str = "grace";
 /// A crash costs at most this share of a grace period.
 const SAVES_PER_PERIOD: u32 = 64;
+/// Nor does it cost more than this share of a run, or an archive whose runs are all short would never erase.
+const SAVES_PER_RUN: u32 = 8;
 const LEAST_BETWEEN_SAVES: Duration = Duration::from_secs(1);
 
 /// The seconds served so far, by the start of each rewrap's id.
@@ -26,6 +28,7 @@ type Served = BTreeMap<u64, u64>;
 pub(super) struct Grace {
     /// As loaded. It is dropped once the survey has used it.
     before: Served,
+    started_at: Now,
     saved_at: Now,
 
     /// The last erasure, which has left the files once this is durable.
@@ -35,8 +38,12 @@ pub(super) struct Grace {
 impl Grace {
     /// The longest that any of these rewraps had stood when the node last ran.
     pub fn served(&self, rewraps: &[Note]) -> Duration {
-        let served = rewraps.iter().filter_map(|note| self.before.get(&key(note.id())));
-        Duration::from_secs(served.max().copied().unwrap_or(0))
+        rewraps.iter().filter_map(|note| self.served_by(note)).max().unwrap_or_default()
+    }
+
+    /// `None` if this rewrap had begun no period.
+    pub fn served_by(&self, rewrap: &Note) -> Option<Duration> {
+        self.before.get(&key(rewrap.id())).copied().map(Duration::from_secs)
     }
 }
 
@@ -47,20 +54,29 @@ fn key(note: NoteId) -> u64 {
 impl Keys {
     pub(in crate::keys) fn load_grace(&mut self, cx: &mut Cx) {
         self.retirement.latest.session = cx.random_below(u64::MAX);
-        self.retirement.grace = Grace { before: cx.load_state(GRACE_FILE), saved_at: cx.now, erasing: None };
+        self.retirement.grace =
+            Grace { before: cx.load_state(GRACE_FILE), started_at: cx.now, saved_at: cx.now, erasing: None };
     }
 
-    pub(in crate::keys) fn save_grace(&mut self, cx: &mut Cx) {
-        let (period, now) = (cx.config.retire_after, cx.now);
-        let is_surveying = self.is_surveying();
-        let super::Retirement { grace, rewrapped, .. } = &mut self.retirement;
-        let is_early = now < grace.saved_at + LEAST_BETWEEN_SAVES.max(period / SAVES_PER_PERIOD);
-        if is_surveying || is_early {
+    pub(in crate::keys) fn save_grace_if_due(&mut self, cx: &mut Cx) {
+        let Grace { started_at, saved_at, .. } = self.retirement.grace;
+        let pause = (cx.config.retire_after / SAVES_PER_PERIOD)
+            .min(saved_at.saturating_sub(started_at) / SAVES_PER_RUN);
+        if cx.now >= saved_at + pause.max(LEAST_BETWEEN_SAVES) {
+            self.save_grace(cx);
+        }
+    }
+
+    pub fn save_grace(&mut self, cx: &mut Cx) {
+        if self.is_surveying() {
             return;
         }
+        let (period, now) = (cx.config.retire_after, cx.now);
+        let super::Retirement { grace, rewrapped, outdated, .. } = &mut self.retirement;
+        let periods = outdated.iter().map(|(&(_, note), &erase_at)| (note, erase_at));
+        let periods = periods.chain(rewrapped.values().map(|it| (it.note, it.erase_at)));
         let served = |erase_at: Now| period.saturating_sub(erase_at.saturating_sub(now)).as_secs();
-        let served: Served =
-            rewrapped.values().map(|entry| (key(entry.note), served(entry.erase_at))).collect();
+        let served: Served = periods.map(|(note, erase_at)| (key(note), served(erase_at))).collect();
         (grace.before, grace.saved_at) = (Served::new(), now);
         cx.save_state_if_changed(GRACE_FILE, &served);
     }

@@ -3,8 +3,10 @@
 //! A capsule is *exposed* while the archive holds a stale seal or rewrap of it. It first awaits a live
 //! rewrap, then waits out the grace period, in which analysts check that rewrap, and then loses all
 //! that is stale. That lives on only in its [reseal], for the members. The recovery seal is never touched.
+//! A later removal calls for another rewrap, but the period of the first [runs on](outdated).
 
 mod grace;
+mod outdated;
 mod reseal;
 mod survey;
 
@@ -34,6 +36,10 @@ pub(super) struct Retirement {
     rewrapped: BTreeMap<CapsuleId, Rewrapped>,
     by_number: BTreeMap<u64, CapsuleId>,
     by_deadline: BTreeSet<(Now, CapsuleId)>,
+    /// When the period ends of each rewrap that a later removal has made stale.
+    outdated: BTreeMap<(CapsuleId, NoteId), Now>,
+    /// None of those ends before this.
+    outdated_due: Now,
     latest: Serial,
     survey: Survey,
     grace: Grace,
@@ -116,9 +122,10 @@ impl Keys {
     /// Puts a capsule on the list where it now belongs, if on any.
     pub(super) fn review(&mut self, cx: &mut Cx, capsule: CapsuleId) {
         let Some(openers) = self.openers(cx, capsule) else { return };
-        let (is_exposed, Openers { is_here, has_seal, live, .. }) = (openers.is_exposed(), openers);
+        let (is_exposed, Openers { is_here, has_seal, live, stale, .. }) = (openers.is_exposed(), openers);
         let lists = &mut self.retirement;
         let before = lists.take_rewrapped(capsule);
+        lists.keep_periods(cx, capsule, before, &stale);
         if !(is_exposed && is_here && live.is_empty()) {
             lists.due.remove(&capsule);
         } else if !lists.due.contains(&capsule) {
@@ -158,22 +165,30 @@ impl Keys {
         if !cx.has_quorum || !self.are_durable() || self.is_surveying() {
             return;
         }
+        self.erase_under_outdated(cx);
         let deadlines = self.retirement.by_deadline.iter().take_while(|(at, _)| *at <= cx.now);
         let expired: Vec<_> = deadlines.map(|(_, capsule)| *capsule).take(ERASED_AT_ONCE).collect();
         for capsule in expired {
             let Some(openers) = self.openers(cx, capsule) else { continue };
-            if openers.is_exposed() && !openers.live.is_empty() {
-                match reseal::retire(cx, capsule, openers) {
-                    Ok(()) | Err(Error::Cold) => {}
-                    Err(error) => {
-                        return tracing::warn!(%error, "keys that a removed laptop could use were not erased from this disk; that will be tried again");
-                    }
-                }
-                self.retirement.grace.erasing = Some(cx.store.written());
-                cx.commit_now();
+            if openers.is_exposed() && !openers.live.is_empty() && !self.erase(cx, capsule, openers) {
+                return;
             }
             self.review(cx, capsule);
         }
+    }
+
+    /// False if the disk refuses.
+    fn erase(&mut self, cx: &mut Cx, capsule: CapsuleId, openers: Openers) -> bool {
+        match reseal::retire(cx, capsule, openers) {
+            Ok(()) | Err(Error::Cold) => {}
+            Err(error) => {
+                tracing::warn!(%error, "keys that a removed laptop could use were not erased from this disk; that will be tried again");
+                return false;
+            }
+        }
+        self.retirement.grace.erasing = Some(cx.store.written());
+        cx.commit_now();
+        true
     }
 
     pub(super) fn rewrap_report(&mut self, cx: &mut Cx) -> Option<RewrapReport> {

@@ -1,0 +1,94 @@
+//! No removal gives up the last copy or the last key without proof, and one that is forced to is not passed over in silence.
+
+use blindmesh_lab::harness::{Node, Result, Role, wait_until};
+
+use crate::mesh::*;
+
+const FEW: [&str; 3] = ["archive-0", "archive-1", "archive-2"];
+
+/// A read's exit code, and whether it says that writes may be lost.
+fn read(node: &Node, name: &str) -> (Option<i32>, bool) {
+    let output = node.plain_command(["get", name]).output().unwrap();
+    (output.status.code(), String::from_utf8_lossy(&output.stderr).contains("may be lost"))
+}
+
+/// Each gateway has a file on every archive.
+fn filled(gateways: usize, archives: usize) -> Result<Mesh> {
+    let mesh = Mesh::running(gateways, archives, 1)?;
+    mesh.of(Role::Gateway).try_for_each(|it| it.put_replicated("level", b"old").map(drop))?;
+    mesh.of(Role::Archive).try_for_each(|it| it.sync().map(drop))?;
+    mesh.converge().map(|()| mesh)
+}
+
+#[test]
+fn three_unheard_archives_take_force_and_leave_a_doubt_until_each_log_is_accounted_for() -> Result<()> {
+    let mut mesh = filled(2, 9)?;
+    FEW.iter().for_each(|name| mesh[name].kill());
+    let admin = &mesh["analyst-0"];
+    for archives in [&FEW[..], &FEW[..1]] {
+        let said = refusal(admin.command([&["remove", "--yes", "--not-stolen"], archives].concat()));
+        assert!(said.contains("cannot be counted"), "{said}");
+    }
+    for name in FEW {
+        let force = ["remove", name, "--yes", "--not-stolen", "--force", "--sync-timeout=60s"];
+        let plan = String::from_utf8(admin.plain_command(force).output()?.stderr).unwrap();
+        assert_eq!(plan.contains("WRITES MAY BE LOST"), name == FEW[2], "{plan}");
+    }
+    wait_until("a read with a warning", || Ok(read(admin, "gateway-0/level") == (Some(0), true)))?;
+
+    let newcomer = mesh.admit_and_start("analyst-0", Role::Gateway)?;
+    let admin = &mesh["analyst-0"];
+    for gateway in [&mesh["gateway-0"], &newcomer] {
+        wait_until("it to hear of the removals", || {
+            Ok(gateway.sync().is_ok_and(|it| it.roster.removed == 3))
+        })?;
+        publish(gateway, "later")?;
+        assert_eq!(read(admin, &format!("{}/later", gateway.name())), (Some(0), false));
+    }
+    assert_eq!(read(admin, "gateway-1/level"), (Some(0), true));
+    admin.output(admin.command(["write-off", "gateway-1", "--yes"]))?;
+    assert_eq!(read(admin, "gateway-1/level"), (Some(0), false));
+    Ok(())
+}
+
+#[test]
+fn a_restatement_without_the_only_holders_of_a_confirmed_write_stops_reads_until_that_is_written_off()
+-> Result<()> {
+    let mut mesh = filled(1, 5)?;
+    mesh.partition(&["archive-0 archive-1 archive-2 gateway-0", "archive-3 archive-4 analyst-0"]);
+    mesh["gateway-0"].put_replicated("level", b"new")?;
+    FEW.iter().chain(&["gateway-0"]).for_each(|name| mesh[name].kill());
+    let without = FEW.into_iter().flat_map(|name| ["--without", name]);
+    recover(&mesh, &mesh["analyst-0"], &Vec::from_iter(["restate", "--yes"].into_iter().chain(without)))?;
+    mesh.admit_and_start("analyst-0", Role::Archive)?;
+    let admin = &mesh["analyst-0"];
+    wait_until("the new list to settle", || Ok(admin.put_replicated("note", b"1").is_ok()))?;
+
+    assert_eq!(read(admin, "gateway-0/level"), (Some(3), true));
+    admin.output(admin.command(["write-off", "--yes"]))?;
+    wait_until("a plain read", || Ok(read(admin, "gateway-0/level") == (Some(0), false)))
+}
+
+#[test]
+fn the_last_laptop_that_opens_some_data_is_not_retired_until_its_sync_has_rewrapped_that() -> Result<()> {
+    let mut mesh = Mesh::enrolled(1, 3, 2)?;
+    let new = mesh.add(Role::Analyst);
+    let (old, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    // A laptop that removes itself makes no generation, so the gateway seals straight to the other.
+    mesh["analyst-1"].remove("analyst-1", &["--not-stolen", OFFLINE])?;
+    let news = export(&mesh, "analyst-1")?;
+    [old, gateway].iter().try_for_each(|node| import(node, &news).map(drop))?;
+    mesh.admit_with(old, std::slice::from_ref(&new), &["--admin", OFFLINE])?;
+    mesh.of(Role::Archive).try_for_each(|it| it.start())?;
+    let written = publish(gateway, "level")?;
+
+    let retire = || new.command(["remove", "analyst-0", "--not-stolen", "--yes", "--sync-timeout=60s"]);
+    assert!(refusal(retire()).contains("sealed only to analyst-0"));
+    assert!(new.status()?.roster.generation.is_some(), "a command's own sync mints");
+    let plan: serde_json::Value =
+        new.json(&["remove", "analyst-0", "--trust-nothing", "--dry-run", OFFLINE])?;
+    assert_eq!(plan["last_to_open"][0], "analyst-0");
+    old.sync()?;
+    wait_until("the rewrap to reach each archive", || Ok(new.output(retire()).is_ok()))?;
+    await_reads(&new, [&written])
+}
