@@ -44,3 +44,6 @@ Only the other archives could tell which, by a change of protocol, and that was 
 Beside one void archive, a thief's 1,000 admins and 2,000 removed archives slow each read from 0.2 s to about 0.8 s, until that archive is removed. Half as many again do not fit the roster.
 
 **Later.** Since the lists, a write that only such archives hold is not announced, unless they are a quorum by themselves. See [lists.md](lists.md). Its script is now an ordinary test, in `testing/known/settled/`.
+
+**The second restatement.** The restatement that first sees such archives left out now signs [a note of them](last-copies.md). Reads then say that writes may be lost, until an admin writes that off. Only a restatement signs that note, so a thief cannot raise the doubt anew by itself.
+The test in `testing/known/settled/` had accepted the silence. It now expects a refusal, and the older version only after `write-off`.

@@ -75,3 +75,15 @@ A running laptop sent only 0.86 MB, which gave it away: the command's own node w
 `du` could have been answered from heads, but a head has no size, and an archive counts no bytes by producer. Folders are in sealed labels anyway. So it adds up a listing, and costs what that does.
 For two stations with three days of a row a minute, that was 23 kB with a manifest, and 3,986 kB from the batches. By that trend, ten years of a station take 14 MB.
 Totals in a manifest's pointers would be cheaper still, but they could count only what was saved, with every old version, and not what the names read as.
+
+## Concurrent invitations
+
+At first the one of higher rank won. That let [a narrowing be dropped](bug-keys11-narrowing-loses-to-a-renewal.md), and [a removal widen a guest](bug-keys7-removal-brings-back-a-wider-invitation.md).
+
+| Option | Outcome |
+|---|---|
+| Intersect those whose authors are in office. | Removing the admin who narrowed still widens. |
+| Intersect all that no other has seen. | A removed thief can narrow any guest for ever, by signing on an old past. |
+| Intersect all, but for those whose author was known to be out when the others were given. | Chosen. One more `admit` after the removal ends a thief's say. |
+
+Two patterns have no pattern as their intersection. So where they differ, the roster works out the list of its stations that all match, anew at each change.

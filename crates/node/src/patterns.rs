@@ -34,7 +34,7 @@ impl FromStr for Pattern {
         if is_a_list(text) || text.trim() != text {
             return Err("give each pattern by itself, with no space around it. [,] matches a comma".into());
         }
-        let glob = Glob::new(&text.to_ascii_lowercase()).map_err(|error| error.to_string())?;
+        let glob = Glob::new(&text.to_lowercase()).map_err(|error| error.to_string())?;
         Ok(Self { glob, has_slash: text.contains('/') })
     }
 }
@@ -60,7 +60,7 @@ impl Pattern {
 
     /// Case does not matter.
     pub fn matches(&self, name: &str) -> bool {
-        let name = name.to_ascii_lowercase();
+        let name = name.to_lowercase();
         // Each of a choice such as `{*.mp4,camera/*}` must match as it would alone.
         self.glob.is_match(name.rsplit('/').next().unwrap_or(&name))
             || self.has_slash && self.glob.is_match(&name)
@@ -100,6 +100,7 @@ mod tests {
         let pattern: Pattern = "{*.{MP4,avi},camera/*}".parse().unwrap();
         let names = ["2027/flood.mp4", "flood.AVI", "camera/1.jpg", "old/camera/1.jpg", "level.csv"];
         assert_eq!(names.map(|name| pattern.covers(name)), [true, true, true, false, false]);
+        assert!("Вода/*.JPG".parse::<Pattern>().unwrap().matches("ВОДА/1.jpg"));
         assert!("a[,]b".parse::<Pattern>().unwrap().matches("a,b"));
         for bad in ["*.mp4, *.avi", "*.mp4,*.avi", "camera\\*.mp4", " *.mp4", "*.{mp4"] {
             assert!(bad.parse::<Pattern>().is_err(), "{bad}");

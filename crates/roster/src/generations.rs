@@ -231,6 +231,12 @@ impl Roster {
         })
     }
 
+    /// Whether a generation's minter knew of this analyst, and so granted it the secret.
+    pub fn was_minted_for(&self, generation: GenerationId, analyst: MachineId) -> bool {
+        let graph = self.graph();
+        graph.index(&generation).is_some_and(|it| View::new(graph, graph.past(it)).is_member(analyst))
+    }
+
     /// Whether every removal and restatement had seen this analyst admitted. A capsule is sealed straight to the analysts
     /// only after one of those, so this one is among the readers of each.
     pub fn is_named_by_every_direct_seal(&self, analyst: MachineId) -> bool {

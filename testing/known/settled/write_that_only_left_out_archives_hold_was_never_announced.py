@@ -1,7 +1,7 @@
 """Another admin adds three archives, which take a write while the first three are off. An admin that has not heard of
 them then restates the roster without them. Half of a list is no quorum, so the writer was told that readers may not
 see it.
-Reads are then refused, until a restatement has seen those archives.
+Reads are then refused, until a restatement has seen those archives and the possible loss is written off.
 """
 
 from ..mesh import Mesh, alerts
@@ -34,5 +34,9 @@ with Mesh() as mesh:
     run = mesh.read("gauge/level")
     expect(run.returncode == 3, said(run))
     mesh.admin.call("recover", "restate", "--without", "ben", *words[:3])
+    until(lambda: "list_unsettled" not in alerts(mesh.admin), "the list does not settle")
+    run = mesh.read("gauge/level")
+    expect(run.returncode == 3 and b"may be lost" in run.stderr, said(run))
+    mesh.admin.call("write-off", "--yes")
     is_read = within(PATIENCE_S, lambda: mesh.read("gauge/level").stdout == b"first")
     verdict(is_read, f"a restatement that has seen them leaves reads at {said(mesh.read('gauge/level'))}")

@@ -62,6 +62,7 @@ class State:
         for record in records:
             if self._is_authorised(record):
                 self.authorised.add(record.id)
+        self.deciding = {it.id for it in records if it.id in self.authorised or self._is_seated(it, set())}
 
     def check(self, record):
         """Refuses a record that may not follow exactly these."""
@@ -189,7 +190,8 @@ class State:
             self._effect(it, machine) == "suspends" and all(self.seen(it, r) or r.is_wary for r in self.restatements)
             for it in removals
         )
-        said = [set(it.trusts[machine]) for it in removals if is_suspended or it.id in self._believed]
+        believed = [it for it in removals if it.id in self._believed or self._is_seated(it, self._believed)]
+        said = [set(it.trusts[machine]) for it in (removals if is_suspended else believed)]
         return set.intersection(*said) if said else set()
 
     @cached_property
@@ -197,19 +199,26 @@ class State:
         believed = set(self.authorised)
 
         def is_believed(record):
-            author, removals = record.author, self._standing_removals(record.author)
-            removers = [removal for removal in removals if self.seen(removal, record)]
-            first = [removal for removal in removers if not any(self.seen(removal, other) for other in removals)]
-            return (removers == removals or any(removal.id in believed for removal in first)) and any(
-                self.seen(record, it) and it.grants[author].admin for it in self._grants_among(believed, author)
+            return self._was_seen_by_removers(record, believed) and any(
+                self.seen(record, it) and it.grants[record.author].admin for it in self._grants_among(believed, record.author)
             )
 
         while more := {record.id for record in self.records if record.id not in believed and is_believed(record)}:
             believed |= more
         return believed
 
+    def _was_seen_by_removers(self, record, believed):
+        removals = self._standing_removals(record.author)
+        removers = [removal for removal in removals if self.seen(removal, record)]
+        first = [removal for removal in removers if not any(self.seen(removal, other) for other in removals)]
+        return removers == removals or any(removal.id in believed for removal in first)
+
+    def _is_seated(self, record, believed):
+        has_seat = any(it.deed == Deed.RESTATE for it in self._appointments(record.author))
+        return has_seat and self._was_seen_by_removers(record, believed)
+
     def _is_in_force(self, record):
-        return record.id in self.authorised and self._is_heeded(record.author)
+        return record.id in self.deciding and self._is_heeded(record.author)
 
     def _is_heeded(self, key):
         removals = self._standing_removals(key)
@@ -232,7 +241,7 @@ class State:
 
         def is_replaced(record):
             later = (it for it in said if self.seen(it, record))
-            return any(it.id in self.authorised or record.id not in self.authorised for it in later)
+            return any(it.id in self.deciding or record.id not in self.deciding for it in later)
 
         numbers = [record.copies for record in said if not is_replaced(record)]
         return None if None in numbers else max(numbers, default=None)

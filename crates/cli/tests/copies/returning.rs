@@ -248,6 +248,9 @@ fn with_one_archive_left_an_admin_removes_the_dead_and_refills_new_ones() -> Res
         wait_for(&mesh["archive-0"], "the alerts to clear", |status| status.alerts.is_empty()).map(drop)
     })?;
     mesh["archive-0"].wipe()?;
+    // The three that died could have had a later version, and the gateway can no longer say.
+    assert_eq!(mesh["analyst-0"].get_doubted("gateway-1/499")?, contents(499, OBJECT));
+    mesh["analyst-0"].output(mesh["analyst-0"].command(["write-off", "gateway-1", "--yes"]))?;
     assert_eq!(mesh["analyst-0"].get("gateway-1/499")?, contents(499, OBJECT));
     Ok(())
 }
@@ -307,6 +310,9 @@ fn reads_do_not_vouch_while_those_that_shared_with_a_removed_archive_are_dark() 
     analyst.remove("archive-5", &["--force", "--sync-timeout=3s"])?;
     assert!(!is_vouched_for()?, "half of the list is gone");
     restate(&mesh)?;
+    wait_until("the list to settle", || Ok(analyst.put_replicated("note", b"1").is_ok()))?;
+    assert!(!is_vouched_for()?, "the latest version went with those three");
+    analyst.output(analyst.command(["write-off", "gateway-1", "--yes"]))?;
     wait_until("a sure read", is_vouched_for)?;
     // All is settled now, so a dark archive costs no answer.
     ["archive-0", "archive-1", "archive-2"].iter().try_for_each(|name| mesh[name].sync().map(drop))?;

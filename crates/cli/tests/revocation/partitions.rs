@@ -216,6 +216,9 @@ fn reads_are_refused_until_a_restatement_has_seen_the_half_of_the_archives_that_
     ["archive-0", "archive-1", "archive-2", "analyst-0"].iter().try_for_each(|&name| mesh[name].start())?;
     await_refusal(admin)?;
     recover(&mesh, admin, &["restate", "--without", "analyst-1", "--yes"])?;
+    admin.wait_for("the list to settle", |status| !status.has_alert("list_unsettled"))?;
+    assert!(admin.get("gateway-0/level").unwrap_err().to_string().contains("may be lost"));
+    admin.output(admin.command(["write-off", "--yes"]))?;
     wait_until("a certain read", || Ok(admin.get("gateway-0/level").is_ok_and(|it| it == b"first")))
 }
 

@@ -71,3 +71,16 @@ fn a_gateway_that_has_no_seal_left_sends_lost_objects_again_only_once_and_the_ph
     assert_eq!(std::fs::read(rescued.join("gateway-0/level"))?, object.plaintext);
     Ok(())
 }
+
+#[test]
+fn an_archive_that_watches_over_the_mesh_shows_an_unanswered_theft() -> Result<()> {
+    let mesh = Mesh::enrolled(1, 3, 1)?;
+    let (archive, admin) = (&mesh["archive-0"], &mesh["analyst-0"]);
+    archive.add_flags(["--notify=command:true"]);
+    mesh.start_all()?;
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    admin.output(admin.command(["remove", "gateway-0", "--yes", "--sync-timeout=60s"]))?;
+    archive.wait_for("the alert", |status| status.has_alert("theft_unanswered"))?;
+    admin.remove("gateway-0", &["--not-stolen"])?;
+    archive.wait_for("its end", |status| !status.has_alert("theft_unanswered")).map(drop)
+}

@@ -58,7 +58,7 @@ impl Admin {
     /// Trusts batches of a machine that is out, so that their objects can be read by name again.
     pub async fn vouch(&self, name: &str, cutoff: &Cutoff, timeout: Duration) -> Result<Tally> {
         let roster = self.authority.roster()?;
-        let machine = roster.identify(name)?;
+        let machine = roster.identify_one_out(name)?;
         if roster.trusted(machine).is_none() {
             return Err(AdminError::StillMember(name.to_owned()).into());
         }

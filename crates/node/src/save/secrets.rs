@@ -18,9 +18,10 @@ pub fn is_key_file(name: &str) -> bool {
 /// This machine's own keys, which no object may have in it under any name.
 pub(super) struct Secrets(Vec<Zeroizing<Vec<u8>>>);
 
-/// The last bytes that were looked at, since a key may lie across two writes.
+/// A key may lie across two writes. For each key, bit `n` says that the bytes so far end with its first `n + 1`.
+/// The bytes themselves must not stay in a gateway's memory.
 #[derive(Default)]
-pub(super) struct Seam(Zeroizing<[u8; KEY_BYTES]>);
+pub(super) struct Seam([u32; 2]);
 
 impl Secrets {
     /// A key that this machine lacks, or cannot read, is in nothing that it saves.
@@ -31,15 +32,26 @@ impl Secrets {
 
     /// Looks at the next bytes of an object.
     pub fn refuse_in(&self, plaintext: &[u8], Seam(seam): &mut Seam) -> Result<()> {
-        let count = plaintext.len().min(KEY_BYTES);
-        let mut across = Zeroizing::new([0; 2 * KEY_BYTES]);
-        across[..KEY_BYTES].copy_from_slice(&seam[..]);
-        across[KEY_BYTES..][..count].copy_from_slice(&plaintext[..count]);
-        seam.rotate_left(count);
-        seam[KEY_BYTES - count..].copy_from_slice(&plaintext[plaintext.len() - count..]);
-        let has_key = |bytes: &[u8]| self.0.iter().any(|key| memmem::find(bytes, key).is_some());
-        if has_key(&across[..KEY_BYTES + count]) || has_key(plaintext) { Err(Error::HasKey) } else { Ok(()) }
+        let (start, rest) = plaintext.split_at(plaintext.len().min(KEY_BYTES));
+        let (middle, end) = rest.split_at(rest.len().saturating_sub(KEY_BYTES));
+        for (key, matched) in self.0.iter().zip(seam) {
+            let ends_at_start = start.iter().any(|&byte| ends_key(key, matched, byte));
+            if ends_at_start || memmem::find(plaintext, key).is_some() {
+                return Err(Error::HasKey);
+            }
+            if !middle.is_empty() {
+                *matched = 0;
+            }
+            end.iter().for_each(|&byte| _ = ends_key(key, matched, byte));
+        }
+        Ok(())
     }
+}
+
+fn ends_key(key: &[u8], matched: &mut u32, byte: u8) -> bool {
+    let places = key.iter().rev().fold(0, |places, &it| places << 1 | u32::from(it == byte));
+    *matched = (*matched << 1 | 1) & places;
+    *matched >> (KEY_BYTES - 1) == 1
 }
 
 #[cfg(test)]

@@ -88,7 +88,9 @@ impl KeyDuties {
 
     /// For a laptop that runs only to sync, and so is gone before its turn comes. Returns whether there is anything new to send.
     pub async fn mint_and_grant_now(&self) -> bool {
-        let must_mint = self.store.has_quorum() && self.must_mint(&self.store.roster());
+        // A flood is for an admin to answer, with a removal that mints.
+        let roster = self.store.roster();
+        let must_mint = self.store.has_quorum() && self.must_mint(&roster) && !roster.has_unnamed_heads();
         if must_mint {
             self.store.mint().await;
         }

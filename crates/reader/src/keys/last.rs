@@ -46,8 +46,9 @@ impl KeyDuties {
             BTreeSet::from_iter(theirs.map(|it| it.generation()).filter(|it| roster.contains(it)))
         };
         leaving.generations = &granted(&|it| analysts.contains(&it)) - &granted(&|it| leaving.stays(it));
-        let is_in_every_seal = |it| leaving.stays(it) && roster.is_named_by_every_direct_seal(it);
-        if leaving.generations.is_empty() && roster.analysts().any(|it| is_in_every_seal(it.id)) {
+        let staying = Vec::from_iter(roster.analysts().map(|it| it.id).filter(|&it| leaving.stays(it)));
+        leaving.generations.retain(|&generation| !staying.iter().any(|&it| roster.was_minted_for(generation, it)));
+        if leaving.generations.is_empty() && staying.iter().any(|&it| roster.is_named_by_every_direct_seal(it)) {
             return true;
         }
         // No archive lists the capsules of a generation that is still in use.

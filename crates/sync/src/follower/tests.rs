@@ -1403,3 +1403,17 @@ fn a_lazy_laptop_remembers_the_runs_that_two_archives_claim_and_not_one_archives
     let snapshot = restarted.snapshot(Role::Analyst, &kit.config, &kit.roster, &kit.store);
     assert_eq!(snapshot.last_runs(id(GATEWAYS[0])), runs(10));
 }
+
+#[test]
+fn runs_that_no_two_archives_have_alike_are_remembered_after_shares_have_ended() {
+    let mut scene = Scene::of(ADMIN);
+    for copies in [Some(3), None] {
+        scene.kit.roster.set_copies(&crate::kit::signer(ADMIN), copies).unwrap();
+    }
+    let later = Run { start: 5, base: Some(runs(5)[0].tip), ..runs(10)[0] };
+    scene.claim(0, 5);
+    scene.claim(1, 10);
+    claim_runs(&mut scene, 2, id(GATEWAYS[0]), vec![later]);
+    let snapshot = scene.follower.snapshot(Role::Analyst, &scene.kit.config, &scene.kit.roster, &scene.kit.store);
+    assert!(snapshot.last_runs(id(GATEWAYS[0])).contains(&runs(10)[0]));
+}

@@ -56,7 +56,7 @@ fn an_old_seal_is_erased_only_once_its_rewrap_is_durable_and_has_stood_for_the_g
 
 /// Lets some of a grace period pass.
 fn serve(kit: &mut Kit, keys: &mut Keys, share: f64) {
-    keys.access(&mut kit.cx(), &Claims::default());
+    survey(kit, keys);
     kit.store.commit().unwrap();
     keys.on_committed(&mut kit.cx());
     kit.advance(kit.config.retire_after.mul_f64(share));
@@ -76,7 +76,14 @@ fn remove(kit: &mut Kit, keys: &mut Keys, name: &str) {
     kit.roster.remove(&signer(ADMIN), vec![trust]).unwrap();
     kit.roster.mint(&signer(ADMIN), sealing_key(name)).unwrap();
     keys.on_roster_changed(&mut kit.cx());
-    keys.access(&mut kit.cx(), &Claims::default());
+    survey(kit, keys);
+}
+
+fn survey(kit: &mut Kit, keys: &mut Keys) {
+    while keys.is_surveying() {
+        kit.advance(std::time::Duration::from_millis(10));
+        keys.tick_survey(&mut kit.cx());
+    }
 }
 
 #[test]

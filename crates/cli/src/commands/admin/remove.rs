@@ -124,7 +124,7 @@ impl Remove {
             }
             match CutoffFlags::before(&answer) {
                 Ok(cutoff) => return Ok(Some(Self { cutoff, ..again })),
-                Err(error) => remark(format!("That will not do: {error}."))?,
+                Err(error) => remark(format!("Please give a time, or `no`: {error}."))?,
             }
         }
     }

@@ -1,0 +1,23 @@
+# One meaning for each word
+
+A tester who followed the handbook removed the wrong gateway twice, lost a time zone, and sent videos by radio. Each command had understood something else than was typed, and had not said so.
+
+## Names
+
+| Option | Outcome |
+|---|---|
+| A station's name means its present gateway. | That mends [user22](bug-user22-remove-of-a-replaced-station.md), and is the cause of [user2](bug-user2-second-remove-hits-the-replacement.md). |
+| Refuse only while an earlier gateway has an open theft or suspect data. | An admin who corrects an old cut-off still removes the replacement, for good. |
+| Refuse every name that has meant two machines, and list them. | Chosen. It costs one more command, and a wrong removal costs a field visit. |
+
+Orders and reads still take a station's name, since they are about the station.
+
+## Times, patterns and text
+
+Each now has one parser, and in each case we kept the one that reads had. For a pattern that can only be a mistake, such as `camera\*.mp4`, we could have guessed the meaning or raised an alert.
+A wrong guess publishes a file for ever, and an alert comes after it has left. So the node refuses to start, as it does for any other fault in its settings.
+
+## Keys in what is saved
+
+Looking at paths covers `put FOLDER`, and neither a tar stream nor S3. Looking at names misses a renamed copy. Looking at the bytes finds only this machine's keys, since a key is 32 random bytes.
+So `put` does the first, and the one way into the outbox does the other two.
