@@ -279,7 +279,8 @@ impl Roster {
     /// The same for a command that can only be about a machine that is out.
     pub fn identify_one_out(&self, name_or_id: &str) -> Result<MachineId, Error> {
         let mut meanings = self.meanings_of(name_or_id);
-        let is_one_station = meanings.windows(2).all(|it| self.station_of(it[0]).name == self.station_of(it[1]).name);
+        let is_one_station =
+            meanings.windows(2).all(|it| self.station_of(it[0]).name == self.station_of(it[1]).name);
         meanings.retain(|&it| self.member(it).is_none());
         match meanings[..] {
             [only] if is_one_station => Ok(only),

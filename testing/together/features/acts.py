@@ -87,6 +87,12 @@ def file_times(gateway, written_s):
     return [written_s, gateway.clock_s()] if gateway.clock_offset_s else [written_s]
 
 
+def id_of(mesh, producer):
+    """A member's id. Commands refuse a name that has meant several machines."""
+    members = mesh.admin.must("members", quietly=True)
+    return next(member["id"] for member in members if member["name"] == producer.name and not member["removed"])
+
+
 def deny_thefts(mesh, removal):
     """Answers the question that a plain `remove` has left open, which must be an alert until then."""
     names = removal["theft_unanswered"]

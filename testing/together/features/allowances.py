@@ -1,7 +1,7 @@
 """An admin sets an allowance that a gateway then exceeds. What is declined waits, and what was replicated stays so."""
 
 from ..story import only_if
-from .acts import PUT_NAMES, put_one
+from .acts import id_of, PUT_NAMES, put_one
 from .feature import Feature, step
 from .wipes import empty_an_archive
 
@@ -13,7 +13,7 @@ class Allowances(Feature):
     def set_too_low(self, dice):
         mesh, gateway = self.mesh, self.mesh.pick_gateway(dice, without=["over allowance", "cloned", "stolen"])
         only_if(mesh.has_three_archives)
-        name = gateway.disk.producer.name
+        name = id_of(mesh, gateway.disk.producer)
         if mesh.can_replicate(gateway) and dice.random() < 0.5:
             # Months of history, which is more than one month's allowance.
             put_one(mesh, gateway, PUT_NAMES[1], dice.randbytes(500_000), "--wait")

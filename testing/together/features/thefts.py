@@ -7,7 +7,7 @@ from ...fleet.disks import copy_folder
 from ..model import Disk, Known, Producer, Write, now
 from ..settle import catch_up
 from ..story import Failure, only_if
-from .acts import deny_thefts, put_one, write_something
+from .acts import id_of, deny_thefts, put_one, write_something
 from .feature import Feature, step
 
 
@@ -70,8 +70,7 @@ class Thefts(Feature):
 
     def _remove_and_replace(self, gateway, theft, dice):
         mesh, producer = self.mesh, gateway.disk.producer
-        members = mesh.admin.must("members", quietly=True)
-        id = next(member["id"] for member in members if member["name"] == producer.name and not member["removed"])
+        id = id_of(mesh, producer)
         flags, judge = dice.choice(_kinds_of_trust(producer, theft))
         mesh.sync(mesh.admin)
         plan = mesh.admin.ask("remove", id, *flags, "--dry-run")
@@ -97,12 +96,12 @@ class Thefts(Feature):
     def _remove(self, producer, flags):
         """Gives whether these flags did it. A backlog that has come since the dry run can leave them unclear."""
         try:
-            deny_thefts(self.mesh, *self.mesh.administer("remove", producer.name, *flags, "--yes"))
+            deny_thefts(self.mesh, *self.mesh.administer("remove", id_of(self.mesh, producer), *flags, "--yes"))
             return True
         except Failure as refusal:
             if "--trust-batch" not in str(refusal) or not producer.station.is_sending:
                 raise
-        self.mesh.administer("remove", producer.name, "--trust-nothing", "--yes")
+        self.mesh.administer("remove", id_of(self.mesh, producer), "--trust-nothing", "--yes")
         return False
 
     def _remove_from_behind(self, gateway):
@@ -114,7 +113,7 @@ class Thefts(Feature):
         gateway.cure("link")
         if mesh.can_replicate(gateway):
             mesh.sync(gateway)
-        (removal,) = mesh.admin.must("remove", producer.name, "--yes", "--sync-timeout", "0s")
+        (removal,) = mesh.admin.must("remove", id_of(mesh, producer), "--yes", "--sync-timeout", "0s")
         mesh.set_link(mesh.admin, "up")
         mesh.spread_roster(mesh.admin)
         mesh.await_all_archives(mesh.admin)

@@ -92,3 +92,14 @@ fn the_last_laptop_that_opens_some_data_is_not_retired_until_its_sync_has_rewrap
     wait_until("the rewrap to reach each archive", || Ok(new.output(retire()).is_ok()))?;
     await_reads(&new, [&written])
 }
+
+#[test]
+fn the_last_archive_with_an_address_takes_force() -> Result<()> {
+    let mut mesh = Mesh::enrolled(0, 1, 1)?;
+    let homes = Vec::from_iter((0..3).map(|_| mesh.fleet.add_at(Role::Archive, None)));
+    mesh.admit(&mesh["analyst-0"], &homes, false)?;
+    mesh.start_all()?;
+    wait_until("the first list", || Ok(mesh["analyst-0"].put_replicated("note", b"1").is_ok()))?;
+    let remove = || mesh["analyst-0"].command(["remove", "archive-0", "--not-stolen", "--yes"]);
+    wait_until("that refusal", || Ok(refusal(remove()).contains("no live archive with an address")))
+}

@@ -67,6 +67,11 @@ impl Admin {
         self.check_last_copies(&roll, &[&archives[..], &void].concat(), timeout).await?;
         self.check_quorum(&archives[..archives.len().min(COPIES - 1)], timeout).await?;
         self.check_unheard(&archives, &unheard)?;
+        // Those that only dial are heard through one that listens.
+        let listening = Vec::from_iter(roster.archives().filter(|it| it.address.is_some()).map(|it| it.id));
+        if listening.iter().all(|it| archives.contains(it) || unheard.contains(it)) {
+            return Err(AdminError::LastAddress.into());
+        }
         self.check_what_is_left(&self.driver.roster(), leaving)?;
         Ok(archives)
     }

@@ -71,6 +71,10 @@ pub enum AdminError {
     )]
     LastToOpen(String),
     #[error(
+        "that would leave no live archive with an address, so that no machine could reach any other: admit and start one first, or add --force"
+    )]
+    LastAddress,
+    #[error(
         "too few archives would be left answering to hand the list over, since these do not: {}. Bring them back, or remove them all with --force",
         .0.join(", ")
     )]

@@ -49,7 +49,8 @@ impl Admin {
         if !may_hide(&leaving) {
             return None;
         }
-        let call = self.driver.call_roll(Purpose::Read, Scope::Producers(BTreeSet::new()), Some(timeout));
+        let call =
+            self.driver.call_roll(Purpose::Read, Scope::Producers(BTreeSet::new()), Some(OPTIONAL_WAIT));
         // So many could be a quorum by themselves, and take its announcements with them.
         let are_few = 2 * (leaving.len() + staying.len()) < roster.archives().len();
         let was_certain = are_few && call.await.certainty != Certainty::Uncertain;

@@ -47,8 +47,12 @@ impl KeyDuties {
         };
         leaving.generations = &granted(&|it| analysts.contains(&it)) - &granted(&|it| leaving.stays(it));
         let staying = Vec::from_iter(roster.analysts().map(|it| it.id).filter(|&it| leaving.stays(it)));
-        leaving.generations.retain(|&generation| !staying.iter().any(|&it| roster.was_minted_for(generation, it)));
-        if leaving.generations.is_empty() && staying.iter().any(|&it| roster.is_named_by_every_direct_seal(it)) {
+        leaving
+            .generations
+            .retain(|&generation| !staying.iter().any(|&it| roster.was_minted_for(generation, it)));
+        if leaving.generations.is_empty()
+            && staying.iter().any(|&it| roster.is_named_by_every_direct_seal(it))
+        {
             return true;
         }
         // No archive lists the capsules of a generation that is still in use.

@@ -1414,6 +1414,7 @@ fn runs_that_no_two_archives_have_alike_are_remembered_after_shares_have_ended()
     scene.claim(0, 5);
     scene.claim(1, 10);
     claim_runs(&mut scene, 2, id(GATEWAYS[0]), vec![later]);
-    let snapshot = scene.follower.snapshot(Role::Analyst, &scene.kit.config, &scene.kit.roster, &scene.kit.store);
+    let snapshot =
+        scene.follower.snapshot(Role::Analyst, &scene.kit.config, &scene.kit.roster, &scene.kit.store);
     assert!(snapshot.last_runs(id(GATEWAYS[0])).contains(&runs(10)[0]));
 }
