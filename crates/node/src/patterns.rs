@@ -32,7 +32,7 @@ impl FromStr for Pattern {
             return Err("folders are parted by /, on Windows too. To match a * itself, write [*]".into());
         }
         if is_a_list(text) || text.trim() != text {
-            return Err("give each pattern by itself, with no space around it. [,] matches a comma".into());
+            return Err("give the setting once for each pattern, or in config.toml as a list, with no space around any. [,] matches a comma".into());
         }
         let glob = Glob::new(&text.to_lowercase()).map_err(|error| error.to_string())?;
         Ok(Self { glob, has_slash: text.contains('/') })

@@ -1,7 +1,7 @@
 """An admin sets an allowance that a gateway then exceeds. What is declined waits, and what was replicated stays so."""
 
 from ..story import only_if
-from .acts import id_of, PUT_NAMES, put_one
+from .acts import PUT_NAMES, id_of, put_one
 from .feature import Feature, step
 from .wipes import empty_an_archive
 

@@ -7,7 +7,7 @@ from ...fleet.disks import copy_folder
 from ..model import Disk, Known, Producer, Write, now
 from ..settle import catch_up
 from ..story import Failure, only_if
-from .acts import id_of, deny_thefts, put_one, write_something
+from .acts import deny_thefts, id_of, put_one, write_something
 from .feature import Feature, step
 
 
