@@ -119,9 +119,9 @@ fn read_phrase(file: Option<&Path>) -> Result<Zeroizing<String>> {
         }
         None => Box::new(io::stdin()),
     };
-    let mut phrase = Zeroizing::new(String::with_capacity(saturating_usize(MAX_PHRASE_BYTES)));
-    source.take(MAX_PHRASE_BYTES).read_to_string(&mut phrase).context("cannot read the recovery phrase")?;
-    Ok(phrase)
+    let mut bytes = Zeroizing::new(Vec::with_capacity(saturating_usize(MAX_PHRASE_BYTES)));
+    source.take(MAX_PHRASE_BYTES).read_to_end(&mut bytes).context("cannot read the recovery phrase")?;
+    Ok(crate::text::decode(&bytes).context("cannot read the recovery phrase")?.into())
 }
 
 impl Join {
@@ -159,7 +159,7 @@ impl Join {
             return Ok(admin::roster_in(&Folder::new(&self.from), recovery)?);
         }
         let bytes = fs::read(&self.from).with_context(|| format!("cannot read {}", self.from.display()))?;
-        let ticket = str::from_utf8(&bytes).ok().and_then(|text| text.parse::<Ticket>().ok());
+        let ticket = crate::text::decode_lossily(&bytes).parse::<Ticket>().ok();
         let roster = ticket
             .map(|ticket| ticket.roster)
             .or_else(|| Roster::from_bytes(recovery.mesh_id(), &bytes).ok());
@@ -193,7 +193,7 @@ impl Call for Restate {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let RestateFlags { without, keep, undo_removals, keep_deeds, syncing, .. } = self.flags;
-        let asked = Restatement { without, keep, undo_removals, keep_deeds };
+        let asked = Restatement { without, keep, undo_removals, keep_deeds, timeout: syncing.sync_timeout };
         let mut change = syncing.begin(node, Facts::AllThatIsReplicated).await;
         let plan = node.admin().plan_restatement(RecoveryKey::from_phrase(&self.phrase)?, &asked).await?;
         change.await_consent(caller, &plan.outline).await?;
@@ -227,6 +227,7 @@ fn show(out: &mut dyn Write, outline: &RestatementOutline) -> io::Result<()> {
         &pick(&outline.machines, &outline.losing_trust),
     )?;
     show_deeds(out, &outline.deeds)?;
+    super::remove::show_risks(out, &outline.risks)?;
     writeln!(out, "Any machine that this laptop has not heard of is left out too.")
 }
 
