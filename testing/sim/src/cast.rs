@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use blindmesh_roster::{Request, Role, Roster};
-use blindmesh_seal::{MachineKey, SeededEntropy, Signer};
+use blindmesh_roster::{Deed, Record, Request, Role, Roster};
+use blindmesh_seal::{Heads, MachineKey, SeededEntropy, Signer};
 use blindmesh_sync::{Config, Keep};
 use blindmesh_unseal::{OpeningKey, RecoveryKey};
 use fastrand::Rng;
@@ -38,6 +38,32 @@ pub fn found(cast: Cast, dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
 
 /// The same, of a mesh whose archives may keep shares.
 pub fn found_on(terms: &Terms, cast: Cast, dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
+    found_as(Founding::Today, terms, cast, dice)
+}
+
+/// Which release founded a mesh.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Founding {
+    Today,
+    /// One that had no lists of archives.
+    BeforeLists,
+}
+
+impl Founding {
+    fn roster(self, recovery: &RecoveryKey, founder: &Request) -> Result<Roster, blindmesh_roster::Error> {
+        let (signer, key) = (recovery.signer(), recovery.sealing_key());
+        if self == Self::Today {
+            return Roster::found(&signer, key, founder);
+        }
+        let founding = Record::sign(&signer, Heads::default(), Deed::Found { recovery: key })?;
+        let mut roster = Roster::from_records(signer.mesh(), [&founding.bytes()[..]].into_iter())?;
+        roster.admit(&signer, std::slice::from_ref(founder), true)?;
+        Ok(roster)
+    }
+}
+
+/// The same as [`found_on`], by either kind of release.
+pub fn found_as(founding: Founding, terms: &Terms, cast: Cast, dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
     let mut entropy = entropy(dice);
     let recovery = RecoveryKey::generate(&mut entropy);
     let counts =
@@ -56,7 +82,7 @@ pub fn found_on(terms: &Terms, cast: Cast, dice: &mut Rng) -> (RecoveryKey, Vec<
         signers.push((role, name, Signer::new(key, recovery.mesh_id()), opening_key));
     }
     let mut roster =
-        Roster::found(&recovery.signer(), recovery.sealing_key(), &requests[0]).expect("founding");
+        founding.roster(&recovery, &requests[0]).expect("founding");
     let founder = &signers[0].2;
     for (n, request) in requests.iter().enumerate().skip(1).take(counts[0].1 - 1) {
         roster.admit(founder, std::slice::from_ref(request), n < ADMINS).expect("admitting an analyst");

@@ -12,6 +12,7 @@ mod idle;
 mod ledger;
 mod liar;
 mod line;
+mod lists;
 #[cfg(test)]
 mod long_copies;
 mod machine;
@@ -41,6 +42,7 @@ use std::time::Duration;
 
 pub use erasure::run_erasure;
 pub use ledger::Violation;
+pub use lists::run_lists;
 pub use mishaps::run_mishaps;
 pub use multitude::run_multitude;
 pub use quorums::run_quorums;

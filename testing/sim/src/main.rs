@@ -60,6 +60,9 @@ struct Args {
     /// Play a storm that takes the nearest archives too, and the gateways' power.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "crowd"])]
     region: bool,
+    /// Play writes and reads while a mesh grows from nothing, forces an archive out, and has its founder restored.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "shares", "priorities", "crowd", "region"])]
+    lists: bool,
     /// Instead, start this many archives, and say how long they take to meet, to count copies, and to miss one.
     #[arg(long, exclusive = true, value_parser = clap::value_parser!(u16).range(4..=300))]
     archives: Option<u16>,
@@ -92,6 +95,8 @@ impl Args {
             blindmesh_sim::run_reads(seed, verbose)
         } else if self.priorities {
             blindmesh_sim::run_priorities(seed, verbose)
+        } else if self.lists {
+            blindmesh_sim::run_lists(seed, verbose)
         } else if self.region {
             blindmesh_sim::run_region(seed, verbose)
         } else if self.crowd {
@@ -142,7 +147,7 @@ fn main() -> ExitCode {
     let [failed, objects, faults, rewraps] =
         [totals.failed, totals.objects, totals.faults, totals.rewraps].map(AtomicU64::into_inner);
     println!("{} seeds, {objects} objects, {faults} faults, {rewraps} rewraps: {failed} failed", args.seeds);
-    if args.quorums {
+    if args.quorums || args.lists {
         let [announced, reads] = [totals.announced, totals.certain_reads].map(AtomicU64::into_inner);
         println!("{announced} writes were announced, and {reads} reads were certain");
     }

@@ -25,9 +25,9 @@ use crate::shares::Terms;
 use crate::world::World;
 use crate::{Tally, Violation};
 
-const SECOND: Duration = Duration::from_secs(1);
+pub const SECOND: Duration = Duration::from_secs(1);
 /// It is no admin, so it hears of changes only from archives.
-const READER: usize = ADMINS;
+pub const READER: usize = ADMINS;
 /// The largest list in which a read may do without the margin for a liar.
 const SMALL: usize = 5;
 /// How many archives may at one time lie, or have lost data and not yet have caught up.
@@ -54,6 +54,8 @@ pub struct Promises {
     forgetful: BTreeSet<usize>,
     /// Whether the list may be, or become, small.
     may_be_small: bool,
+    /// An archive that stays cut off from all, and so never hears that it is out.
+    pub outcast: Option<usize>,
 }
 
 /// Plays one seed.
@@ -120,7 +122,7 @@ pub fn play_on(
 }
 
 /// Quick lines and no scrubs or audits, so that a run is nearly all roll calls.
-fn calm(machine: &mut Machine, dice: &mut Rng) {
+pub fn calm(machine: &mut Machine, dice: &mut Rng) {
     machine.line = Line::new(dice.u64(2..80), 10_000_000, 10_000_000);
     machine.config = Config::for_role(machine.role);
     if machine.role != Role::Archive {
@@ -130,7 +132,7 @@ fn calm(machine: &mut Machine, dice: &mut Rng) {
 
 /// The faults.
 impl World {
-    fn archives(&self) -> Vec<usize> {
+    pub fn archives(&self) -> Vec<usize> {
         let is_in = |it: &Machine| it.role == Role::Archive && !self.ledger.removed.contains(&it.id());
         (0..self.machines.len()).filter(|&n| is_in(&self.machines[n])).collect()
     }
@@ -140,7 +142,9 @@ impl World {
     }
 
     /// Leaves only the links that `is_kept` picks. The others hang up, or else fall silent.
-    fn keep_links(&mut self, is_kept: impl Fn(usize, usize) -> bool) -> Result<(), Violation> {
+    pub fn keep_links(&mut self, is_kept: impl Fn(usize, usize) -> bool) -> Result<(), Violation> {
+        let outcast = self.promises.outcast;
+        let is_kept = |a, b| is_kept(a, b) && outcast != Some(a) && outcast != Some(b);
         let pairs = (0..self.machines.len()).flat_map(|a| (a + 1..self.machines.len()).map(move |b| (a, b)));
         self.network.severed = pairs.filter(|&(a, b)| !is_kept(a, b)).collect();
         if self.dice.u8(..4) == 0 {
@@ -163,7 +167,7 @@ impl World {
         Ok(())
     }
 
-    fn join_all(&mut self, time: Duration) -> Result<(), Violation> {
+    pub fn join_all(&mut self, time: Duration) -> Result<(), Violation> {
         self.tell(0, "== all are joined");
         self.keep_links(|_, _| true)?;
         (0..self.machines.len()).for_each(|machine| self.start(machine));
@@ -172,7 +176,7 @@ impl World {
     }
 
     /// Spares a run the wait for dials that hang.
-    fn redial(&mut self) -> Result<(), Violation> {
+    pub fn redial(&mut self) -> Result<(), Violation> {
         for machine in 0..self.machines.len() {
             if let Some(process) =
                 self.process(machine).filter(|_| self.machines[machine].role != Role::Gateway)
@@ -222,7 +226,7 @@ impl World {
         self.join_all(time)
     }
 
-    fn write_among(&mut self, archives: &[usize]) -> Result<(), Violation> {
+    pub fn write_among(&mut self, archives: &[usize]) -> Result<(), Violation> {
         let gateway = self.pick(|it| it.role == Role::Gateway).expect("there are gateways");
         self.fault(gateway, format_args!("== writes among {archives:?}"));
         let is_inside = |it| it == gateway || archives.contains(&it);
@@ -257,7 +261,7 @@ impl World {
         self.run_while(12 * SECOND, |world| wait.is_some_and(|it| world.promises.waits.contains_key(&it)))
     }
 
-    fn read_among(&mut self, archives: &BTreeSet<usize>) -> Result<(), Violation> {
+    pub fn read_among(&mut self, archives: &BTreeSet<usize>) -> Result<(), Violation> {
         // Archives that reach each other catch up, and those that do not stay as ignorant as they are.
         let is_star = self.dice.bool();
         self.fault(READER, format_args!("== reads among {archives:?}; they are apart: {is_star}"));
@@ -302,7 +306,7 @@ impl World {
         self.run_while(SECOND, is_open)
     }
 
-    fn read(&mut self, patience: Duration) -> Result<(), Violation> {
+    pub fn read(&mut self, patience: Duration) -> Result<(), Violation> {
         let call = self.begin_read(patience)?;
         self.run_while(2 * patience, |world| {
             call.is_some_and(|call| world.promises.reads.contains_key(&call))
@@ -342,7 +346,7 @@ impl World {
     }
 
     /// Gives an archive an old or an empty disk, if the design allows one more fault.
-    fn lose_disk(&mut self, archive: usize) -> Result<bool, Violation> {
+    pub fn lose_disk(&mut self, archive: usize) -> Result<bool, Violation> {
         self.note_who_has_caught_up();
         let (forgetful, liars) = (&self.promises.forgetful, usize::from(self.liar.is_some()));
         let is_too_many = forgetful.len() + liars >= FAULTS && !forgetful.contains(&archive);
@@ -372,7 +376,7 @@ impl World {
                     .remove(&signer, vec![Trust { machine, tips: [].into() }])
                     .expect("an admin may remove");
             }
-            None => self.admit_archive(&mut roster, &signer),
+            None => self.admit(1, &mut roster, &signer),
         }
         self.drive(process, |engine, now| {
             engine.add_roster(now, &roster).expect("its own records are valid")
@@ -381,17 +385,22 @@ impl World {
         self.run_for(pause)
     }
 
-    fn admit_archive(&mut self, roster: &mut Roster, admin: &Signer) {
-        let (key, name) =
-            (MachineKey::generate(&mut entropy(&mut self.dice)), format!("new-{}", self.machines.len()));
-        let request = Request::new(&key, Role::Archive, &name, Some(&format!("{name}:1")), None, None);
-        roster.admit(admin, &[request.expect("a valid request")], false).expect("an admin may admit");
-        let (signer, config) = (Signer::new(key, admin.mesh()), Config::for_role(Role::Archive));
-        let mut machine = Machine::new(name, Role::Archive, signer, config, roster.clone(), &mut self.dice);
-        calm(&mut machine, &mut self.dice);
-        self.machines.push(machine);
-        self.fault(self.machines.len() - 1, "is admitted");
-        self.start(self.machines.len() - 1);
+    /// Admits so many archives with one record, and starts them.
+    pub fn admit(&mut self, count: usize, roster: &mut Roster, admin: &Signer) {
+        let numbers = self.machines.len()..self.machines.len() + count;
+        let new = Vec::from_iter(numbers.map(|n| (MachineKey::generate(&mut entropy(&mut self.dice)), format!("new-{n}"))));
+        let request = |(key, name): &(MachineKey, String)| {
+            Request::new(key, Role::Archive, name, Some(&format!("{name}:1")), None, None).expect("a valid request")
+        };
+        roster.admit(admin, &Vec::from_iter(new.iter().map(request)), false).expect("an admin may admit");
+        for (key, name) in new {
+            let (signer, config) = (Signer::new(key, admin.mesh()), Config::for_role(Role::Archive));
+            let mut machine = Machine::new(name, Role::Archive, signer, config, roster.clone(), &mut self.dice);
+            calm(&mut machine, &mut self.dice);
+            self.machines.push(machine);
+            self.fault(self.machines.len() - 1, "is admitted");
+            self.start(self.machines.len() - 1);
+        }
     }
 
     /// The liar says that it is sure, has stored everything, and has nothing that the caller lacks. And it tells a
@@ -482,7 +491,7 @@ impl World {
     }
 
     /// Once the faults have stopped, every archive becomes sure, and reads are certain.
-    fn check_quorum_is_back(&mut self) -> Result<(), Violation> {
+    pub fn check_quorum_is_back(&mut self) -> Result<(), Violation> {
         for archive in self.archives() {
             if !self
                 .process(archive)

@@ -182,3 +182,12 @@ fn a_read_from_archives_that_keep_shares_has_all_that_was_announced() {
     });
     assert!(reads.sum::<u64>() > 0);
 }
+
+#[test]
+fn a_certain_read_has_all_that_was_announced_across_first_lists_restored_founders_and_forced_removals() {
+    for seed in 0..80 {
+        if let Err(violation) = blindmesh_sim::run_lists(seed, false) {
+            panic!("seed {seed}: {violation}\nreplay it with --lists --replay {seed}");
+        }
+    }
+}
