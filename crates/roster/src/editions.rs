@@ -104,22 +104,54 @@ impl Roster {
     ///
     /// "First" is by the order in which this copy took its records, so what a thief backdates later changes nothing.
     pub fn first_list(&self) -> FirstList {
-        let graph = self.graph();
-        if !graph.record(0).is_wary() {
+        if !self.graph().record(0).is_wary() {
             return FirstList::ByArchives;
         }
+        self.beginnings().next().map_or(FirstList::Unsigned, |first| FirstList::Signed(self.heads_at(first)))
+    }
+
+    /// Whether the founder has begun a list of other archives than the first, and this edition has not seen both.
+    /// A laptop does that if it is put back from before its third archive. A thief's record ceases to count once it is void.
+    pub fn has_first_list_beside(&self, edition: &Edition) -> bool {
+        let mut beginnings = self.beginnings().filter(|_| self.graph().record(0).is_wary());
+        let Some(first) = beginnings.next() else { return false };
+        let archives = |index| self.edition(&self.heads_at(index)).map(|it| self.archives_in(&it));
+        beginnings.any(|other| {
+            !edition.records.contains(other)
+                && self.graph().record(other).author() != self.recovery_id()
+                && self.view().is_authorised(other)
+                && archives(other) != archives(first)
+        })
+    }
+
+    /// The records of the founder and the recovery key that have seen three archives, and no other such record.
+    fn beginnings(&self) -> impl Iterator<Item = Index> {
+        let graph = self.graph();
         let archives = BTreeSet::from_iter(graph.listeners().map(|profile| profile.id));
-        let has_seen_enough = |index: Index| {
+        let has_seen_enough = move |index: Index| {
             let has_seen = |record| record == index || graph.saw(index, record);
             let is_seen = |id: &&MachineId| graph.grants_to(**id).any(|grant| has_seen(grant.record()));
             archives.iter().filter(is_seen).nth(FEWEST_ARCHIVES - 1).is_some()
         };
-        let signers = [self.founder(), Some(self.recovery_id())];
-        let mut signed = graph.records().filter(|(_, record)| signers.contains(&Some(record.author())));
-        match signed.find(|&(index, _)| has_seen_enough(index)) {
-            Some((_, record)) => FirstList::Signed(Heads::new([record.id()])),
-            None => FirstList::Unsigned,
-        }
+        let (signers, mut found) = ([self.founder(), Some(self.recovery_id())], Vec::new());
+        let signed = graph.records().filter(move |(_, record)| signers.contains(&Some(record.author())));
+        signed.map(|(index, _)| index).filter(move |&index| {
+            let is_beginning =
+                !found.iter().any(|&earlier| graph.saw(index, earlier)) && has_seen_enough(index);
+            found.extend(is_beginning.then_some(index));
+            is_beginning
+        })
+    }
+
+    fn heads_at(&self, record: Index) -> Heads {
+        Heads::new([self.graph().record(record).id()])
+    }
+
+    /// For each record that admits archives, all those that this copy had seen admitted before it.
+    pub fn archives_before_each_admission(&self) -> impl Iterator<Item = BTreeSet<MachineId>> {
+        let admissions = || self.graph().admissions_of_archives();
+        let before = move |record| admissions().filter(|&(it, _)| it < record).map(|(_, id)| id).collect();
+        BTreeSet::from_iter(admissions().map(|(record, _)| record)).into_iter().map(before)
     }
 
     /// Whether there are enough archives for a first list, and the founder has yet to sign a record that has seen them.

@@ -148,6 +148,11 @@ impl Graph {
         self.listeners.iter().map(|&profile| self.admitted(profile))
     }
 
+    /// The same, each with the record that admits it.
+    pub(crate) fn admissions_of_archives(&self) -> impl Iterator<Item = (Index, MachineId)> {
+        self.listeners.iter().map(|&profile| (profile.0 as Index, self.admitted(profile).id))
+    }
+
     /// Who signed the admission that has this grant's profile.
     pub(crate) fn admitter(&self, grant: &Grant) -> MachineId {
         self.record(grant.admission()).author()

@@ -63,7 +63,12 @@ impl Founding {
 }
 
 /// The same as [`found_on`], by either kind of release.
-pub fn found_as(founding: Founding, terms: &Terms, cast: Cast, dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
+pub fn found_as(
+    founding: Founding,
+    terms: &Terms,
+    cast: Cast,
+    dice: &mut Rng,
+) -> (RecoveryKey, Vec<Machine>) {
     let mut entropy = entropy(dice);
     let recovery = RecoveryKey::generate(&mut entropy);
     let counts =
@@ -81,8 +86,7 @@ pub fn found_as(founding: Founding, terms: &Terms, cast: Cast, dice: &mut Rng) -
         requests.push(request.and_then(|it| it.offering(&key, offer)).expect("a valid request"));
         signers.push((role, name, Signer::new(key, recovery.mesh_id()), opening_key));
     }
-    let mut roster =
-        founding.roster(&recovery, &requests[0]).expect("founding");
+    let mut roster = founding.roster(&recovery, &requests[0]).expect("founding");
     let founder = &signers[0].2;
     for (n, request) in requests.iter().enumerate().skip(1).take(counts[0].1 - 1) {
         roster.admit(founder, std::slice::from_ref(request), n < ADMINS).expect("admitting an analyst");

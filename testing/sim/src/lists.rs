@@ -82,9 +82,9 @@ impl World {
     /// Joins all, and waits until reads are certain and a write is announced. Some archives are then backed up afresh.
     fn settle(&mut self) -> Result<(), Violation> {
         self.join_all(2 * SECOND)?;
-        self.run_until(World::check_quorum_is_back)?;
         let archives = self.archives();
         if archives.len() >= 3 {
+            self.run_until(World::check_quorum_is_back)?;
             self.run_until(World::check_writes_are_announced)?;
         }
         for archive in archives {

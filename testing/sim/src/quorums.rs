@@ -388,14 +388,18 @@ impl World {
     /// Admits so many archives with one record, and starts them.
     pub fn admit(&mut self, count: usize, roster: &mut Roster, admin: &Signer) {
         let numbers = self.machines.len()..self.machines.len() + count;
-        let new = Vec::from_iter(numbers.map(|n| (MachineKey::generate(&mut entropy(&mut self.dice)), format!("new-{n}"))));
+        let new = Vec::from_iter(
+            numbers.map(|n| (MachineKey::generate(&mut entropy(&mut self.dice)), format!("new-{n}"))),
+        );
         let request = |(key, name): &(MachineKey, String)| {
-            Request::new(key, Role::Archive, name, Some(&format!("{name}:1")), None, None).expect("a valid request")
+            Request::new(key, Role::Archive, name, Some(&format!("{name}:1")), None, None)
+                .expect("a valid request")
         };
         roster.admit(admin, &Vec::from_iter(new.iter().map(request)), false).expect("an admin may admit");
         for (key, name) in new {
             let (signer, config) = (Signer::new(key, admin.mesh()), Config::for_role(Role::Archive));
-            let mut machine = Machine::new(name, Role::Archive, signer, config, roster.clone(), &mut self.dice);
+            let mut machine =
+                Machine::new(name, Role::Archive, signer, config, roster.clone(), &mut self.dice);
             calm(&mut machine, &mut self.dice);
             self.machines.push(machine);
             self.fault(self.machines.len() - 1, "is admitted");

@@ -150,3 +150,16 @@ fn a_certain_read_misses_an_announced_write_if_any_part_of_the_rule_is_left_out(
         assert!(violation.contains(": read: "), "{part}: {violation}");
     }
 }
+
+#[test]
+fn a_certain_read_misses_an_announced_write_if_it_need_not_be_for_the_one_true_list() {
+    for (bug, when) in [
+        ("sure-in-any-list", "read: beside old disks"),
+        ("sure-in-any-list", "read: after a forced removal"),
+        ("certain-without-a-list", "read: after growing apart from under three"),
+        ("elect-again", "read: after growing apart,"),
+        ("ignore-rivals", "read: beside a restored founder"),
+    ] {
+        assert!(first_violation_with(when, bug, &["--lists"]).starts_with("seed "), "{bug}: {when}");
+    }
+}

@@ -43,13 +43,14 @@ impl Doubt {
             | Self::Offline
             | Self::Unasked
             | Self::Unindexed(_)
+            | Self::Overflowed(_)
             | Self::Contested { .. }
             | Self::Moved { .. }
             | Self::Damaged(_) => Weight::Lack,
             // No row is missing, and the user is told which may be there twice.
             Self::Conflict(conflict) if conflict.cause == Cause::SharedRows => Weight::Accepted,
-            // The founder of a new mesh must be able to list what it has saved, before it has admitted any archive.
-            Self::NoArchives => Weight::Accepted,
+            // The founder of a new mesh must be able to list what it has saved, before it has admitted three archives.
+            Self::NoArchives | Self::FewArchives => Weight::Accepted,
             Self::Uncertain(_) | Self::NoList(_) | Self::Conflict(_) => Weight::Real,
             Self::Dark(_) => Weight::Note,
             Self::Absent(absent) => absent.why.weight(),

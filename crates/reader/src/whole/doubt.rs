@@ -28,6 +28,10 @@ pub enum Doubt {
     Offline,
     /// This machine founded the mesh, and knows of no archive. It cannot tell a new mesh from an old copy of its folder.
     NoArchives,
+    /// This machine knows of one or two archives. The mesh may have grown without their hearing of it.
+    FewArchives,
+    /// This station has announced more runs than a reader has room for.
+    Overflowed(StationName),
     /// The user did not want to wait for any.
     Unasked,
     /// These archives of a small list did not answer. The read is certain unless one of the others lies.
@@ -141,27 +145,37 @@ impl Absence {
 pub struct Doubts(Vec<Doubt>);
 
 impl Doubt {
-    /// The doubt that a roll call leaves. `list_trouble` says what the list of archives awaits.
+    /// The doubts that a roll call leaves. `list_trouble` says what the list of archives awaits.
     pub(super) fn of_roll(
         roster: &Roster,
         roll: &Roll,
         list_trouble: impl Fn() -> Option<String>,
-    ) -> Option<Self> {
+    ) -> Vec<Self> {
         let mut names =
             Vec::from_iter(roll.dark.union(&roll.unsure).map(|&id| roster.name_of(id).to_string()));
         names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
-        match roll.certainty {
+        let of_the_mesh = match roll.certainty {
+            Certainty::IfNotGrown if roster.archives().len() == 0 => Some(Self::NoArchives),
+            Certainty::IfNotGrown => Some(Self::FewArchives),
             Certainty::Certain => None,
             Certainty::IfNobodyLies => Some(Self::Dark(names)),
             Certainty::Uncertain if roll.answered.is_empty() => Some(Self::Offline),
             Certainty::Uncertain => Some(list_trouble().map_or(Self::Uncertain(names), Self::NoList)),
-        }
+        };
+        // A removal names what is trusted of its machine, so a thief's announcements end with it.
+        let overflowed = roll.overflowed.iter().filter(|&&it| roster.member(it).is_some());
+        of_the_mesh
+            .into_iter()
+            .chain(overflowed.map(|&it| Self::Overflowed(roster.station_of(it).name)))
+            .collect()
     }
 
     /// The only station that it bears on.
     fn folder(&self) -> Option<&StationName> {
         match self {
-            Self::Absent(Absent { folder, .. }) | Self::Moved { station: folder, .. } => Some(folder),
+            Self::Absent(Absent { folder, .. })
+            | Self::Moved { station: folder, .. }
+            | Self::Overflowed(folder) => Some(folder),
             _ => None,
         }
     }
@@ -169,7 +183,7 @@ impl Doubt {
     /// Whether something that was saved for good could exist, and not have been found.
     pub fn may_hide_replicated(&self) -> bool {
         match self {
-            Self::NoArchives | Self::Uncertain(_) | Self::NoList(_) => true,
+            Self::NoArchives | Self::FewArchives | Self::Uncertain(_) | Self::NoList(_) => true,
             _ => self.is_lack(),
         }
     }
@@ -196,6 +210,8 @@ impl Doubt {
             | Self::Offline
             | Self::Unasked
             | Self::NoArchives
+            | Self::FewArchives
+            | Self::Overflowed(_)
             | Self::Dark(_)
             | Self::Uncertain(_)
             | Self::NoList(_)
@@ -476,6 +492,13 @@ impl Display for Doubt {
             ),
             Self::NoArchives => f.write_str(
                 "This machine knows of no archive. Unless the mesh is new, it is behind, and needs a ticket from another admin.",
+            ),
+            Self::FewArchives => f.write_str(
+                "This machine knows of fewer than three archives, so no read is certain. If more have been admitted, it is behind.",
+            ),
+            Self::Overflowed(station) => write!(
+                f,
+                "{station} has sent its data in more separate pieces than this machine can keep track of, so it may be behind. If that gateway is stolen or copied, an admin should remove it."
             ),
             Self::Dark(dark) => write!(
                 f,

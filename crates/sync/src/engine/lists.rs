@@ -73,9 +73,15 @@ impl Engine {
             && self.obstacle_to_removing(now, &[]).is_none()
     }
 
-    /// What the mesh waits for, if it has no first list, or can change its list only with the recovery phrase.
+    /// What the mesh waits for, if it has no first list or two, or can change its list only with the recovery phrase.
     pub fn list_trouble(&self) -> Option<String> {
         let lists = &self.roll_calls.knowledge.lists;
+        if lists.has_rival() {
+            return Some(format!(
+                "{} has begun two lists of archives, as a laptop does that is put back from an early backup, and every archive must be up, or removed, for those to be joined",
+                self.name_of(self.roster.founder()?)
+            ));
+        }
         if !lists.is_awaited() {
             return Some(format!(
                 "half of the archives on its list are out of the mesh, so it takes `blindmesh recover restate` to go on without them: {}",

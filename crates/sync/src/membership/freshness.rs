@@ -15,6 +15,8 @@ use crate::limits::COPIES;
 pub(crate) struct Freshness {
     answers: BTreeMap<MachineId, Heads>,
     reached: bool,
+    /// One or two archives prove nothing of a mesh that turns out to have more. So only among three does it last.
+    is_lasting: bool,
 }
 
 /// Three archives, or a majority where that is fewer.
@@ -27,7 +29,7 @@ pub(crate) fn rosters_needed(roster: &Roster) -> usize {
 
 impl Freshness {
     pub fn add(&mut self, archive: MachineId, heads: Heads) {
-        if !self.reached {
+        if !self.is_lasting {
             self.answers.insert(archive, heads);
         }
     }
@@ -36,7 +38,8 @@ impl Freshness {
     pub fn recount(&mut self, roster: &Roster) -> bool {
         let answered = |id| self.answers.get(&id).is_some_and(|heads| roster.has_caught_up_with(heads));
         self.reached =
-            self.reached || roster.archives().filter(|a| answered(a.id)).count() >= rosters_needed(roster);
+            self.is_lasting || roster.archives().filter(|a| answered(a.id)).count() >= rosters_needed(roster);
+        self.is_lasting |= self.reached && roster.archives().len() >= COPIES;
         self.reached
     }
 
@@ -46,6 +49,6 @@ impl Freshness {
 
     /// For a gateway, whose answers come through its session.
     pub fn set_reached(&mut self) {
-        self.reached = true;
+        (self.reached, self.is_lasting) = (true, true);
     }
 }

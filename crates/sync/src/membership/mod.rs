@@ -265,11 +265,12 @@ impl Membership {
     }
 
     fn recount_quorum(&mut self, cx: &mut Cx) {
-        if cx.role == Role::Gateway || self.freshness.is_reached() {
+        if cx.role == Role::Gateway {
             return;
         }
         self.freshness.add(cx.me(), cx.roster.heads().clone());
-        if self.freshness.recount(cx.roster) {
+        let was_reached = self.freshness.is_reached();
+        if self.freshness.recount(cx.roster) && !was_reached {
             cx.tell(News::QuorumReached);
         }
     }

@@ -24,6 +24,8 @@ pub(crate) struct Book {
     bytes: usize,
     /// The producers that have got an announcement which outgrows another, and is not known to cover it.
     tangled: BTreeSet<MachineId>,
+    /// The producers of which an announcement has found no room.
+    overflowed: BTreeSet<MachineId>,
 }
 
 /// One producer's announcements, in the order of their runs.
@@ -167,6 +169,7 @@ impl Book {
         }
         announcements.insert(announcements.partition_point(|old| old.run() < new.run()), new);
         if bytes_of(&announcements) > ANNOUNCED_BYTES_PER_PRODUCER {
+            self.overflowed.insert(producer);
             return Added::NoRoom;
         }
         self.set(producer, announcements);
@@ -187,6 +190,17 @@ impl Book {
 
     pub(super) fn take_tangled(&mut self) -> BTreeSet<MachineId> {
         std::mem::take(&mut self.tangled)
+    }
+
+    pub(super) fn overflowed(&self) -> &BTreeSet<MachineId> {
+        &self.overflowed
+    }
+
+    /// Only a laptop may do this, since nobody counts on its book.
+    pub(super) fn forget(&mut self, producer: MachineId) {
+        self.bytes -= bytes_of(self.of(producer));
+        self.pages.remove(&producer);
+        self.overflowed.remove(&producer);
     }
 
     /// Drops an announcement that another of this book has been proved to cover.

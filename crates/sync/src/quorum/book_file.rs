@@ -59,6 +59,11 @@ impl BookFile {
         Self::read(&**cx.store.disk(), cx.roster.mesh())
     }
 
+    /// Whether a release that keeps a book has yet to run on this disk.
+    pub fn is_absent(cx: &Cx) -> bool {
+        LogName::list(&**cx.store.disk(), FOLDER).is_ok_and(|names| names.is_empty())
+    }
+
     fn read(disk: &dyn Disk, mesh: MeshId) -> Vec<Verified> {
         let mut announcements = Vec::new();
         for name in LogName::list(disk, FOLDER).unwrap_or_default() {

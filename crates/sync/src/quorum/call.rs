@@ -50,6 +50,8 @@ pub(super) struct Call {
     first_answer_took: Option<Duration>,
     /// When to look again for go-betweens, which takes long in a large mesh.
     next_detours: Now,
+    /// Whether a laptop has emptied a full page of its book while this call was open.
+    pub has_seen_room_made: bool,
 }
 
 impl Call {
@@ -76,6 +78,7 @@ impl Call {
             cut_at: None,
             first_answer_took: None,
             next_detours: cx.now,
+            has_seen_room_made: false,
         }
     }
 
@@ -114,6 +117,11 @@ impl Call {
         }
     }
 
+    /// No answer so far counts.
+    pub fn begin_afresh(&mut self) {
+        (self.lines, self.rounds, self.cut_at) = Default::default();
+    }
+
     /// Takes every step that can be taken now. Gives the outcome, if the call is over.
     pub fn advance(
         &mut self,
@@ -125,7 +133,7 @@ impl Call {
         // An archive of a new list may have answered before anything was handed over to it.
         if self.stage != *knowledge.lists.stage() {
             self.stage = knowledge.lists.stage().clone();
-            (self.lines, self.rounds, self.cut_at) = Default::default();
+            self.begin_afresh();
         }
         self.take_answers(cx, knowledge, learnt);
         let mut archives = self.aim.whom_to_ask(&knowledge.lists);
@@ -178,7 +186,7 @@ impl Call {
         for (&archive, line) in &mut self.lines {
             match line.unlearnt(&mut ours, learnt) {
                 Some(0) => {
-                    if let Some(it) = line.conclude(self.aim.gives()) {
+                    if let Some(it) = line.conclude(self.aim.gives(), &knowledge.lists) {
                         self.rounds.count(archive, it.asked, it.start_number, it.is_sure);
                         self.first_answer_took.get_or_insert(cx.now - self.began);
                     }
@@ -210,7 +218,7 @@ impl Call {
             return knowledge.cannot_save() || cx.is_due(self.began + QUERY_SILENCE);
         }
         let asked = self.rounds.next_moment();
-        self.rounds.count(cx.me(), asked, knowledge.start_number, knowledge.is_sure);
+        self.rounds.count(cx.me(), asked, knowledge.start_number, knowledge.is_sure());
         true
     }
 
@@ -288,7 +296,18 @@ impl Call {
         };
         let mut announced = BTreeMap::<_, Vec<_>>::new();
         found.into_iter().for_each(|it| announced.entry(it.producer()).or_default().push(it.announced()));
-        Roll { certainty, answered, unsure, dark, awaits_list: knowledge.lists.is_awaited(), announced }
+        let overflowed =
+            announced.keys().copied().filter(|it| knowledge.book.overflowed().contains(it)).collect();
+        let certainty = if self.aim.gives() { certainty } else { knowledge.lists.worth_of_read(certainty) };
+        Roll {
+            certainty,
+            answered,
+            unsure,
+            dark,
+            awaits_list: knowledge.lists.is_awaited(),
+            announced,
+            overflowed,
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! When an archive calls the roll for its own sake.
 //!
 //! After a start it may have an old or an empty disk. So it is *unsure* until it has made a certain read, and has stored
-//! the result. It needs no bodies for that, and no archive that is dark.
+//! the result. It needs no bodies for that, and no archive that is dark. It reads again if it learns of a list that its `proof` is not for.
 //!
 //! A sure archive may still have missed announcements while it was cut off. No promise rests on its having those, but
 //! readers should see them. So it compares books with each archive that connects, and now and then with one at random.
@@ -84,6 +84,17 @@ impl CatchUp {
         self.stage = Stage::default();
     }
 
+    /// Says whether the read that this archive made has just ceased to count.
+    pub fn on_lists_changed(&mut self, knowledge: &mut Knowledge) -> bool {
+        let has_lapsed =
+            matches!(self.stage, Stage::Storing(_) | Stage::Done) && !knowledge.lists.is_proved();
+        if has_lapsed {
+            (self.stage, self.best_read, knowledge.has_stored_read) = Default::default();
+        }
+        self.hurry();
+        has_lapsed
+    }
+
     /// If most archives are in our reach, it is the other that has been away. It is left to catch up first, or each of us
     /// would fetch its whole book, which is out of date.
     pub fn on_new_archive(&mut self, cx: &Cx, book: &Book, archive: MachineId) {
@@ -96,7 +107,7 @@ impl CatchUp {
     }
 
     /// Something has changed, so a read that was not certain may be so now.
-    pub fn hurry(&mut self) {
+    fn hurry(&mut self) {
         if let Stage::Due(at) = &mut self.stage {
             *at = Now::ZERO;
         }
@@ -109,14 +120,15 @@ impl CatchUp {
         Some(id)
     }
 
-    pub fn on_read(&mut self, cx: &mut Cx, knowledge: &Knowledge, id: CallId, roll: Roll) {
+    pub fn on_read(&mut self, cx: &mut Cx, knowledge: &mut Knowledge, id: CallId, roll: Roll) {
         if !matches!(self.stage, Stage::Reading(ours) if ours == id) {
             return;
         }
         self.best_read = self.best_read.max(Some(roll.certainty));
-        (self.stage, self.unheard) = match roll.certainty {
-            Certainty::Uncertain => (Stage::Due(cx.now + RETRY), Some(roll.dark)),
-            Certainty::IfNobodyLies | Certainty::Certain => (Stage::Storing(knowledge.mark()), None),
+        (self.stage, self.unheard) = if knowledge.lists.prove(roll.certainty) {
+            (Stage::Storing(knowledge.mark()), None)
+        } else {
+            (Stage::Due(cx.now + RETRY), Some(roll.dark))
         };
         cx.wake_by(cx.now);
     }
@@ -125,7 +137,7 @@ impl CatchUp {
     pub fn finish(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge) -> bool {
         let is_done = matches!(self.stage, Stage::Storing(mark) if knowledge.is_durable(cx, mark) && view.is_roster_stored);
         if is_done {
-            (self.stage, knowledge.is_sure) = (Stage::Done, true);
+            (self.stage, knowledge.has_stored_read) = (Stage::Done, true);
         }
         is_done
     }

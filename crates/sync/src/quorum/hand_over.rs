@@ -7,7 +7,11 @@
 //! If its stage changes meanwhile, another hand-over has been there, and it begins again.
 //!
 //! A mesh from before there were lists has no older one to call. A write there may be on any three archives. So each
-//! first announces what it has stored, and the hand-over begins once all but two have said so.
+//! first announces what it has stored, and the hand-over begins once all but two have said so. But newcomers may be all
+//! but two of a mesh that has long had a list. So an earlier set of archives that could have made one must be heard too.
+//!
+//! A founder whose laptop is put back can begin a second first list. Nothing is read or announced by whoever knows of both,
+//! so no proposal is needed. Every archive is heard, and the voters on each side complete one list of them all.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,6 +19,7 @@ use std::time::Duration;
 use blindmesh_roster::{Edition, FirstList};
 use blindmesh_seal::{Heads, MachineId};
 
+use super::book_file::BookFile;
 use super::lists::LiveLists;
 use super::rule::{Certainty, Heard, Lists, Purpose, Tally};
 use super::succession::List;
@@ -24,6 +29,7 @@ use crate::limits::COPIES;
 use crate::wire::{Stage, Step};
 
 const UPGRADED_FILE: &str = "upgraded-archives";
+const OLDER_FILE: &str = "older-than-lists";
 /// A roll call asks everybody, so only this many voters begin at once. The next as many begin a turn later.
 const AT_ONCE: usize = COPIES + 1;
 const TURN: Duration = Duration::from_millis(500);
@@ -36,6 +42,8 @@ pub(crate) struct HandOver {
     is_calling: bool,
     /// The archives that have announced what they stored before there were lists. They need not be up together.
     upgraded: BTreeSet<MachineId>,
+    /// Whether this archive held data under a release that had no lists.
+    is_older_than_lists: bool,
 }
 
 struct Attempt {
@@ -68,6 +76,11 @@ pub(crate) struct Outlook {
 impl HandOver {
     pub fn start(&mut self, cx: &mut Cx) {
         self.upgraded = cx.load_state(UPGRADED_FILE);
+        if cx.roster.first_list() == FirstList::ByArchives {
+            let has_data = cx.store.is_indexing() || cx.store.producers().next().is_some();
+            self.is_older_than_lists = cx.load_state(OLDER_FILE) || has_data && BookFile::is_absent(cx);
+            cx.save_state_if_changed(OLDER_FILE, &self.is_older_than_lists);
+        }
     }
 
     pub fn upgraded(&self) -> &BTreeSet<MachineId> {
@@ -116,17 +129,42 @@ impl HandOver {
     }
 
     fn goal(&self, cx: &Cx, lists: &LiveLists, outlook: &Outlook) -> Option<Goal> {
-        let roster = if !is_upgrading(cx, lists) {
+        let roster = if lists.has_rival() {
+            let voters = lists.succession().voters(cx.roster, &cx.roster.edition(cx.roster.heads())?);
+            voters.contains(&cx.me()).then(|| cx.roster.heads())?
+        } else if !is_upgrading(cx, lists) {
             let succession = lists.succession();
             let is_voter = |it: &&List| succession.voters(cx.roster, &it.edition).contains(&cx.me());
             succession.target(cx.roster).filter(is_voter)?.heads()
         } else if !self.upgraded.contains(&cx.me()) {
             return outlook.has_announced_stored.then_some(Goal::AnnounceStored);
         } else {
-            (lists.not_upgraded(&self.upgraded).len() < COPIES).then(|| cx.roster.heads())?
+            self.may_make_first_list(cx, lists).then(|| cx.roster.heads())?
         };
         let goal = || Goal::Complete { roster: roster.clone(), stage: lists.stage().clone() };
         (!lists.has_voted(Step::Completion, roster)).then(goal)
+    }
+
+    /// Whether all but two archives have announced what they stored, and those two cannot be hiding a list from the rest.
+    ///
+    /// Any set of archives that the mesh has had may have made one, unless a later archive is itself older than lists.
+    /// Enough of that set for a certain read would have told us of it.
+    fn may_make_first_list(&self, cx: &Cx, lists: &LiveLists) -> bool {
+        let silent = lists.not_upgraded(&self.upgraded);
+        if silent.len() >= COPIES {
+            return false;
+        }
+        let said =
+            lists.bulletins(cx).filter(|(_, it)| it.is_older_than_lists == Some(true)).map(|(id, _)| id);
+        let older = BTreeSet::from_iter(said.chain(self.is_older_than_lists.then(|| cx.me())));
+        let restarted = |&archive| (archive, Heard { is_sure: false, is_steady: true });
+        let heard = Tally::from_iter(lists.members().difference(&silent).map(restarted));
+        cx.roster.archives_before_each_admission().all(|earlier| {
+            earlier.is_disjoint(&silent)
+                || earlier.len() < COPIES
+                || !older.is_subset(&earlier)
+                || Lists::from_iter([earlier]).is_certain(&heard)
+        })
     }
 
     fn note_upgrades(&mut self, cx: &mut Cx, lists: &mut LiveLists) {
@@ -134,7 +172,7 @@ impl HandOver {
             self.upgraded.extend(lists.bulletins(cx).filter(|(_, it)| it.has_upgraded).map(|(id, _)| id));
             cx.save_state_if_changed(UPGRADED_FILE, &self.upgraded);
             if self.upgraded.contains(&cx.me()) {
-                lists.say_upgraded(cx);
+                lists.say_upgraded(cx, self.is_older_than_lists);
             }
         }
     }
@@ -147,7 +185,7 @@ fn is_upgrading(cx: &Cx, lists: &LiveLists) -> bool {
 /// A live list must pass in every read. So one whose archives have not started yet is not proposed.
 fn propose(cx: &mut Cx, lists: &mut LiveLists, in_reach: &BTreeSet<MachineId>) {
     let roster = cx.roster;
-    if !lists.needs_proposal(cx) || lists.has_voted(Step::Proposal, roster.heads()) {
+    if lists.has_rival() || !lists.needs_proposal(cx) || lists.has_voted(Step::Proposal, roster.heads()) {
         return;
     }
     // An archive that is on no list yet has not caught up, and can do so only by a certain read of the new one.

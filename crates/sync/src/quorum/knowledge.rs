@@ -29,7 +29,7 @@ pub(crate) struct Knowledge {
     /// An archive draws it afresh whenever it may have forgotten something.
     pub(super) start_number: u64,
     /// Whether it has since made a certain read, and stored the result.
-    pub(super) is_sure: bool,
+    pub(super) has_stored_read: bool,
 }
 
 impl Knowledge {
@@ -45,8 +45,13 @@ impl Knowledge {
 
     /// This archive may have forgotten something, or its disk may have.
     pub(super) fn doubt_disk(&mut self, cx: &mut Cx) {
-        (self.start_number, self.is_sure) = (cx.random_below(u64::MAX), false);
+        (self.start_number, self.has_stored_read) = (cx.random_below(u64::MAX), false);
         self.file.distrust(cx);
+    }
+
+    /// Whether this archive has caught up, in the list that is completed now.
+    pub(super) fn is_sure(&self) -> bool {
+        self.has_stored_read && self.lists.is_proved()
     }
 
     /// Those that are well formed, and would add something.

@@ -13,7 +13,7 @@ use super::book::Parts;
 use super::respond::signed_bytes;
 use super::roll::Aim;
 use super::rounds::Moment;
-use super::{Knowledge, View};
+use super::{Knowledge, LiveLists, View};
 use crate::cx::Cx;
 use crate::limits::{
     ANNOUNCEMENT_PAGE_BYTES, ANSWER_BYTES, FRAME_BYTES, HEDGE, QUERY_SILENCE, QUERY_TIMEOUT,
@@ -383,10 +383,11 @@ impl Line {
     }
 
     /// For when none is left. Without an answer that counts, the archive is to be asked again.
-    pub fn conclude(&mut self, gives: bool) -> Option<Counted> {
+    pub fn conclude(&mut self, gives: bool, lists: &LiveLists) -> Option<Counted> {
         let State::Unlearnt(question, response) = std::mem::take(&mut self.state) else { return None };
         self.its_parts.clear();
-        let Response { start_number, is_sure, .. } = response;
+        let (start_number, is_sure) =
+            (response.start_number, response.is_sure && lists.is_ours(&response.stage));
         let (asked, is_sure) = match self.long_answer.take() {
             Some(LongAnswer { asked, was_sure, .. }) => (asked, was_sure && is_sure),
             None => (question.moment, is_sure),

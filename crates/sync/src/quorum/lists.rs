@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_roster::{Edition, Role, Roster};
 use blindmesh_seal::{Heads, MachineId};
 
+use super::proof::Proof;
 use super::rule::{Certainty, Lists, Purpose, Tally};
 use super::succession::{List, Succession};
 use crate::cx::Cx;
@@ -28,8 +29,11 @@ pub(crate) struct LiveLists {
     own_votes: Vec<Vote>,
     saved_votes: Vec<Vote>,
     has_upgraded: bool,
+    is_older_than_lists: bool,
     long_dark: Vec<MachineId>,
     peers: BTreeMap<ConnId, Peer>,
+    /// An archive's own, from its read since it last may have forgotten something.
+    proof: Option<Proof>,
 }
 
 #[derive(Default)]
@@ -38,6 +42,7 @@ struct View {
     stage: Stage,
     lists: Lists,
     members: BTreeSet<MachineId>,
+    has_rival: bool,
 }
 
 /// The last bulletin each way. Of theirs, only the votes that can still matter are kept.
@@ -64,10 +69,16 @@ impl LiveLists {
         self.succession.completed().is_none() && self.view.members.len() >= COPIES
     }
 
+    /// Whether the founder has begun another first list, which ours has yet to take in. Writes may be announced in that alone.
+    pub fn has_rival(&self) -> bool {
+        self.view.has_rival
+    }
+
     /// Whether the answer of an archive at this stage may be counted. If it knows of a list that we do not, it may not.
     pub fn counts(&self, purpose: Purpose, theirs: &Stage) -> bool {
         let (ours, Some(roster)) = (self.stage(), &self.view.roster) else { return false };
-        if theirs == ours {
+        // No votes can prove a rival's lists to us. So the hand-over that takes them in hears every archive instead.
+        if theirs == ours || self.has_rival() && purpose == Purpose::HandOver {
             return true;
         }
         let is_news =
@@ -88,10 +99,20 @@ impl LiveLists {
         }
     }
 
+    /// Whether an archive at this stage, which says that it is sure, is so for our list.
+    pub fn is_ours(&self, theirs: &Stage) -> bool {
+        theirs.completed == self.stage().completed
+    }
+
+    /// What a read is worth to its caller, given what its answers were worth here.
+    pub fn worth_of_read(&self, judged: Certainty) -> Certainty {
+        if self.stage().completed.is_some() { judged } else { judged.min(Certainty::IfNotGrown) }
+    }
+
     pub fn judge(&self, purpose: Purpose, tally: &Tally) -> Certainty {
         let lists = &self.view.lists;
         let passes = match purpose {
-            Purpose::Read | Purpose::Announce if self.is_awaited() => false,
+            Purpose::Read | Purpose::Announce if self.is_awaited() || self.has_rival() => false,
             Purpose::Read if lists.is_certain(tally) => true,
             Purpose::Read if lists.is_certain_if_none_lies(tally) => return Certainty::IfNobodyLies,
             Purpose::Read => false,
@@ -103,13 +124,17 @@ impl LiveLists {
 
     /// How many more of these archives could go dark with reads still certain. `None` if they are not now.
     pub fn spare(&self, tally: &Tally) -> Option<usize> {
-        self.view.lists.spare_for_reads(tally).filter(|_| !self.is_awaited())
+        self.view.lists.spare_for_reads(tally).filter(|_| !self.is_awaited() && !self.has_rival())
     }
 
     fn is_handed_over(&self, tally: &Tally) -> bool {
         let Some(roster) = &self.view.roster else { return false };
         if self.is_awaited() {
             return self.view.lists.is_announced(tally);
+        }
+        if self.has_rival() {
+            let has_answered = |archive| tally.get(archive).is_some_and(|it| it.is_steady);
+            return self.members().iter().all(has_answered) && self.beyond_recall(roster).is_empty();
         }
         let Some(target) = self.succession.target(roster) else { return false };
         self.succession.live().all(|list| {
@@ -129,6 +154,19 @@ impl LiveLists {
         };
         let is_beside = |it: Edition| !it.is_later_than(&ours.edition) && !ours.edition.is_later_than(&it);
         heads != ours.heads() && roster.edition(heads).is_some_and(is_beside)
+    }
+}
+
+/// Whether this archive has caught up.
+impl LiveLists {
+    /// Its own read has just ended. Says whether that will do.
+    pub(super) fn prove(&mut self, certainty: Certainty) -> bool {
+        self.proof = Proof::of(certainty, self.stage());
+        self.is_proved()
+    }
+
+    pub(super) fn is_proved(&self) -> bool {
+        !self.is_awaited() && self.proof.as_ref().is_some_and(|it| it.holds_at(self.stage()))
     }
 }
 
@@ -154,7 +192,7 @@ impl LiveLists {
 
     /// Whether the roster calls for a list that is not yet the only live one.
     pub fn is_changing(&self, cx: &Cx) -> bool {
-        !self.stage().proposed.is_empty() || self.needs_proposal(cx)
+        !self.stage().proposed.is_empty() || self.has_rival() || self.needs_proposal(cx)
     }
 
     /// Whether no live list is the one to end on.
@@ -199,12 +237,16 @@ impl LiveLists {
 
     pub(super) fn vote(&mut self, cx: &mut Cx, step: Step, roster: &Heads) {
         if !self.has_voted(step, roster) {
+            if let Some(proof) = self.proof.as_mut().filter(|_| step == Step::Completion) {
+                proof.on_vote(cx.me(), &self.view.stage, roster);
+            }
             self.sign(cx, step, roster);
             self.review(cx);
         }
     }
 
-    pub(super) fn say_upgraded(&mut self, cx: &mut Cx) {
+    pub(super) fn say_upgraded(&mut self, cx: &mut Cx, is_older_than_lists: bool) {
+        self.is_older_than_lists = is_older_than_lists;
         if !std::mem::replace(&mut self.has_upgraded, true) {
             self.tell_all(cx);
         }
@@ -257,6 +299,12 @@ impl LiveLists {
             return Err(Refusal::BadStatement);
         }
         let has_news = bulletin.votes.iter().any(|vote| !checked.contains(&vote));
+        if let Some((proof, earlier)) = self.proof.as_mut().zip(peer.heard.as_ref())
+            && self.view.members.contains(&peer.id)
+            && let Some(vote) = bulletin.completion_cast_since(earlier, peer.id)
+        {
+            proof.on_vote(peer.id, &bulletin.stage, &vote.roster);
+        }
         peer.heard = Some(bulletin);
         if has_news {
             self.review(cx);
@@ -273,6 +321,7 @@ impl LiveLists {
         self.succession.take(cx.roster, &votes);
         let earlier = std::mem::replace(&mut self.view, View::of(&self.succession, cx.roster));
         if earlier.stage != self.view.stage {
+            self.proof.iter_mut().for_each(|proof| proof.follow(&self.view.stage));
             self.drop_spent_votes(cx.roster);
             cx.save_state_if_changed(FILE, &Vec::from_iter(self.succession.votes().chain(&self.saved_votes)));
             cx.tell(News::ListsChanged);
@@ -328,7 +377,9 @@ impl LiveLists {
         votes.extend(self.own_votes.iter().chain(self.succession.votes_for_proposals()).cloned());
         votes.truncate(VOTES);
         let (stage, long_dark) = (self.stage().clone(), self.long_dark.clone());
-        let bulletin = Bulletin { stage, votes, has_upgraded: self.has_upgraded, long_dark };
+        let is_older_than_lists = self.is_older_than_lists.then_some(true);
+        let bulletin =
+            Bulletin { stage, votes, has_upgraded: self.has_upgraded, long_dark, is_older_than_lists };
         if peer.told.as_ref() != Some(&bulletin) {
             cx.send(conn, &Message::Lists(bulletin.clone()));
             self.peers.entry(conn).and_modify(|peer| peer.told = Some(bulletin));
@@ -343,6 +394,8 @@ impl View {
             Some(_) => succession.live().map(|list| list.archives.clone()).collect(),
             None => Lists::from_iter([members.clone()]),
         };
-        Self { roster: Some(roster.clone()), stage: succession.stage(roster), lists, members }
+        let has_rival =
+            succession.completed().is_some_and(|list| roster.has_first_list_beside(&list.edition));
+        Self { roster: Some(roster.clone()), stage: succession.stage(roster), lists, members, has_rival }
     }
 }

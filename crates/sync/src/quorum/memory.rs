@@ -35,6 +35,11 @@ impl Memory {
         self.heads = None;
     }
 
+    /// The book no longer covers all that it did.
+    pub fn forget(&mut self) {
+        self.covered.clear();
+    }
+
     pub fn of(&mut self, caller: Caller) -> &mut Learnt {
         if caller == Caller::Comparison { &mut self.compared } else { &mut self.covered }
     }

@@ -6,7 +6,7 @@
 //! - The `book` keeps them, `links` keeps that short, and `book_file` stores it. With the lists, they are a node's `knowledge`.
 //! - A roll `call` asks the archives what they know, or has them store what we do. It has a `line` to each, counts their
 //!   `rounds`, and ends in a `roll`. `respond` is the archives' side.
-//! - An archive calls the roll to `catch_up` after a start, and to `confirm` to a publisher that its runs are announced.
+//! - An archive calls the roll to `catch_up` after a start, which leaves a `proof`, and to `confirm` to a publisher that its runs are announced.
 //!   `ancestry` links those to announcements where it lacks the batches.
 
 mod absence;
@@ -25,6 +25,7 @@ mod links;
 mod lists;
 mod memory;
 mod pledge;
+mod proof;
 mod respond;
 mod roll;
 mod rounds;
@@ -158,10 +159,12 @@ impl RollCalls {
         }
     }
 
-    pub fn on_lists_changed(&mut self, cx: &mut Cx) {
+    /// Says whether this archive must now catch up again.
+    #[must_use]
+    pub fn on_lists_changed(&mut self, cx: &mut Cx) -> bool {
         self.knowledge.on_lists_changed(cx);
-        self.catch_up.hurry();
         cx.wake_by(cx.now);
+        self.catch_up.on_lists_changed(&mut self.knowledge)
     }
 
     /// Whether every run that this archive held at its start is announced.
@@ -227,6 +230,7 @@ impl RollCalls {
                 let has_all = news.map(|news| self.knowledge.add(cx, news));
                 if has_all == Some(false) {
                     self.memory.on_no_room();
+                    self.make_room(cx);
                 }
                 if let Some(call) = self.calls.get_mut(&id) {
                     call.on_checked(&self.knowledge, self.memory.of(call.caller), nonce, has_all.is_some());
@@ -246,7 +250,7 @@ impl RollCalls {
 impl RollCalls {
     /// Whether this archive has caught up since it last drew a start number.
     pub fn is_sure(&self) -> bool {
-        self.knowledge.is_sure
+        self.knowledge.is_sure()
     }
 
     /// The archives that did not answer, if this archive has tried to catch up and could not.
@@ -285,6 +289,7 @@ impl RollCalls {
         what: (Aim, Scope),
         give_up_after: Option<Duration>,
     ) {
+        self.prune(cx);
         self.memory.on_new_call(cx, who.1);
         self.calls.insert(who.0, Call::new(cx, &self.knowledge, who, what, give_up_after));
     }
@@ -321,7 +326,7 @@ impl RollCalls {
         };
         self.calls.remove(&id);
         match caller {
-            Caller::CatchUp => self.catch_up.on_read(cx, &self.knowledge, id, roll),
+            Caller::CatchUp => self.catch_up.on_read(cx, &mut self.knowledge, id, roll),
             Caller::Comparison => self.catch_up.on_compared(cx, &self.knowledge.book),
             Caller::Check => self.confirmations.on_called(cx, view, &mut self.pledging, id, &roll),
             _ => cx.tell(News::Called(caller, id, roll)),
@@ -338,6 +343,39 @@ impl RollCalls {
             self.advance(cx, view, id);
         } else {
             cx.wake_by(self.next_step);
+        }
+    }
+}
+
+/// A laptop lacks the batches that would show which of its announcements a new one covers. So it forgets a page that has
+/// grown long, and is sent what the archives have now.
+impl RollCalls {
+    /// An open call may have counted answers for what a page holds, so this waits until there is none.
+    fn prune(&mut self, cx: &Cx) {
+        const LONG_PAGE: usize = 32;
+        if cx.role != Role::Archive && !self.is_calling() {
+            let mut tangled = self.knowledge.book.take_tangled();
+            tangled.retain(|&producer| self.knowledge.book.of(producer).len() > LONG_PAGE);
+            self.forget(tangled);
+        }
+    }
+
+    /// If a page fills all the same, the open calls begin afresh. None has to do so twice.
+    fn make_room(&mut self, cx: &mut Cx) {
+        if cx.role != Role::Archive && !self.calls.values().any(|call| call.has_seen_room_made) {
+            self.forget(self.knowledge.book.overflowed().clone());
+            for call in self.calls.values_mut() {
+                call.has_seen_room_made = true;
+                call.begin_afresh();
+            }
+            cx.wake_by(cx.now);
+        }
+    }
+
+    fn forget(&mut self, producers: BTreeSet<MachineId>) {
+        for producer in producers {
+            self.knowledge.book.forget(producer);
+            self.memory.forget();
         }
     }
 }

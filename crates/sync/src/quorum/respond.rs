@@ -217,7 +217,7 @@ impl Question {
             digests.filter(|((ours, theirs), _)| ours != *theirs).map(|((ours, _), part)| (part, ours)),
         );
         let announcements = self.page(cx, knowledge, differing.iter().map(|&(part, _)| part as usize));
-        let Knowledge { start_number, is_sure, .. } = *knowledge;
+        let (start_number, is_sure) = (knowledge.start_number, knowledge.is_sure());
         let heads = cx.roster.heads().clone();
         Answer {
             announcements,

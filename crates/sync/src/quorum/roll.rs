@@ -96,6 +96,8 @@ pub struct Roll {
     pub awaits_list: bool,
     /// Each producer's announced runs, if the engine's driver made the call.
     pub announced: BTreeMap<MachineId, Vec<Announced>>,
+    /// The producers of which some announced runs are left out, for want of room. Nothing is certain of those.
+    pub overflowed: BTreeSet<MachineId>,
 }
 
 /// Who is told of a call's outcome.

@@ -44,6 +44,8 @@ pub enum Certainty {
     /// Too few have answered.
     #[default]
     Uncertain,
+    /// Enough have, of a mesh that has too few archives for a list. It may since have got one without their hearing of it.
+    IfNotGrown,
     /// Enough of a small list have, unless one of them lies.
     IfNobodyLies,
     /// Enough have.

@@ -119,7 +119,7 @@ impl Succession {
 
     /// The archives whose votes for an edition count.
     pub fn voters(&self, roster: &Roster, edition: &Edition) -> BTreeSet<MachineId> {
-        Voters::of(roster, self.completed.as_ref(), edition).0
+        Voters::of(roster, self.completed.as_ref(), edition).archives
     }
 
     /// Takes every completion and proposal that these votes prove. Their signatures have been checked.
@@ -187,26 +187,36 @@ fn editions<'a>(roster: &Roster, step: Step, votes: &[&'a Vote]) -> Vec<(Edition
 }
 
 /// The archives whose word makes an edition follow an older list.
-struct Voters(BTreeSet<MachineId>);
+struct Voters {
+    archives: BTreeSet<MachineId>,
+    /// Three votes, or those of more than half where that is fewer. At most one lies, so one is honest.
+    needed: usize,
+}
 
 impl Voters {
-    /// With no older list, the mesh has just been upgraded. Its archives are then taken at the roster's word, as they were before.
+    /// With no older list, the mesh was upgraded. Its archives are then taken at the roster's word, as they were before.
+    /// It may have grown since, so no more votes are asked for than the edition's own archives needed.
     fn of(roster: &Roster, older: Option<&List>, edition: &Edition) -> Self {
-        Self(match older {
+        let archives: BTreeSet<_> = match older {
             None => roster.archives().map(|archive| archive.id).collect(),
             Some(older) if edition.restates(&older.edition) => {
                 let restated = roster.archives_restated_in(edition);
                 if restated.is_empty() { roster.archives_in(edition) } else { restated }
             }
             Some(older) => older.archives.clone(),
-        })
+        };
+        let count = match older {
+            None => archives.len().min(roster.archives_in(edition).len().max(COPIES)),
+            Some(_) => archives.len(),
+        };
+        Self { archives, needed: COPIES.min(count / 2 + 1) }
     }
 
-    /// Three of their votes, or those of more than half where that is fewer. At most one lies, so one is honest.
     fn choose<'a>(&self, votes: impl IntoIterator<Item = &'a Vote>) -> Option<Vec<Vote>> {
-        let (needed, mut signers) = (COPIES.min(self.0.len() / 2 + 1), BTreeSet::new());
-        let theirs =
-            votes.into_iter().filter(|vote| self.0.contains(&vote.signer) && signers.insert(vote.signer));
+        let (needed, mut signers) = (self.needed, BTreeSet::new());
+        let theirs = votes
+            .into_iter()
+            .filter(|vote| self.archives.contains(&vote.signer) && signers.insert(vote.signer));
         let chosen = Vec::from_iter(theirs.take(needed).cloned());
         (chosen.len() == needed).then_some(chosen)
     }

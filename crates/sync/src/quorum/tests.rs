@@ -9,8 +9,7 @@ use super::*;
 use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, id, signer};
 use crate::wire::{Message, PartDigest, Pledge, Response};
 
-/// Adds a batch to the book, and gives the digest of its producer's part.
-fn announce(kit: &mut Kit, calls: &mut RollCalls, position: u64) -> PartDigest {
+fn announcement(kit: &Kit, position: u64) -> Verified {
     let pledge = |name| Pledge {
         signer: id(name),
         start: position,
@@ -22,7 +21,13 @@ fn announce(kit: &mut Kit, calls: &mut RollCalls, position: u64) -> PartDigest {
         kit.roster.mesh(),
         wire::Announcement { head, passes: Default::default(), pledges },
     );
-    assert!(calls.knowledge.add(&mut kit.cx(), vec![parsed.unwrap().trust()]));
+    parsed.unwrap().trust()
+}
+
+/// Adds a batch to the book, and gives the digest of its producer's part.
+fn announce(kit: &mut Kit, calls: &mut RollCalls, position: u64) -> PartDigest {
+    let announcement = announcement(kit, position);
+    assert!(calls.knowledge.add(&mut kit.cx(), vec![announcement]));
     calls.knowledge.book.digests(&Parts::Named(vec![id(GATEWAYS[0])]))[0]
 }
 
@@ -81,4 +86,28 @@ fn a_read_ends_although_one_part_changes_again_while_the_next_is_being_sent() {
         }
     }
     assert!(calls.calls.is_empty() && kit.sent(conn).is_empty());
+}
+
+#[test]
+fn a_call_whose_page_fills_begins_afresh_once_and_then_says_that_it_lacks_something() {
+    let (mut kit, mut calls) = (Kit::new(ADMIN), RollCalls::default());
+    let (conn, follower, dialler) = (kit.connect(ARCHIVES[0]), Follower::default(), Dialler::default());
+    let view = View { follower: &follower, dialler: &dialler, is_roster_stored: true };
+    let (number, producers) = (CallId(kit.cx().next_number()), BTreeSet::from([id(GATEWAYS[0])]));
+    let what = (Aim::Compare(id(ARCHIVES[0])), Scope::Producers(producers.clone()));
+    calls.begin_as(&mut kit.cx(), (number, Caller::Driver), what, Some(QUERY_TIMEOUT));
+    calls.advance(&mut kit.cx(), view, number);
+    assert_eq!(kit.sent(conn).len(), 1);
+
+    let most = crate::limits::ANNOUNCED_BYTES_PER_PRODUCER / announcement(&kit, 0).wire_bytes();
+    let too_many = Vec::from_iter((0..=most as u64).map(|it| announcement(&kit, 2 * it)));
+    for questions in [1, 0] {
+        let answer = Finished::Answer(number, kit.cx().nonce(), Some(too_many.clone()));
+        calls.on_finished(&mut kit.cx(), view, answer).unwrap();
+        assert_eq!(kit.sent(conn).len(), questions);
+        assert_eq!(calls.knowledge.book.bytes() == 0, questions == 1);
+    }
+    kit.advance(QUERY_TIMEOUT);
+    calls.advance(&mut kit.cx(), view, number);
+    assert!(kit.news().iter().any(|it| matches!(it, News::Called(.., roll) if roll.overflowed == producers)));
 }

@@ -88,6 +88,18 @@ pub struct Bulletin {
     /// The archives that the sender has not heard for a week.
     #[cbor(n(3), decode_with = "bounded::list::<_, _, ARCHIVES_NAMED>")]
     pub long_dark: Vec<MachineId>,
+    /// Whether the sender held data under a release that had no lists. It matters until the first completion.
+    #[n(4)]
+    pub is_older_than_lists: Option<bool>,
+}
+
+impl Bulletin {
+    /// The sender's own vote for a completion that it still awaits, if its bulletin before this had none.
+    pub(crate) fn completion_cast_since(&self, earlier: &Self, sender: MachineId) -> Option<&Vote> {
+        let is_awaited = |vote: &&Vote| self.stage.completed.as_ref() != Some(&vote.roster);
+        let own = self.votes.iter().filter(|vote| vote.signer == sender && vote.step == Step::Completion);
+        own.filter(is_awaited).rfind(|vote| !earlier.votes.contains(vote))
+    }
 }
 
 /// An archive's word that it has called the roll since it was given a nonce, and what roster it then had.

@@ -358,3 +358,19 @@ fn an_archive_whose_page_never_ends_holds_up_no_read() {
         assert_eq!(ring.rolls[0].certainty, Certainty::Certain);
     }
 }
+
+#[test]
+fn a_laptop_that_keeps_reading_a_busy_station_does_not_pile_up_its_announcements() {
+    let mut ring = with_a_gateway();
+    ring.start(ADMIN, |config| config.keep = Keep::Own);
+    for _ in 0..80 {
+        (0..3).for_each(|_| assert!(write_and_wait(&mut ring)));
+        let now = ring.now;
+        ring.engine(ADMIN).call_roll(now, Purpose::Read, Scope::All, None);
+        ring.run_for(SECOND);
+        assert_eq!(ring.rolls.remove(0).certainty, Certainty::Certain);
+        let known = announced(&mut ring, ADMIN, GATEWAY);
+        assert_eq!(known.last(), announced(&mut ring, ARCHIVES[0], GATEWAY).last());
+        assert!(known.len() < 40, "{} announcements", known.len());
+    }
+}
