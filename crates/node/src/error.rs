@@ -110,6 +110,10 @@ pub enum Error {
     RosterNotStored,
     #[error("nothing may be exported, since {0}")]
     Embargo(blindmesh_sync::Embargo),
+    #[error(
+        "too few archives answer to show that this machine has forgotten no removal, so nothing was exported: try again later, or add --offline if its disk has never been put back"
+    )]
+    UncheckedStart,
 
     #[error("this needs the node's peers: start it with `blindmesh run`")]
     Offline,

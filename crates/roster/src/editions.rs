@@ -147,6 +147,12 @@ impl Roster {
         Heads::new([self.graph().record(record).id()])
     }
 
+    /// The archives that are members, in the order in which this copy learned of them. No thief's can come before one that it had.
+    pub fn archives_by_seniority(&self) -> impl Iterator<Item = MachineId> {
+        let mut left = BTreeSet::from_iter(self.archives().map(|archive| archive.id));
+        self.graph().listeners().map(|profile| profile.id).filter(move |id| left.remove(id))
+    }
+
     /// For each record that admits archives, all those that this copy had seen admitted before it.
     pub fn archives_before_each_admission(&self) -> impl Iterator<Item = BTreeSet<MachineId>> {
         let admissions = || self.graph().admissions_of_archives();

@@ -434,14 +434,54 @@ fn sends_after_start(ring: &mut Ring, was_clean: bool) -> bool {
 }
 
 #[test]
-fn a_gateway_on_the_small_side_of_a_split_sends_only_after_a_clean_stop() {
+fn a_gateway_that_starts_where_no_read_is_certain_sends_nothing_however_it_stopped() {
     let all = spares(7);
     let mut ring = mesh_of(&all);
     all[..3].iter().for_each(|&archive| ring.stop(archive));
     assert!(sends_after_start(&mut ring, false), "four that are sure make a certain read");
     all[3..].iter().for_each(|&archive| ring.restart(archive));
     assert!(!sends_after_start(&mut ring, false), "four that may have old disks do not");
+    assert!(!sends_after_start(&mut ring, true), "its card may be an image of a clean stop");
+    ring.resume(all[0]);
     assert!(sends_after_start(&mut ring, true));
+}
+
+#[test]
+fn among_five_an_archive_that_may_have_an_old_disk_does_not_let_a_gateway_start() {
+    let all = spares(5);
+    let mut ring = mesh_of(&all);
+    all[..2].iter().for_each(|&archive| ring.stop(archive));
+    assert!(sends_after_start(&mut ring, false));
+    ring.restart(all[2]);
+    assert!(!sends_after_start(&mut ring, false));
+}
+
+#[test]
+fn a_gateway_that_lost_power_sends_beside_archives_that_have_never_started() {
+    let all = spares(12);
+    let mut ring = mesh_of(&all[..3]);
+    change(&mut ring, all[0], |roster| admit(roster, ADMIN, &all[3..]));
+    ring.start(all[11], |_| {});
+    assert!(sends_after_start(&mut ring, false));
+}
+
+#[test]
+fn replacements_that_die_before_the_hand_over_can_be_removed_with_the_archive_that_they_were_for() {
+    for failures in 1..=2 {
+        let all = spares(4 + failures);
+        let (dead, last) = (&all[2..3 + failures], all[3 + failures]);
+        let mut ring = mesh_of(&all[..3]);
+        ring.stop(dead[0]);
+        for &replacement in &dead[1..] {
+            join(&mut ring, all[0], &[replacement]);
+            ring.stop(replacement);
+        }
+        join(&mut ring, all[0], &[last]);
+        change(&mut ring, all[0], |roster| without(roster, dead));
+        assert!(write(&mut ring), "{failures} failures");
+        assert_eq!(read(&mut ring), Some(2));
+        assert_eq!(live(&mut ring, last, SPARES), [all[0], all[1], last]);
+    }
 }
 
 #[test]

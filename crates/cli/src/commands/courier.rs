@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{Context, Unhealthy, usage};
-use crate::local::{CHUNK_BYTES, Call, Caller, Client, Receiver, Sender};
+use crate::local::{CHUNK_BYTES, Call, Caller, Client, GoOnline, Receiver, Sender};
 use crate::output::{self, BAD, COMMAND, GOOD, count, paint, printable, say, say_json, size};
 use crate::settings;
 
@@ -29,6 +29,9 @@ pub struct Export {
     /// Stop soon after this size. The rest goes in a later export, once these have their receipts
     #[arg(long, value_name = "SIZE", value_parser = settings::bytes)]
     up_to: Option<u64>,
+    /// Do not first ask the archives whether this machine has forgotten a removal
+    #[arg(long)]
+    offline: bool,
 }
 
 #[derive(clap::Args)]
@@ -45,6 +48,8 @@ pub struct Import {
 #[derive(Serialize, Deserialize)]
 pub struct Pack {
     enough_bytes: u64,
+    #[serde(default)]
+    is_offline: bool,
 }
 
 /// Its input is each file's bytes in turn.
@@ -116,7 +121,8 @@ impl Export {
     }
 
     fn write(&self, client: &Client, out: &mut dyn Write) -> Result<Exported> {
-        let mut replies = client.call(&Pack { enough_bytes: self.up_to.unwrap_or(u64::MAX) })?;
+        let mut replies =
+            client.call(&Pack { enough_bytes: self.up_to.unwrap_or(u64::MAX), is_offline: self.offline })?;
         let bar = output::byte_bar("Exporting", None);
         while let Some(bytes) = replies.data()? {
             out.write_all(bytes).with_context(|| format!("cannot write {}", self.file.display()))?;
@@ -254,7 +260,11 @@ impl Call for Pack {
     const NAME: &str = "export";
     type Reply = Exported;
 
-    async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        if !self.is_offline {
+            node.courier().check_roster(GoOnline::now(node, caller)).await?;
+        }
+        let output = &mut caller.output;
         let (file, mut parts) = mpsc::channel::<Vec<u8>>(1);
         let passing_on = async {
             while let Some(part) = parts.recv().await {

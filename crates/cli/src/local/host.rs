@@ -208,10 +208,18 @@ impl Call for GoOnline {
     type Reply = ();
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        Self::now(node, caller).await?;
+        caller.output.message(&()).await
+    }
+}
+
+impl GoOnline {
+    /// For a call that finds out only beside the node that it needs a link.
+    pub async fn now(node: &Node, caller: &mut Caller) -> Result<()> {
         if let Some(stand_in) = caller.stand_in() {
             let start = || async { node.start(stand_in.network.clone()).await.map(drop) };
             stand_in.started.get_or_try_init(start).await?;
         }
-        caller.output.message(&()).await
+        Ok(())
     }
 }

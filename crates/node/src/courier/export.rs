@@ -1,12 +1,13 @@
 //! Writing a courier's file: the roster, what others need to hear of their own batches, and what waits in the outbox.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use blindmesh_seal::{Entropy, OsEntropy};
 use blindmesh_store::{Cut, CutBodies, LargeFile, Outbox, OutboxCursor};
 use blindmesh_sync::courier::{Entry, Letter, last_batches};
 use blindmesh_sync::orders::{Mail, spool};
-use blindmesh_sync::{Embargo, Engine, Now};
+use blindmesh_sync::{Embargo, Engine, Now, StartCheck};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
@@ -18,6 +19,11 @@ use crate::walk::{OutboxWalk, if_intact};
 use crate::{Error, Result};
 
 const PIECE_BYTES: usize = 256 << 10;
+/// If no archive has been heard by then, there is no link.
+const TO_CONNECT: Duration = Duration::from_secs(10);
+/// How long the check may take over a link that works.
+const TO_CHECK: Duration = Duration::from_secs(120);
+const LOOK: Duration = Duration::from_millis(10);
 
 /// What went into a file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -48,6 +54,31 @@ struct Export<'a> {
 }
 
 impl Courier {
+    /// Makes the check that comes after each start, so that a disk which was put back exports nothing to a removed laptop.
+    /// It awaits `going_online` only if the check is needed. With no link it cannot be made, and the export goes ahead.
+    pub async fn check_roster<E: From<Error>>(
+        &self,
+        going_online: impl Future<Output = Result<(), E>>,
+    ) -> Result<(), E> {
+        let is_offline = !self.driver.is_started();
+        let begin = |engine: &mut Engine, now| engine.begin_start_check(now, is_offline).then_some(now);
+        let Some(since) = self.driver.with_engine(begin) else { return Ok(()) };
+        going_online.await?;
+        let (began, mut has_link) = (tokio::time::Instant::now(), false);
+        while began.elapsed() < TO_CHECK {
+            match self.driver.with_engine(|engine, now| engine.start_check(now, since)) {
+                StartCheck::Passed => return Ok(()),
+                StartCheck::TooFewAnswer => break,
+                StartCheck::Asking => has_link = true,
+                StartCheck::NoLink if !has_link => return Ok(()),
+                StartCheck::Dialling if !has_link && began.elapsed() > TO_CONNECT => return Ok(()),
+                StartCheck::NoLink | StartCheck::Dialling => {}
+            }
+            tokio::time::sleep(LOOK).await;
+        }
+        Err(Error::UncheckedStart.into())
+    }
+
     /// Sends a courier's file, a part at a time. This publishes, under the roster that the node has now.
     ///
     /// No batch is begun once the file has `enough_bytes`. The objects stay here until their receipts come.

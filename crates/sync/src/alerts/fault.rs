@@ -72,7 +72,7 @@ faults! {
         "this machine has been shown a removal, and still lacks the changes to the roster before it, so to be safe it sends nothing",
         "Saving goes on, and this usually ends by itself. If it lasts, import a fresh courier's file here, or run `blindmesh recover restate` without any stolen laptop.";
     TooFewAnswer = 40, "too_few_answer",
-        "this machine did not stop cleanly, and too few of the archives have answered since. The rest could know of a removal, so to be safe it sends nothing",
+        "too few of the archives have answered since this machine started. The rest could know of a removal, so to be safe it sends nothing",
         "Saving goes on. Bring back the archives that do not answer. If they are gone for good, run `blindmesh remove NAME` on an admin's laptop.";
     RosterFlooded = 45, "roster_flooded",
         "a stolen admin has made so many changes to the roster that a removal could be hidden among them, so nothing is sent",

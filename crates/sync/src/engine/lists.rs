@@ -36,7 +36,7 @@ pub(super) struct ListKeepers {
 pub enum Obstacle {
     /// Too few of those that stay are in reach. These are not.
     Dark(Vec<MachineId>),
-    /// No more than half of a live list would stay.
+    /// No more than half of the list would stay.
     HalfWouldGo,
 }
 
@@ -48,14 +48,14 @@ impl Engine {
         let leaving = BTreeSet::from_iter(leaving.iter().copied());
         let (up, lists) = (&self.archives_in_reach() - &leaving, &self.roll_calls.knowledge.lists);
         let staying = lists.members() - &leaving;
-        if !lists.lists().keep_most(&staying) && !lists.is_awaited() {
+        if !lists.would_keep_most(&staying) && !lists.is_awaited() {
             return Some(Obstacle::HalfWouldGo);
         }
         let tally = at_best(up.iter().copied());
         // A small list has no margin, so any archive that leaves it is forced out.
         let passes = |list: &BTreeSet<MachineId>| {
             let alone = Lists::from_iter([list.clone()]);
-            alone.is_handed_over(&tally) || is_small(list.len()) && alone.is_forced(&staying, false, &tally)
+            alone.is_handed_over(&tally) || is_small(list.len()) && alone.is_forced(&staying, true, &tally)
         };
         let has_successor = Lists::from_iter([staying.clone()]).is_announced(&tally);
         (!has_successor || !lists.lists().iter().all(passes))
@@ -120,7 +120,7 @@ impl Engine {
                     self.on_warmed();
                 }
                 self.tick_hand_over();
-                if self.list_keepers.inquiries.advance(cx!(self)) {
+                if self.list_keepers.inquiries.advance(cx!(self), self.roll_calls.knowledge.lists.lists()) {
                     self.read_roster(Caller::Inquiry);
                 }
             }
@@ -219,10 +219,14 @@ impl Engine {
         let why = match self.list_trouble() {
             Some(_) if is_upgrading && !is_slow => return None,
             Some(trouble) => trouble,
-            None if is_slow => {
-                let dark = self.list_names(&self.dark_archives())?;
-                format!("it waits for archives that do not answer: {dark}")
-            }
+            None if is_slow => match self.list_names(&self.dark_archives()) {
+                Some(dark) => format!("it waits for archives that do not answer: {dark}"),
+                // A laptop that follows no archive cannot tell which are dark.
+                None if self.role != Role::Archive => return None,
+                None => {
+                    "all the archives answer, so look for one whose disk is full or has failed".to_owned()
+                }
+            },
             None => return None,
         };
         Some(format!("{}: {why}", Fault::ListUnsettled.cause()))

@@ -20,6 +20,9 @@ use crate::{ConnId, Event, Now, Receipt, Refusal, SyncId};
 
 const FILE: &str = "unannounced";
 
+/// An archive that says nothing is waiting for a queue, unless it lies. So another is asked, each after twice as long.
+const PATIENCE: std::time::Duration = ANNOUNCING.saturating_mul(7);
+
 #[derive(Default)]
 pub(super) struct Announcing {
     unconfirmed: Unconfirmed,
@@ -28,6 +31,9 @@ pub(super) struct Announcing {
     asked: Option<Asked>,
     /// The archive that last said no. It may be cut off, or lie, so the next wait goes to another.
     denied_by: Option<MachineId>,
+    /// How often this wait has left an archive that said nothing, and one that could not gather three signatures.
+    silences: u32,
+    referrals: usize,
 }
 
 /// The runs that are replicated, and not known to be announced.
@@ -142,8 +148,9 @@ impl Publisher {
             // Only the roster moves while the budget is spent.
             _ if cx.frugal => self.end_wait(cx, wait, false),
             (Some((_, rtt, _)), Some(asked)) => {
-                if cx.is_due(asked.at + 2 * ANNOUNCING + 4 * rtt) {
-                    self.on_denied(cx);
+                if cx.is_due(asked.at + PATIENCE * (1 << announcing.silences.min(6)) + 4 * rtt) {
+                    announcing.silences += 1;
+                    self.ask_another(cx);
                 } else if let Some(session) = &mut self.session {
                     session.probe_if_unanswered(cx, asked.at);
                 }
@@ -152,7 +159,7 @@ impl Publisher {
                 let runs = announcing.unconfirmed.to_name();
                 cx.send(conn, &Message::AwaitAnnounced(runs.clone()));
                 announcing.asked = Some(Asked { conn, wait, runs, at: cx.now });
-                cx.wake_by(cx.now + 2 * ANNOUNCING);
+                cx.wake_by(cx.now + PATIENCE);
             }
             (Some(_), None) => {}
             (None, _) => self.find_an_archive(cx),
@@ -184,7 +191,10 @@ impl Publisher {
             theirs.any(|it| awaited.is_signed_by(cx.roster.mesh(), archive, &it.signature))
         };
         let signers = BTreeSet::from_iter(cx.roster.archives().map(|archive| archive.id).filter(has_signed));
-        if signers.len() < COPIES {
+        if (1..COPIES).contains(&signers.len()) && announcing.referrals < COPIES {
+            announcing.referrals += 1;
+            self.ask_another(cx);
+        } else if signers.len() < COPIES {
             self.on_denied(cx);
         } else if let Some(Asked { wait, runs, .. }) = announcing.asked.take() {
             announcing.unconfirmed.confirm(&runs);
@@ -192,6 +202,12 @@ impl Publisher {
             self.end_wait(cx, wait, true);
         }
         Ok(())
+    }
+
+    fn ask_another(&mut self, cx: &mut Cx) {
+        if let Some(open) = self.flights.announcing_mut().asked.take().and_then(|it| cx.conns.get(it.conn)) {
+            self.move_on_from(cx, open.peer);
+        }
     }
 
     fn on_denied(&mut self, cx: &mut Cx) {
@@ -203,7 +219,9 @@ impl Publisher {
     }
 
     fn end_wait(&mut self, cx: &mut Cx, wait: SyncId, is_announced: bool) {
-        self.flights.announcing_mut().wait.take_if(|latest| *latest <= wait);
+        let announcing = self.flights.announcing_mut();
+        announcing.wait.take_if(|latest| *latest <= wait);
+        (announcing.silences, announcing.referrals) = (0, 0);
         cx.emit(Event::Announced { wait, is_announced });
         cx.wake_by(cx.now);
     }

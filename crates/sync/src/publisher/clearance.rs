@@ -1,23 +1,18 @@
 //! What a publisher has to hear after a start, before its first page may leave. Its bodies do not wait.
 //!
 //! Its card may have been put back from an image, or have refused its last writes, so it may have forgotten a removal.
-//! A certain read finds any that was announced, and a gateway gets one as `findings`. But a thief can admit the three
-//! archives that sign those, and a removal may not be announced yet. So each senior address must also have answered, or have
-//! been dialled in vain. If every archive has answered, no read could add anything.
-//! A gateway that runs only to sync asks for all this only if it has something to publish.
+//! Nothing on the card can show that it has not. So every start needs a certain read of the roster, however long that takes,
+//! which finds any removal that was announced. A laptop calls the roll itself, and a gateway gets three `findings`.
+//! If every archive has answered, no read could add anything.
 //!
-//! A run is marked on the disk before it hears anything, and only a clean stop takes the mark away. A start that finds it is *in doubt*:
-//! the last writes may be lost, and whoever told it of a removal may be out of reach. So its read must be certain, and more
-//! than half of the senior archives must have answered, however long that takes.
-//!
-//! A laptop's disk can be put back too. It dials every archive anyway, and calls the roll itself.
+//! A removal may not be announced yet. So each senior address must also have answered, or have been dialled in vain.
+//! A gateway that runs only to sync asks for all this only if it has something to publish, or to export.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use blindmesh_roster::Address;
 use blindmesh_seal::{Heads, MachineId};
-use blindmesh_store::files;
 
 use super::calls::Calls;
 use super::findings::Findings;
@@ -30,12 +25,12 @@ use crate::statement::key_prefix;
 use crate::wire::Finding;
 use crate::{ConnId, Now};
 
-/// An empty file, which a full card takes too.
-const MARK: &str = "unfinished-run";
 /// A witness shows any removal right after its `Hello`. One that drips holds up pages for no longer than this.
 const LONGEST_HOLD: Duration = Duration::from_secs(20);
 /// A link may always drop before a dial that hangs is given up. So no address is waited for after this many calls.
 const MOST_CUT_CALLS: usize = 8;
+/// A laptop's pause after a read that was not certain.
+const READ_AGAIN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Clearance {
@@ -56,11 +51,16 @@ pub(super) struct Clearance {
     /// Whether all have been tried, and too few have answered. Then, when to try again.
     is_stalled: bool,
     retry_at: Option<Now>,
-    is_in_doubt: bool,
+    /// How many tries have named archives. Where one visit cannot name all, each takes the next few.
+    tries: usize,
     findings: Findings,
     /// Whether the last findings came while too few had been heard. If they were uncertain, that was nobody's fault.
     were_findings_early: bool,
     read: Read,
+    /// Whether an export waits for this.
+    is_demanded: bool,
+    /// Whether the node is online only for that, and so is to send none of its backlog.
+    pub is_only_checking: bool,
 }
 
 /// A laptop's roll call.
@@ -69,33 +69,22 @@ enum Read {
     #[default]
     Unmade,
     Open,
-    Uncertain,
+    /// It is made again at this time.
+    Uncertain(Now),
     Certain,
 }
 
 impl Clearance {
-    /// Blocks until the mark is durable, since the first thing that this run hears may be a removal.
-    pub fn start(cx: &mut Cx) -> Self {
-        let disk = &**cx.store.disk();
-        let is_in_doubt = files::names(disk).is_ok_and(|names| names.iter().any(|name| name == MARK));
-        if let Err(error) = files::touch(disk, MARK) {
-            tracing::warn!(%error, "this run could not be marked, so the next start will not know if it ends uncleanly");
-        }
-        Self { is_in_doubt, ..Self::default() }
-    }
-
-    /// For a clean shutdown. A doubt outlasts that, and a removal that stops us may not have reached the disk.
-    pub fn flush(&self, cx: &Cx) {
-        let is_settled =
-            !self.is_in_doubt || self.is_granted || self.has_heard_enough(cx) && self.has_read(cx);
-        if cx.embargo.is_none() && is_settled {
-            // A mark that stays costs only a wait.
-            files::remove(&**cx.store.disk(), MARK).ok();
+    /// An export waits, so a try is due even if nothing could be sent.
+    pub fn demand(&mut self) {
+        self.is_demanded = true;
+        if std::mem::take(&mut self.is_stalled) {
+            self.try_afresh();
         }
     }
 
-    pub fn is_in_doubt(&self) -> bool {
-        self.is_in_doubt
+    pub fn is_demanded(&self) -> bool {
+        self.is_demanded && !self.is_granted && !self.is_stalled
     }
 
     pub fn is_granted(&self) -> bool {
@@ -106,6 +95,10 @@ impl Clearance {
         self.is_stalled && !self.is_granted
     }
 
+    pub fn holds_uploads(&self) -> bool {
+        self.is_stalled() || self.is_only_checking
+    }
+
     pub fn has_unasked(&self) -> bool {
         !self.is_granted && self.answers == Answers::Unasked
     }
@@ -114,14 +107,20 @@ impl Clearance {
     pub fn take_unasked(&mut self, cx: &Cx) -> Option<Vec<MachineId>> {
         self.has_unasked().then(|| {
             self.answers = Answers::Awaited;
-            self.unheard(cx).map(|address| address.archive).collect()
+            self.findings.ask_again();
+            let mut unheard = self.all_unheard(cx);
+            let skipped = self.tries * WITNESSES % unheard.len().max(1);
+            self.tries += usize::from(self.is_stalled);
+            unheard.rotate_left(skipped);
+            unheard.truncate(WITNESSES);
+            unheard
         })
     }
 
     /// The answers that a gateway with nothing to publish asks for. It takes them while they can be had, so that a later split does not stop it.
     pub fn wanted_early(&self, cx: &Cx) -> Vec<MachineId> {
-        let is_wanted = cx.config.stays_running && !self.is_granted && !self.has_most(cx);
-        Vec::from_iter(self.unheard(cx).filter(|_| is_wanted).map(|address| address.archive))
+        let is_wanted = cx.config.stays_running && !self.is_granted && !self.has_read(cx);
+        if is_wanted { self.all_unheard(cx).into_iter().take(WITNESSES).collect() } else { Vec::new() }
     }
 
     /// Silence proves nothing once the link may have been down.
@@ -159,12 +158,15 @@ impl Clearance {
         self.is_granted = self.is_granted || self.unheard(cx).next().is_none() && self.has_read(cx);
     }
 
-    /// For a visit that asks for our answers. It saves a round trip if those are not likely to be enough.
-    pub fn inquire_early(&mut self, cx: &mut Cx, conn: ConnId) {
-        let is_asking = self.answers == Answers::Awaited || cx.config.stays_running;
-        let asked = BTreeSet::from_iter(first_members(cx).map(|it| it.archive));
-        let is_likely_needed = self.is_in_doubt || asked.len() < cx.roster.archives().len();
-        if is_asking && is_likely_needed && !self.is_granted && !self.has_read(cx) {
+    /// For a visit that asks for our answers. It saves a round trip if those are not likely to be enough, as after a storm.
+    /// A gateway that stays running asks in any case, for the same reason as in [`Self::wanted_early`].
+    pub fn inquire_early(&mut self, cx: &mut Cx, conn: ConnId, has_crashed: bool) {
+        let may_lack_answers = has_crashed || cx.roster.archives().len() > WITNESSES;
+        let is_wanted = cx.config.stays_running || self.answers == Answers::Awaited && may_lack_answers;
+        if is_wanted && !self.is_granted && !self.has_read(cx) {
+            if self.answers == Answers::Unasked {
+                self.findings.ask_again();
+            }
             self.findings.inquire(cx, conn);
         }
     }
@@ -176,8 +178,9 @@ impl Clearance {
     }
 
     /// A laptop's roll call has ended.
-    pub fn on_read(&mut self, is_certain: bool) {
-        self.read = if is_certain { Read::Certain } else { Read::Uncertain };
+    pub fn on_read(&mut self, now: Now, is_certain: bool) {
+        self.read = if is_certain { Read::Certain } else { Read::Uncertain(now + READ_AGAIN) };
+        self.is_stalled = !is_certain;
     }
 
     /// For when an archive has just welcomed us, over this round trip, and nothing else holds up a page.
@@ -216,7 +219,8 @@ impl Clearance {
             return false;
         }
         self.called.clear();
-        self.grant_or_stall(cx) && self.has_heard_enough(cx)
+        let is_to_blame = self.findings.are_withheld() || self.has_heard_enough(cx);
+        self.grant_or_stall(cx) && is_to_blame
     }
 
     pub fn on_dial_failed(&mut self, cx: &mut Cx, archive: MachineId) {
@@ -238,12 +242,12 @@ impl Clearance {
         }
         let is_first = self.trying_since.is_none();
         let (since, mut is_waiting) = (*self.trying_since.get_or_insert(cx.now), false);
-        if self.read != Read::Certain && !self.has_heard_all(cx) {
-            if self.read == Read::Unmade {
+        if !self.has_read(cx) {
+            if self.read == Read::Unmade || matches!(self.read, Read::Uncertain(at) if cx.is_due(at)) {
                 self.read = Read::Open;
                 cx.tell(News::ReadRoster);
             }
-            is_waiting = self.read == Read::Open;
+            is_waiting = true;
         }
         for archive in BTreeSet::from_iter(self.unheard(cx).map(|address| address.archive)) {
             let is_connected = cx.conns.of_peer(archive).next().is_some();
@@ -260,7 +264,7 @@ impl Clearance {
 
     /// Ends a try. Time proves nothing, so one that has heard too few is only followed by another. Says whether that has begun after a pause.
     fn grant_or_stall(&mut self, cx: &mut Cx) -> bool {
-        self.is_granted = self.has_heard_enough(cx) && self.has_read(cx);
+        self.is_granted = self.has_read(cx);
         if self.is_granted {
             return false;
         }
@@ -280,22 +284,37 @@ impl Clearance {
         is_due
     }
 
+    /// Whether our roster has every removal that was announced before our start. Nothing is granted without this.
     fn has_read(&self, cx: &Cx) -> bool {
-        self.has_heard_all(cx) || self.findings.are_enough(cx, self.is_in_doubt)
+        let has_heard_all = cx.roster.archives().all(|archive| self.heard.contains(&archive.id));
+        has_heard_all || self.read == Read::Certain || self.is_vouched_for(cx)
     }
 
-    fn has_heard_all(&self, cx: &Cx) -> bool {
-        cx.roster.archives().all(|archive| self.heard.contains(&archive.id))
-    }
-
-    /// Among few archives, a quorum is more than half anyway.
+    /// Whether findings are all that is wanting, since most archives have answered.
     fn has_heard_enough(&self, cx: &Cx) -> bool {
-        !self.is_in_doubt || 2 * rosters_needed(cx.roster) > cx.roster.archives().len() || self.has_most(cx)
+        let seniors = Vec::from_iter(cx.roster.archives_by_seniority().take(SENIOR_ADDRESSES));
+        2 * seniors.iter().filter(|it| self.heard.contains(it)).count() > seniors.len()
     }
 
-    fn has_most(&self, cx: &Cx) -> bool {
-        let members = BTreeSet::from_iter(first_members(cx).map(|it| it.archive));
-        2 * members.intersection(&self.heard).count() > members.len() || members.is_empty()
+    /// Whether enough archives have signed, and they are not merely a thief's. Those would be later than the honest ones.
+    /// So the signers must be among some number of the earliest archives, of which most have answered. That is more than
+    /// half of the seniors among them, or else two thirds of all. Later archives that have never started thus stop nothing.
+    fn is_vouched_for(&self, cx: &Cx) -> bool {
+        let (needed, mut signers, mut heard, mut heard_seniors) = (rosters_needed(cx.roster), 0, 0, 0);
+        (1..).zip(cx.roster.archives_by_seniority()).any(|(count, archive)| {
+            let has_signed = self.findings.is_certain(cx, archive);
+            signers += usize::from(has_signed);
+            heard += usize::from(has_signed || self.heard.contains(&archive));
+            heard_seniors = if count <= SENIOR_ADDRESSES { heard } else { heard_seniors };
+            signers >= needed && (2 * heard_seniors > count.min(SENIOR_ADDRESSES) || 3 * heard >= 2 * count)
+        })
+    }
+
+    /// Those that would be dialled, and then the other members, with or without an address.
+    fn all_unheard(&self, cx: &Cx) -> Vec<MachineId> {
+        let mut seen = self.heard.clone();
+        let all = self.unheard(cx).map(|address| address.archive).chain(cx.roster.archives_by_seniority());
+        all.filter(|&archive| seen.insert(archive)).collect()
     }
 
     fn unheard<'a>(&self, cx: &Cx<'a>) -> impl Iterator<Item = &'a Address> {

@@ -9,16 +9,15 @@ use std::collections::BTreeMap;
 use blindmesh_seal::{Heads, MachineId};
 
 use crate::cx::Cx;
-use crate::limits::{COPIES, SILENCE};
-use crate::quorum::is_small;
+use crate::limits::SILENCE;
 use crate::wire::{Finding, Message};
 use crate::{ConnId, Nonce, Now};
 
 #[derive(Default)]
 pub(super) struct Findings {
     inquiry: Inquiry,
-    /// Each archive's best finding since our start.
-    found: BTreeMap<MachineId, (bool, Heads)>,
+    /// The heads of each archive's certain finding since our start.
+    found: BTreeMap<MachineId, Heads>,
 }
 
 #[derive(Default)]
@@ -43,9 +42,20 @@ impl Findings {
         self.inquiry = Inquiry::Unmade;
     }
 
+    /// The same, unless an answer is on its way.
+    pub fn ask_again(&mut self) {
+        if matches!(self.inquiry, Inquiry::Answered) {
+            self.try_afresh();
+        }
+    }
+
     /// Whether the answer is still worth waiting for. An archive may have to finish one read before it begins ours.
     pub fn are_awaited(&self, cx: &mut Cx) -> bool {
         matches!(self.inquiry, Inquiry::Open(_, since) if !cx.is_due(since + 4 * SILENCE))
+    }
+
+    pub fn are_withheld(&self) -> bool {
+        matches!(self.inquiry, Inquiry::Open(..))
     }
 
     /// Takes the answer to our inquiry, and gives the heads that were signed. Any that does not verify may be to an earlier one.
@@ -55,22 +65,16 @@ impl Findings {
         for finding in findings {
             let Some((archive, heads)) = finding.verify(nonce, declared, cx.roster) else { continue };
             self.inquiry = Inquiry::Answered;
-            if finding.is_certain || !self.found.contains_key(&archive) {
-                self.found.insert(archive, (finding.is_certain, heads.clone()));
+            if finding.is_certain {
+                self.found.insert(archive, heads.clone());
             }
             signed.push(heads);
         }
         signed
     }
 
-    /// After a clean stop, three archives' word that they reach no quorum will do too, so that the small side of a split
-    /// goes on replicating. In a small mesh, the answers that every session needs are most of the archives already.
-    pub fn are_enough(&self, cx: &Cx, must_be_certain: bool) -> bool {
-        let counts = |archive: MachineId| {
-            let found = self.found.get(&archive).filter(|(is_certain, _)| *is_certain || !must_be_certain);
-            found.is_some_and(|(_, heads)| cx.roster.has_caught_up_with(heads))
-        };
-        is_small(cx.roster.archives().len())
-            || cx.roster.archives().filter(|it| counts(it.id)).count() >= COPIES
+    /// Whether this archive has made a certain read since our start, and we have all the records that it found.
+    pub fn is_certain(&self, cx: &Cx, archive: MachineId) -> bool {
+        self.found.get(&archive).is_some_and(|heads| cx.roster.has_caught_up_with(heads))
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use blindmesh_roster::{Address, Role};
 use blindmesh_seal::{Heads, MachineId};
-use blindmesh_store::WriteNumber;
+use blindmesh_store::{WriteNumber, files};
 
 use super::calls::{Calls, is_stopped};
 use super::clearance::{Clearance, seniors};
@@ -23,6 +23,8 @@ use crate::{Action, ConnId, DialId, Embargo, Event, Now};
 /// How long a sync leaves it to its archive to pass the answers on. A dial would compete with an upload.
 const ANSWERS_WAIT: Duration = Duration::from_secs(30);
 const SCHEDULE_FILE: &str = "witnesses";
+/// An empty file that a gateway keeps while it runs.
+const MARK: &str = "unfinished-run";
 
 #[derive(Default)]
 pub(super) struct Witnesses {
@@ -38,6 +40,8 @@ pub(super) struct Witnesses {
     /// The round trip of the latest round that heard anybody.
     rtt: Duration,
     clearance: Clearance,
+    /// Whether the last run did not end cleanly. A storm may then have taken archives too. It is only a hint.
+    has_crashed: bool,
     /// Whether all have been called for the removal that the disk is refusing.
     has_spread: bool,
 }
@@ -94,7 +98,9 @@ impl Witnesses {
         let saved = cx.load_state::<Option<Schedule>>(SCHEDULE_FILE);
         self.schedule = saved.filter(Schedule::is_sound).unwrap_or_else(|| Schedule::new(cx));
         if cx.role == Role::Gateway {
-            self.clearance = Clearance::start(cx);
+            let disk = &**cx.store.disk();
+            self.has_crashed = files::names(disk).is_ok_and(|names| names.iter().any(|name| name == MARK));
+            files::touch(disk, MARK).ok();
         }
         let syncs = self.schedule.syncs_since_saved(cx);
         self.on_sync(cx);
@@ -214,8 +220,16 @@ impl Witnesses {
 
     pub fn flush(&self, cx: &Cx) {
         if cx.role == Role::Gateway {
-            self.clearance.flush(cx);
+            files::remove(&**cx.store.disk(), MARK).ok();
         }
+    }
+
+    pub fn has_crashed(&self) -> bool {
+        self.has_crashed
+    }
+
+    pub fn inquire_early(&mut self, cx: &mut Cx, conn: ConnId) {
+        self.clearance.inquire_early(cx, conn, self.has_crashed);
     }
 
     /// Says whether pages may leave.
@@ -248,6 +262,7 @@ impl Witnesses {
 
     /// The archives whose answers the next visit should ask for, if it should.
     pub fn take_unasked(&mut self, cx: &Cx, has_work: bool) -> Option<Vec<MachineId>> {
+        let has_work = has_work || self.clearance.is_demanded();
         let seniors =
             (has_work && cx.role == Role::Gateway).then(|| self.clearance.take_unasked(cx)).flatten();
         // A new challenge ends the last, so it names all that the round has yet to hear.

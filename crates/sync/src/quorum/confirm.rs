@@ -2,18 +2,22 @@
 //!
 //! It cannot call the roll itself over its one connection, and one archive's word will not do. So its archive and two others
 //! each see that the runs are in their books, have a quorum store those, and sign. One of any three is honest.
+//!
+//! An archive says no only if it cannot: no quorum answers, or the runs have ceased to come any nearer to being announced.
+//! In a storm they may only be behind a queue, and the publisher hears nothing until they are through.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_seal::{Domain, MachineId, MeshId, Signature, Signer};
 use blindmesh_store::Run;
+use rangemap::RangeSet;
 
 use super::ancestry::Ancestry;
 use super::book::runs_as_bytes;
 use super::pledge::{Pledging, Wish};
 use super::sweep::wish_for;
-use super::{CallId, Certainty, Knowledge, Roll, View};
+use super::{Book, CallId, Certainty, Knowledge, Roll, View};
 use crate::cx::Cx;
 use crate::limits::{ANNOUNCING, AWAITED_RUNS, CALLS_PER_CONN, COPIES, FIRST_WORD, NAMED_PRODUCERS, REDIAL};
 use crate::news::News;
@@ -27,6 +31,8 @@ use crate::{ConnId, Now, Receipt, Refusal};
 const CALLS: usize = 2;
 /// How long a run that is not in the book is waited for, before the other archives are asked for it.
 const PAUSE: Duration = Duration::from_millis(400);
+/// How long runs that live archives hold may come no nearer, while no line has a queue. The sweep has tried again by then.
+const STANDSTILL: Duration = Duration::from_secs(45);
 
 /// How much of the time that [`cost_of_call`] charges can be saved up.
 const SAVINGS: Duration = Duration::from_secs(1);
@@ -79,6 +85,8 @@ struct Wait {
     producer: MachineId,
     runs: Vec<Run>,
     since: Now,
+    /// When the others' answers were last excused: our own check was not done, or some line had a queue.
+    excused_at: Now,
     signatures: BTreeMap<MachineId, Signature>,
     asked: BTreeSet<ConnId>,
     pending: BTreeSet<ConnId>,
@@ -92,6 +100,10 @@ struct Check {
     producer: MachineId,
     runs: Vec<Run>,
     since: Now,
+    /// When a quorum last answered, or else when it began.
+    quorum_at: Now,
+    /// How many of its positions are not announced, and when there was last a reason to hope for them.
+    progress: (u64, Now),
     not_before: Now,
     next_search: Now,
     /// The call that it waits for, and whether the book covered the runs when that began.
@@ -114,7 +126,16 @@ impl Confirmations {
         }
         pledging.hurry(publisher.id);
         let (signatures, asked, pending, hedge) = Default::default();
-        let wait = Wait { producer: publisher.id, runs, since: cx.now, signatures, asked, pending, hedge };
+        let wait = Wait {
+            producer: publisher.id,
+            runs,
+            since: cx.now,
+            excused_at: cx.now,
+            signatures,
+            asked,
+            pending,
+            hedge,
+        };
         self.waits.insert(publisher.conn, wait);
         Ok(())
     }
@@ -129,6 +150,8 @@ impl Confirmations {
                 producer,
                 runs,
                 since: cx.now,
+                quorum_at: cx.now,
+                progress: (u64::MAX, cx.now),
                 not_before: cx.now,
                 next_search: cx.now + PAUSE,
                 call: None,
@@ -175,25 +198,34 @@ impl Confirmations {
         Some((id, producers))
     }
 
-    pub fn on_called(&mut self, cx: &mut Cx, view: View, pledging: &mut Pledging, id: CallId, roll: &Roll) {
+    pub fn on_called(
+        &mut self,
+        cx: &mut Cx,
+        view: View,
+        book: &Book,
+        pledging: &mut Pledging,
+        id: CallId,
+        roll: &Roll,
+    ) {
         let has_quorum = roll.certainty == Certainty::Certain;
         for mut check in
             Vec::from_iter(self.checks.extract_if(.., |it| it.call.is_some_and(|call| call.0 == id)))
         {
             let was_covered = check.call.take().is_some_and(|(_, was_covered)| was_covered);
             // A split may only just have healed, and the archives not have dialled each other yet.
-            if !has_quorum && cx.now < check.since + REDIAL + 2 * PAUSE {
+            if !has_quorum && cx.now < check.quorum_at + REDIAL + 2 * PAUSE {
                 check.not_before = cx.now + PAUSE;
                 self.checks.push(check);
                 continue;
             }
-            if has_quorum && !was_covered && cx.now < check.since + ANNOUNCING {
+            if has_quorum && !was_covered && check.is_worth_waiting_for(cx, view, book) {
                 if !check.asker.is_archive() && !pledging.is_busy_with(check.producer) {
                     // Its holders may not have told us of it yet.
                     cx.tell(News::SeekHolders(check.producer));
                     wish_all(cx, view, pledging, check.producer, &check.runs);
                 }
-                check.next_search = cx.now + PAUSE;
+                check.next_search = cx.now + PAUSE.max((cx.now - check.since) / 16).min(REDIAL);
+                check.quorum_at = cx.now;
                 self.checks.push(check);
                 continue;
             }
@@ -203,6 +235,7 @@ impl Confirmations {
                 cx.send(check.asker.conn, &Message::Checked { awaited: awaited.prefix(), signature });
             } else if let Some((wait, signature)) = self.waits.get_mut(&check.asker.conn).zip(signature) {
                 wait.signatures.insert(cx.me(), signature);
+                wait.excused_at = cx.now;
                 wait.hedge = Some((roll.answered.clone(), cx.now + FIRST_WORD + cost_of_call(cx)));
             } else if let Some(wait) = self.waits.remove(&check.asker.conn) {
                 wait.tell(cx, check.asker.conn);
@@ -241,8 +274,11 @@ impl Confirmations {
             {
                 wait.ask_others(cx, view, knowledge);
             }
-            let is_hopeless =
-                wait.hedge.is_some() && (wait.pending.is_empty() || cx.is_due(wait.since + 2 * ANNOUNCING));
+            if view.follower.load().is_any_queuing() {
+                wait.excused_at = cx.now;
+            }
+            let is_hopeless = wait.hedge.is_some()
+                && (wait.pending.is_empty() || cx.is_due(wait.excused_at + 2 * ANNOUNCING));
             let is_over = wait.signatures.len() >= COPIES || is_hopeless;
             if is_over {
                 wait.tell(cx, conn);
@@ -259,6 +295,24 @@ impl Confirmations {
         self.waits.remove(&conn);
         self.waits.values_mut().for_each(|wait| _ = wait.pending.remove(&conn));
         self.checks.retain(|check| check.asker.conn != conn);
+    }
+}
+
+impl Check {
+    /// For when a quorum has answered, and its books do not cover the runs yet.
+    fn is_worth_waiting_for(&mut self, cx: &Cx, view: View, book: &Book) -> bool {
+        let (announced, load) = (book.positions(self.producer), view.follower.load());
+        let lacking =
+            Vec::from_iter(self.runs.iter().flat_map(|run| Vec::from_iter(announced.gaps(&run.positions()))));
+        let claimed = view.follower.claims().live_runs(self.producer).flat_map(|(_, runs)| runs);
+        let held = RangeSet::from_iter(claimed.map(Run::positions));
+        let is_held = lacking.iter().all(|positions| held.gaps(positions).next().is_none());
+        let left = lacking.iter().fold(0, |sum: u64, it| sum.saturating_add(it.end - it.start));
+        // Where most lines are full, so may those be on which its holders would tell of it.
+        if left < self.progress.0 || is_held && load.is_any_queuing() || load.are_most_queuing(cx) {
+            self.progress = (left, cx.now);
+        }
+        cx.now < self.progress.1 + if is_held { STANDSTILL } else { ANNOUNCING }
     }
 }
 
@@ -298,9 +352,9 @@ impl Wait {
         }
     }
 
-    /// Fewer than three signatures are worth nothing, and would only cost radio.
+    /// Fewer than three signatures prove nothing. One says that our own check has passed, so another archive may do better.
     fn tell(&self, cx: &mut Cx, publisher: ConnId) {
-        let count = if self.signatures.len() >= COPIES { COPIES } else { 0 };
+        let count = if self.signatures.len() >= COPIES { COPIES } else { usize::from(self.hedge.is_some()) };
         let brief = |(&signer, &signature)| Receipt {
             signer: key_prefix(signer),
             signature,

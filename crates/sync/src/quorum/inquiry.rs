@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use blindmesh_seal::{Heads, MachineId};
 
+use super::Lists;
 use crate::cx::Cx;
 use crate::limits::{COPIES, INQUIRIES_PER_ARCHIVE, SILENCE};
+use crate::membership::rosters_needed;
 use crate::peers::{Peer, affinity};
 use crate::wire::{Finding, Message};
 use crate::{ConnId, Nonce, Now};
@@ -52,8 +54,8 @@ impl Inquiries {
 
     /// Says whether to make a read now. It must end within [`SILENCE`].
     #[must_use]
-    pub fn advance(&mut self, cx: &mut Cx) -> bool {
-        self.gatherings.retain(|&nonce, gathering| gathering.advance(cx, nonce));
+    pub fn advance(&mut self, cx: &mut Cx, lists: &Lists) -> bool {
+        self.gatherings.retain(|&nonce, gathering| gathering.advance(cx, lists, nonce));
         let is_due = self.reading.is_none() && !self.waiting.is_empty();
         if is_due {
             self.reading = Some(std::mem::take(&mut self.waiting));
@@ -94,7 +96,7 @@ impl Inquiries {
 
 impl Gathering {
     /// False once there is nothing more to do.
-    fn advance(&mut self, cx: &mut Cx, nonce: Nonce) -> bool {
+    fn advance(&mut self, cx: &mut Cx, lists: &Lists, nonce: Nonce) -> bool {
         let Some(open) = cx.conns.get(self.gateway.conn) else { return false };
         let ours = self.found.get(&cx.me()).map(|(finding, _)| finding.is_certain);
         // If our own read was certain, an archive that says otherwise must not cost the gateway its start, unless all do.
@@ -102,23 +104,30 @@ impl Gathering {
         // Heads that we cannot supply would make the gateway take us for the one who withholds them.
         let is_usable =
             |(it, heads): &&(Finding, Heads)| cx.roster.knows(heads) && (it.is_certain || !is_choosy);
-        let mut usable = Vec::from_iter(self.found.values().filter(is_usable).map(|(finding, _)| finding));
-        if ours.is_some() && usable.len() >= COPIES {
+        // A gateway believes an archive that is on no list yet only once most of its fellows have started.
+        let listed =
+            self.found.iter().filter(|&(&archive, _)| lists.contains(archive)).map(|(_, found)| found);
+        let mut usable = Vec::from_iter(listed.filter(is_usable).map(|(finding, _)| finding));
+        let needed = rosters_needed(cx.roster);
+        if ours.is_some() && usable.len() >= needed {
             usable.sort_by_key(|finding| !finding.is_certain);
-            let findings = usable[..COPIES].iter().map(|it| it.in_brief(&open.our_heads)).collect();
+            let findings = usable[..needed].iter().map(|it| it.in_brief(&open.our_heads)).collect();
             cx.send(self.gateway.conn, &Message::Findings(findings));
             return false;
         }
         if cx.is_due(self.ask_at) {
-            self.ask_more(cx, nonce);
+            self.ask_more(cx, lists, nonce);
         }
         cx.now < self.since + 4 * SILENCE
     }
 
     /// Asks a spare too, since any may have failed unnoticed.
-    fn ask_more(&mut self, cx: &mut Cx, nonce: Nonce) {
-        let mut others =
-            Vec::from_iter(cx.conns.archives().filter(|(_, open)| !self.asked.contains(&open.peer)));
+    fn ask_more(&mut self, cx: &mut Cx, lists: &Lists, nonce: Nonce) {
+        let mut others = Vec::from_iter(
+            cx.conns
+                .archives()
+                .filter(|(_, open)| lists.contains(open.peer) && !self.asked.contains(&open.peer)),
+        );
         others.sort_by_cached_key(|(_, it)| {
             (cx.conns.is_unreliable(it, cx.now), affinity(self.gateway.id, it.peer))
         });

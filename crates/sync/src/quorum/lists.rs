@@ -142,8 +142,9 @@ impl LiveLists {
             if list.heads() == target.heads() {
                 return alone.is_announced(tally);
             }
-            let is_restated = list.is_given_up_by(roster, &target.edition);
-            alone.is_handed_over(tally) || alone.is_forced(&target.archives, is_restated, tally)
+            let may_lose_half =
+                self.stage().proposed.contains(list.heads()) || list.is_given_up_by(roster, &target.edition);
+            alone.is_handed_over(tally) || alone.is_forced(&target.archives, may_lose_half, tally)
         })
     }
 
@@ -217,14 +218,22 @@ impl LiveLists {
         &(self.members() - known) - &upgraded.map(|peer| peer.id).collect()
     }
 
-    /// The archives that are out, of each live list that has lost half, and that no restatement has dealt with yet.
+    /// The archives that are out, if the completed list has lost half, and no restatement has dealt with that yet.
+    /// A list that is only proposed may lose any number, since all that was announced in it is in the completed one too.
     pub fn beyond_recall(&self, roster: &Roster) -> BTreeSet<MachineId> {
         let ours = roster.edition(roster.heads());
         let is_restated = |list: &&List| ours.as_ref().is_some_and(|ours| list.is_given_up_by(roster, ours));
         let has_lost_half =
             |list: &&List| !Lists::from_iter([list.archives.clone()]).keep_most(self.members());
-        let stuck = self.succession.live().filter(has_lost_half).filter(|list| !is_restated(list));
+        let stuck =
+            self.succession.completed().into_iter().filter(has_lost_half).filter(|list| !is_restated(list));
         stuck.flat_map(|list| &list.archives - self.members()).collect()
+    }
+
+    /// Whether more than half of the completed list is among these; or, before the first, of the roster's own.
+    pub fn would_keep_most(&self, staying: &BTreeSet<MachineId>) -> bool {
+        let list = self.succession.completed().map_or(self.members(), |list| &list.archives);
+        Lists::from_iter([list.clone()]).keep_most(staying)
     }
 
     pub fn said_to_be_long_dark(&self, cx: &Cx) -> BTreeSet<MachineId> {

@@ -328,7 +328,9 @@ impl RollCalls {
         match caller {
             Caller::CatchUp => self.catch_up.on_read(cx, &mut self.knowledge, id, roll),
             Caller::Comparison => self.catch_up.on_compared(cx, &self.knowledge.book),
-            Caller::Check => self.confirmations.on_called(cx, view, &mut self.pledging, id, &roll),
+            Caller::Check => {
+                self.confirmations.on_called(cx, view, &self.knowledge.book, &mut self.pledging, id, &roll)
+            }
             _ => cx.tell(News::Called(caller, id, roll)),
         }
     }

@@ -110,10 +110,10 @@ impl Lists {
     }
 
     /// The same for lists that have lost too many archives for that. Every one that stays must answer, and those must be
-    /// more than half, unless the recovery key has restated the roster. What only the others knew is lost.
-    pub fn is_forced(&self, staying: &BTreeSet<MachineId>, is_restated: bool, tally: &Tally) -> bool {
+    /// more than half, unless the roster is restated or the lists are only proposed. What only the others knew is lost.
+    pub fn is_forced(&self, staying: &BTreeSet<MachineId>, may_lose_half: bool, tally: &Tally) -> bool {
         let has_answered = |archive| tally.get(archive).is_some_and(|it| it.is_steady);
-        (is_restated || self.keep_most(staying))
+        (may_lose_half || self.keep_most(staying))
             && self.iter().all(|list| list.intersection(staying).all(has_answered))
     }
 

@@ -98,9 +98,18 @@ impl Succession {
         let latest = self.latest()?;
         let proposal = self.proposals.iter().find(|it| it.list.heads() == latest.heads())?;
         let mut older = self.live().filter(|it| it.heads() != latest.heads());
-        let has_voted =
-            |list| Voters::of(roster, Some(list), &latest.edition).choose(&proposal.votes).is_some();
+        let has_voted = |list| self.seconders(roster, list, latest).choose(&proposal.votes).is_some();
         older.all(has_voted).then_some(latest)
+    }
+
+    /// Whose votes a proposal needs from an older live list. One that is itself only proposed may have lost most of its
+    /// archives before it could be completed. All that stay are then enough.
+    fn seconders(&self, roster: &Roster, older: &List, proposal: &List) -> Voters {
+        let mut voters = Voters::of(roster, Some(older), &proposal.edition);
+        if self.completed.as_ref().is_some_and(|it| it.heads() != older.heads()) {
+            voters.needed = voters.needed.min(voters.archives.intersection(&proposal.archives).count());
+        }
+        voters
     }
 
     pub fn stage(&self, roster: &Roster) -> Stage {
@@ -157,7 +166,7 @@ impl Succession {
             // Earlier editions come first, so every list that this one could follow is live by now.
             let mut kept = Vec::new();
             for older in self.live() {
-                let voters = Voters::of(roster, Some(older), &list.edition);
+                let voters = self.seconders(roster, older, &list);
                 kept.extend(voters.choose(votes.iter().copied()).into_iter().flatten());
             }
             kept.sort_by_key(|vote| vote.signer);

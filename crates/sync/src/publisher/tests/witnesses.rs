@@ -326,8 +326,8 @@ fn a_laptops_first_page_waits_until_each_archive_has_answered_or_cannot_be_reach
 }
 
 #[test]
-fn a_laptops_first_page_waits_for_its_read_and_for_dials_that_hang_even_if_that_is_certain() {
-    for is_certain in [false, true] {
+fn a_laptops_first_page_waits_for_a_certain_read_and_for_dials_that_hang() {
+    for uncertain_reads in [0, 10] {
         let mut laptop = Gateway::named(ADMIN);
         laptop.save(100);
         let (conn, nonce) = laptop.connect(ARCHIVES[0]);
@@ -336,23 +336,74 @@ fn a_laptops_first_page_waits_for_its_read_and_for_dials_that_hang_even_if_that_
         laptop.publisher.tick(&mut laptop.kit.cx());
         assert!(laptop.kit.news().iter().any(|news| matches!(news, News::ReadRoster)));
         assert!(laptop.upload(conn).batches.is_empty());
-        laptop.publisher.on_roster_read(&mut laptop.kit.cx(), is_certain);
-        laptop.wait(4 * SECOND, Some(conn));
-        assert!(laptop.upload(conn).batches.is_empty(), "a slow archive may be the only one with a removal");
+        for _ in 0..uncertain_reads {
+            laptop.publisher.on_roster_read(&mut laptop.kit.cx(), false);
+            assert!(laptop.wait(5 * SECOND, Some(conn)).iter().any(|news| matches!(news, News::ReadRoster)));
+            assert!(laptop.upload(conn).batches.is_empty());
+            assert!(matches!(laptop.publisher.alert(), Some((Fault::TooFewAnswer, _))));
+        }
+        laptop.publisher.on_roster_read(&mut laptop.kit.cx(), true);
+        if uncertain_reads == 0 {
+            laptop.wait(4 * SECOND, Some(conn));
+            assert!(
+                laptop.upload(conn).batches.is_empty(),
+                "a slow archive may be the only one with a removal"
+            );
+        }
         assert!(publishes_within(11, &mut laptop, conn, &ARCHIVES[..3]));
     }
 }
 
 #[test]
-fn after_a_clean_stop_a_page_leaves_once_the_other_archives_have_been_dialled_in_vain() {
+fn after_a_clean_stop_too_a_page_waits_for_a_certain_read() {
     let mut gateway = Gateway::new();
     gateway.publisher.flush(&mut gateway.kit.cx());
     admit_archives(&mut gateway.kit, 1);
-    gateway.restart();
-    gateway.publisher.flush(&mut gateway.kit.cx());
     let conn = start_hearing_half(&mut gateway);
-    assert!(gateway.upload(conn).batches.is_empty(), "a page left before the others were dialled");
-    assert!(publishes_within(11, &mut gateway, conn, &ARCHIVES[..3]));
+    assert!(!publishes_within(60, &mut gateway, conn, &ARCHIVES[..3]));
+    assert!(publishes_within(60, &mut gateway, conn, &ARCHIVES[..4]));
+}
+
+#[test]
+fn a_page_leaves_with_the_earliest_third_of_the_archives_dark_whichever_have_addresses() {
+    for (archives, homes) in [(9, 3), (30, 10), (30, 18), (300, 100)] {
+        let mut gateway = Gateway::new();
+        admit_archives(&mut gateway.kit, archives - homes - ARCHIVES.len());
+        let home = |name: String| {
+            blindmesh_roster::Request::new(&kit::key(&name), Role::Archive, &name, None, None, None)
+        };
+        gateway
+            .kit
+            .admit_beyond_limits(ADMIN, (0..homes).map(|number| home(format!("home-{number}")).unwrap()));
+        let roster = gateway.kit.roster.clone();
+        let live = Vec::from_iter(
+            roster.archives_by_seniority().skip(archives / 3).map(|it| roster.name_of(it).to_string()),
+        );
+        let live = Vec::from_iter(
+            live.iter().map(|name| (name.as_str(), crate::statement::key_prefix(kit::id(name)))),
+        );
+        let nearest = [0, 1, 2].map(|number| live[number].0);
+        gateway.restart();
+        gateway.save(100);
+        let conn = gateway.kit.connect(nearest[0]);
+        gateway.publisher.begin_session(&mut gateway.kit.cx());
+        let has_published = (0..300).any(|_| {
+            for message in gateway.kit.sent(conn) {
+                if let Message::Visit { challenge, witnesses, .. } = message {
+                    let named =
+                        live.iter().filter(|(_, prefix)| witnesses.iter().flatten().any(|it| it == prefix));
+                    let answering = Vec::from_iter(nearest.into_iter().chain(named.map(|&(name, _)| name)));
+                    challenge.into_iter().for_each(|nonce| gateway.answer(conn, nonce, &answering));
+                    gateway.welcome(conn);
+                } else if let Message::Inquiry(nonce) = message {
+                    find(&mut gateway, conn, nonce, &nearest, true);
+                }
+            }
+            gateway.wait(SECOND, Some(conn));
+            gateway.publisher.witnesses.clearance().is_granted()
+        });
+        assert!(has_published, "{archives} archives, of which {homes} are homes");
+    }
 }
 
 #[test]
@@ -401,7 +452,7 @@ fn a_gateway_that_is_stopped_comes_straight_back_when_its_archive_hangs_up() {
 }
 
 #[test]
-fn a_run_on_a_full_card_is_marked_before_it_hears_anything() {
+fn a_run_on_a_full_card_does_not_spare_the_next_its_check() {
     let mut gateway = Gateway::new();
     gateway.publisher.flush(&mut gateway.kit.cx());
     admit_archives(&mut gateway.kit, 1);
