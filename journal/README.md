@@ -53,6 +53,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Announcements and roll calls](announcements.md) | How a quorum learns of a write, and how two books are compared |
 | [Handing the list of archives over](lists.md) | Who may vote, what a removed admin can do, and the first list |
 | [Shares](shares.md) | Who keeps what, who repairs it, and what a thief or a liar can do about that |
+| [A proof for one list](proof-for-one-list.md) | When an archive stays sure, and how a mesh keeps to one first list |
+| [One check after every start](one-start-check.md) | Why a clean stop no longer counts, and whose findings are believed |
 | [The roster at a start](start-check.md) | Three findings, and why the dials stay |
 | [Couriers](couriers.md) | A stick in place of the first hop |
 

@@ -56,3 +56,7 @@ against P6 and the three answers of P25, and `a_disk_that_publishes_where_its_pr
 A thief who is still an admin in the publisher's roster can change who counts as an archive, as an honest admin must be able to.
 
 **Later.** Since the lists, a start hears every announced removal. The rest is in the threat model. See [lists.md](lists.md). Its script is now an ordinary test, in `testing/known/settled/`.
+
+**Later still.** A model reproduced both cases on real processes. A clean stop no longer spares a gateway the certain read, and [the mark decides nothing](one-start-check.md). So no announced removal is missed
+(`a_gateway_that_starts_where_no_read_is_certain_sends_nothing_however_it_stopped`, `after_a_clean_stop_too_a_page_waits_for_a_certain_read`). The cost is that a gateway which starts on the small side of a split sends nothing there.
+A removal that is not announced can still be forgotten, and the two histories above show why.

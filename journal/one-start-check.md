@@ -1,0 +1,38 @@
+# One check after every start
+
+## The problem
+
+[The check at a start](start-check.md) had four ways round its certain read: a clean stop ([T05](bug-T05-forgotten-at-a-start.md)), five archives or fewer ([core6](bug-core6-small-mesh-skips-the-read.md)), a laptop
+([lead9](bug-lead9-restored-laptop-publishes.md)) and `export` ([K29](bug-K29-export-skips-the-check.md)). Each let a restored disk publish to a thief. And where it did apply, it could stop the whole fleet beside a quorum ([stress9](bug-stress9-homes-count-for-nothing.md)).
+
+## The rule
+
+Nothing is granted but by `Clearance::has_read`: every archive has answered, or a laptop's own read was certain, or a gateway has three certain findings. The mark of an unclean stop decides nothing any more. It is a hint to dial sooner.
+
+## Whose findings count
+
+A thief with an admin's key can admit three signers. That is why more than half of the archives with addresses had to answer too.
+
+| Option | Why not |
+|---|---|
+| Three findings alone. | Three archives of a thief's would clear any restored gateway. |
+| More than half of the first 64 members, with or without addresses. | Three running archives beside three that never started would stop every gateway, and now after clean stops too. A gateway does not know the live lists. |
+| Give gateways the chain of votes. | It costs radio for each change of the list, and a new message. |
+| **The signers are among some number of the earliest archives, of which most have answered.** | Chosen. |
+
+A thief's archives come after the honest ones that a card already knew. So if they sign, the old majority is still needed. If honest ones sign, their findings are the whole proof anyway.
+
+"Most" is more than half of the first 64, or else two thirds of all. The second is for 96 archives or more, where a dark third can be half of the first 64. It has a price: a thief who admits twice as many archives as there are honest ones passes it.
+To the gateway, that is just a mesh whose oldest third is dark. A visit names at most 64 archives, so each try names the next.
+
+## Export
+
+An export that would carry data goes online, sends none of its backlog, and waits for the same check. If no archive is heard in 10 s it goes ahead, since couriers are for stations with no link.
+A card that was put back and has no link has the same bytes as one that never saw the removal, so no rule can stop the one and not the other.
+
+## What it costs
+
+- A publisher that starts on the small side of a split replicates nothing there. One that was running goes on.
+- With four or five archives, one dead, and another restarted, no read is certain. Gateways that start then wait until the dead one is back or removed.
+- A start asks for the answers of homes too. A gateway that stays running asks for findings with its first visit.
+- An export beside a dead link takes up to 10 s longer.
