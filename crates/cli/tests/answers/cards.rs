@@ -74,7 +74,9 @@ fn an_archive_with_no_room_for_one_object_says_so_takes_the_rest_and_takes_that_
     let Some(_card) = move_to_card(small, 64 * MIB, 4096)? else { return Ok(()) };
     let other_file = small.dir().join("other");
     fs::write(&other_file, vec![1; 28 * MIB])?;
-    archives[..3].iter().try_for_each(|archive| archive.start())?;
+    archives.iter().try_for_each(|archive| archive.start())?;
+    archives.iter().try_for_each(|archive| archive.sync().map(drop))?;
+    small.stop();
     gateway.put_replicated("survey", &noise_bytes(0, 20 * MIB))?;
     gateway.put_replicated("level.csv", b"1.42")?;
 

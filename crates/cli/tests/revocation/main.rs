@@ -24,6 +24,7 @@ mod lookups;
 mod memory;
 mod mesh;
 mod names;
+mod old_cards;
 mod partitions;
 mod prompts;
 mod publishing;

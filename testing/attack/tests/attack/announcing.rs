@@ -176,7 +176,12 @@ fn what_was_waited_for_outlasts_a_power_cut_of_every_archive() {
 fn a_wait_says_no_while_too_few_can_store_and_yes_once_they_can_even_after_a_restart() {
     let mut ring = with_a_gateway();
     ring.tap = Box::new(|from, sent| match message(sent.clone()) {
-        Some(Message::Called { .. }) if ARCHIVES[1..].contains(&from) => Vec::new(),
+        Some(Message::Called { nonce, piece: Piece::Response(mut response, signature) })
+            if ARCHIVES[1..].contains(&from) =>
+        {
+            response.is_kept = false;
+            vec![frame(&Message::Called { nonce, piece: Piece::Response(response, signature) })]
+        }
         _ => vec![sent],
     });
     ring.save_quietly(GATEWAY);
@@ -373,4 +378,21 @@ fn a_laptop_that_keeps_reading_a_busy_station_does_not_pile_up_its_announcements
         assert_eq!(known.last(), announced(&mut ring, ARCHIVES[0], GATEWAY).last());
         assert!(known.len() < 40, "{} announcements", known.len());
     }
+}
+
+#[test]
+fn a_wait_outlasts_pledges_that_are_slow_while_a_quorum_answers() {
+    let mut ring = with_a_gateway();
+    ring.tap = Box::new(|_, sent| match message(sent.clone()) {
+        Some(Message::Pledged { .. }) => Vec::new(),
+        _ => vec![sent],
+    });
+    ring.save_quietly(GATEWAY);
+    let now = ring.now;
+    ring.engine(GATEWAY).await_announced(now);
+    ring.run_for(30 * SECOND);
+    assert!(ring.announced.is_empty());
+    ring.tap = Box::new(|_, sent| vec![sent]);
+    ring.run_for(30 * SECOND);
+    assert_eq!(ring.announced, [true]);
 }
