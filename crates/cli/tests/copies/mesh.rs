@@ -84,6 +84,20 @@ impl Mesh {
     pub fn start_but(&self, absent: &[&str]) -> Result {
         let present: Vec<_> = self.nodes().iter().filter(|node| !absent.contains(&node.name())).collect();
         side_by_side(&present, |node| node.start()).into_iter().try_for_each(|started| started)?;
+        // No gateway publishes before a read is certain, and the first such read takes nearly every archive.
+        let (visiting, staying): (Vec<_>, Vec<_>) =
+            self.of(Role::Archive).partition(|it| absent.contains(&it.name()));
+        if !visiting.is_empty() && staying.len() >= 3 {
+            visiting.iter().try_for_each(|archive| archive.start())?;
+            staying.iter().try_for_each(|archive| archive.sync().map(drop))?;
+            for gateway in self.of(Role::Gateway).filter(|it| it.is_running()) {
+                gateway.stop();
+                gateway.start()?;
+            }
+            self.converge()?;
+            visiting.iter().for_each(|archive| _ = archive.stop());
+            visiting.iter().try_for_each(|archive| archive.wipe())?;
+        }
         Ok(self.converge()?)
     }
 

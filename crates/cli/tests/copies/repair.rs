@@ -36,8 +36,6 @@ fn repair_needs_no_analyst_fetches_each_byte_once_and_spares_the_radio() -> Resu
 fn what_has_the_fewest_copies_is_fetched_first() -> Result {
     let mesh = Mesh::enrolled(1, 6)?;
     mesh.start_but(&["archive-3", "archive-4", "archive-5"])?;
-    // No read is certain among half of the archives, so a gateway that kept to its check would send them nothing.
-    mesh["gateway-1"].set_env("BLINDMESH_PLANT", "skip-clearance");
     let safe = save(&mesh["gateway-1"], 0..1500, 16 * KIB)?;
     mesh["gateway-1"].sync_without_quorum()?;
     // The later objects go to one of the same archives, and to two that are then lost.

@@ -51,8 +51,8 @@ pub(super) struct Clearance {
     /// Whether all have been tried, and too few have answered. Then, when to try again.
     is_stalled: bool,
     retry_at: Option<Now>,
-    /// How many tries have named archives. Where one visit cannot name all, each takes the next few.
-    tries: usize,
+    /// Those that visits have named. Where one cannot name all, each further try takes the next few.
+    named: BTreeSet<MachineId>,
     findings: Findings,
     /// Whether the last findings came while too few had been heard. If they were uncertain, that was nobody's fault.
     were_findings_early: bool,
@@ -109,10 +109,12 @@ impl Clearance {
             self.answers = Answers::Awaited;
             self.findings.ask_again();
             let mut unheard = self.all_unheard(cx);
-            let skipped = self.tries * WITNESSES % unheard.len().max(1);
-            self.tries += usize::from(self.is_stalled);
-            unheard.rotate_left(skipped);
+            if !self.is_stalled || unheard.iter().all(|it| self.named.contains(it)) {
+                self.named.clear();
+            }
+            unheard.retain(|it| !self.named.contains(it));
             unheard.truncate(WITNESSES);
+            self.named.extend(&unheard);
             unheard
         })
     }

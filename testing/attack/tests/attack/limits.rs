@@ -9,7 +9,7 @@ use blindmesh_sync::limits::{CONNS_PER_PEER, DATA_FRAME_BYTES, PASSED_ON_QUERIES
 use blindmesh_sync::wire::{self, Contents, Forward, Lane, Message, VERSION};
 use blindmesh_sync::{Nonce, Query, Reply};
 
-use crate::{SECOND, archives, runs};
+use crate::{SECOND, archives, archives_left, runs};
 
 const MB: usize = 1_000_000;
 

@@ -39,6 +39,8 @@ struct Gateway {
     chain: Chain,
     entropy: SeededEntropy,
     listener: crate::wire::Listener,
+    /// The one that went with the latest challenge.
+    inquiry: Option<Nonce>,
 }
 
 /// What one or more turns of uploading sent.
@@ -71,6 +73,7 @@ impl Gateway {
             chain,
             entropy,
             listener: Default::default(),
+            inquiry: None,
         };
         gateway.restart();
         gateway
@@ -128,7 +131,19 @@ impl Gateway {
             }
             _ => None,
         };
-        self.kit.sent(conn).into_iter().find_map(challenge).unwrap()
+        let sent = self.kit.sent(conn);
+        self.inquiry =
+            sent.iter().find_map(|it| if let Message::Inquiry(nonce) = it { Some(*nonce) } else { None });
+        sent.into_iter().find_map(challenge).unwrap()
+    }
+
+    /// Three archives make the certain read that was asked for with the latest challenge, if one was.
+    fn vouch(&mut self, conn: ConnId) {
+        let Some(nonce) = self.inquiry else { return };
+        let sign =
+            |name| crate::wire::Finding::sign(&kit::signer(name), nonce, true, self.kit.roster.heads());
+        let findings = [ARCHIVES[0], ARCHIVES[1], ARCHIVES[2]].map(sign);
+        self.publisher.on_findings(&mut self.kit.cx(), conn, &findings);
     }
 
     fn answer(&mut self, conn: ConnId, nonce: Nonce, archives: &[&str]) {

@@ -16,6 +16,7 @@ fn held() -> (Gateway, ConnId, Nonce) {
     let answers = ARCHIVES[1..4].iter().map(sign).collect();
     gateway.publisher.on_answers(&mut gateway.kit.cx(), conn, answers, false).unwrap();
     gateway.welcome(conn);
+    gateway.vouch(conn);
     (gateway, conn, nonce)
 }
 
@@ -117,6 +118,7 @@ fn tenths_held(round_trip: Duration, does_one_wake: bool) -> u32 {
     let (conn, nonce) = gateway.connect(ARCHIVES[0]);
     // An archive could send this unasked, so it shows nothing of the round trip.
     gateway.welcome(conn);
+    gateway.vouch(conn);
     gateway.kit.advance(round_trip);
     gateway.answer(conn, nonce, &ARCHIVES[1..3]);
     gateway.publisher.tick(&mut gateway.kit.cx());

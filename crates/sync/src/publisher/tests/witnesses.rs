@@ -285,6 +285,7 @@ fn a_link_that_drops_before_a_hanging_dial_is_given_up_still_lets_a_page_out() {
         let (conn, nonce) = gateway.connect(ARCHIVES[0]);
         gateway.answer(conn, nonce, &ARCHIVES[..3]);
         gateway.welcome(conn);
+        gateway.vouch(conn);
         gateway.wait(2 * SECOND, Some(conn));
         let has_left = !gateway.upload(conn).batches.is_empty();
         gateway.hang_up(conn);
