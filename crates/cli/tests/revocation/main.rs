@@ -26,6 +26,7 @@ mod meanings;
 mod memory;
 mod mesh;
 mod names;
+mod old_cards;
 mod partitions;
 mod prompts;
 mod publishing;

@@ -17,6 +17,9 @@ use crate::statement::key_prefix;
 use crate::wire::Message;
 use crate::{ConnId, Event, Now, Receipt, Refusal, SyncId};
 
+/// An archive that says nothing is waiting for a queue, unless it lies. So another is asked, each after twice as long.
+const PATIENCE: std::time::Duration = ANNOUNCING.saturating_mul(7);
+
 #[derive(Default)]
 pub(super) struct Announcing {
     /// The latest wait whose objects are all replicated.
@@ -24,6 +27,9 @@ pub(super) struct Announcing {
     asked: Option<Asked>,
     /// The archive that last said no. It may be cut off, or lie, so the next wait goes to another.
     denied_by: Option<MachineId>,
+    /// How often this wait has left an archive that said nothing, and one that could not gather three signatures.
+    silences: u32,
+    referrals: usize,
 }
 
 struct Asked {
@@ -63,8 +69,9 @@ impl Publisher {
             // Only the roster moves while the budget is spent.
             _ if cx.frugal => self.end_wait(cx, wait, false),
             (Some((_, rtt, _)), Some(asked)) => {
-                if cx.is_due(asked.at + 2 * ANNOUNCING + 4 * rtt) {
-                    self.on_denied(cx);
+                if cx.is_due(asked.at + PATIENCE * (1 << announcing.silences.min(6)) + 4 * rtt) {
+                    announcing.silences += 1;
+                    self.ask_another(cx);
                 } else if let Some(session) = &mut self.session {
                     session.probe_if_unanswered(cx, asked.at);
                 }
@@ -74,7 +81,7 @@ impl Publisher {
                 cx.send(conn, &Message::AwaitAnnounced(runs.clone()));
                 announcing.asked =
                     Some(Asked { conn, wait, runs, has_more: owed.has_unnamed_runs(), at: cx.now });
-                cx.wake_by(cx.now + 2 * ANNOUNCING);
+                cx.wake_by(cx.now + PATIENCE);
             }
             (Some(_), None) => {}
             (None, _) => self.find_an_archive(cx),
@@ -106,7 +113,10 @@ impl Publisher {
             theirs.any(|it| awaited.is_signed_by(cx.roster.mesh(), archive, &it.signature))
         };
         let signers = BTreeSet::from_iter(cx.roster.archives().map(|archive| archive.id).filter(has_signed));
-        if signers.len() < COPIES {
+        if (1..COPIES).contains(&signers.len()) && announcing.referrals < COPIES {
+            announcing.referrals += 1;
+            self.ask_another(cx);
+        } else if signers.len() < COPIES {
             self.on_denied(cx);
         } else if let Some(Asked { wait, runs, has_more, .. }) = announcing.asked.take() {
             self.flights.owed.on_announced(&runs);
@@ -114,6 +124,12 @@ impl Publisher {
             if has_more { cx.wake_by(cx.now) } else { self.end_wait(cx, wait, true) }
         }
         Ok(())
+    }
+
+    fn ask_another(&mut self, cx: &mut Cx) {
+        if let Some(open) = self.flights.announcing_mut().asked.take().and_then(|it| cx.conns.get(it.conn)) {
+            self.move_on_from(cx, open.peer);
+        }
     }
 
     fn on_denied(&mut self, cx: &mut Cx) {
@@ -127,7 +143,9 @@ impl Publisher {
     }
 
     fn end_wait(&mut self, cx: &mut Cx, wait: SyncId, is_announced: bool) {
-        self.flights.announcing_mut().wait.take_if(|latest| *latest <= wait);
+        let announcing = self.flights.announcing_mut();
+        announcing.wait.take_if(|latest| *latest <= wait);
+        (announcing.silences, announcing.referrals) = (0, 0);
         cx.emit(Event::Announced { wait, is_announced });
         cx.wake_by(cx.now);
     }

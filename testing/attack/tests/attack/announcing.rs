@@ -176,7 +176,12 @@ fn what_was_waited_for_outlasts_a_power_cut_of_every_archive() {
 fn a_wait_says_no_while_too_few_can_store_and_yes_once_they_can_even_after_a_restart() {
     let mut ring = with_a_gateway();
     ring.tap = Box::new(|from, sent| match message(sent.clone()) {
-        Some(Message::Called { .. }) if ARCHIVES[1..].contains(&from) => Vec::new(),
+        Some(Message::Called { nonce, piece: Piece::Response(mut response, signature) })
+            if ARCHIVES[1..].contains(&from) =>
+        {
+            response.is_kept = false;
+            vec![frame(&Message::Called { nonce, piece: Piece::Response(response, signature) })]
+        }
         _ => vec![sent],
     });
     ring.save_quietly(GATEWAY);
@@ -357,4 +362,37 @@ fn an_archive_whose_page_never_ends_holds_up_no_read() {
         }
         assert_eq!(ring.rolls[0].certainty, Certainty::Certain);
     }
+}
+
+#[test]
+fn a_laptop_that_keeps_reading_a_busy_station_does_not_pile_up_its_announcements() {
+    let mut ring = with_a_gateway();
+    ring.start(ADMIN, |config| config.keep = Keep::Own);
+    for _ in 0..80 {
+        (0..3).for_each(|_| assert!(write_and_wait(&mut ring)));
+        let now = ring.now;
+        ring.engine(ADMIN).call_roll(now, Purpose::Read, Scope::All, None);
+        ring.run_for(SECOND);
+        assert_eq!(ring.rolls.remove(0).certainty, Certainty::Certain);
+        let known = announced(&mut ring, ADMIN, GATEWAY);
+        assert_eq!(known.last(), announced(&mut ring, ARCHIVES[0], GATEWAY).last());
+        assert!(known.len() < 40, "{} announcements", known.len());
+    }
+}
+
+#[test]
+fn a_wait_outlasts_pledges_that_are_slow_while_a_quorum_answers() {
+    let mut ring = with_a_gateway();
+    ring.tap = Box::new(|_, sent| match message(sent.clone()) {
+        Some(Message::Pledged { .. }) => Vec::new(),
+        _ => vec![sent],
+    });
+    ring.save_quietly(GATEWAY);
+    let now = ring.now;
+    ring.engine(GATEWAY).await_announced(now);
+    ring.run_for(30 * SECOND);
+    assert!(ring.announced.is_empty());
+    ring.tap = Box::new(|_, sent| vec![sent]);
+    ring.run_for(30 * SECOND);
+    assert_eq!(ring.announced, [true]);
 }
