@@ -10,9 +10,12 @@
 //! - `logger` writes the files, `gateway` saves them, and `publish` signs batches into the `record`.
 //! - `history` chooses what happens, and `oracle` judges the reads.
 //! - With `--rows`, `loggers` writes as real loggers do, and `rows` checks that a listing has each of their rows once.
+//! - With `--arrivals`, `habits` writes as misleading loggers do, and `arrivals` checks the listing after each object comes.
 //! - With `--lazy`, `lazy` reads each finished history again, as a laptop does that has not listed it.
 
+mod arrivals;
 mod gateway;
+mod habits;
 mod history;
 mod lazy;
 mod logger;
@@ -32,6 +35,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use clap::Parser;
 
+use crate::arrivals::Arrivals;
 use crate::history::History;
 use crate::oracle::Tally;
 use crate::record::Record;
@@ -68,6 +72,9 @@ struct Args {
     /// Loggers as in the field, and all that is listed must have each row once
     #[arg(long)]
     rows: bool,
+    /// Objects arrive in any order, and no row that has come may be hidden
+    #[arg(long, conflicts_with = "rows")]
+    arrivals: bool,
     /// Also compare the reads that skip history, or go by a manifest, with those that do not
     #[arg(long)]
     lazy: bool,
@@ -92,7 +99,7 @@ fn main() -> ExitCode {
             (record.many_cursors, record.is_deleting) = (args.many_cursors, args.deleting);
             record.has_real_loggers = args.rows;
             record.is_read_lazily = args.lazy;
-            let play = if args.rows { Station::play } else { History::play };
+            let play = if args.arrivals { Arrivals::play } else if args.rows { Station::play } else { History::play };
             let played = panic::catch_unwind(AssertUnwindSafe(|| play(record)));
             match played.unwrap_or_else(|_| Err(anyhow!("it panicked"))) {
                 Ok(more) => tally.lock().expect("no player panics").add(&more),
