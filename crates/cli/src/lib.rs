@@ -21,6 +21,7 @@
 
 mod byte_range;
 mod commands;
+mod containment;
 mod copies;
 #[cfg(feature = "full")]
 mod demo;

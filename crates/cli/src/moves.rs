@@ -15,6 +15,7 @@ pub struct Moves {
     missed: Vec<(String, Listed)>,
 }
 
+#[derive(Clone, Copy)]
 struct Listed {
     file: ObjectId,
     size: u64,
@@ -37,14 +38,11 @@ impl Moves {
         let mut names = Vec::new();
         for (name, listed) in std::mem::take(&mut self.missed) {
             let is_it = move |it: &Stat| it.file == Some(listed.file);
-            if let Whereabouts::Listed(now) =
-                reader.whereabouts(&name, (listed.size, listed.time_ns), is_it).await?
-                && now != name
-                && selection.has_name(&now)
-            {
+            let found = reader.whereabouts(&name, (listed.size, listed.time_ns), is_it).await?;
+            for now in found.names().iter().filter(|now| **now != name && selection.has_name(now)) {
                 // It may move again before that name is opened.
-                self.unopened.insert(now.clone(), listed);
-                names.push(now);
+                self.unopened.extend(matches!(found, Whereabouts::Listed(_)).then(|| (now.clone(), listed)));
+                names.push(now.clone());
             }
         }
         Ok(names)

@@ -30,6 +30,10 @@ pub enum Flaw {
     /// Its gateway deleted the bytes before this offset, so nobody knows whether the logger added to them or replaced them.
     /// The id is this version's.
     Joined(u64, ObjectId),
+    /// A gateway of an earlier release said that another file has its rows, and not which. The id stands for all such words of its.
+    SaidMerged(ObjectId),
+    /// It was deleted beside this file, which began with all its bytes. The id ends the warning.
+    Twin(String, ObjectId),
     /// Its producer had more of it, which has not arrived.
     Unfinished,
     /// This later version has not all arrived, so the one before it was read.
@@ -61,6 +65,8 @@ impl Flaw {
             Self::LapsedRetraction(_) | Self::LapsedRestoration(_) | Self::PastCutoff => "lapsed",
             Self::LaterNotKept => "behind",
             Self::Joined(..) => "joined",
+            Self::SaidMerged(_) => "conflict",
+            Self::Twin(..) => "twin",
             Self::Hidden { .. } => "hidden",
             Self::OnePart(_) => "part",
         }
@@ -108,6 +114,17 @@ impl Flaw {
                 "{name} is joined from several files: its gateway deleted it, and the logger made it again. That is the \
                  whole file if the logger appends. If it replaces the file, read only the last: `get {name} --range {offset}-`. \
                  This warning ends when an admin accepts the whole with `settle {id}`."
+            ),
+            Self::SaidMerged(id) => write!(
+                f,
+                "Another file may have the rows of {name} too: a gateway of an earlier release said so, and not which. \
+                 Once that gateway has sent its backlog, an admin can take all such files of its out of the listing with \
+                 `blindmesh settle {id}`."
+            ),
+            Self::Twin(other, id) => write!(
+                f,
+                "{name} was deleted beside {other}, which began with all its bytes, so it may have been copied there. \
+                 Both are listed. An admin can end this warning with `blindmesh settle {id}`."
             ),
             Self::Unfinished => {
                 write!(

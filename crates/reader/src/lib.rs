@@ -110,4 +110,4 @@ pub use survey::{Labels, LeftOut, SuspectFile, SuspectFiles};
 pub use trace::Whereabouts;
 pub use version_pages::VersionPages;
 pub use versions::{Cause, is_time_doubtful};
-pub use whole::{Absence, Absent, Demand, Doubt, Doubts, Loss, Weight};
+pub use whole::{Absence, Absent, Demand, Doubt, Doubts, Guess, Loss, Weight};

@@ -15,7 +15,7 @@ use crate::overlap::{Finding, Overlap};
 use crate::resolve::{Resolved, Which, resolve};
 use crate::visibility::Visibility;
 use crate::whole::{contest_over, producers_under};
-use crate::{Answer, Doubt, Doubts, Reader, Result, Stat};
+use crate::{Answer, Doubt, Doubts, Guess, Reader, Result, Stat};
 
 const OBJECTS_PER_PAGE: usize = 4096;
 const CONFIRMED_AT_ONCE: usize = 16;
@@ -174,7 +174,7 @@ impl Reader {
     /// The same, and each file has those of the `known` doubts that a read of it would.
     pub async fn browse_knowing(&self, request: Browse, known: Doubts) -> Result<Answer<Page>> {
         let prefix = request.prefix.clone();
-        let mut page = if !self.views.is_empty() {
+        let Answer { value: mut page, mut doubts } = if !self.views.is_empty() {
             self.browse_by_station(request, known).await?
         } else {
             request.list(known, self).await?
@@ -184,16 +184,19 @@ impl Reader {
         for some in doubted.chunks_mut(CONFIRMED_AT_ONCE) {
             join_all(some.iter_mut().map(|it| self.confirm_conflicts(&it.name, &mut it.answer.doubts))).await;
         }
-        Ok(Answer { value: page, doubts: self.demand().accept(self.parts.indexer.rotten_under(&prefix))? })
+        doubts.extend(self.parts.indexer.rotten_under(&prefix));
+        Ok(Answer { value: page, doubts: self.demand().accept(doubts)? })
     }
 
     /// Fills a page from one station after another, since some are in an excerpt and some may not be.
-    async fn browse_by_station(&self, request: Browse, known: Doubts) -> Result<Page> {
+    async fn browse_by_station(&self, request: Browse, known: Doubts) -> Result<Answer<Page>> {
+        let mut doubts = Doubts::default();
         let (mut page, mut limit, mut after) = (Page::default(), request.limit, request.after.clone());
         for within in self.by_catalog(&request.prefix, request.after.as_deref().unwrap_or_default()) {
             let reader = self.at(&within);
             let request = Browse { limit, after: after.clone(), ..request.clone() };
-            let Page { files, folders, next } = request.list_within(within, known.clone(), &reader).await?;
+            let Page { files, folders, next } =
+                request.list_within(within, known.clone(), &reader).await?.tell(&mut doubts);
             limit -= folders.len() + files.iter().filter(|it| it.answer.value.is_some()).count();
             after = after.max(files.last().map(|it| it.name.clone())).max(folders.last().cloned());
             page.files.extend(files);
@@ -203,7 +206,7 @@ impl Reader {
                 break;
             }
         }
-        Ok(page)
+        Ok(Answer { value: page, doubts })
     }
 }
 
@@ -291,19 +294,26 @@ impl Reader {
 
 impl Browse {
     /// The page, without the files that are only the start of another.
-    pub(crate) async fn list(self, known: Doubts, evidence: &impl Evidence) -> Result<Page> {
+    pub(crate) async fn list(self, known: Doubts, evidence: &impl Evidence) -> Result<Answer<Page>> {
         let all = self.prefix.clone();
         self.list_within(all, known, evidence).await
     }
 
     /// The same, of only the names that have a longer prefix.
-    async fn list_within(mut self, within: String, known: Doubts, evidence: &impl Evidence) -> Result<Page> {
+    async fn list_within(
+        mut self,
+        within: String,
+        known: Doubts,
+        evidence: &impl Evidence,
+    ) -> Result<Answer<Page>> {
+        let mut doubts = Doubts::default();
         loop {
             let (request, known, within) = (self.clone(), known.clone(), within.clone());
             let query = evidence.query(move |snapshot, visibility| {
                 request.answer(&within, &known, Files { snapshot, visibility })
             });
-            let (mut page, overlaps) = query.await?;
+            let (mut page, overlaps, guesses) = query.await?;
+            doubts.extend(Doubt::of_guesses(guesses));
             let (mut findings, files_before) = (BTreeMap::new(), page.files.len());
             for some in overlaps.chunks(CONFIRMED_AT_ONCE) {
                 let found = join_all(Vec::from_iter(some.iter().map(|it| it.judge(evidence)))).await;
@@ -320,15 +330,15 @@ impl Browse {
             // Some S3 clients go on from the last name of a page, so it must have one.
             let is_emptied = files_before > 0 && page.files.is_empty() && page.folders.is_empty();
             if !is_emptied || page.next.is_none() {
-                return Ok(page);
+                return Ok(Answer { value: page, doubts });
             }
             self.after = page.next;
         }
     }
 
     /// Seeks from name to name, so the cost follows the page, and not the versions or the folders' sizes.
-    fn answer(&self, within: &str, known: &Doubts, files: Files) -> Result<(Page, Vec<Overlap>)> {
-        let (mut names, mut overlaps) = (Names::new(files, within), Vec::new());
+    fn answer(&self, within: &str, known: &Doubts, files: Files) -> Result<(Page, Vec<Overlap>, Vec<Guess>)> {
+        let (mut names, mut overlaps, mut guesses) = (Names::new(files, within), Vec::new(), Vec::new());
         let (mut page, mut last, mut shown) = (Page::default(), self.after.clone().unwrap_or_default(), 0);
         let mut from = self.after.as_deref().map(just_after).unwrap_or_default().max(within.to_owned());
         while let Some(name) = names.first(&from)? {
@@ -347,6 +357,9 @@ impl Browse {
             if let Some(passed) = passed.filter(|&passed| Some(passed) != folder && *passed > *last) {
                 last = passed.to_owned();
             }
+            if folder.is_none() {
+                guesses.extend(files.guess_under(&name, self.since_ns)?);
+            }
             let resolved = resolve(&name, Which::Latest, files.snapshot, files.visibility)?;
             if matches!(resolved, Resolved::Absent) {
                 continue;
@@ -355,7 +368,7 @@ impl Browse {
             if is_shown && shown >= self.limit || page.files.len() + page.folders.len() >= MAX_FILES_PER_PAGE
             {
                 page.next = Some(last);
-                return Ok((page, overlaps));
+                return Ok((page, overlaps, guesses));
             }
             shown += usize::from(is_shown);
             let is_in_folder = |entry: &Entry| folder.is_some_and(|folder| entry.name.starts_with(folder));
@@ -375,7 +388,7 @@ impl Browse {
                 }
             }
         }
-        Ok((page, overlaps))
+        Ok((page, overlaps, guesses))
     }
 
     fn folder_of<'a>(&self, name: &'a str) -> Option<&'a str> {

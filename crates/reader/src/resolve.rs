@@ -257,7 +257,7 @@ impl<'a> Choice<'a> {
     /// Its heirs, if it is what its name reads as, and has any.
     pub fn overlap(&self, reach: Reach) -> Result<Option<Overlap>> {
         let Parts { last, snapshot, visibility, .. } = &self.parts;
-        if self.which != Which::Latest || last.details.part.is_none() {
+        if self.which != Which::Latest || last.details.part.is_none() && self.aside.is_none() {
             return Ok(None);
         }
         Overlap::find(Files { snapshot, visibility }, self.aside.as_ref().unwrap_or(last), &self.parts, reach)
@@ -388,6 +388,7 @@ impl<'a> Choice<'a> {
                     .parts_beside(later, offsets, |part| conflicts.retain(|it| it.version != part.key.id))?;
             }
             doubts.extend(conflicts.into_iter().map(Doubt::Conflict));
+            doubts.extend(Files { snapshot, visibility }.doubts_of_merges(last)?);
         }
         let unfinished = last.is_unfinished().then_some(Flaw::Unfinished);
         let flaws = self.flaws.iter().cloned().chain(unfinished).chain(self.parts.flaws());

@@ -19,10 +19,31 @@ const MAX_HEIRS: usize = 64;
 pub enum Whereabouts {
     /// It is listed under this name, or the file that has all its rows is.
     Listed(String),
-    /// It was merged into another file, or was the start of one that is now an earlier version of its name.
-    Repeated,
+    /// It was merged, and its rows are among those of the files that are listed under these names.
+    Within(Vec<String>),
     /// It is not known, or is only an earlier version of a name.
     Unknown,
+}
+
+impl Whereabouts {
+    /// The names of the listed files that have its rows.
+    pub fn names(&self) -> &[String] {
+        match self {
+            Self::Listed(name) => std::slice::from_ref(name),
+            Self::Within(names) => names,
+            Self::Unknown => &[],
+        }
+    }
+}
+
+impl Files<'_> {
+    /// Those of a file that has been followed to its end, as far as labels tell.
+    pub(crate) fn whereabouts_of(&self, end: &Object, place: &Place) -> Result<Whereabouts> {
+        Ok(match place {
+            Place::Merged if self.merge_counts(end)? => Whereabouts::Within(self.names_with_rows_of(end)?),
+            place => place.name(end).map_or(Whereabouts::Unknown, Whereabouts::Listed),
+        })
+    }
 }
 
 impl Reader {
@@ -36,7 +57,7 @@ impl Reader {
     ) -> Result<Whereabouts> {
         let (reader, name) = (self.at(name), name.to_owned());
         reader.unfold_around(&name, size).await?;
-        let mut found = reader
+        let found = reader
             .query(move |snapshot, visibility| {
                 let files = Files { snapshot, visibility };
                 let Some(part) = part_of_copy(files, &name, (size, time_ns), &is_it)? else {
@@ -47,20 +68,29 @@ impl Reader {
                 if matches!(place, Place::Overwritten) {
                     (end, place) = files.last_version(end)?;
                 }
-                let unlisted =
-                    if matches!(place, Place::Merged) { Whereabouts::Repeated } else { Whereabouts::Unknown };
-                Ok(place.name(&end).map_or(unlisted, Whereabouts::Listed))
+                files.whereabouts_of(&end, &place)
             })
             .await?;
+        let found = reader.past_heirs(found).await?;
+        let Whereabouts::Within(names) = found else { return Ok(found) };
+        let mut listed = Vec::new();
+        for name in names {
+            listed.extend_from_slice(reader.past_heirs(Whereabouts::Listed(name)).await?.names());
+        }
+        Ok(Whereabouts::Within(listed))
+    }
+
+    /// A file that is the start of its heir is listed only as that.
+    async fn past_heirs(&self, mut found: Whereabouts) -> Result<Whereabouts> {
         for _ in 0..MAX_HEIRS {
             let Whereabouts::Listed(name) = found.clone() else { break };
-            let overlap = reader.query(move |snapshot, visibility| {
+            let overlap = self.query(move |snapshot, visibility| {
                 let choice = resolve(&name, Which::Latest, snapshot, visibility)?.found();
                 Ok(choice.map(|it| it.overlap(Reach::Station)).transpose()?.flatten())
             });
             let Some(overlap) = overlap.await? else { break };
-            let Finding::Repeated(heir) = overlap.judge(&reader).await else { break };
-            found = heir.map_or(Whereabouts::Repeated, Whereabouts::Listed);
+            let Finding::Repeated(heir) = overlap.judge(self).await else { break };
+            found = heir;
         }
         Ok(found)
     }

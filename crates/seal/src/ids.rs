@@ -174,6 +174,11 @@ impl ObjectId {
         Self(blake3::derive_key("blindmesh/7 spared", self.as_bytes()))
     }
 
+    /// What stands for all the merges that a gateway announced without saying where the rows went.
+    pub fn of_bare_merges(producer: MachineId) -> Self {
+        Self(blake3::derive_key("blindmesh/4 bare merges", producer.as_bytes()))
+    }
+
     /// What stands for the join in the file that ends with this part, so that settling it settles nothing else.
     /// Taken twice, it gives the part again.
     pub fn as_join(self) -> Self {

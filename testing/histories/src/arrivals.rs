@@ -25,6 +25,7 @@ const LOGS: usize = 4;
 struct Listed {
     key: u64,
     rows: Vec<Row>,
+    bytes: Vec<u8>,
     has_a_gap: bool,
     warns: bool,
 }
@@ -59,7 +60,8 @@ impl Arrivals {
             }
             1 => {
                 self.publish()?;
-                let files = if self.record.one_in(2) { self.gateway.image().files } else { Default::default() };
+                let files =
+                    if self.record.one_in(2) { self.gateway.image().files } else { Default::default() };
                 self.record.tell(format_args!("a new card, beside {} files", files.len()));
                 let image = Image { files, ..Image::default() };
                 self.gateway = Gateway::new(self.root.path(), image, false, &mut self.record)?;
@@ -106,7 +108,7 @@ impl Arrivals {
             watching.take_batch(number, batch, &self.record)?;
             fresh.take_batch(number, batch, &self.record)?;
             arrived.extend(&batch.objects);
-            self.check_none_is_hidden(&self.list(&watching)?, &arrived)?;
+            self.check_none_is_hidden(&watching, &arrived)?;
         }
         let (listing, afresh) = (self.list(&watching)?, self.list(&fresh)?);
         let differs = |name: &&String| listing.get(*name) != afresh.get(*name);
@@ -133,6 +135,7 @@ impl Arrivals {
             let listed = Listed {
                 key: objects[index_of(&answer.id)].label.part.context("it is watched")?.file,
                 rows: readings_of(&bytes),
+                bytes,
                 has_a_gap: answer.pieces.iter().any(|(id, _)| id.is_none()),
                 warns: line.shares_rows || answer.shares_rows,
             };
@@ -141,8 +144,9 @@ impl Arrivals {
         Ok(listing)
     }
 
-    /// Each row that has arrived is listed, or a listed file that has it has a gap.
-    fn check_none_is_hidden(&self, listing: &Listing, arrived: &[usize]) -> Result<()> {
+    /// Each row that has arrived is listed, or a listed file that has it has a gap. An overwritten state is warned of.
+    fn check_none_is_hidden(&self, reader: &Oracle, arrived: &[usize]) -> Result<()> {
+        let listing = self.list(reader)?;
         let with_gaps = BTreeSet::from_iter(listing.values().filter(|it| it.has_a_gap).map(|it| it.key));
         let objects = || arrived.iter().map(|&index| &self.record.objects[index]);
         let beside_gaps = objects().filter(|it| it.label.part.is_some_and(|it| with_gaps.contains(&it.file)));
@@ -152,6 +156,9 @@ impl Arrivals {
             let row = readings_of(&object.bytes).into_iter().find(|row| !accounted.contains(row));
             ensure!(row.is_none(), "hidden: {} had the row {:?}", object.label.name, row.map(text));
         }
+        let mut states = objects().filter(|it| it.label.name == STATE).map(|it| &it.whole);
+        let is_hidden = states.any(|state| listing.values().all(|it| it.bytes != *state));
+        ensure!(!is_hidden || reader.names.warns_of_a_guess(STATE)?, "silent: a guess has hidden a {STATE}");
         Ok(())
     }
 
@@ -165,7 +172,11 @@ impl Arrivals {
             let names = places.remove(row).unwrap_or_default();
             let said = || format!("{:?} was written {count} times, and is in {names:?}", text(row.clone()));
             ensure!(names.len() >= count, "missing: {}", said());
-            ensure!(names.len() == count || names.iter().any(|name| listing[*name].warns), "twice: {}", said());
+            ensure!(
+                names.len() == count || names.iter().any(|name| listing[*name].warns),
+                "twice: {}",
+                said()
+            );
         }
         Ok(())
     }

@@ -78,7 +78,8 @@ impl Habits<'_> {
 
     /// A table that is written whole, and whose first and last lines may pass for rows.
     fn export(&mut self) -> io::Result<()> {
-        let (header, footer) = (b"Serial_number:\n2054321\nDate,LEVEL\n", self.record.pick(&["", "24 records\n"]));
+        let (header, footer) =
+            (b"Serial_number:\n2054321\nDate,LEVEL\n", self.record.pick(&["", "24 records\n"]));
         let table = [header, &self.dated_rows(24)[..], footer.as_bytes()].concat();
         self.replace("export.csv", table)
     }

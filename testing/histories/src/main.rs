@@ -99,7 +99,13 @@ fn main() -> ExitCode {
             (record.many_cursors, record.is_deleting) = (args.many_cursors, args.deleting);
             record.has_real_loggers = args.rows;
             record.is_read_lazily = args.lazy;
-            let play = if args.arrivals { Arrivals::play } else if args.rows { Station::play } else { History::play };
+            let play = if args.arrivals {
+                Arrivals::play
+            } else if args.rows {
+                Station::play
+            } else {
+                History::play
+            };
             let played = panic::catch_unwind(AssertUnwindSafe(|| play(record)));
             match played.unwrap_or_else(|_| Err(anyhow!("it panicked"))) {
                 Ok(more) => tally.lock().expect("no player panics").add(&more),

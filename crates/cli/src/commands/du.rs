@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::mem;
 
 use anyhow::Result;
-use blindmesh_node::{Browse, Demand, Node, Shortcuts, Want};
+use blindmesh_node::{Browse, Demand, Doubts, Node, Shortcuts, Want, Warn};
 use serde::{Deserialize, Serialize};
 
 use super::ls::Flaws;
@@ -88,10 +88,11 @@ impl Call for Measure {
         let (losses, doubts) = (doubts.written_off(), reader.demand().accept(doubts.for_listing())?);
         let (mut open, mut flaws) =
             (OpenFolders { lines: vec![Line::of("")], depth: self.depth }, Flaws::default());
+        let mut of_pages = Doubts::default();
         for prefix in selection.prefixes(&reader) {
             let mut next = Some(Browse { prefix, delimiter: None, after: None, limit: PAGE_FILES, since_ns });
             while let Some(request) = next {
-                let page = reader.browse_knowing(request.clone(), losses.clone()).await?.tell(&mut flaws);
+                let page = reader.browse_knowing(request.clone(), losses.clone()).await?.tell(&mut of_pages);
                 for entry in page.files {
                     if selection.has_name(&entry.name)
                         && let Some(file) = entry.answer.tell(&mut flaws)
@@ -105,6 +106,7 @@ impl Call for Measure {
                 next = page.next.map(|last| Browse { after: Some(last), ..request });
             }
         }
+        flaws.warn_of(&of_pages.with_guesses_under(|name| selection.has_name(name)));
         let spoilers = mem::take(&mut flaws.spoilers);
         output.warn(&flaws.into_text()).await?;
         output.warn(&selection.take_warning()).await?;

@@ -120,11 +120,14 @@ impl Landmarks {
         if from > 0 {
             whole_lines.next();
         }
-        // A log may end with a header, or with what its logger says each time that it stops.
-        let has_rows = lines(&tail).any(is_row);
-        let mut backwards = whole_lines.rev().skip_while(|line| has_rows && !is_row(line));
-        let middle =
-            lines(&tail).nth(lines(&tail).count() / 2).filter(|it| is_row(it) && it.len() > TELLING_BYTES);
+        // A log may end with a header, a count, half a row, or what its logger says each time that it stops.
+        let middle = lines(&tail).nth(lines(&tail).count() / 2);
+        let is_dated = |line: &[u8]| RowTime::of(line) == RowTime::Date;
+        let dated = middle.filter(|it| is_dated(it));
+        let has_rows = dated.map_or_else(|| lines(&tail).any(is_row), is_row);
+        let is_no_row = |line: &&[u8]| has_rows && !is_row(line) || dated.is_some() && !is_dated(line);
+        let mut backwards = whole_lines.rev().skip_while(is_no_row);
+        let middle = middle.filter(|it| is_row(it) && it.len() > TELLING_BYTES);
         let last: [_; 3] = std::array::from_fn(|_| backwards.next());
         let [lead, lead_before, _] = last.map(|line| line.map(lead_of));
         let [row, row_before, _] = last.map(Option::unwrap_or_default);
@@ -213,7 +216,7 @@ impl Rows {
     }
 
     /// They may be anywhere, since a rolling window has dropped rows before them, and a correction may be of any length.
-    fn find_last_in(self, new: &Source, len: u64) -> io::Result<Likeness> {
+    pub fn find_last_in(self, new: &Source, len: u64) -> io::Result<Likeness> {
         let [last, second, third] = self.last;
         let (mut has_some, mut has_its_end, mut has_a_row, mut before) = (false, false, false, [0; 2]);
         let is_found = any_line(new, 0..len, |line, _| {

@@ -3,7 +3,7 @@
 use std::io;
 
 use blindmesh_node::Meta;
-use blindmesh_seal::{Anchor, Displaces, Mark, Marks, Part, Priority};
+use blindmesh_seal::{Anchor, Displaces, Mark, Marks, Part, Priority, Warrant};
 
 use super::cards::Place;
 use super::cursors::{Earlier, Origin};
@@ -37,6 +37,7 @@ pub struct Piece {
     pub(super) copied_bytes: u64,
     pub(super) displaces: Displaces,
     pub(super) anchor: Option<Anchor>,
+    pub(super) warrant: Option<Warrant>,
     /// The log that it goes in, whatever its name and size.
     pub(super) log: Option<Priority>,
 }
@@ -86,6 +87,7 @@ impl Piece {
             more_follows,
             displaces,
             anchor: self.anchor,
+            warrant: self.warrant,
             takeover: None,
         };
         // The mark stands in for the bytes that an earlier build joined it to.

@@ -24,6 +24,10 @@ impl Policy {
         self.ignored.iter().any(|pattern| pattern.covers(name))
     }
 
+    pub(super) fn is_overwritten(&self, name: &str) -> bool {
+        self.kind_of(name) == Some(Kind::Overwritten)
+    }
+
     pub(super) fn kind_of(&self, name: &str) -> Option<Kind> {
         let kinds = [(&self.logs, Kind::Log), (&self.overwritten, Kind::Overwritten)];
         kinds

@@ -1,16 +1,17 @@
 //! What a file that takes a name is to the one that had it. This is the only place that decides.
 //!
 //! A file is a *log* if the gateway has seen it grow or be rotated, if it has rows of several times, or 4 kB of any, or if it
-//! followed a log. A log stays listed, unless the new file has its last records and is about as long, as a rolling window or
-//! a corrected copy is. Any other
-//! file was overwritten, and becomes an earlier version. But a file that was moved out, missing at a look or left empty was not
-//! overwritten, and stays. Where the two files may share records, the gateway says that it does not know, and a reader
-//! compares them.
+//! followed a log. A log stays listed, unless it was written whole, and the new file has its last records and is about as long,
+//! as a rolling window is. Any other file is taken for overwritten, and becomes an earlier version. But a file that was moved
+//! out, missing at a look or left empty was not overwritten, and stays. Where the two files may share records, the gateway says
+//! that it does not know, and a reader compares them.
+//!
+//! These are guesses, so a listing warns of each name under which one has hidden a file. Do not add to them.
 
 use std::io;
 
 use blindmesh_node::RowTime;
-use blindmesh_seal::Displaces;
+use blindmesh_seal::{Displaces, Lineage};
 
 use super::cursors::{Cursor, LONG_BYTES, Origin};
 use super::database::{count_of_commits, is_database};
@@ -37,6 +38,17 @@ pub struct Successor<'a> {
 pub struct Verdict {
     pub displaces: Displaces,
     pub likeness: Likeness,
+    /// Whether the new file is the same database, with no commit taken back.
+    pub is_sure: bool,
+}
+
+impl Verdict {
+    /// That of the new file, if it overwrites the one with this number.
+    pub fn lineage(self, number: u64, old: &Cursor) -> Option<Lineage> {
+        let so_far = old.lineage.filter(|_| old.displaces() == Displaces::Version);
+        let Lineage { first, is_sure } = so_far.unwrap_or(Lineage { first: number, is_sure: true });
+        (self.displaces == Displaces::Version).then_some(Lineage { first, is_sure: is_sure && self.is_sure })
+    }
 }
 
 impl Cursor {
@@ -47,7 +59,7 @@ impl Cursor {
     }
 
     /// Whether a file of this length lacks more of its rows than a rolling window drops at once.
-    pub fn is_far_longer_than(&self, len: u64) -> bool {
+    fn is_far_longer_than(&self, len: u64) -> bool {
         self.rows().is_some() && len < self.saved.len - self.saved.len / 4
     }
 }
@@ -56,24 +68,47 @@ pub fn judge(old: &Cursor, new: &Successor) -> io::Result<Verdict> {
     let is_expected = new.is_in_sight || old.displaces() == Displaces::Version;
     let likeness =
         old.landmarks.map_or(Ok(Likeness::Nothing), |it| it.compare(new.file, new.stamp.len, is_expected))?;
+    let is_sure = is_the_same_database(old, new)?;
+    let verdict = |displaces| Ok(Verdict { displaces, likeness, is_sure });
     let displaces = match new.declared {
-        Some(Kind::Overwritten) => return Ok(Verdict { displaces: Displaces::Version, likeness }),
+        Some(Kind::Overwritten) => return verdict(Displaces::Version),
         _ if old.is_overwritten && new.stamp.is_of_the_same_file(old.stamp) => {
-            return Ok(Verdict { displaces: Displaces::Version, likeness });
+            return verdict(Displaces::Version);
         }
         _ if old.is_gone || old.origin == Origin::Repeat => Displaces::Unknown,
+        _ if is_sure => Displaces::Version,
         _ => by_what_was_seen(old, new, likeness)?,
     };
+    let was_added_to = old.has_grown && !old.inherits_growth && !is_sure;
     // An earlier build may have joined deleted files to this one. No logger can have meant to overwrite those.
-    let must_stay = new.declared == Some(Kind::Log) || old.earlier.len > 0;
+    let must_stay = new.declared == Some(Kind::Log) || was_added_to || old.earlier.len > 0;
     let displaces = match displaces {
         Displaces::Version if must_stay => staying(likeness),
         // A crash hid how much of it was saved, so it may be just the start of the new one.
         Displaces::Log if old.offered.is_some() => Displaces::Unknown,
+        Displaces::Log if may_be_written_again(old, new) => Displaces::Unknown,
         Displaces::Log if may_be_an_old_copy(old, new) => Displaces::Unknown,
         displaces => displaces,
     };
-    Ok(Verdict { displaces: after(old, displaces), likeness })
+    verdict(after(old, displaces))
+}
+
+/// A commit can change any page, so there are no last records to look for. A copy over a database keeps its inode.
+fn is_the_same_database(old: &Cursor, new: &Successor) -> io::Result<bool> {
+    let commits = match old.landmarks {
+        Some(Landmarks::Database(commits)) => commits,
+        None => None,
+        Some(_) => return Ok(false),
+    };
+    let is_itself = new.stamp.is_of_the_same_file(old.stamp) || new.stamp.was_born_with(old.stamp);
+    if new.has_moved_the_old || !is_itself || !is_database(new.file)? {
+        return Ok(false);
+    }
+    Ok(match commits.zip(count_of_commits(new.file)?) {
+        Some((before, now)) => before <= now,
+        // One with a write-ahead log keeps no count.
+        None => new.stamp.len >= old.stamp.len - old.stamp.len / 4,
+    })
 }
 
 fn by_what_was_seen(old: &Cursor, new: &Successor, likeness: Likeness) -> io::Result<Displaces> {
@@ -90,14 +125,11 @@ fn by_what_was_seen(old: &Cursor, new: &Successor, likeness: Likeness) -> io::Re
         return Ok(if new.is_log || is_trimmed { Displaces::Unknown } else { Displaces::Version });
     }
     if matches!(old.landmarks, Some(Landmarks::Database(_)) | None) && is_database(new.file)? {
-        // A commit can change any page, so there are no last records to look for.
         let is_a_later_copy = match old.landmarks {
             Some(Landmarks::Database(commits)) => commits.is_some() && count_of_commits(new.file)? > commits,
             _ => true,
         };
-        let is_itself = new.stamp.is_of_the_same_file(old.stamp) || new.stamp.was_born_with(old.stamp);
-        let goes_on = is_itself || is_a_later_copy && !is_shorter;
-        return Ok(if goes_on { Displaces::Version } else { Displaces::Unknown });
+        return Ok(if is_a_later_copy && !is_shorter { Displaces::Version } else { Displaces::Unknown });
     }
     // A log of rows that has lost its last ones was cut back, even if it has grown again.
     let may_be_cut_back = old.rows().is_some() && (old.has_grown || !new.is_in_sight);
@@ -109,13 +141,20 @@ fn by_what_was_seen(old: &Cursor, new: &Successor, likeness: Likeness) -> io::Re
         _ => is_shorter,
     };
     let may_be_another_day = old.rows().is_some_and(|it| it.time == RowTime::OfDay);
-    if likeness == Likeness::HasSome && !(has_lost_records || may_be_cut_back || may_be_another_day) {
+    // What the two begin with may be only a header.
+    let of_its_rows = || old.rows().map_or(Ok(likeness), |it| it.find_last_in(new.file, new.stamp.len));
+    if likeness == Likeness::HasSome
+        && !(has_lost_records || may_be_cut_back || may_be_another_day)
+        && of_its_rows()? != Likeness::Nothing
+    {
         return Ok(Displaces::Version);
     }
     // Another card has other pictures under the same names.
     let is_substantial = old.saved.len >= LONG_BYTES || old.rows().is_some_and(|it| it.is_a_series);
     let may_be_another_cards = !new.is_in_sight && is_substantial && old.displaces() != Displaces::Version;
     Ok(match old.landmarks {
+        // An earlier build kept nothing by which to tell a log.
+        None if old.saved.len > 0 && !old.is_overwritten => Displaces::Unknown,
         _ if !(old.is_log() || new.is_log || may_be_another_cards) => Displaces::Version,
         Some(_) => staying(likeness),
         None => Displaces::Unknown,
@@ -127,6 +166,11 @@ fn may_be_an_old_copy(old: &Cursor, new: &Successor) -> bool {
     let can_be_told = old.rows().is_some_and(|it| it.time == RowTime::Date);
     let is_another_cards = !new.is_in_sight && (can_be_told || !new.stamp.is_of_the_same_file(old.stamp));
     !new.is_log && (is_another_cards || new.stamp.written_ns() < old.stamp.written_ns())
+}
+
+/// Whether the new file has been begun in the old one's inode, and may yet get the same rows.
+fn may_be_written_again(old: &Cursor, new: &Successor) -> bool {
+    new.stamp.is_of_the_same_file(old.stamp) && new.file.has_a_writer() != Some(false)
 }
 
 fn staying(likeness: Likeness) -> Displaces {

@@ -134,6 +134,10 @@ impl Admin {
         let mut named = Vec::new();
         for &id in versions {
             let (own, of_join) = (id.as_settled(), id.as_join().as_settled());
+            if roster.machines().any(|it| ObjectId::of_bare_merges(it.id) == id) {
+                named.push(own);
+                continue;
+            }
             let name = match reader.open(&Target::Id(id)).await {
                 Ok(file) => file.despite_doubts().stat().name.clone(),
                 Err(error) => {

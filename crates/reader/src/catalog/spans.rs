@@ -6,8 +6,8 @@
 use blindmesh_seal::{Displaces, Part, ending_start};
 use rusqlite::{Connection, OptionalExtension, Params, params};
 
-use super::Snapshot;
 use super::row::{Details, Key, Object};
+use super::{Snapshot, overwriting};
 use crate::Result;
 use crate::versions::Rank;
 
@@ -33,21 +33,31 @@ impl Span {
     }
 }
 
-/// Takes in a part's row.
+/// Takes in a row, before it is among the objects.
 pub(super) fn note(db: &Connection, key: &Key, details: &Details) -> Result<()> {
-    let Some(part) = details.part else { return Ok(()) };
+    let Some(part) = details.part else {
+        if has_spans(db, &key.name)? {
+            overwriting::note_put(db, key)?;
+            note_family(db, &key.name)?;
+        }
+        return Ok(());
+    };
     let (file, name, Rank { tier, major, minor }) = (part.file.cast_signed(), &key.name, key.rank.of_span());
     let span = params![file, name, tier, major, minor, key.ordinal];
     let widen = "UPDATE spans SET first = min(first, ?6), last = max(last, ?6)
         WHERE file = ?1 AND name = ?2 AND tier = ?3 AND major = ?4 AND minor = ?5";
     let is_new = db.prepare_cached(widen)?.execute(span)? == 0;
     if is_new {
-        note_family(db, name)?;
+        if has_spans(db, name)? || overwriting::note_earlier_puts(db, name)? {
+            note_family(db, name)?;
+        }
         db.prepare_cached("INSERT INTO spans VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6)")?.execute(span)?;
     }
     if displacement(part) != Displaces::Version {
         let keeps = "INSERT OR IGNORE INTO keepers VALUES (?, ?)";
         db.prepare_cached(keeps)?.execute(params![name, file])?;
+    } else {
+        overwriting::note_version(db, key, part, is_new)?;
     }
     if part.offset == 0 && part.displaces == Some(Displaces::Unknown) {
         db.prepare_cached("INSERT OR IGNORE INTO unknowns VALUES (?2, ?3, ?4, ?5, ?6, ?1)")?.execute(span)?;
@@ -68,13 +78,17 @@ pub(crate) fn displacement(part: Part) -> Displaces {
     part.displaces.unwrap_or(if is_doubted { Displaces::Unknown } else { Displaces::Version })
 }
 
-/// A name can have a file aside only once it has had two spans, so most names are in no family.
+fn has_spans(db: &Connection, name: &str) -> Result<bool> {
+    Ok(db.prepare_cached("SELECT 1 FROM spans WHERE name = ?")?.exists([name])?)
+}
+
+/// A name can have a file aside only once it has had a span and something else, so most names are in no family.
 fn note_family(db: &Connection, name: &str) -> Result<()> {
-    if db.prepare_cached("SELECT 1 FROM spans WHERE name = ?")?.exists([name])? {
-        let start = format!("{}~", &name[..ending_start(name)]);
-        db.prepare_cached("INSERT OR IGNORE INTO families VALUES (?, ?)")?.execute([&start, name])?;
-    }
-    Ok(())
+    let start = format!("{}~", &name[..ending_start(name)]);
+    Ok(db
+        .prepare_cached("INSERT OR IGNORE INTO families VALUES (?, ?)")?
+        .execute([&start, name])
+        .map(drop)?)
 }
 
 fn clamp(number: u64) -> i64 {
@@ -105,7 +119,7 @@ impl Snapshot<'_> {
         Ok(files.collect::<Result<_, _>>()?)
     }
 
-    /// Those of them that have this name in this era, and had not gone on under another by this ordinal.
+    /// Those of them that have this name in this era, and had not gone on under another by this ordinal. A merge may not count.
     pub fn keepers_that_stayed(&self, name: &str, rank: Rank, ordinal: u64) -> Result<Vec<u64>> {
         let mut select = self.db.prepare_cached(
             "SELECT k.file FROM keepers k CROSS JOIN spans s
@@ -113,6 +127,7 @@ impl Snapshot<'_> {
             WHERE k.name = ?1 AND NOT EXISTS (
                 SELECT 1 FROM spans o WHERE o.file = k.file AND o.name > ?6 || '/' AND o.name < ?6 || '0'
                 AND (o.tier, o.major, o.minor) = (?2, ?3, ?4) AND o.last > s.last AND o.last <= ?5
+                AND NOT instr(o.name, '/.merged/')
             )",
         )?;
         let params = params![name, rank.tier, rank.major, rank.minor, ordinal, name.split('/').next()];

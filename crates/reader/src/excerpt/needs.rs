@@ -14,7 +14,7 @@ use super::times::Times;
 use crate::catalog::{Object, displacement};
 use crate::layout::Layout;
 use crate::library::{Line, Summary};
-use crate::naming::{Files, Reach};
+use crate::naming::{Files, Reach, other_files_of};
 use crate::resolve::{Which, resolve};
 use crate::versions::Follow;
 use crate::{Doubt, Doubts, Flaw, Result};
@@ -175,11 +175,23 @@ impl Knowledge {
         for labelled in labelled_names(name) {
             grounds.add_name(&labelled, files)?;
         }
+        // A merge counts only once the other file has arrived, and the warning of a name's guesses goes by the first of them.
+        let mut has_no_horizon = reach == Reach::Station && files.snapshot.last_guess(name)?.is_some();
+        for file in grounds.files.clone() {
+            for marker in files.markers_of(file)?.iter().filter(|it| !other_files_of(it).is_empty()) {
+                if !files.merge_counts(marker)? {
+                    grounds.files.extend(other_files_of(marker));
+                    has_no_horizon = true;
+                }
+            }
+        }
         let resolved = || resolve(name, which, files.snapshot, files.visibility).map(|it| it.found());
         let Some((choice, again)) = resolved()?.zip(resolved()?) else { return Ok(grounds) };
         let has_heirs = choice.overlap(reach)?.is_some();
         let (answer, last) = (choice.read(&self.holes)?, again.into_last());
-        let may_be_cleared = |doubt: &Doubt| matches!(doubt, Doubt::Conflict(_) | Doubt::Absent(_));
+        let may_be_cleared = |doubt: &Doubt| {
+            matches!(doubt, Doubt::Conflict(_) | Doubt::Absent(_) | Doubt::Flaw(_, Flaw::Twin(..)))
+        };
         grounds.is_in_doubt =
             has_heirs || answer.doubts.iter().any(may_be_cleared) || self.may_repeat_other_files(&last);
         let mut lack_base_of =
@@ -199,7 +211,9 @@ impl Knowledge {
             grounds.is_aside = files.aside(name)?.is_some();
         }
         // A later version may have given way only because some of it is unread.
-        if !answer.doubts.iter().any(|doubt| matches!(doubt, Doubt::Flaw(_, Flaw::LaterUnfinished(_)))) {
+        has_no_horizon |=
+            answer.doubts.iter().any(|doubt| matches!(doubt, Doubt::Flaw(_, Flaw::LaterUnfinished(_))));
+        if !has_no_horizon {
             self.find_horizon(last, &answer.value.layout, last_bytes, files, &mut grounds)?;
         }
         Ok(grounds)

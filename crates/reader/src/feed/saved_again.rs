@@ -181,11 +181,11 @@ impl Reader {
                     some.iter().zip(join_all(Vec::from_iter(some.iter().map(|it| it.judge(self)))).await)
                 {
                     let (other, doubt) = match finding {
-                        Finding::Repeated(Some(heir)) => (heir, None),
+                        Finding::Repeated(crate::Whereabouts::Listed(heir)) => (heir, None),
                         Finding::Shared(conflict) => {
                             (conflict.other_name.clone(), Some(Doubt::Conflict(conflict)))
                         }
-                        Finding::Repeated(None) | Finding::Apart => continue,
+                        Finding::Repeated(_) | Finding::Apart => continue,
                     };
                     pairs.push(Pair { names: [overlap.name.clone(), other], doubt });
                 }

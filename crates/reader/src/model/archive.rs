@@ -223,7 +223,9 @@ impl Reading<'_> {
     ) -> Result<()> {
         let request = Browse { prefix, since_ns, limit: usize::MAX, ..Browse::default() };
         given.warn_of(&holes);
-        for Entry { name, answer } in request.list(Doubts::default(), self).await?.files {
+        let page = request.list(Doubts::default(), self).await?;
+        given.warn_of(&page.doubts);
+        for Entry { name, answer } in page.value.files {
             let went_back =
                 match since_ns.zip(answer.value.clone()).filter(|(since_ns, it)| it.time_ns < *since_ns) {
                     Some((since_ns, file)) => {

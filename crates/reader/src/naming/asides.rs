@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use blindmesh_seal::{aside_name, name_before_aside};
 
-use super::place::branch_tag;
+use super::place::{branch_tag, tag_of};
 use super::{Files, Place};
 use crate::Result;
 use crate::catalog::{Object, Span};
@@ -34,10 +34,13 @@ impl Files<'_> {
                 spans.extend(self.snapshot.spans_of(branch_tag(tag, last.key.rank))?);
             }
         }
+        let mut ends = self.trusted_puts(&name)?;
+        ends.retain(|put| tag_of(put) == tag);
         for span in spans.iter().filter(|span| span.name == name) {
-            if let Some(end) = self.last_in(span)?
-                && matches!(self.place_of(&end)?, Place::Aside(it) if it == aside)
-            {
+            ends.extend(self.last_in(span)?);
+        }
+        for end in ends {
+            if matches!(self.place_of(&end)?, Place::Aside(it) if it == aside) {
                 return Ok(Some(end));
             }
         }
@@ -46,8 +49,8 @@ impl Files<'_> {
 
     /// The aside names that the files of a name may have. Each that it does have is among them.
     ///
-    /// It does not go through the name's versions. A file is aside only if it is the last of an era, or if it or the
-    /// next one said that it overwrote nothing.
+    /// It does not go through the name's versions. A file is aside only if it is the last of an era or a lineage, if it
+    /// or the next one said that it overwrote nothing, or if just one of the two was put.
     fn possible_asides(&self, name: &str) -> Result<Vec<String>> {
         let (mut ends, mut files) = (self.last_of_each_era(name)?, BTreeSet::new());
         // A rotation that keeps fifty files takes each through fifty names. What precedes a trusted object is trusted too.
@@ -62,6 +65,18 @@ impl Files<'_> {
                 ends.extend(self.displaced_in(span, &spans)?);
             }
         }
+        for file in self.snapshot.lasts_of_lineages(name)? {
+            for span in self.snapshot.spans_of(file)?.iter().filter(|span| span.name == name) {
+                ends.extend(self.last_in(span)?);
+            }
+        }
+        let mut names = Vec::new();
+        for put in self.trusted_puts(name)? {
+            if let Place::Aside(aside) = self.place_of(&put)? {
+                names.push(aside);
+            }
+            ends.extend(self.before(&put, |_| true)?);
+        }
         for end in ends {
             // A retracted version has given the name back to the one before.
             if self.visibility.is_retracted(&end) {
@@ -71,7 +86,6 @@ impl Files<'_> {
             }
             files.extend(end.key_of_file());
         }
-        let mut names = Vec::new();
         for file in files {
             let spans = self.snapshot.spans_of(file)?;
             names.push(aside_name(name, file));
@@ -83,8 +97,12 @@ impl Files<'_> {
         Ok(names)
     }
 
+    fn trusted_puts(&self, name: &str) -> Result<Vec<Object>> {
+        Ok(self.snapshot.puts_among_parts(name)?.into_iter().filter(|it| self.is_trusted(it)).collect())
+    }
+
     /// The last object of whatever a span's file took the name from. `all` are that file's spans.
-    fn displaced_in(&self, span: &Span, all: &[Span]) -> Result<Vec<Object>> {
+    pub(super) fn displaced_in(&self, span: &Span, all: &[Span]) -> Result<Vec<Object>> {
         let overlaps =
             |other: &Span| other.rank == span.rank && other.first < span.last && span.first < other.last;
         let has_come_back = all.iter().any(|other| other.name != span.name && overlaps(other));

@@ -3,9 +3,9 @@
 use blindmesh_seal::Displaces;
 
 use super::{Files, Place, is_old};
-use crate::Result;
-use crate::catalog::{Object, Span, Written, displacement};
+use crate::catalog::{Object, Span, Written};
 use crate::versions::{Follow, Past, Rank};
+use crate::{Result, Whereabouts};
 
 /// Of each later disk, no more files than this are compared with one that they may have been moved from.
 const MAX_HEIRS_ELSEWHERE: usize = 64;
@@ -23,8 +23,9 @@ const OLDEST_COPY_NS: u64 = 100 * 86_400 * 1_000_000_000;
 pub(crate) struct Heir {
     /// Its last part that is shown.
     pub end: Object,
-    /// The name under which it is listed. It has none if it has been overwritten.
-    pub name: Option<String>,
+    /// The name under which it is listed, or one under which its rows are.
+    pub name: String,
+    pub whereabouts: Whereabouts,
     pub kind: Kinship,
     /// Whether the earlier file is left out if it is the start of this one. A version that has overwritten an heir may
     /// share its rows, and hides nothing.
@@ -39,7 +40,7 @@ pub(crate) struct Heir {
 pub(crate) enum Kinship {
     /// The same disk saved it next under the name, as it does each day if it deletes what it has saved.
     Next,
-    /// Another disk saved it next under the name, or went on with the same file differently.
+    /// Another disk saved it next under the name, or went on with the same file differently. So it is if one was put.
     OfAnotherDisk,
     /// It was found later under one of the file's names, or by another disk with a time that fits.
     Elsewhere,
@@ -65,7 +66,12 @@ impl Files<'_> {
         }
         let successor = if is_aside { self.successor(end)? } else { None };
         if let Some((next, Displaces::Unknown)) = successor {
-            let kind = if self.is_on_disk_of(end, &next)? { Kinship::Next } else { Kinship::OfAnotherDisk };
+            let are_watched = end.details.part.and(next.details.part).is_some();
+            let kind = if are_watched && self.is_on_disk_of(end, &next)? {
+                Kinship::Next
+            } else {
+                Kinship::OfAnotherDisk
+            };
             found.push((next, kind));
         }
         if reach == Reach::Station && end.part_end() > Some(0) {
@@ -79,12 +85,10 @@ impl Files<'_> {
 
     /// The heirs that the files of these parts are.
     pub fn heirs_among(&self, end: &Object, found: Vec<(Object, Kinship)>) -> Result<Vec<Heir>> {
-        let overwrote = end.details.part.is_some_and(|it| displacement(it) == Displaces::Version);
-        let is_log = !found.is_empty() && !overwrote && !is_old(end) && self.had_grown(end)?;
         let mut heirs = Vec::<Heir>::new();
         for (part, kind) in found {
             let namesake = if kind == Kinship::Elsewhere { self.namesake_beside(&part, end)? } else { None };
-            for mut heir in self.as_heirs(part, kind, is_log)? {
+            if let Some(mut heir) = self.as_heir(part, kind)? {
                 heir.namesake.clone_from(&namesake);
                 // Of two files, only the earlier is left out, or warns.
                 if self.is_later(&heir.end, end)? && heirs.iter().all(|it| it.end.key.id != heir.end.key.id) {
@@ -106,28 +110,16 @@ impl Files<'_> {
         if is_beside { self.shown_end(&namesake) } else { Ok(None) }
     }
 
-    /// This part's file as it is now and, if that has been overwritten, its last version.
-    fn as_heirs(&self, part: Object, kind: Kinship, is_log: bool) -> Result<Vec<Heir>> {
-        let (last, place) = self.follow(part)?;
-        let heir = self.as_heir(&last, &place, kind)?;
-        if !matches!(place, Place::Overwritten) {
-            return Ok(Vec::from_iter(heir));
+    /// This part's file as it is now or, if that has been overwritten, its last version. What is not listed hides nothing.
+    fn as_heir(&self, part: Object, kind: Kinship) -> Result<Option<Heir>> {
+        let (mut last, mut place) = self.follow(part)?;
+        let may_hide = !matches!(place, Place::Overwritten);
+        if !may_hide {
+            (last, place) = self.last_version(last)?;
         }
-        // A new card has not seen a log grow, and so may take it for a file of state.
-        let heir = heir.filter(|_| !is_log);
-        let (version, place) = self.last_version(last)?;
-        let version = self.as_heir(&version, &place, kind)?.map(|it| Heir { may_hide: false, ..it });
-        Ok(heir.into_iter().chain(version).collect())
-    }
-
-    fn as_heir(&self, last: &Object, place: &Place, kind: Kinship) -> Result<Option<Heir>> {
-        Ok(self.shown_end(last)?.map(|end| Heir {
-            end,
-            name: place.name(last),
-            kind,
-            may_hide: true,
-            namesake: None,
-        }))
+        let whereabouts = self.whereabouts_of(&last, &place)?;
+        let found = whereabouts.names().first().cloned().zip(self.shown_end(&last)?);
+        Ok(found.map(|(name, end)| Heir { end, name, whereabouts, kind, may_hide, namesake: None }))
     }
 
     /// The keys of the files that have since come under this file's names from an unknown past. A card that is put back can

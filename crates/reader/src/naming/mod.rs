@@ -6,15 +6,18 @@
 //!
 //! - `order` says which of two objects is the later, and whether one disk saved both.
 //! - `place` gives one file's place, and `heirs` finds its heirs.
+//! - `leaving` decides whether a label may take a file out of the listing.
 //! - `asides` goes the other way, from names to the files that are aside.
 
 mod asides;
 mod heirs;
+mod leaving;
 mod order;
 mod place;
 
 pub(crate) use asides::Names;
 pub(crate) use heirs::{Heir, Kinship, Reach};
+pub(crate) use leaving::other_files_of;
 pub(crate) use place::{Place, is_old};
 
 use crate::catalog::Snapshot;

@@ -24,14 +24,13 @@ pub(crate) enum Place {
     GoesOn(Box<Object>),
     /// It is an earlier version of its name.
     Overwritten,
-    /// Its gateway found all its rows in another file.
+    /// The part says that its rows are in another file. No other part leads on to it until that counts.
     Merged,
 }
 
 impl Files<'_> {
     /// The place of the file that ends with this trusted part.
     pub fn place_of(&self, end: &Object) -> Result<Place> {
-        let Some(part) = end.details.part else { return Ok(Place::Named) };
         let later = self.later_ends(end)?;
         for other in &later {
             if self.goes_on(end, other)? {
@@ -53,7 +52,7 @@ impl Files<'_> {
         if is_old(end) && self.visibility.is_settled(end.key.id) {
             return Ok(Place::Overwritten);
         }
-        let tag = if later.is_empty() { part.file } else { branch_tag(part.file, end.key.rank) };
+        let tag = if later.is_empty() { tag_of(end) } else { branch_tag(tag_of(end), end.key.rank) };
         Ok(Place::Aside(aside_name(&end.key.name, tag)))
     }
 
@@ -122,6 +121,9 @@ impl Files<'_> {
             if other.producer() != end.producer() || !self.is_later(&other, end)? {
                 continue;
             }
+            if is_merged(&other) && !self.merge_counts(&other)? {
+                continue;
+            }
             let mut place = ends.len();
             while place > 0 && self.is_later(&other, &ends[place - 1])? {
                 place -= 1;
@@ -144,7 +146,7 @@ impl Files<'_> {
     /// What took this part's name from its file, and what that makes of the file.
     pub fn successor(&self, end: &Object) -> Result<Option<(Object, Displaces)>> {
         let said = |it: &Object| it.details.part.map_or(Displaces::Version, displacement);
-        let is_other = |it: &Object| it.file_id() != end.file_id();
+        let is_other = |it: &Object| it.file_id().unwrap_or(it.key.id) != end.file_id().unwrap_or(end.key.id);
         let Some(first) = self.after(end, is_other)? else { return Ok(None) };
         if first.key.rank != end.key.rank && self.has_won_back_its_name(end)? {
             return Ok(None);
@@ -180,9 +182,16 @@ impl Files<'_> {
         Ok(latest.key.id == end.key.id)
     }
 
-    /// What the next file under a name says of the one that ends so. It counts only if its gateway knew that one.
+    /// What the next file under a name makes of the one that ends so.
     fn word_on(&self, end: &Object, next: &Object) -> Result<Displaces> {
-        // A `put` is meant to replace whatever the name had.
+        Ok(match self.claim_on(end, next)? {
+            Displaces::Version if self.ground_to_overwrite(end, next)?.is_none() => Displaces::Unknown,
+            word => word,
+        })
+    }
+
+    /// What it says of that one. That counts only if its gateway knew of it.
+    fn claim_on(&self, end: &Object, next: &Object) -> Result<Displaces> {
         let (Some(part), Some(next_part)) = (end.details.part, next.details.part) else {
             return Ok(Displaces::Version);
         };
@@ -253,7 +262,7 @@ pub(crate) fn is_old(object: &Object) -> bool {
     object.details.part.is_some_and(|part| part.displaces.is_none())
 }
 
-fn is_merged(end: &Object) -> bool {
+pub(super) fn is_merged(end: &Object) -> bool {
     let name = end.key.name.split_once('/').map_or("", |(_, name)| name);
     name.starts_with('.') && end.key_of_file().is_some_and(|file| name == merged_name(file))
 }
@@ -263,6 +272,12 @@ fn matters_only_if_it_grew(part: Part) -> bool {
     let is_of_rows =
         part.takeover == Some(Takeover::OfRows) || part.is_unvouched() && part.file & Part::IF_IT_GREW == 0;
     part.displaces.is_none() && !is_of_rows
+}
+
+/// What a file's aside name is made from: its key, or the start of its id if it was put.
+pub(super) fn tag_of(end: &Object) -> u64 {
+    end.key_of_file()
+        .unwrap_or_else(|| u64::from_be_bytes(std::array::from_fn(|at| end.key.id.as_bytes()[at])))
 }
 
 /// Stands for a file's key in the name of the rows that one era added to it, and gives the key back if applied again.

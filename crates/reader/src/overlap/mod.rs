@@ -1,6 +1,7 @@
 //! Comparing a file with its heirs, which only their bytes can do.
 //!
-//! A file that is the start of an heir is not listed. Any other stays, and warns if it may have a row that an heir has too.
+//! A file that is the start of an heir is not listed, unless its logger may have written the same bytes twice. Any other
+//! stays, and warns if it may have a row that an heir has too.
 
 mod outlived;
 mod row_time;
@@ -18,7 +19,7 @@ use crate::evidence::{Evidence, Question, remembered};
 use crate::layout::{Layout, Parts};
 use crate::naming::{Files, Heir, Kinship, Reach, is_old};
 use crate::versions::Cause;
-use crate::{Fingerprint, Result};
+use crate::{Fingerprint, Result, Whereabouts};
 
 /// Two files that differ mostly do so at once. So the first stretch that is fetched is short, and each is longer.
 const FIRST_STRETCH_BYTES: u64 = 512;
@@ -66,8 +67,8 @@ struct Side {
 
 /// What a file's heirs make of it.
 pub(crate) enum Finding {
-    /// This heir begins with all of it. It has no name if it has been overwritten.
-    Repeated(Option<String>),
+    /// This heir begins with all of it.
+    Repeated(Whereabouts),
     /// It may have rows that an heir has too.
     Shared(Conflict),
     /// It has its own rows.
@@ -115,23 +116,25 @@ impl Overlap {
             Ok(more) => heirs.extend(more),
             Err(_) => unsure = Some(&self.end.key.name),
         }
-        for (heir, namesake, Heir { name, kind, .. }) in heirs.iter().filter(|(.., it)| it.may_hide) {
+        for (heir, namesake, Heir { name, kind, whereabouts, .. }) in
+            heirs.iter().filter(|(.., it)| it.may_hide)
+        {
             match self.older.is_start_of(heir, evidence).await {
                 Some(true) if is_anothers_copy(heir, namesake.as_ref(), evidence).await => {}
                 Some(true) if *kind == Kinship::Elsewhere && self.is_only_headings(evidence).await => {}
-                Some(true) => return Finding::Repeated(name.clone()),
+                Some(true) if self.may_recur(heir, *kind, evidence).await => unsure = unsure.or(Some(name)),
+                Some(true) => return Finding::Repeated(whereabouts.clone()),
                 Some(false) => {}
                 // What is in a gap is not listed a second time.
                 None if heir.has_a_gap_before(self.older.size, evidence).await
                     && self.shares_rows(heir, Kinship::OfAnotherDisk, evidence).await == Some(false) => {}
-                None => unsure = unsure.or(name.as_ref()),
+                None => unsure = unsure.or(Some(name)),
             }
         }
         if self.is_settled {
             return Finding::Apart;
         }
         for (heir, namesake, Heir { name, kind, .. }) in &heirs {
-            let Some(name) = name else { continue };
             // A name can have thousands of these, and the search fetches all of both. So only a read makes it.
             if *kind == Kinship::Next && self.reach == Reach::Station {
                 continue;
@@ -145,6 +148,21 @@ impl Overlap {
         unsure.map_or(Finding::Apart, |name| Finding::Shared(self.conflict_with(name)))
     }
 
+    /// Whether the logger may have written the same bytes a second time, as on two dry days.
+    async fn may_recur(&self, heir: &Side, kind: Kinship, evidence: &impl Evidence) -> bool {
+        if kind == Kinship::OfAnotherDisk || self.older.has_its_time_in(heir, evidence).await {
+            return false;
+        }
+        let search = async {
+            Some(match first_row(&self.older.layout(evidence).await?, evidence).await? {
+                Row::Text(row) => RowTime::of(&row) != RowTime::Date,
+                Row::Binary => !self.has_grown,
+                Row::None => false,
+            })
+        };
+        self.older.remembered("may recur", &self.older, evidence, search).await != Some(false)
+    }
+
     /// Many a file begins with those, so they are no reason to take one from its own name.
     async fn is_only_headings(&self, evidence: &impl Evidence) -> bool {
         if self.is_aside || self.older.size > HEAD_BYTES {
@@ -153,7 +171,7 @@ impl Overlap {
         let search = async {
             Some(matches!(first_row(&self.older.layout(evidence).await?, evidence).await?, Row::None))
         };
-        remembered(self.older.question("has no row", &self.older), evidence, search).await != Some(false)
+        self.older.remembered("has no row", &self.older, evidence, search).await != Some(false)
     }
 
     fn conflict_with(&self, other: &str) -> Conflict {
@@ -164,8 +182,8 @@ impl Overlap {
     /// Two stretches of one log overlap only if one of them has the other's first row.
     async fn shares_rows(&self, heir: &Side, kind: Kinship, evidence: &impl Evidence) -> Option<bool> {
         let is_near = kind != Kinship::Elsewhere;
-        let question =
-            self.older.question(if is_near { "shares a row" } else { "has the same first row" }, heir);
+        let about = if is_near { "shares a row" } else { "has the same first row" };
+        let question = self.older.question(about, heir, evidence).await?;
         if let Some(answer) = evidence.verdicts().and_then(|it| it.answer(&question)) {
             return Some(answer);
         }
@@ -239,11 +257,57 @@ impl Side {
     }
 
     /// An heir goes on growing, which changes no answer. So it is known by its key, its era, and how much is cut out of it.
-    fn question(&self, kind: &str, heir: &Self) -> Question {
+    ///
+    /// But either file may get the parts that it lacks. An answer that is given beside a gap holds only until one comes.
+    async fn question(&self, kind: &str, heir: &Self, evidence: &impl Evidence) -> Option<Question> {
         let (file, rank) = (heir.end.file_id().unwrap_or(heir.end.key.id), heir.end.key.rank);
         let cut = heir.end.part_end().unwrap_or_default().saturating_sub(heir.size).cast_signed();
         let numbers = [rank.tier, rank.major, rank.minor, cut].map(i64::to_le_bytes);
-        Question::new(kind, &[&self.fingerprint, file.as_bytes(), numbers.as_flattened()])
+        let beside = |gaps: [Vec<u8>; 2]| {
+            Question::new(
+                kind,
+                &[&self.fingerprint, file.as_bytes(), numbers.as_flattened(), &gaps[0], &gaps[1]],
+            )
+        };
+        let with_no_gap = beside(Default::default());
+        if evidence.verdicts().is_none_or(|it| it.answer(&with_no_gap).is_some()) {
+            return Some(with_no_gap);
+        }
+        Some(beside([self.state_of_gaps(evidence).await?, heir.state_of_gaps(evidence).await?]))
+    }
+
+    /// Where its gaps are, and how many parts have come that begin before their end. It is empty if there are none.
+    async fn state_of_gaps(&self, evidence: &impl Evidence) -> Option<Vec<u8>> {
+        let end = self.end.clone();
+        let state = evidence.query(move |snapshot, visibility| {
+            let parts = Parts::new(end.clone(), snapshot, visibility);
+            let mut numbers = Vec::from_iter(parts.layout()?.gaps().flat_map(|gap| [gap.start, gap.end]));
+            if let Some(&last) = numbers.last() {
+                let mut count = 0;
+                snapshot.parts_beside(&end, 0..=last, |it| count += u64::from(visibility.shows(&it)))?;
+                numbers.push(count);
+            }
+            Ok(numbers.into_iter().flat_map(u64::to_le_bytes).collect())
+        });
+        state.await.ok()
+    }
+
+    async fn remembered(
+        &self,
+        kind: &str,
+        heir: &Self,
+        evidence: &impl Evidence,
+        compare: impl Future<Output = Option<bool>>,
+    ) -> Option<bool> {
+        remembered(self.question(kind, heir, evidence).await?, evidence, compare).await
+    }
+
+    /// Whether an heir was found with the time that this file had, which a move keeps and a second writing does not.
+    async fn has_its_time_in(&self, heir: &Self, evidence: &impl Evidence) -> bool {
+        let end = heir.end.clone();
+        let start = evidence.query(move |snapshot, visibility| Files { snapshot, visibility }.start_of(&end));
+        let start = start.await.ok().flatten();
+        start.iter().chain([&heir.end]).any(|it| it.details.time_ns == self.end.details.time_ns)
     }
 
     async fn is_start_of(&self, heir: &Self, evidence: &impl Evidence) -> Option<bool> {
@@ -271,7 +335,7 @@ impl Side {
             });
             begins_with(&newer, &as_written.await.ok()?, evidence).await
         };
-        remembered(self.question("is the start", heir), evidence, compare).await
+        self.remembered("is the start", heir, evidence, compare).await
     }
 
     /// What follows a gap may be a few bytes that any file has. So each part that came before it is compared too.

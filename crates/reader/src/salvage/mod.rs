@@ -85,6 +85,8 @@ pub enum Salvaged<'a> {
     Earlier(ObjectId),
     /// A version that is suspect or retracted.
     Hidden,
+    /// The warning that some of its earlier versions are so only by a guess.
+    Guessed(Doubt),
 }
 
 /// A file that can be read from a [`Salvage`].
@@ -249,6 +251,8 @@ impl Salvage {
         };
         let visibility = self.visibility();
         self.catalog.read(|snapshot| {
+            let guess = Files { snapshot, visibility: &visibility }.guess_under(name, None)?;
+            found.extend(guess.map(|it| Salvaged::Guessed(Doubt::Guessed(vec![it]))));
             each_version(name, snapshot, &visibility, |last| {
                 if visibility.is_hidden(&last) {
                     found.push(Salvaged::Hidden);

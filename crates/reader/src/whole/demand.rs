@@ -51,7 +51,7 @@ impl Doubt {
             // The founder of a new mesh must be able to list what it has saved, before it has admitted any archive.
             Self::NoArchives => Weight::Accepted,
             Self::Uncertain(_) | Self::NoList(_) | Self::Conflict(_) => Weight::Real,
-            Self::Dark(_) => Weight::Note,
+            Self::Dark(_) | Self::Guessed(_) => Weight::Note,
             Self::Absent(absent) => absent.why.weight(),
             Self::Flaw(_, flaw) => flaw.weight(),
         }
@@ -103,7 +103,9 @@ impl Flaw {
             // The size counts a gap, and a read that touches it fails.
             Self::Gap(_) | Self::SuspectParts => Weight::Note,
             Self::Hidden { is_suspect: false } | Self::OnePart(_) => Weight::Note,
-            Self::RetractedParts | Self::Retracted => Weight::Accepted,
+            // Its logger had both files at once, and a copy that stays is listed beside its original too.
+            Self::Twin(..) => Weight::Note,
+            Self::RetractedParts | Self::Retracted | Self::SaidMerged(_) => Weight::Accepted,
             // Only an earlier build joined files. No row is missing, and no gateway can end the doubt any more.
             Self::Joined(..) => Weight::Accepted,
             Self::Hidden { is_suspect: true }

@@ -5,7 +5,7 @@ use std::fmt::{self, Display};
 use std::ops::Range;
 
 use blindmesh_roster::{Roster, StationName};
-use blindmesh_seal::{MachineId, ONE_OUTBOX, Priority};
+use blindmesh_seal::{MachineId, ONE_OUTBOX, ObjectId, Priority};
 use blindmesh_store::Run;
 use blindmesh_sync::{Certainty, Roll};
 
@@ -44,6 +44,8 @@ pub enum Doubt {
     Flaw(String, Flaw),
     /// The latest version is not known to have replaced this other one.
     Conflict(Conflict),
+    /// A listing leaves out earlier files of these names, which their gateways took for overwritten.
+    Guessed(Vec<Guess>),
     /// Two machines were given one name at once, so their objects are under these names instead.
     Contested {
         /// The name.
@@ -60,6 +62,15 @@ pub enum Doubt {
         /// What some of those gateways go by.
         gateways: Vec<String>,
     },
+}
+
+/// A name under which a guess has hidden a file.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Guess {
+    /// The full name.
+    pub name: String,
+    /// What an admin settles, to accept all such guesses under it.
+    pub id: ObjectId,
 }
 
 /// Objects whose names this node cannot know.
@@ -158,6 +169,11 @@ impl Doubt {
         }
     }
 
+    /// The doubt about these names, if there are any.
+    pub(crate) fn of_guesses(guesses: Vec<Guess>) -> Option<Self> {
+        (!guesses.is_empty()).then_some(Self::Guessed(guesses))
+    }
+
     /// The only station that it bears on.
     fn folder(&self) -> Option<&StationName> {
         match self {
@@ -204,6 +220,7 @@ impl Doubt {
             Self::Uninvited(_) => "uninvited",
             Self::Flaw(_, flaw) => flaw.code(),
             Self::Conflict(_) => "conflict",
+            Self::Guessed(_) => "guessed",
             Self::Damaged(_) => "damaged",
             Self::Absent(absent) => match absent.why {
                 Absence::HeldUp | Absence::NoCopy => "unsent",
@@ -382,6 +399,17 @@ impl Doubts {
         self.iter().filter(|doubt| bears(doubt)).cloned().collect()
     }
 
+    /// Leaves out the guesses under names that are not wanted.
+    pub fn with_guesses_under(self, is_wanted: impl Fn(&str) -> bool) -> Self {
+        let narrowed = |doubt| match doubt {
+            Doubt::Guessed(all) => {
+                Doubt::of_guesses(all.into_iter().filter(|it| is_wanted(&it.name)).collect())
+            }
+            other => Some(other),
+        };
+        self.into_iter().filter_map(narrowed).collect()
+    }
+
     /// Leaves out those about objects that are absent for any of these reasons.
     pub fn without(&self, reasons: &[Absence]) -> Self {
         self.only(|doubt| !matches!(doubt, Doubt::Absent(absent) if reasons.contains(&absent.why)))
@@ -441,7 +469,17 @@ impl FromIterator<Doubt> for Doubts {
 impl Extend<Doubt> for Doubts {
     fn extend<I: IntoIterator<Item = Doubt>>(&mut self, doubts: I) {
         for doubt in doubts {
-            if !self.0.contains(&doubt) {
+            // A listing has one warning of guesses, however many pages it has.
+            if let Doubt::Guessed(more) = &doubt
+                && let Some(Doubt::Guessed(all)) =
+                    self.0.iter_mut().find(|it| matches!(it, Doubt::Guessed(_)))
+            {
+                for guess in more {
+                    if let Err(at) = all.binary_search(guess) {
+                        all.insert(at, guess.clone());
+                    }
+                }
+            } else if !self.0.contains(&doubt) {
                 self.0.push(doubt);
             }
         }
@@ -498,6 +536,14 @@ impl Display for Doubt {
             Self::Absent(absent) => absent.fmt(f),
             Self::Conflict(conflict) => conflict.fmt(f),
             Self::Flaw(name, flaw) => flaw.describe(name, f),
+            Self::Guessed(guesses) => write!(
+                f,
+                "Earlier files are not listed under {}, because the gateway guessed that they were overwritten. \
+                 `ls --versions NAME` has them. If such a name is a log, declare it in `watch-logs`. If not, declare it in \
+                 `watch-overwritten`, or have an admin end this warning with `blindmesh settle {}`.",
+                spell_out(&Vec::from_iter(guesses.iter().map(|it| &it.name)), ", "),
+                Vec::from_iter(guesses.iter().take(SPELLED_OUT).map(|it| it.id.to_string())).join(" ")
+            ),
             Self::Unasked => f.write_str("No archive was asked, so this machine may be behind, and lack newer data."),
             Self::Contested { name, machines } => write!(
                 f,

@@ -37,7 +37,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 pub use self::demand::{Demand, Weight};
-pub use self::doubt::{Absence, Absent, Doubt, Doubts};
+pub use self::doubt::{Absence, Absent, Doubt, Doubts, Guess};
 use self::fetch::{Fetcher, Missed};
 use self::holes::Losses;
 pub(crate) use self::holes::{Fate, Hole, Log, all_holes, doubts_about};

@@ -2,7 +2,7 @@
 
 use super::{
     Anchor, Checkpoint, Checksum, Delta, Displaces, Filing, Label, LabelVersion, Marks, Part, Takeover,
-    check_headers,
+    Warrant, check_headers,
 };
 use crate::Error;
 use crate::layout::{Fields, flag, put_varint};
@@ -29,6 +29,7 @@ const DELTA: u64 = 1;
 const CHECKPOINT: u64 = 8;
 const FILING: u64 = 10;
 const ANCHOR: u64 = 12;
+const WARRANT: u64 = 14;
 
 /// A takeover is written as a part's first header. Earlier builds ignore that, and would refuse a label with a new flag.
 const TAKEOVERS: [(Takeover, (&str, &str)); 2] =
@@ -89,6 +90,7 @@ impl Label {
         fields.extend(self.checkpoint.map(|checkpoint| (CHECKPOINT, checkpoint.to_bytes())));
         fields.extend(self.filing.map(|filing| (FILING, filing.to_bytes())));
         fields.extend(self.part.and_then(|part| part.anchor).map(|anchor| (ANCHOR, anchor.to_bytes())));
+        fields.extend(self.part.and_then(|part| part.warrant).map(|warrant| (WARRANT, warrant.to_bytes())));
         fields
     }
 
@@ -100,6 +102,9 @@ impl Label {
             FILING => self.filing = Some(Filing::parse(bytes)?),
             ANCHOR => {
                 self.part.as_mut().ok_or(Error::Malformed("anchor"))?.anchor = Some(Anchor::parse(bytes)?)
+            }
+            WARRANT => {
+                self.part.as_mut().ok_or(Error::Malformed("warrant"))?.warrant = Warrant::parse(bytes)?
             }
             _ if number % 2 == 1 => _ = self.unknown_field.get_or_insert(number),
             _ => {}
@@ -234,7 +239,7 @@ fn read_part(fields: &mut Fields, flags: u64) -> Result<Part, Error> {
         _ => Some(Displaces::Unknown),
     };
     let more_follows = flags & MORE_FOLLOWS != 0;
-    Ok(Part { file, offset, marks: Some(marks), more_follows, takeover: None, displaces, anchor: None })
+    Ok(Part { file, offset, marks: Some(marks), more_follows, displaces, ..Part::default() })
 }
 
 fn read_optional_fields(fields: &mut Fields, label: &mut Label) -> Result<(), Error> {

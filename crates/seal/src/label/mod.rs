@@ -6,6 +6,7 @@ mod delta;
 mod encoding;
 mod filing;
 mod name;
+mod warrant;
 
 pub use checkpoint::{Checkpoint, MAX_CHECKPOINT_BYTES, RowHash};
 pub use cipher::LabelCipher;
@@ -14,6 +15,7 @@ pub use filing::Filing;
 pub use name::{
     MAX_NAME_BYTES, aside_name, ending_start, escape_name, merged_name, name_before_aside, unescape_name,
 };
+pub use warrant::{Extent, Lineage, Warrant};
 
 use minicbor::{Decode, Encode};
 
@@ -107,6 +109,9 @@ pub struct Part {
     /// Set if it may overtake a less urgent part of its file, which would leave a gap before it for long.
     #[n(6)]
     pub anchor: Option<Anchor>,
+    /// Set if it says that a file was overwritten or merged. Labels from before this field have none.
+    #[n(7)]
+    pub warrant: Option<Warrant>,
 }
 
 /// An earlier place in a part's own history. It proves across a gap what marks prove between neighbours.

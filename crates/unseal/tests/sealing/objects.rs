@@ -60,6 +60,18 @@ fn piece() -> impl Strategy<Value = usize> {
     prop_oneof![7..100usize, 100..3 * CHUNK_BYTES, Just(CHUNK_BYTES)]
 }
 
+fn warrant(file: u64, end: u64) -> Option<blindmesh_seal::Warrant> {
+    use blindmesh_seal::{Extent, Lineage, Warrant};
+    let extent = Extent { file: !file, start: end / 3, end };
+    match file % 7 {
+        0 => None,
+        1 => Some(Warrant::Declared),
+        2 => Some(Warrant::Twin(!file)),
+        kind @ (3 | 4) => Some(Warrant::Over(Lineage { first: !file, is_sure: kind == 3 })),
+        kind => Some(Warrant::Within(extent, (kind == 5).then_some(Extent { file, ..extent }))),
+    }
+}
+
 fn part() -> impl Strategy<Value = Part> {
     let takeover = prop::sample::select(&[None, Some(Takeover::IfItGrew), Some(Takeover::OfRows)][..]);
     let kinds = &[None, Some(Displaces::Version), Some(Displaces::Log), Some(Displaces::Unknown)];
@@ -72,6 +84,7 @@ fn part() -> impl Strategy<Value = Part> {
             more_follows,
             takeover,
             displaces,
+            warrant: warrant(file, offset),
             anchor: (file % 2 == 0).then_some(blindmesh_seal::Anchor { offset: offset / 2, mark: !before }),
         },
     )

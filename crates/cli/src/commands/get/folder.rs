@@ -3,7 +3,7 @@
 //! The node lists the files. The command asks where the files have gone of which it has copies that are not current, and
 //! renames those copies. It then asks for what it lacks. A file that has only grown is sent from where its copy ends.
 //!
-//! A copy is deleted only if another listed file has all its rows. Each copy that loses its bytes is named, and so is each
+//! A copy is deleted last, and only if other copies have all its rows. Each copy that loses its bytes is named, and so is each
 //! that stays though it is no longer what its name reads as.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -99,6 +99,15 @@ struct Pass<'a> {
     /// The copies that the node has yet to be asked about, and those that it has said have moved.
     untraced: Vec<Wanted>,
     moved: BTreeMap<String, Whereabouts>,
+    spares: Vec<Spare>,
+}
+
+/// A copy whose rows the mesh says are in other files.
+struct Spare {
+    name: String,
+    /// It makes way if another file has its name.
+    kept_as: String,
+    others: Vec<String>,
 }
 
 impl Mirror {
@@ -119,6 +128,7 @@ impl Mirror {
                 Reply::Ready => pass.ask_for_files(&mut wants, last.as_ref())?,
                 Reply::File(heading) => pass.receive(&heading, &mut replies, last.as_ref())?,
                 Reply::Passed => {
+                    pass.delete_spares(last.as_ref())?;
                     pass.summarise(last.is_none())?;
                     last = Some(mem::replace(&mut pass, Pass::new(folder, context)));
                 }
@@ -157,6 +167,7 @@ impl<'a> Pass<'a> {
             offers,
             untraced,
             moved,
+            spares: Vec::new(),
         }
     }
 
@@ -220,27 +231,44 @@ impl<'a> Pass<'a> {
     }
 
     fn move_copy(&mut self, name: &str, found: &Whereabouts) -> Result<()> {
-        let new_name = match found {
-            Whereabouts::Listed(to) if !self.current.contains(to) => Some(to),
-            _ => None,
-        };
-        let said = if let Some(to) = new_name {
-            let is_to_be_fetched = matches!(self.offers.get(to), Some(Offer::Selected(_) | Offer::Doubtful));
-            ensure!(is_to_be_fetched || self.destination.stamp_of(to).is_none(), "{to} is there already");
+        let is_in_the_way = self.offers.contains_key(name);
+        if let Whereabouts::Listed(to) = found
+            && self.destination.stamp_of(to).is_none()
+        {
             // It is found again from here if its file comes back among the names that are wanted.
-            let is_in_the_way = self.offers.contains_key(name);
             ensure!(self.offers.contains_key(to) || is_in_the_way, "you did not ask for {to}");
             self.destination.rename(name, to)?;
-            format!("Renamed {name} to {to}")
-        } else {
-            self.destination.remove(name)?;
-            format!("Deleted {name}, since another file has all its rows")
-        };
+            return self.tell_of_a_copy(&format!("Renamed {name} to {to}"));
+        }
+        let mut kept_as = name.to_owned();
+        if let Some(copy) = self.destination.stamp_of(name).filter(|_| is_in_the_way) {
+            kept_as = blindmesh_seal::aside_name(name, copy.time_ns);
+            self.destination.rename(name, &kept_as)?;
+        }
+        self.spares.push(Spare { name: name.to_owned(), kept_as, others: found.names().to_vec() });
+        Ok(())
+    }
+
+    fn delete_spares(&mut self, last: Option<&Self>) -> Result<()> {
+        for Spare { name, kept_as, others } in mem::take(&mut self.spares) {
+            match self.destination.remove_spare(&kept_as, &others) {
+                Ok(()) => {
+                    self.tell_of_a_copy(&format!("Deleted {name}, since another file has all its rows"))?
+                }
+                Err(error) => {
+                    self.note_outdated(kept_as, &format!("it is no longer listed, and {error:#}"), last)?
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn tell_of_a_copy(&self, said: &str) -> Result<()> {
         if self.json {
             // Scripts take each line of JSON for a file that was written.
             return Ok(());
         }
-        Ok(self.bar.suspend(|| say!("{}", printable(&said)))?)
+        Ok(self.bar.suspend(|| say!("{}", printable(said)))?)
     }
 
     /// Asks for the next few files that it lacks, or for none if it lacks no more.

@@ -121,12 +121,12 @@ impl Call for Mirror {
 impl Source {
     /// Returns how many files were selected, changed or not.
     async fn send_changes(&mut self, doubts: &Doubts, caller: &mut Caller) -> Result<usize> {
-        let (mut offers, mut selected) = (Vec::new(), 0);
+        let (mut offers, mut selected, mut of_pages) = (Vec::new(), 0, Doubts::default());
         for prefix in self.selection.prefixes(&self.reader) {
             let mut request = Some(Browse { prefix, limit: PAGE_FILES, ..Browse::default() });
             while let Some(asked) = request {
                 let page = self.reader.browse_knowing(asked.clone(), doubts.written_off()).await?;
-                let page = page.tell(&mut self.warnings);
+                let page = page.tell(&mut of_pages);
                 for entry in page.files {
                     let Some((name, offer)) = self.offer(entry).await? else { continue };
                     selected += usize::from(matches!(offer, Offer::Selected(_) | Offer::Doubtful));
@@ -137,6 +137,8 @@ impl Source {
                 request = page.next.map(|last| Browse { after: Some(last), ..asked });
             }
         }
+        self.warnings.warn_of(&of_pages.with_guesses_under(|name| self.selection.has_name(name)));
+        self.warnings.say(&mut caller.output).await?;
         let mut question = Reply::Listed(self.selection.prefixes(&self.reader));
         while let Some(copies) = ask(&question, caller).await? {
             question = Reply::Traced(self.trace(copies).await?);

@@ -3,7 +3,9 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use blindmesh_node::{Browse, Doubts, ObjectId, Page, ReadError, Reader, Stat, Target, is_time_doubtful};
+use blindmesh_node::{
+    Browse, Doubts, ObjectId, Page, ReadError, Reader, Stat, Target, Warn, is_time_doubtful,
+};
 use futures_util::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +49,7 @@ pub async fn list(
     flaws: &mut Flaws,
     output: &mut Output,
 ) -> Result<()> {
+    let mut of_pages = Doubts::default();
     for prefix in selection.prefixes(reader) {
         let delimiter = delimiter.map(str::to_owned);
         let request =
@@ -54,7 +57,7 @@ pub async fn list(
         let browse = |after| reader.browse_knowing(Browse { after, ..request.clone() }, losses.clone());
         let mut found = Some(browse(None).await);
         while let Some(answer) = found {
-            let mut page = answer?.tell(flaws);
+            let mut page = answer?.tell(&mut of_pages);
             let next = page.next.take().map(|last| browse(Some(last)));
             // The next page is looked up while this one is printed.
             let (next, sent) = tokio::join!(
@@ -65,6 +68,7 @@ pub async fn list(
             found = next;
         }
     }
+    flaws.warn_of(&of_pages.with_guesses_under(|name| selection.has_name(name)));
     Ok(())
 }
 

@@ -82,11 +82,11 @@ impl Sender<'_> {
         let since_ns = selection.since();
         let (reader, doubts) = selection.check(reader, |prefix| Want::Listing { prefix, since_ns }).await?;
         reader.demand().accept(doubts.of_the_mesh())?;
-        let (mut names, mut spoilers) = (Vec::new(), Doubts::default());
+        let (mut names, mut spoilers, mut of_pages) = (Vec::new(), Doubts::default(), Doubts::default());
         for prefix in selection.prefixes(&reader) {
             let mut request = Some(Browse { prefix, limit: PAGE_FILES, since_ns, ..Browse::default() });
             while let Some(asked) = request {
-                let page = reader.browse(asked.clone()).await?.tell(self.output);
+                let page = reader.browse(asked.clone()).await?.tell(&mut of_pages);
                 for entry in
                     page.files.into_iter().filter(|it| selection.has_name(&it.name)).collect::<Vec<_>>()
                 {
@@ -103,6 +103,7 @@ impl Sender<'_> {
                 request = page.next.map(|last| Browse { after: Some(last), ..asked });
             }
         }
+        self.output.warn_of(&of_pages.with_guesses_under(|name| selection.has_name(name)));
         let mut last_bytes = (self.tail.lines + 1) * ROW_BYTES;
         while !names.is_empty() {
             names = self.send(&reader, names, &doubts, last_bytes).await?;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use std::io;
 
-use blindmesh_seal::{Anchor, Displaces, Mark, Priority};
+use blindmesh_seal::{Anchor, Displaces, Extent, Lineage, Mark, Priority, Warrant};
 use minicbor::{Decode, Encode};
 
 use super::NameHash;
@@ -106,6 +106,12 @@ pub struct Cursor {
     /// The log of its last bytes, if that is a less urgent one.
     #[n(42)]
     pub last_slow_log: Option<Priority>,
+    /// The files that it has overwritten, if it displaces the last of them as a version.
+    #[n(43)]
+    pub lineage: Option<Lineage>,
+    /// Whether `has_grown` is true only of the file of which it is a new version.
+    #[cbor(n(44), default)]
+    pub inherits_growth: bool,
 }
 
 /// How the start of a file was saved.
@@ -128,13 +134,19 @@ pub enum Origin {
     Repeat,
 }
 
-/// The file that has taken up another's rows, and how much of it must be saved for it to have them all.
+/// The file that has taken up another's rows, and where they lie in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Merge {
     #[n(0)]
     pub into: u64,
+    #[cbor(n(2), default)]
+    pub start: u64,
+    /// Zero if the two may be alike only by chance.
     #[n(1)]
-    pub len: u64,
+    pub end: u64,
+    /// The number and length of a second file, if that has the rest of them.
+    #[n(3)]
+    pub rest: Option<(u64, u64)>,
 }
 
 /// The deleted files that an earlier build joined this one to. A reader finds their bytes before its own.
@@ -183,6 +195,23 @@ pub struct Unended {
     /// Since when, in seconds by the gateway's clock.
     #[n(1)]
     pub since_s: u32,
+}
+
+impl Merge {
+    /// Into a file that begins with so many bytes of this one.
+    pub fn at_start_of(into: u64, end: u64) -> Self {
+        Self { into, start: 0, end, rest: None }
+    }
+
+    pub fn twin(other: u64) -> Self {
+        Self::at_start_of(other, 0)
+    }
+
+    pub fn warrant(self) -> Warrant {
+        let Self { into: file, start, end, rest } = self;
+        let rest = rest.map(|(file, end)| Extent { file, start: 0, end });
+        if end == 0 { Warrant::Twin(file) } else { Warrant::Within(Extent { file, start, end }, rest) }
+    }
 }
 
 impl Earlier {
@@ -250,6 +279,8 @@ impl Cursor {
             merge: None,
             anchor: None,
             last_slow_log: None,
+            lineage: None,
+            inherits_growth: false,
         }
     }
 

@@ -62,10 +62,10 @@ impl Scan<'_> {
         };
         let is_as_gzipped =
             cursor.origin == Origin::Gzipped && cursor.is_announced && stamp.len == cursor.saved.len;
-        // A short file that is made again may have the same bytes, and yet be another.
-        let is_made_again = cursor.is_gone
-            && cursor.saved.len < LONG_BYTES
-            && !stamp.is_surely_of_the_same_file(cursor.stamp);
+        // A file that is made again may have the same bytes, and yet be another.
+        let may_recur =
+            cursor.saved.len < LONG_BYTES || cursor.may_recur() && stamp.was_written_since(cursor.stamp);
+        let is_made_again = cursor.is_gone && may_recur && !stamp.is_surely_of_the_same_file(cursor.stamp);
         let may_be_another_log = cursor.fits_any_log()
             && stamp.len > cursor.stamp.len
             && !stamp.is_of_the_same_file(cursor.stamp)

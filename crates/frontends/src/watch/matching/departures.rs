@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::time::Duration;
 
-use blindmesh_seal::{Displaces, aside_name};
+use blindmesh_seal::{Displaces, Lineage, aside_name};
 
 use super::{Matcher, Scan, owners};
 use crate::watch::cursors::{Cursor, Cursors, hash_name};
@@ -72,7 +72,9 @@ impl Matcher {
             stamp.len = 0;
             if scan.cursors.get(number).is_some_and(|it| it.saved.len > 0) {
                 scan.cursors.remove(number);
-                number = scan.begin(Cursor::new(hash_name(&name), stamp, Displaces::Version));
+                let lineage = Some(Lineage { first: number, is_sure: true });
+                number = scan
+                    .begin(Cursor { lineage, ..Cursor::new(hash_name(&name), stamp, Displaces::Version) });
             }
             if scan.cursors.get(number).is_some_and(|it| !it.is_announced) {
                 let mut file = Found::new(stamp, None, scan.now, scan.options.finished_after);

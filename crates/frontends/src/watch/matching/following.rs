@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::io;
 
+use blindmesh_node::RowTime;
 use blindmesh_seal::Displaces;
 
 use super::{Matcher, Scan, Stranger};
@@ -36,6 +37,15 @@ impl Cursor {
             || has_a_row && len >= DISTINCT_BYTES
             || self.has_grown
             || self.is_rotated && len > 0
+    }
+
+    /// Whether its logger may write the same bytes again, as a rain gauge with no calendar does on two dry days.
+    pub(super) fn may_recur(&self) -> bool {
+        match self.landmarks {
+            Some(Landmarks::Rows(rows)) => rows.time != RowTime::Date,
+            Some(_) => !self.has_grown,
+            None => true,
+        }
     }
 
     /// Two logs that grew side by side can have the same rows, as two gauges do on a dry day.
@@ -98,6 +108,10 @@ impl Matcher {
             if scan.may_be_at(number, cursor, stranger.found) {
                 return true;
             }
+            // Like bytes are no reason to move a file to where it will be overwritten.
+            if scan.options.policy.is_overwritten(stranger.name) {
+                return false;
+            }
             if cursor.fits_any_log()
                 && stamp.len > cursor.stamp.len
                 && !scan.presence.is_in_sight(scan.folder, stranger.name)
@@ -116,9 +130,9 @@ impl Matcher {
         others.filter(|&(number, cursor)| is_candidate(number, cursor)).collect()
     }
 
-    /// A look may come between the copying of a file and its truncation or deletion. The copy then has a cursor of its
-    /// own, and the two would both be listed. So the cursor of the original takes the copy's place. It is
-    /// just so if a file is renamed onto one that had only its header.
+    /// A look may come between the copying of a file and its truncation or deletion, so that the copy has a cursor of its own.
+    /// If nothing of the copy is saved, the original's cursor takes its place. It is just so if a file is renamed onto one that
+    /// had only its header. Otherwise a file that was truncated is merged into its copy, and one that was deleted stays listed.
     pub(super) fn follow_into_copies(&mut self, scan: &mut Scan, kept: &mut [(&str, &mut Found)]) {
         let just_lost = self.unclaimed.iter().copied().filter(|number| !self.missing.contains_key(number));
         for number in Vec::from_iter(just_lost.filter(|_| !scan.may_lack_files)) {
@@ -133,16 +147,22 @@ impl Matcher {
             let Some((own, copy)) = found.number.and_then(|own| Some((own, scan.cursors.get(own)?))) else {
                 continue;
             };
-            let displaces = match copy.displaces() {
-                _ if !copy.is_arriving => Displaces::Version,
-                said if copy.known_len() == 0 => said,
-                _ => Displaces::Unknown,
-            };
+            if copy.known_len() > 0 && !scan.may_be_at(number, cursor, found) {
+                let is_rotation = self.replaced.contains(&number);
+                let merge =
+                    if is_rotation { Merge::at_start_of(own, cursor.known_len()) } else { Merge::twin(own) };
+                scan.cursors.update(own, |copy| copy.is_rotated |= is_rotation);
+                scan.cursors.update(number, |original| _ = original.merge.get_or_insert(merge));
+                continue;
+            }
+            let is_unsaved = copy.is_arriving && copy.known_len() == 0;
+            let (displaces, lineage) =
+                (if is_unsaved { copy.displaces() } else { Displaces::Unknown }, copy.lineage);
             scan.cursors.remove(own);
             scan.handles.close(own);
             scan.has_displaced = true;
             scan.rename(Move { number, has_changed: false }, name, found, displaces);
-            scan.cursors.update(number, |cursor| cursor.is_rotated = true);
+            scan.cursors.update(number, |cursor| (cursor.is_rotated, cursor.lineage) = (true, lineage));
             self.claim(Some(number), found);
             let checked = scan.still_fits(number, name, found);
             scan.trouble.attempt(name, checked);
@@ -170,7 +190,7 @@ impl Matcher {
         };
         let copy = scan.handles.iter().find(|(own, it)| is_its_copy(*own, &it.file).unwrap_or(false));
         if let Some((into, len)) = copy.map(|(own, _)| (own, log.known_len())) {
-            scan.cursors.update(number, |log| log.merge = Some(Merge { into, len }));
+            scan.cursors.update(number, |log| log.merge = Some(Merge::at_start_of(into, len)));
             scan.cursors.update(into, |copy| copy.is_rotated = true);
         }
     }
@@ -228,6 +248,9 @@ impl Scan<'_> {
             has_room_for_it && (is_alike || self.may_be_at(number, cursor, found))
         };
         let mut copies = Vec::from_iter((0..kept.len()).filter(|&at| may_be_copy(kept[at].1)));
+        copies.retain(|&at| {
+            !self.options.policy.is_overwritten(kept[at].0) || self.may_be_at(number, cursor, kept[at].1)
+        });
         copies.sort_by_key(|&at| Reverse(kept[at].1.stamp.changed()));
         copies.into_iter().take(MAX_CANDIDATES).find(|&at| {
             let (name, found) = (kept[at].0, &*kept[at].1);

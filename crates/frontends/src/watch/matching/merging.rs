@@ -1,6 +1,7 @@
-//! Files whose rows have gone into another: added to its end, or written again too slowly for one look to see that.
+//! Files whose rows have been added to another, byte for byte.
 //!
-//! Such a file is moved to a name that no reader lists, once the other is saved far enough.
+//! Such a file is moved to a name that no reader lists. The part that says so names the other's bytes, and counts only once
+//! those have arrived.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -11,10 +12,9 @@ use blindmesh_seal::{merged_name, saturating_usize};
 
 use super::following::MAX_CANDIDATES;
 use super::{Matcher, Scan};
-use crate::watch::cursors::{Cursor, Merge, hash_name};
+use crate::watch::cursors::{Cursor, Merge, Origin, hash_name};
 use crate::watch::found::{Found, ToSave};
-use crate::watch::landmarks::{Likeness, any_line, hash_words};
-use crate::watch::policy::Kind;
+use crate::watch::landmarks::{any_line, hash_words};
 use crate::watch::records::{SAMPLE_BYTES, is_line_end, is_row};
 use crate::watch::source::{Copy, Source};
 
@@ -22,7 +22,6 @@ const BLOCK_BYTES: u64 = 64 << 10;
 
 impl Matcher {
     pub(super) fn find_merges(&mut self, scan: &mut Scan, found: &BTreeMap<String, Found>) {
-        self.rewrites.retain(|&new, &mut old| scan.cursors.has(new) && scan.cursors.has(old));
         let has_just_gone = |number: &u64| {
             let cursor = scan
                 .cursors
@@ -34,40 +33,37 @@ impl Matcher {
         let gone = Vec::from_iter(
             self.unclaimed.iter().copied().filter(|_| !scan.may_lack_files).filter(has_just_gone),
         );
-        if gone.is_empty() && self.rewrites.is_empty() {
+        if gone.is_empty() {
             return;
         }
         let mut latest_first =
             Vec::from_iter(found.iter().filter_map(|(name, it)| Some((name, it.number?, it))));
+        latest_first.retain(|(name, ..)| !scan.options.policy.is_overwritten(name));
         latest_first.sort_by_key(|(.., it)| Reverse(it.stamp.changed()));
-        for (index, (name, into, file)) in latest_first.into_iter().enumerate() {
-            let mut merged = Vec::new();
-            if index < MAX_CANDIDATES {
-                let added = scan.added_to(into, name, file, &gone);
-                merged = scan.trouble.attempt(name, added);
-            }
-            if let Some(&old) = self.rewrites.get(&into) {
-                let len = scan.catches_up_with(old, into, name, file);
-                merged.extend(scan.trouble.attempt(name, len).map(|len| (old, len)));
-            }
-            for (number, len) in merged.into_iter().filter(|(number, _)| self.unclaimed.contains(number)) {
-                scan.cursors.update(number, |cursor| _ = cursor.merge.get_or_insert(Merge { into, len }));
+        for (name, into, file) in latest_first.into_iter().take(MAX_CANDIDATES) {
+            let added = scan.added_to(into, name, file, &gone);
+            for (number, Range { start, end }) in scan.trouble.attempt(name, added) {
+                let merge = Merge { into, start, end, rest: None };
+                scan.cursors.update(number, |cursor| _ = cursor.merge.get_or_insert(merge));
                 scan.handles.close(number);
             }
         }
     }
 
-    /// Adds to `found` each merged file whose rows are now saved in the other.
+    /// Adds to `found` each file whose rows have been found in another.
     pub(super) fn announce_merges(&mut self, scan: &mut Scan, found: &mut BTreeMap<String, Found>) {
         let merged = scan.cursors.iter().filter_map(|(number, it)| Some((number, it.merge?, it.clone())));
-        for (number, Merge { into, len }, cursor) in Vec::from_iter(merged) {
-            let (other, name) = (scan.cursors.get(into), merged_name(number));
-            let is_due = cursor.is_merged(number)
-                || other.is_some_and(|it| it.has_parts_of_its_own() && it.saved.len >= len);
-            let is_back = !self.unclaimed.contains(&number);
-            if is_back || !cursor.has_parts_of_its_own() || !is_due && !scan.cursors.has(into) {
+        for (number, Merge { into, .. }, cursor) in Vec::from_iter(merged) {
+            // The other's parts would not have the offsets that were compared.
+            let is_saved_otherwise =
+                |it: &Cursor| it.earlier.len > 0 || matches!(it.origin, Origin::Gzipped | Origin::Repeat);
+            let (name, is_back) = (merged_name(number), !self.unclaimed.contains(&number));
+            if is_back
+                || !cursor.has_parts_of_its_own()
+                || scan.cursors.get(into).is_some_and(is_saved_otherwise)
+            {
                 scan.cursors.update(number, |cursor| cursor.merge = None);
-            } else if is_due {
+            } else {
                 found.extend(self.save_as(scan, number, &name, ToSave::OnlyItsName).map(|it| (name, it)));
             }
         }
@@ -88,25 +84,16 @@ impl Scan<'_> {
             .for_each(|number| self.cursors.remove(number));
     }
 
-    /// How much must be saved of a file that is written over a log, if it has now come to be a version of that.
-    fn catches_up_with(&self, old: u64, new: u64, name: &str, found: &Found) -> io::Result<Option<u64>> {
-        let (Some(old), Some(new)) = (self.cursors.get(old), self.cursors.get(new)) else { return Ok(None) };
-        let len = found.stamp.len;
-        let may_be_a_version = self.options.policy.kind_of(name) != Some(Kind::Log)
-            && !found.holds_still()
-            && !old.is_far_longer_than(len)
-            && len / 2 <= old.saved.len;
-        let Some(landmarks) = old.landmarks.filter(|it| may_be_a_version && it.rows().is_some()) else {
-            return Ok(None);
-        };
-        let likeness = landmarks.compare(&self.open(name, found)?, len, false)?;
-        Ok((likeness == Likeness::HasItsEnd).then_some(new.saved.len + 1))
-    }
-
-    /// Those of the files that have `gone` whose every row was added to this one, each with where its rows end there.
+    /// Those of the files that have `gone` whose every row was added to this one, each with where its rows lie there.
     ///
     /// They must have come between two looks. Two logs that grow side by side can have the same rows.
-    fn added_to(&self, into: u64, name: &str, found: &Found, gone: &[u64]) -> io::Result<Vec<(u64, u64)>> {
+    fn added_to(
+        &self,
+        into: u64,
+        name: &str,
+        found: &Found,
+        gone: &[u64],
+    ) -> io::Result<Vec<(u64, Range<u64>)>> {
         let (saved, mut merged) = (self.cursors.get(into).map_or(0, |it| it.saved.len), Vec::new());
         let mut wanted = HashMap::<_, Vec<_>>::new();
         for (number, cursor) in gone.iter().filter_map(|&number| Some((number, self.cursors.get(number)?))) {
@@ -131,21 +118,21 @@ impl Scan<'_> {
             for ((number, cursor), end) in ends {
                 let end = end + if file.read(end, 2)? == b"\r\n" { 2 } else { 1 };
                 merged.extend(
-                    self.end_among(number, cursor, &file, added.start..end)?.map(|end| (number, end)),
+                    self.place_among(number, cursor, &file, added.start..end)?.map(|place| (number, place)),
                 );
             }
         }
         Ok(merged)
     }
 
-    /// Where a file's bytes end in another, if those that are saved are the last of this range. They may lack their header.
-    fn end_among(
+    /// Where a file's bytes lie in another, if those that are saved are the last of this range. They may lack their header.
+    fn place_among(
         &self,
         number: u64,
         cursor: &Cursor,
         other: &Source,
         range: Range<u64>,
-    ) -> io::Result<Option<u64>> {
+    ) -> io::Result<Option<Range<u64>>> {
         let start = other.read(0, SAMPLE_BYTES)?;
         let headings = start.split_inclusive(is_line_end).take_while(|line| !is_row(line));
         let len = self.handles.get(number).map_or(Ok(0), |own| own.stat().map(|it| it.len))?;
@@ -160,7 +147,7 @@ impl Scan<'_> {
                 copy.add(other.read(offset, BLOCK_BYTES.min(end - offset))?)?;
             }
             if self.is_in(number, cursor, &copy.finish())? {
-                return Ok(Some(end));
+                return Ok(Some(from..end));
             }
         }
         Ok(None)

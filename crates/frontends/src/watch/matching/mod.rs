@@ -48,8 +48,6 @@ pub struct Matcher {
     unclaimed: BTreeSet<u64>,
     /// Those whose names it has found with other files.
     replaced: BTreeSet<u64>,
-    /// For each file that is being written over a log, and may yet come to have its last rows: that log.
-    rewrites: BTreeMap<u64, u64>,
     /// For each file that may be only the last rows of a log: that log, which is still open.
     trims: BTreeMap<u64, (u64, Source)>,
     remnants: BTreeMap<u64, Remnant>,
@@ -195,6 +193,7 @@ impl Matcher {
             None => Verdict {
                 displaces: scan.of_a_free_name(stranger, moved.is_none()),
                 likeness: Likeness::Nothing,
+                is_sure: false,
             },
         };
         let is_unsettled = displaced.is_some_and(|(_, old)| is_too_soon(old, stranger.found, verdict));
@@ -213,10 +212,6 @@ impl Matcher {
             None => {
                 let cursor = next_after(stranger, &file, verdict)?;
                 let number = scan.begin(cursor);
-                let rewritten = displaced.filter(|(_, old)| {
-                    old.stamp.is_of_the_same_file(stamp) && verdict.likeness != Likeness::HasItsEnd
-                });
-                self.rewrites.extend(rewritten.map(|&(old, _)| (number, old)));
                 if verdict.likeness == Likeness::HasItsEnd && verdict.displaces != Displaces::Version {
                     let log = displaced.and_then(|&(old, _)| Some((old, scan.handles.get(old)?.clone())));
                     self.trims.extend(log.map(|log| (number, log)));
@@ -224,6 +219,8 @@ impl Matcher {
                 number
             }
         };
+        let lineage = displaced.and_then(|(number, old)| verdict.lineage(*number, old));
+        scan.cursors.update(number, |cursor| cursor.lineage = lineage);
         self.claim(Some(number), stranger.found);
         if moved.is_none_or(|it| !it.has_changed) {
             scan.still_fits(number, name, stranger.found)?;
@@ -368,6 +365,7 @@ fn next_after(stranger: &Stranger, file: &Source, verdict: Verdict) -> io::Resul
         _ => false,
     };
     cursor.has_grown = verdict.likeness == Likeness::HasItsEnd && (former.has_grown || has_more);
+    cursor.inherits_growth = true;
     Ok(cursor)
 }
 

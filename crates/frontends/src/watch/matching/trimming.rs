@@ -40,7 +40,8 @@ impl Matcher {
                 landmarks: Some(landmarks),
                 ..Cursor::new(hash_name(name), stamp, Displaces::Log)
             });
-            scan.cursors.update(old, |cursor| cursor.merge = Some(Merge { into, len: to.len }));
+            let merge = Merge { rest: Some((new, saved.len)), ..Merge::at_start_of(into, to.len) };
+            scan.cursors.update(old, |cursor| cursor.merge = Some(merge));
             scan.handles.close(old);
             let name = aside_name(name, into);
             found.extend(

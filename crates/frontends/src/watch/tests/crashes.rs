@@ -269,7 +269,9 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
             Forerunner::of(far, &Cursor { earlier: Default::default(), ..*real.clone() }).unwrap(),
         ),
         is_overwritten: true,
-        merge: Some(Merge { into: far, len: far }),
+        merge: Some(Merge { into: far, start: far, end: far, rest: Some((far, far)) }),
+        lineage: Some(blindmesh_seal::Lineage { first: far, is_sure: true }),
+        inherits_growth: true,
         anchor: Some(blindmesh_seal::Anchor { offset: far, mark: far }),
         last_slow_log: Some(blindmesh_seal::Priority::Low),
     };

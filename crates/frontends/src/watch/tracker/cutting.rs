@@ -5,7 +5,7 @@ use std::io;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use blindmesh_platform::files::{Stat, wait_for_writes};
-use blindmesh_seal::Displaces;
+use blindmesh_seal::{Displaces, Warrant, merged_name};
 
 use super::Tracker;
 use crate::watch::cursors::{Cursor, Offered, Origin, Unended};
@@ -247,6 +247,7 @@ impl Tracker {
         let piece = self.offer(piece, landmarks);
         self.cursors.update(number, |cursor| {
             cursor.has_grown |= has_grown;
+            cursor.inherits_growth &= !has_grown;
             cursor.ends_open |= is_rows && !ends_a_line && end > 0;
         });
         Ok(Some(piece))
@@ -272,8 +273,18 @@ impl Tracker {
             copied_bytes: 0,
             displaces: cursor.displaces(),
             anchor: cursor.anchor_for(from.len),
+            warrant: self.warrant(name, number, cursor),
             // A new name that came before the bytes would list a file that cannot be read.
             log: cursor.slow_log().filter(|_| to.len == from.len),
+        }
+    }
+
+    /// That of a part which is saved under its cursor's name.
+    pub(super) fn warrant(&self, name: &str, number: u64, cursor: &Cursor) -> Option<Warrant> {
+        match cursor.merge {
+            Some(merge) if name == merged_name(number) => Some(merge.warrant()),
+            _ if self.options.policy.is_overwritten(name) => Some(Warrant::Declared),
+            _ => cursor.lineage.filter(|_| cursor.displaces() == Displaces::Version).map(Warrant::Over),
         }
     }
 

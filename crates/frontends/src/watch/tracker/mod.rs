@@ -234,6 +234,11 @@ impl Tracker {
         let mut pieces = Vec::new();
         for (name, number, cursor) in self.listed() {
             let Some(rows) = cursor.held_among(held) else { continue };
+            let is_renamed = cursor.is_renamed_while(held);
+            // Its cursor no longer knows which files it overwrote under its old name.
+            if is_renamed && rows.displaces == Some(Displaces::Version) {
+                return None;
+            }
             pieces.push(Piece {
                 bytes: self.bytes_of(name, number),
                 name: self.held_names.get(&rows.name)?.clone(),
@@ -251,6 +256,7 @@ impl Tracker {
                 copied_bytes: 0,
                 displaces: rows.displaces.unwrap_or(Displaces::Log),
                 anchor: cursor.anchor_for(rows.from.len),
+                warrant: self.warrant(name, number, cursor).filter(|_| !is_renamed),
                 log: None,
             });
         }

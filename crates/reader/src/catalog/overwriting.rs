@@ -1,0 +1,101 @@
+//! Where to look for the files that an overwriting may not hide, or hides only by a guess.
+
+use blindmesh_seal::{Lineage, Part, Warrant};
+use rusqlite::{Connection, OptionalExtension, params};
+
+use super::Snapshot;
+use super::row::{Key, Object};
+use crate::Result;
+use crate::versions::Rank;
+
+/// Takes in a part that says that its file has overwritten another.
+pub(super) fn note_version(db: &Connection, key: &Key, part: Part, is_new_span: bool) -> Result<()> {
+    let (lineage, is_a_guess) = match part.warrant {
+        Some(Warrant::Over(Lineage { first, is_sure })) => (first, !is_sure),
+        // A label with no warrant hides no file that grew, so each of those stands alone.
+        None if part.offset > 0 => (part.file, true),
+        warrant => (0, warrant != Some(Warrant::Declared)),
+    };
+    let (Rank { tier, major, minor }, file) = (key.rank.of_span(), part.file.cast_signed());
+    db.prepare_cached(
+        "INSERT INTO lineages VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)
+        ON CONFLICT DO UPDATE SET ordinal = ?6, file = ?7 WHERE ordinal < ?6",
+    )?
+    .execute(params![key.name, lineage.cast_signed(), tier, major, minor, key.ordinal, file])?;
+    if is_a_guess && is_new_span {
+        db.prepare_cached("INSERT OR IGNORE INTO guesses VALUES (?, ?, ?, ?, ?, ?)")?.execute(params![
+            key.name,
+            tier,
+            major,
+            minor,
+            key.ordinal,
+            file
+        ])?;
+    }
+    Ok(())
+}
+
+/// Takes in an object that is no part, under a name that has parts.
+pub(super) fn note_put(db: &Connection, Key { name, rank, ordinal, id }: &Key) -> Result<()> {
+    let row = params![name, id.as_bytes(), rank.tier, rank.major, rank.minor, ordinal];
+    Ok(db.prepare_cached("INSERT OR IGNORE INTO puts VALUES (?, ?, ?, ?, ?, ?)")?.execute(row).map(drop)?)
+}
+
+/// The same, for all that a name had before its first part came. Says whether it had any.
+pub(super) fn note_earlier_puts(db: &Connection, name: &str) -> Result<bool> {
+    let insert =
+        "INSERT OR IGNORE INTO puts SELECT name, id, tier, major, minor, ordinal FROM objects WHERE name = ?";
+    Ok(db.prepare_cached(insert)?.execute([name])? > 0)
+}
+
+impl Snapshot<'_> {
+    /// The key of the last file of each lineage under this name.
+    pub fn lasts_of_lineages(&self, name: &str) -> Result<Vec<u64>> {
+        let mut select = self.db.prepare_cached("SELECT DISTINCT file FROM lineages WHERE name = ?")?;
+        let files = select.query_map([name], |row| row.get(0).map(i64::cast_unsigned))?;
+        Ok(files.collect::<Result<_, _>>()?)
+    }
+
+    /// The key of the last file that is only guessed to have overwritten another under this name.
+    pub fn last_guess(&self, name: &str) -> Result<Option<u64>> {
+        let select = "SELECT file FROM guesses WHERE name = ? ORDER BY tier DESC, major DESC, minor DESC, ordinal DESC";
+        Ok(self
+            .db
+            .prepare_cached(select)?
+            .query_row([name], |row| row.get(0).map(i64::cast_unsigned))
+            .optional()?)
+    }
+
+    /// The first answer that `ask` gives for the keys of this name's guesses, the earliest first.
+    pub fn find_among_guesses<T>(
+        &self,
+        name: &str,
+        ask: impl Fn(u64) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        let select = "SELECT file FROM guesses WHERE name = ? ORDER BY tier, major, minor, ordinal";
+        let mut select = self.db.prepare_cached(select)?;
+        for file in select.query_map([name], |row| row.get(0).map(i64::cast_unsigned))? {
+            if let Some(answer) = ask(file?)? {
+                return Ok(Some(answer));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The objects of this name that are no parts, if it has parts too.
+    pub fn puts_among_parts(&self, name: &str) -> Result<Vec<Object>> {
+        let mut select =
+            self.db.prepare_cached("SELECT tier, major, minor, ordinal FROM puts WHERE name = ?")?;
+        let mut puts = Vec::new();
+        for place in select.query_map([name], |row| <(i64, i64, i64, u64)>::try_from(row))? {
+            let (tier, major, minor, ordinal) = place?;
+            let rank = Rank { tier, major, minor };
+            self.versions_below(name, rank, ordinal + 1, |it| {
+                let is_there = (it.key.rank, it.ordinal()) == (rank, ordinal);
+                puts.extend(Some(it).filter(|it| is_there && it.details.part.is_none()));
+                Ok(is_there)
+            })?;
+        }
+        Ok(puts)
+    }
+}

@@ -1,0 +1,167 @@
+//! The one place that lets a file leave a listing on what a label says. It reads no bytes.
+//!
+//! A file leaves in silence only on a person's word, or on proof that has arrived. A guess hides only a file that never grew,
+//! behind a later one of its own name, and the listing then warns of that name.
+
+use blindmesh_seal::{Extent, ObjectId, Warrant};
+
+use super::place::is_merged;
+use super::{Files, Place};
+use crate::catalog::Object;
+use crate::conflict::Conflict;
+use crate::versions::Cause;
+use crate::{Doubt, Flaw, Guess, Result, is_time_doubtful};
+
+/// Why a file counts as overwritten.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Ground {
+    /// A person has declared its name overwritten, or has put one file over another.
+    Word,
+    /// The later one is the same database.
+    Proof,
+    Guess,
+}
+
+impl Files<'_> {
+    /// Whether the file that ends so is hidden by a later object of its name, which says that it has overwritten something.
+    pub(super) fn ground_to_overwrite(&self, end: &Object, next: &Object) -> Result<Option<Ground>> {
+        if warrant_of(next) == Some(Warrant::Declared) {
+            return Ok(Some(Ground::Word));
+        }
+        Ok(match (end.details.part, next.details.part.map(|it| it.warrant)) {
+            (None, None) => Some(Ground::Word),
+            // A watcher knows nothing of a `put`, and a `put` is refused while the watched file is there to replace.
+            (None, Some(_)) => None,
+            (Some(part), None) => (part.warrant == Some(Warrant::Declared)).then_some(Ground::Word),
+            (Some(part), Some(Some(Warrant::Over(lineage)))) => {
+                let is_meant = part.file == lineage.first
+                    || matches!(part.warrant, Some(Warrant::Over(own)) if own.first == lineage.first);
+                if lineage.is_sure {
+                    (is_meant && self.is_on_disk_of(end, next)?).then_some(Ground::Proof)
+                } else {
+                    is_meant.then_some(Ground::Guess)
+                }
+            }
+            (Some(_), Some(_)) => (!self.had_grown(end)?).then_some(Ground::Guess),
+        })
+    }
+
+    /// What a listing says of this name, if a guess has hidden a file under it. One of the files since some time lacks
+    /// nothing if the last guess is older.
+    pub fn guess_under(&self, name: &str, since_ns: Option<u64>) -> Result<Option<Guess>> {
+        let Some(last) = self.snapshot.last_guess(name)? else { return Ok(None) };
+        if let Some(since_ns) = since_ns {
+            let span = self.snapshot.spans_of(last)?.into_iter().rfind(|it| it.name == name);
+            let part = span.map(|it| self.last_in(&it)).transpose()?.flatten();
+            if part.is_some_and(|it| it.details.time_ns < since_ns && !is_time_doubtful(it.details.time_ns)) {
+                return Ok(None);
+            }
+        }
+        let first_hidden = self.snapshot.find_among_guesses(name, |file| {
+            let spans = self.snapshot.spans_of(file)?;
+            for span in spans.iter().filter(|span| span.name == name) {
+                for end in self.displaced_in(span, &spans)? {
+                    if end.part_end() > Some(0)
+                        && matches!(self.place_of(&end)?, Place::Overwritten)
+                        && let Some((next, _)) = self.successor(&end)?
+                        && self.ground_to_overwrite(&end, &next)? == Some(Ground::Guess)
+                    {
+                        return Ok(Some(end.key.id.as_join()));
+                    }
+                }
+            }
+            Ok(None)
+        })?;
+        let Some(id) = first_hidden.filter(|&id| !self.visibility.is_settled(id)) else { return Ok(None) };
+        let is_declared =
+            self.last_of_each_era(name)?.first().and_then(warrant_of) == Some(Warrant::Declared);
+        Ok((!is_declared).then(|| Guess { name: name.to_owned(), id }))
+    }
+
+    /// Whether the part that says that its file was merged counts yet. Until it does, it says nothing.
+    pub fn merge_counts(&self, marker: &Object) -> Result<bool> {
+        Ok(match warrant_of(marker) {
+            Some(Warrant::Within(first, second)) => {
+                self.has_arrived(first, marker)?
+                    && second.map_or(Ok(true), |it| self.has_arrived(it, marker))?
+            }
+            Some(_) => false,
+            None => self.visibility.is_settled(ObjectId::of_bare_merges(marker.producer())),
+        })
+    }
+
+    /// Whether all these bytes are here, as the disk that saved `marker` had them. Retracted ones are, so no row comes back.
+    fn has_arrived(&self, Extent { file, start, mut end }: Extent, marker: &Object) -> Result<bool> {
+        self.snapshot.parts_before((marker.producer(), file), end, |it| {
+            if let Some(part) = it.details.part.filter(|_| it.part_end() >= Some(end))
+                && self.is_trusted(&it)
+                && it.bases.missing().is_none()
+                && (self.is_on_disk_of(&it, marker)? || self.is_on_disk_of(marker, &it)?)
+            {
+                end = end.min(part.offset);
+            }
+            Ok(start < end)
+        })?;
+        Ok(end <= start)
+    }
+
+    /// The names of the listed files in which a marker says that its file's rows are. Each may have been merged in its turn.
+    pub fn names_with_rows_of(&self, marker: &Object) -> Result<Vec<String>> {
+        let (mut names, mut files, mut asked) = (Vec::new(), other_files_of(marker), 0);
+        while let Some(&file) = files.get(asked) {
+            asked += 1;
+            let Some(part) = self.ends_beside(file, marker)?.into_iter().find(|it| !is_merged(it)) else {
+                continue;
+            };
+            let (end, place) = self.follow(part)?;
+            names.extend(place.name(&end));
+            let further = Vec::from_iter(other_files_of(&end).into_iter().filter(|it| !files.contains(it)));
+            files.extend(further);
+        }
+        Ok(names)
+    }
+
+    /// The parts that say that this file's rows are in another, whether or not they count.
+    pub fn markers_of(&self, file: u64) -> Result<Vec<Object>> {
+        let spans = self.snapshot.spans_of(file)?.into_iter().filter(|it| it.name.contains("/.merged/"));
+        let lasts = spans.filter_map(|span| self.last_in(&span).transpose()).collect::<Result<Vec<_>>>()?;
+        Ok(lasts.into_iter().filter(is_merged).collect())
+    }
+
+    /// What must be said of a file that is listed, although its gateway found its rows in another.
+    pub fn doubts_of_merges(&self, last: &Object) -> Result<Vec<Doubt>> {
+        let (name, mut doubts) = (&last.key.name, Vec::new());
+        for marker in last.key_of_file().map_or(Ok(Vec::new()), |file| self.markers_of(file))? {
+            let (id, of_all) = (marker.key.id, ObjectId::of_bare_merges(marker.producer()));
+            let Some(warrant) = warrant_of(&marker) else {
+                doubts.extend(
+                    (!self.merge_counts(&marker)?)
+                        .then(|| Doubt::Flaw(name.clone(), Flaw::SaidMerged(of_all))),
+                );
+                continue;
+            };
+            let other = self.names_with_rows_of(&marker)?.into_iter().find(|it| it != name);
+            doubts.extend(other.filter(|_| !self.visibility.is_settled(id)).map(
+                |other_name| match warrant {
+                    Warrant::Twin(_) => Doubt::Flaw(name.clone(), Flaw::Twin(other_name, id)),
+                    _ => Doubt::Conflict(Conflict {
+                        name: name.clone(),
+                        other_name,
+                        version: id,
+                        cause: Cause::SharedRows,
+                    }),
+                },
+            ));
+        }
+        Ok(doubts)
+    }
+}
+
+/// The keys of the files in which a marker says that its file's rows are.
+pub(crate) fn other_files_of(marker: &Object) -> Vec<u64> {
+    warrant_of(marker).map(Warrant::other_files).unwrap_or_default()
+}
+
+fn warrant_of(object: &Object) -> Option<Warrant> {
+    object.details.part?.warrant
+}
