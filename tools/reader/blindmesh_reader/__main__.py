@@ -64,6 +64,8 @@ def main():
             write_whole(arguments.out, free_name, dataset.contents(latest), written)
         except (Refused, Unreadable, OSError) as reason:
             report(name, f"was not written: {reason}")
+    for name, id in sorted(dataset.guesses().items()):
+        print(name, f"had earlier files, which its gateway guessed were overwritten: {id.hex()}", file=sys.stderr)
     hidden = sum(o.hidden for o in dataset.objects)
     print(f"Wrote {sum(map(len, written.values()))} of {len(files)} files. Left out {hidden} suspect or retracted objects.")
     return 3 if problems else 0

@@ -14,7 +14,7 @@ from .conflicts import History
 from .conventions import Refused, derive
 from .folder import Place
 from .losses import gaps, overtaken, signed_losses, unused_spans, without
-from .places import Evidence, Places, file_of, said
+from .places import Evidence, Places, file_of, join_id, said
 from .roster import Roster
 
 _LATEST_TIME = 2**63 - 1
@@ -118,7 +118,7 @@ class Dataset:
             self._parts[part.producer, part.label.part.file].append(part)
         trusted = sorted((o for o in self.objects if not o.suspect), key=self._lateness)
         order = self._is_later, self._is_on_disk_of, self._descends_from
-        self._places = Places(trusted, Evidence(self._station, *order, self._is_settled, self._text))
+        self._places = Places(trusted, Evidence(self._station, *order, self._is_id_settled, self._text))
         last_retracted = {(file_of(o), o.label.name): o for o in trusted if o.hidden and o.label.part}
         stand_ins = ((o, self._places.shown_end(o)) for o in last_retracted.values())
         self._stand_ins = [it for o, it in stand_ins if it and it.position == o.position]
@@ -139,13 +139,17 @@ class Dataset:
                 listed[name] = latest, latest, doubts
         files = {}
         for name, (end, latest, doubts) in listed.items():
-            overlap = latest.label.part and self._places.overlap(end, latest)
-            id = latest.id if end.label.part and end.label.part.displaces else bytes(255 - b for b in latest.id)
-            if overlap == "shared" and derive("blindmesh/5 settled", id) not in self._retracted:
+            overlap = (latest.label.part or self.is_aside(name, latest)) and self._places.overlap(end, latest)
+            id = join_id(latest.id) if end.label.part and not end.label.part.displaces else latest.id
+            ids = [id] if overlap == "shared" and not self._is_id_settled(id) else []
+            for id in ids + self._places.unsettled_merges(end):
                 doubts.append(f"may have rows that another file has too: {id.hex()}")
             if overlap != "start":
                 files[name] = latest, doubts
         return files
+
+    def guesses(self) -> dict[str, bytes]:
+        return self._places.guesses()
 
     def is_aside(self, name, latest):
         return name != f"{self._station(latest)}/{latest.label.name}"
@@ -167,9 +171,11 @@ class Dataset:
         return not earlier.end() or _has_marks(earlier) and joint in ends
 
     def _text(self, last, with_retracted):
-        parts = self._parts[last.producer, last.label.part.file]
+        parts = self._parts.get(file_of(last), [])
         parts = [replace(o, hidden=False) for o in parts] if with_retracted else parts
         try:
+            if not last.label.part:
+                return b"".join(self.contents(last))
             return b"".join(_marked(parts, last) if _has_marks(last) else _unmarked(parts, last.end()))
         except (Refused, Unreadable):
             return None
@@ -206,7 +212,10 @@ class Dataset:
         return latest, doubts
 
     def _is_settled(self, version):
-        return derive("blindmesh/5 settled", version.id) in self._retracted
+        return self._is_id_settled(version.id)
+
+    def _is_id_settled(self, id: bytes) -> bool:
+        return derive("blindmesh/5 settled", id) in self._retracted
 
     def _is_join_settled(self, last):
         parts = [o for o in self._parts[last.producer, last.label.part.file] if _is_joined(o)]

@@ -13,6 +13,7 @@ _CONTROL = re.compile("[\x00-\x1f\x7f-\x9f]")
 _TOKEN = re.compile("[a-z0-9!#$%&'*+.^_`|~-]+")
 _TAKEOVERS = {(("takes", "rows"),): "of rows", (("takes", "grown"),): "if it grew"}
 _DISPLACES = {1024: "version", 2048: "log", 3072: "unknown"}
+_WARRANTS = {0: "declared", 1: "guessed", 2: "sure", 3: "twin", 4: "within"}
 _CHECKSUM_BYTES = {1: 4, 2: 4, 3: 8, 4: 20, 5: 32}
 
 
@@ -29,6 +30,13 @@ class Part(NamedTuple):
     displaces: str | None = None
 
 
+class Warrant(NamedTuple):
+    kind: str
+    key: int | None = None
+    #: Of "within": the key of each other file, and the offsets between which it has the rows.
+    extents: tuple[tuple[int, int, int], ...] = ()
+
+
 class Label(NamedTuple):
     time_ns: int
     media_type: str | None
@@ -43,6 +51,7 @@ class Label(NamedTuple):
     is_understood: bool = True
     delta: Delta | None = None
     is_filed: bool = False
+    warrant: Warrant | None = None
 
 
 def open_label(bound, object_id, sealed, version):
@@ -109,7 +118,7 @@ def _marked_part(fields, flags):
 
 
 def _optional_fields(fields):
-    count, numbers, delta = fields.varint(), [], None
+    count, numbers, delta, warrant = fields.varint(), [], None, None
     require(count, "malformed")
     for _ in range(count):
         numbers.append(fields.varint())
@@ -117,8 +126,23 @@ def _optional_fields(fields):
         data = fields.take(fields.varint())
         if numbers[-1] == 1:
             delta = read_field(data)
+        if numbers[-1] == 14:
+            warrant = _warrant(Fields(data))
     is_understood = not any(number % 2 for number in numbers if number != 1)
-    return {"delta": delta, "is_understood": is_understood, "is_filed": 10 in numbers}
+    return {"delta": delta, "is_understood": is_understood, "is_filed": 10 in numbers, "warrant": warrant}
+
+
+def _warrant(fields: Fields) -> Warrant | None:
+    kind = _WARRANTS.get(fields.varint())
+    if kind is None:
+        return None
+    key = None if kind in ("declared", "within") else fields.uint(64)
+    extents = []
+    while rest := fields.rest():
+        fields = Fields(rest)
+        extents.append((fields.uint(64), fields.varint(), fields.varint()))
+    require(len(extents) in ((1, 2) if kind == "within" else (0,)), "malformed")
+    return Warrant(kind, key, tuple(extents))
 
 
 def _checksum(fields):

@@ -1,18 +1,18 @@
 """FORMAT.md, "Where a file is listed": moves, the files that are aside, and those that only begin another."""
 
-import re
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cache
 from typing import Any
 
+from .conventions import derive
+from .rows import first_row, is_binary, is_dated, shares_rows
+
 # An object of `dataset`, which imports this module.
 Part = Any
 
-_NUMBER = re.compile(rb"(?<!\w)\d+(?!\w)")
-_WORD = re.compile(rb"[A-Za-z]{2,}")
-_MAX_HEADINGS = 8
+_MAX_VERSIONS = 16
 
 
 @dataclass
@@ -23,7 +23,7 @@ class Evidence:
     is_later: Callable[[Part, Part], bool]
     is_on_disk_of: Callable[[Part, Part], bool]
     descends_from: Callable[[Part, Part], bool]
-    is_settled: Callable[[Part], bool]
+    is_settled: Callable[[bytes], bool]
     #: What a file reads as up to a part, or None if that cannot be read. With True, retracted parts are read too.
     text: Callable[[Part, bool], bytes | None]
 
@@ -44,6 +44,14 @@ def said(it: Part) -> str:
 
 def file_of(it: Part) -> tuple[bytes, int] | None:
     return (it.producer, it.label.part.file) if it.label.part else None
+
+
+def _warrant(it: Part) -> str | None:
+    return it.label.warrant.kind if it.label.warrant else None
+
+
+def join_id(id: bytes) -> bytes:
+    return bytes(255 - byte for byte in id)
 
 
 def _is_merged(end: Part) -> bool:
@@ -89,16 +97,34 @@ class Places:
 
     def asides(self) -> dict[str, Part]:
         """The last part of each file that is aside, by its full name."""
-        ends = (end for ends in self._ends.values() for end in ends.values())
+        ends = [end for ends in self._ends.values() for end in ends.values()]
+        ends += [it for named in self._named.values() if any(map(file_of, named)) for it in named if not file_of(it)]
         places = ((self._place(end), end) for end in ends)
         return {f"{self._is.station(end)}/{name}": end for name, end in places if name not in (None, end.label.name)}
+
+    def guesses(self) -> dict[str, bytes]:
+        """The full names under which a guess has hidden a file, each with the id that ends its warning."""
+        found = {}
+        for (station, name), named in self._named.items():
+            ends = (it for it in named if file_of(it) and it is self._ends[file_of(it)][name, it.era] and it.end())
+            first = next(filter(self._is_hidden_by_a_guess, ends), None)
+            if first and _warrant(named[-1]) != "declared" and not self._is.is_settled(join_id(first.id)):
+                found[f"{station}/{name}"] = join_id(first.id)
+        return found
+
+    def unsettled_merges(self, end: Part) -> list[bytes]:
+        """The id of each warning that another file may have this one's rows, as its gateway said."""
+        markers = filter(_is_merged, self._ends.get(file_of(end), {}).values())
+        bearing = (it for it in markers if not it.label.warrant or self._has_rows_listed(it))
+        ids = (it.id if it.label.warrant else derive("blindmesh/4 bare merges", it.producer) for it in bearing)
+        return [id for id in ids if not self._is.is_settled(id)]
 
     def shown_end(self, end: Part) -> Part | None:
         """What a file reads as under the name of its last part, though that be retracted."""
         if not end.hidden:
             return end
         at = end.label.part
-        for it in sorted(self._parts[file_of(end)], key=_order_in_file, reverse=True):
+        for it in sorted(self._parts.get(file_of(end), []), key=_order_in_file, reverse=True):
             marks = it.label.part.after, at.before
             if it.end() == at.offset and (marks[0] == marks[1] or None in marks):
                 at = it.label.part
@@ -113,47 +139,111 @@ class Places:
 
     def overlap(self, end: Part, shown: Part) -> str | None:
         """Says "start" if an heir begins with this file, and "shared" if one may have a row of it."""
-        heirs = [(self.shown_end(last), self._place(last), is_near) for last, is_near in self._heirs(end)]
-        readable = [(self._read(it), name, is_near) for it, name, is_near in heirs if it]
-        if not readable:
+        heirs = [(it, is_near, may_hide) for last, is_near, may_hide in self._heirs(end) if (it := self.shown_end(last))]
+        if not heirs:
             return None
         # A file with a gap cannot be read here, and so is named as one that was not written.
         ours = self._read(shown)
-        starts = [it for it in (ours, self._is.text(shown, True)) if it is not None]
-        may_go = self._place(end) != end.label.name or bool(ours and (_is_binary(ours) or _first_row(ours)))
-        is_log = end.label.part.displaces in ("log", "unknown") and self._had_grown(end)
+        starts = tuple(it for it in (ours, self._is.text(shown, True)) if it is not None)
         is_named = self._place(end) == end.label.name
-        may_hide = (
-            self._read(it)
-            for it, name, is_near in heirs
-            if it and (name or not is_log)
-            if is_near or may_go and not (is_named and self._is.is_on_disk_of(end, it))
-        )
-        texts = [text for text in may_hide if text is not None]
-        if any(text.startswith(start) for text in texts for start in starts):
+        may_go = not is_named or bool(ours and (is_binary(ours) or first_row(ours)))
+        beginning_with_it = [
+            (it, is_near)
+            for it, is_near, may_hide in heirs
+            if may_hide and (is_near or may_go and not (is_named and self._is.is_on_disk_of(end, it)))
+            if (text := self._read(it)) is not None and text.startswith(starts)
+        ]
+        if any(not self._may_recur(end, starts[0], *heir) for heir in beginning_with_it):
             return "start"
-        shares = (_shares_rows(ours, text, is_near) for text, name, is_near in readable if name)
-        return "shared" if any(shares) else None
+        shares = (shares_rows(ours, self._read(it), is_near) for it, is_near, _ in heirs)
+        return "shared" if beginning_with_it or any(shares) else None
+
+    def _may_recur(self, end: Part, text: bytes, heir: Part, is_near: bool) -> bool:
+        """Whether the logger may have written the same bytes a second time."""
+        is_of_another_disk = not (file_of(end) and file_of(heir) and self._is.is_on_disk_of(end, heir))
+        times = [it.label.written_ns or it.label.time_ns for it in (end, heir, *self._parts.get(file_of(heir), [])[:1])]
+        if is_near and is_of_another_disk or times[0] in times[1:]:
+            return False
+        if is_binary(text):
+            return not self._had_grown(end)
+        row = first_row(text)
+        return row is not None and not is_dated(row)
 
     def _read(self, last: Part) -> bytes | None:
         self._by_id[last.producer, last.id] = last
         return self._text((last.producer, last.id))
 
-    def _heirs(self, end: Part) -> list[tuple[Part, bool]]:
-        """The last part of each, and whether it has taken this file's name or key."""
+    def _heirs(self, end: Part) -> list[tuple[Part, bool, bool]]:
+        """The last part of each that is listed, whether it has taken this file's name or key, and whether it may hide it."""
         near = [it for it in self._later_ends(end) if not self._goes_on(end, it)]
         after, word = self._successor(end)
         near += [after] if word == "unknown" else []
-        names = {it.label.name for it in self._ends[file_of(end)].values()}
+        names = {it.label.name for it in self._ends.get(file_of(end), {}).values()}
         far = [
             first
             for first, *_ in self._parts.values()
-            if end.end() and file_of(first) != file_of(end) and self._is.station(first) == self._is.station(end)
+            if names and end.end() and file_of(first) != file_of(end) and self._is.station(first) == self._is.station(end)
             if self._is.is_later(first, end) and (first.label.part.displaces or self._place(end) != end.label.name)
             if not self._is.is_on_disk_of(end, first) or first.label.name in names and said(first) == "unknown"
         ]
         far = [first for first in far if not self._is_anothers_copy(first, end)]
-        return [(self._follow(it), is_near) for some, is_near in [(near, True), (far, False)] for it in some]
+        heirs = []
+        for some, is_near in [(near, True), (far, False)]:
+            for own in map(self._follow, some):
+                last = self._last_version(own)
+                if self._place(last) or _is_merged(last) and self._merge_counts(last) and self._has_rows_listed(last):
+                    heirs.append((last, is_near, last is own))
+        return heirs
+
+    def _last_version(self, end: Part) -> Part:
+        for _ in range(_MAX_VERSIONS):
+            after, word = self._successor(end)
+            if word != "version":
+                return end
+            end = self._follow(after)
+        return self._follow(self._named[self._is.station(end), end.label.name][-1])
+
+    def _merge_counts(self, marker: Part) -> bool:
+        warrant = marker.label.warrant
+        if not warrant:
+            return self._is.is_settled(derive("blindmesh/4 bare merges", marker.producer))
+        return warrant.kind == "within" and all(self._has_arrived(marker, *it) for it in warrant.extents)
+
+    def _has_arrived(self, marker: Part, key: int, start: int, end: int) -> bool:
+        for it in sorted(self._parts.get((marker.producer, key), []), key=_order_in_file, reverse=True):
+            is_of_its_disk = self._is.is_on_disk_of(it, marker) or self._is.is_on_disk_of(marker, it)
+            if it.label.part.offset < end <= it.end() and it.bases is not None and is_of_its_disk:
+                end = it.label.part.offset
+        return end <= start
+
+    def _has_rows_listed(self, marker: Part) -> bool:
+        """Whether a file is listed in which a marker says that its own file's rows are."""
+        keys = _other_keys(marker)
+        for key in keys:
+            parts = (it for it in self._parts.get((marker.producer, key), []) if not _is_merged(it))
+            end = next(map(self._follow, parts), None)
+            if end and self._place(end):
+                return True
+            keys += [it for it in _other_keys(end) if it not in keys] if end else []
+        return False
+
+    def _is_hidden_by_a_guess(self, end: Part) -> bool:
+        after, word = self._successor(end)
+        return word == "version" and self._follow(end) is end and self._ground(end, after) == "guess"
+
+    def _ground(self, end: Part, after: Part) -> str | None:
+        """Why an object that says "version" hides the file that ends so, if it does."""
+        kind = _warrant(after)
+        if kind == "declared" or not file_of(after) and (not file_of(end) or _warrant(end) == "declared"):
+            return "word"
+        if not (file_of(end) and file_of(after)):
+            return None
+        if kind not in ("guessed", "sure"):
+            return None if self._had_grown(end) else "guess"
+        lineage = end.label.warrant.key if _warrant(end) in ("guessed", "sure") else None
+        if after.label.warrant.key not in (end.label.part.file, lineage):
+            return None
+        return "guess" if kind == "guessed" else "proof" if self._is.is_on_disk_of(end, after) else None
 
     def _is_anothers_copy(self, first: Part, end: Part) -> bool:
         """Whether this file begins with the one whose name it took, which `end`'s disk had beside its own."""
@@ -178,13 +268,16 @@ class Places:
             return None
         if not after and all(it.label.name != name for it in later):
             return name
-        if not end.label.part.displaces and self._is.is_settled(end):
+        if not end.label.part:
+            return aside_name(name, int.from_bytes(end.id[:8], "big"))
+        if not end.label.part.displaces and self._is.is_settled(end.id):
             return None
         era = end.era[0] << 32 | end.era[1] if end.era else 0
         return aside_name(name, end.label.part.file ^ (~era & 2**64 - 1 if later else 0))
 
     def _later_ends(self, end: Part) -> list[Part]:
         ends = [it for it in self._ends.get(file_of(end), {}).values() if self._is.is_later(it, end)]
+        ends = [it for it in ends if not _is_merged(it) or self._merge_counts(it)]
         return sorted(ends, key=lambda it: sum(self._is.is_later(it, other) for other in ends))
 
     def _goes_on(self, end: Part, later: Part) -> bool:
@@ -194,7 +287,7 @@ class Places:
 
     def _successor(self, end: Part) -> tuple[Part, str | None]:
         named = self._named[self._is.station(end), end.label.name]
-        others = [it for it in named if file_of(it) != file_of(end) and self._is.is_later(it, end)]
+        others = [it for it in named if (file_of(it) or it.id) != (file_of(end) or end.id) and self._is.is_later(it, end)]
         counted = [it for it in others if not it.hidden or said(it) == "log"]
         if not counted or self._has_won_back_its_name(end, named):
             return None, None
@@ -219,8 +312,12 @@ class Places:
         return found
 
     def _word_on(self, end: Part, after: Part) -> str:
+        word = self._claim_on(end, after)
+        return "unknown" if word == "version" and not self._ground(end, after) else word
+
+    def _claim_on(self, end: Part, after: Part) -> str:
         part, word = after.label.part, said(after)
-        if not part:
+        if not (part and end.label.part):
             return "version"
         if word != "unknown" and self._is.is_on_disk_of(end, after):
             return word
@@ -242,31 +339,3 @@ def _order_in_file(it: Part) -> Any:
 
 def _is_unvouched(part: Any) -> bool:
     return not part.displaces and part.after is not None and part.file >> 40 == 0xFFFFFF
-
-
-def _is_binary(text: bytes) -> bool:
-    return min(text[:512], default=9) < 9
-
-
-def _first_row(text: bytes) -> bytes | None:
-    lines = [line for line in text.split(b"\n")[:-1] if line.strip() and not line.startswith(b"#")]
-    about_logger = 4 if text.startswith(b'"TOA5"') else 0
-    words = [len(_WORD.findall(line)) for line in lines[: _MAX_HEADINGS + 2]]
-    wordier = {at for at in range(len(words) - 1) if words[at] >= words[at + 1] + 2}
-    numbered = list(enumerate(lines))[about_logger:]
-    rows = (line for at, line in numbered if at >= _MAX_HEADINGS or _NUMBER.search(line) and at not in wordier)
-    return next(rows, None)
-
-
-def _shares_rows(older: bytes | None, newer: bytes | None, is_near: bool) -> bool:
-    if older is None or newer is None:
-        return is_near
-    if _is_binary(older):
-        ends = [len(text.rstrip(b"\0")) for text in (older, newer)]
-        samples = [slice(max(0, end - 256), end) for end in ends] + [slice(2048, 2304)] * (min(ends) >= 2304)
-        in_both = (it for it in samples if it.stop <= min(len(older), len(newer)))
-        return any(any(older[it]) and older[it] == newer[it] for it in in_both)
-    ours, theirs = _first_row(older), _first_row(newer)
-    if ours is None or theirs is None:
-        return False
-    return ours == theirs or is_near and (theirs in older.split(b"\n") or ours in newer.split(b"\n"))

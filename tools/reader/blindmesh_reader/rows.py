@@ -1,0 +1,40 @@
+"""What the bytes of a logger's file show of its rows."""
+
+import re
+
+_NUMBER = re.compile(rb"(?<!\w)\d+(?!\w)")
+_WORD = re.compile(rb"[A-Za-z]{2,}")
+_MAX_HEADINGS = 8
+_DATE = re.compile(rb"(?<!\d)\d{1,4}([-/.])\d{1,2}\1\d{2,4}(?!\d)|(?<![\d.])(20\d{6}|1\d{9})")
+
+
+def is_dated(row: bytes) -> bool:
+    return bool(_DATE.search(row))
+
+
+def is_binary(text: bytes) -> bool:
+    return min(text[:512], default=9) < 9
+
+
+def first_row(text: bytes) -> bytes | None:
+    lines = [line for line in text.split(b"\n")[:-1] if line.strip() and not line.startswith(b"#")]
+    about_logger = 4 if text.startswith(b'"TOA5"') else 0
+    words = [len(_WORD.findall(line)) for line in lines[: _MAX_HEADINGS + 2]]
+    wordier = {at for at in range(len(words) - 1) if words[at] >= words[at + 1] + 2}
+    numbered = list(enumerate(lines))[about_logger:]
+    rows = (line for at, line in numbered if at >= _MAX_HEADINGS or _NUMBER.search(line) and at not in wordier)
+    return next(rows, None)
+
+
+def shares_rows(older: bytes | None, newer: bytes | None, is_near: bool) -> bool:
+    if older is None or newer is None:
+        return is_near
+    if is_binary(older):
+        ends = [len(text.rstrip(b"\0")) for text in (older, newer)]
+        samples = [slice(max(0, end - 256), end) for end in ends] + [slice(2048, 2304)] * (min(ends) >= 2304)
+        in_both = (it for it in samples if it.stop <= min(len(older), len(newer)))
+        return any(any(older[it]) and older[it] == newer[it] for it in in_both)
+    ours, theirs = first_row(older), first_row(newer)
+    if ours is None or theirs is None:
+        return False
+    return ours == theirs or is_near and (theirs in older.split(b"\n") or ours in newer.split(b"\n"))
