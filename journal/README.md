@@ -131,6 +131,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [One file, one number](one-file-one-key.md) | Nothing is joined; what tells a log from a file of state; following a file out of the folder |
 | [What a label says of a name](displacing.md) | Two bits in every part; files aside; comparing bytes after a card is changed; the loggers' model test |
 | [Orphans](orphans.md) | Deltas whose base is lost or retracted: how the gateway hears, and who sends the file again |
+| [Leaving a listing](leaving-a-listing.md) | A word, a proof that has arrived, or a guess that warns |
 | [Each row once](each-row-once.md) | Old copies, short and trimmed logs, rows with no dates, merged and compressed files, a last row |
 | [Several folders](several-folders.md) | One tree of names, and what is ignored |
 | [Whole records](whole-records.md) | Where to cut a file, and a snapshot of SQLite that takes no lock |

@@ -48,7 +48,7 @@ impl Answer<Reading> {
 impl Layout {
     async fn repeats(&self, conflict: &Conflict, evidence: &impl Evidence) -> Option<bool> {
         // Only the parts of a file that grew have digests.
-        self.stat.file?;
+        self.stat.file.filter(|_| conflict.cause != Cause::SharedRows)?;
         if conflict.cause == Cause::SavedAgain {
             return self.has_bytes_of(conflict, evidence).await.map(|has_them| !has_them);
         }

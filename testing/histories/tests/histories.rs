@@ -33,6 +33,14 @@ fn all_that_is_listed_has_each_of_the_loggers_rows_once() {
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
 }
 
+#[test]
+fn no_row_that_has_arrived_is_hidden_in_any_order_of_arrival() {
+    for (flags, seeds) in [(&["--arrivals"][..], 60), (&["--arrivals", "--lazy"], 6)] {
+        let played = play_with(flags, seeds, "");
+        assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+    }
+}
+
 /// Each of these once failed.
 fn assert_each_row_once(seeds: &[u32]) {
     for seed in seeds {

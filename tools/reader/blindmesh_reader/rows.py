@@ -5,6 +5,7 @@ import re
 _NUMBER = re.compile(rb"(?<!\w)\d+(?!\w)")
 _WORD = re.compile(rb"[A-Za-z]{2,}")
 _MAX_HEADINGS = 8
+_HEAD_BYTES = 64 << 10
 _DATE = re.compile(rb"(?<!\d)\d{1,4}([-/.])\d{1,2}\1\d{2,4}(?!\d)|(?<![\d.])(20\d{6}|1\d{9})")
 
 
@@ -17,13 +18,14 @@ def is_binary(text: bytes) -> bool:
 
 
 def first_row(text: bytes) -> bytes | None:
-    lines = [line for line in text.split(b"\n")[:-1] if line.strip() and not line.startswith(b"#")]
+    lines = [line for line in text[:_HEAD_BYTES].split(b"\n")[:-1] if line.strip() and not line.startswith(b"#")]
     about_logger = 4 if text.startswith(b'"TOA5"') else 0
-    words = [len(_WORD.findall(line)) for line in lines[: _MAX_HEADINGS + 2]]
+    words = [len(_WORD.findall(line)) for line in lines]
     wordier = {at for at in range(len(words) - 1) if words[at] >= words[at + 1] + 2}
     numbered = list(enumerate(lines))[about_logger:]
     rows = (line for at, line in numbered if at >= _MAX_HEADINGS or _NUMBER.search(line) and at not in wordier)
-    return next(rows, None)
+    dated = (line for at, line in numbered if all(map(is_dated, lines[at : at + 2])) and at not in wordier)
+    return next(dated, None) or next(rows, None)
 
 
 def shares_rows(older: bytes | None, newer: bytes | None, is_near: bool) -> bool:

@@ -63,6 +63,7 @@ def run_label_2(mesh, producer, key, id, sealed):
         raise Refused("unknown-version")
     assert fields.pop("delta") is None
     assert not fields.pop("is_filed")
+    assert fields.pop("warrant") is None
     return fields
 
 

@@ -5,6 +5,7 @@ mod alerts;
 mod cards;
 mod certain;
 mod gathering;
+mod guesses;
 mod lives;
 mod looks;
 mod losses;

@@ -32,7 +32,7 @@ impl Policy {
         let kinds = [(&self.logs, Kind::Log), (&self.overwritten, Kind::Overwritten)];
         kinds
             .into_iter()
-            .find(|(patterns, _)| patterns.iter().any(|it| it.matches(name)))
+            .find(|(patterns, _)| patterns.iter().any(|it| it.covers(name)))
             .map(|(_, kind)| kind)
     }
 }

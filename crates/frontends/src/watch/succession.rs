@@ -73,7 +73,7 @@ pub fn judge(old: &Cursor, new: &Successor) -> io::Result<Verdict> {
     let displaces = match new.declared {
         Some(Kind::Overwritten) => return verdict(Displaces::Version),
         _ if old.is_overwritten && new.stamp.is_of_the_same_file(old.stamp) => {
-            return verdict(Displaces::Version);
+            return verdict(if old.has_grown { Displaces::Unknown } else { Displaces::Version });
         }
         _ if old.is_gone || old.origin == Origin::Repeat => Displaces::Unknown,
         _ if is_sure => Displaces::Version,

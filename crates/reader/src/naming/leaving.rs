@@ -140,6 +140,12 @@ impl Files<'_> {
                 );
                 continue;
             };
+            // Another disk has gone on with it since, and a copy of that kind is compared with it byte for byte.
+            if matches!(warrant, Warrant::Within(Extent { start: 0, .. }, None))
+                && self.merge_counts(&marker)?
+            {
+                continue;
+            }
             let other = self.names_with_rows_of(&marker)?.into_iter().find(|it| it != name);
             doubts.extend(other.filter(|_| !self.visibility.is_settled(id)).map(
                 |other_name| match warrant {

@@ -28,6 +28,8 @@ const LONGEST_STRETCH_BYTES: u64 = 4 << 20;
 const MAX_PARTS_BEFORE_A_GAP: usize = 4096;
 /// A file's first row is looked for within so many bytes.
 const HEAD_BYTES: u64 = 64 << 10;
+/// Lines with no date are headings if dated rows follow them within so many bytes.
+const HEADER_BYTES: u64 = 4096;
 /// A line after this many, comments aside, is a row whatever it looks like.
 const MAX_HEADINGS: usize = 8;
 /// In a file that is not text, so many bytes stand for its last records,
@@ -155,7 +157,7 @@ impl Overlap {
         }
         let search = async {
             Some(match first_row(&self.older.layout(evidence).await?, evidence).await? {
-                Row::Text(row) => RowTime::of(&row) != RowTime::Date,
+                Row::Text(row) => !is_dated(&row),
                 Row::Binary => !self.has_grown,
                 Row::None => false,
             })
@@ -197,9 +199,9 @@ impl Overlap {
             Row::None => return remembered(question, evidence, async { Some(false) }).await,
         };
         let newer_first = match first_row(&newer, evidence).await? {
-            Row::Text(row) => row,
+            Row::Text(row) if is_dated(&row) || !is_dated(&first) => row,
             // Its first row may still come, so this answer is not remembered.
-            Row::Binary | Row::None => return Some(false),
+            _ => return Some(false),
         };
         let search = async {
             if first == newer_first || !is_near {
@@ -372,7 +374,7 @@ impl Side {
 
     async fn begins_with_a_date(&self, evidence: &impl Evidence) -> Option<bool> {
         let first = first_row(&self.layout(evidence).await?, evidence).await?;
-        Some(matches!(first, Row::Text(row) if RowTime::of(&row) == RowTime::Date))
+        Some(matches!(first, Row::Text(row) if is_dated(&row)))
     }
 
     async fn has_a_gap_before(&self, end: u64, evidence: &impl Evidence) -> bool {
@@ -438,15 +440,21 @@ fn after_gaps(file: &Layout) -> u64 {
 async fn first_row(file: &Layout, evidence: &impl Evidence) -> Option<Row> {
     let mut head = Vec::new();
     for range in stretches(file).take_while(|range| range.start < after_gaps(file) + HEAD_BYTES) {
+        let has_text = first_row_in(&head).is_some();
         head.extend(evidence.bytes_of(file, range).await?);
-        if head.iter().any(|&byte| byte < b'\t') {
+        if !has_text && head.iter().any(|&byte| byte < b'\t') {
             return Some(Row::Binary);
         }
-        if let Some(row) = first_row_in(&head) {
-            return Some(Row::Text(row.to_vec()));
+        let is_sure = |row: &&[u8]| is_dated(row) || head.len() as u64 >= HEADER_BYTES;
+        if first_row_in(&head).as_ref().is_some_and(is_sure) {
+            break;
         }
     }
-    Some(Row::None)
+    Some(first_row_in(&head).map_or(Row::None, |row| Row::Text(row.to_vec())))
+}
+
+fn is_dated(row: &[u8]) -> bool {
+    RowTime::of(row) == RowTime::Date
 }
 
 /// Where a file's last bytes are, before any zeros that are yet to be filled in.
@@ -469,13 +477,14 @@ fn first_row_in(head: &[u8]) -> Option<&[u8]> {
     let lines = lines.filter(|line| !line.starts_with(b"#") && !line.trim_ascii().is_empty());
     // Campbell Scientific's files begin with four lines about the logger, which have numbers.
     let about_logger = if head.starts_with(b"\"TOA5\"") { 4 } else { 0 };
-    let lines = Vec::from_iter(lines.take(MAX_HEADINGS + 2));
-    let is_row = |&index: &usize| {
-        let is_wordier =
-            lines.get(index + 1).is_some_and(|next| words_in(lines[index]) >= words_in(next) + 2);
-        index >= MAX_HEADINGS || has_number(lines[index]) && !is_wordier
-    };
-    (about_logger..lines.len()).find(is_row).map(|index| lines[index])
+    let lines = Vec::from_iter(lines);
+    let is_wordier =
+        |index: usize| lines.get(index + 1).is_some_and(|next| words_in(lines[index]) >= words_in(next) + 2);
+    let begins_dates =
+        |&index: &usize| lines[index..].iter().take(2).all(|it| is_dated(it)) && !is_wordier(index);
+    let is_row = |&index: &usize| index >= MAX_HEADINGS || has_number(lines[index]) && !is_wordier(index);
+    let indices = about_logger..lines.len();
+    indices.clone().find(begins_dates).or_else(|| indices.clone().find(is_row)).map(|index| lines[index])
 }
 
 /// A heading that has a number, such as a logger's serial, still has more words than the rows below it.
@@ -513,6 +522,7 @@ mod tests {
             ("# made on 2027-01-04\nsite\ttime\n5s\t15s\nUSGS\t0101\n", Some("USGS\t0101\n")),
             ("{\"station\":\"a\",\"level\":7}\n", Some("{\"station\":\"a\",\"level\":7}\n")),
             ("20481234,HOBO U20 water level\n17,1.5\n", Some("17,1.5\n")),
+            ("Serial_number:\n2054321\nDate,LEVEL\n2027-01-04,1\n2027-01-05,2\n", Some("2027-01-04,1\n")),
             (toa5, Some("\"2027-01-04\",1\r\n")),
             ("a\nb\nc\nd\ne\nf\ng\nh\ni\n", Some("i\n")),
             ("time,level\n17,1", None),

@@ -94,7 +94,7 @@ pub struct Cursor {
     /// The file that it has overwritten, until a part has said so.
     #[n(34)]
     pub forerunner: Option<Forerunner>,
-    /// Whether it was made from a [`Forerunner`]. Whatever has its name is then a version of it.
+    /// Whether it was made from a [`Forerunner`]. Whatever has its name is then a version of it, unless it has grown.
     #[cbor(n(35), default)]
     pub is_overwritten: bool,
     /// Set from when its rows are found in another file until a part has said so.
@@ -176,6 +176,9 @@ pub struct Forerunner {
     mark: Mark,
     #[n(3)]
     origin: Origin,
+    /// Whether it is to stay listed beside the new one.
+    #[cbor(n(4), default)]
+    stays: bool,
 }
 
 /// A file up to the end of a part.
@@ -223,21 +226,25 @@ impl Earlier {
 
 impl Forerunner {
     /// What is saved under the name of this cursor.
-    pub fn of(number: u64, cursor: &Cursor) -> Option<Self> {
+    pub fn of(number: u64, cursor: &Cursor, stays: bool) -> Option<Self> {
         let &Cursor { saved, mark, origin, .. } = cursor;
-        cursor.forerunner.or(cursor.has_parts_of_its_own().then_some(Self {
-            number,
-            len: saved.len,
-            mark,
-            origin,
-        }))
+        let own =
+            cursor.has_parts_of_its_own().then_some(Self { number, len: saved.len, mark, origin, stays });
+        cursor.forerunner.or(own)
     }
 
     /// A cursor that can only be given a name.
     pub fn cursor(self, name: NameHash, stamp: Stamp) -> Cursor {
-        let Self { len, mark, origin, .. } = self;
+        let Self { len, mark, origin, stays: has_grown, .. } = self;
         let saved = Fingerprint::blank(len);
-        Cursor { saved, mark, origin, is_overwritten: true, ..Cursor::new(name, stamp, Displaces::Log) }
+        Cursor {
+            saved,
+            mark,
+            origin,
+            has_grown,
+            is_overwritten: true,
+            ..Cursor::new(name, stamp, Displaces::Log)
+        }
     }
 }
 

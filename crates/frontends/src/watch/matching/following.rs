@@ -78,11 +78,23 @@ impl Matcher {
         for (number, cursor) in candidates.into_iter().take(MAX_CANDIDATES) {
             let has_changed = !scan.is_in(number, cursor, &file)?;
             if !has_changed || scan.has_become(number, cursor, stranger, &file)? {
+                if self.may_be_alike_by_chance(scan, number, cursor, stranger.found) {
+                    self.twins.entry(stranger.name.to_owned()).or_insert(number);
+                    continue;
+                }
                 self.unclaimed.remove(&number);
                 return Ok(Some(Move { number, has_changed }));
             }
         }
         Ok(None)
+    }
+
+    /// Whether nothing but bytes that may recur says that a deleted file has moved to this one.
+    fn may_be_alike_by_chance(&self, scan: &Scan, number: u64, cursor: &Cursor, found: &Found) -> bool {
+        let has_other_signs = scan.may_be_at(number, cursor, found)
+            || self.replaced.contains(&number)
+            || cursor.stamp.written_ns() == found.stamp.written_ns();
+        cursor.may_recur() && !cursor.fits_any_log() && !has_other_signs
     }
 
     /// The move to make now. If that is of the file's forerunner, the next look finds the file's own.

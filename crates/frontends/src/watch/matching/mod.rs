@@ -28,7 +28,7 @@ use self::following::Move;
 pub use self::remnants::Remnant;
 use super::Options;
 use super::cards::Folder;
-use super::cursors::{Cursor, Cursors, Forerunner, NameHash, hash_name};
+use super::cursors::{Cursor, Cursors, Forerunner, Merge, NameHash, hash_name};
 use super::files::Stamp;
 use super::found::{Found, ToSave};
 use super::handles::Handles;
@@ -48,6 +48,8 @@ pub struct Matcher {
     unclaimed: BTreeSet<u64>,
     /// Those whose names it has found with other files.
     replaced: BTreeSet<u64>,
+    /// The names of its strangers that begin with all of a deleted file, perhaps by chance, each with that file.
+    twins: BTreeMap<String, u64>,
     /// For each file that may be only the last rows of a log: that log, which is still open.
     trims: BTreeMap<u64, (u64, Source)>,
     remnants: BTreeMap<u64, Remnant>,
@@ -141,6 +143,7 @@ impl Matcher {
         self.replaced = strangers.iter().filter_map(|it| Some(it.former.as_ref()?.0)).collect();
         // Of two links to one file, the one that had a cursor is to have the next.
         strangers.sort_by_key(|it| it.former.is_none());
+        self.twins.clear();
         // A file that has moved is displaced by nothing, so all moves are found before any name is taken.
         let moves = Vec::from_iter(strangers.iter().map(|it| self.find_move(scan, it)));
         self.follow_into_copies(scan, &mut kept);
@@ -212,6 +215,9 @@ impl Matcher {
             None => {
                 let cursor = next_after(stranger, &file, verdict)?;
                 let number = scan.begin(cursor);
+                if let Some(&twin) = self.twins.get(name) {
+                    scan.cursors.update(twin, |cursor| _ = cursor.merge.get_or_insert(Merge::twin(number)));
+                }
                 if verdict.likeness == Likeness::HasItsEnd && verdict.displaces != Displaces::Version {
                     let log = displaced.and_then(|&(old, _)| Some((old, scan.handles.get(old)?.clone())));
                     self.trims.extend(log.map(|log| (number, log)));
@@ -355,9 +361,12 @@ fn next_after(stranger: &Stranger, file: &Source, verdict: Verdict) -> io::Resul
     let Some((number, former)) = &stranger.former else { return Ok(cursor) };
     if verdict.displaces != Displaces::Version {
         cursor.follows_a_log = former.has_grown;
+        if verdict.likeness == Likeness::HasItsEnd && former.stamp.is_of_the_same_file(cursor.stamp) {
+            cursor.forerunner = Forerunner::of(*number, former, true);
+        }
         return Ok(cursor);
     }
-    cursor.forerunner = Forerunner::of(*number, former);
+    cursor.forerunner = Forerunner::of(*number, former, false);
     cursor.ends_open = former.ends_open || former.unended.is_some() && former.rows().is_some();
     // A recording whose header counts its samples, or one that is filled in, grows by being rewritten.
     let has_more = match former.landmarks {

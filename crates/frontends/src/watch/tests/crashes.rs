@@ -266,7 +266,7 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
         ends_open: true,
         snapshot_len: Some(far),
         forerunner: Some(
-            Forerunner::of(far, &Cursor { earlier: Default::default(), ..*real.clone() }).unwrap(),
+            Forerunner::of(far, &Cursor { earlier: Default::default(), ..*real.clone() }, true).unwrap(),
         ),
         is_overwritten: true,
         merge: Some(Merge { into: far, start: far, end: far, rest: Some((far, far)) }),

@@ -77,6 +77,21 @@ const MODES: [&str; 8] = [
 ];
 
 #[test]
+fn a_database_is_overwritten_for_sure_by_its_commits_and_not_at_all_by_a_copy_with_fewer() {
+    let mut logger = Logger::new();
+    let mut sqlite = logger.database("pragma journal_mode=delete");
+    let fresh = fs::read(logger.path("a.db")).unwrap();
+    logger.rest();
+    sqlite.run(COMMIT);
+    drop(sqlite);
+    logger.rest();
+    assert!(matches!(logger.last_under("a.db").1.warrant, Some(Warrant::Over(it)) if it.is_sure));
+    logger.write("a.db", fresh);
+    logger.rest();
+    assert_eq!(Vec::from_iter(logger.listed().into_iter().map(|it| it.0)), ["a.db~", "a.db"]);
+}
+
+#[test]
 fn a_database_reads_as_its_last_commit_in_every_mode_and_no_side_file_is_saved() {
     for mode in MODES {
         let mut logger = Logger::new();

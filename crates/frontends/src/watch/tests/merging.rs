@@ -153,3 +153,55 @@ fn a_log_is_listed_once_if_its_copy_is_seen_to_go_before_it_is_seen_to_be_trunca
     logger.rest();
     logger.assert_lists(&[("a.csv.1", &readings(0..10)), ("a.csv", &readings(20..22))]);
 }
+
+#[test]
+fn a_file_that_is_deleted_beside_its_copy_keeps_its_name_and_the_copy_is_not_saved_again() {
+    for (is_declared, more) in [(false, 0), (true, 0), (false, 500)] {
+        let mut logger =
+            Logger::with(|it| it.policy.overwritten.extend(is_declared.then(|| "b.csv".parse().unwrap())));
+        logger.log("a.csv", &[&readings(0..300)]);
+        logger.log("b.csv", &[&readings(0..300), &readings(300..300 + more)]);
+        logger.remove("a.csv");
+        assert_eq!(logger.rest(), 0);
+        logger.assert_lists(&[("a.csv", &readings(0..300)), ("b.csv", &readings(0..300 + more))]);
+    }
+}
+
+#[test]
+fn a_dry_day_is_not_taken_for_the_last_one_that_was_deleted() {
+    let day =
+        String::from_iter((0..1440).map(|minute| format!("{:02}:{:02},0.0\n", minute / 60, minute % 60)));
+    for next in ["rain.csv", "rain-2.csv"] {
+        let mut logger = Logger::new();
+        logger.write_at("rain.csv", &day, UNIX_EPOCH + HOUR);
+        logger.rest();
+        logger.remove("rain.csv");
+        logger.rest();
+        logger.write_at(next, &day, UNIX_EPOCH + HOUR * 25);
+        logger.rest();
+        let first = logger.saved[0].1.file;
+        assert!(logger.last_under(next).1.file != first && logger.read(next) == day);
+    }
+}
+
+#[test]
+fn a_merge_is_announced_by_the_look_that_saves_its_rows() {
+    let mut logger = Logger::new();
+    logger.log("day.csv", &[&readings(0..10)]);
+    logger.log("hour.csv", &[&readings(10..20)]);
+    logger.append("day.csv", &readings(10..20));
+    logger.remove("hour.csv");
+    logger.round();
+    logger.assert_lists(&[("day.csv", &readings(0..20))]);
+}
+
+#[test]
+fn a_file_that_is_copied_slowly_and_then_deleted_names_its_copy_for_readers_to_warn_of() {
+    let (mut logger, text) = (Logger::new(), readings(0..300));
+    logger.log("a.csv", &[&text]);
+    logger.log("b.csv", &[&text[..20], &text[20..]]);
+    logger.remove("a.csv");
+    assert_eq!(logger.rest(), 0);
+    let [original, copy] = ["a.csv", "b.csv"].map(|name| logger.last_under(name).1.file);
+    assert_eq!(logger.last_under(&merged_name(original)).1.warrant, Some(Warrant::Twin(copy)));
+}

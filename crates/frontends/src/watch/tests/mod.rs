@@ -19,7 +19,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use blindmesh_node::{Alerts, Fault, OutboxMarks};
 use blindmesh_platform::files::BAD_SECTOR;
-use blindmesh_seal::{Displaces, Part, aside_name, merged_name, name_before_aside};
+use blindmesh_seal::{Displaces, Part, Warrant, aside_name, merged_name, name_before_aside};
 use tempfile::TempDir;
 
 use super::cursors::SLOT_BYTES;
@@ -195,13 +195,35 @@ impl Logger {
     fn listed(&self) -> Vec<(String, String)> {
         let last_of = |file| self.saved.iter().rfind(|saved| saved.1.file == file).unwrap();
         let (mut files, mut names) = (Vec::new(), BTreeMap::<u64, String>::new());
+        let is_saved = |it: blindmesh_seal::Extent| {
+            self.saved
+                .iter()
+                .any(|(_, part, bytes)| part.file == it.file && part.offset + bytes.len() as u64 >= it.end)
+        };
         for (name, part, _) in &self.saved {
+            match part.warrant {
+                Some(Warrant::Within(first, rest)) if !(is_saved(first) && rest.is_none_or(is_saved)) => {
+                    continue;
+                }
+                Some(Warrant::Twin(_)) => continue,
+                _ => {}
+            }
             let other = names.iter().find(|it| *it.0 != part.file && it.1 == name);
             if let Some((&other, _)) = other {
                 let is_its_start =
                     || self.bytes_up_to(last_of(part.file)).starts_with(&self.bytes_up_to(last_of(other)));
                 match part.displaces.unwrap() {
-                    Displaces::Version => names.remove(&other),
+                    Displaces::Version => {
+                        let first_of = |it: &Part| {
+                            if let Some(Warrant::Over(it)) = it.warrant { Some(it.first) } else { None }
+                        };
+                        let meant = first_of(&last_of(other).1).unwrap_or(other);
+                        assert!(
+                            part.warrant == Some(Warrant::Declared) || first_of(part) == Some(meant),
+                            "{part:?}"
+                        );
+                        names.remove(&other)
+                    }
                     Displaces::Unknown if is_its_start() => names.remove(&other),
                     Displaces::Log | Displaces::Unknown => names.insert(other, aside_name(name, other)),
                 };

@@ -75,19 +75,12 @@ fn a_file_that_is_moved_is_listed_once_however_that_is_done() {
         fs::copy(logger.path("a.csv"), logger.path("done/a.csv")).unwrap();
         logger.remove("a.csv");
     };
-    let copy_slowly = |logger: &mut Logger| {
-        let text = fs::read_to_string(logger.path("a.csv")).unwrap();
-        logger.log("done/a.csv", &[&text[..20], &text[20..]]);
-        logger.remove("a.csv");
-    };
     let by_way_of_another_folder = |logger: &mut Logger| {
         logger.rename("a.csv", "../away");
         logger.rest();
         logger.rename("../away", "done/a.csv");
     };
-    for (way, act) in
-        [rename, link_first, copy, copy_slowly, by_way_of_another_folder].into_iter().enumerate()
-    {
+    for (way, act) in [rename, link_first, copy, by_way_of_another_folder].into_iter().enumerate() {
         for (count, is_restarted) in [(3, false), (3, true), (500, false), (500, true)] {
             let mut logger = Logger::new();
             fs::create_dir(logger.path("done")).unwrap();

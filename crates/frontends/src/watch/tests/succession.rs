@@ -97,7 +97,7 @@ fn a_file_of_state_is_a_new_version_each_time() {
 }
 
 #[test]
-fn a_rolling_window_and_a_corrected_copy_are_new_versions_though_they_grew() {
+fn a_rolling_window_and_a_corrected_copy_are_new_versions_only_of_a_file_that_never_grew() {
     let all = readings(0..600);
     let corrected =
         |row: u64| all.replace(&readings(row..row + 1), &readings(row..row + 1).replace(",1.", ",22."));
@@ -110,13 +110,23 @@ fn a_rolling_window_and_a_corrected_copy_are_new_versions_though_they_grew() {
         all.replace('\n', "\r\n"),
     ];
     for way in WAYS {
-        for next in &nexts {
-            let mut logger = Logger::new();
-            logger.log("a.csv", &[&readings(0..300), &readings(300..600)]);
-            logger.supersede(way, "a.csv", next);
-            logger.assert_lists(&[("a.csv", next)]);
-        }
+        nexts.iter().for_each(|next| assert_is_a_version_unless_it_grew(way, next));
     }
+}
+
+fn assert_is_a_version_unless_it_grew(way: Way, next: &str) {
+    let (mut logger, all) = (Logger::new(), readings(0..600));
+    logger.log("a.csv", &[&all]);
+    logger.supersede(way, "a.csv", next);
+    logger.assert_lists(&[("a.csv", next)]);
+
+    let mut logger = Logger::new();
+    logger.log("a.csv", &[&readings(0..300), &readings(300..600)]);
+    logger.supersede(way, "a.csv", next);
+    assert_eq!((logger.read("a.csv").as_str(), logger.word_of("a.csv")), (next, Displaces::Unknown));
+    let listed = logger.listed();
+    let rows = std::collections::BTreeSet::from_iter(listed.iter().flat_map(|(_, text)| text.split('\n')));
+    assert!(listed.len() == 2 && all.lines().all(|row| rows.contains(row)));
 }
 
 #[test]
@@ -351,15 +361,12 @@ fn a_day_of_rows_with_no_dates_stays_listed_though_the_next_begins_and_ends_alik
 }
 
 #[test]
-fn a_copy_with_other_separators_or_another_column_is_a_new_version() {
+fn a_copy_with_other_separators_or_another_column_is_a_new_version_only_of_a_file_that_never_grew() {
     let all = readings(0..600);
     let nexts =
         [all.replace(',', ";"), all.replace(',', ",\t\"").replace('\n', "\"\n"), all.replace('\n', ",OK\n")];
     for (way, next) in WAYS.into_iter().flat_map(|way| nexts.iter().map(move |it| (way, it))) {
-        let mut logger = Logger::new();
-        logger.log("a.csv", &[&readings(0..300), &readings(300..600)]);
-        logger.supersede(way, "a.csv", next);
-        logger.assert_lists(&[("a.csv", next)]);
+        assert_is_a_version_unless_it_grew(way, next);
     }
 }
 
@@ -375,12 +382,78 @@ fn a_window_is_a_new_version_though_it_has_its_newest_row_first_or_keeps_only_on
 }
 
 #[test]
-fn a_window_that_takes_many_looks_to_write_is_listed_once_when_it_is_whole() {
-    let mut logger = Logger::new();
+fn a_window_that_takes_many_looks_to_write_is_listed_once_if_it_is_declared() {
+    let mut logger = Logger::with(|it| it.policy.overwritten = vec!["a.csv".parse().unwrap()]);
     for first in [0, 50, 100] {
         logger.write("a.csv", "");
         (0..6).for_each(|at| logger.log("a.csv", &[&readings(first + at * 100..first + at * 100 + 100)]));
         logger.rest();
         logger.assert_lists(&[("a.csv", &readings(first..first + 600))]);
     }
+}
+
+#[test]
+fn a_daily_table_stays_listed_whatever_its_header_and_its_footer() {
+    let wide = String::from_iter((0..500).map(|it| format!("band_{it},"))) + "\n";
+    for (header, lead, footer) in [
+        ("Serial_number:\n2054321\nDate,LEVEL\n", "", ""),
+        ("# Provisional\n# A weir\nsite,time,level\n", "WEIR7,", ""),
+        (&wide, "", ""),
+        ("time,level\n", "", "288 records\n"),
+        ("site,time,level\n", "WEIR7,", "End of data\nNo faults\n"),
+    ] {
+        let day = |day: u32| {
+            let rows = String::from_iter(
+                (0..288).map(|row| format!("{lead}2026-05-0{day} {:02}:{:02},1.5\n", row / 12, row % 12 * 5)),
+            );
+            format!("{header}{rows}{footer}")
+        };
+        let mut logger = Logger::new();
+        logger.log("a.csv", &[&day(1)]);
+        logger.supersede(Way::ByRenaming, "a.csv", &day(2));
+        logger.assert_lists(&[("a.csv~", &day(1)), ("a.csv", &day(2))]);
+    }
+}
+
+#[test]
+fn a_log_that_ends_in_a_torn_row_shares_no_row_with_the_next() {
+    let month = |month: u32| String::from_iter((1..29).map(|day| format!("2026-0{month}-{day:02},1.5\n")));
+    let (mut logger, torn) = (Logger::new(), month(1) + "2026");
+    logger.log("a.csv", &[&torn]);
+    logger.now += HOUR * 2;
+    logger.rest();
+    logger.restart();
+    logger.supersede(Way::InPlace, "a.csv", &month(2));
+    logger.assert_lists(&[("a.csv~", &torn), ("a.csv", &month(2))]);
+}
+
+#[test]
+fn a_log_that_grows_and_is_trimmed_between_two_looks_has_each_row_listed_once() {
+    let mut logger = Logger::new();
+    logger.log("a.csv", &[&readings(0..1000)]);
+    logger.append("a.csv", &readings(1000..1700));
+    logger.supersede(Way::ByRenaming, "a.csv", &readings(900..1700));
+    logger.assert_lists(&[("a.csv", &readings(900..1700)), ("a.csv~", &readings(0..900))]);
+}
+
+#[test]
+fn a_folder_that_is_declared_declares_its_files() {
+    let mut logger = Logger::with(|it| it.policy.logs = vec!["daily".parse().unwrap()]);
+    fs::create_dir(logger.path("daily")).unwrap();
+    logger.log("daily/rain.csv", &["2027-01-01,1.5\n"]);
+    logger.supersede(Way::InPlace, "daily/rain.csv", "2027-01-02,2.5\n");
+    assert_eq!(logger.listed().len(), 2);
+}
+
+#[test]
+fn a_log_that_is_written_again_across_a_restart_is_listed_once() {
+    let mut logger = Logger::new();
+    logger.log("a.csv", &["time,level\n", &readings(0..100), &readings(100..200)]);
+    let mut file = File::create(logger.path("a.csv")).unwrap();
+    file.write_all(b"time,level\n").unwrap();
+    logger.rest();
+    logger.restart();
+    file.write_all(readings(0..210).as_bytes()).unwrap();
+    logger.rest();
+    logger.assert_lists(&[("a.csv", &format!("time,level\n{}", readings(0..210)))]);
 }

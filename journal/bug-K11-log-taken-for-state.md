@@ -1,0 +1,12 @@
+# K11: a log that is taken for a file of state leaves the listing
+
+**How it showed.** A model that tested the recorded limits found it. Five kinds of file lost rows from the listing in silence: a log that was trimmed by a fifth, one that had regrown, a daily file of one row, a short table with no times, and a recording whose header and index were rewritten.
+
+**Cause.** The gateway's guess was believed.
+
+**Fix.** By [the rule of leaving](leaving-a-listing.md), the two logs that grew stay listed, with each row once.
+
+**The other three are still versions,** and their names now warn. S3 has that warning only in a header. A daily file of one row has the bytes, times and inodes of a file of current values, so no gateway or reader can tell them apart.
+The short table and the recording look just like a table of state and a picture. Listing every such file was tried: five files that changed 100 times became 500.
+
+**Test.** `a_rolling_window_and_a_corrected_copy_are_new_versions_only_of_a_file_that_never_grew`, and `a_listing_warns_once_of_its_guesses_until_each_name_is_settled_or_declared`.
