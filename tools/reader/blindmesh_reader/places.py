@@ -160,9 +160,10 @@ class Places:
 
     def _may_recur(self, end: Part, text: bytes, heir: Part, is_near: bool) -> bool:
         """Whether the logger may have written the same bytes a second time."""
-        is_of_another_disk = not (file_of(end) and file_of(heir) and self._is.is_on_disk_of(end, heir))
-        times = [it.label.written_ns or it.label.time_ns for it in (end, heir, *self._parts.get(file_of(heir), [])[:1])]
-        if is_near and is_of_another_disk or times[0] in times[1:]:
+        start = self._parts.get(file_of(heir), [heir])[0]
+        are_two_keys = file_of(end) and file_of(heir) not in (None, file_of(end))
+        has_grown_unseen = not self._is.is_on_disk_of(end, heir) and heir.size() > end.size() and said(start) != "log"
+        if is_near and (has_grown_unseen or not are_two_keys) or _time_of(end) in map(_time_of, (start, heir)):
             return False
         if is_binary(text):
             return not self._had_grown(end)

@@ -122,8 +122,8 @@ class Watched(unittest.TestCase):
         self.take_image()
         self.start_archives()
         with self.watching():
-            self.write(b"1\n")
-            self.write(b"2\n")
+            self.write(b"2027-01-01\n")
+            self.write(b"2027-01-02\n")
             self.mesh.run("gauge", "sync")
         with open(self.log, "ab") as file:
             file.write(b"3\n")
@@ -132,7 +132,7 @@ class Watched(unittest.TestCase):
         self.mesh.run("gauge", "sync")
         with self.watching():
             self.write(b"4\n")
-        self.assert_both_read(b"4\n", [b"1\n2\n3\n"])
+        self.assert_both_read(b"4\n", [b"2027-01-01\n2027-01-02\n3\n"])
 
     def retract_the_last_row(self):
         self.mesh.run("gauge", "sync")

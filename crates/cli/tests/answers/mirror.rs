@@ -174,15 +174,15 @@ fn a_copy_leaves_a_name_that_its_file_left_while_the_gateway_was_wiped() -> Resu
     let station = Station::new()?;
     let folder = station.mesh.root().join("copy");
     station.watch(&[])?;
-    station.log("level.csv", "1,1.42\n")?;
-    station.wait_to_read("level.csv", "1,1.42\n")?;
+    station.log("level.csv", "2027-01-01,1.42\n")?;
+    station.wait_to_read("level.csv", "2027-01-01,1.42\n")?;
     update(&station, &folder)?;
     station.sync_and_kill()?;
     station.gateway().wipe()?;
-    fs::write(station.logger.join("level.csv"), "1,1.42\n2,1.43\n")?;
+    fs::write(station.logger.join("level.csv"), "2027-01-01,1.42\n2027-01-02,1.43\n")?;
     fs::rename(station.logger.join("level.csv"), station.logger.join("january.csv"))?;
     station.watch(&[])?;
-    station.wait_to_read("january.csv", "1,1.42\n2,1.43\n")?;
+    station.wait_to_read("january.csv", "2027-01-01,1.42\n2027-01-02,1.43\n")?;
     assert_eq!(
         Vec::from_iter(update(&station, &folder)?.1.into_values().map(|it| it.0)),
         [Path::new("january.csv")]
@@ -316,6 +316,7 @@ fn a_log_stays_listed_though_a_wiped_gateway_takes_its_copy_for_a_file_that_is_o
     })?;
     fs::write(station.logger.join(".next"), "3,new\n")?;
     fs::rename(station.logger.join(".next"), station.logger.join("level.csv"))?;
-    assert_eq!(station.wait_to_list(&[("level.csv", "3,new\n"), ("level.csv~", "1,old\n2,old\n")])?, 0);
+    // The one warning is of the guess that hid the copy.
+    assert_eq!(station.wait_to_list(&[("level.csv", "3,new\n"), ("level.csv~", "1,old\n2,old\n")])?, 1);
     Ok(())
 }

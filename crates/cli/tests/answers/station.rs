@@ -106,7 +106,7 @@ impl Station {
     }
 
     /// Syncs the gateway until a new mirror of the station has just these files. A file that is aside has `~` after
-    /// the name that it had. Returns how many are warned of, as having rows that another may have too.
+    /// the name that it had. Returns how many warnings there are, of rows that two files may share or of guesses.
     pub fn wait_to_list(&self, expected: &[(&str, &str)]) -> Result<usize> {
         let mut expected =
             Vec::from_iter(expected.iter().map(|&(name, text)| (name.to_owned(), text.to_owned())));
@@ -134,7 +134,10 @@ impl Station {
         });
         let brief = Vec::from_iter(files.iter().map(|(name, text)| format!("{name}: {text:.80}")));
         assert!(waited.is_ok(), "{waited:?}: it has {brief:?}, and says {said}");
-        assert!(said.lines().all(|line| line.contains("may have rows that")), "{said}");
+        assert!(
+            said.lines().all(|line| line.contains("may have rows that") || line.contains("guessed")),
+            "{said}"
+        );
         Ok(said.lines().count())
     }
 

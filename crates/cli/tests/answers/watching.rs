@@ -834,12 +834,15 @@ print(db.execute('select * from r').fetchall())";
         ("deleted.csv", "3,1\n"),
         ("emptied.csv~", "1,2\n2,2\n"),
         ("emptied.csv", "3,2\n"),
+        // That build kept nothing that tells this one from a short log.
+        ("state.txt~", "OK\n"),
         ("state.txt", "ON\n"),
         ("station.db", &database),
         ("station.db-wal", ""),
         ("station.db-shm", ""),
     ];
-    assert_eq!(station.wait_to_list(&files)?, 0);
+    // The one warning is of that build's versions of the database.
+    assert_eq!(station.wait_to_list(&files)?, 1);
     Ok(())
 }
 

@@ -9,7 +9,7 @@ mod strangers;
 
 use std::ops::Range;
 
-use blindmesh_seal::ObjectId;
+use blindmesh_seal::{Displaces, ObjectId};
 use memchr::memmem;
 
 pub use self::row_time::RowTime;
@@ -152,7 +152,7 @@ impl Overlap {
 
     /// Whether the logger may have written the same bytes a second time, as on two dry days.
     async fn may_recur(&self, heir: &Side, kind: Kinship, evidence: &impl Evidence) -> bool {
-        if kind == Kinship::OfAnotherDisk || self.older.has_its_time_in(heir, evidence).await {
+        if self.older.was_found_again_as(heir, kind, evidence).await {
             return false;
         }
         let search = async {
@@ -304,12 +304,18 @@ impl Side {
         remembered(self.question(kind, heir, evidence).await?, evidence, compare).await
     }
 
-    /// Whether an heir was found with the time that this file had, which a move keeps and a second writing does not.
-    async fn has_its_time_in(&self, heir: &Self, evidence: &impl Evidence) -> bool {
+    /// Whether an heir has this file's time, which a move keeps, or is what another disk found it to have grown to.
+    async fn was_found_again_as(&self, heir: &Self, kind: Kinship, evidence: &impl Evidence) -> bool {
         let end = heir.end.clone();
         let start = evidence.query(move |snapshot, visibility| Files { snapshot, visibility }.start_of(&end));
         let start = start.await.ok().flatten();
-        start.iter().chain([&heir.end]).any(|it| it.details.time_ns == self.end.details.time_ns)
+        let was_seen_to_begin =
+            start.as_ref().and_then(|it| it.details.part?.displaces) == Some(Displaces::Log);
+        let are_two_keys =
+            self.end.key_of_file().zip(heir.end.key_of_file()).is_some_and(|(one, other)| one != other);
+        let goes_on = !are_two_keys || heir.size > self.size && !was_seen_to_begin;
+        kind == Kinship::OfAnotherDisk && goes_on
+            || start.iter().chain([&heir.end]).any(|it| it.details.time_ns == self.end.details.time_ns)
     }
 
     async fn is_start_of(&self, heir: &Self, evidence: &impl Evidence) -> Option<bool> {

@@ -78,7 +78,7 @@ impl Matcher {
         for (number, cursor) in candidates.into_iter().take(MAX_CANDIDATES) {
             let has_changed = !scan.is_in(number, cursor, &file)?;
             if !has_changed || scan.has_become(number, cursor, stranger, &file)? {
-                if self.may_be_alike_by_chance(scan, number, cursor, stranger.found) {
+                if !has_changed && self.may_be_alike_by_chance(scan, number, cursor, stranger.found) {
                     self.twins.entry(stranger.name.to_owned()).or_insert(number);
                     continue;
                 }
