@@ -22,6 +22,7 @@ DRAWS = [
 TICKS = "ticks"
 # Times are compared this roughly. The histories move them by days.
 HOUR_S = 3600
+GUESSED = r"! Earlier files are not listed under (.*), because the gateway guessed .*\n?"
 
 
 class Reads:
@@ -62,7 +63,7 @@ class Reads:
 
     def listing(self, reader, station, dice):
         """Gives the size of each name. Sizes and dates must be those of a version that a read could give."""
-        reply = reader.ask("ls", "--names", f"{station.name}/")
+        reply = _past_guesses(reader.ask("ls", "--names", f"{station.name}/"), station)
         names = self._names(station, reply.error, *(line["name"] for line in reply.lines()))
         self._judge_summary("ls", reply, station, names.values())
         listed = {line["name"]: line for line in reply.lines()}
@@ -79,7 +80,7 @@ class Reads:
     def mirror(self, reader, station):
         """`get -r` into a folder that is kept from one call to the next."""
         folder, held = self._mirrors[reader]
-        reply = reader.ask("get", "--recursive", f"{station.name}/", "--output", folder)
+        reply = _past_guesses(reader.ask("get", "--recursive", f"{station.name}/", "--output", folder), station)
         copies = _contents(folder, station)
         self._reject_strangers(station, copies)
         replaced = {line["name"] for line in reply.lines() if line.get("replaced")}
@@ -112,7 +113,7 @@ class Reads:
     def rows(self, reader, station, kept=b""):
         """A new mirror has each row once, and all of `kept`. Gives what was said of it."""
         folder = self._mesh.scratch("rows")
-        reply = reader.ask("get", "--recursive", f"{station.name}/", "--output", folder)
+        reply = _past_guesses(reader.ask("get", "--recursive", f"{station.name}/", "--output", folder), station)
         files = {name: data for name, data in _contents(folder, station).items() if self._is_watched(station, name)}
         if not reply.code:
             judge_rows(files, reply.error, kept)
@@ -126,7 +127,7 @@ class Reads:
         """`recover read`, from the folder of an archive that has caught up."""
         mesh, folder = self._mesh, self._mesh.scratch("rescued")
         flags = ["--from", archive.folder, "--output", folder, "--phrase-file", mesh.phrase]
-        reply = archive.ask("recover", "read", *flags, f"{station.name}/")
+        reply = _past_guesses(archive.ask("recover", "read", *flags, f"{station.name}/"), station)
         doubts = {line["name"]: line["doubts"] for line in reply.lines()}
         self._reject_strangers(station, doubts)
         names, answers = self._names(station, reply.error, *doubts), {}
@@ -205,7 +206,7 @@ class Reads:
         middle_s = listed[around]["time_ns"] // 10**9
         since_s, until_s = max(0, middle_s - HOUR_S), middle_s + HOUR_S
         period = [f"--{flag}={_utc(when_s)}" for flag, when_s in [("since", since_s), ("until", until_s)]]
-        reply = reader.ask("ls", "--names", f"{station.name}/", *period)
+        reply = _past_guesses(reader.ask("ls", "--names", f"{station.name}/", *period), station)
         chosen = {line["name"] for line in reply.lines()}
         for name, line in listed.items():
             is_within = since_s <= line["time_ns"] / 1e9 < until_s
@@ -213,6 +214,15 @@ class Reads:
                 raise Failure(
                     "ways disagree", f"{name} is dated {_utc(line['time_ns'] / 1e9)}, and `ls {period}` gave {chosen}"
                 )
+
+
+def _past_guesses(reply, station):
+    """Takes out the warning of guesses, which excuses nothing. Each name in it must have had two watched files."""
+    told = re.search(GUESSED, reply.error)
+    for name in re.findall(rf"{station.name}/[^,]+", told[1] if told else ""):
+        if len({write.data for write in station.writes.get(name, []) if write.file}) < 2 and f"/{TICKS}/" not in name:
+            raise Failure("warning with no cause", told[0])
+    return replace(reply, error=re.sub(GUESSED, "", reply.error).strip())
 
 
 def _judge_entry(expected, line):

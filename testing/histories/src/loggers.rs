@@ -37,6 +37,8 @@ pub struct Ledger {
     pub owed: BTreeSet<Row>,
     /// The rows that one has. A card that is put back cannot know that, and does not save them again.
     pub overwritten: BTreeSet<Row>,
+    /// Those that a logger has written again in place. If their file had grown, it stays listed beside the new one.
+    pub rewritten: BTreeSet<Row>,
     /// Rows of files that have left the folder, which a gateway that keeps running can still read.
     pub moved_out: Vec<Row>,
     /// Whether the gateway is told which files are logs.
@@ -231,6 +233,7 @@ impl Loggers<'_> {
         self.record.ledger.is_past_unknown |= self.record.ledger.are_logs_declared;
         let wrong = std::mem::replace(&mut rows[1], self.rows(1, ""));
         self.record.ledger.withdraw(vec![wrong]);
+        self.record.ledger.rewritten.extend(rows.iter().cloned());
         self.folder.rewrite(name, [HEADER, &rows.concat()].concat(), self.record)?;
         self.forget_sightings(name);
         Ok(())
@@ -256,6 +259,7 @@ impl Loggers<'_> {
     /// The recording has its full length from the start. It is put away now and then.
     fn fill_in_record(&mut self) -> io::Result<()> {
         let mut bytes = rows_of(&self.bytes_of(RECORDING).unwrap_or_default()).concat();
+        self.record.ledger.rewritten.extend(rows_of(&bytes));
         bytes.extend(self.rows(if bytes.is_empty() { FIRST_RECORDS } else { 2 }, "\x01\x02"));
         bytes.resize(RECORDING_BYTES, 0);
         self.folder.rewrite(RECORDING, bytes, self.record)?;

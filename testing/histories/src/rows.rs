@@ -238,7 +238,7 @@ impl Station {
             let said = format!("{names:?} have the row {:?}", String::from_utf8_lossy(row));
             ensure!(names.iter().any(|name| files[*name].1), "twice: with no warning, {said}");
             ensure!(
-                ledger.is_past_unknown || ledger.has_crashed,
+                ledger.is_past_unknown || ledger.has_crashed || ledger.rewritten.contains(*row),
                 "twice: though the gateway could know, {said}"
             );
         }
