@@ -55,7 +55,7 @@ impl Doubt {
             // The admin who forced those archives out was told of that.
             Self::Unaccounted { is_unannounced: true, .. } => Weight::Accepted,
             Self::Unaccounted { is_unannounced: false, .. } => Weight::Real,
-            Self::Dark(_) => Weight::Note,
+            Self::Dark(_) | Self::Guessed(_) => Weight::Note,
             Self::Absent(absent) => absent.why.weight(),
             Self::Flaw(_, flaw) => flaw.weight(),
         }
@@ -107,7 +107,9 @@ impl Flaw {
             // The size counts a gap, and a read that touches it fails.
             Self::Gap(_) | Self::SuspectParts => Weight::Note,
             Self::Hidden { is_suspect: false } | Self::OnePart(_) => Weight::Note,
-            Self::RetractedParts | Self::Retracted => Weight::Accepted,
+            // Its logger had both files at once, and a copy that stays is listed beside its original too.
+            Self::Twin(..) => Weight::Note,
+            Self::RetractedParts | Self::Retracted | Self::SaidMerged(_) => Weight::Accepted,
             // Only an earlier build joined files. No row is missing, and no gateway can end the doubt any more.
             Self::Joined(..) => Weight::Accepted,
             Self::Hidden { is_suspect: true }
