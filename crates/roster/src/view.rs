@@ -257,7 +257,7 @@ impl<'a> View<'a> {
 
     /// Rule 2: every removal of the record's author had seen it, and what made the author an admin
     /// is not void either.
-    fn is_authorised(&self, record: Index) -> bool {
+    pub(crate) fn is_authorised(&self, record: Index) -> bool {
         self.is_authorised_by(record, |appointment| self.graph.saw(record, appointment))
     }
 

@@ -86,7 +86,7 @@ impl Keys {
         };
         let has_all_claimed = |producer| {
             let rewrapped = rewrapped(producer);
-            claims.believed_runs(producer).all(|run| covers(&rewrapped, &run))
+            claims.believed_runs(producer).all(|run| covers(&rewrapped, run))
         };
         if has_all_announced && cx.roster.machines().all(|machine| has_all_claimed(machine.id)) {
             (self.ended, self.reading) = (Some(generation), Reading::default());
