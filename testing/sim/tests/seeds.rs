@@ -194,3 +194,12 @@ fn whatever_is_confirmed_could_be_read_with_any_quorum() {
     }
     assert!(confirmed > 400 && mended > 20, "{confirmed} confirmed, {mended} on a base that was sent again");
 }
+
+#[test]
+fn a_certain_read_has_all_that_was_announced_across_first_lists_restored_founders_and_forced_removals() {
+    for seed in 0..80 {
+        if let Err(violation) = blindmesh_sim::run_lists(seed, false) {
+            panic!("seed {seed}: {violation}\nreplay it with --lists --replay {seed}");
+        }
+    }
+}

@@ -43,15 +43,19 @@ impl Doubt {
             | Self::Offline
             | Self::Unasked
             | Self::Unindexed(_)
+            | Self::Overflowed(_)
             | Self::Contested { .. }
             | Self::Moved { .. }
             | Self::Damaged(_) => Weight::Lack,
             // No row is missing, and the user is told which may be there twice.
             Self::Conflict(conflict) if conflict.cause == Cause::SharedRows => Weight::Accepted,
-            // The founder of a new mesh must be able to list what it has saved, before it has admitted any archive.
-            Self::NoArchives => Weight::Accepted,
+            // The founder of a new mesh must be able to list what it has saved, before it has admitted three archives.
+            Self::NoArchives | Self::FewArchives => Weight::Accepted,
             Self::Uncertain(_) | Self::NoList(_) | Self::Conflict(_) => Weight::Real,
-            Self::Dark(_) => Weight::Note,
+            // The admin who forced those archives out was told of that.
+            Self::Unaccounted { is_unannounced: true, .. } => Weight::Accepted,
+            Self::Unaccounted { is_unannounced: false, .. } => Weight::Real,
+            Self::Dark(_) | Self::Guessed(_) => Weight::Note,
             Self::Absent(absent) => absent.why.weight(),
             Self::Flaw(_, flaw) => flaw.weight(),
         }
@@ -84,7 +88,7 @@ impl Absence {
             // No archive ever signed for a backlog. Had it been sent in order, nothing would have shown that it exists.
             Self::Abandoned | Self::NoCopy => Weight::Note,
             Self::WrittenOff => Weight::Accepted,
-            Self::SealedSuspect | Self::Capped => Weight::Real,
+            Self::SealedSuspect | Self::Capped | Self::Unaccounted => Weight::Real,
             Self::HeldUp
             | Self::Lost
             | Self::Vanished
@@ -103,7 +107,9 @@ impl Flaw {
             // The size counts a gap, and a read that touches it fails.
             Self::Gap(_) | Self::SuspectParts => Weight::Note,
             Self::Hidden { is_suspect: false } | Self::OnePart(_) => Weight::Note,
-            Self::RetractedParts | Self::Retracted => Weight::Accepted,
+            // Its logger had both files at once, and a copy that stays is listed beside its original too.
+            Self::Twin(..) => Weight::Note,
+            Self::RetractedParts | Self::Retracted | Self::SaidMerged(_) => Weight::Accepted,
             // Only an earlier build joined files. No row is missing, and no gateway can end the doubt any more.
             Self::Joined(..) => Weight::Accepted,
             Self::Hidden { is_suspect: true }

@@ -238,6 +238,7 @@ fn holders_take_both_sides_of_a_fork_though_each_side_went_to_other_archives() -
 
     mesh.stop(&some(&keepers, 3))?;
     others.iter().for_each(|&archive| mesh.world.start(archive));
+    mesh.world.network.blind_vouching = Some(BTreeMap::new());
     mesh.world.replace_disk(gateway)?;
     // It takes three archives to sign, so one keeper returns, with an empty disk.
     let wiped = some(&keepers, 1)[0];
@@ -268,6 +269,7 @@ fn scarce_side(can_sides_connect: bool) -> Outcome<Mesh> {
     mesh.stop(&[1, 2, 3])?;
     mesh.world.machines[3].disk = MemDisk::new();
     (3..=5).for_each(|archive| mesh.world.start(archive));
+    mesh.world.network.blind_vouching = Some(BTreeMap::new());
     mesh.world.replace_disk(gateway)?;
     mesh.write()?;
     let other = *mesh.world.ledger.replicated.last().unwrap();

@@ -266,10 +266,12 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
         ends_open: true,
         snapshot_len: Some(far),
         forerunner: Some(
-            Forerunner::of(far, &Cursor { earlier: Default::default(), ..*real.clone() }).unwrap(),
+            Forerunner::of(far, &Cursor { earlier: Default::default(), ..*real.clone() }, true).unwrap(),
         ),
         is_overwritten: true,
-        merge: Some(Merge { into: far, len: far }),
+        merge: Some(Merge { into: far, start: far, end: far, rest: Some((far, far)) }),
+        lineage: Some(blindmesh_seal::Lineage { first: far, is_sure: true }),
+        inherits_growth: true,
         anchor: Some(blindmesh_seal::Anchor { offset: far, mark: far }),
         last_slow_log: Some(blindmesh_seal::Priority::Low),
     };
