@@ -222,7 +222,7 @@ def _past_guesses(reply, station):
     for name in re.findall(rf"{station.name}/[^,]+", told[1] if told else ""):
         if len({write.data for write in station.writes.get(name, []) if write.file}) < 2 and f"/{TICKS}/" not in name:
             raise Failure("warning with no cause", told[0])
-    return replace(reply, error=re.sub(GUESSED, "", reply.error).strip())
+    return reply._replace(error=re.sub(GUESSED, "", reply.error).strip())
 
 
 def _judge_entry(expected, line):

@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use blindmesh_seal::ObjectId;
+use blindmesh_seal::{Anchor, ObjectId};
 
 use crate::catalog::{Bases, Object, Snapshot};
+use crate::naming::Files;
 use crate::object::Located;
 use crate::versions::{Content, FilePart, Joint, Piece, Stitched, Stitcher, Tips, size_of};
 use crate::visibility::Visibility;
@@ -282,6 +283,33 @@ impl<'a> Parts<'a> {
         })
     }
 
+    /// The file with what lies before its gaps. A gateway goes on with a key only while the file has all that it saved under
+    /// that. So whatever the last part's own disk saved is of its history, although no marks lead back to it.
+    fn across_gaps(
+        &self,
+        end: &FilePart<Located>,
+        mut anchors: BTreeSet<Joint>,
+    ) -> Result<Stitched<Located>> {
+        let is_on_its_disk =
+            Files { snapshot: self.snapshot, visibility: self.visibility }.on_disk_of(&self.last)?;
+        let (mut own_ends, mut loose_starts) = (BTreeSet::new(), BTreeSet::new());
+        self.each_part(0..=end.end(), |row, part| {
+            let Some(joints) = part.and_then(|it| it.joints()) else { return };
+            loose_starts.extend(Some(joints.start).filter(|start| !own_ends.contains(start)));
+            own_ends.extend((row.details.size > 0 && is_on_its_disk(row)).then_some(joints.end));
+        })?;
+        let end_before = |offset| own_ends.range(..(offset, 0)).next_back().copied();
+        anchors.extend(loose_starts.iter().filter_map(|start| end_before(start.0)));
+        let anchored = |mut it: FilePart<Located>| {
+            let nearest = end_before(it.part.offset).or(it.anchor());
+            it.part.anchor = nearest.map(|(offset, mark)| Anchor { offset, mark });
+            it
+        };
+        let mut stitcher = Stitcher::new().with_anchors(anchors);
+        self.each_part(0..=end.end(), |_, part| part.into_iter().for_each(|it| stitcher.add(anchored(it))))?;
+        Ok(stitcher.file_up_to(&anchored(end.clone())))
+    }
+
     fn find(&self) -> Result<Found> {
         let Self { last, visibility, .. } = self;
         let (stat, mut lapse) = (Stat::of(last), visibility.lapse(last));
@@ -321,10 +349,8 @@ impl<'a> Parts<'a> {
         })?;
         let mut file = stitcher.file_up_to(&end);
         // An anchor is met only after the joint that it names has been passed.
-        if !anchors.is_empty() && file.pieces.first().is_some_and(|first| first.content == Content::Gap) {
-            let mut stitcher = Stitcher::new().with_anchors(anchors);
-            self.each_part(0..=end.end(), |_, part| part.into_iter().for_each(|part| stitcher.add(part)))?;
-            file = stitcher.file_up_to(&end);
+        if file.pieces.first().is_some_and(|first| first.content == Content::Gap) {
+            file = self.across_gaps(&end, anchors)?;
         }
         let Stitched { pieces, cuts, ambiguous } = file;
         let size = size_of(&pieces);

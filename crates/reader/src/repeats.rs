@@ -84,10 +84,12 @@ impl Layout {
             if is_old(&ours) || theirs.part_end().is_none_or(|end| end == 0) {
                 return Ok(None);
             }
+            // Its logger may have cut the file back. A clock proves no order, but it is reason enough for doubt.
+            let seems_later = theirs.details.time_ns > ours.details.time_ns;
             let (end, place) = files.follow(theirs)?;
             match place.name(&end) {
                 _ if end.key.name != name => Ok(Some(None)),
-                Some(aside) if aside != name => {
+                Some(aside) if aside != name && !seems_later => {
                     let choice = resolve(&aside, Which::Latest, snapshot, visibility)?.found();
                     Ok(choice.map(|it| it.overlap(Reach::Station)).transpose()?.flatten().map(Some))
                 }

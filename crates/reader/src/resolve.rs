@@ -125,7 +125,10 @@ fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>
         last = later;
     }
     if files.has_left_name(&last)? {
-        return Ok(if has_suspect { Resolved::Hidden { is_suspect: true } } else { Resolved::Absent });
+        let Some(put) = files.put_that_keeps(name)? else {
+            return Ok(if has_suspect { Resolved::Hidden { is_suspect: true } } else { Resolved::Absent });
+        };
+        last = put;
     }
     let mut flaws = Vec::from_iter(later_lapse.into_iter().chain(undermined));
     if has_suspect || (Rivals { latest: &last, is_alone, snapshot, visibility }).has_suspect_rival()? {

@@ -23,10 +23,8 @@ const LOGS: usize = 4;
 /// One listed file.
 #[derive(Debug, PartialEq)]
 struct Listed {
-    key: u64,
     rows: Vec<Row>,
     bytes: Vec<u8>,
-    has_a_gap: bool,
     warns: bool,
 }
 
@@ -132,26 +130,18 @@ impl Arrivals {
             for (id, range) in answer.pieces.iter().filter_map(|(id, range)| Some(((*id)?, range))) {
                 bytes.extend(&objects[index_of(&id)].bytes[range.start as usize..range.end as usize]);
             }
-            let listed = Listed {
-                key: objects[index_of(&answer.id)].label.part.context("it is watched")?.file,
-                rows: readings_of(&bytes),
-                bytes,
-                has_a_gap: answer.pieces.iter().any(|(id, _)| id.is_none()),
-                warns: line.shares_rows || answer.shares_rows,
-            };
+            let listed =
+                Listed { rows: readings_of(&bytes), bytes, warns: line.shares_rows || answer.shares_rows };
             listing.insert(line.name, listed);
         }
         Ok(listing)
     }
 
-    /// Each row that has arrived is listed, or a listed file that has it has a gap. An overwritten state is warned of.
+    /// Each row that has arrived can be read in a listed file, even beside a gap. An overwritten state is warned of.
     fn check_none_is_hidden(&self, reader: &Oracle, arrived: &[usize]) -> Result<()> {
         let listing = self.list(reader)?;
-        let with_gaps = BTreeSet::from_iter(listing.values().filter(|it| it.has_a_gap).map(|it| it.key));
         let objects = || arrived.iter().map(|&index| &self.record.objects[index]);
-        let beside_gaps = objects().filter(|it| it.label.part.is_some_and(|it| with_gaps.contains(&it.file)));
-        let mut accounted = BTreeSet::from_iter(beside_gaps.flat_map(|it| readings_of(&it.bytes)));
-        accounted.extend(listing.values().flat_map(|it| it.rows.iter().cloned()));
+        let accounted = BTreeSet::from_iter(listing.values().flat_map(|it| it.rows.iter().cloned()));
         for object in objects().filter(|it| it.label.name != STATE) {
             let row = readings_of(&object.bytes).into_iter().find(|row| !accounted.contains(row));
             ensure!(row.is_none(), "hidden: {} had the row {:?}", object.label.name, row.map(text));

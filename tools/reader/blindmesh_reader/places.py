@@ -50,6 +50,10 @@ def _warrant(it: Part) -> str | None:
     return it.label.warrant.kind if it.label.warrant else None
 
 
+def _time_of(it: Part) -> int:
+    return int(it.label.written_ns or it.label.time_ns)
+
+
 def join_id(id: bytes) -> bytes:
     return bytes(255 - byte for byte in id)
 
@@ -93,7 +97,7 @@ class Places:
         if end.label.name != other.label.name:
             return True
         is_aside, shown = self._place(end) not in (None, end.label.name), self.shown_end(end)
-        return bool(is_aside and shown and self.overlap(end, shown) == "start")
+        return bool(is_aside and shown and _time_of(other) <= _time_of(latest) and self.overlap(end, shown) == "start")
 
     def asides(self) -> dict[str, Part]:
         """The last part of each file that is aside, by its full name."""

@@ -9,7 +9,7 @@ use super::cards::Place;
 use super::cursors::{Earlier, Origin};
 use super::files;
 use super::fingerprint::{DigestKey, Fingerprint, Walk};
-use super::source::Source;
+use super::source::{Scrap, Source};
 
 /// The bytes of a file between two fingerprints. There are none if only its name is new.
 #[derive(Clone)]
@@ -48,7 +48,7 @@ pub enum Bytes {
     At(Place),
     In(Source),
     /// A private copy of just the piece.
-    Only(Source),
+    Only(Scrap),
 }
 
 /// Reads a piece a block at a time, and only if its bytes are still the ones that the scan saw.
@@ -63,7 +63,8 @@ impl Bytes {
     pub fn open(&self) -> io::Result<Source> {
         match self {
             Self::At(place) => Source::open(place),
-            Self::In(source) | Self::Only(source) => Ok(source.clone()),
+            Self::In(source) => Ok(source.clone()),
+            Self::Only(_) => Err(io::ErrorKind::NotFound.into()),
         }
     }
 }
@@ -122,7 +123,7 @@ impl PieceReader {
     fn read(&mut self) -> io::Result<Option<Vec<u8>>> {
         if let Bytes::Only(copy) = &self.bytes {
             self.walk = None;
-            return copy.read(0, copy.stat()?.len).map(Some);
+            return copy.read().map(Some);
         }
         let Some(walk) = &mut self.walk else { return Ok(None) };
         let file = self.bytes.open()?;

@@ -31,6 +31,26 @@ pub struct Copy {
     len: u64,
 }
 
+/// A few bytes of a file, kept in memory but not in the clear.
+#[derive(Clone)]
+pub struct Scrap {
+    bytes: Vec<u8>,
+    key: [u8; 32],
+}
+
+impl Scrap {
+    pub fn of(mut bytes: Vec<u8>) -> io::Result<Self> {
+        let mut key = [0; 32];
+        OsEntropy.fill(&mut key);
+        apply_key(&key, 0, &mut bytes).map(|()| Self { bytes, key })
+    }
+
+    pub fn read(&self) -> io::Result<Vec<u8>> {
+        let mut bytes = self.bytes.clone();
+        apply_key(&self.key, 0, &mut bytes).map(|()| bytes)
+    }
+}
+
 impl Source {
     pub fn open(place: &Place) -> io::Result<Self> {
         Ok(Self::of(place.run(open_without_following)?, place.card.clone()))
@@ -100,12 +120,6 @@ impl Copy {
         let mut key = [0; 32];
         OsEntropy.fill(&mut key);
         Ok(Self { file: tempfile::tempfile_in(folder)?, key, len: 0 })
-    }
-
-    pub fn of(bytes: Vec<u8>, folder: &Path) -> io::Result<Source> {
-        let mut copy = Self::begin(folder)?;
-        copy.add(bytes)?;
-        Ok(copy.finish())
     }
 
     pub fn add(&mut self, mut bytes: Vec<u8>) -> io::Result<()> {

@@ -16,7 +16,7 @@ use blindmesh_seal::{Displaces, Lineage};
 use super::cursors::{Cursor, LONG_BYTES, Origin};
 use super::database::{count_of_commits, is_database};
 use super::files::Stamp;
-use super::landmarks::{Landmarks, Likeness, Rows};
+use super::landmarks::{Landmarks, Likeness, Rows, any_line, hash_words};
 use super::policy::Kind;
 use super::source::Source;
 
@@ -121,7 +121,7 @@ fn by_what_was_seen(old: &Cursor, new: &Successor, likeness: Likeness) -> io::Re
     }
     if likeness == Likeness::HasItsEnd {
         // The logs of one rotation may all end alike.
-        let is_trimmed = old.is_log() && old.is_far_longer_than(new.stamp.len);
+        let is_trimmed = old.is_log() && (old.is_far_longer_than(new.stamp.len) || lacks_much_of(old, new)?);
         return Ok(if new.is_log || is_trimmed { Displaces::Unknown } else { Displaces::Version });
     }
     if matches!(old.landmarks, Some(Landmarks::Database(_)) | None) && is_database(new.file)? {
@@ -129,7 +129,11 @@ fn by_what_was_seen(old: &Cursor, new: &Successor, likeness: Likeness) -> io::Re
             Some(Landmarks::Database(commits)) => commits.is_some() && count_of_commits(new.file)? > commits,
             _ => true,
         };
-        return Ok(if is_a_later_copy && !is_shorter { Displaces::Version } else { Displaces::Unknown });
+        return Ok(if is_a_later_copy && !is_shorter && new.is_in_sight {
+            Displaces::Version
+        } else {
+            Displaces::Unknown
+        });
     }
     // A log of rows that has lost its last ones was cut back, even if it has grown again.
     let may_be_cut_back = old.rows().is_some() && (old.has_grown || !new.is_in_sight);
@@ -159,6 +163,17 @@ fn by_what_was_seen(old: &Cursor, new: &Successor, likeness: Likeness) -> io::Re
         Some(_) => staying(likeness),
         None => Displaces::Unknown,
     })
+}
+
+/// Whether the new file has the old one's last row so early that it lacks most of the others, or a large share of a long table.
+fn lacks_much_of(old: &Cursor, new: &Successor) -> io::Result<bool> {
+    let Some(rows) = old.rows().filter(|it| it.time == RowTime::Date) else { return Ok(false) };
+    let (mut kept, len) = (0, old.saved.len);
+    any_line(new.file, 0..new.stamp.len, |line, end| {
+        kept = end;
+        hash_words(line, rows.words) == rows.last_row()
+    })?;
+    Ok(kept < len / 4 || old.is_far_longer_than(kept) && len - kept >= LONG_BYTES)
 }
 
 /// A card that is put back may bring a file that was rotated away long ago, of which no cursor is left.

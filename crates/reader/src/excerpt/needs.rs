@@ -241,7 +241,7 @@ impl Knowledge {
             return Ok(());
         }
         let wanted_from = last_bytes.filter(|_| !is_out).map_or(0, |bytes| size.saturating_sub(bytes));
-        let Some(gap) = layout.gaps().last().filter(|gap| wanted_from < gap.end) else {
+        let Some(gap) = layout.gaps().find(|gap| wanted_from < gap.end) else {
             // In a listing, a file that took one of its earlier names may be its heir.
             grounds.horizon = if grounds.listed.is_some() && last.details.part.is_some() {
                 files.start_of(&last)?

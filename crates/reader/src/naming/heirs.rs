@@ -11,6 +11,8 @@ use crate::{Result, Whereabouts};
 const MAX_HEIRS_ELSEWHERE: usize = 64;
 /// Under each of its names, no more files than this are asked whether they begin as it does.
 const MAX_STRANGERS: usize = 256;
+/// The same, of the files that were written while no gateway looked.
+const MAX_WRITTEN_UNSEEN: usize = 4096;
 /// A file may have grown unseen if it was among the last objects of its disk: so many if it had been growing, and so many if not.
 const LAST_OBJECTS_IF_GROWN: u64 = 4096;
 const LAST_OBJECTS: u64 = 64;
@@ -164,7 +166,7 @@ impl Files<'_> {
                 station,
                 next.key.rank.of_span(),
                 since,
-                MAX_HEIRS_ELSEWHERE,
+                MAX_WRITTEN_UNSEEN,
             )?);
         }
         // A card that is put back may go on in the same era. Later eras give heirs already.

@@ -18,15 +18,16 @@ impl Files<'_> {
 
     /// Whether the disk that saved `later` had saved `earlier` itself, so that its gateway knew of it.
     pub fn is_on_disk_of(&self, earlier: &Object, later: &Object) -> Result<bool> {
-        if earlier.producer() != later.producer() {
-            return Ok(false);
-        }
-        // The first release left no proof, and what is unsent is of this very disk.
-        let Some(dot) = earlier.dot else { return Ok(true) };
+        Ok(earlier.producer() == later.producer() && self.on_disk_of(later)?(earlier))
+    }
+
+    /// The same, for many earlier objects of its machine.
+    pub fn on_disk_of(&self, later: &Object) -> Result<impl Fn(&Object) -> bool + use<>> {
         let history = self.snapshot.history(later.producer())?;
         let dots = later.dot.iter().chain(later.details.unsent_dots.iter().flatten());
         let past = history.past_of(dots.copied().filter(|dot| !dot.is_heard), Follow::Own);
-        Ok(history.covers(&past, dot))
+        // The first release left no proof, and what is unsent is of this very disk.
+        Ok(move |earlier: &Object| earlier.dot.is_none_or(|dot| history.covers(&past, dot)))
     }
 
     /// The last trusted part of a span.

@@ -45,7 +45,9 @@ impl Files<'_> {
             Some(_) => true,
             None => later.iter().any(|other| other.key.name == end.key.name),
         };
-        if !is_displaced {
+        let is_put = end.details.part.is_none();
+        if !is_displaced || is_put && self.put_that_keeps(&end.key.name)?.is_some_and(|it| it.key == end.key)
+        {
             return Ok(Place::Named);
         }
         // Rows under old labels were warned of and never listed, and an admin has accepted that.
@@ -108,6 +110,20 @@ impl Files<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// What was put under a name that a watched file has left, unless that file is proved to have come after it.
+    pub fn put_that_keeps(&self, name: &str) -> Result<Option<Object>> {
+        let Self { snapshot, visibility } = *self;
+        let puts = snapshot.puts_among_parts(name)?.into_iter().filter(|it| visibility.shows(it));
+        let Some(put) = puts.max_by(|one, other| one.key.cmp(&other.key)) else { return Ok(None) };
+        let Some(latest) = self.last_of_each_era(name)?.into_iter().next() else { return Ok(None) };
+        if !self.has_left_name(&latest)? {
+            return Ok(None);
+        }
+        let rivals = Rivals { latest: &latest, is_alone: false, snapshot, visibility };
+        let conflicts = rivals.conflicts(&Parts::new(latest.clone(), snapshot, visibility))?;
+        Ok(conflicts.iter().any(|it| it.version == put.key.id).then_some(put))
     }
 
     /// The file's last part under each name and in each era, if that is later than this one. The latest comes first.

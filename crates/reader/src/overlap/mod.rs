@@ -204,8 +204,9 @@ impl Overlap {
             _ => return Some(false),
         };
         let search = async {
-            if first == newer_first || !is_near {
-                return Some(first == newer_first);
+            let begin_alike = fields_of(&first).eq(fields_of(&newer_first));
+            if begin_alike || !is_near {
+                return Some(begin_alike);
             }
             let as_line = |row: &[u8]| [b"\n", row].concat();
             Some(
@@ -457,6 +458,11 @@ async fn first_row(file: &Layout, evidence: &impl Evidence) -> Option<Row> {
         }
     }
     Some(first_row_in(&head).map_or(Row::None, |row| Row::Text(row.to_vec())))
+}
+
+/// A row without its separators, quotes and ending, which a spreadsheet changes when it saves a file again.
+fn fields_of(row: &[u8]) -> impl Iterator<Item = &[u8]> {
+    row.split(|byte| b",;\"".contains(byte) || byte.is_ascii_whitespace()).filter(|field| !field.is_empty())
 }
 
 fn is_dated(row: &[u8]) -> bool {

@@ -247,7 +247,9 @@ impl<T: Clone> Stitcher<T> {
     /// The whole file that ends with `last`. No part that starts beyond its end may have been added.
     pub fn file_up_to(mut self, last: &FilePart<T>) -> Stitched<T> {
         let mut route = match last.joints() {
-            Some(Range { end, .. }) => self.route_to(end).unwrap_or_else(|| Route::starting_at(end, false)),
+            Some(Range { end, .. }) => self
+                .route_to(end)
+                .unwrap_or_else(|| Route { anchor: last.anchor(), ..Route::starting_at(end, false) }),
             None => Route::starting_at((last.end(), Mark::default()), true),
         };
         // Each with the length of the gap before it, the last first.

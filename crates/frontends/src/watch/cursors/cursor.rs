@@ -112,6 +112,9 @@ pub struct Cursor {
     /// Whether `has_grown` is true only of the file of which it is a new version.
     #[cbor(n(44), default)]
     pub inherits_growth: bool,
+    /// Whether it began as a second link to another cursor's file. Their inode then shows no move from one to the other.
+    #[cbor(n(45), default)]
+    pub is_a_link: bool,
 }
 
 /// How the start of a file was saved.
@@ -288,6 +291,7 @@ impl Cursor {
             last_slow_log: None,
             lineage: None,
             inherits_growth: false,
+            is_a_link: false,
         }
     }
 

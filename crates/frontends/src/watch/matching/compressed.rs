@@ -8,12 +8,12 @@ use blindmesh_seal::leaving_no_plaintext;
 
 use super::following::MAX_CANDIDATES;
 use super::{Matcher, Remnant, Scan};
-use crate::watch::cursors::{Cursor, Origin, hash_name};
+use crate::watch::cursors::{Cursor, Merge, Origin, hash_name};
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
 use crate::watch::landmarks::Landmarks;
 use crate::watch::records::{SAMPLE_BYTES, unrotated};
-use crate::watch::source::{Copy, Source};
+use crate::watch::source::{Scrap, Source};
 use crate::watch::unpacking::Compression;
 
 /// A copy that has more than this beyond what is saved of its log is saved as it is. That much is held in memory.
@@ -22,6 +22,7 @@ const MAX_UNSAVED_BYTES: u64 = 2 << 20;
 impl Matcher {
     pub(super) fn leave_out_compressed(&mut self, scan: &mut Scan, found: &mut BTreeMap<String, Found>) {
         let mut remnants = Vec::new();
+        self.awaited.clear();
         let is_beside_its_original =
             |name: &&String| Compression::of(name).is_some_and(|it| found.contains_key(it.1));
         let beside_originals = BTreeSet::from_iter(found.keys().filter(is_beside_its_original).cloned());
@@ -31,13 +32,18 @@ impl Matcher {
             };
             let is_new = scan.cursors.get(own).is_some_and(|it| it.is_arriving && it.known_len() == 0);
             let has_original = beside_originals.contains(name);
-            if !is_new || !has_original && self.lately_gone(scan, stem).next().is_none() {
+            if !is_new {
+                self.note_saved_copy(scan, name, file);
+                continue;
+            }
+            if !has_original && self.lately_gone(scan, stem).next().is_none() {
                 continue;
             }
             // A compressor can write nothing for long, and deletes its original only once it has closed the copy.
             let is_open = || scan.open(name, file).is_ok_and(|it| it.has_a_writer() == Some(true));
             let is_whole = if has_original { file.has_paused() } else { file.holds_still() } && !is_open();
             if !is_whole && !file.is_overdue() {
+                self.awaited.extend(Vec::from_iter(self.lately_gone(scan, stem).map(|(number, _)| number)));
                 file.to_save = ToSave::Nothing;
                 continue;
             }
@@ -54,6 +60,18 @@ impl Matcher {
             }
         }
         found.extend(remnants);
+    }
+
+    /// A log may go only after its copy has been saved. Both then stay listed, and readers are told why.
+    fn note_saved_copy(&self, scan: &mut Scan, name: &str, copy: &Found) -> Option<()> {
+        let ((compression, stem), own) = Compression::of(name).zip(copy.number)?;
+        scan.cursors.get(own).filter(|it| it.has_parts_of_its_own())?;
+        self.lately_gone(scan, stem)
+            .find(|(_, log)| !log.is_gone && log.stamp.changed() <= copy.stamp.changed())?;
+        let file = scan.open(name, copy).ok()?;
+        let (log, _) = leaving_no_plaintext(|| self.original_of(scan, stem, compression, &file)).ok()??;
+        scan.cursors.update(log, |log| log.merge = Some(Merge::twin(own)));
+        Some(())
     }
 
     /// The logs that a file with this stem may be a copy of. Many have the same header, so one with no row goes by its name.
@@ -95,8 +113,8 @@ impl Matcher {
             if more < MAX_UNSAVED_BYTES
                 && let Some(to) = Fingerprint::of_stream(unpacked()?, from.len + more)?
             {
-                let (name, copy) = (unrotated(stem).to_owned(), Copy::of(unsaved, scan.scratch)?);
-                return Ok(Some((number, Some(Remnant { name, from, to, copy }))));
+                let (name, copy) = (unrotated(stem).to_owned(), Scrap::of(unsaved)?);
+                return Ok(Some((number, Some(Remnant { name, from, to, copy, is_whole: true }))));
             }
         }
         Ok(None)

@@ -37,10 +37,15 @@ impl Matcher {
             // Without its write-ahead log, a database may be older than its last snapshot.
             let lacks_its_log =
                 cursor.snapshot_len.is_some() && stamp.written_ns() < cursor.stamp.written_ns();
-            if is_still_here
-                || lacks_its_log
-                || !(has_changed || cursor.has_unsaved() || !cursor.is_announced)
-            {
+            if is_still_here || lacks_its_log {
+                continue;
+            }
+            // Only the end of a long file is compared as it grows, and this is the last chance to compare the rest.
+            let was_edited = cursor.is_unchecked
+                && cursor.snapshot_len.is_none()
+                && !self.missing.contains_key(&number)
+                && cursor.saved.matches_all(&handle.file).is_ok_and(|matches| !matches);
+            if !(was_edited || has_changed || cursor.has_unsaved() || !cursor.is_announced) {
                 continue;
             }
             if !cursor.lives_on_in(&handle.file, stamp.len).unwrap_or(false) {
@@ -49,7 +54,12 @@ impl Matcher {
             let has_its_name = cursor.name == Some(hash_name(&handle.name));
             let name = if has_its_name { handle.name.clone() } else { aside_name(&handle.name, number) };
             if !found.contains_key(&name) {
-                let mut file = Found::new(stamp, before.get(&name), scan.now, scan.options.finished_after);
+                let mut file = Found::new(
+                    stamp,
+                    before.get(&name).filter(|it| !was_edited || it.departed.is_some()),
+                    scan.now,
+                    scan.options.finished_after,
+                );
                 file.departed = Some(handle.file.clone());
                 departed.insert(name, file);
             }
@@ -114,6 +124,10 @@ impl Matcher {
         let before = std::mem::take(&mut self.missing);
         for number in std::mem::take(&mut self.unclaimed) {
             let Some(cursor) = scan.cursors.get(number) else { continue };
+            if self.awaited.contains(&number) {
+                self.missing.insert(number, before.get(&number).copied().unwrap_or(scan.now));
+                continue;
+            }
             let since = match (before.get(&number), cursor.name) {
                 (Some(&since), _) => since,
                 (None, Some(_)) if cursor.is_gone || scan.may_lack_files => continue,

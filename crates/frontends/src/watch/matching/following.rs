@@ -220,7 +220,11 @@ impl Scan<'_> {
     /// Whether a file has the cursor's inode. An empty one has no bytes to confirm that by.
     fn may_be_at(&self, number: u64, cursor: &Cursor, found: &Found) -> bool {
         let can_be_confirmed = cursor.known_len() > 0 && found.stamp.is_of_the_same_file(cursor.stamp);
-        can_be_confirmed || self.is_surely_at(number, cursor, found)
+        let are_links = found
+            .number
+            .and_then(|it| self.cursors.get(it))
+            .is_some_and(|it| it.is_a_link || cursor.is_a_link);
+        !are_links && (can_be_confirmed || self.is_surely_at(number, cursor, found))
     }
 
     /// An inode cannot be given to another file while it is open.
@@ -255,7 +259,10 @@ impl Scan<'_> {
         let may_be_copy = |found: &Found| {
             let Some(copy) = found.number.and_then(|own| self.cursors.get(own)) else { return false };
             let is_begun = copy.saved.len < cursor.known_len().min(LONG_BYTES * 2);
-            let is_alike = cursor.is_distinct() && (is_begun || opening(copy) == opening(cursor));
+            // Lines count as rows once they have grown, which a copy has not.
+            let is_of_another_kind = cursor.rows().is_some() && copy.rows().is_none();
+            let is_alike =
+                cursor.is_distinct() && (is_begun || is_of_another_kind || opening(copy) == opening(cursor));
             let has_room_for_it = found.stamp.len >= cursor.known_len() && copy.earlier.len == 0;
             has_room_for_it && (is_alike || self.may_be_at(number, cursor, found))
         };

@@ -35,7 +35,7 @@ use super::handles::Handles;
 use super::landmarks::{Landmarks, Likeness};
 use super::policy::Kind;
 use super::presence::Presence;
-use super::records::Shape;
+use super::records::{Shape, is_named_for_rows};
 use super::source::Source;
 use super::succession::{Successor, Verdict, judge};
 use super::trouble::Trouble;
@@ -48,6 +48,8 @@ pub struct Matcher {
     unclaimed: BTreeSet<u64>,
     /// Those whose names it has found with other files.
     replaced: BTreeSet<u64>,
+    /// Those that a compressed file may yet prove to be a copy of. They do not count as gone, so a restart keeps their hashes.
+    awaited: BTreeSet<u64>,
     /// The names of its strangers that begin with all of a deleted file, perhaps by chance, each with that file.
     twins: BTreeMap<String, u64>,
     /// For each file that may be only the last rows of a log: that log, which is still open.
@@ -182,7 +184,9 @@ impl Matcher {
         let (name, stamp) = (stranger.name, stranger.found.stamp);
         let file = scan.open(name, stranger.found)?;
         let is_known = || inodes.contains(&stamp.inode) || scan.cursors.resting.may_have(stamp);
-        if moved.is_none() && file.stat()?.links > 1 && is_known() {
+        let is_a_link = moved.is_none() && file.stat()?.links > 1 && is_known();
+        // A log would have each row twice. But a name that has been saved must not go on reading as an earlier file.
+        if is_a_link && stranger.former.is_none() && is_named_for_rows(name) {
             stranger.found.note_progress();
             return Ok(());
         }
@@ -226,7 +230,9 @@ impl Matcher {
             }
         };
         let lineage = displaced.and_then(|(number, old)| verdict.lineage(*number, old));
-        scan.cursors.update(number, |cursor| cursor.lineage = lineage);
+        scan.cursors.update(number, |cursor| {
+            (cursor.lineage, cursor.is_a_link) = (lineage, cursor.is_a_link || is_a_link)
+        });
         self.claim(Some(number), stranger.found);
         if moved.is_none_or(|it| !it.has_changed) {
             scan.still_fits(number, name, stranger.found)?;

@@ -1,22 +1,21 @@
-//! The last bytes of a file, kept in case it is truncated before they may be saved.
+//! The last bytes of a file, kept in case it is truncated, or leaves unopened, before they may be saved.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::path::Path;
 
 use blindmesh_seal::aside_name;
 
 use super::{Matcher, Scan};
-use crate::watch::cursors::{Origin, hash_name};
+use crate::watch::cursors::{Cursor, Origin, hash_name};
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
 use crate::watch::piece::Bytes;
 use crate::watch::records::{SAMPLE_BYTES, lines, words};
-use crate::watch::source::{Copy, Source};
+use crate::watch::source::{Scrap, Source};
 
-/// Each is an open file.
-const MAX_REMNANTS: usize = 128;
+/// Each takes about 300 bytes of memory, beside its row.
+const MAX_REMNANTS: usize = 16_384;
 
 /// The bytes of a file between two fingerprints.
 #[derive(Clone)]
@@ -24,11 +23,13 @@ pub struct Remnant {
     pub(super) name: String,
     pub(super) from: Fingerprint,
     pub(super) to: Fingerprint,
-    pub(super) copy: Source,
+    pub(super) copy: Scrap,
+    /// Otherwise they may be half a row, and are taken for whole only if their logger has put the file away.
+    pub(super) is_whole: bool,
 }
 
 impl Remnant {
-    /// That of a last line with no ending, unless it may be half a row. It must have as many words as the line before, and
+    /// That of a last line with no ending. To be whole, it must have as many words as the line before, and
     /// two of three signs: its last word is no shorter, its logger has closed the file, and the last such line `was_whole`.
     pub fn of_last_row(
         name: &str,
@@ -36,7 +37,6 @@ impl Remnant {
         saved: Fingerprint,
         row: Range<u64>,
         was_whole: bool,
-        scratch: &Path,
     ) -> io::Result<Option<Self>> {
         if row.end - row.start > SAMPLE_BYTES {
             return Ok(None);
@@ -45,14 +45,17 @@ impl Remnant {
         let bytes = file.read(row.start, row.end - row.start)?;
         let Some(line) = lines(&before).next_back() else { return Ok(None) };
         let last_len = |line| words(line).last().map(<[u8]>::len);
-        let signs = [last_len(&bytes) >= last_len(line), file.has_a_writer() != Some(true), was_whole];
-        if words(&bytes).count() < words(line).count() || signs.into_iter().filter(|&it| it).count() < 2 {
+        let is_closed = file.has_a_writer() != Some(true);
+        let signs = [last_len(&bytes) >= last_len(line), is_closed, was_whole];
+        let is_whole =
+            words(&bytes).count() >= words(line).count() && signs.into_iter().filter(|&it| it).count() >= 2;
+        if !is_whole && !is_closed {
             return Ok(None);
         }
         let ends = saved.extend(file, row.start)?.zip(saved.extend(file, row.end)?);
         let is_unchanged = file.read(row.start, row.end - row.start + 1)? == bytes;
         let Some((from, to)) = ends.filter(|_| is_unchanged) else { return Ok(None) };
-        Ok(Some(Self { name: name.to_owned(), from, to, copy: Copy::of(bytes, scratch)? }))
+        Ok(Some(Self { name: name.to_owned(), from, to, copy: Scrap::of(bytes)?, is_whole }))
     }
 }
 
@@ -64,19 +67,29 @@ impl Matcher {
         }
     }
 
-    /// Adds to `found` those of the files that another has displaced, and that can no longer be read.
+    /// Adds to `found` those of the files that have gone or been displaced, and that can no longer be read.
     pub(super) fn save_remnants(&mut self, scan: &mut Scan, found: &mut BTreeMap<String, Found>) {
         self.remnants.retain(|&number, remnant| {
-            scan.cursors.get(number).is_some_and(|it| it.saved == remnant.from && it.origin != Origin::Lost)
+            let goes_on = |it: &Cursor| it.saved == remnant.from && it.origin != Origin::Lost;
+            scan.cursors.has(number) && scan.cursors.get(number).is_none_or(goes_on)
         });
-        for (number, remnant) in self.remnants.clone() {
+        let unread = self
+            .remnants
+            .iter()
+            .filter(|&(&it, _)| self.unclaimed.contains(&it) && scan.handles.get(it).is_none());
+        for (number, remnant) in Vec::from_iter(unread.map(|(&number, it)| (number, it.clone()))) {
+            let Some(cursor) = scan.cursors.get(number).filter(|it| it.merge.is_none()) else { continue };
             let aside = hash_name(&aside_name(&remnant.name, number));
-            let is_displaced = scan
-                .cursors
-                .get(number)
-                .is_some_and(|it| it.name.is_none_or(|name| name == aside) && it.merge.is_none());
-            if is_displaced && self.unclaimed.contains(&number) && scan.handles.get(number).is_none() {
-                found.extend(self.save_remnant(scan, number, remnant));
+            if cursor.name.is_none_or(|name| name == aside) {
+                found.extend(remnant.is_whole.then(|| self.save_remnant(scan, number, remnant)).flatten());
+            } else if cursor.name == Some(hash_name(&remnant.name))
+                && !scan.may_lack_files
+                && !found.contains_key(&remnant.name)
+            {
+                let mut file = Found::new(cursor.stamp, None, scan.now, scan.options.finished_after);
+                self.claim(Some(number), &mut file);
+                file.to_save = ToSave::Remnant(Bytes::Only(remnant.copy), remnant.to);
+                found.insert(remnant.name, file);
             }
         }
     }

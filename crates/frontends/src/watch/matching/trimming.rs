@@ -13,7 +13,7 @@ use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
 use crate::watch::landmarks::{Landmarks, any_line};
 use crate::watch::piece::Bytes;
-use crate::watch::records::{SAMPLE_BYTES, is_line_end, is_row, lines};
+use crate::watch::records::{SAMPLE_BYTES, Shape, is_line_end, is_row, lines};
 use crate::watch::source::Source;
 
 const BLOCK_BYTES: u64 = 64 << 10;
@@ -83,5 +83,7 @@ fn dropped_from(
             return Ok(None);
         }
     }
+    // In wide text, the ending before that row may have more bytes.
+    let cut = Shape::of(log, len)?.end_of_lines(log, 0, cut + 3)?.unwrap_or(cut);
     Ok(Fingerprint::EMPTY.extend(log, cut)?.zip(Some(Landmarks::of_rows(log, cut)?)))
 }

@@ -205,3 +205,26 @@ fn a_file_that_is_copied_slowly_and_then_deleted_names_its_copy_for_readers_to_w
     let [original, copy] = ["a.csv", "b.csv"].map(|name| logger.last_under(name).1.file);
     assert_eq!(logger.last_under(&merged_name(original)).1.warrant, Some(Warrant::Twin(copy)));
 }
+
+#[test]
+fn a_compressed_copy_is_not_saved_though_the_gateway_stops_after_the_first_look_at_it() {
+    let mut logger = Logger::new();
+    logger.log("a.csv", &[&readings(0..10), &readings(10..20)]);
+    shell(&logger, "gzip -c a.csv > a.csv.1.gz && rm a.csv");
+    logger.log("a.csv", &[&readings(20..22)]);
+    logger.restart();
+    logger.rest();
+    logger.assert_lists(&[("a.csv~", &readings(0..20)), ("a.csv", &readings(20..22))]);
+}
+
+#[test]
+fn a_log_that_is_emptied_after_its_compressed_copy_was_saved_names_that_for_readers_to_warn_of() {
+    let mut logger = Logger::new();
+    logger.log("a.csv", &[&readings(0..10), &readings(10..20)]);
+    shell(&logger, "gzip -c a.csv > a.csv.1.gz");
+    logger.rest();
+    let [log, copy] = ["a.csv", "a.csv.1.gz"].map(|name| logger.last_under(name).1.file);
+    logger.write("a.csv", "");
+    logger.rest();
+    assert_eq!(logger.last_under(&merged_name(log)).1.warrant, Some(Warrant::Twin(copy)));
+}

@@ -4,6 +4,7 @@ mod crashes;
 mod crowds;
 mod databases;
 mod deleting;
+mod leaving;
 mod merging;
 mod moves;
 mod records;

@@ -103,7 +103,7 @@ fn a_rolling_window_and_a_corrected_copy_are_new_versions_only_of_a_file_that_ne
         |row: u64| all.replace(&readings(row..row + 1), &readings(row..row + 1).replace(",1.", ",22."));
     let nexts = [
         readings(1..601),
-        readings(598..1200),
+        readings(100..1200),
         corrected(0),
         corrected(300),
         corrected(599),
@@ -371,9 +371,9 @@ fn a_copy_with_other_separators_or_another_column_is_a_new_version_only_of_a_fil
 }
 
 #[test]
-fn a_window_is_a_new_version_though_it_has_its_newest_row_first_or_keeps_only_one() {
+fn a_window_is_a_new_version_though_it_has_its_newest_row_first_or_keeps_only_two() {
     let backwards = |minutes| String::from_iter(readings(minutes).split_inclusive('\n').rev());
-    for (old, new) in [(backwards(0..300), backwards(6..305)), (readings(0..6), readings(5..11))] {
+    for (old, new) in [(backwards(0..300), backwards(6..305)), (readings(0..6), readings(4..10))] {
         let mut logger = Logger::new();
         logger.log("a.csv", &[&old]);
         logger.supersede(Way::ByRenaming, "a.csv", &new);

@@ -209,7 +209,7 @@ impl Tracker {
         if is_rows && left > 0 && used == len && !found.holds_still() {
             let next = cursor.unended.map_or(Ok(Vec::new()), |it| file.read(it.tail.end, 1))?;
             let was_whole = next.iter().any(is_line_end);
-            let row = Remnant::of_last_row(name, &file, from, len - left..len, was_whole, &self.state);
+            let row = Remnant::of_last_row(name, &file, from, len - left..len, was_whole);
             // On a full card the other rows are still worth saving.
             self.matcher.keep_remnant(number, row.unwrap_or_default());
         }

@@ -1,0 +1,86 @@
+//! Files that leave the folder, or their names, with something that no reader has yet been told.
+
+use super::*;
+
+#[test]
+fn a_last_row_with_no_ending_is_saved_though_its_file_leaves_when_it_is_not_open() {
+    let mut logger = Logger::new();
+    let text = |file: u64| readings(file * 3..file * 3 + 3).trim_end().to_owned();
+    (0..200).for_each(|file| logger.write(&format!("{file}.csv"), text(file)));
+    logger.rest();
+    (0..200).for_each(|file| logger.remove(&format!("{file}.csv")));
+    logger.rest();
+    (0..200).for_each(|file| assert_eq!(logger.read(&format!("{file}.csv")), text(file)));
+}
+
+#[test]
+fn an_edit_far_back_in_a_long_log_is_saved_though_that_leaves_the_folder() {
+    let mut logger = Logger::new();
+    logger.log("a.csv", &[&readings(0..300_000), &readings(300_000..300_001)]);
+    File::options().write(true).open(logger.path("a.csv")).unwrap().write_all_at(b"9.99", 1_600_011).unwrap();
+    logger.log("a.csv", &[&readings(300_001..300_002)]);
+    let edited = fs::read_to_string(logger.path("a.csv")).unwrap();
+    logger.rename("a.csv", "../away");
+    logger.rest();
+    assert!(logger.read("a.csv") == edited);
+}
+
+#[test]
+fn each_link_to_a_picture_is_saved_and_stays_listed() {
+    for has_a_look_between in [false, true] {
+        let mut logger = Logger::with(|it| it.policy.overwritten = vec!["latest.jpg".parse().unwrap()]);
+        for number in 0..3 {
+            let (name, picture) = (format!("{number}.jpg"), samples(number * 1000..number * 1000 + 1000));
+            logger.write(&name, &picture);
+            if has_a_look_between {
+                logger.rest();
+            }
+            fs::hard_link(logger.path(&name), logger.path("new.tmp")).unwrap();
+            logger.rename("new.tmp", "latest.jpg");
+            logger.rest();
+            assert!(logger.read_bytes("latest.jpg") == picture && logger.read_bytes(&name) == picture);
+        }
+        logger.remove("2.jpg");
+        logger.rest();
+        let mut names = Vec::from_iter(logger.listed().into_iter().map(|it| it.0));
+        names.sort();
+        assert_eq!(names, ["0.jpg", "1.jpg", "2.jpg", "latest.jpg"]);
+    }
+}
+
+#[test]
+fn a_day_stays_listed_though_the_next_begins_with_its_last_row() {
+    for rows in [24, 288] {
+        let mut logger = Logger::new();
+        logger.log("a.csv", &[&readings(0..rows + 1)]);
+        logger.replace("a.csv", readings(rows..rows * 2 + 1));
+        logger.rest();
+        logger.assert_lists(&[("a.csv", &readings(rows..rows * 2 + 1)), ("a.csv~", &readings(0..rows))]);
+    }
+}
+
+#[test]
+fn a_wide_log_that_is_trimmed_is_split_between_two_characters() {
+    let wide = |text: String| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    let table = |minutes| wide(format!("\u{feff}time,level\n{}", readings(minutes)));
+    let mut logger = Logger::new();
+    logger.write("a.txt", table(0..300));
+    logger.rest();
+    logger.replace("a.txt", table(200..300));
+    logger.rest();
+    let dropped = logger.saved.iter().find(|(name, ..)| name.contains('~')).unwrap();
+    assert!(logger.bytes_up_to(dropped) == table(0..200));
+}
+
+#[test]
+fn lines_that_begin_with_a_word_are_listed_once_though_they_are_copied_and_truncated() {
+    let (mut logger, text) = (Logger::new(), rows("level", 1000));
+    logger.log("messages", &[&text[..1800], &text[1800..]]);
+    logger.rest();
+    logger.log("messages", &["level,last\n"]);
+    fs::copy(logger.path("messages"), logger.path("messages.1")).unwrap();
+    logger.rest();
+    logger.write("messages", "");
+    logger.rest();
+    logger.assert_lists(&[("messages.1", &(text + "level,last\n")), ("messages", "")]);
+}
