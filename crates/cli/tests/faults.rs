@@ -68,6 +68,36 @@ fn the_rest_converge_when_a_gateway_is_destroyed_with_the_only_archives_that_had
     assert!(report.counts.excused > 0, "{report}");
 }
 
+/// A small form of `blackout`. The dark archives return only once all is replicated, so a drain that needs them breaks a promise.
+#[test]
+fn gateways_that_lost_power_drain_while_half_of_the_archives_with_addresses_are_dark() {
+    for (copies, room) in [("", ""), (", copies = 4", r#", room = "1TB""#)] {
+        let workload = format!(
+            r#"
+            name = "blackout"
+            seed = 55
+            fleet = {{ gateways = 7, archives = 9, analysts = 3{copies} }}
+            objects = {{ size = {{ median = "1KiB", sigma = 0.9, max = "32KiB" }}, skew = 0.5 }}
+            backlog = {{ objects = 600, gateways = 6 }}
+            links = [
+              {{ nodes = "archive-0..5", rtt = "10ms", rate = "100mbit"{room} }},
+              {{ nodes = "archive-6..8", rtt = "20ms", rate = "25mbit", dial_only = true{room} }},
+            ]
+            events = [
+              {{ at = "0s", do = "disconnect", nodes = "archive-0..2" }},
+              {{ at = "0s", do = "kill", nodes = "gateway-0..5" }},
+              {{ at = "0s", do = "start", nodes = "gateway-0..5" }},
+              {{ at = "0s", do = "connect", nodes = "gateway-0..6" }},
+              {{ at = "10%", do = "remove", nodes = "gateway-6", by = "analyst-0" }},
+              {{ at = "10%", do = "admit", role = "gateway", by = "analyst-1" }},
+              {{ at = "10%", do = "admit", role = "gateway", by = "analyst-2" }},
+              {{ at = "100%", do = "connect", nodes = "archive-0..2" }},
+            ]"#
+        );
+        assert_eq!(holds(&[], &workload).counts.excused, 0);
+    }
+}
+
 #[test]
 fn kills_and_power_cuts_under_load_lose_nothing() {
     holds(

@@ -8,7 +8,7 @@ use std::time::Duration;
 use blindmesh_attack::*;
 use blindmesh_roster::{Deed, Record, Roster};
 use blindmesh_seal::{Heads, MachineId};
-use blindmesh_sync::wire::{Bulletin, Message, Stage, Step, Vote};
+use blindmesh_sync::wire::{Bulletin, Message, Piece, Stage, Step, Vote};
 use blindmesh_sync::{Certainty, Obstacle, Purpose, Scope};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -382,6 +382,13 @@ fn an_upgraded_mesh_makes_its_first_list_once_all_but_two_have_been_up_at_some_t
     let (mut roster, all) = (founded_long_ago(), spares(9));
     admit(&mut roster, ADMIN, &all);
     let mut ring = Ring::under(roster, all[..6].iter().copied(), |_| {});
+    // No gateway passes its check yet, so this stands for what one had sent before the upgrade.
+    let parcel = Thief::of(GATEWAY).forge(0, None, 100).parcel(blindmesh_sync::wire::Lane::Bulk);
+    for &holder in &all[1..4] {
+        let line = ring.break_in(GATEWAY, holder);
+        ring.write(line, &parcel);
+        ring.settle();
+    }
     assert!(!write(&mut ring));
     assert_eq!(read(&mut ring), None);
     ring.run_for(60 * SECOND);
@@ -434,14 +441,54 @@ fn sends_after_start(ring: &mut Ring, was_clean: bool) -> bool {
 }
 
 #[test]
-fn a_gateway_on_the_small_side_of_a_split_sends_only_after_a_clean_stop() {
+fn a_gateway_that_starts_where_no_read_is_certain_sends_nothing_however_it_stopped() {
     let all = spares(7);
     let mut ring = mesh_of(&all);
     all[..3].iter().for_each(|&archive| ring.stop(archive));
     assert!(sends_after_start(&mut ring, false), "four that are sure make a certain read");
     all[3..].iter().for_each(|&archive| ring.restart(archive));
     assert!(!sends_after_start(&mut ring, false), "four that may have old disks do not");
+    assert!(!sends_after_start(&mut ring, true), "its card may be an image of a clean stop");
+    ring.resume(all[0]);
     assert!(sends_after_start(&mut ring, true));
+}
+
+#[test]
+fn among_five_an_archive_that_may_have_an_old_disk_does_not_let_a_gateway_start() {
+    let all = spares(5);
+    let mut ring = mesh_of(&all);
+    all[..2].iter().for_each(|&archive| ring.stop(archive));
+    assert!(sends_after_start(&mut ring, false));
+    ring.restart(all[2]);
+    assert!(!sends_after_start(&mut ring, false));
+}
+
+#[test]
+fn a_gateway_that_lost_power_sends_beside_archives_that_have_never_started() {
+    let all = spares(12);
+    let mut ring = mesh_of(&all[..3]);
+    change(&mut ring, all[0], |roster| admit(roster, ADMIN, &all[3..]));
+    ring.start(all[11], |_| {});
+    assert!(sends_after_start(&mut ring, false));
+}
+
+#[test]
+fn replacements_that_die_before_the_hand_over_can_be_removed_with_the_archive_that_they_were_for() {
+    for failures in 1..=2 {
+        let all = spares(4 + failures);
+        let (dead, last) = (&all[2..3 + failures], all[3 + failures]);
+        let mut ring = mesh_of(&all[..3]);
+        ring.stop(dead[0]);
+        for &replacement in &dead[1..] {
+            join(&mut ring, all[0], &[replacement]);
+            ring.stop(replacement);
+        }
+        join(&mut ring, all[0], &[last]);
+        change(&mut ring, all[0], |roster| without(roster, dead));
+        assert!(write(&mut ring), "{failures} failures");
+        assert_eq!(read(&mut ring), Some(2));
+        assert_eq!(live(&mut ring, last, SPARES), [all[0], all[1], last]);
+    }
 }
 
 #[test]
@@ -485,4 +532,32 @@ fn the_model_of_the_rule_finds_no_fault() {
     let model = concat!(env!("CARGO_MANIFEST_DIR"), "/../../experiments/model/quorum_model.py");
     let played = std::process::Command::new("python3").args(["-B", model, "check", "50"]).output().unwrap();
     assert!(played.status.success(), "{played:?}");
+}
+
+#[test]
+fn a_wait_goes_on_to_another_archive_if_its_own_cannot_gather_three_signatures() {
+    let all = spares(3);
+    for (one, other) in [(all[0], all[1]), (all[1], all[2]), (all[2], all[0])] {
+        let mut ring = mesh_of(&all);
+        ring.slow_dials.extend([(one, other), (other, one)]);
+        ring.restart(one);
+        ring.run_for(30 * SECOND);
+        assert!(write(&mut ring));
+    }
+}
+
+#[test]
+fn a_hand_over_that_waits_for_an_archive_which_cannot_store_is_an_alert() {
+    let all = spares(5);
+    let (mut ring, full) = (mesh_of(&all[..4]), all[0]);
+    ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+        Some(Message::Called { nonce, piece: Piece::Response(mut response, signature) }) if from == full => {
+            response.is_kept = false;
+            vec![frame(&Message::Called { nonce, piece: Piece::Response(response, signature) })]
+        }
+        _ => vec![sent],
+    });
+    join(&mut ring, all[1], &all[4..]);
+    ring.run_for(60 * SECOND);
+    assert!(alert(&mut ring, all[1], "list_unsettled").is_some_and(|it| it.contains("disk is full")));
 }

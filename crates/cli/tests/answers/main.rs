@@ -2,8 +2,10 @@
 //! clocks, spare cards, full disks, and rot.
 
 mod alerts;
+mod budgets;
 mod cards;
 mod certain;
+mod confirming;
 mod gathering;
 mod guesses;
 mod lives;

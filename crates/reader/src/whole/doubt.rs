@@ -28,6 +28,10 @@ pub enum Doubt {
     Offline,
     /// This machine founded the mesh, and knows of no archive. It cannot tell a new mesh from an old copy of its folder.
     NoArchives,
+    /// This machine knows of one or two archives. The mesh may have grown without their hearing of it.
+    FewArchives,
+    /// This station has announced more runs than a reader has room for.
+    Overflowed(StationName),
     /// The user did not want to wait for any.
     Unasked,
     /// These archives of a small list did not answer. The read is certain unless one of the others lies.
@@ -52,6 +56,13 @@ pub enum Doubt {
         name: String,
         /// What each machine goes by.
         machines: Vec<String>,
+    },
+    /// Archives were put out that may have had the only copies of some of a station's writes.
+    Unaccounted {
+        /// The station.
+        station: StationName,
+        /// Whether those can only be writes that were never confirmed.
+        is_unannounced: bool,
     },
     /// A store's files have this many places that cannot be read, and nothing says what lay there.
     Damaged(u64),
@@ -138,6 +149,8 @@ pub enum Absence {
     Capped,
     /// They are missing from the one archive's folder that is being read, or are damaged there.
     NotInFolder,
+    /// If there are any, they went with archives that were put out.
+    Unaccounted,
 }
 
 impl Absence {
@@ -152,21 +165,29 @@ impl Absence {
 pub struct Doubts(Vec<Doubt>);
 
 impl Doubt {
-    /// The doubt that a roll call leaves. `list_trouble` says what the list of archives awaits.
+    /// The doubts that a roll call leaves. `list_trouble` says what the list of archives awaits.
     pub(super) fn of_roll(
         roster: &Roster,
         roll: &Roll,
         list_trouble: impl Fn() -> Option<String>,
-    ) -> Option<Self> {
+    ) -> Vec<Self> {
         let mut names =
             Vec::from_iter(roll.dark.union(&roll.unsure).map(|&id| roster.name_of(id).to_string()));
         names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
-        match roll.certainty {
+        let of_the_mesh = match roll.certainty {
+            Certainty::IfNotGrown if roster.archives().len() == 0 => Some(Self::NoArchives),
+            Certainty::IfNotGrown => Some(Self::FewArchives),
             Certainty::Certain => None,
             Certainty::IfNobodyLies => Some(Self::Dark(names)),
             Certainty::Uncertain if roll.answered.is_empty() => Some(Self::Offline),
             Certainty::Uncertain => Some(list_trouble().map_or(Self::Uncertain(names), Self::NoList)),
-        }
+        };
+        // A removal names what is trusted of its machine, so a thief's announcements end with it.
+        let overflowed = roll.overflowed.iter().filter(|&&it| roster.member(it).is_some());
+        of_the_mesh
+            .into_iter()
+            .chain(overflowed.map(|&it| Self::Overflowed(roster.station_of(it).name)))
+            .collect()
     }
 
     /// The doubt about these names, if there are any.
@@ -177,7 +198,10 @@ impl Doubt {
     /// The only station that it bears on.
     fn folder(&self) -> Option<&StationName> {
         match self {
-            Self::Absent(Absent { folder, .. }) | Self::Moved { station: folder, .. } => Some(folder),
+            Self::Absent(Absent { folder, .. })
+            | Self::Moved { station: folder, .. }
+            | Self::Unaccounted { station: folder, .. }
+            | Self::Overflowed(folder) => Some(folder),
             _ => None,
         }
     }
@@ -185,7 +209,7 @@ impl Doubt {
     /// Whether something that was saved for good could exist, and not have been found.
     pub fn may_hide_replicated(&self) -> bool {
         match self {
-            Self::NoArchives | Self::Uncertain(_) | Self::NoList(_) => true,
+            Self::NoArchives | Self::FewArchives | Self::Uncertain(_) | Self::NoList(_) => true,
             _ => self.is_lack(),
         }
     }
@@ -212,6 +236,8 @@ impl Doubt {
             | Self::Offline
             | Self::Unasked
             | Self::NoArchives
+            | Self::FewArchives
+            | Self::Overflowed(_)
             | Self::Dark(_)
             | Self::Uncertain(_)
             | Self::NoList(_)
@@ -222,6 +248,7 @@ impl Doubt {
             Self::Conflict(_) => "conflict",
             Self::Guessed(_) => "guessed",
             Self::Damaged(_) => "damaged",
+            Self::Unaccounted { .. } => "lost",
             Self::Absent(absent) => match absent.why {
                 Absence::HeldUp | Absence::NoCopy => "unsent",
                 Absence::Abandoned | Absence::Lost | Absence::Vanished | Absence::WrittenOff => "lost",
@@ -229,6 +256,7 @@ impl Doubt {
                 Absence::Sealed | Absence::Unhanded => "sealed",
                 Absence::SealedSuspect | Absence::Capped => "suspect",
                 Absence::NotInFolder => "damaged",
+                Absence::Unaccounted => "lost",
             },
         }
     }
@@ -515,6 +543,13 @@ impl Display for Doubt {
             Self::NoArchives => f.write_str(
                 "This machine knows of no archive. Unless the mesh is new, it is behind, and needs a ticket from another admin.",
             ),
+            Self::FewArchives => f.write_str(
+                "This machine knows of fewer than three archives, so no read is certain. If more have been admitted, it is behind.",
+            ),
+            Self::Overflowed(station) => write!(
+                f,
+                "{station} has sent its data in more separate pieces than this machine can keep track of, so it may be behind. If that gateway is stolen or copied, an admin should remove it."
+            ),
             Self::Dark(dark) => write!(
                 f,
                 "Dark (not answering): {}. You still have all that was replicated, and can be behind only on newer data.",
@@ -554,6 +589,11 @@ impl Display for Doubt {
                 f,
                 "The station {station} is contested: a thief may have moved {} into it or out of it. An admin settles that with `blindmesh keep STATION/NAME`, even for a gateway that has been removed.",
                 spell_out(gateways, " and ")
+            ),
+            Self::Unaccounted { station, is_unannounced } => write!(
+                f,
+                "Some of {station}'s {} may be lost, since archives were put out that may have had the only copies. Its files may be missing, short, or an old version. This ends once it sends more and shows that nothing is missing, or an admin runs `blindmesh write-off`.",
+                if *is_unannounced { "unconfirmed writes" } else { "writes" }
             ),
             Self::Damaged(places) => write!(
                 f,
@@ -620,6 +660,7 @@ impl Display for Absent {
                  version that was left out. If that is honest data, an admin can run `blindmesh vouch`. If not, \
                  `blindmesh write-off` on your laptop ends this warning."
             }
+            Absence::Unaccounted => "perhaps lost, with archives that were put out.",
             Absence::NotInFolder => "missing or damaged in this folder: try another archive's.",
         })
     }

@@ -18,6 +18,7 @@ mod lazy;
 mod missed;
 mod outboxes;
 mod roll_call;
+mod unaccounted;
 mod write_off;
 
 use std::cell::LazyCell;
@@ -29,7 +30,6 @@ use std::time::Duration;
 use blindmesh_roster::{Role, Roster, Standing, StationName};
 use blindmesh_seal::{BatchId, BatchRef, MachineId};
 use blindmesh_store::files;
-use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::{Certainty, Reach};
 use futures_util::StreamExt;
 use futures_util::future::join;
@@ -181,6 +181,7 @@ impl Checker {
         followed.rebuilds.store(if doubts.is_cut_off() { u64::MAX } else { rebuilds }, SeqCst);
         doubts.extend(self.losses.holes(&producers, &doubts));
         doubts.extend(producers.iter().flat_map(|&producer| self.losses.vanished(producer)));
+        doubts.extend(producers.iter().filter_map(|&producer| self.losses.unaccounted(producer)));
         doubts.extend(self.doubts_of_the_roster(prefix));
         doubts.extend(self.indexer.rotten_under(prefix));
         Ok(doubts)
@@ -417,10 +418,7 @@ impl Checker {
             }
             let mut doubts =
                 Doubts::from_iter(Doubt::of_roll(&roster, &roll, || self.network.list_trouble()));
-            if roll.certainty != Certainty::Certain || roster.archives().len() < COPIES {
-                // With so few archives, what they hold may never have been announced.
-                self.fetcher.fetch_claimed(&roll.answered, &asked).count().await;
-            }
+            self.fetcher.fetch_claimed(&roll.witnesses(roster.archives().len()), &asked).count().await;
             if doubts.is_cut_off() {
                 return Ok(doubts);
             }

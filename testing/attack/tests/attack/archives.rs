@@ -49,7 +49,7 @@ fn replayed_heartbeats_do_not_keep_an_archive_live() {
 
 #[test]
 fn claiming_everything_neither_stops_receipts_nor_the_last_honest_copy() {
-    let mut ring = Ring::of(ARCHIVES[..3].to_vec(), |_| {});
+    let mut ring = archives_left(CAST.roster.clone(), &ARCHIVES[..3]);
     let everything: Vec<_> = (0..=255).map(|tip| made_up(0, MAX_POSITION, tip)).collect();
     let lines = [0, 1, 2].map(|n| ring.break_in(HOSTILE, ARCHIVES[n]));
     let lie = |ring: &mut Ring| {
@@ -176,7 +176,7 @@ fn a_twin_that_no_archive_has_does_not_change_a_followers_digest() {
 
 #[test]
 fn claims_that_are_never_answered_stop_neither_a_refill_nor_its_end() {
-    let mut ring = Ring::of(ARCHIVES[..3].to_vec(), |_| {});
+    let mut ring = archives_left(CAST.roster.clone(), &ARCHIVES[..3]);
     assert_replicates_despite(&mut ring, |_| {});
     let wiped = ARCHIVES[0];
     ring.lines().into_iter().filter(|line| line.0 == wiped).for_each(|line| ring.hang_up(line));
