@@ -32,7 +32,7 @@ pub enum Flaw {
     Joined(u64, ObjectId),
     /// A gateway of an earlier release said that another file has its rows, and not which. The id stands for all such words of its.
     SaidMerged(ObjectId),
-    /// It was deleted beside this file, which began with all its bytes. The id ends the warning.
+    /// This file has its bytes too, and may be its copy, or its original. The id ends the warning.
     Twin(String, ObjectId),
     /// Its producer had more of it, which has not arrived.
     Unfinished,
@@ -123,7 +123,7 @@ impl Flaw {
             ),
             Self::Twin(other, id) => write!(
                 f,
-                "{name} was deleted beside {other}, which began with all its bytes, so it may have been copied there. \
+                "{name} may have rows that {other} has too: their gateway found all of one in the other, so one may be a copy. \
                  Both are listed. An admin can end this warning with `blindmesh settle {id}`."
             ),
             Self::Unfinished => {

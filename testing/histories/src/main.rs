@@ -14,6 +14,8 @@
 //! - With `--lazy`, `lazy` reads each finished history again, as a laptop does that has not listed it.
 
 mod arrivals;
+#[cfg(test)]
+mod cards;
 mod gateway;
 mod habits;
 mod history;

@@ -50,6 +50,12 @@ def _warrant(it: Part) -> str | None:
     return it.label.warrant.kind if it.label.warrant else None
 
 
+def _other_keys(it: Part) -> list[int]:
+    """Those of the files that a part says have its own file's rows."""
+    warrant = it.label.warrant
+    return [] if not warrant else [warrant.key] if warrant.kind == "twin" else [key for key, _, _ in warrant.extents]
+
+
 def _time_of(it: Part) -> int:
     return int(it.label.written_ns or it.label.time_ns)
 
@@ -118,7 +124,8 @@ class Places:
 
     def unsettled_merges(self, end: Part) -> list[bytes]:
         """The id of each warning that another file may have this one's rows, as its gateway said."""
-        markers = filter(_is_merged, self._ends.get(file_of(end), {}).values())
+        markers = (it for it in self._ends.get(file_of(end), {}).values() if _is_merged(it) or _warrant(it) == "twin")
+        markers = (it for it in markers if _is_merged(it) or it is end)
         bearing = (it for it in markers if not it.label.warrant or self._has_rows_listed(it))
         ids = (it.id if it.label.warrant else derive("blindmesh/4 bare merges", it.producer) for it in bearing)
         return [id for id in ids if not self._is.is_settled(id)]
@@ -143,7 +150,7 @@ class Places:
 
     def overlap(self, end: Part, shown: Part) -> str | None:
         """Says "start" if an heir begins with this file, and "shared" if one may have a row of it."""
-        heirs = [(it, is_near, may_hide) for last, is_near, may_hide in self._heirs(end) if (it := self.shown_end(last))]
+        heirs = [(it, is_near, hides) for last, is_near, hides in self._heirs(end) if (it := self.shown_end(last))]
         if not heirs:
             return None
         # A file with a gap cannot be read here, and so is named as one that was not written.
@@ -179,7 +186,7 @@ class Places:
         return self._text((last.producer, last.id))
 
     def _heirs(self, end: Part) -> list[tuple[Part, bool, bool]]:
-        """The last part of each that is listed, whether it has taken this file's name or key, and whether it may hide it."""
+        """The last part of each, whether it has taken this file's name or key, and whether it may hide the file."""
         near = [it for it in self._later_ends(end) if not self._goes_on(end, it)]
         after, word = self._successor(end)
         near += [after] if word == "unknown" else []
@@ -187,7 +194,8 @@ class Places:
         far = [
             first
             for first, *_ in self._parts.values()
-            if names and end.end() and file_of(first) != file_of(end) and self._is.station(first) == self._is.station(end)
+            if names and end.end() and file_of(first) != file_of(end)
+            if self._is.station(first) == self._is.station(end)
             if self._is.is_later(first, end) and (first.label.part.displaces or self._place(end) != end.label.name)
             if not self._is.is_on_disk_of(end, first) or first.label.name in names and said(first) == "unknown"
         ]
@@ -292,7 +300,8 @@ class Places:
 
     def _successor(self, end: Part) -> tuple[Part, str | None]:
         named = self._named[self._is.station(end), end.label.name]
-        others = [it for it in named if (file_of(it) or it.id) != (file_of(end) or end.id) and self._is.is_later(it, end)]
+        own = file_of(end) or end.id
+        others = [it for it in named if (file_of(it) or it.id) != own and self._is.is_later(it, end)]
         counted = [it for it in others if not it.hidden or said(it) == "log"]
         if not counted or self._has_won_back_its_name(end, named):
             return None, None

@@ -134,6 +134,25 @@ class Watched(unittest.TestCase):
             self.write(b"4\n")
         self.assert_both_read(b"4\n", [b"2027-01-01\n2027-01-02\n3\n"])
 
+    def test_a_log_that_a_wiped_card_saves_again_and_merges_is_listed_once(self):
+        self.take_image()
+        self.start_archives()
+        year, rows = self.log.with_name("year.csv"), b"2027-01-02,1\n2027-01-03,1\n"
+        year.write_bytes(b"2027-01-01,1\n")
+        with self.watching():
+            self.write(rows)
+            self.mesh.run("gauge", "sync")
+        self.put_image_back()
+        self.mesh.run("gauge", "sync")
+        with self.watching():
+            self.mesh.run("gauge", "sync")
+        year.write_bytes(b"2027-01-01,1\n" + rows)
+        self.log.unlink()
+        with self.watching():
+            self.mesh.run("gauge", "sync")
+            self.write(b"2027-01-04,1\n")
+        self.assert_both_read(b"2027-01-04,1\n", [year.read_bytes()])
+
     def retract_the_last_row(self):
         self.mesh.run("gauge", "sync")
         listing = subprocess.run(self.mesh.command("ada", "ls", "--versions", "gauge/level.csv"), capture_output=True, check=True)

@@ -126,14 +126,12 @@ fn by_what_was_seen(old: &Cursor, new: &Successor, likeness: Likeness) -> io::Re
     }
     if matches!(old.landmarks, Some(Landmarks::Database(_)) | None) && is_database(new.file)? {
         let is_a_later_copy = match old.landmarks {
-            Some(Landmarks::Database(commits)) => commits.is_some() && count_of_commits(new.file)? > commits,
+            Some(Landmarks::Database(commits)) => {
+                new.is_in_sight && commits.is_some() && count_of_commits(new.file)? > commits
+            }
             _ => true,
         };
-        return Ok(if is_a_later_copy && !is_shorter && new.is_in_sight {
-            Displaces::Version
-        } else {
-            Displaces::Unknown
-        });
+        return Ok(if is_a_later_copy && !is_shorter { Displaces::Version } else { Displaces::Unknown });
     }
     // A log of rows that has lost its last ones was cut back, even if it has grown again.
     let may_be_cut_back = old.rows().is_some() && (old.has_grown || !new.is_in_sight);

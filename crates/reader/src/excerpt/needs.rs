@@ -189,6 +189,8 @@ impl Knowledge {
         let Some((choice, again)) = resolved()?.zip(resolved()?) else { return Ok(grounds) };
         let has_heirs = choice.overlap(reach)?.is_some();
         let (answer, last) = (choice.read(&self.holes)?, again.into_last());
+        grounds.files.extend(other_files_of(&last));
+        has_no_horizon |= !other_files_of(&last).is_empty();
         let may_be_cleared = |doubt: &Doubt| {
             matches!(doubt, Doubt::Conflict(_) | Doubt::Absent(_) | Doubt::Flaw(_, Flaw::Twin(..)))
         };

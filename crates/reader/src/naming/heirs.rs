@@ -2,7 +2,7 @@
 
 use blindmesh_seal::Displaces;
 
-use super::{Files, Place, is_old};
+use super::{Files, Place, is_old, other_files_of};
 use crate::catalog::{Object, Span, Written};
 use crate::versions::{Follow, Past, Rank};
 use crate::{Result, Whereabouts};
@@ -92,8 +92,14 @@ impl Files<'_> {
             let namesake = if kind == Kinship::Elsewhere { self.namesake_beside(&part, end)? } else { None };
             if let Some(mut heir) = self.as_heir(part, kind)? {
                 heir.namesake.clone_from(&namesake);
+                // A file that was merged into this one must not hide it in turn.
+                let is_within_it =
+                    other_files_of(&heir.end).into_iter().any(|file| Some(file) == end.key_of_file());
                 // Of two files, only the earlier is left out, or warns.
-                if self.is_later(&heir.end, end)? && heirs.iter().all(|it| it.end.key.id != heir.end.key.id) {
+                if !is_within_it
+                    && self.is_later(&heir.end, end)?
+                    && heirs.iter().all(|it| it.end.key.id != heir.end.key.id)
+                {
                     heirs.push(heir);
                 }
             }
@@ -127,8 +133,7 @@ impl Files<'_> {
     /// The keys of the files that have since come under this file's names from an unknown past. A card that is put back can
     /// bring an old copy of a file that has long been rotated away, so any of them is an heir if it begins alike.
     pub fn strangers(&self, end: &Object, is_aside: bool) -> Result<Vec<u64>> {
-        let (mut found, mut spans) = (Vec::new(), self.spans_beside(end.key_of_file(), end)?);
-        spans.dedup_by(|one, other| one.name == other.name);
+        let (mut found, mut spans) = (Vec::new(), self.spans_of_its_rows(end)?);
         spans.extend(self.spans_before_it_was_found(end, &spans)?);
         for span in &spans {
             let files = self.snapshot.next_unknowns(&span.name, span.rank, span.first, MAX_STRANGERS)?;
@@ -227,8 +232,7 @@ impl Files<'_> {
 
     /// The first part that each later disk saved under this file's names.
     fn found_under_its_names(&self, end: &Object) -> Result<Vec<Object>> {
-        let (mut found, mut spans) = (Vec::new(), self.spans_beside(end.key_of_file(), end)?);
-        spans.dedup_by(|one, other| one.name == other.name);
+        let (mut found, spans) = (Vec::new(), self.spans_of_its_rows(end)?);
         let first_rank = spans.iter().map(|it| it.rank).min().unwrap_or(end.key.rank);
         let has_later_era =
             self.snapshot.next_rank_with_files(station_of(&end.key.name), first_rank)?.is_some();
@@ -294,6 +298,16 @@ impl Files<'_> {
             later = self.snapshot.next_rank_with_files(station, rank)?;
         }
         Ok(found)
+    }
+
+    /// The first span under each name that this file has had, or one of which it is the copy.
+    fn spans_of_its_rows(&self, end: &Object) -> Result<Vec<Span>> {
+        let mut spans = self.spans_beside(end.key_of_file(), end)?;
+        for original in end.key_of_file().map_or(Ok(Vec::new()), |copy| self.snapshot.originals_of(copy))? {
+            spans.extend(self.spans_beside(Some(original), end)?);
+        }
+        spans.dedup_by(|one, other| one.name == other.name);
+        Ok(spans)
     }
 
     /// The spans of the file with this key, at the station of some object.

@@ -131,7 +131,10 @@ impl Files<'_> {
     /// What must be said of a file that is listed, although its gateway found its rows in another.
     pub fn doubts_of_merges(&self, last: &Object) -> Result<Vec<Doubt>> {
         let (name, mut doubts) = (&last.key.name, Vec::new());
-        for marker in last.key_of_file().map_or(Ok(Vec::new()), |file| self.markers_of(file))? {
+        let mut markers = last.key_of_file().map_or(Ok(Vec::new()), |file| self.markers_of(file))?;
+        // A compressed copy says so in its own parts.
+        markers.extend(matches!(warrant_of(last), Some(Warrant::Twin(_))).then(|| last.clone()));
+        for marker in markers {
             let (id, of_all) = (marker.key.id, ObjectId::of_bare_merges(marker.producer()));
             let Some(warrant) = warrant_of(&marker) else {
                 doubts.extend(

@@ -20,7 +20,7 @@ pub enum Warrant {
     /// Its file has overwritten those of this lineage, and no other.
     #[n(1)]
     Over(#[n(0)] Lineage),
-    /// Its file was deleted beside the one with this key, which began with all its bytes. That may be a copy, or chance.
+    /// Its file and the one with this key have the same bytes, perhaps compressed. One is a copy, or it is chance.
     #[n(2)]
     Twin(#[n(0)] u64),
     /// Every byte of its file's rows was found in one or two other files.

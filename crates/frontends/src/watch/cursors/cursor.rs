@@ -115,6 +115,9 @@ pub struct Cursor {
     /// Whether it began as a second link to another cursor's file. Their inode then shows no move from one to the other.
     #[cbor(n(45), default)]
     pub is_a_link: bool,
+    /// The log of which it is a compressed copy. Readers are told of that, if it is saved after all.
+    #[n(46)]
+    pub repeats: Option<u64>,
 }
 
 /// How the start of a file was saved.
@@ -292,6 +295,7 @@ impl Cursor {
             lineage: None,
             inherits_growth: false,
             is_a_link: false,
+            repeats: None,
         }
     }
 

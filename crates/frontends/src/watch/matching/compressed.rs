@@ -125,6 +125,7 @@ impl Scan<'_> {
     /// The copy takes over the log's place in the outbox. So it is saved after all if that is lost.
     fn note_copy(&mut self, own: u64, log: u64, name: &str, found: &Found) -> io::Result<()> {
         let saved = Fingerprint::EMPTY.extend(&self.open(name, found)?, found.stamp.len)?;
+        let repeats = Some(log);
         let (Some(saved), Some(log)) = (saved, self.cursors.get(log).cloned()) else { return Ok(()) };
         self.cursors.update(own, |cursor| {
             let Cursor { name, stamp, .. } = *cursor;
@@ -142,6 +143,7 @@ impl Scan<'_> {
                 unended,
                 merge,
                 snapshot_len,
+                repeats,
                 ..log
             };
             cursor.note_repeat();

@@ -43,7 +43,7 @@ impl Matcher {
             // Only the end of a long file is compared as it grows, and this is the last chance to compare the rest.
             let was_edited = cursor.is_unchecked
                 && cursor.snapshot_len.is_none()
-                && !self.missing.contains_key(&number)
+                && !cursor.is_gone
                 && cursor.saved.matches_all(&handle.file).is_ok_and(|matches| !matches);
             if !(was_edited || has_changed || cursor.has_unsaved() || !cursor.is_announced) {
                 continue;
@@ -139,7 +139,9 @@ impl Matcher {
                     continue;
                 }
             };
-            if cursor.name.is_some_and(|name| scan.may_lack_files || waiting.contains(&name)) {
+            let may_be_merged = scan.is_partial && cursor.rows().is_some_and(|it| it.is_a_series);
+            if cursor.name.is_some_and(|name| may_be_merged || scan.may_lack_files || waiting.contains(&name))
+            {
                 self.missing.insert(number, since);
                 continue;
             }

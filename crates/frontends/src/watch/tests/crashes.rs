@@ -273,6 +273,7 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
         lineage: Some(blindmesh_seal::Lineage { first: far, is_sure: true }),
         inherits_growth: true,
         is_a_link: true,
+        repeats: Some(far),
         anchor: Some(blindmesh_seal::Anchor { offset: far, mark: far }),
         last_slow_log: Some(blindmesh_seal::Priority::Low),
     };

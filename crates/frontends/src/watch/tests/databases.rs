@@ -77,6 +77,18 @@ const MODES: [&str; 8] = [
 ];
 
 #[test]
+fn a_database_that_is_moved_out_while_the_gateway_is_off_stays_listed_beside_a_busier_one() {
+    let mut logger = Logger::new();
+    drop(logger.database("pragma journal_mode=delete"));
+    logger.rest();
+    logger.rename("a.db", "../away.db");
+    logger.database("pragma journal_mode=delete").run(COMMIT);
+    logger.restart();
+    logger.rest();
+    assert_eq!(Vec::from_iter(logger.listed().into_iter().map(|it| it.0)), ["a.db~", "a.db"]);
+}
+
+#[test]
 fn a_database_is_overwritten_for_sure_by_its_commits_and_not_at_all_by_a_copy_with_fewer() {
     let mut logger = Logger::new();
     let mut sqlite = logger.database("pragma journal_mode=delete");

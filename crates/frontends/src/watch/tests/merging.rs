@@ -228,3 +228,31 @@ fn a_log_that_is_emptied_after_its_compressed_copy_was_saved_names_that_for_read
     logger.rest();
     assert_eq!(logger.last_under(&merged_name(log)).1.warrant, Some(Warrant::Twin(copy)));
 }
+
+#[test]
+fn a_merge_during_a_restart_is_found_in_a_folder_that_takes_several_looks() {
+    let mut logger = Logger::new();
+    (0..2500).for_each(|number| logger.write(&format!("{number}.txt"), format!("exposure {number}\n")));
+    logger.rest();
+    logger.log("year.csv", &[&readings(0..10), &readings(10..20)]);
+    logger.log("today.csv", &[&readings(20..30), &readings(30..40)]);
+    logger.append("year.csv", &readings(20..40));
+    logger.remove("today.csv");
+    logger.restart();
+    (0..2).for_each(|_| _ = logger.rest());
+    assert!(logger.saved.iter().any(|(_, part, _)| matches!(part.warrant, Some(Warrant::Within(..)))));
+}
+
+#[test]
+fn a_compressed_copy_that_is_saved_after_a_loss_names_its_log() {
+    let mut logger = Logger::new();
+    logger.log("a.csv", &[&readings(0..10), &readings(10..20)]);
+    shell(&logger, "gzip a.csv");
+    logger.rest();
+    logger.outbox.lost = 1;
+    logger.rest();
+    assert_eq!(
+        logger.last_under("a.csv.gz").1.warrant,
+        Some(Warrant::Twin(logger.last_under("a.csv").1.file))
+    );
+}

@@ -284,7 +284,8 @@ impl Tracker {
         match cursor.merge {
             Some(merge) if name == merged_name(number) => Some(merge.warrant()),
             _ if self.options.policy.is_overwritten(name) => Some(Warrant::Declared),
-            _ => cursor.lineage.filter(|_| cursor.displaces() == Displaces::Version).map(Warrant::Over),
+            _ if cursor.displaces() == Displaces::Version => cursor.lineage.map(Warrant::Over),
+            _ => cursor.repeats.map(Warrant::Twin),
         }
     }
 

@@ -29,7 +29,13 @@ impl Tracker {
         if !self.cursors.are_many() {
             return;
         }
+        // A file that has grown may have the rows of one that a later scan finds missing.
+        let mut may_stay = if self.has_deferred { self.cursors.many / 16 } else { 0 };
         self.found.retain(|_, found| {
+            if found.last_part_from > Some(0) && may_stay > 0 {
+                may_stay -= 1;
+                return true;
+            }
             let is_saved = is_saved(&self.cursors, found);
             let cursor = found.number.and_then(|number| self.cursors.get(number));
             let idle = cursor.filter(|it| (is_saved || found.awaits_ending) && it.held_among(held).is_none());
