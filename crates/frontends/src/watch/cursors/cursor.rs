@@ -116,7 +116,7 @@ pub struct Cursor {
     #[cbor(n(45), default)]
     pub is_a_link: bool,
     /// The log of which it is a compressed copy. Readers are told of that, if it is saved after all.
-    #[n(46)]
+    #[n(47)]
     pub repeats: Option<u64>,
 }
 

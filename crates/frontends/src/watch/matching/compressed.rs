@@ -98,7 +98,7 @@ impl Matcher {
         let (mut start, mut hashes) = (Vec::new(), HashMap::new());
         unpacked()?.take(SAMPLE_BYTES).read_to_end(&mut start)?;
         let mut logs = Vec::from_iter(self.lately_gone(scan, stem).filter(|(_, it)| {
-            it.landmarks.and_then(Landmarks::opening).is_some_and(|it| it.opens(&start, &mut hashes))
+            it.landmarks.and_then(Landmarks::opening).is_none_or(|it| it.opens(&start, &mut hashes))
         }));
         logs.sort_by_key(|(_, it)| Reverse(it.saved.len));
         for (number, &Cursor { saved: from, .. }) in logs.into_iter().take(MAX_CANDIDATES) {

@@ -84,3 +84,16 @@ fn lines_that_begin_with_a_word_are_listed_once_though_they_are_copied_and_trunc
     logger.rest();
     logger.assert_lists(&[("messages.1", &(text + "level,last\n")), ("messages", "")]);
 }
+
+#[test]
+fn a_binary_log_stays_listed_though_the_next_has_the_same_long_header() {
+    let mut logger = Logger::new();
+    for records in [1000, 2000] {
+        logger.write("a.dat", samples(0..records));
+        logger.rest();
+    }
+    logger.restart();
+    logger.write("a.dat", [samples(0..900), samples(5000..7000)].concat());
+    logger.rest();
+    assert_eq!(logger.listed().len(), 2);
+}

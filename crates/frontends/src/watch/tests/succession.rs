@@ -399,6 +399,7 @@ fn a_daily_table_stays_listed_whatever_its_header_and_its_footer() {
         ("Serial_number:\n2054321\nDate,LEVEL\n", "", ""),
         ("# Provisional\n# A weir\nsite,time,level\n", "WEIR7,", ""),
         (&wide, "", ""),
+        ("Время;Уровень 1\n", "", ""),
         ("time,level\n", "", "288 records\n"),
         ("site,time,level\n", "WEIR7,", "End of data\nNo faults\n"),
     ] {
