@@ -209,7 +209,7 @@ impl Tracker {
         if is_rows && left > 0 && used == len && !found.holds_still() {
             let next = cursor.unended.map_or(Ok(Vec::new()), |it| file.read(it.tail.end, 1))?;
             let was_whole = next.iter().any(is_line_end);
-            let row = Remnant::of_last_row(name, &file, from, len - left..len, was_whole, &self.state);
+            let row = Remnant::of_last_row(name, &file, from, len - left..len, was_whole);
             // On a full card the other rows are still worth saving.
             self.matcher.keep_remnant(number, row.unwrap_or_default());
         }
@@ -284,7 +284,8 @@ impl Tracker {
         match cursor.merge {
             Some(merge) if name == merged_name(number) => Some(merge.warrant()),
             _ if self.options.policy.is_overwritten(name) => Some(Warrant::Declared),
-            _ => cursor.lineage.filter(|_| cursor.displaces() == Displaces::Version).map(Warrant::Over),
+            _ if cursor.displaces() == Displaces::Version => cursor.lineage.map(Warrant::Over),
+            _ => cursor.repeats.map(Warrant::Twin),
         }
     }
 
