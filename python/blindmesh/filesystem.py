@@ -1,4 +1,4 @@
-"""The mesh as an fsspec file system. It only reads, and remembers no listing, so each answer is a fresh one."""
+"""The mesh as an fsspec file system. It only reads, and answers from no cache, so each answer is a fresh one."""
 
 import inspect
 import io
@@ -10,6 +10,7 @@ from functools import partial
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 from fsspec.utils import glob_translate
 
+from .listings import Listings
 from .program import NotWhole, Program
 from .queries import Queries, arrow_handler, first_opened_by
 
@@ -39,7 +40,7 @@ class FileSystem(AbstractFileSystem):
             raise TypeError("a version is no option of the file system: use `open(name, version=...)` on that")
         super().__init__(**options)
         self._program = Program(dir, stale)
-        self._queries = Queries()
+        self._queries, self._listings = Queries(), Listings(self._program)
 
     @classmethod
     def _strip_protocol(cls, path):
@@ -50,6 +51,7 @@ class FileSystem(AbstractFileSystem):
     def ls(self, path, detail=True, **_):
         path = self._strip_protocol(path)
         entries = self._list("--shallow", _as_folder(path))
+        self._listings.note(entries, lambda name: name.startswith(_as_folder(path)))
         if path and not entries:
             entries = [self.info(path)]
         return entries if detail else [entry["name"] for entry in entries]
@@ -97,7 +99,10 @@ class FileSystem(AbstractFileSystem):
             return matches(name) and (maxdepth is None or "**" not in pattern or name.count("/") < top + maxdepth)
 
         files = not str(path).endswith("/")
-        return self._search(_for_the_program(pattern), is_wanted, True, detail, since, until, files)
+        found = self._search(_for_the_program(pattern), is_wanted, True, detail, since, until, files)
+        if _is_url(path):
+            self._queries.begin(found)
+        return found
 
     # fsspec's own answer "no" to these three on any failure.
     def exists(self, path, **_):
@@ -136,10 +141,11 @@ class FileSystem(AbstractFileSystem):
             return super().open(path, *arguments, **options)
         lines, data = self._program.ask("open", "--", self._strip_protocol(path))
         latest = _file(lines[0]) if lines else self._open(path).details
+        self._listings.check(latest)
         has_all = len(data) == latest["size"]
 
-        def make_file(details):
-            if not has_all or details != latest:
+        def make_file(details, may_go_back):
+            if not has_all or details != latest or may_go_back:
                 return File(self, details, BLOCK_BYTES, "readahead")
             # Only DuckDB's own threads have no caller in Python. They need just the bytes, and each call into Python holds them all up.
             return io.BytesIO(data) if caller is None else File(self, details, BLOCK_BYTES, "readahead", data)
@@ -156,6 +162,8 @@ class FileSystem(AbstractFileSystem):
         details = self.info(path, version, options.get("version_id"))
         if details["type"] != "file":
             raise IsADirectoryError(path)
+        if version is None and options.get("version_id") is None:
+            self._listings.check(details)
         return File(self, details, block_size or BLOCK_BYTES, options.get("cache_type", "readahead"))
 
     def _read(self, details, start, end):
@@ -183,6 +191,7 @@ class FileSystem(AbstractFileSystem):
         folders = {name[: slash.start()] for name in files for slash in re.finditer("/", name)} if withdirs else ()
         entries = {name: _folder(name) for name in folders} | (files if withfiles else {})
         found = {name: entries[name] for name in sorted(entries) if is_wanted(name)}
+        self._listings.note(found.values(), is_wanted)
         return found if detail else list(found)
 
     def _type(self, path):
@@ -215,6 +224,10 @@ class File(AbstractBufferedFile):
         # As a method it would make a cycle with the cache, and DuckDB closes a file only by dropping it.
         self._fetch_range = partial(filesystem._read, details) if data is None else lambda start, end: data[start:end]
         super().__init__(filesystem, details["name"], block_size=block_size, cache_type=cache_type, size=details["size"])
+
+    def go_back_to(self, details):
+        """Becomes an earlier version, before any of it has been read."""
+        self.__init__(self.fs, details, self.blocksize, self.cache.name)
 
     def __reduce__(self):
         """fsspec's own would open the name afresh in the other process, and so read its latest version."""
@@ -262,4 +275,7 @@ def _for_the_program(pattern):
 
 
 def _moment(when):
+    """A datetime with no zone is a local time, as everywhere in Python."""
+    if isinstance(when, datetime):
+        when = when.astimezone(timezone.utc)
     return when if isinstance(when, str) else when.isoformat()

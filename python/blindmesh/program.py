@@ -42,7 +42,11 @@ class Program:
     def __init__(self, folder=None, stale=False):
         folder = (os.environ.get("BLINDMESH_DIR") or None) if folder is None else folder
         command = (_locate(), *([] if folder is None else ["--dir", os.path.abspath(folder)]))
-        self._setting = (command, frozenset(os.environ.items()))
+        environment = dict(os.environ)
+        # The program runs in another folder.
+        if passphrase_file := environment.get("BLINDMESH_PASSPHRASE_FILE"):
+            environment["BLINDMESH_PASSPHRASE_FILE"] = os.path.abspath(passphrase_file)
+        self._setting = (command, frozenset(environment.items()))
         self._stale, self._offline_until = stale, float("-inf")
         self._warned, self._idle_since = {}, time.monotonic()
 

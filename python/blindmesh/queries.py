@@ -2,6 +2,7 @@
 
 DuckDB calls `open(url, "rb")`, and then asks for the size and the date by the URL, and not of the open file. It dates only
 the files that it reads in pieces, such as Parquet. It opens those again in each thread, and takes all to be one file.
+It may also close a CSV file once it has learnt its columns, and open it again for its rows. Each query begins with a `glob`.
 
 pyarrow, and so pandas, opens a Parquet file for its footer, closes it, and opens it again for its pages.
 """
@@ -11,7 +12,7 @@ import warnings
 import weakref
 from dataclasses import dataclass
 
-from .program import Doubt
+from .program import Doubt, NotWhole
 
 
 def _warn(text):
@@ -39,6 +40,7 @@ class _Opening:
     thread: int
     is_dated: bool = False
     is_sized: bool = False
+    is_of_an_earlier_query: bool = False
 
 
 class Queries:
@@ -46,14 +48,25 @@ class Queries:
 
     def __init__(self):
         self._openings, self._lock = [], threading.Lock()
+        # The version of each name that the latest query has opened, until that opens it again.
+        self._sniffed = {}
+
+    def begin(self, names):
+        """Notes that a query is about to open these."""
+        names = set(names)
+        with self._lock:
+            self._sniffed.update(dict.fromkeys(names))
+            for opening in self._openings:
+                opening.is_of_an_earlier_query |= opening.details["name"] in names
 
     def open(self, latest, make_file):
         with self._lock:
-            details = self._choose(latest, lambda opening: opening.is_dated)
+            details = self._choose(latest, lambda opening: opening.is_dated, is_opening=True)
             # A file that is not dated is read afresh each time, so a query that names it twice can get two versions.
             if any(it["fingerprint"] != details["fingerprint"] for it in self._open_versions(details["name"])):
                 _warn(f"{details['name']} was saved again while a query had it open, which may mix two versions.")
-            file = make_file(details)
+            sniffed = self._sniffed.get(details["name"]) or details
+            file = make_file(details, sniffed["fingerprint"] != details["fingerprint"])
             self._openings.append(_Opening(weakref.ref(file), details, threading.get_ident()))
             return file
 
@@ -64,7 +77,20 @@ class Queries:
             if not own or own[-1].is_sized or own[-1].details["name"] != name or getattr(own[-1].file(), "closed", True):
                 return None
             own[-1].is_sized = True
+            self._keep_to_sniffed(own[-1])
             return own[-1].details
+
+    def _keep_to_sniffed(self, opening):
+        """Only the question about its size shows that an opening is DuckDB's own."""
+        name = opening.details["name"]
+        if name in self._sniffed and self._sniffed[name] is None:
+            self._sniffed[name] = opening.details
+        elif (sniffed := self._sniffed.pop(name, None)) and sniffed["fingerprint"] != opening.details["fingerprint"]:
+            if not hasattr(opening.file(), "go_back_to"):
+                raise NotWhole(f"{name} was saved again while a query was opening it: run that again")
+            _warn(f"{name} was saved again since this query began. This is the version that it began with.")
+            opening.details = sniffed
+            opening.file().go_back_to(sniffed)
 
     def asked_about(self, latest, is_dated=False):
         """The version that this thread opened last, if it is still open."""
@@ -74,13 +100,15 @@ class Queries:
     def _open_versions(self, name):
         return [opening.details for opening in self._openings if opening.details["name"] == name]
 
-    def _choose(self, latest, is_wanted, is_dated=False):
+    def _choose(self, latest, is_wanted, is_dated=False, is_opening=False):
         self._openings = [opening for opening in self._openings if not getattr(opening.file(), "closed", True)]
         found = [opening for opening in self._openings if opening.details["name"] == latest["name"] and is_wanted(opening)]
         if not found:
             return latest
         found[-1].is_dated |= is_dated
-        # Nothing tells a later query from the one that has the file open, so an older version is never given in silence.
+        # Nothing tells whose opening this is, so an older version is never given in silence, nor at all once another query has begun.
         if found[-1].details["fingerprint"] != latest.get("fingerprint"):
+            if is_opening and any(opening.is_of_an_earlier_query for opening in found):
+                raise NotWhole(f"{latest['name']} was saved again while another query has it open: close that one's result")
             _warn(f"{latest['name']} was saved again while a query had it open. This is the version that was open.")
         return found[-1].details

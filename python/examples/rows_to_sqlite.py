@@ -34,7 +34,7 @@ def store(lines: Iterable[str], database: sqlite3.Connection) -> None:
             continue
         # A row may come twice, as when its gateway has crashed, and then it has the same file and offset.
         # A card that is put back may give those to another row, so the fields are part of the key.
-        fields = json.dumps(next(csv.reader(news["row"].splitlines()), []))
+        fields = json.dumps(next(csv.reader([news["row"]]), []))
         row = (news["name"].split("/")[0], news["name"], news["file"], news["offset"], fields, news["ended"])
         database.execute("DELETE FROM rows WHERE file = ? AND offset = ? AND NOT ended", (news["file"], news["offset"]))
         database.execute("REPLACE INTO rows VALUES (?, ?, ?, ?, ?, ?)", row)

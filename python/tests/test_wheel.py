@@ -5,8 +5,10 @@ import csv
 import json
 import os
 import pickle
+import runpy
 import signal
 import socket
+import sqlite3
 import subprocess
 import sys
 import sysconfig
@@ -16,6 +18,7 @@ import unittest
 import unittest.mock
 import warnings
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -317,6 +320,78 @@ class Reading(unittest.TestCase):
                 self.assertEqual((again.read(), self.mesh.size(url)), (b"older", 5))
             self.assertEqual((self.mesh.cat_file(url), self.mesh.size(name)), (b"the newer", 9))
         self.assertEqual(self.mesh.size(url), 9)
+
+    def test_a_query_reads_the_rows_of_the_version_whose_columns_it_has_learnt(self):
+        import duckdb
+
+        def pause(rain: float) -> float:
+            while pending:
+                self.put("union/b.csv", pending.pop())
+            return rain
+
+        self.put("union/a.csv", b"rain,volts\n0,12.5\n")
+        name = self.put("union/b.csv", b"rain,volts\n0.25,12.6\n")
+        database, pending = duckdb.connect(config={"threads": 1}), [b"volts,rain\n12.6,0.5\n"]
+        database.register_filesystem(self.mesh)
+        database.create_function("pause", pause, side_effects=True)
+        query = "select sum(pause(rain)) from read_csv('blindmesh://barometer/union/*.csv', union_by_name = true)"
+        self.assertEqual([database.execute(query).fetchall() for _ in range(2)], [[(0.25,)], [(0.5,)]])
+        database.execute("prepare rain as select sum(rain) from 'blindmesh://barometer/union/[ab].csv'")
+        for rain in (1, 2, 3):
+            self.put("union/b.csv", b"rain,volts\n%d,12.6\n" % rain)
+            with self.mesh.open(f"blindmesh://{name}", "rb") as file:
+                self.assertIn(b"%d," % rain, file.read())
+            self.assertEqual(database.execute("execute rain").fetchall(), [(rain,)])
+
+    def test_a_new_query_is_refused_the_older_version_that_an_unfinished_result_holds(self):
+        import duckdb  # noqa: F401
+
+        url = f"blindmesh://{self.put('held', b'older')}"
+        with self.mesh.open(url, "rb"):
+            self.mesh.modified(url)
+            self.put("held", b"the newer")
+            self.mesh.glob(url)
+            self.assertRaises(sys.modules["blindmesh"].NotWhole, self.mesh.open, url, "rb")
+
+    def test_a_log_that_is_rotated_after_a_glob_is_not_left_out_in_silence(self):
+        logger, name = self.temporary / "sluice-logger", "sluice/level.csv"
+        logger.mkdir()
+        (logger / "level.csv").write_bytes(b"level\n1.42\n")
+        command = [self.program, "--dir", self.enrol("gateway", "sluice"), "run", "--watch", logger]
+        command += ["--watch-gather-for", "0s", "--watch-interval", "100ms"]
+        self.addCleanup(self.enterContext(subprocess.Popen(command, stderr=subprocess.DEVNULL)).terminate)
+        self.wait_for_size(name, 11)
+        narrow = type(self.mesh)()
+        self.assertEqual([self.mesh.glob("sluice/level*"), narrow.glob("sluice/*.csv")], [[name], [name]])
+        (logger / "level.csv").rename(logger / "level.csv.1")
+        (logger / "level.csv").write_bytes(b"level\n1.5\n")
+        self.wait_for_size(name, 10)
+        self.wait_for_size(f"{name}.1", 11)
+        self.assertRaisesRegex(sys.modules["blindmesh"].NotWhole, "level.csv.1", self.mesh.cat_file, name)
+        self.assertEqual(narrow.cat_file(name), b"level\n1.5\n")
+        self.assertEqual(len(self.mesh.cat("sluice/level*")), 2)
+
+    def test_a_time_with_no_zone_is_local(self):
+        name, hour = self.put("just-now", b"1"), timedelta(hours=1)
+        self.addCleanup(time.tzset)
+        for zone in ["NZST-12", "PST8"]:
+            with unittest.mock.patch.dict(os.environ, TZ=zone):
+                time.tzset()
+                self.assertEqual(self.mesh.glob(name, since=datetime.now() - hour, until=datetime.now() + hour), [name])
+
+    def test_a_relative_passphrase_file_is_found_from_the_callers_folder(self):
+        import blindmesh
+
+        with unittest.mock.patch.dict(os.environ, BLINDMESH_PASSPHRASE_FILE="phrase"):
+            _, environment = blindmesh.FileSystem()._program._setting
+        self.assertEqual(dict(environment)["BLINDMESH_PASSPHRASE_FILE"], os.path.abspath("phrase"))
+
+    def test_the_example_stores_a_row_whole_whatever_separators_it_has(self):
+        example, database = runpy.run_path(REPOSITORY / "python/examples/rows_to_sqlite.py"), sqlite3.connect(":memory:")
+        self.addCleanup(database.close)
+        database.executescript(example["SCHEMA"])
+        example["store"]([json.dumps({"name": "a/b", "file": "f", "offset": 0, "row": "a\x85b,\x1e1", "ended": True})], database)
+        self.assertEqual(json.loads(*database.execute("SELECT fields FROM rows").fetchone()), ["a\x85b", "\x1e1"])
 
     def test_a_station_is_asked_about_without_those_whose_names_begin_with_its_own(self):
         program = self.mesh._program

@@ -1,12 +1,12 @@
 //! Which files a command is about: a prefix or a glob, and a period of time.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
 use blindmesh_node::{Doubt, Doubts, KeptUp, ObjectId, Reader, Stat, StationName, Want, is_time_doubtful};
 use blindmesh_seal::Label;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
@@ -41,6 +41,8 @@ pub struct Selection {
     wrong_clocks: u64,
     /// What has arrived in the period: the ids of objects and of growing files.
     arrived: HashSet<ObjectId>,
+    /// The prefixes under which that cannot be told, so that everything counts as arrived, each with the reason.
+    undated: BTreeMap<String, String>,
 }
 
 impl Period {
@@ -55,13 +57,20 @@ impl Selection {
             return Err(anyhow!("--since must be before --until"));
         }
         let glob = has_wildcards(pattern).then(|| Glob::new(pattern)).transpose()?;
-        Ok(Self { pattern: pattern.to_owned(), glob, period, wrong_clocks: 0, arrived: Default::default() })
+        Ok(Self { glob, period, ..Self::of_prefix(pattern) })
     }
 
     /// All that starts with `prefix`, in which no character is a wildcard.
     pub fn of_prefix(prefix: &str) -> Self {
         let period = Period { since: None, until: None, arrived_since: None };
-        Self { pattern: prefix.to_owned(), glob: None, period, wrong_clocks: 0, arrived: Default::default() }
+        Self {
+            pattern: prefix.to_owned(),
+            glob: None,
+            period,
+            wrong_clocks: 0,
+            arrived: HashSet::new(),
+            undated: BTreeMap::new(),
+        }
     }
 
     pub fn since(&self) -> Option<u64> {
@@ -115,14 +124,25 @@ impl Selection {
 
     async fn find_arrivals(&mut self, reader: &Reader) -> Result<()> {
         let Some(since_ns) = self.period.arrived_since else { return Ok(()) };
-        let (feed, _) = reader.feed(self.start()).await?;
+        self.undated.clear();
+        let feed = match reader.feed_waiting_as(self.start(), reader.demand()).await {
+            Err(error) if error.is_lack() && reader.demand().takes_what_is_at_hand() => {
+                self.undated.insert(String::new(), "no archive has said what has arrived".to_owned());
+                return Ok(());
+            }
+            feed => feed?.0,
+        };
         let (feed, arrived) = (&feed, &Mutex::new(&mut self.arrived));
-        let of_one = async |station| {
-            feed.each_since(&station, since_ns, |it| arrived.lock().extend([it.id(), it.file])).await
+        let of_one = async |station: StationName| {
+            let told =
+                feed.each_since(&station, since_ns, |it| arrived.lock().extend([it.id(), it.file])).await;
+            told.err().map(|error| (station.prefix(), error.to_string()))
         };
         let all =
             Vec::from_iter(stations_among(&self.pattern, feed.stations().cloned()).into_iter().map(of_one));
-        Ok(stream::iter(all).buffer_unordered(STATIONS_AT_ONCE).try_collect().await?)
+        let failures: Vec<_> = stream::iter(all).buffer_unordered(STATIONS_AT_ONCE).collect().await;
+        self.undated.extend(failures.into_iter().flatten());
+        Ok(())
     }
 
     /// What every name that it selects starts with.
@@ -149,7 +169,7 @@ impl Selection {
             return Vec::new();
         };
         // A station may have joined since this laptop last heard the archives. If they cannot be heard, the read says so.
-        _ = reader.feed(self.start()).await;
+        _ = reader.feed_waiting_as(self.start(), reader.demand()).await;
         self.stations_among(reader.folders().into_iter())
             .iter()
             .map(|station| station.full_name(rest))
@@ -184,7 +204,7 @@ impl Selection {
 
     /// Whether it has what a name reads as. If that is too old, what came before it may show that the clock went back.
     pub async fn has_file(&mut self, reader: &Reader, file: &Stat) -> Result<bool> {
-        if file.is_folder_marker() || !self.has_arrived(file.file.unwrap_or(file.id)) {
+        if file.is_folder_marker() || !self.has_arrived(&file.name, file.file.unwrap_or(file.id)) {
             return Ok(false);
         }
         let is_doubtful = match self.period.since {
@@ -202,8 +222,10 @@ impl Selection {
     }
 
     /// Whether an object, or any part of a growing file, has arrived in its period.
-    pub fn has_arrived(&self, id: ObjectId) -> bool {
-        self.period.arrived_since.is_none() || self.arrived.contains(&id)
+    pub fn has_arrived(&self, name: &str, id: ObjectId) -> bool {
+        self.period.arrived_since.is_none()
+            || self.arrived.contains(&id)
+            || self.undated.keys().any(|prefix| name.starts_with(prefix))
     }
 
     /// Whether a time is before its period.
@@ -221,15 +243,19 @@ impl Selection {
         has_name && is_within
     }
 
-    /// A warning about the files that were left out by a time that cannot be right, since it was last taken.
+    /// A warning about the files that were left out by a time that cannot be right, or taken for want of one, since it was last taken.
     pub fn take_warning(&mut self) -> String {
-        match std::mem::take(&mut self.wrong_clocks) {
-            0 => String::new(),
-            files => format!(
+        let taken = |(prefix, why)| {
+            format!("Every file that matches {prefix}** counts as having just arrived: {why}.")
+        };
+        let mut lines = Vec::from_iter(self.undated.iter().map(taken));
+        if let files @ 1.. = std::mem::take(&mut self.wrong_clocks) {
+            lines.push(format!(
                 "Left out {} saved under a wrong clock, which could be of any date. Leave out --since and --until to see all.",
                 count(files, "file")
-            ),
+            ));
         }
+        lines.join("\n")
     }
 }
 

@@ -42,6 +42,16 @@ pub fn sync_if_possible(file: &std::fs::File) -> io::Result<()> {
     file.sync_all().or_else(|error| if is_unsupported(&error) { Ok(()) } else { Err(error) })
 }
 
+/// Makes what has been written to standard output durable, if that is a plain file.
+pub fn sync_standard_output() -> io::Result<()> {
+    #[cfg(unix)]
+    let output = std::os::fd::AsFd::as_fd(&io::stdout()).try_clone_to_owned()?;
+    #[cfg(windows)]
+    let output = std::os::windows::io::AsHandle::as_handle(&io::stdout()).try_clone_to_owned()?;
+    let output = std::fs::File::from(output);
+    if output.metadata().is_ok_and(|it| it.is_file()) { sync_if_possible(&output) } else { Ok(()) }
+}
+
 /// For `map_err`: if an error means that the file system has no such `feature`, says so, and what to do.
 pub fn lacking(feature: &'static str) -> impl Fn(io::Error) -> io::Error {
     move |error| {

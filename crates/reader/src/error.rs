@@ -91,6 +91,10 @@ pub enum Error {
     #[error("parts of {0} were retracted or restored while it was being read. Read it again")]
     Changed(String),
     #[error(
+        "a file was moved during the listing, to a name that had been passed, so it would be missing. List them again"
+    )]
+    MovedMeanwhile,
+    #[error(
         "a librarian's manifest turned out to be false, and this laptop no longer goes by it. Read the file again"
     )]
     FalseManifest,
@@ -172,6 +176,7 @@ impl Error {
             Behind { .. }
                 | NotWhole(_)
                 | Unlisted(_)
+                | MovedMeanwhile
                 | Incomplete { .. }
                 | Unreachable(_)
                 | NotHere(_)

@@ -15,7 +15,7 @@ use crate::overlap::{Finding, Overlap};
 use crate::resolve::{Resolved, Which, resolve};
 use crate::visibility::Visibility;
 use crate::whole::{contest_over, producers_under};
-use crate::{Answer, Doubt, Doubts, Guess, Reader, Result, Stat};
+use crate::{Answer, Doubt, Doubts, Error, Guess, Reader, Result, Stat};
 
 const OBJECTS_PER_PAGE: usize = 4096;
 const CONFIRMED_AT_ONCE: usize = 16;
@@ -67,6 +67,10 @@ pub struct Browse {
     pub limit: usize,
     /// Only the names that may have been written since then, by any of their versions or under a wrong clock.
     pub since_ns: Option<u64>,
+    /// Also the names that their last files have left, which read as nothing and still have versions.
+    pub with_former_names: bool,
+    /// The [`Page::seam`] of the page before.
+    pub seam: Option<u32>,
 }
 
 /// One name in a listing.
@@ -100,6 +104,9 @@ pub struct Page {
     pub folders: Vec<String>,
     /// If there is more: the [`Browse::after`] of the next page.
     pub next: Option<String>,
+    /// Stands for the files that have moved from later names to those up to `next`. If one more does, it would be on
+    /// neither page, so the next fails with [`Error::MovedMeanwhile`].
+    pub seam: Option<u32>,
 }
 
 impl Reader {
@@ -195,12 +202,13 @@ impl Reader {
         for within in self.by_catalog(&request.prefix, request.after.as_deref().unwrap_or_default()) {
             let reader = self.at(&within);
             let request = Browse { limit, after: after.clone(), ..request.clone() };
-            let Page { files, folders, next } =
+            let Page { files, folders, next, seam } =
                 request.list_within(within, known.clone(), &reader).await?.tell(&mut doubts);
             limit -= folders.len() + files.iter().filter(|it| it.answer.value.is_some()).count();
             after = after.max(files.last().map(|it| it.name.clone())).max(folders.last().cloned());
             page.files.extend(files);
             page.folders.extend(folders);
+            page.seam = seam;
             page.next = next.or(after.clone().filter(|_| page.files.len() >= MAX_FILES_PER_PAGE));
             if page.next.is_some() {
                 break;
@@ -293,6 +301,22 @@ impl Reader {
 }
 
 impl Browse {
+    /// The request for the page after this one's, if there is one.
+    pub fn following(&self, page: &Page) -> Option<Self> {
+        Some(Self { after: Some(page.next.clone()?), seam: page.seam, ..self.clone() })
+    }
+
+    /// The seam after the `last` name or folder of a page, if that is of a station that has the names `within`.
+    fn seam_at(&self, last: &str, within: &str, snapshot: &Snapshot) -> Result<Option<u32>> {
+        let station = last.find('/').map(|at| &last[..=at]);
+        let Some(station) = station.filter(|&it| it != last && last.starts_with(within)) else {
+            return Ok(None);
+        };
+        let end =
+            self.folder_of(last).map_or_else(|| last.to_owned(), |folder| format!("{folder}{}", char::MAX));
+        snapshot.moves_across(station.max(within), &end).map(Some)
+    }
+
     /// The page, without the files that are only the start of another.
     pub(crate) async fn list(self, known: Doubts, evidence: &impl Evidence) -> Result<Answer<Page>> {
         let all = self.prefix.clone();
@@ -332,7 +356,7 @@ impl Browse {
             if !is_emptied || page.next.is_none() {
                 return Ok(Answer { value: page, doubts });
             }
-            self.after = page.next;
+            (self.after, self.seam) = (page.next, page.seam);
         }
     }
 
@@ -341,6 +365,11 @@ impl Browse {
         let (mut names, mut overlaps, mut guesses) = (Names::new(files, within), Vec::new(), Vec::new());
         let (mut page, mut last, mut shown) = (Page::default(), self.after.clone().unwrap_or_default(), 0);
         let mut from = self.after.as_deref().map(just_after).unwrap_or_default().max(within.to_owned());
+        if let Some(seam) = self.seam
+            && self.seam_at(&last, within, files.snapshot)?.is_some_and(|now| now != seam)
+        {
+            return Err(Error::MovedMeanwhile);
+        }
         while let Some(name) = names.first(&from)? {
             from = just_after(&name);
             if let Some(since_ns) = self.since_ns
@@ -361,12 +390,14 @@ impl Browse {
                 guesses.extend(files.guess_under(&name, self.since_ns)?);
             }
             let resolved = resolve(&name, Which::Latest, files.snapshot, files.visibility)?;
-            if matches!(resolved, Resolved::Absent) {
+            let is_former = matches!(resolved, Resolved::Absent);
+            if is_former && (!self.with_former_names || name.split('/').nth(1) == Some(".merged")) {
                 continue;
             }
-            let is_shown = matches!(resolved, Resolved::Found(_));
+            let is_shown = is_former || matches!(resolved, Resolved::Found(_));
             if is_shown && shown >= self.limit || page.files.len() + page.folders.len() >= MAX_FILES_PER_PAGE
             {
+                page.seam = self.seam_at(&last, within, files.snapshot)?;
                 page.next = Some(last);
                 return Ok((page, overlaps, guesses));
             }
@@ -380,9 +411,9 @@ impl Browse {
                 if let Resolved::Found(choice) = &resolved {
                     overlaps.extend(choice.overlap(Reach::Station)?);
                 }
-                page.files.extend(
-                    resolved.listed(&name, known)?.map(|answer| Entry { name: name.clone(), answer }),
-                );
+                let nothing = is_former.then(|| Answer { value: None, doubts: Doubts::default() });
+                let answer = resolved.listed(&name, known)?.or(nothing);
+                page.files.extend(answer.map(|answer| Entry { name: name.clone(), answer }));
                 if folder.is_none() {
                     last = name;
                 }

@@ -138,6 +138,13 @@ impl Reader {
             let mut doubts = known.about(name);
             doubts.extend(rotten);
             return Err(match (found, which) {
+                // Until an admin has decided, nobody may take it for a name that was never saved.
+                (Resolved::Hidden { is_suspect: true, .. }, Which::Latest)
+                    if !self.demand().takes_what_is_at_hand() =>
+                {
+                    doubts.extend([Doubt::Flaw(name.to_owned(), Flaw::Hidden { is_suspect: true })]);
+                    Error::NotWhole(doubts)
+                }
                 (Resolved::Hidden { .. }, _) => match self.demand().accept(doubts) {
                     Err(error) => error,
                     Ok(doubts) if which == Which::Latest && doubts.may_hide_replicated() => {

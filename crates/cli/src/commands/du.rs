@@ -90,9 +90,10 @@ impl Call for Measure {
             (OpenFolders { lines: vec![Line::of("")], depth: self.depth }, Flaws::default());
         let mut of_pages = Doubts::default();
         for prefix in selection.prefixes(&reader) {
-            let mut next = Some(Browse { prefix, delimiter: None, after: None, limit: PAGE_FILES, since_ns });
+            let mut next = Some(Browse { prefix, limit: PAGE_FILES, since_ns, ..Browse::default() });
             while let Some(request) = next {
                 let page = reader.browse_knowing(request.clone(), losses.clone()).await?.tell(&mut of_pages);
+                next = request.following(&page);
                 for entry in page.files {
                     if selection.has_name(&entry.name)
                         && let Some(file) = entry.answer.tell(&mut flaws)
@@ -103,7 +104,6 @@ impl Call for Measure {
                         }
                     }
                 }
-                next = page.next.map(|last| Browse { after: Some(last), ..request });
             }
         }
         flaws.warn_of(&of_pages.with_guesses_under(|name| selection.has_name(name)));

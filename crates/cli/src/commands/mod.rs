@@ -242,6 +242,7 @@ macro_rules! with_every_call {
             put::HasSaved,
             put::Save,
             relay::Open,
+            relay::Trace,
             #[cfg(feature = "full")]
             s3_credentials::S3Credentials,
             status::Report,

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use blindmesh_node::{AsOf, Demand, File, Node, Shortcuts, Target};
+use blindmesh_node::{AsOf, Demand, File, Node, ObjectId, Shortcuts, Target, Want};
 use clap::{CommandFactory, FromArgMatches};
 use futures_util::TryStreamExt;
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,21 @@ enum Request {
         #[command(flatten)]
         stale: StaleFlags,
     },
+    Trace {
+        name: String,
+        version: ObjectId,
+        #[command(flatten)]
+        stale: StaleFlags,
+    },
+}
+
+/// Replies with each name that is listed with the rows of what a name once read as.
+#[derive(Serialize, Deserialize)]
+pub struct Trace {
+    name: String,
+    version: ObjectId,
+    demand: Demand,
+    shortcuts: Shortcuts,
 }
 
 /// Replies as `ls --exact` does, and then with all of a small file's bytes if they can be read. That saves asking the archives twice.
@@ -109,6 +124,9 @@ impl Relay {
                 client.call(&args.into_call(ls::Asker::Query, false)?)?.relay(&mut self.answers)?
             }
             Request::Get(args) => client.call(&args.read())?.relay(&mut self.answers)?,
+            Request::Trace { name, version, stale } => client
+                .call(&Trace { name, version, demand: stale.demand(), shortcuts: stale.shortcuts() })?
+                .relay(&mut self.answers)?,
             Request::Open { name, stale } => client
                 .call(&Open { name, demand: stale.demand(), shortcuts: stale.shortcuts() })?
                 .relay(&mut self.answers)?,
@@ -137,6 +155,24 @@ impl Call for Open {
             && let Ok(bytes) = contents.into_stream().try_collect::<Vec<_>>().await
         {
             output.data(&bytes.concat()).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Call for Trace {
+    const NAME: &str = "trace";
+    type Reply = String;
+
+    async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
+        let reader = node.reader()?.demanding(self.demand).taking(self.shortcuts);
+        // The read of the name has told of its doubts.
+        let listed = reader.open(&Target::Version(self.name.clone(), self.version)).await?.despite_doubts();
+        let (copy, file) = ((listed.stat().size, listed.stat().time_ns), listed.stat().file);
+        let want = Want::Listing { prefix: self.name.clone(), since_ns: None };
+        let (reader, _) = reader.check_for(&self.name, &[want]).await?;
+        for name in reader.whereabouts(&self.name, copy, move |it| it.file == file).await?.names() {
+            output.message(name).await?;
         }
         Ok(())
     }

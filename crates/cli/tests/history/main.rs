@@ -5,6 +5,7 @@ mod clocks;
 mod following;
 mod guests;
 mod librarians;
+mod moving;
 mod queries;
 mod sizes;
 mod skipping;

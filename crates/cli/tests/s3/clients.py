@@ -574,7 +574,11 @@ def a_file_with_a_retracted_part_or_a_suspect_successor_fails_every_client_until
         assert analyst.get_object(Bucket=BUCKET, Key=key, VersionId=version)["Body"].read() == data
 
     def marked_latest(analyst):
-        return doubtful.keys() & {it["Key"] for it in analyst.list_object_versions(Bucket=BUCKET)["Versions"] if it["IsLatest"]}
+        """Those whose latest version can be read. Each has one."""
+        latest = {it["Key"]: it["VersionId"] for it in analyst.list_object_versions(Bucket=BUCKET)["Versions"] if it["IsLatest"]}
+        refused = {key for key in doubtful if latest[key] == "null"}
+        assert all(refusal(analyst.get_object, Key=key, VersionId="null") == "DoubtfulFile" for key in refused)
+        return doubtful.keys() - refused
 
     assert marked_latest(analyst) == set()
     with restarted_analyst("--s3-despite=retracted") as analyst:
@@ -1017,6 +1021,127 @@ def versions_are_listed_newest_first_on_pages_of_any_size():
         assert listed() == (expected, [])
         assert listed(Prefix="gateway-0/", Delimiter="/") == (expected[:2] + expected[3:], ["gateway-0/b/"])
     assert doubt(analyst.list_object_versions(Bucket=BUCKET)) == "hidden"
+
+
+def s3fs_on_the_analyst(**options):
+    import s3fs
+
+    s3 = NODES["analyst-0"]["s3"]
+    options["config_kwargs"] = {"retries": {"total_max_attempts": 1}}
+    return s3fs.S3FileSystem(key=s3["access_key"], secret=s3["secret_key"], endpoint_url=s3["url"], **options)
+
+
+def failure(call, *arguments):
+    try:
+        outcome = call(*arguments)
+    except Exception as error:
+        return repr(error)
+    raise AssertionError(f"{call} gave {outcome}")
+
+
+@contextlib.contextmanager
+def watching():
+    """Gives a function that writes to a logger's file, and returns once the analyst reads that."""
+
+    def write(name, data, mode="ab"):
+        with open(f"logger/{name}", mode) as file:
+            file.write(data)
+        command = [MESH["binary"], "--dir", NODES["analyst-0"]["dir"], "get", f"gateway-0/{name}"]
+        deadline = time.monotonic() + 120
+        while subprocess.run(command, capture_output=True, check=False).stdout != Path("logger", name).read_bytes():
+            assert time.monotonic() < deadline
+
+    Path("logger").mkdir()
+    os.kill(NODES["gateway-0"]["pid"], signal.SIGKILL)
+    with started("gateway-0", "--watch=logger", "--watch-interval=20ms", "--watch-gather-for=0s", "--watch-overwritten=*.jpg"):
+        yield write
+
+
+def an_old_etag_soon_ceases_to_read_a_file_that_has_grown():
+    analyst = client("analyst-0")
+    with watching() as write:
+        write("level.csv", b"level\n1\n")
+        (listed,) = analyst.list_objects_v2(Bucket=BUCKET)["Contents"]
+        expiry = time.monotonic() + 10
+        write("level.csv", b"2\n")
+    old = {"Key": listed["Key"], "Range": "bytes=0-7", "IfMatch": listed["ETag"]}
+    while time.monotonic() < expiry:
+        with contextlib.suppress(ClientError):
+            analyst.get_object(Bucket=BUCKET, **old)
+        time.sleep(0.5)
+    assert refusal(analyst.get_object, **old) == "PreconditionFailed"
+
+
+def a_rotation_fails_the_page_that_would_miss_it_and_hides_no_version():
+    analyst, pictures = client("analyst-0"), [random.randbytes(3000) for _ in range(2)]
+    with watching() as write:
+        write("battery.csv", b"volts\n12\n")
+        for picture in pictures:
+            write("latest.jpg", picture, "wb")
+        marker = analyst.list_objects(Bucket=BUCKET, MaxKeys=1)["NextMarker"]
+        token = analyst.list_objects_v2(Bucket=BUCKET, MaxKeys=1)["NextContinuationToken"]
+        os.rename("logger/latest.jpg", "logger/a.jpg")
+        write("a.jpg", b"")
+    assert refusal(analyst.list_objects, Marker=marker) == "ServiceUnavailable"
+    assert refusal(analyst.list_objects_v2, ContinuationToken=token) == "ServiceUnavailable"
+    versions = analyst.list_object_versions(Bucket=BUCKET)["Versions"]
+    assert {analyst.get_object(Bucket=BUCKET, Key=it["Key"], VersionId=it["VersionId"])["Body"].read() for it in versions} >= {*pictures}
+
+
+def no_client_passes_over_a_doubtful_file_or_folder():
+    gateway, analyst = client("gateway-0"), client("analyst-0")
+    gateway.put_object(Bucket=BUCKET, Key="a/rain.csv", Body=b"sound")
+    honest = gateway.put_object(Bucket=BUCKET, Key="a/level.csv", Body=b"honest")["VersionId"]
+    for key in ["a/level.csv", "b/only.csv"]:
+        gateway.put_object(Bucket=BUCKET, Key=key, Body=b"forged")
+    settle()
+    rclone("analyst-0", "copy", f"mesh:{BUCKET}/gateway-0/a", "out")
+    session = s3fs_on_the_analyst()
+    session.ls(BUCKET)
+    blindmesh("analyst-0", "remove", "gateway-0", "--trust-through", honest, "--yes")
+
+    assert refusal(analyst.get_object, Key="gateway-0/b/only.csv") == "ServiceUnavailable"
+    assert "suspect" in failure(session.glob, f"{BUCKET}/*/*/*.csv")
+    assert "suspect" in failure(s3fs_on_the_analyst(version_aware=True).cat, f"{BUCKET}/gateway-0/a/*.csv")
+    for flag in ["--update", "--max-age=24h"]:
+        assert "CalledProcessError" in failure(rclone, "analyst-0", "copy", flag, f"mesh:{BUCKET}/gateway-0/a", "out")
+    pages = analyst.get_paginator("list_object_versions").paginate(Bucket=BUCKET, Prefix="gateway-0/a/l", MaxKeys=1)
+    assert [it["VersionId"] for page in pages for it in page["Versions"]] == ["null", honest]
+
+
+def rclone_fetches_an_upload_that_has_the_size_and_the_date_of_the_last():
+    for reading in b"1.42", b"1.57", b"1.61":
+        client("gateway-0").put_object(Bucket=BUCKET, Key="level", Body=reading, Metadata={"mtime": "1790000000"})
+        settle()
+        rclone("analyst-0", "copy", f"mesh:{BUCKET}/gateway-0", "out")
+        assert Path("out/level").read_bytes() == reading
+    gateway, analyst = client("gateway-0"), client("analyst-0")
+    versions = [gateway.put_object(Bucket=BUCKET, Key="state", Body=b"%02d" % n)["VersionId"] for n in range(6)]
+    settle()
+    analyst.meta.events.register("before-send", lambda request, **_: request.headers.update({"User-Agent": "rclone/1"}))
+    heads = [analyst.head_object(Bucket=BUCKET, Key="gateway-0/state", VersionId=it) for it in versions]
+    assert len({it["Metadata"].get("mtime", it["LastModified"]) for it in heads}) == len(heads), heads
+
+
+def uploads_that_broke_off_replace_nothing_and_hold_up_no_other():
+    gateway = client("gateway-0")
+    assert put_signed("level", b"42\n", {"Content-Range": "bytes 2-4/5", "x-amz-content-sha256": "UNSIGNED-PAYLOAD"})[0] == 400
+    first, *_, last = (gateway.create_multipart_upload(Bucket=BUCKET, Key="film")["UploadId"] for _ in range(257))
+    assert refusal(gateway.create_multipart_upload, Key="other") == "SlowDown"
+    assert refusal(gateway.abort_multipart_upload, Key="film", UploadId=first) == "NoSuchUpload"
+    gateway.abort_multipart_upload(Bucket=BUCKET, Key="film", UploadId=last)
+
+
+def a_key_with_a_carriage_return_is_listed_as_it_is():
+    from xml.etree import ElementTree
+
+    analyst = client("analyst-0")
+    analyst.put_object(Bucket=BUCKET, Key="analyst-0/a\rb", Body=b"1\r")
+    s3 = NODES["analyst-0"]["s3"]
+    request = AWSRequest("GET", f"{s3['url']}/{BUCKET}?list-type=2", {"x-amz-content-sha256": "UNSIGNED-PAYLOAD"})
+    SigV4Auth(Credentials(s3["access_key"], s3["secret_key"]), "s3", "us-east-1").add_auth(request)
+    key = ElementTree.fromstring(send(request.url, None, dict(request.headers), "GET")[1]).findtext(".//{*}Key")
+    assert analyst.get_object(Bucket=BUCKET, Key=key)["Body"].read() == b"1\r"
 
 
 def duckdb_on_the_analyst():

@@ -109,6 +109,12 @@ tests! {
     a_copy_has_the_bytes_and_the_metadata_and_hides_no_thief: 1,
     an_upload_is_listed_until_it_is_completed_and_is_saved_once: 1,
     versions_are_listed_newest_first_on_pages_of_any_size: 1,
+    an_old_etag_soon_ceases_to_read_a_file_that_has_grown: 1,
+    a_rotation_fails_the_page_that_would_miss_it_and_hides_no_version: 1,
+    no_client_passes_over_a_doubtful_file_or_folder: 1,
+    rclone_fetches_an_upload_that_has_the_size_and_the_date_of_the_last: 1,
+    uploads_that_broke_off_replace_nothing_and_hold_up_no_other: 1,
+    a_key_with_a_carriage_return_is_listed_as_it_is: 0,
     duckdb_and_pandas_query_across_gateways: 6,
 }
 

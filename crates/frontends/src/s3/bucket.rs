@@ -1,8 +1,10 @@
 //! The operations that the bucket has. `s3s` answers any other with `NotImplemented`.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use blindmesh_node::{Demand, Node, Reader, Shortcuts, StationName};
+use parking_lot::Mutex;
 use s3s::dto::*;
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
@@ -10,10 +12,14 @@ use super::BUCKET;
 use super::doubt::Warnings;
 use super::error::to_s3;
 use super::growing::SteadyTags;
+use super::leases::Leases;
 use super::multipart::Uploads;
 use super::read::target;
+use super::recent::Recent;
 use super::spool::Spools;
 use super::turns::Turns;
+
+type Seams = Recent<(Option<u32>, Instant)>;
 
 #[derive(Clone)]
 pub(super) struct Bucket {
@@ -22,6 +28,9 @@ pub(super) struct Bucket {
     pub spools: Spools,
     pub turns: Turns,
     pub steady_tags: Arc<SteadyTags>,
+    pub leases: Arc<Leases>,
+    /// The older listing's marker has no room for its page's seam. So that is kept here, with when it was given.
+    pub seams: Arc<Mutex<Seams>>,
     /// The kinds of doubt for which nothing is refused.
     pub despite: Vec<String>,
 }

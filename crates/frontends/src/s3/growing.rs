@@ -1,10 +1,8 @@
 //! The ETags of files that grow.
 //!
 //! A query learns a file's size and ETag, and then reads it by ranges. A row that arrives meanwhile changes none of those bytes,
-//! and must not fail the query. Most clients send the ETag back, and are given the file as it then was. DuckDB only compares the
+//! and must not fail the query. Most clients send the ETag back, and for [a while](super::leases) are given the file as it then was. DuckDB only compares the
 //! ETags of the replies, so it gets one that stays the same for as long as the file only grows.
-
-use std::collections::HashMap;
 
 use blindmesh_node::{File, Fingerprint, ObjectId, Reader, Stat, Target};
 use hyper::HeaderMap;
@@ -14,15 +12,14 @@ use s3s::S3Result;
 use s3s::dto::ETag;
 
 use super::error::to_s3;
+use super::recent::Recent;
 
-/// Between one and two times so many names are remembered.
-const MOST_NAMES: usize = 1 << 16;
 /// A tag has so many bytes of the fingerprint, and then the size.
 const FINGERPRINT_BYTES: usize = 10;
 
-/// The tags that DuckDB has been given, by name: the newer, and the older, which all go at once.
+/// The tags that DuckDB has been given, by name.
 #[derive(Default)]
-pub(super) struct SteadyTags(Mutex<[HashMap<String, Steady>; 2]>);
+pub(super) struct SteadyTags(Mutex<Recent<Steady>>);
 
 #[derive(Clone)]
 struct Steady {
@@ -81,15 +78,7 @@ impl SteadyTags {
     }
 
     fn with<R>(&self, name: &str, if_unknown: &Steady, work: impl FnOnce(&mut Steady) -> R) -> R {
-        let [newer, older] = &mut *self.0.lock();
-        if newer.len() >= MOST_NAMES {
-            *older = std::mem::take(newer);
-        }
-        work(
-            newer
-                .entry(name.to_owned())
-                .or_insert_with(|| older.remove(name).unwrap_or_else(|| if_unknown.clone())),
-        )
+        work(self.0.lock().get_or_insert_with(name, || if_unknown.clone()))
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, DATE, HeaderValue, ORIGIN};
+use hyper::header::{AUTHORIZATION, CONTENT_RANGE, CONTENT_TYPE, DATE, HeaderValue, ORIGIN};
 use hyper::{HeaderMap, Method, Uri};
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::{S3Result, s3_error};
@@ -50,6 +50,12 @@ pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Resul
     };
     if method == Method::POST && headers.get_all(CONTENT_TYPE).iter().any(is_form) {
         return Err(s3_error!(NotImplemented, "A form would be held whole in memory: use PUT."));
+    }
+    if method == Method::PUT && headers.contains_key(CONTENT_RANGE) {
+        return Err(s3_error!(
+            InvalidRequest,
+            "An upload cannot be resumed with Content-Range: send the whole file."
+        ));
     }
     if method == Method::OPTIONS {
         return Err(if headers.contains_key(ORIGIN) {

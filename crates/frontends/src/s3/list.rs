@@ -1,13 +1,14 @@
 //! `ListObjectsV2`, and the older `ListObjects` in terms of it.
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, Instant};
 
 use blindmesh_node::{Browse, Doubt, Doubts, Entry, Page, Reader, Stat, Want, Warn};
 use futures_util::future::join_all;
-use hyper::HeaderMap;
+use hyper::header::{CONTENT_LENGTH, USER_AGENT};
+use hyper::{HeaderMap, StatusCode, Uri};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::*;
-use s3s::{S3Response, S3Result, s3_error};
+use s3s::{HttpResponse, S3Response, S3Result, s3_error};
 
 use super::bucket::{Answer, Bucket};
 use super::details::Details;
@@ -16,9 +17,11 @@ use super::error::to_s3;
 use super::growing::wants_steady_tags;
 use super::key::{key_of, key_of_prefix, name_of, name_of_prefix};
 use super::keyed_page::KeyedPage;
-use super::read::{modified, signed, signed_count};
+use super::read::{doubtful_date, modified, signed, signed_count};
 
 const MAX_KEYS: i32 = 1000;
+/// A marker that comes back later than this begins a listing of its own.
+const PAGES_APART: Duration = Duration::from_secs(600);
 
 /// The ETag that a listing or a `HEAD` gives for a file whose read would be refused. It is no copy's.
 pub(super) const DOUBTFUL_TAG: &str = "doubtful-1";
@@ -54,11 +57,13 @@ impl Bucket {
         let delimiter = input.delimiter.filter(|delimiter| !delimiter.is_empty());
         let mut request = browse_request(&prefix, delimiter.as_deref(), input.start_after.as_deref(), limit);
         if let Some(token) = token {
-            request.after = Some(from_token(token)?);
+            let (last, seam) = from_token(token)?;
+            (request.after, request.seam) = (Some(last), seam);
         }
         let own = self.station();
         let (reader, known) = self.expect_whole(&request, warnings).await?;
-        let Page { files, folders, next } = self.browse(&reader, request, &prefix, &known, warnings).await?;
+        let Page { files, folders, next, seam } =
+            self.browse(&reader, request, &prefix, &known, warnings).await?;
         let (files, are_doubtful) = Self::listed(files, warnings)?;
         if files.is_empty() && folders.is_empty() {
             self.expect_folder(&prefix, headers, warnings).await?;
@@ -67,12 +72,12 @@ impl Bucket {
         let tags = join_all(files.iter().map(|file| self.tag_of(&reader, file, headers))).await;
         let next = next.filter(|_| limit > 0);
         let folder = |name: String| CommonPrefix { prefix: Some(encoding.apply(key_of_prefix(&name, &own))) };
-        // A listing cannot warn. But a client that finds no date and another ETag fetches the file, and is then told why.
+        // A listing cannot warn. But a client that finds an odd date and another ETag fetches the file, and is then told why.
         let describe = |((file, tag), is_doubtful): ((Stat, _), bool)| Object {
             // Nobody fetches a file that has no bytes.
             size: Some(signed(file.size.max(u64::from(is_doubtful)))),
             e_tag: Some(if is_doubtful { ETag::Strong(DOUBTFUL_TAG.into()) } else { tag }),
-            last_modified: Some(if is_doubtful { UNIX_EPOCH.into() } else { modified(&file) }),
+            last_modified: Some(if is_doubtful { doubtful_date(headers).into() } else { modified(&file) }),
             storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
             owner: (input.fetch_owner == Some(true)).then(|| owner_of(&file.name)),
             key: Some(encoding.apply(key_of(&file.name, &own))),
@@ -88,7 +93,7 @@ impl Bucket {
             max_keys: Some(signed_count(limit)),
             key_count: Some(signed_count(files.len() + folders.len())),
             is_truncated: Some(next.is_some()),
-            next_continuation_token: next.map(hex::encode),
+            next_continuation_token: next.map(|last| to_token(&last, seam)),
             contents: Some(files.into_iter().zip(tags).zip(are_doubtful).map(describe).collect()),
             common_prefixes: Some(folders.into_iter().map(folder).collect()),
             request_charged: None,
@@ -102,7 +107,9 @@ impl Bucket {
         {
             return tag;
         }
-        Details::of(file, reader.attributes(file).await).tag(file)
+        let tag = Details::of(file, reader.attributes(file).await).tag(file);
+        self.leases.give(&tag, Instant::now());
+        tag
     }
 
     /// Later pages are checked like the first, since a client may keep a token for as long as it likes. Returns the
@@ -182,7 +189,13 @@ impl Bucket {
         // In this older call, clients do not decode the prefix that comes back.
         let plain_prefix = prefix.clone().filter(|prefix| prefix.chars().all(|it| it >= ' ' || it == '\n'));
         let (encoding, start_after) = (Encoding::new(encoding_type.as_ref()), marker);
+        let listing = format!("{:?}", (&prefix, &delimiter));
+        let continuation_token = start_after.as_deref().map(name_of).and_then(|last| {
+            let (seam, given) = *self.seams.lock().get_mut(&format!("{listing}{last}"))?;
+            (given.elapsed() < PAGES_APART).then(|| to_token(&last, seam))
+        });
         let input = ListObjectsV2Input {
+            continuation_token,
             bucket,
             prefix,
             delimiter,
@@ -194,6 +207,10 @@ impl Bucket {
         };
         let page = self.list(input, headers, warnings).await?.output;
         let next = page.next_continuation_token.as_deref().map(from_token).transpose()?;
+        if let Some((last, seam)) = &next {
+            let given = (*seam, Instant::now());
+            *self.seams.lock().get_or_insert_with(&format!("{listing}{last}"), || given) = given;
+        }
         let output = ListObjectsOutput {
             name: page.name,
             prefix: plain_prefix.or(page.prefix),
@@ -202,7 +219,7 @@ impl Bucket {
             encoding_type: page.encoding_type,
             max_keys: page.max_keys,
             is_truncated: page.is_truncated,
-            next_marker: next.map(|next| encoding.apply(key_of(&next, &self.station()))),
+            next_marker: next.map(|(last, _)| encoding.apply(key_of(&last, &self.station()))),
             contents: page.contents,
             common_prefixes: page.common_prefixes,
             request_charged: None,
@@ -224,14 +241,47 @@ pub(super) fn browse_request(
         delimiter: delimiter.filter(given).map(str::to_owned),
         after: after.filter(given).map(name_of),
         limit,
-        since_ns: None,
+        ..Browse::default()
     }
 }
 
-/// A token is the last name of the page before, in hex.
-pub(super) fn from_token(token: &str) -> S3Result<String> {
-    let name = hex::decode(token).ok().and_then(|bytes| String::from_utf8(bytes).ok());
-    name.ok_or(s3_error!(InvalidArgument, "The continuation token is not one of ours."))
+/// A token is the last name of the page before, in hex, and any seam.
+fn to_token(last: &str, seam: Option<u32>) -> String {
+    hex::encode(last) + &seam.map(|seam| format!("-{seam}")).unwrap_or_default()
+}
+
+pub(super) fn from_token(token: &str) -> S3Result<(String, Option<u32>)> {
+    let (last, seam) = token.split_once('-').map_or((token, None), |(last, seam)| (last, Some(seam)));
+    let last = hex::decode(last).ok().and_then(|bytes| String::from_utf8(bytes).ok());
+    last.zip(seam.map(str::parse).transpose().ok())
+        .ok_or(s3_error!(InvalidArgument, "The continuation token is not one of ours."))
+}
+
+/// Whether a request may be s3fs's for one folder of a tree. It goes on without any folder for which it gets an error of S3's.
+pub(super) fn is_of_a_walk(uri: &Uri, headers: &HeaderMap) -> bool {
+    let query = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    headers.get(USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"aiobotocore/"))
+        && query.into_iter().any(|(key, value)| key == "delimiter" && !value.is_empty())
+}
+
+/// Turns a refusal into a reply that is no XML. s3fs cannot pass over that, and quotes it in its exception.
+pub(super) fn unmissable(mut response: HttpResponse) -> HttpResponse {
+    if response.status().is_server_error() {
+        let refusal = response.body().bytes().unwrap_or_default();
+        *response.body_mut() = [b"This listing is refused. ", &refusal[..]].concat().into();
+        *response.status_mut() = StatusCode::OK;
+        response.headers_mut().remove(CONTENT_LENGTH);
+    }
+    response
+}
+
+/// A parser of XML reads a bare carriage return as a line feed. No file's bytes are touched, since those are a stream.
+pub(super) fn with_returns_escaped(mut response: HttpResponse) -> HttpResponse {
+    if let Some(xml) = response.body().bytes().filter(|it| it.contains(&b'\r')) {
+        *response.body_mut() = String::from_utf8_lossy(&xml).replace('\r', "&#13;").into();
+        response.headers_mut().remove(CONTENT_LENGTH);
+    }
+    response
 }
 
 /// How many entries to give, of however many were asked for.

@@ -19,9 +19,11 @@ mod growing;
 mod guard;
 mod key;
 mod keyed_page;
+mod leases;
 mod list;
 mod multipart;
 mod read;
+mod recent;
 mod socket;
 mod spool;
 mod turns;
@@ -104,6 +106,8 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
         spools,
         turns,
         steady_tags: Arc::default(),
+        leases: Arc::default(),
+        seams: Arc::default(),
         despite,
     });
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
@@ -137,6 +141,7 @@ async fn converse(socket: Socket, service: S3Service, signed: &guard::Signed) ->
         request.extensions_mut().insert(client.clone());
         // `hyper` sends no `100 Continue` for an empty body. The AWS CLI would then take this status for its next request's too.
         let must_close = request.headers().contains_key(EXPECT) && request.body().is_end_stream();
+        let is_of_a_walk = list::is_of_a_walk(request.uri(), request.headers());
         let mut response = match guard::screen(request.method(), request.uri(), request.headers()) {
             Ok(()) => {
                 guard::copy_date(request.headers_mut());
@@ -147,7 +152,9 @@ async fn converse(socket: Socket, service: S3Service, signed: &guard::Signed) ->
         if must_close && let Ok(response) = &mut response {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        response.map(error::with_request_id).map(read::with_bare_tag)
+        let response =
+            response.map(error::with_request_id).map(read::with_bare_tag).map(list::with_returns_escaped);
+        if is_of_a_walk { response.map(list::unmissable) } else { response }
     };
     http1::Builder::new()
         .timer(TokioTimer::new())

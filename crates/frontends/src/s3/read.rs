@@ -1,8 +1,8 @@
 //! `HeadObject`, `GetObject` and `GetObjectAttributes`.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use blindmesh_node::{AsOf, Contents, File, ReadError, Reader, Stat, Target, Want, Warn};
+use blindmesh_node::{AsOf, Contents, Doubt, File, ReadError, Reader, Stat, Target, Want, Warn};
 use futures_util::{StreamExt, stream};
 use hyper::header::{
     ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_TYPE, ETAG, HeaderName, HeaderValue, IF_RANGE, LAST_MODIFIED,
@@ -37,14 +37,17 @@ struct Asked {
     part: Option<PartNumber>,
     wants_checksum: bool,
     is_rclone: bool,
+    /// Whether the key is one that this machine writes.
+    is_own: bool,
     wants_steady_tag: bool,
     uri: Uri,
 }
 
 /// The two requests have these fields under the same names, in different types.
 macro_rules! asked {
-    ($request:ident) => {
+    ($bucket:ident, $request:ident) => {
         Asked {
+            is_own: $bucket.station().own_name(&$request.input.key).is_some(),
             conditions: Conditions {
                 if_match: $request.input.if_match,
                 if_unmodified_since: $request.input.if_unmodified_since,
@@ -94,12 +97,16 @@ impl Bucket {
         Ok(Opened { tag: tag.unwrap_or(opened.tag), ..opened })
     }
 
-    /// The file as it was when it had the tag that a request for a range expects, if it has only grown since.
+    /// The file as it was when it had the tag that a request for a range expects, if it has only grown since, and that was lately.
     async fn as_expected(&self, opened: &Opened, asked: &Asked) -> S3Result<Option<Opened>> {
         let expected = asked.conditions.if_match.as_ref().and_then(ETagCondition::as_etag);
-        let Some(expected) = expected.filter(|it| asked.range.is_some() && !it.weak_cmp(&opened.tag)) else {
+        let Some((expected, range)) = expected.zip(asked.range) else { return Ok(None) };
+        // The same request must stand for the same bytes, however the file grows.
+        let is_admitted =
+            range.check(u64::MAX).is_ok_and(|bytes| self.leases.admit(expected, bytes, Instant::now()));
+        if !is_admitted || expected.weak_cmp(&opened.tag) {
             return Ok(None);
-        };
+        }
         let Some(id) = version_tagged(&opened.file, expected).await? else { return Ok(None) };
         let reader = self.reader()?;
         match reader.open(&Target::Version(opened.file.stat().name.clone(), id)).await {
@@ -140,7 +147,7 @@ impl Bucket {
         warnings: &mut Warnings,
     ) -> Answer<HeadObjectOutput> {
         let (target, asked) =
-            (target(&request.input.key, request.input.version_id.as_deref())?, asked!(request));
+            (target(&request.input.key, request.input.version_id.as_deref())?, asked!(self, request));
         let opened = self.steady(self.open_even_if_doubtful(&target, warnings).await?, &asked).await?;
         self.reader()?.note_described(opened.file.stat());
         let will_get_follow = opened.file.stat().size > 0 && !asked.conditions.may_be_known();
@@ -151,7 +158,9 @@ impl Bucket {
         };
         let Description { content_range, mut headers, .. } = opened.describe(asked, warnings).await?;
         if version_id.is_none() {
-            headers = unrecognisable(&headers);
+            headers = unrecognisable(&headers, doubtful_date(&request.headers));
+        } else if matches!(target, Target::Name(_)) {
+            self.leases.give(&opened.tag, Instant::now());
         }
         let status = content_range.as_ref().map(|_| StatusCode::PARTIAL_CONTENT);
         let output = HeadObjectOutput { content_range, version_id, ..Default::default() };
@@ -164,7 +173,7 @@ impl Bucket {
         warnings: &mut Warnings,
     ) -> Answer<GetObjectOutput> {
         let target = target(&request.input.key, request.input.version_id.as_deref())?;
-        let (mut asked, if_range) = (asked!(request), request.headers.get(IF_RANGE));
+        let (mut asked, if_range) = (asked!(self, request), request.headers.get(IF_RANGE));
         // The bytes are fetched while the archives are asked, unless it takes the label to tell which are wanted.
         let is_plain = !asked.conditions.may_be_known() && if_range.is_none() && asked.part.is_none();
         let choose = |file: &File| {
@@ -180,6 +189,10 @@ impl Bucket {
         let mut opened = self.steady(Opened::new(&reader, file).await?, &asked).await?;
         if let Some(refusal) = opened.doubt(&target, warnings) {
             return Err(refusal);
+        }
+        if asked.conditions.if_match.is_none() && matches!(target, Target::Name(_)) && !asked.wants_steady_tag
+        {
+            self.leases.give(&opened.tag, Instant::now());
         }
         if let Some(earlier) = self.as_expected(&opened, &asked).await? {
             (opened, contents) = (earlier, None);
@@ -288,7 +301,7 @@ impl Opened {
             ("accept-ranges", "bytes".to_owned()),
         ]);
         if range.is_none() && asked.is_rclone {
-            texts.extend(self.time_of_its_own().await?.map(|time| ("x-amz-meta-mtime", time)));
+            texts.extend(self.time_of_its_own(asked.is_own).await?.map(|time| ("x-amz-meta-mtime", time)));
         }
         let mut headers = self.headers(&asked.uri);
         for (name, text) in texts {
@@ -301,17 +314,21 @@ impl Opened {
     }
 
     /// rclone keeps a copy that has the size and the time, which it takes from this header if there is one. So a version that
-    /// shares its second with another, as under a clock that is stuck, gets microseconds from its id. An upload has only the
-    /// metadata that it came with.
-    async fn time_of_its_own(&self) -> S3Result<Option<String>> {
-        let stat = self.file.stat();
+    /// shares its second with another, as under a clock that is stuck, gets microseconds from its id. So does one of several that was
+    /// uploaded with a time, unless rclone may be comparing it with the file from which it came.
+    async fn time_of_its_own(&self, is_own: bool) -> S3Result<Option<String>> {
+        let (stat, kept) = (self.file.stat(), self.details.headers.to_reply());
         let start_ns = stat.time_ns - stat.time_ns % SECOND_NS;
-        let second = start_ns..start_ns.saturating_add(SECOND_NS);
-        if stat.has_attributes || !self.file.has_other_dated(second).await.map_err(to_s3)? {
+        let (seconds, times_ns) = match kept.get("x-amz-meta-mtime").and_then(|it| it.to_str().ok()) {
+            Some(_) if is_own => return Ok(None),
+            Some(time) => (time.split('.').next().unwrap_or_default().to_owned(), 0..u64::MAX),
+            None => ((start_ns / SECOND_NS).to_string(), start_ns..start_ns.saturating_add(SECOND_NS)),
+        };
+        if !self.file.has_other_dated(times_ns).await.map_err(to_s3)? {
             return Ok(None);
         }
         let [a, b, c, d, ..] = *stat.id.as_bytes();
-        Ok(Some(format!("{}.{:06}", start_ns / SECOND_NS, 1 + u32::from_le_bytes([a, b, c, d]) % 999_999)))
+        Ok(Some(format!("{seconds}.{:06}", 1 + u32::from_le_bytes([a, b, c, d]) % 999_999)))
     }
 
     /// Those that were saved with the file, but for any that the URL replaces.
@@ -337,11 +354,17 @@ fn is_rclone(headers: &HeaderMap) -> bool {
     headers.get(USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"rclone/"))
 }
 
+/// The date for which a client fetches a file whatever copy it has. `aws s3 sync` fetches an older one, and `rclone --update` a newer.
+pub(super) fn doubtful_date(request: &HeaderMap) -> SystemTime {
+    const YEAR_9999: Duration = Duration::from_secs(253_370_764_800);
+    if is_rclone(request) { UNIX_EPOCH + YEAR_9999 } else { UNIX_EPOCH }
+}
+
 /// The headers of a doubtful file. As in a listing, they have nothing by which a client could take its copy for current.
-fn unrecognisable(headers: &HeaderMap) -> HeaderMap {
+fn unrecognisable(headers: &HeaderMap, date: SystemTime) -> HeaderMap {
     let kept = |name| Some((HeaderName::clone(name), headers.get(name)?.clone()));
     let mut bare: HeaderMap = [CONTENT_LENGTH, CONTENT_TYPE, ACCEPT_RANGES].iter().filter_map(kept).collect();
-    bare.insert(LAST_MODIFIED, HeaderValue::from_static("Thu, 01 Jan 1970 00:00:00 GMT"));
+    bare.extend(HeaderValue::try_from(httpdate::fmt_http_date(date)).map(|date| (LAST_MODIFIED, date)));
     bare.extend(HeaderValue::try_from(format!("\"{DOUBTFUL_TAG}\"")).map(|tag| (ETAG, tag)));
     bare
 }
@@ -394,6 +417,13 @@ fn look_up<T>(
     found: Result<blindmesh_node::Answer<T>, ReadError>,
 ) -> S3Result<T> {
     let found = found.map(|answer| answer.tell(warnings));
+    // Its only versions are suspect, and the operator may have accepted that.
+    if let Err(ReadError::NotWhole(doubts)) = &found
+        && !doubts.iter().any(Doubt::is_lack)
+    {
+        warnings.warn_of(doubts);
+        return Err(warnings.refusal(None).unwrap_or_else(|| s3_error!(NoSuchKey, "{doubts}")));
+    }
     if let Err(ReadError::NotFound { doubts, .. }) = &found {
         warnings.warn_of(doubts);
     }

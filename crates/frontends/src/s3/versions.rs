@@ -9,11 +9,16 @@ use super::details::Details;
 use super::doubt::Warnings;
 use super::error::to_s3;
 use super::key::{key_of, key_of_prefix};
-use super::list::{Encoding, browse_request, owner_of, page_size};
+use super::list::{DOUBTFUL_TAG, Encoding, browse_request, owner_of, page_size};
 use super::read::{modified, signed, signed_count};
+
+/// A read of the version with this id is a read by name.
+const BY_NAME: &str = "null";
 
 /// One entry of the listing.
 enum Entry {
+    /// Stands for the latest version of a name whose read would be refused.
+    Doubtful(String),
     Version(Version),
     Folder(String),
 }
@@ -26,8 +31,10 @@ impl Bucket {
     ) -> Answer<ListObjectVersionsOutput> {
         let (encoding, limit) = (Encoding::new(input.encoding_type.as_ref()), page_size(input.max_keys)?);
         let (prefix, own) = (input.prefix.unwrap_or_default(), self.station());
-        let request =
-            browse_request(&prefix, input.delimiter.as_deref(), input.key_marker.as_deref(), limit + 1);
+        let request = Browse {
+            with_former_names: true,
+            ..browse_request(&prefix, input.delimiter.as_deref(), input.key_marker.as_deref(), limit + 1)
+        };
         let after_version = input.version_id_marker.as_deref().filter(|id| !id.is_empty());
         let (reader, known) = self.expect_whole(&request, warnings).await?;
         let mut entries = self.entries((&reader, &known), request, &prefix, after_version, warnings).await?;
@@ -37,21 +44,27 @@ impl Bucket {
             Some(Entry::Version(Version { stat, .. })) => {
                 (Some(key_of(&stat.name, &own)), Some(stat.id.to_string()))
             }
+            Some(Entry::Doubtful(name)) => (Some(key_of(name, &own)), Some(BY_NAME.to_owned())),
             Some(Entry::Folder(name)) => (Some(key_of_prefix(name, &own)), None),
             None => (None, None),
         };
-        let (mut versions, mut folders) = (Vec::new(), Vec::new());
+        let (mut versions, mut doubtful, mut folders) = (Vec::new(), Vec::new(), Vec::new());
         for entry in entries {
             match entry {
                 Entry::Version(version) => versions.push(version),
+                Entry::Doubtful(name) => doubtful.push((versions.len() + doubtful.len(), name)),
                 Entry::Folder(name) => {
                     folders.push(CommonPrefix { prefix: Some(encoding.apply(key_of_prefix(&name, &own))) })
                 }
             }
         }
+        let mut versions = self.describe(&reader, versions, encoding).await?;
+        for (place, name) in doubtful {
+            versions.insert(place, doubtful_version(&name, encoding.apply(key_of(&name, &own))));
+        }
         let encode = |text: Option<String>| text.map(|text| encoding.apply(text));
         Ok(S3Response::new(ListObjectVersionsOutput {
-            versions: Some(self.describe(&reader, versions, encoding).await?),
+            versions: Some(versions),
             common_prefixes: Some(folders),
             is_truncated: Some(is_truncated),
             next_key_marker: encode(next_key),
@@ -80,13 +93,17 @@ impl Bucket {
         if let Some(id) = after_version {
             let unknown = || s3_error!(InvalidArgument, "The markers name no version.");
             let name = request.after.as_deref().ok_or_else(unknown)?;
-            let marked = marked_by(reader, name, id).await?.ok_or_else(unknown)?;
-            entries.extend(
-                versions_of(reader, name, Some(marked), request.limit, Doubts::default(), warnings).await?,
-            );
+            let marked = if id == BY_NAME {
+                None
+            } else {
+                Some(marked_by(reader, name, id).await?.ok_or_else(unknown)?)
+            };
+            entries =
+                versions_of(reader, name, marked, request.limit + 1, Doubts::default(), warnings).await?;
+            entries.retain(|it| !matches!(it, Entry::Doubtful(_)));
         }
         loop {
-            let Page { files, folders, next } =
+            let Page { files, folders, next, seam } =
                 self.browse(reader, request.clone(), prefix, known, warnings).await?;
             let files = files.into_iter().map(|file| (file.name, Some(file.answer)));
             let mut names = Vec::from_iter(files.chain(folders.into_iter().map(|name| (name, None))));
@@ -108,7 +125,7 @@ impl Bucket {
             if next.is_none() {
                 return Ok(entries);
             }
-            request.after = next;
+            (request.after, request.seam) = (next, seam);
         }
     }
 
@@ -136,6 +153,21 @@ impl Bucket {
     }
 }
 
+/// A client that reads the latest of each name would otherwise leave this one out.
+fn doubtful_version(name: &str, key: String) -> ObjectVersion {
+    ObjectVersion {
+        version_id: Some(BY_NAME.to_owned()),
+        is_latest: Some(true),
+        size: Some(1),
+        e_tag: Some(ETag::Strong(DOUBTFUL_TAG.into())),
+        last_modified: Some(std::time::UNIX_EPOCH.into()),
+        storage_class: Some(ObjectVersionStorageClass::from_static(ObjectVersionStorageClass::STANDARD)),
+        owner: Some(owner_of(name)),
+        key: Some(key),
+        ..Default::default()
+    }
+}
+
 /// Newest first, after any that is marked, and at least `limit` if there are so many.
 ///
 /// If a read by name would be refused, none is marked as the latest: a read by its id would not be.
@@ -150,6 +182,7 @@ async fn versions_of(
     let (mut pages, mut entries) =
         (reader.versions(name).await.map_err(to_s3)?.tell(&mut doubts), Vec::new());
     warnings.warn_of(&doubts);
+    entries.extend(warnings.refuses_any(&doubts).then(|| Entry::Doubtful(name.to_owned())));
     while entries.len() < limit
         && let Some(mut versions) = pages.next_page().await.map_err(to_s3)?
     {

@@ -112,6 +112,23 @@ impl Snapshot<'_> {
         self.spans(&format!("{SELECT} WHERE file = ?"), [file.cast_signed()])
     }
 
+    /// A hash of the names in `(from..=last)` that files have had which have also had a later name that starts with `from`.
+    pub fn moves_across(&self, from: &str, last: &str) -> Result<u32> {
+        let mut select = self.db.prepare_cached(
+            "SELECT DISTINCT s.name, s.file FROM spans s WHERE s.name BETWEEN ?1 AND ?2 AND EXISTS (
+                SELECT 1 FROM spans o WHERE o.file = s.file AND o.name > ?2 AND o.name < ?1 || char(1114111)
+                AND (o.tier, o.major, o.minor, o.first) < (s.tier, s.major, s.minor, s.last)
+            ) ORDER BY 1, 2",
+        )?;
+        let mut hash = crc32fast::Hasher::new();
+        for row in select.query_map([from, last], |row| <(String, i64)>::try_from(row))? {
+            let (name, file) = row?;
+            hash.update(name.as_bytes());
+            hash.update(&file.to_le_bytes());
+        }
+        Ok(hash.finalize())
+    }
+
     /// The files that have said, under this name, that they overwrote nothing.
     pub fn keepers(&self, name: &str) -> Result<Vec<u64>> {
         let mut select = self.db.prepare_cached("SELECT file FROM keepers WHERE name = ?")?;

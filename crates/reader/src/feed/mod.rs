@@ -3,29 +3,34 @@
 //! A follower's *bookmark* has the runs that it has been through. Whatever is not on those is news, so a backlog that
 //! comes late is, and so is the other side of a fork.
 //!
+//! `moves` chooses the news of the files that are followed, `debts` keeps what cannot be given yet, and `neighbours` finds a file's other parts.
 //! `losses` says what a station's logs lack, and `saved_again` finds the news that only repeats earlier rows.
 
+mod debts;
 mod losses;
+mod moves;
+mod neighbours;
 mod saved_again;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use blindmesh_pack::delta::MAX_BASES;
-use blindmesh_roster::StationName;
-use blindmesh_seal::{
-    Base, BatchId, BatchRef, Delta, MAX_POSITION, MachineId, Mark, ObjectId, Part, Priority,
-};
+use blindmesh_roster::{Roster, StationName};
+use blindmesh_seal::{Base, BatchId, BatchRef, Delta, MAX_POSITION, MachineId, Mark, ObjectId, Part};
 use blindmesh_store::Run;
 use bytes::Bytes;
 use futures_util::FutureExt;
 
+pub use self::debts::Lack;
+use self::debts::{Debts, Turn};
+pub use self::moves::Chosen;
 pub use self::saved_again::SavedAgain;
 use crate::excerpt::{
-    Labelled, NoShortcut, OpenBatch, Outline, Placed, Remote, Source, Tried, batches_at, joined, parts_back,
-    stations_of, take_first, trusted_runs,
+    Labelled, NoShortcut, OpenBatch, Outline, Remote, Source, Tried, batches_at, joined, stations_of,
+    take_first, trusted_runs,
 };
 use crate::object::Located;
 use crate::pipeline::unpack;
@@ -36,12 +41,6 @@ use crate::{Demand, Doubt, Doubts, Error, Reader, Result};
 
 /// News is given so many objects at a time.
 const STEP_POSITIONS: u64 = 1024;
-/// A bookmark stays short.
-const MOST_OWED: usize = 256;
-/// The part before one is looked for among no more objects than this.
-const MOST_POSITIONS_BACK: u64 = 1 << 14;
-/// It is first looked for among this many of each log.
-const NEAR_POSITIONS_BACK: u64 = 64;
 
 /// The archives, as of one roll call, and whatever two of them have claimed since.
 pub struct Feed {
@@ -56,6 +55,11 @@ pub struct Bookmark {
     runs: BTreeMap<MachineId, Vec<Run>>,
     /// The objects on those that could not be read yet, each by its batch.
     owed: BTreeSet<(BatchRef, ObjectId)>,
+    debts: Debts,
+    /// Whether it began after the station's first rows.
+    has_skipped: bool,
+    /// The roster by which its debts were last found to be retracted.
+    roster: Weak<Roster>,
     /// The archives' runs when there was last no more news, and those of their tips that are only twins'. These only save work.
     settled: BTreeMap<MachineId, (Vec<Run>, Vec<BatchId>)>,
     /// What was last gone by in looking for losses. That too only saves work.
@@ -75,6 +79,9 @@ pub struct Arrived {
     pub size: u64,
     /// When it was written, by its producer's clock.
     pub time_ns: u64,
+    /// When it was saved, by the same clock.
+    saved_ns: u64,
+    turn: Turn,
     part: Option<Part>,
     object: Located,
     /// It ends with the object's batch.
@@ -87,7 +94,12 @@ pub type Joint = (ObjectId, u64, Option<Mark>);
 impl Reader {
     /// Asks the archives what the stations have that may hold names under this prefix.
     pub async fn feed(&self, prefix: &str) -> Result<(Feed, Doubts)> {
-        let (remote, producers) = self.hear_all_under(prefix).await?;
+        self.feed_waiting_as(prefix, Demand::Whole).await
+    }
+
+    /// The same, but it waits for them only as long as a read with this demand would.
+    pub async fn feed_waiting_as(&self, prefix: &str, demand: Demand) -> Result<(Feed, Doubts)> {
+        let (remote, producers) = self.hear_as(prefix, demand).await?;
         if let Some(why) = crate::Uninvited::to(remote.roster(), self.parts.store.id(), prefix) {
             return Err(Error::Uninvited(why));
         }
@@ -101,7 +113,11 @@ impl Reader {
 
     /// Calls the roll for the producers under a prefix, which it returns, and for the librarians. It fails if no archive answers.
     pub(crate) async fn hear_all_under(&self, prefix: &str) -> Result<(Arc<Remote>, BTreeSet<MachineId>)> {
-        let asked_of = |roster: &blindmesh_roster::Roster| {
+        self.hear_as(prefix, Demand::Whole).await
+    }
+
+    async fn hear_as(&self, prefix: &str, demand: Demand) -> Result<(Arc<Remote>, BTreeSet<MachineId>)> {
+        let asked_of = |roster: &Roster| {
             producers_under(roster, self.parts.store.id(), prefix)
                 .into_iter()
                 .chain(roster.librarians())
@@ -109,12 +125,8 @@ impl Reader {
         };
         loop {
             let asked: BTreeSet<_> = asked_of(&self.parts.store.roster());
-            let roll = self
-                .parts
-                .checker
-                .call_roll(&asked, Demand::Whole)
-                .await
-                .filter(|roll| !roll.answered.is_empty());
+            let roll =
+                self.parts.checker.call_roll(&asked, demand).await.filter(|roll| !roll.answered.is_empty());
             let remote = Arc::new(
                 Remote::new(self, roll.ok_or_else(|| Error::NotWhole(Doubt::Offline.into()))?, &asked).await,
             );
@@ -139,9 +151,12 @@ impl Feed {
 
     /// A bookmark to which nothing that the station has now is news.
     pub async fn bookmark(&self, station: &StationName) -> Result<Bookmark> {
-        let mut bookmark = Bookmark::default();
+        let mut bookmark = Bookmark { has_skipped: true, ..Bookmark::default() };
         for &producer in &self.stations[station] {
-            let present = self.runs_of(producer).map_err(unfollowed)?;
+            // Whichever of its runs turn out to be trusted, they are not news.
+            let present = self.runs_of(producer).unwrap_or_else(|_| {
+                self.remote.runs_of(producer).into_iter().filter(|run| !run.is_of_losses()).collect()
+            });
             let outline = Outline::knowing(&*self.remote, producer, Vec::new(), Vec::new());
             let outline = self.beyond(outline, producer, &present).await;
             // If some are lost, the rest must still be followed.
@@ -153,33 +168,19 @@ impl Feed {
         Ok(bookmark)
     }
 
-    /// The next of the station's objects that are news, in the order of their log, but for any that are suspect or retracted.
+    /// The next of the station's objects that are news, in the order of their log, but for any that are suspect.
     /// The bookmark moves past them. `None` if there is no more.
     pub async fn news(&self, station: &StationName, bookmark: &mut Bookmark) -> Result<Option<Vec<Arrived>>> {
+        let mut outcome = Ok(None);
         for &producer in &self.stations[station] {
-            if let Some(news) = self.news_of(producer, bookmark).await.map_err(unfollowed)? {
-                return Ok(Some(news));
+            match self.news_of(producer, bookmark).await {
+                Ok(Some(news)) => return Ok(Some(news)),
+                Ok(None) => {}
+                // An old gateway must not hold up its replacement.
+                Err(why) => outcome = Err(unfollowed(why)),
             }
         }
-        Ok(None)
-    }
-
-    /// The objects that were put off, which the bookmark then no longer owes. `None` if it owes none that can be found.
-    pub async fn owed(&self, bookmark: &mut Bookmark) -> Option<Vec<Arrived>> {
-        let (owed, mut found) = (bookmark.owed.clone(), Vec::new());
-        for &(batch, id) in &owed {
-            let runs = self.runs_of(batch.producer).unwrap_or_default();
-            let Some(run) = runs.iter().find(|run| run.positions().contains(&(batch.end() - 1))) else {
-                continue;
-            };
-            if let Ok(signed) = self.remote.batch(&batch).await
-                && let Ok(open) = self.remote.open(vec![signed]).await
-            {
-                found.extend(self.arrived(&open, run.start).into_iter().filter(|it| it.id() == id));
-                bookmark.owed.remove(&(batch, id));
-            }
-        }
-        (bookmark.owed != owed).then_some(found)
+        outcome
     }
 
     /// Gives `visit` the station's objects that had not reached the archives by some time, and perhaps some that had just.
@@ -209,7 +210,8 @@ impl Feed {
                                 .remote
                                 .open(batches_at(&*self.remote, producer, run, step).await?)
                                 .await?;
-                            self.arrived(&batches, run.start).into_iter().for_each(&mut visit);
+                            let objects = self.arrived(&batches, run.start).into_iter();
+                            objects.filter(|it| !self.is_retracted(it)).for_each(&mut visit);
                         }
                     }
                 }
@@ -254,62 +256,9 @@ impl Feed {
         Ok(None)
     }
 
-    /// The part of its file that comes just before it, unless that is retracted, is far back or has not arrived.
-    pub async fn before(&self, arrived: &Arrived) -> Result<Option<Arrived>> {
-        Ok(self.part_before(arrived).await.map_err(unfollowed)?.filter(|it| !self.is_retracted(it)))
-    }
-
-    /// The parts of its file that lead up to it under names which are not `followed`, in order, but for any that are retracted.
-    /// `None` if they cannot all be found.
-    pub async fn moved_in(&self, arrived: &Arrived, followed: impl Fn(&str) -> bool) -> Option<Vec<Arrived>> {
-        let mut parts = Vec::new();
-        while parts.last().unwrap_or(arrived).offset > 0 {
-            let earlier = self.part_before(parts.last().unwrap_or(arrived)).await.ok()??;
-            if followed(&earlier.name) {
-                break;
-            }
-            parts.push(earlier);
-        }
-        let shown = parts.into_iter().rev().filter(|it| !self.is_retracted(it));
-        Some(shown.map(|it| Arrived { name: arrived.name.clone(), ..it }).collect())
-    }
-
-    /// It is mostly in the same log. But a bulky part goes to another.
-    async fn part_before(&self, arrived: &Arrived) -> Tried<Option<Arrived>> {
-        let start = arrived.part.and_then(|part| {
-            Some((part.file, part.offset.checked_sub(1)?, (part.offset, part.marks?.before)))
-        });
-        let (Some(wanted), [(own, _), ..]) = (start, &arrived.object.places[..]) else { return Ok(None) };
-        let mut runs = self.runs_of(own.producer)?;
-        runs.retain(|run| Priority::at(run.start) != Priority::at(own.first));
-        runs.dedup_by_key(|run| run.tip);
-        runs.insert(0, arrived.run);
-        for most in [NEAR_POSITIONS_BACK, MOST_POSITIONS_BACK] {
-            for &whole in &runs {
-                let run = Run { start: whole.start.max(whole.end.saturating_sub(most)), ..whole };
-                let parts = parts_back(&*self.remote, (own.producer, run), wanted, 8).await?;
-                if let Some(Placed { object, name, part, size }) = parts.into_iter().flatten().next() {
-                    let (batch, time_ns, file) = (object.places[0].0, object.time_ns, arrived.file);
-                    let run = Run { end: batch.end(), tip: batch.id, ..whole };
-                    return Ok(Some(Arrived {
-                        name,
-                        file,
-                        offset: part.offset,
-                        size,
-                        time_ns,
-                        part: Some(part),
-                        object,
-                        run,
-                    }));
-                }
-            }
-        }
-        Ok(None)
-    }
-
     fn is_retracted(&self, arrived: &Arrived) -> bool {
         let visibility = Visibility::judging(self.remote.roster().clone(), |_| false);
-        visibility.is_id_retracted(arrived.id(), arrived.object.places[0].0.producer, arrived.part)
+        visibility.is_id_retracted(arrived.id(), arrived.batch().producer, arrived.part)
     }
 
     /// What lies beyond the known runs. If some of that is not handed over, it is only what the archives still hold.
@@ -382,28 +331,40 @@ impl Feed {
         let batches =
             self.remote.open(take_first(&*self.remote, producer, &mut rest, STEP_POSITIONS).await?).await?;
         let taken = Run { end: rest.start, tip: rest.base.ok_or(NoShortcut::Unfetched)?, ..whole };
+        // A courier's file, or a failover, may have objects again that have been passed in other batches.
+        let mut passed = BTreeSet::new();
+        for beside in known.clone() {
+            let shared = beside.start.max(taken.start)..beside.end.min(taken.end);
+            if !shared.is_empty() {
+                let theirs = batches_at(&*self.remote, producer, beside, shared).await.unwrap_or_default();
+                passed.extend(theirs.iter().flat_map(|batch| batch.items()).map(|item| item.id));
+            }
+        }
         *known = joined([&known[..], &[taken]].concat());
         let run_start =
             known.iter().filter(|run| run.positions().contains(&taken.start)).map(|run| run.start).max();
-        Ok(Some(self.arrived(&batches, run_start.unwrap_or(taken.start))))
+        let mut news = self.arrived(&batches, run_start.unwrap_or(taken.start));
+        news.retain(|it| !passed.contains(&it.id()));
+        Ok(Some(news))
     }
 
     fn arrived(&self, batches: &[OpenBatch], run_start: u64) -> Vec<Arrived> {
-        let visibility = Visibility::judging(self.remote.roster().clone(), |_| false);
         let of_one = |open: &OpenBatch, it: Labelled| {
             let (producer, object) = (open.batch.producer(), open.locate(it));
-            (!visibility.is_id_retracted(it.id, producer, it.label.part)).then(|| Arrived {
+            Arrived {
                 name: open.arrival.station.name.full_name(&it.label.name),
                 file: it.label.part.map_or(it.id, |part| ObjectId::of_file(producer, part.file)),
                 offset: it.label.part.map_or(0, |part| part.offset),
                 size: it.size,
                 time_ns: object.time_ns,
+                saved_ns: it.label.time_ns,
+                turn: Turn::News,
                 part: it.label.part,
                 object,
                 run: Run { start: run_start, end: open.batch.end(), base: None, tip: open.batch.id() },
-            })
+            }
         };
-        batches.iter().flat_map(|open| open.objects().filter_map(|it| of_one(open, it))).collect()
+        batches.iter().flat_map(|open| open.objects().map(|it| of_one(open, it))).collect()
     }
 }
 
@@ -415,6 +376,30 @@ impl Arrived {
     /// The object's own id.
     pub fn id(&self) -> ObjectId {
         self.object.id
+    }
+
+    fn batch(&self) -> BatchRef {
+        self.object.places[0].0
+    }
+
+    fn position(&self) -> u64 {
+        self.batch().first + u64::from(self.object.places[0].1)
+    }
+
+    /// Where it ends in its file.
+    pub fn end(&self) -> u64 {
+        self.offset + self.size
+    }
+
+    /// Whether its gateway says that it begins with the rest of a row.
+    pub fn begins_in_mid_row(&self) -> bool {
+        self.offset > 0
+            && self.part.and_then(|part| part.marks).is_some_and(|marks| marks.begins_in_mid_row())
+    }
+
+    /// Whether all of it has been given but its first row, which has [waited](Bookmark::wait).
+    pub fn owes_only_first_row(&self) -> bool {
+        matches!(self.turn, Turn::Waited(_))
     }
 
     /// Whether its file was already longer when it was saved, so that it may end in the middle of a row.
@@ -433,13 +418,9 @@ impl Arrived {
 }
 
 impl Bookmark {
-    /// Notes that an object could not be read, so that [`Feed::owed`] gives it again. False if too many are owed already.
-    pub fn put_off(&mut self, arrived: &Arrived) -> bool {
-        let has_room = self.owed.len() < MOST_OWED;
-        self.owed.extend(
-            arrived.object.places.first().filter(|_| has_room).map(|(batch, _)| (*batch, arrived.id())),
-        );
-        has_room
+    /// Whether it began with the rows that were then the last, and not with the first.
+    pub fn has_skipped(&self) -> bool {
+        self.has_skipped
     }
 }
 
@@ -447,6 +428,7 @@ impl Bookmark {
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = minicbor::to_vec((&self.runs, &self.owed)).expect("a Vec takes any write");
+        minicbor::encode((&self.debts, self.has_skipped), &mut bytes).expect("a Vec takes any write");
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         f.write_str(&hex::encode(bytes))
     }
@@ -459,9 +441,14 @@ impl FromStr for Bookmark {
         let bytes = hex::decode(text).unwrap_or_default();
         let intact =
             bytes.split_last_chunk().filter(|(cbor, crc)| crc32fast::hash(cbor).to_le_bytes() == **crc);
-        let (runs, owed) =
-            intact.and_then(|(cbor, _)| minicbor::decode(cbor).ok()).ok_or(Error::BadBookmark)?;
-        let bookmark = Self { runs, owed, ..Self::default() };
+        let (cbor, _) = intact.ok_or(Error::BadBookmark)?;
+        let mut fields = minicbor::Decoder::new(cbor);
+        let (runs, owed) = fields.decode().or(Err(Error::BadBookmark))?;
+        let mut bookmark = Self { runs, owed, ..Self::default() };
+        // An earlier release's ends there.
+        if fields.position() < cbor.len() {
+            (bookmark.debts, bookmark.has_skipped) = fields.decode().or(Err(Error::BadBookmark))?;
+        }
         let all = bookmark
             .runs
             .values()
@@ -469,6 +456,6 @@ impl FromStr for Bookmark {
             .map(Run::positions)
             .chain(bookmark.owed.iter().map(|it| it.0.positions()));
         let is_possible = all.into_iter().all(|it| !it.is_empty() && it.end <= MAX_POSITION);
-        if is_possible { Ok(bookmark) } else { Err(Error::BadBookmark) }
+        if is_possible && bookmark.debts.are_possible() { Ok(bookmark) } else { Err(Error::BadBookmark) }
     }
 }

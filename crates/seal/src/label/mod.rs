@@ -185,6 +185,9 @@ const JOINED: Mark = 0xff_ffff << 40;
 /// This one changes at each further join that is.
 const TURN: Mark = 1 << 39;
 
+/// These bits are all set in a mark whose bytes end in the middle of a row.
+const IN_MID_ROW: Mark = 0xffff;
+
 /// What ties a part to the bytes before it, so that two histories of one file can never be mixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Marks {
@@ -207,6 +210,20 @@ impl Marks {
             None if Self::is_joined(random) => !random,
             None => random,
         }
+    }
+
+    /// A new mark for bytes that end in the middle of a row, or for any others.
+    pub fn ending(random: u64, is_in_mid_row: bool) -> Mark {
+        match random & IN_MID_ROW {
+            _ if is_in_mid_row => random | IN_MID_ROW,
+            IN_MID_ROW => random ^ 1,
+            _ => random,
+        }
+    }
+
+    /// Whether its part is said to begin with the rest of a row.
+    pub fn begins_in_mid_row(self) -> bool {
+        self.before & IN_MID_ROW == IN_MID_ROW
     }
 
     fn is_joined(mark: Mark) -> bool {

@@ -55,7 +55,7 @@ pub enum Reply {
 #[derive(Serialize, Deserialize)]
 pub enum Offer {
     Selected(Stamp),
-    /// A read of it may be refused, so no copy is taken for current until it has been tried.
+    /// A read of it may be refused, or it was not listed, so no copy is taken for current until it has been tried.
     Doubtful,
     /// Its time is outside the period, so it is not fetched.
     OtherDate(Stamp),
@@ -238,6 +238,10 @@ impl<'a> Pass<'a> {
             // It is found again from here if its file comes back among the names that are wanted.
             ensure!(self.offers.contains_key(to) || is_in_the_way, "you did not ask for {to}");
             self.destination.rename(name, to)?;
+            if !self.offers.contains_key(to) {
+                // The copy lacks whatever its file gained before it moved.
+                self.offers.insert(to.clone(), Offer::Doubtful);
+            }
             return self.tell_of_a_copy(&format!("Renamed {name} to {to}"));
         }
         let mut kept_as = name.to_owned();
@@ -253,7 +257,8 @@ impl<'a> Pass<'a> {
         for Spare { name, kept_as, others } in mem::take(&mut self.spares) {
             match self.destination.remove_spare(&kept_as, &others) {
                 Ok(()) => {
-                    self.tell_of_a_copy(&format!("Deleted {name}, since another file has all its rows"))?
+                    let said = format!("Deleted {name}, since another file has all its rows");
+                    if self.json { remark(printable(&said))? } else { self.tell_of_a_copy(&said)? }
                 }
                 Err(error) => {
                     self.note_outdated(kept_as, &format!("it is no longer listed, and {error:#}"), last)?

@@ -37,6 +37,8 @@ struct Source {
     /// The first doubt of this pass that spoils the listing, about a name that is not fetched.
     spoilers: Doubts,
     moves: Moves,
+    /// Whether a file has moved between two pages of this pass, and was on neither.
+    is_short: bool,
 }
 
 /// Says each thing once for as long as it stays true, though the listing and the read of a file both come on it.
@@ -65,12 +67,13 @@ impl Call for Mirror {
             warnings: Warnings::default(),
             spoilers: Doubts::default(),
             moves: Moves::default(),
+            is_short: false,
         };
         let mut kept_up = source.selection.keep_up(&source.reader);
         let (mut changes, mut passes) = (node.changes(), 1..MAX_PASSES);
         loop {
             changes.mark_unchanged();
-            (source.spoilers, source.moves) = Default::default();
+            (source.spoilers, source.moves, source.is_short) = Default::default();
             // The folder may have copies of any date, whose files may have moved.
             let doubts;
             (source.reader, doubts) = source
@@ -90,7 +93,9 @@ impl Call for Mirror {
             source.warnings.say(&mut caller.output).await?;
             source.warnings.end_pass();
             if !self.follow {
-                if !source.moves.take_new_names(&source.reader, &source.selection).await?.is_empty() {
+                if source.is_short
+                    || !source.moves.take_new_names(&source.reader, &source.selection).await?.is_empty()
+                {
                     passes.next().context(
                         "files kept moving while they were read, so some are missing: run this again",
                     )?;
@@ -125,8 +130,13 @@ impl Source {
         for prefix in self.selection.prefixes(&self.reader) {
             let mut request = Some(Browse { prefix, limit: PAGE_FILES, ..Browse::default() });
             while let Some(asked) = request {
-                let page = self.reader.browse_knowing(asked.clone(), doubts.written_off()).await?;
-                let page = page.tell(&mut of_pages);
+                let page = self.reader.browse_knowing(asked.clone(), doubts.written_off()).await;
+                if matches!(page, Err(ReadError::MovedMeanwhile)) {
+                    (self.is_short, request) = (true, Some(Browse { seam: None, ..asked }));
+                    continue;
+                }
+                let page = page?.tell(&mut of_pages);
+                request = asked.following(&page);
                 for entry in page.files {
                     let Some((name, offer)) = self.offer(entry).await? else { continue };
                     selected += usize::from(matches!(offer, Offer::Selected(_) | Offer::Doubtful));
@@ -134,7 +144,6 @@ impl Source {
                 }
                 self.warnings.say(&mut caller.output).await?;
                 caller.output.message(&Reply::Page(mem::take(&mut offers))).await?;
-                request = page.next.map(|last| Browse { after: Some(last), ..asked });
             }
         }
         self.warnings.warn_of(&of_pages.with_guesses_under(|name| self.selection.has_name(name)));
@@ -154,8 +163,9 @@ impl Source {
         let mut moved = Vec::new();
         for Wanted { name, stamp } in copies {
             let Some(copy) = stamp.filter(|_| self.selection.has_name(&name)) else { continue };
-            let stamper = self.stamper;
-            let is_it = move |file: &Stat| copy.matches(stamper.stamp(file));
+            // Another laptop gives a copy's time other last digits.
+            let is_it =
+                move |file: &Stat| (copy.fingerprint, copy.size) == (Some(file.fingerprint), file.size);
             match self.reader.whereabouts(&name, (copy.size, copy.time_ns), is_it).await? {
                 Whereabouts::Unknown => {}
                 Whereabouts::Listed(listed) if listed == name => {}

@@ -53,12 +53,12 @@ pub async fn list(
     for prefix in selection.prefixes(reader) {
         let delimiter = delimiter.map(str::to_owned);
         let request =
-            Browse { prefix, delimiter, after: None, limit: PAGE_FILES, since_ns: selection.since() };
-        let browse = |after| reader.browse_knowing(Browse { after, ..request.clone() }, losses.clone());
-        let mut found = Some(browse(None).await);
+            Browse { prefix, delimiter, limit: PAGE_FILES, since_ns: selection.since(), ..Browse::default() };
+        let browse = |request| reader.browse_knowing(request, losses.clone());
+        let mut found = Some(browse(request.clone()).await);
         while let Some(answer) = found {
-            let mut page = answer?.tell(&mut of_pages);
-            let next = page.next.take().map(|last| browse(Some(last)));
+            let page = answer?.tell(&mut of_pages);
+            let next = request.following(&page).map(browse);
             // The next page is looked up while this one is printed.
             let (next, sent) = tokio::join!(
                 OptionFuture::from(next),

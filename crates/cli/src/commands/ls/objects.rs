@@ -43,7 +43,7 @@ pub async fn list_named(
                     let went_back = earlier.is_some_and(|(_, it)| time_ns < it && !is_time_doubtful(it));
                     selection.has_dated(name, time_ns, went_back || is_time_doubtful(time_ns))
                 });
-                if is_selected && selection.has_arrived(id) {
+                if is_selected && selection.has_arrived(name.as_deref().unwrap_or_default(), id) {
                     let (station, producer) = (node.station_of(producer), node.name_of(producer));
                     let object = KnownObject { id, producer, station, size, held, copies, suspect };
                     output.message(&Line { object, name, time_ns, retracted }).await?;

@@ -76,7 +76,7 @@ async fn list_pages(
         let was_recent =
             *latest && !once_recent.is_empty() || stat.file.is_some() && once_recent.contains(&stat.file);
         let went_back = was_recent && selection.is_too_old(stat.time_ns);
-        let has_arrived = selection.has_arrived(stat.file.unwrap_or(stat.id));
+        let has_arrived = selection.has_arrived(&stat.name, stat.file.unwrap_or(stat.id));
         let line = Line::of(version, versions.front());
         if has_arrived && selection.has_dated(&line.name, line.time_ns, line.time_doubtful || went_back) {
             output.message(&line).await?;

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
 use blindmesh_node::Folder;
-use blindmesh_platform::WholeFile;
+use blindmesh_platform::{WholeFile, files};
 use serde_json::json;
 
 use super::Place;
@@ -66,7 +66,7 @@ impl Bookmarks {
         self.by_station.insert(station, bookmark);
     }
 
-    /// Sends the rows on their way, and then saves what has been noted.
+    /// Sends the rows on their way, or to their disk if they go to a file, and then saves what has been noted.
     pub fn save_after(&mut self, rows: &mut impl Write) -> Result<()> {
         let unsaved = std::mem::take(&mut self.unsaved);
         for place in self.places().filter(|it| self.home.is_none() && unsaved.contains(&it.station)) {
@@ -74,6 +74,7 @@ impl Bookmarks {
         }
         rows.flush()?;
         let Some((path, _)) = self.home.as_ref().filter(|_| !unsaved.is_empty()) else { return Ok(()) };
+        files::sync_standard_output().context("cannot write the rows to their disk")?;
         let text = String::from_iter(self.places().map(|place| format!("{}\n", json!(place))));
         let saved = WholeFile::create(path)
             .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.commit_durably()));

@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use blindmesh_node::{
-    Arrived, Bookmark, Doubts, Feed, Joint, ObjectId, ReadError, Reader, SavedAgain, StationName,
+    Arrived, Bookmark, Chosen, Doubts, Feed, Joint, Lack, ObjectId, ReadError, Reader, SavedAgain,
+    StationName,
 };
 use futures_util::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
 
 use super::last::send_last_rows;
-use super::rows::{MAX_ROW_BYTES, NotRows, check_is_text, rows_in, start_of_unended};
+use super::rows::{Cutter, MAX_ROW_BYTES, NotRows, is_ending};
 use super::{Place, Reply, Tail};
 use crate::local::{Caller, Output};
 use crate::selection::Selection;
@@ -34,8 +35,8 @@ const MOST_ENDS: usize = 1 << 16;
 struct Follower {
     selection: Selection,
     bookmarks: BTreeMap<String, Bookmark>,
-    /// How each file's last line began, where that had no ending.
-    ends: HashMap<Joint, Vec<u8>>,
+    /// How far each file has been cut.
+    ends: HashMap<Joint, Cutter>,
     /// Those of the ends at which a part may begin that repeats earlier rows.
     repeating: HashSet<Joint>,
     /// What each station was last said to lack.
@@ -65,6 +66,15 @@ struct Due<'a> {
     saved_again: Arc<SavedAgain>,
 }
 
+/// What has kept some of an object's rows from being sent. The bookmark must hear of it.
+enum Unsent {
+    All(ReadError),
+    FirstRow(Lack),
+}
+
+/// What cuts an object's bytes, if the start of its first row can be had.
+type Lead = Result<Cutter, Lack>;
+
 pub async fn follow(tail: &Tail, reader: &Reader, Caller { input, output, .. }: &mut Caller) -> Result<()> {
     let (bookmarks, ends, repeating, losses, sent, failed, said) = Default::default();
     let mut follower = Follower {
@@ -79,10 +89,12 @@ pub async fn follow(tail: &Tail, reader: &Reader, Caller { input, output, .. }: 
         retry_at: Instant::now(),
     };
     while let Some(Place { station, bookmark }) = input.message::<Option<Place>>().await?.flatten() {
-        let bookmark = bookmark
+        let bookmark: Bookmark = bookmark
             .parse()
             .with_context(|| format!("cannot go on with {station}. To begin again, add --afresh"))?;
-        follower.bookmarks.insert(station, bookmark);
+        if !(tail.all && bookmark.has_skipped()) {
+            follower.bookmarks.insert(station, bookmark);
+        }
     }
     if follower.bookmarks.is_empty() && !tail.all {
         follower.begin(tail, reader, output).await?;
@@ -199,14 +211,28 @@ impl Follower {
                 Err(error) => self.fail(station, &error, output).await?,
             }
         }
-        for (index, error) in self.send_rows(feed, &objects, output).await? {
+        for (index, unsent) in self.send_rows(feed, &objects, output).await? {
             let Due { station, object, .. } = &objects[index];
+            let bookmark = moved.get_mut(station).expect("its station had news");
+            let error = match unsent {
+                Unsent::All(error) => error,
+                Unsent::FirstRow(lack) => {
+                    bookmark.wait(object, lack);
+                    self.warn(format!("A row of {} waits for its start to arrive.", object.name), output)
+                        .await?;
+                    continue;
+                }
+            };
             match error {
-                // Waiting would not mend these.
-                ReadError::Garbage(_) | ReadError::BadDelta(_) | ReadError::Hidden(_) => {
+                ReadError::Hidden(_) => {
+                    feed.withhold(bookmark, object);
                     self.warn(format!("Some rows of {} were left out: {error}", object.name), output).await?
                 }
-                _ if moved.get_mut(station).is_some_and(|bookmark| bookmark.put_off(object)) => {
+                // Waiting would not mend these.
+                ReadError::Garbage(_) | ReadError::BadDelta(_) => {
+                    self.warn(format!("Some rows of {} were left out: {error}", object.name), output).await?
+                }
+                _ if bookmark.put_off(object) => {
                     self.warn(format!("Some rows of {} will be tried again: {error}", object.name), output)
                         .await?
                 }
@@ -230,13 +256,14 @@ impl Follower {
         is_retry: bool,
     ) -> Result<Found, ReadError> {
         let news = if is_retry { feed.owed(bookmark).await } else { feed.news(station, bookmark).await? };
-        let (objects, mut warnings) = match news {
-            Some(news) => self.followed(feed, news).await,
+        let Chosen { objects, lacking } = match news {
+            Some(news) => {
+                feed.choose((station, bookmark), news, &|name| self.selection.has_name(name)).await?
+            }
             None if is_retry => return Ok(Found::NoNews(None)),
             None => return Ok(Found::NoNews(feed.losses(station, bookmark).await?)),
         };
-        let coming: HashSet<_> =
-            objects.iter().filter(|it| it.size > 0).filter_map(|it| Some(it.joints()?.1)).collect();
+        let coming: HashSet<_> = objects.iter().filter_map(|it| Some(it.joints()?.1)).collect();
         let is_a_last_end = |joint: &Joint| self.ends.contains_key(joint) && !self.repeating.contains(joint);
         let only_adds = |it: &Arrived| {
             it.joints().is_some_and(|(start, _)| coming.contains(&start) || is_a_last_end(&start))
@@ -249,44 +276,24 @@ impl Follower {
                 |name| self.selection.has_name(name),
             )
             .await?;
-        warnings.extend(saved_again.doubts.iter().map(ToString::to_string));
+        let lack = |name| {
+            format!(
+                "A file was moved to {name}, and not all its earlier rows were found. They will be printed if they \
+                 arrive. `get` reads any that came long ago."
+            )
+        };
+        let warnings =
+            lacking.iter().map(lack).chain(saved_again.doubts.iter().map(ToString::to_string)).collect();
         Ok(Found::News(objects, saved_again, warnings))
     }
 
-    /// Those of the news that match, and any warnings. A file that has been moved to a name that matches brings its earlier rows.
-    async fn followed(&self, feed: &Feed, news: Vec<Arrived>) -> (Vec<Arrived>, Vec<String>) {
-        let (mut objects, mut warnings, mut coming) = (Vec::new(), Vec::new(), HashSet::new());
-        for object in news {
-            if !self.selection.has_name(&object.name) {
-                continue;
-            }
-            if object
-                .joints()
-                .is_some_and(|(start, _)| !self.ends.contains_key(&start) && !coming.contains(&start))
-            {
-                match feed.moved_in(&object, |name| self.selection.has_name(name)).await {
-                    Some(earlier) => objects.extend(earlier),
-                    None if object.size == 0 => warnings.push(format!(
-                        "A file was moved to {}, and its earlier rows were not found. `get` reads them.",
-                        object.name
-                    )),
-                    // They are a backlog, and will be news when they come.
-                    None => {}
-                }
-            }
-            coming.extend(object.joints().map(|(_, end)| end));
-            objects.push(object);
-        }
-        (objects, warnings)
-    }
-
-    /// Returns those that could not be read, each by its index.
+    /// Returns those that were not sent whole, each by its index.
     async fn send_rows(
         &mut self,
         feed: &Feed,
         objects: &[Due<'_>],
         output: &mut Output,
-    ) -> Result<Vec<(usize, ReadError)>> {
+    ) -> Result<Vec<(usize, Unsent)>> {
         if self.ends.len() > MOST_ENDS {
             self.ends.clear();
             self.repeating.clear();
@@ -295,63 +302,80 @@ impl Follower {
         for Due { object, .. } in objects {
             let is_known = object
                 .joints()
-                .is_none_or(|(start, _)| self.ends.contains_key(&start) || coming.contains(&start));
+                .is_some_and(|(start, _)| self.ends.contains_key(&start) || coming.contains(&start));
             coming.extend(object.joints().map(|(_, end)| end));
             starts.push(start_of(feed, object, is_known));
         }
         let mut starts = stream::iter(starts).buffered(OBJECTS_AT_ONCE);
-        let mut unread = Vec::new();
+        let mut unsent = Vec::new();
         for (index, due) in objects.iter().enumerate() {
-            let start = starts.next().await.expect("each object has one");
-            if let Err(error) = self.send_rows_of(feed, due, start, output).await {
-                unread.push((index, error.downcast()?));
+            let outcome = match starts.next().await.expect("each object has one") {
+                Ok((chunk, lead)) => self.send_rows_of(feed, due, chunk, lead, output).await,
+                Err(error) => Err(error.into()),
+            };
+            match outcome {
+                Ok(lack) => unsent.extend(lack.map(|lack| (index, Unsent::FirstRow(lack)))),
+                Err(error) => unsent.push((index, Unsent::All(error.downcast()?))),
             }
         }
-        Ok(unread)
+        Ok(unsent)
     }
 
+    /// Returns what its first row lacks.
     async fn send_rows_of(
         &mut self,
         feed: &Feed,
         Due { object, saved_again, .. }: &Due<'_>,
-        start: Result<Vec<u8>, ReadError>,
+        mut chunk: Vec<u8>,
+        lead: Option<Lead>,
         output: &mut Output,
-    ) -> Result<()> {
-        let before =
-            object.joints().and_then(|(start, _)| self.ends.get(&start)).cloned().unwrap_or_default();
-        let (mut bytes, mut read) = ([before, start?].concat(), object.size.min(CHUNK_BYTES));
+    ) -> Result<Option<Lack>> {
+        let known = object.joints().and_then(|(start, _)| self.ends.get(&start)).cloned();
+        let lead = match known.map(Ok).or(lead) {
+            Some(lead) => lead,
+            // The part before it was coming, and has failed.
+            None => lead_of(feed, object).await,
+        };
+        let lack = lead.as_ref().err().copied();
+        let mut cutter = lead.unwrap_or_else(|_| Cutter::at(object.offset, true));
+        let (mut read, mut first_noise) = (0, None);
         loop {
-            if check_is_text(&bytes).is_err() {
-                return self.warn(NotRows::words(&object.name), output).await;
-            }
-            let (offset, unended) = (object.offset + read - bytes.len() as u64, start_of_unended(&bytes));
-            let is_all = read == object.size && object.size > 0 && !object.is_cut_short();
-            let text = &bytes[..if is_all { bytes.len() } else { unended }];
-            let mut rows = rows_in(&object.name, object.file, offset, text).peekable();
-            while let Some(row) = rows.next() {
-                let end = rows.peek().map_or(offset + text.len() as u64, |next| next.offset);
-                let was_among_the_last = self
-                    .sent
-                    .get(&row.file)
-                    .is_some_and(|sent| sent.start <= row.offset && object.offset + object.size <= sent.end);
-                if !was_among_the_last && !saved_again.has(object, row.offset..end) {
-                    output.message(&Reply::Row(row)).await?;
+            read += chunk.len() as u64;
+            let Ok(mut lines) = cutter.cut(&chunk) else {
+                self.warn(NotRows::words(&object.name), output).await?;
+                cutter = Cutter::at(object.end(), false);
+                break;
+            };
+            lines.extend(cutter.unended().filter(|_| read == object.size && !object.is_cut_short()));
+            for line in lines {
+                let was_sent = object.owes_only_first_row() && object.offset <= line.bytes.start
+                    || self
+                        .sent
+                        .get(&object.file)
+                        .is_some_and(|sent| sent.start <= line.bytes.start && object.end() <= sent.end);
+                if was_sent || saved_again.has(object, line.bytes.clone()) {
+                    continue;
+                }
+                match line.to_row(&object.name, object.file) {
+                    Some(row) => output.message(&Reply::Row(row)).await?,
+                    None => first_noise = first_noise.or(Some(line.bytes.start)),
                 }
             }
-            drop(rows);
-            bytes.drain(..unended);
-            if read == object.size {
-                self.ends.extend(object.joints().map(|(_, end)| (end, bytes.to_vec())));
-                if let Some((start, end)) = object.joints() {
-                    // Only a copy of its card would go on from its start a second time.
-                    self.repeating.extend((start != end).then_some(start));
-                    self.repeating.extend(saved_again.may_go_on(object).then_some(end));
-                }
-                return Ok(());
+            if read >= object.size {
+                break;
             }
-            let next = object.size.min(read + CHUNK_BYTES);
-            bytes.extend(feed.read(object, mem::replace(&mut read, next)..next).await?);
+            chunk = feed.read(object, read..object.size.min(read + CHUNK_BYTES)).await?.into();
         }
+        if let Some(offset) = first_noise {
+            self.warn(NotRows::words_of_lines(&object.name, offset), output).await?;
+        }
+        if let Some((start, end)) = object.joints().filter(|_| !cutter.is_in_mid_row()) {
+            self.ends.insert(end, cutter);
+            // Only a copy of its card would go on from its start a second time.
+            self.repeating.insert(start);
+            self.repeating.extend(saved_again.may_go_on(object).then_some(end));
+        }
+        Ok(lack)
     }
 
     /// Says each loss once.
@@ -378,25 +402,36 @@ impl Follower {
     }
 }
 
-/// An object's first chunk. Unless that `is_known`, it comes after the beginning of its first line, which earlier parts may have.
-async fn start_of(feed: &Feed, object: &Arrived, is_known: bool) -> Result<Vec<u8>, ReadError> {
-    let (mut bytes, mut later) =
-        (Vec::from(feed.read(object, 0..object.size.min(CHUNK_BYTES)).await?), object.clone());
-    while !is_known
-        && check_is_text(&bytes).is_ok()
-        && let Ok(Some(earlier)) = feed.before(&later).await
-    {
-        // A part nearly always begins with a row, so one that cannot be read holds up no other.
-        let Ok(end) =
-            feed.read(&earlier, earlier.size.saturating_sub(MAX_ROW_BYTES as u64 + 1)..earlier.size).await
-        else {
-            break;
-        };
-        bytes = [&end[start_of_unended(&end)..], &bytes].concat();
-        if end.contains(&b'\n') {
-            break;
+/// An object's first chunk, and its lead unless that `is_known`.
+async fn start_of(
+    feed: &Feed,
+    object: &Arrived,
+    is_known: bool,
+) -> Result<(Vec<u8>, Option<Lead>), ReadError> {
+    let chunk = feed.read(object, 0..object.size.min(CHUNK_BYTES)).await?.into();
+    Ok((chunk, if is_known { None } else { Some(lead_of(feed, object).await) }))
+}
+
+/// Reads the earlier parts of an object's file, back to the start of its first row.
+async fn lead_of(feed: &Feed, object: &Arrived) -> Lead {
+    let (mut bytes, mut later) = (Vec::new(), object.clone());
+    while later.offset > 0 && bytes.len() < MAX_ROW_BYTES && !bytes.iter().any(is_ending) {
+        match end_before(feed, &later).await {
+            Ok(Some((earlier, end))) => (later, bytes) = (earlier, [end, bytes].concat()),
+            _ if !later.begins_in_mid_row() => break,
+            failure => return Err(Lack { end: later.offset, may_have_arrived: failure.is_err() }),
         }
-        later = earlier;
     }
-    Ok(bytes)
+    let mut cutter = Cutter::at(object.offset - bytes.len() as u64, false);
+    Ok(match cutter.cut(&bytes) {
+        Ok(_) => cutter,
+        Err(NotRows) => Cutter::at(object.offset, !bytes.last().is_some_and(is_ending)),
+    })
+}
+
+/// The part before this one, and its last bytes.
+async fn end_before(feed: &Feed, later: &Arrived) -> Result<Option<(Arrived, Vec<u8>)>, ReadError> {
+    let Some(earlier) = feed.before(later).await? else { return Ok(None) };
+    let end = feed.read(&earlier, earlier.size.saturating_sub(MAX_ROW_BYTES as u64)..earlier.size).await?;
+    Ok(Some((earlier, end.into())))
 }

@@ -1,14 +1,14 @@
 //! The last rows of every file that matches.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use anyhow::{Result, anyhow};
 use blindmesh_node::{Browse, Doubt, Doubts, File, Flaw, ObjectId, ReadError, Reader, Want, Warn};
-use futures_util::TryStreamExt;
 use futures_util::future::join_all;
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 
-use super::rows::{NotRows, check_is_text, rows_in};
+use super::rows::{Cutter, NotRows};
 use super::{Reply, Row, Tail};
 use crate::local::{Failure, Output};
 use crate::moves::Moves;
@@ -17,6 +17,9 @@ use crate::selection::Selection;
 
 /// The first guess at a row's length. A file whose rows are longer is asked for again.
 const ROW_BYTES: u64 = 80;
+/// A file is not called binary for fewer of its last bytes than this, which may only be a log's damage.
+const SAMPLE_BYTES: u64 = 8 << 10;
+const STATIONS_AT_ONCE: usize = 32;
 const PAGE_FILES: usize = 4096;
 
 /// What was sent.
@@ -29,28 +32,47 @@ pub struct Sent {
 
 /// What came of reading the end of one file.
 enum Ending {
-    Rows(Vec<Row>, Range<u64>),
+    Rows(LastRows),
     TooShort,
     NotRows,
+}
+
+struct LastRows {
+    rows: Vec<Row>,
+    bytes: Range<u64>,
+    /// Where the first line among them begins that is not text.
+    noise: Option<u64>,
+    /// The gap for which they are too few.
+    gap: Option<Range<u64>>,
+    /// Whether another file that is listed may have the same id.
+    is_branch: bool,
 }
 
 struct Sender<'a> {
     tail: &'a Tail,
     output: &'a mut Output,
     bytes: HashMap<ObjectId, Range<u64>>,
+    /// The ids that several files have, since a card was put back.
+    forked: BTreeSet<ObjectId>,
+    /// The names that opened nothing.
+    absent: BTreeSet<String>,
     moves: Moves,
+    takes_what_is_at_hand: bool,
     found: u64,
     failed: u64,
     is_lack: bool,
 }
 
 pub async fn send_last_rows(tail: &Tail, reader: &Reader, output: &mut Output) -> Result<Sent> {
-    let mut selection = Selection::new(&tail.pattern, tail.period)?;
+    let selection = Selection::new(&tail.pattern, tail.period)?;
     let mut sender = Sender {
         tail,
         output,
         bytes: HashMap::new(),
+        forked: BTreeSet::new(),
+        absent: BTreeSet::new(),
         moves: Moves::default(),
+        takes_what_is_at_hand: reader.demand().takes_what_is_at_hand(),
         found: 0,
         failed: 0,
         is_lack: false,
@@ -67,8 +89,20 @@ pub async fn send_last_rows(tail: &Tail, reader: &Reader, output: &mut Output) -
     }
     let mut verdict = Ok(());
     if sender.found + sender.failed == 0 {
-        verdict = sender.send_listed(reader, &mut selection).await?;
+        verdict = sender.send_listed(check(reader, selection).await?).await?;
+        if verdict.is_ok() && sender.found + sender.failed == 0 && tail.period.is_all_time() {
+            verdict = Err(anyhow!("no name matches {:?}: see `blindmesh ls`", tail.pattern));
+        }
+    } else {
+        // At the other stations, it may be the start of some names.
+        let checks =
+            Vec::from_iter(sender.absent.iter().map(|it| check(reader, Selection::of_prefix(it)).boxed()));
+        let all: Vec<_> = stream::iter(checks).buffered(STATIONS_AT_ONCE).try_collect().await?;
+        for checked in all {
+            verdict = verdict.and(sender.send_listed(checked).await?);
+        }
     }
+    sender.bytes.retain(|file, _| !sender.forked.contains(file));
     if sender.failed > 0 {
         let message = format!("{} could not be read", count(sender.failed, "file"));
         verdict = Err(Failure { message, is_lack: sender.is_lack }.into());
@@ -76,17 +110,26 @@ pub async fn send_last_rows(tail: &Tail, reader: &Reader, output: &mut Output) -
     Ok(Sent { bytes: sender.bytes, verdict })
 }
 
+async fn check(reader: &Reader, mut selection: Selection) -> Result<(Selection, Reader, Doubts)> {
+    let since_ns = selection.since();
+    let (reader, doubts) = selection.check(reader, |prefix| Want::Listing { prefix, since_ns }).await?;
+    Ok((selection, reader, doubts))
+}
+
 impl Sender<'_> {
     /// The inner error says that the listing was not whole.
-    async fn send_listed(&mut self, reader: &Reader, selection: &mut Selection) -> Result<Result<()>> {
+    async fn send_listed(
+        &mut self,
+        (mut selection, reader, doubts): (Selection, Reader, Doubts),
+    ) -> Result<Result<()>> {
         let since_ns = selection.since();
-        let (reader, doubts) = selection.check(reader, |prefix| Want::Listing { prefix, since_ns }).await?;
         reader.demand().accept(doubts.of_the_mesh())?;
         let (mut names, mut spoilers, mut of_pages) = (Vec::new(), Doubts::default(), Doubts::default());
         for prefix in selection.prefixes(&reader) {
             let mut request = Some(Browse { prefix, limit: PAGE_FILES, since_ns, ..Browse::default() });
             while let Some(asked) = request {
                 let page = reader.browse(asked.clone()).await?.tell(&mut of_pages);
+                request = asked.following(&page);
                 for entry in
                     page.files.into_iter().filter(|it| selection.has_name(&it.name)).collect::<Vec<_>>()
                 {
@@ -100,22 +143,18 @@ impl Sender<'_> {
                         _ => spoilers.extend(its_doubts.only(Doubt::spoils_listing)),
                     }
                 }
-                request = page.next.map(|last| Browse { after: Some(last), ..asked });
             }
         }
         self.output.warn_of(&of_pages.with_guesses_under(|name| selection.has_name(name)));
         let mut last_bytes = (self.tail.lines + 1) * ROW_BYTES;
         while !names.is_empty() {
             names = self.send(&reader, names, &doubts, last_bytes).await?;
-            names.extend(self.moves.take_new_names(&reader, selection).await?);
+            names.extend(self.moves.take_new_names(&reader, &selection).await?);
             last_bytes = last_bytes.saturating_mul(4);
         }
         self.output.warn(&selection.take_warning()).await?;
         spoilers.extend(doubts.for_listing());
         let verdict = reader.demand().accept(spoilers).map(|doubts| self.output.warn_of(&doubts));
-        if verdict.is_ok() && self.found + self.failed == 0 && self.tail.period.is_all_time() {
-            return Ok(Err(anyhow!("no name matches {:?}: see `blindmesh ls`", self.tail.pattern)));
-        }
         Ok(verdict.map_err(Into::into))
     }
 
@@ -163,15 +202,26 @@ impl Sender<'_> {
     }
 
     async fn send_ending(&mut self, name: &str, file: ObjectId, ending: Ending) -> Result<()> {
-        // One that has moved may have been met under its other name.
-        if self.bytes.contains_key(&file) {
-            return Ok(());
-        }
         self.found += 1;
-        let Ending::Rows(rows, bytes) = ending else { return self.output.warn(&NotRows::words(name)).await };
-        self.bytes.insert(file, bytes);
+        let Ending::Rows(LastRows { mut rows, bytes, noise, gap, is_branch }) = ending else {
+            return self.output.warn(&NotRows::words(name)).await;
+        };
+        self.forked.extend(is_branch.then_some(file));
+        // One that has moved may have been met under its other name, and one that has taken up another's rows before it had them.
+        if let Some(sent) = self.bytes.insert(file, bytes).filter(|_| !self.forked.contains(&file)) {
+            rows.retain(|row| sent.end <= row.offset);
+        }
         for row in rows {
             self.output.message(&Reply::Row(row)).await?;
+        }
+        if let Some(offset) = noise {
+            self.output.warn(&NotRows::words_of_lines(name, offset)).await?;
+        }
+        if let Some(Range { start, end }) = gap.filter(|_| !self.takes_what_is_at_hand) {
+            (self.failed, self.is_lack) = (self.failed + 1, true);
+            let said =
+                format!("{name} lacks some of its last rows: bytes {start} to {end} have not arrived.");
+            self.output.warn(&said).await?;
         }
         Ok(())
     }
@@ -186,20 +236,29 @@ async fn ending_of(file: &File, lines: u64, asked_from: u64) -> Result<Ending, R
     let (first, size) = (file.gaps().last().map_or(0, |gap| gap.end), file.stat().size);
     let from = asked_from.max(first);
     let bytes = file.read(from..size)?.into_stream().try_collect::<Vec<_>>().await?.concat();
-    if check_is_text(&bytes).is_err() {
-        return Ok(Ending::NotRows);
-    }
     // A gap that ends just where the read began may only be what was not fetched.
     let is_from_a_start = from == 0 || asked_from < from;
-    let mut rows = Vec::from_iter(
-        rows_in(&file.stat().name, id_of(file), from, &bytes).skip(usize::from(!is_from_a_start)),
-    );
-    if (rows.len() as u64) < lines && !is_from_a_start {
+    let mut cutter = Cutter::at(from, !is_from_a_start);
+    let Ok(mut all) = cutter.cut(&bytes) else {
+        return Ok(if is_from_a_start || size - from >= SAMPLE_BYTES {
+            Ending::NotRows
+        } else {
+            Ending::TooShort
+        });
+    };
+    all.extend(cutter.unended());
+    let is_short = (all.len() as u64) < lines;
+    if is_short && !is_from_a_start {
         return Ok(Ending::TooShort);
     }
-    rows.drain(..rows.len().saturating_sub(blindmesh_seal::saturating_usize(lines)));
-    rows.iter_mut().for_each(|row| row.offset = file.written_at(row.offset));
-    let end = file.written_at(size);
-    let start = rows.first().map_or(end, |row| row.offset);
-    Ok(Ending::Rows(rows, start..end))
+    let (mut rows, mut noise) = (Vec::new(), None);
+    for line in &all[all.len().saturating_sub(blindmesh_seal::saturating_usize(lines))..] {
+        match line.to_row(&file.stat().name, id_of(file)) {
+            Some(row) => rows.push(Row { offset: file.written_at(row.offset), ..row }),
+            None => noise = noise.or(Some(line.bytes.start)),
+        }
+    }
+    let (end, gap) = (file.written_at(size), file.gaps().last().filter(|_| is_short));
+    let bytes = rows.first().map_or(end, |row| row.offset)..end;
+    Ok(Ending::Rows(LastRows { rows, bytes, noise, gap, is_branch: file.is_branch() }))
 }

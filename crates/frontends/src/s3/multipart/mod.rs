@@ -28,6 +28,8 @@ use super::read::signed_count;
 use super::write::Heading;
 
 const MAX_UPLOADS: usize = 256;
+/// At that bound, an upload makes room if it has been idle for this long, or if the new one is another try of its key.
+const IDLE_AFTER: Duration = Duration::from_secs(300);
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Default)]
@@ -95,7 +97,13 @@ impl Bucket {
         let mut open = self.uploads.open.lock();
         open.retain(|_, upload| upload.touched.elapsed() < ABANDONED_AFTER);
         if open.len() >= MAX_UPLOADS {
-            return Err(s3_error!(SlowDown, "{MAX_UPLOADS} uploads are unfinished: complete or abort some."));
+            let broken_off =
+                open.iter().filter(|(_, it)| it.key == input.key || it.touched.elapsed() > IDLE_AFTER);
+            let idlest = broken_off.min_by_key(|(_, it)| it.touched).map(|(id, _)| id.clone());
+            open.remove(&idlest.ok_or(s3_error!(
+                SlowDown,
+                "{MAX_UPLOADS} uploads are unfinished: complete or abort some."
+            ))?);
         }
         open.insert(hex::encode(id), upload);
         Ok(CreateMultipartUploadOutput {

@@ -5,7 +5,7 @@ use std::io;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use blindmesh_platform::files::{Stat, wait_for_writes};
-use blindmesh_seal::{Displaces, Warrant, merged_name};
+use blindmesh_seal::{Displaces, Marks, Warrant, merged_name};
 
 use super::Tracker;
 use crate::watch::cursors::{Cursor, Offered, Origin, Unended};
@@ -244,7 +244,10 @@ impl Tracker {
             is_on_allowance,
             ..self.piece(name, number, cursor, found, to)
         };
-        let piece = self.offer(piece, landmarks);
+        let mut piece = self.offer(piece, landmarks);
+        if piece.to != cursor.saved {
+            piece.after = Marks::ending(piece.after, is_rows && !ends_a_line);
+        }
         self.cursors.update(number, |cursor| {
             cursor.has_grown |= has_grown;
             cursor.inherits_growth &= !has_grown;

@@ -1,0 +1,77 @@
+//! For how long the old ETag of a file that has grown still reads it as it was.
+//!
+//! A query and a client's stale cache send the same request. But a query comes soon after it has learnt the tag, reads
+//! each byte once, and does not pause. Any other request fails its precondition, as it would at Amazon.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use s3s::dto::ETag;
+
+use super::recent::Recent;
+
+/// A tag passes for this long after it was given out, and a query may pause for this long.
+const GRACE: Duration = Duration::from_secs(10);
+const LONGEST_QUERY: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub(super) struct Leases(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    by_tag: Recent<Lease>,
+    /// From when to when new bytes have been read by their tags, with no long pause.
+    busy: Option<Range<Instant>>,
+}
+
+struct Lease {
+    given: Instant,
+    read: RangeSet<u64>,
+}
+
+impl Leases {
+    /// Notes that a client is told that a file has this tag now.
+    pub fn give(&self, tag: &ETag, now: Instant) {
+        let afresh = || Lease { given: now, read: RangeSet::new() };
+        *self.0.lock().by_tag.get_or_insert_with(tag.value(), afresh) = afresh();
+    }
+
+    /// Notes a request for some bytes by a tag, and says whether it may have them even if the tag is old.
+    pub fn admit(&self, tag: &ETag, bytes: Range<u64>, now: Instant) -> bool {
+        let State { by_tag, busy } = &mut *self.0.lock();
+        let Some(lease) = by_tag.get_mut(tag.value()) else { return false };
+        let (age, is_new) = (now - lease.given, lease.read.gaps(&bytes).next().is_some());
+        let busy_since = busy.as_ref().filter(|it| now - it.end < GRACE).map(|it| it.start);
+        let goes_on = is_new && age < LONGEST_QUERY && busy_since.is_some_and(|it| it < lease.given + GRACE);
+        let is_admitted = age < GRACE || goes_on;
+        if is_admitted && is_new {
+            lease.read.insert(bytes);
+            *busy = Some(busy_since.unwrap_or(now)..now);
+        }
+        is_admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tag_outlives_its_grace_only_for_new_bytes_of_a_query_that_has_not_paused() {
+        let (leases, start) = (Leases::default(), Instant::now());
+        let tag = |number: u64| ETag::Strong(number.to_string());
+        let admit =
+            |number, bytes, second| leases.admit(&tag(number), bytes, start + Duration::from_secs(second));
+        (0..200).for_each(|number| leases.give(&tag(number), start));
+        assert!(admit(0, 0..9, 1) && admit(0, 0..9, 2) && !admit(200, 0..9, 2));
+        for number in 1..120 {
+            assert!(admit(number, 0..9, 5 * number));
+            assert_eq!(admit(0, 0..9, 5 * number), number == 1, "a client that polls");
+        }
+        assert!(!admit(120, 0..9, 600));
+        leases.give(&tag(0), start + Duration::from_secs(700));
+        assert!(admit(0, 0..5, 701) && !admit(0, 5..9, 712));
+    }
+}

@@ -1,0 +1,136 @@
+//! Finding a part's neighbours in its file, with no catalog. They are mostly in the same log, but a bulky part goes to another.
+
+use std::collections::BTreeSet;
+
+use blindmesh_seal::{MachineId, Priority};
+use blindmesh_store::Run;
+
+use super::{Arrived, Feed, unfollowed};
+use crate::Result;
+use crate::excerpt::{Source, Tried, walk_back};
+
+/// No more of a run's objects than this are looked through.
+const MOST_POSITIONS_BACK: u64 = 1 << 14;
+const FIRST_STEP: u64 = 8;
+
+/// A walk back from a run's tip, in steps that double.
+struct Walk {
+    producer: MachineId,
+    rest: Run,
+    walked: u64,
+}
+
+impl Walk {
+    fn new(producer: MachineId, rest: Run) -> Self {
+        Self { producer, rest, walked: 0 }
+    }
+
+    fn is_over(&self) -> bool {
+        self.rest.start >= self.rest.end || self.walked >= MOST_POSITIONS_BACK
+    }
+
+    /// The objects of the next step, the last first.
+    async fn step(&mut self, feed: &Feed) -> Tried<Vec<Arrived>> {
+        let from = self.rest.end.saturating_sub(self.walked.clamp(FIRST_STEP, MOST_POSITIONS_BACK / 4));
+        let mut batches = walk_back(&*feed.remote, self.producer, self.rest, from).await?;
+        let before = batches.last().and_then(|it| Some((it.first(), it.prev()?)));
+        let (end, tip) = before.unwrap_or((self.rest.start, self.rest.tip));
+        self.walked += self.rest.end - end;
+        self.rest = Run { end, tip, ..self.rest };
+        batches.reverse();
+        Ok(feed.arrived(&feed.remote.open(batches).await?, self.rest.start).into_iter().rev().collect())
+    }
+}
+
+impl Arrived {
+    /// Whether it was saved before the object with this position and time. Only one log's positions can be compared.
+    fn is_before(&self, position: u64, saved_ns: u64) -> bool {
+        if Priority::at(self.position()) == Priority::at(position) {
+            self.position() < position
+        } else {
+            self.saved_ns < saved_ns
+        }
+    }
+}
+
+impl Feed {
+    /// The part of its file that comes just before it, unless that is retracted, is far back or has not arrived.
+    pub async fn before(&self, arrived: &Arrived) -> Result<Option<Arrived>> {
+        let found = self.ending_at(arrived, arrived.offset, |it| it.size > 0).await.map_err(unfollowed)?;
+        Ok(found.into_iter().find(|it| it.size > 0 && !self.is_retracted(it)))
+    }
+
+    /// The part with bytes that ends at some offset of a `later` one's file, and the moves that came between the two there.
+    /// It stops at the first that `is_enough`.
+    pub(super) async fn ending_at(
+        &self,
+        later: &Arrived,
+        offset: u64,
+        is_enough: impl Fn(&Arrived) -> bool,
+    ) -> Tried<Vec<Arrived>> {
+        let Some(marks) = later.part.and_then(|part| part.marks) else { return Ok(Vec::new()) };
+        let is_one = |it: &Arrived| {
+            let its_mark = it.part.and_then(|part| part.marks).map(|marks| marks.after);
+            (it.file, it.end()) == (later.file, offset)
+                && (offset < later.offset || its_mark == Some(marks.before))
+                && (it.size > 0 || it.is_before(later.position(), later.saved_ns))
+        };
+        let (mut walks, mut found, mut failure) = (self.walks_from(later)?, Vec::<Arrived>::new(), None);
+        while !walks.is_empty() {
+            for mut walk in std::mem::take(&mut walks) {
+                let Ok(objects) = walk.step(self).await.map_err(|error| failure = Some(error)) else {
+                    continue;
+                };
+                let oldest = objects.last().cloned();
+                for it in objects.into_iter().filter(is_one) {
+                    let is_last = is_enough(&it);
+                    found.push(it);
+                    if is_last {
+                        return Ok(found);
+                    }
+                }
+                let with_bytes = found.iter().find(|it| it.size > 0).zip(oldest);
+                let has_passed =
+                    with_bytes.is_some_and(|(it, oldest)| oldest.is_before(it.position(), it.saved_ns));
+                walks.extend((!has_passed && !walk.is_over()).then_some(walk));
+            }
+        }
+        failure.filter(|_| found.iter().all(|it| it.size == 0)).map_or(Ok(found), Err)
+    }
+
+    /// Back from an object on its own run, and from the tip of each other run that may have earlier ones.
+    fn walks_from(&self, later: &Arrived) -> Tried<Vec<Walk>> {
+        let (producer, position, mut tips) = (later.batch().producer, later.position(), BTreeSet::new());
+        let mut walks = vec![Walk::new(producer, later.run)];
+        for run in self.runs_of(producer)? {
+            if run.positions().contains(&position) {
+                walks[0].rest.start = walks[0].rest.start.min(run.start);
+            } else if (run.start < position || Priority::at(run.start) != Priority::at(position))
+                && tips.insert(run.tip)
+            {
+                walks.push(Walk::new(producer, run));
+            }
+        }
+        Ok(walks)
+    }
+
+    /// Those objects on some runs that are `wanted`, and were saved since the one with this position and time.
+    pub(super) async fn saved_since(
+        &self,
+        (producer, runs): (MachineId, &[Run]),
+        (position, saved_ns): (u64, u64),
+        wanted: impl Fn(&Arrived) -> bool,
+    ) -> Tried<Vec<Arrived>> {
+        let mut found = Vec::new();
+        for &run in runs {
+            let is_earlier = Priority::at(run.start) == Priority::at(position) && run.end <= position;
+            let (mut walk, mut has_passed) = (Walk::new(producer, run), is_earlier);
+            while !has_passed && !walk.is_over() {
+                let objects = walk.step(self).await?;
+                has_passed = objects.last().is_some_and(|it| it.is_before(position, saved_ns));
+                found.extend(objects.into_iter().filter(&wanted));
+            }
+        }
+        Ok(found)
+    }
+}
