@@ -34,8 +34,7 @@ struct Lease {
 impl Leases {
     /// Notes that a client is told that a file has this tag now.
     pub fn give(&self, tag: &ETag, now: Instant) {
-        let afresh = || Lease { given: now, read: RangeSet::new() };
-        *self.0.lock().by_tag.get_or_insert_with(tag.value(), afresh) = afresh();
+        self.0.lock().by_tag.insert(tag.value(), Lease { given: now, read: RangeSet::new() });
     }
 
     /// Notes a request for some bytes by a tag, and says whether it may have them even if the tag is old.

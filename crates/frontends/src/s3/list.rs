@@ -208,8 +208,7 @@ impl Bucket {
         let page = self.list(input, headers, warnings).await?.output;
         let next = page.next_continuation_token.as_deref().map(from_token).transpose()?;
         if let Some((last, seam)) = &next {
-            let given = (*seam, Instant::now());
-            *self.seams.lock().get_or_insert_with(&format!("{listing}{last}"), || given) = given;
+            self.seams.lock().insert(&format!("{listing}{last}"), (*seam, Instant::now()));
         }
         let output = ListObjectsOutput {
             name: page.name,

@@ -22,10 +22,15 @@ impl<V> Recent<V> {
         self.newer.get_mut(key).or_else(|| self.older.get_mut(key))
     }
 
-    pub fn get_or_insert_with(&mut self, key: &str, if_unknown: impl FnOnce() -> V) -> &mut V {
+    pub fn insert(&mut self, key: &str, value: V) -> &mut V {
         if self.newer.len() >= MOST_KEYS {
             self.older = std::mem::take(&mut self.newer);
         }
-        self.newer.entry(key.to_owned()).or_insert_with(|| self.older.remove(key).unwrap_or_else(if_unknown))
+        self.newer.entry(key.to_owned()).insert_entry(value).into_mut()
+    }
+
+    pub fn get_or_insert_with(&mut self, key: &str, if_unknown: impl FnOnce() -> V) -> &mut V {
+        let known = self.newer.remove(key).or_else(|| self.older.remove(key));
+        self.insert(key, known.unwrap_or_else(if_unknown))
     }
 }

@@ -22,16 +22,13 @@ const LONGEST_STEP: u64 = 4096;
 /// One part of a file, and where it is.
 pub(crate) struct Placed {
     pub object: Located,
-    /// The full name that it was saved under.
-    pub name: String,
     pub part: Part,
     pub size: u64,
 }
 
 impl Placed {
     pub fn of(open: &OpenBatch, object: Labelled) -> Option<Self> {
-        let name = open.arrival.station.name.full_name(&object.label.name);
-        Some(Self { object: open.locate(object), name, part: object.label.part?, size: object.size })
+        Some(Self { object: open.locate(object), part: object.label.part?, size: object.size })
     }
 
     pub fn end(&self) -> u64 {
