@@ -80,6 +80,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Queries](queries.md) | Files that grow under a query, a relay for Python, and what is cached |
 | [Lost, or only out of reach](lost-or-out-of-reach.md) | A read calls an object lost only once every archive has given its own list |
 | [Listing ten thousand stations](listing-ten-thousand.md) | With shares, a listing waited for capsules four at a time |
+| [What a bookmark owes](what-a-bookmark-owes.md) | Following files through moves, halves of rows and retractions, in any order |
+| [Clients that believe](clients-that-believe.md) | Old ETags, seams between pages, and refusals that s3fs cannot pass over |
 | [Following rows](following-rows.md) | `tail --follow` goes by the log, and archives note when things arrived |
 | [Audits](audits.md) | Checking claims, scrubbing, and salvaging what rotted everywhere |
 | [Long copies](long-copies.md) | An object that takes minutes to copy goes once, and a slow archive is not accused |

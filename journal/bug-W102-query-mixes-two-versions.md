@@ -15,3 +15,6 @@ under the new date, so that every later query gave them. It showed in 47 of 200 
 A result that was left unfinished kept a Parquet file open, and of the queries that followed within a second of each other only the first warned that it read the older version. Each opening now warns.
 A query that named a CSV twice mixed two versions in silence, in one round of 15. It still can, but now warns, as does any query of a CSV whose older version is open.
 `test_every_query_warns_while_an_unfinished_result_holds_an_older_version` and `test_a_query_that_names_a_csv_twice_does_not_mix_two_versions_in_silence` failed without these.
+
+**Later.** Each query begins with a `glob`, so a new query of a Parquet file that an older result holds open now raises `NotWhole`: see `test_a_new_query_is_refused_the_older_version_that_an_unfinished_result_holds`.
+A CSV file that is named twice still only warns. Its calls are just those of a second query beside a result that was left open, and that one's answer is right.

@@ -17,4 +17,8 @@ The tests play both commands, with and without a wipe.
 At first their wiped cases read the whole earlier state, which is a right answer and tests nothing: a read by name had not brought the catalog up to date. They now list first.
 That showed another fault. After a wiped card has saved its files again, `ls` took 3.2 s for 250 of them and 12.6 s for 1,000, against 0.1 s before, and as long the second time. That is one run each, of a release build on loopback. It is not mended.
 
-**Still open.** Each page of a listing is its own snapshot, so a file can move from a later page to an earlier one. S3 clients and Python list and open in separate calls. Both follow from the design, and neither was reproduced.
+**Pages and Python.** A later tester reproduced both. A page now has a [hash of the files that have moved back across its end](clients-that-believe.md), and the next fails if that has changed. `get -r` makes another pass instead.
+Python remembers the version that it listed, and raises if that one's rows are by its opening under another name of the same listing.
+The tests are `a_page_fails_if_a_file_has_moved_onto_the_one_before_and_for_no_other_news`, `a_rotation_fails_the_page_that_would_miss_it_and_hides_no_version` and `test_a_log_that_is_rotated_after_a_glob_is_not_left_out_in_silence`.
+
+**Still open.** An S3 client that lists, and then sends a `GET` with no `If-Match`, cannot be told from one that reads afresh.
