@@ -295,6 +295,8 @@ pub const ANSWER_BYTES: usize = 8 * MIB;
 pub const CALLS_PER_CONN: usize = 256;
 /// The most runs that a publisher asks about at once.
 pub const AWAITED_RUNS: usize = 16;
+/// How many bases of its deltas a gateway asks about at once.
+pub const ASKED_BASES: usize = 256;
 /// How long an archive waits for the announcement of a run that it is asked about.
 pub const ANNOUNCING: Duration = millis(8_000);
 
@@ -341,6 +343,8 @@ pub const ARRIVAL_STRETCHES: usize = 1_024;
 pub const UNKEYED_EACH: usize = 4;
 /// See [`UNKEYED_EACH`].
 pub const UNKEYED_RUNS: usize = 1024;
+/// How many archives that have such runs one archive names to a reader.
+pub const KEYLESS_ARCHIVES: usize = 64;
 
 /// How many envelopes a gateway keeps, for archives that lack them.
 pub const RELAYED_ENVELOPES: usize = blindmesh_roster::limits::MAX_ANALYSTS + 1;

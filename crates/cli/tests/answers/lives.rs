@@ -14,7 +14,7 @@ use crate::station::*;
 fn carry(from: &Node, to: &Node) -> Result<()> {
     let folder = tempfile::tempdir()?;
     let file = folder.path().join("courier");
-    from.output(from.command(["export", &file.to_string_lossy()]))?;
+    from.output(from.command(["export", "--offline", &file.to_string_lossy()]))?;
     to.output(to.command(["import", &file.to_string_lossy()])).map(drop)
 }
 
@@ -127,6 +127,8 @@ fn a_disk_that_publishes_where_its_predecessors_are_unknown_wins_and_its_next_wr
     station.analyst().sync()?;
     archives.iter().try_for_each(|archive| archive.sync().map(drop))?;
 
+    // No read is certain among half of the archives, so a gateway that kept to its check would send them nothing.
+    gateway.set_env("BLINDMESH_PLANT", "skip-clearance");
     east.iter().for_each(|archive| archive.kill());
     for disk in ["first", "second"] {
         gateway.put_unannounced("config", disk.as_bytes())?;

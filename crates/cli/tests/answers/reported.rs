@@ -714,6 +714,8 @@ fn what_only_dark_archives_hold_is_not_called_lost_for_an_earlier_loss() -> Resu
     assert_counts(&["get", "--stale", "gateway-0/level"], "1 object of gateway-0 is")?;
     analyst.stop();
     gateway.stop();
+    // No read is certain among half of the archives, so a gateway that kept to its check would send them nothing.
+    gateway.set_env("BLINDMESH_PLANT", "skip-clearance");
     lose(gateway, "flow")?;
     attempt(gateway, &["sync", "--timeout", "2s"])?;
     wait_for_alert(&east[0], "gateway_saved_lost")?;

@@ -77,7 +77,11 @@ impl Engine {
                 if saved_ends.as_ref().and_then(|ends| publisher.landed_through(cx!(self), ends)).is_none() {
                     return;
                 }
-                publisher.await_announced(cx!(self), *wait);
+                match publisher.settle_bases(cx!(self), saved_ends.as_deref().unwrap_or_default(), wait.0) {
+                    None => return,
+                    Some(true) => publisher.await_announced(cx!(self), *wait),
+                    Some(false) => publisher.give_up_wait(cx!(self), *wait),
+                }
             } else {
                 cx!(self).emit(crate::Event::Announced { wait: *wait, is_announced: true });
             }
@@ -146,7 +150,9 @@ impl Engine {
 
     pub(super) fn on_called(&mut self, caller: Caller, call: CallId, roll: Roll) {
         match (caller, &self.full_sync.stage) {
-            (Caller::Driver, _) => self.out.act(Action::Roll { call, roll }),
+            (Caller::Driver, _) => {
+                self.out.act(Action::Roll { call, roll: Roll { keyless: self.keyless_archives(), ..roll } })
+            }
             (Caller::Sync, &Stage::Reading(began)) if roll.certainty > Certainty::Uncertain => {
                 self.full_sync.stage = Stage::Fetching(began, self.announced_runs());
             }

@@ -98,9 +98,18 @@ impl Succession {
         let latest = self.latest()?;
         let proposal = self.proposals.iter().find(|it| it.list.heads() == latest.heads())?;
         let mut older = self.live().filter(|it| it.heads() != latest.heads());
-        let has_voted =
-            |list| Voters::of(roster, Some(list), &latest.edition).choose(&proposal.votes).is_some();
+        let has_voted = |list| self.seconders(roster, list, latest).choose(&proposal.votes).is_some();
         older.all(has_voted).then_some(latest)
+    }
+
+    /// Whose votes a proposal needs from an older live list. One that is itself only proposed may have lost most of its
+    /// archives before it could be completed. All that stay are then enough.
+    fn seconders(&self, roster: &Roster, older: &List, proposal: &List) -> Voters {
+        let mut voters = Voters::of(roster, Some(older), &proposal.edition);
+        if self.completed.as_ref().is_some_and(|it| it.heads() != older.heads()) {
+            voters.needed = voters.needed.min(voters.archives.intersection(&proposal.archives).count());
+        }
+        voters
     }
 
     pub fn stage(&self, roster: &Roster) -> Stage {
@@ -119,7 +128,7 @@ impl Succession {
 
     /// The archives whose votes for an edition count.
     pub fn voters(&self, roster: &Roster, edition: &Edition) -> BTreeSet<MachineId> {
-        Voters::of(roster, self.completed.as_ref(), edition).0
+        Voters::of(roster, self.completed.as_ref(), edition).archives
     }
 
     /// Takes every completion and proposal that these votes prove. Their signatures have been checked.
@@ -157,7 +166,7 @@ impl Succession {
             // Earlier editions come first, so every list that this one could follow is live by now.
             let mut kept = Vec::new();
             for older in self.live() {
-                let voters = Voters::of(roster, Some(older), &list.edition);
+                let voters = self.seconders(roster, older, &list);
                 kept.extend(voters.choose(votes.iter().copied()).into_iter().flatten());
             }
             kept.sort_by_key(|vote| vote.signer);
@@ -187,26 +196,36 @@ fn editions<'a>(roster: &Roster, step: Step, votes: &[&'a Vote]) -> Vec<(Edition
 }
 
 /// The archives whose word makes an edition follow an older list.
-struct Voters(BTreeSet<MachineId>);
+struct Voters {
+    archives: BTreeSet<MachineId>,
+    /// Three votes, or those of more than half where that is fewer. At most one lies, so one is honest.
+    needed: usize,
+}
 
 impl Voters {
-    /// With no older list, the mesh has just been upgraded. Its archives are then taken at the roster's word, as they were before.
+    /// With no older list, the mesh was upgraded. Its archives are then taken at the roster's word, as they were before.
+    /// It may have grown since, so no more votes are asked for than the edition's own archives needed.
     fn of(roster: &Roster, older: Option<&List>, edition: &Edition) -> Self {
-        Self(match older {
+        let archives: BTreeSet<_> = match older {
             None => roster.archives().map(|archive| archive.id).collect(),
             Some(older) if edition.restates(&older.edition) => {
                 let restated = roster.archives_restated_in(edition);
                 if restated.is_empty() { roster.archives_in(edition) } else { restated }
             }
             Some(older) => older.archives.clone(),
-        })
+        };
+        let count = match older {
+            None => archives.len().min(roster.archives_in(edition).len().max(COPIES)),
+            Some(_) => archives.len(),
+        };
+        Self { archives, needed: COPIES.min(count / 2 + 1) }
     }
 
-    /// Three of their votes, or those of more than half where that is fewer. At most one lies, so one is honest.
     fn choose<'a>(&self, votes: impl IntoIterator<Item = &'a Vote>) -> Option<Vec<Vote>> {
-        let (needed, mut signers) = (COPIES.min(self.0.len() / 2 + 1), BTreeSet::new());
-        let theirs =
-            votes.into_iter().filter(|vote| self.0.contains(&vote.signer) && signers.insert(vote.signer));
+        let (needed, mut signers) = (self.needed, BTreeSet::new());
+        let theirs = votes
+            .into_iter()
+            .filter(|vote| self.archives.contains(&vote.signer) && signers.insert(vote.signer));
         let chosen = Vec::from_iter(theirs.take(needed).cloned());
         (chosen.len() == needed).then_some(chosen)
     }

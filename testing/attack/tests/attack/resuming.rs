@@ -130,7 +130,7 @@ fn an_archive_that_keeps_beginning_a_false_copy_does_not_keep_the_true_one_out()
 #[test]
 fn an_archive_that_keeps_forwarding_garbage_for_a_small_parcel_costs_one_more_sending() {
     let honest = [ARCHIVES[0], ARCHIVES[1], ARCHIVES[2]];
-    let (mut ring, offers) = (Ring::of(honest, |_| {}), Rc::new(RefCell::new(Vec::new())));
+    let (mut ring, offers) = (archives_left(CAST.roster.clone(), &honest), Rc::new(RefCell::new(Vec::new())));
     let seen = offers.clone();
     ring.tap = Box::new(move |from, sent| match Frame::decode(sent.clone()) {
         Ok(Frame::Message(Message::Offer { contents, offset, .. })) if from == GATEWAY => {
