@@ -6,4 +6,4 @@
 
 **Fix.** Objects that the bookmark has passed at the same positions are left out.
 
-**Test.** `rows_that_a_courier_brings_too_are_given_once`.
+**Test.** The tester's script.

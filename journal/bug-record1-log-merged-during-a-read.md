@@ -6,4 +6,4 @@
 
 **Fix.** A merge now [names the files that have its rows](leaving-a-listing.md), and those are read again. `tail` prints the rows that such a file has gained.
 
-**Test.** `a_folder_has_the_log_that_was_merged_after_it_was_listed`.
+**Test.** The tester's script, which holds the command on a full pipe.

@@ -1,6 +1,6 @@
 # Clients that believe
 
-**The problem.** S3's clients have no warnings, and each has its own way of taking a refusal or an old answer for success. The options below were argued, and only the chosen ones were built.
+**The problem.** S3's clients have no warnings, and each has its own way of taking a refusal or an old answer for success. The options that lost were only argued, unless they say otherwise.
 
 | For | Option | Why it lost, or won |
 |---|---|---|
@@ -12,7 +12,8 @@
 | | **A hash of the files that have moved back across the page's end** | Chosen. Files move only within a station. Each page of several looks twice through that station's watched names before it, which was not timed. |
 | A folder that s3fs may not list | List the known names, and refuse their reads | A pattern that matches none of them would still succeed without the lost file. |
 | | Another status or code | s3fs makes an `OSError` of each, and its walk passes over those. |
-| | **A 200 that is no XML, for aiobotocore alone** | Chosen. It is ugly, but the exception quotes the reason. |
+| | A 200 that is no XML | Built first. botocore turns that into a 500, which s3fs passed over as before. |
+| | **A 200 with the reason in the place of a date, for aiobotocore alone** | Chosen. It is ugly, but the exception quotes the reason. |
 | A CSV file that DuckDB opens twice | Raise if it has changed | A query with `union_by_name` over growing files would seldom end. |
 | | Give the earlier version at `open` | A user's own `open` after a query looks the same. |
 | | **Go back to it when the size is asked for** | Chosen. Only DuckDB asks that of a URL that it has just opened. |

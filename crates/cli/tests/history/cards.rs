@@ -49,6 +49,12 @@ impl Station {
             .write_all(text.as_bytes())?)
     }
 
+    fn wait_to_read(&self, name: &str) -> Result {
+        let (logged, full_name) = (fs::read(self.logger.join(name))?, format!("gateway-0/{name}"));
+        wait_until(name, || Ok(self.fleet["analyst-0"].get(&full_name).is_ok_and(|it| it == logged)))?;
+        Ok(self.fleet["gateway-0"].sync().map(drop)?)
+    }
+
     fn wait_for_warning(&self, words: &str) -> Result {
         Ok(wait_until(words, || Ok(fs::read_to_string(self.fleet.root().join("warnings"))?.contains(words)))?)
     }
@@ -124,6 +130,48 @@ fn the_rows_that_a_card_saves_again_after_it_is_put_back_are_given_once() -> Res
     station.log("level.csv", 6..7)?;
     expect(&follower, 6..7)?;
     expect(&station.follow("of-a-latecomer")?, 0..7)
+}
+
+#[test]
+fn the_rows_that_card_after_card_saves_again_while_nobody_follows_are_given_once() -> Result {
+    const CARDS: u32 = 14;
+    let station = Station::new()?;
+    let (gateway, image) = (&station.fleet["gateway-0"], station.fleet.root().join("image"));
+    gateway.put_replicated("empty", b"")?;
+    gateway.stop();
+    copy_folder(gateway.dir(), &image)?;
+    // The last cards go on from one log, so that their copies come in the same news.
+    for card in 0..CARDS {
+        put_back(&image, gateway)?;
+        station.log("level.csv", card..card + 1)?;
+        gateway.start()?;
+        station.wait_to_read("level.csv")?;
+    }
+    let follower = station.follow("bookmarks")?;
+    expect(&follower, 0..CARDS)?;
+    station.log("level.csv", CARDS..CARDS + 1)?;
+    expect(&follower, CARDS..CARDS + 1)
+}
+
+#[test]
+fn the_last_rows_of_both_sides_of_a_fork_are_given() -> Result {
+    let station = Station::new()?;
+    let (gateway, image) = (&station.fleet["gateway-0"], station.fleet.root().join("image"));
+    station.log("level.csv", 0..3)?;
+    station.wait_to_read("level.csv")?;
+    gateway.stop();
+    copy_folder(gateway.dir(), &image)?;
+    let shared = fs::read(station.logger.join("level.csv"))?;
+    for minutes in [3..6, 20..25] {
+        fs::write(station.logger.join("level.csv"), &shared)?;
+        station.log("level.csv", minutes)?;
+        gateway.start()?;
+        station.wait_to_read("level.csv")?;
+        put_back(&image, gateway)?;
+    }
+    let printed = run(&station.fleet["analyst-0"], &["tail", "-n", "1", "gateway-0/level*.csv"])?;
+    assert!([5, 24].iter().all(|&minute| printed.contains(&row(minute))), "{printed}");
+    Ok(())
 }
 
 #[test]

@@ -209,3 +209,33 @@ fn with_no_link_everything_at_hand_counts_as_arrived() -> Result {
     );
     Ok(())
 }
+
+#[test]
+fn a_version_repeats_no_dated_row_of_the_one_before() -> Result {
+    let mut scene = Scene::new()?;
+    let row = |minute: &u32| format!("2026-01-01 00:0{minute},1.5");
+    for minutes in [[0, 1], [1, 2], [2, 0]] {
+        let text = format!("{}\n{}\nopen\n", row(&minutes[0]), row(&minutes[1]));
+        scene.fleet["gateway-0"].put_replicated("in/window", text.as_bytes())?;
+    }
+    assert_eq!(scene.follow()?, [&row(&0), &row(&1), "open", &row(&2), "open", &row(&0), "open"]);
+    Ok(())
+}
+
+#[test]
+fn a_lapsed_cut_off_of_one_station_stops_no_other() -> Result {
+    let mut fleet = Fleet::running(BINARY, 2, 3, 1)?;
+    let second = fleet.add(Role::Analyst);
+    fleet.admit(&fleet["analyst-0"], std::slice::from_ref(&second), true)?;
+    let (first, old) = (&fleet["analyst-0"], &fleet["gateway-0"]);
+    [first, &second, first, &second].into_iter().try_for_each(|laptop| laptop.sync().map(drop))?;
+    let trusted = save_parts(old, "a", TEXT, [0..4, 4..8])?[0].to_string();
+    fleet["gateway-1"].put_replicated("level", b"1.42\n")?;
+    run(first, &["remove", "gateway-0", "--yes"])?;
+    second.sync()?;
+    run(&second, &["remove", "gateway-0", "--yes", "--trust-through", &trusted])?;
+    first.sync()?;
+    run(first, &["remove", second.name(), "--yes", "--not-stolen"])?;
+    assert!(run(first, &["ls", "--arrived-since", "1d"])?.contains("gateway-1/level"));
+    Running::start(first.command(["tail", "--follow", "*/lev*"]))?.expect_rows(&["1.42"])
+}

@@ -263,11 +263,16 @@ pub(super) fn is_of_a_walk(uri: &Uri, headers: &HeaderMap) -> bool {
         && query.into_iter().any(|(key, value)| key == "delimiter" && !value.is_empty())
 }
 
-/// Turns a refusal into a reply that is no XML. s3fs cannot pass over that, and quotes it in its exception.
+/// Turns a refusal into a listing that has the reason in the place of a date. s3fs cannot pass over that, and quotes it in its exception.
 pub(super) fn unmissable(mut response: HttpResponse) -> HttpResponse {
     if response.status().is_server_error() {
         let refusal = response.body().bytes().unwrap_or_default();
-        *response.body_mut() = [b"This listing is refused. ", &refusal[..]].concat().into();
+        let refusal = String::from_utf8_lossy(&refusal);
+        let reason =
+            refusal.split("<Message>").nth(1).and_then(|it| it.split('<').next()).unwrap_or_default();
+        let date = format!("<LastModified>This listing is refused: {reason}</LastModified>");
+        *response.body_mut() =
+            format!("<Refusal><Contents>{date}</Contents><Version>{date}</Version></Refusal>").into();
         *response.status_mut() = StatusCode::OK;
         response.headers_mut().remove(CONTENT_LENGTH);
     }

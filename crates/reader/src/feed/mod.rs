@@ -4,9 +4,10 @@
 //! comes late is, and so is the other side of a fork.
 //!
 //! `moves` chooses the news of the files that are followed, `debts` keeps what cannot be given yet, and `neighbours` finds a file's other parts.
-//! `losses` says what a station's logs lack, and `saved_again` finds the news that only repeats earlier rows.
+//! `losses` says what a station's logs lack, and `saved_again` and `given` find the news that only repeats earlier rows.
 
 mod debts;
+mod given;
 mod losses;
 mod moves;
 mod neighbours;
@@ -26,6 +27,7 @@ use futures_util::FutureExt;
 
 pub use self::debts::Lack;
 use self::debts::{Debts, Turn};
+pub use self::given::Given;
 pub use self::moves::Chosen;
 pub use self::saved_again::SavedAgain;
 use crate::excerpt::{

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use blindmesh_node::{
-    Arrived, Bookmark, Chosen, Doubts, Feed, Joint, Lack, ObjectId, ReadError, Reader, SavedAgain,
+    Arrived, Bookmark, Chosen, Doubts, Feed, Given, Joint, Lack, ObjectId, ReadError, Reader, SavedAgain,
     StationName,
 };
 use futures_util::{FutureExt, StreamExt, stream};
@@ -43,6 +43,7 @@ struct Follower {
     losses: BTreeMap<StationName, Doubts>,
     /// The last rows that were sent at the start, which may be news too.
     sent: HashMap<ObjectId, Range<u64>>,
+    given: Given,
     /// The stations that have failed since the last roll call.
     failed: BTreeSet<StationName>,
     /// The warnings since the last roll call, and since the one before.
@@ -86,6 +87,7 @@ pub async fn follow(tail: &Tail, reader: &Reader, Caller { input, output, .. }: 
         sent,
         failed,
         said,
+        given: Given::default(),
         retry_at: Instant::now(),
     };
     while let Some(Place { station, bookmark }) = input.message::<Option<Place>>().await?.flatten() {
@@ -353,12 +355,13 @@ impl Follower {
                         .sent
                         .get(&object.file)
                         .is_some_and(|sent| sent.start <= line.bytes.start && object.end() <= sent.end);
-                if was_sent || saved_again.has(object, line.bytes.clone()) {
+                let is_due = !was_sent && !saved_again.has(object, line.bytes.clone());
+                let Some(row) = line.to_row(&object.name, object.file) else {
+                    first_noise = first_noise.or(is_due.then_some(line.bytes.start));
                     continue;
-                }
-                match line.to_row(&object.name, object.file) {
-                    Some(row) => output.message(&Reply::Row(row)).await?,
-                    None => first_noise = first_noise.or(Some(line.bytes.start)),
+                };
+                if self.given.is_new(object, row.offset, &row.row, row.ended) && is_due {
+                    output.message(&Reply::Row(row)).await?;
                 }
             }
             if read >= object.size {

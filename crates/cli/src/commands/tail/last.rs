@@ -188,7 +188,8 @@ impl Sender<'_> {
                         self.send_ending(&name, file, ending).await?;
                     }
                     Err(ReadError::NotFound { .. } | ReadError::NotAtHand(_)) => {
-                        self.moves.note_opened(&name, None)
+                        self.moves.note_opened(&name, None);
+                        self.absent.insert(name);
                     }
                     Err(error) => {
                         (self.failed, self.is_lack) = (self.failed + 1, self.is_lack || error.is_lack());

@@ -15,6 +15,12 @@ fn an_unended_line_waits_until_it_is_whole_or_the_file_is_finished() {
     logger.now += HOUR;
     logger.round();
     assert_eq!(logger.read("a.csv"), "time,level\n1,2.5\n2,3");
+
+    logger.append("a.csv", ".5\n");
+    logger.restart();
+    logger.round();
+    let marks = logger.saved.iter().filter(|it| !it.2.is_empty()).filter_map(|it| it.1.marks);
+    assert_eq!(Vec::from_iter(marks.map(|it| it.begins_in_mid_row())), [false, false, false, true]);
 }
 
 #[test]
