@@ -35,7 +35,7 @@ struct Wait {
     #[n(0)]
     file: u64,
     #[n(1)]
-    lack: Lack,
+    lack: MissingPart,
     #[n(2)]
     batch: BatchRef,
     #[n(3)]
@@ -44,7 +44,7 @@ struct Wait {
 
 /// A part that was needed, and not had.
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
-pub struct Lack {
+pub struct MissingPart {
     /// Where it ends in its file.
     #[n(0)]
     pub end: u64,
@@ -74,7 +74,7 @@ impl Bookmark {
     /// Notes that an object could not be read, so that [`Feed::owed`] gives it again. False if too many are owed already.
     pub fn put_off(&mut self, arrived: &Arrived) -> bool {
         if let Turn::Waited(end) = arrived.turn {
-            self.wait(arrived, Lack { end, may_have_arrived: true });
+            self.wait(arrived, MissingPart { end, may_have_arrived: true });
             return true;
         }
         let has_room = self.owed.len() < MOST_OWED;
@@ -83,7 +83,7 @@ impl Bookmark {
     }
 
     /// Notes that an object is to be given again once an earlier part can be had. One that is lost never can, so the oldest makes room.
-    pub fn wait(&mut self, arrived: &Arrived, lack: Lack) {
+    pub fn wait(&mut self, arrived: &Arrived, lack: MissingPart) {
         let (waits, batch, id) = (&mut self.debts.waits, arrived.batch(), arrived.id());
         waits.extend(arrived.part.map(|part| Wait { file: part.file, lack, batch, id }));
         waits.drain(..waits.len().saturating_sub(MOST_OWED));
@@ -135,7 +135,9 @@ impl Feed {
         for wait in over {
             match self.find(wait.batch, wait.id).await {
                 Some(object) => found.push(Arrived { turn: Turn::Waited(wait.lack.end), ..object }),
-                None => waits.push(Wait { lack: Lack { may_have_arrived: true, ..wait.lack }, ..wait }),
+                None => {
+                    waits.push(Wait { lack: MissingPart { may_have_arrived: true, ..wait.lack }, ..wait })
+                }
             }
         }
         found.sort_by_key(|it| it.offset);

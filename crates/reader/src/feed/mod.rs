@@ -25,7 +25,7 @@ use blindmesh_store::Run;
 use bytes::Bytes;
 use futures_util::FutureExt;
 
-pub use self::debts::Lack;
+pub use self::debts::MissingPart;
 use self::debts::{Debts, Turn};
 pub use self::given::Given;
 pub use self::moves::Chosen;

@@ -9,7 +9,7 @@ use blindmesh_roster::StationName;
 use blindmesh_seal::ObjectId;
 use minicbor::{Decode, Encode};
 
-use super::debts::{Lack, Turn};
+use super::debts::{MissingPart, Turn};
 use super::{Arrived, Bookmark, Feed, unfollowed};
 use crate::Result;
 use crate::excerpt::Tried;
@@ -157,7 +157,7 @@ impl Chooser<'_> {
             }
             let Some(part) = found.into_iter().find(|it| it.size > 0) else {
                 if moved.size == 0 {
-                    self.bookmark.wait(moved, Lack { end, may_have_arrived });
+                    self.bookmark.wait(moved, MissingPart { end, may_have_arrived });
                     self.chosen.lacking.push(moved.name.clone());
                 }
                 break;

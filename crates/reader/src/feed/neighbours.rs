@@ -7,7 +7,7 @@ use blindmesh_store::Run;
 
 use super::{Arrived, Feed, unfollowed};
 use crate::Result;
-use crate::excerpt::{Source, Tried, walk_back};
+use crate::excerpt::{NoShortcut, Source, Tried, walk_back};
 
 /// No more of a run's objects than this are looked through.
 const MOST_POSITIONS_BACK: u64 = 1 << 14;
@@ -29,10 +29,25 @@ impl Walk {
         self.rest.start >= self.rest.end || self.walked >= MOST_POSITIONS_BACK
     }
 
+    /// It goes on only as far as the archives say that they hold its run. It fails if that is no less far.
+    fn stop_short_of_a_loss(&mut self, feed: &Feed) -> Tried<()> {
+        let (held, last) = (feed.held_runs_of(self.producer), self.rest.end - 1);
+        let starts = held.iter().filter(|run| run.positions().contains(&last)).map(|run| run.start);
+        let start = starts.min().unwrap_or(self.rest.end);
+        if held.is_empty() || start <= self.rest.start {
+            return Err(NoShortcut::Unfetched);
+        }
+        self.rest.start = start;
+        Ok(())
+    }
+
     /// The objects of the next step, the last first.
     async fn step(&mut self, feed: &Feed) -> Tried<Vec<Arrived>> {
         let from = self.rest.end.saturating_sub(self.walked.clamp(FIRST_STEP, MOST_POSITIONS_BACK / 4));
-        let mut batches = walk_back(&*feed.remote, self.producer, self.rest, from).await?;
+        let mut batches = match walk_back(&*feed.remote, self.producer, self.rest, from).await {
+            Err(NoShortcut::Unfetched) => return self.stop_short_of_a_loss(feed).map(|()| Vec::new()),
+            batches => batches?,
+        };
         let before = batches.last().and_then(|it| Some((it.first(), it.prev()?)));
         let (end, tip) = before.unwrap_or((self.rest.start, self.rest.tip));
         self.walked += self.rest.end - end;

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use blindmesh_node::{
-    Arrived, Bookmark, Chosen, Doubts, Feed, Given, Joint, Lack, ObjectId, ReadError, Reader, SavedAgain,
-    StationName,
+    Arrived, Bookmark, Chosen, Doubts, Feed, Given, Joint, MissingPart, ObjectId, ReadError, Reader,
+    SavedAgain, StationName,
 };
 use futures_util::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
@@ -70,11 +70,11 @@ struct Due<'a> {
 /// What has kept some of an object's rows from being sent. The bookmark must hear of it.
 enum Unsent {
     All(ReadError),
-    FirstRow(Lack),
+    FirstRow(MissingPart),
 }
 
 /// What cuts an object's bytes, if the start of its first row can be had.
-type Lead = Result<Cutter, Lack>;
+type Lead = Result<Cutter, MissingPart>;
 
 pub async fn follow(tail: &Tail, reader: &Reader, Caller { input, output, .. }: &mut Caller) -> Result<()> {
     let (bookmarks, ends, repeating, losses, sent, failed, said) = Default::default();
@@ -331,7 +331,7 @@ impl Follower {
         mut chunk: Vec<u8>,
         lead: Option<Lead>,
         output: &mut Output,
-    ) -> Result<Option<Lack>> {
+    ) -> Result<Option<MissingPart>> {
         let known = object.joints().and_then(|(start, _)| self.ends.get(&start)).cloned();
         let lead = match known.map(Ok).or(lead) {
             Some(lead) => lead,
@@ -422,7 +422,7 @@ async fn lead_of(feed: &Feed, object: &Arrived) -> Lead {
         match end_before(feed, &later).await {
             Ok(Some((earlier, end))) => (later, bytes) = (earlier, [end, bytes].concat()),
             _ if !later.begins_in_mid_row() => break,
-            failure => return Err(Lack { end: later.offset, may_have_arrived: failure.is_err() }),
+            failure => return Err(MissingPart { end: later.offset, may_have_arrived: failure.is_err() }),
         }
     }
     let mut cutter = Cutter::at(object.offset - bytes.len() as u64, false);
