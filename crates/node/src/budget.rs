@@ -6,6 +6,7 @@
 //!
 //! The month is that of this machine's clock, until two archives agree on another. From then on it is theirs.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
@@ -62,6 +63,9 @@ pub struct Spending {
     /// An archive that has named another month, and that month.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disputed: Option<(MachineId, String)>,
+    /// The months from which the clock has gone back since the count began. A return to one renews nothing.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub left_months: BTreeSet<String>,
 }
 
 impl Spending {
@@ -87,8 +91,15 @@ impl Spending {
         self.spent.saturating_sub(self.spent_on_bulky)
     }
 
-    fn renew(&mut self) {
-        (self.needed_last_month, self.spent, self.spent_on_bulky, self.spared) = (self.needed(), 0, 0, 0);
+    /// The count goes along to an earlier month, so one wrong reading of 2099 does not silence a gateway for good.
+    fn move_to(&mut self, month: String) {
+        let before = std::mem::replace(&mut self.month, month);
+        if self.month < before {
+            self.left_months.insert(before);
+        } else if !self.left_months.remove(&self.month) {
+            (self.needed_last_month, self.spent, self.spent_on_bulky, self.spared) = (self.needed(), 0, 0, 0);
+            self.left_months.clear();
+        }
     }
 
     /// Whether only the word of an archive, or of one more, can renew the budget.
@@ -96,11 +107,9 @@ impl Spending {
         self.is_exhausted() && (self.by_archives || self.disputed.is_some())
     }
 
-    /// An earlier month starts afresh too, or one wrong reading of 2099 would silence a gateway for good.
     fn add(&mut self, month: String, bytes: u64) {
         if !self.by_archives && month != self.month && month.as_str() >= FIRST_MONTH {
-            self.month = month;
-            self.renew();
+            self.move_to(month);
         }
         self.spent = self.spent.saturating_add(bytes);
     }
@@ -116,10 +125,10 @@ impl Spending {
         }
         match self.disputed.take() {
             Some((first, said)) if first != archive && said == month => {
-                if month > self.month {
-                    self.renew();
-                }
-                (self.month, self.by_archives) = (month, true);
+                self.move_to(month);
+                self.by_archives = true;
+                // Whatever later month the clock has shown was wrong, and is still to come.
+                self.left_months.clear();
                 false
             }
             before => {
@@ -406,5 +415,16 @@ mod tests {
         assert!(spending.is_exhausted());
         spending.hear(second, "2027-02".into());
         assert!(!spending.is_exhausted());
+    }
+
+    #[test]
+    fn a_clock_that_boots_into_an_earlier_month_renews_no_budget() {
+        let mut spending = Spending { budget: Some(10), ..Spending::default() };
+        let months = ["2027-01", "2026-06", "2027-01", "2026-06", "2027-02", "2099-01", "2027-02", "2027-03"];
+        let spent = months.map(|month| {
+            spending.add(month.into(), 1);
+            spending.spent
+        });
+        assert_eq!(spent, [1, 2, 3, 4, 1, 1, 2, 1]);
     }
 }

@@ -59,6 +59,14 @@ pub enum Error {
     )]
     BudgetWhileKeeping,
     #[error(
+        "an archive cannot keep to a monthly budget, since it must take what gateways send: leave `monthly-budget` out, and see `rate-limit`"
+    )]
+    BudgetOnArchive,
+    #[error(
+        "this gateway could not write its orders to its disk, so a restart undoes the latest: make room or replace the card, and import again"
+    )]
+    OrdersUnstored,
+    #[error(
         "this machine's monthly budget is spent, so it cannot catch up: raise --monthly-budget, or wait for the month to end"
     )]
     BudgetSpent,

@@ -9,6 +9,7 @@
 mod fast_open;
 pub mod files;
 pub mod names;
+pub mod script;
 pub mod stand_in;
 pub mod tcp;
 mod whole_file;

@@ -15,6 +15,7 @@ type Encapsulation = <X25519HkdfSha256 as Kem>::EncappedKey;
 pub struct OrderSecret {
     secret: <X25519HkdfSha256 as Kem>::PrivateKey,
     public: OrderKey,
+    tag_key: Zeroizing<[u8; 32]>,
 }
 
 impl OrderSecret {
@@ -23,7 +24,14 @@ impl OrderSecret {
         let material = Zeroizing::new([*signer.key().to_seed(), *signer.mesh().as_bytes()]);
         let seed = Zeroizing::new(blake3::derive_key("blindmesh/5 order key", material.as_flattened()));
         let (secret, public) = X25519HkdfSha256::derive_keypair(&*seed);
-        Self { secret, public: OrderKey(public.to_bytes().into()) }
+        let tag_key = Zeroizing::new(blake3::derive_key("blindmesh/5 order tag", material.as_flattened()));
+        Self { secret, public: OrderKey(public.to_bytes().into()), tag_key }
+    }
+
+    /// A short hash that only this gateway can work out.
+    pub fn tag(&self, bytes: &[u8]) -> u64 {
+        let hash = blake3::keyed_hash(&self.tag_key, bytes);
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
     }
 
     /// The public half.

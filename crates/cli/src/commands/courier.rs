@@ -63,11 +63,17 @@ pub enum Unpacking {
 impl Export {
     pub fn run(self, context: &Context) -> Result<()> {
         refuse_on_a_guest(context)?;
-        let Exported { lost, missing_files, lacks_logs, .. } = self.export(context)?;
+        let Exported { lost, missing_files, unfit_files, lacks_logs, .. } = self.export(context)?;
         if missing_files > 0 {
             let files = count(missing_files, "file");
             output::remark(format!(
                 "Left out: {files} that admins have sent to gateways. Run `blindmesh sync`, and export again."
+            ))?;
+        }
+        if unfit_files > 0 {
+            let files = count(unfit_files, "file");
+            output::remark(format!(
+                "Left out: {files} that admins have sent to gateways. Raise `--up-to` to carry more."
             ))?;
         }
         if lacks_logs {
@@ -278,8 +284,7 @@ impl Call for Unpack {
         for _ in 0..self.files {
             self.take_file(&imports, caller).await?;
         }
-        imports.finish().await;
-        Ok(())
+        Ok(imports.finish().await?)
     }
 }
 

@@ -5,6 +5,7 @@ mod cards;
 #[path = "../answers/field.rs"]
 mod field;
 mod files;
+mod mishaps;
 mod office;
 mod scale;
 mod settings;

@@ -74,6 +74,7 @@ fn admit_crowd(fleet: &Fleet, count: usize) -> Result<()> {
             program,
             station: Some(station),
             docket: Default::default(),
+            deliveries: None,
         };
         (
             format!("{}\n", request.unwrap()),

@@ -43,6 +43,22 @@ struct Pending {
     names: Option<Names>,
     first_changed: Instant,
     last_changed: Instant,
+    /// Since when each name has been otherwise than was told.
+    untold: BTreeMap<String, Instant>,
+}
+
+impl Pending {
+    /// Follows the names that are otherwise than was told. If one that has been so for `wait` no longer is, it would
+    /// never be told. All that have waited so long are returned then.
+    fn take_last_chance(&mut self, untold: Names, wait: Duration, now: Instant) -> Names {
+        let ripe = self.untold.iter().filter(|&(_, &since)| now - since >= wait);
+        let ripe = Names::from_iter(ripe.map(|(name, _)| name.clone()));
+        let due = if ripe.is_subset(&untold) { Names::new() } else { ripe };
+        let since =
+            |name: &String| self.untold.get(name).copied().filter(|_| !due.contains(name)).unwrap_or(now);
+        self.untold = untold.symmetric_difference(&due).map(|name| (name.clone(), since(name))).collect();
+        due
+    }
 }
 
 impl Standing {
@@ -100,10 +116,25 @@ impl Debouncer {
         let mut news = News::default();
         for code in codes {
             let names = standing.0.get(&code).cloned();
-            let first = Pending { names: names.clone(), first_changed: now, last_changed: now };
+            let first = Pending {
+                names: names.clone(),
+                first_changed: now,
+                last_changed: now,
+                untold: BTreeMap::new(),
+            };
             let held = self.0.entry(code.clone()).or_insert(first);
             if held.names != names {
                 (held.names, held.last_changed) = (names.clone(), now);
+            }
+            let told_names = told.0.get(&code).cloned().unwrap_or_default();
+            let due = held.take_last_chance(&names.clone().unwrap_or_default() ^ &told_names, wait, now);
+            if !due.is_empty() {
+                let entry = |names: Names| (!names.is_empty()).then(|| (code.clone(), names));
+                news.began.extend(entry(&due - &told_names));
+                news.ended.extend(entry(&due & &told_names));
+                told.0.remove(&code);
+                told.0.extend(entry(&told_names ^ &due));
+                continue;
             }
             // An alert that keeps coming back has not ended.
             let is_overdue = now - held.first_changed >= wait.saturating_mul(MOST_WAITS)
@@ -169,5 +200,11 @@ mod tests {
     #[test]
     fn a_station_that_flaps_does_not_keep_another_untold_for_ever() {
         assert_eq!(messages(|second| 0..1 + second / 100 % 2)[0], (7_200, 1, 0));
+    }
+
+    #[test]
+    fn an_alert_that_has_stood_is_told_though_it_ends_while_another_stations_flaps() {
+        let both = |second| u64::from(second >= 1_500)..1 + u64::from(second < 3_000) * (second / 100 % 2);
+        assert_eq!(messages(both), [(1_500, 1, 0), (3_300, 0, 1)]);
     }
 }

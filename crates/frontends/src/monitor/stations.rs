@@ -94,8 +94,9 @@ pub struct Stations {
 struct Station {
     /// Its gateway at the last look, and how many objects of that were listed.
     listed: Option<(MachineId, u64)>,
-    watched_since: u64,
-    last_data: Option<u64>,
+    /// These two keep their age when the clock is set back, and so can lie before 1970.
+    watched_since: i64,
+    last_data: Option<i64>,
     /// The last days on which data came, by their number.
     days: BTreeMap<u64, Day>,
     set_limit_s: Option<u64>,
@@ -128,7 +129,12 @@ impl Stations {
                 station.is_overdue = false;
             }
         }
-        let looked_at = self.looked_at;
+        // The clock has gone back while nobody watched it.
+        if now < self.looked_at {
+            let by_s = now.cast_signed() - self.looked_at.cast_signed();
+            self.by_name.values_mut().for_each(|station| station.shift(by_s));
+        }
+        let looked_at = self.looked_at.min(now);
         for (name, sighting) in sightings {
             self.entry(name, now).observe(&sighting.contact, looked_at, now);
         }
@@ -139,8 +145,7 @@ impl Stations {
     pub fn allow_for(&mut self, jump: Jump) {
         self.looked_at = jump.mend(self.looked_at);
         for station in self.by_name.values_mut() {
-            station.watched_since = jump.mend(station.watched_since);
-            station.last_data = station.last_data.map(|at| jump.mend(at));
+            station.allow_for(jump, self.looked_at);
         }
     }
 
@@ -178,7 +183,7 @@ impl Stations {
                 station: name.clone(),
                 gateway: sighting.gateway.clone(),
                 state: station.flow(sighting.contact.objects, now),
-                data_ago_s: station.last_data.map(|at| now.saturating_sub(at)),
+                data_ago_s: station.last_data.map(|at| now.saturating_sub_signed(at)),
                 contact_ago_s: sighting.contact.ago_s,
                 limit_s: station.limit_s(),
                 limit_is_set: station.set_limit_s.is_some(),
@@ -191,16 +196,36 @@ impl Stations {
     }
 
     fn entry(&mut self, name: &str, now: u64) -> &mut Station {
-        let new = || Station { watched_since: now, ..Station::default() };
+        let new = || Station { watched_since: now.cast_signed(), ..Station::default() };
         self.by_name.entry(name.to_owned()).or_insert_with(new)
     }
 }
 
 impl Station {
+    fn allow_for(&mut self, jump: Jump, looked_at: u64) {
+        let mend = |at: i64| u64::try_from(at).map_or(at, |at| jump.mend(at).cast_signed());
+        let (watched_since, last_data) = (mend(self.watched_since), self.last_data.map(mend));
+        // A time that would be left in the future was not read from a better clock than the later ones.
+        if jump.by_s > 0 || last_data.unwrap_or(watched_since) > looked_at.cast_signed() {
+            self.shift(jump.by_s);
+        } else {
+            (self.watched_since, self.last_data) = (watched_since, last_data);
+        }
+    }
+
+    /// Moves its whole history, so that its silence and its habits stay as they are.
+    fn shift(&mut self, by_s: i64) {
+        self.watched_since = self.watched_since.saturating_add(by_s);
+        self.last_data = self.last_data.map(|at| at.saturating_add(by_s));
+        let by_days = (by_s + DAY_S.cast_signed() / 2).div_euclid(DAY_S.cast_signed());
+        let moved = |(&number, &day): (&u64, &Day)| Some((number.checked_add_signed(by_days)?, day));
+        self.days = self.days.iter().filter_map(moved).collect();
+    }
+
     fn observe(&mut self, contact: &Contact, looked_at: u64, now: u64) {
         // If this clock has been set back, a time in its future would put the alert off for as long.
-        self.watched_since = self.watched_since.min(now);
-        self.last_data = self.last_data.map(|at| at.min(now));
+        self.watched_since = self.watched_since.min(now.cast_signed());
+        self.last_data = self.last_data.map(|at| at.min(now.cast_signed()));
         self.days.retain(|&number, _| number <= now / DAY_S);
 
         let saved_ago_s = contact.report.as_ref().and_then(|report| report.saved_ago_s);
@@ -217,19 +242,19 @@ impl Station {
             self.note_arrival(new_objects, saved_at.filter(|&at| at > looked_at).unwrap_or(now));
         } else if self.last_data.is_none() && contact.objects > 0 {
             // Only the gateway can say how old, and its report may come after the first look.
-            self.last_data = saved_at;
+            self.last_data = saved_at.map(u64::cast_signed);
         }
         self.is_overdue = self.is_overdue && self.is_past_limit(now);
     }
 
     fn note_arrival(&mut self, objects: u64, at: u64) {
-        let silence_s = self.last_data.map_or(0, |last| at.saturating_sub(last));
+        let silence_s = self.last_data.map_or(0, |last| at.saturating_sub_signed(last));
         let day = self.days.entry(at / DAY_S).or_default();
         *day = Day { objects: day.objects.saturating_add(objects), silence_s: day.silence_s.max(silence_s) };
         if self.days.len() > DAYS_KEPT {
             self.days.pop_first();
         }
-        self.last_data = Some(at);
+        self.last_data = Some(at.cast_signed());
     }
 
     /// Twice the usual silence, which is the second longest: one outage, or one winter, is no habit.
@@ -246,8 +271,12 @@ impl Station {
     }
 
     fn is_past_limit(&self, now: u64) -> bool {
-        let silent_since = self.last_data.unwrap_or(self.watched_since).max(self.rest_ends);
-        now.saturating_sub(silent_since) > self.limit_s()
+        let silent_since = self.last_data.unwrap_or(self.watched_since).max(self.rest_ends_at());
+        now.saturating_sub_signed(silent_since) > self.limit_s()
+    }
+
+    fn rest_ends_at(&self) -> i64 {
+        if self.rest_ends == 0 { i64::MIN } else { self.rest_ends.try_into().unwrap_or(i64::MAX) }
     }
 
     fn flow(&self, objects: u64, now: u64) -> Flow {
@@ -441,5 +470,20 @@ mod tests {
         weir.send_after(1, 100);
         weir.now -= 1_000 * DAY_S;
         assert_eq!(weir.hours_until_overdue(), 5);
+    }
+
+    #[test]
+    fn a_boot_with_a_slow_clock_ends_no_alert_and_forgets_no_habit() {
+        for slow_s in [HOUR_S, 200 * DAY_S, 20_004 * DAY_S + 7 * HOUR_S] {
+            let mut weir = Weir::new();
+            weir.send_after(1, 100);
+            weir.hours_until_overdue();
+            weir.now -= slow_s;
+            assert!(weir.look());
+            weir.now += slow_s;
+            weir.stations.allow_for(Jump { since: 1, by_s: slow_s.cast_signed() });
+            assert_eq!(weir.send_after(0, 1), 1);
+            assert_eq!(weir.hours_until_overdue(), 3);
+        }
     }
 }

@@ -6,11 +6,12 @@ use std::time::Duration;
 use std::{io, iter};
 
 use blindmesh_node::blocking;
+use blindmesh_platform::script::Script;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Client, Proxy, StatusCode, Url, redirect};
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
-use tokio::process::Command;
+use tokio::process::ChildStdin;
 use tokio::time::timeout;
 
 use super::message::Message;
@@ -115,10 +116,10 @@ async fn client(proxy: Option<&str>) -> reqwest::Result<Client> {
 }
 
 async fn run(line: &str, message: &Message) -> Result<(), DeliveryError> {
-    let mut shell = Command::from(blindmesh_platform::process::shell(line));
+    let mut shell = blindmesh_platform::process::shell(line);
     shell.env("BLINDMESH_TITLE", &message.title).env("BLINDMESH_ID", &message.id);
-    let mut child = shell.stdin(Stdio::piped()).stdout(Stdio::null()).kill_on_drop(true).spawn()?;
-    if let Some(mut stdin) = child.stdin.take() {
+    let mut child = Script::start(shell.stdin(Stdio::piped()).stdout(Stdio::null()))?;
+    if let Some(mut stdin) = child.take_stdin().map(ChildStdin::from_std).transpose()? {
         // A command need not read the text. Its exit code says whether it is content.
         let _ = stdin.write_all(format!("{}\n", message.text).as_bytes()).await;
     }

@@ -32,6 +32,9 @@ pub struct Exported {
     /// Files of those that this machine does not have whole, and so are left out.
     #[serde(default)]
     pub missing_files: u64,
+    /// Those that are left out because the file would have grown beyond the size that was asked for.
+    #[serde(default)]
+    pub unfit_files: u64,
     /// The file's length.
     pub bytes: u64,
     /// This machine's objects that have rotted here, and so are in no file, until they are written off.
@@ -78,7 +81,7 @@ impl Courier {
         export.write_proofs().await?;
         export.write_frontiers().await?;
         if let Orders::Office(office) = &self.orders {
-            export.write_orders(office).await?;
+            export.write_orders(office, enough_bytes).await?;
         }
         for cursor in cursors {
             export.write_outbox(cursor, enough_bytes).await?;
@@ -131,7 +134,7 @@ impl Export<'_> {
         Ok(())
     }
 
-    async fn write_orders(&mut self, office: &Office) -> Result<()> {
+    async fn write_orders(&mut self, office: &Office, enough_bytes: u64) -> Result<()> {
         office.seal_what_awaits_keys().await;
         let bag = office.bag();
         self.done.orders = bag.iter().filter_map(Mail::order).count() as u64;
@@ -139,6 +142,10 @@ impl Export<'_> {
             self.write(&entry).await?;
         }
         for file in Vec::from_iter(bag.attachments()) {
+            if self.done.bytes + file.size > enough_bytes {
+                self.done.unfit_files += 1;
+                continue;
+            }
             for offset in (0..file.size).step_by(spool::MOST_PIECES as usize * spool::PIECE_BYTES) {
                 let disk = self.courier.store.disk().clone();
                 let Some(pieces) =
@@ -154,9 +161,12 @@ impl Export<'_> {
     }
 
     async fn write_proofs(&mut self) -> Result<()> {
-        let dir = &self.courier.dir;
+        let (dir, roster) = (&self.courier.dir, self.courier.driver.roster());
+        // Its producer would refuse it. The batch comes in that one's next file, and gets new receipts.
+        let is_outdated =
+            |entry: &Entry| matches!(entry, Entry::Proof(proof) if proof.lacks_signers(&roster));
         for name in dir.run(CourierDir::names).await? {
-            if let Some(proof) = dir.run(move |dir| dir.read(&name)).await {
+            if let Some(proof) = dir.run(move |dir| dir.read(&name)).await.filter(|it| !is_outdated(it)) {
                 self.write(&proof).await?;
                 self.done.receipts += 1;
             }

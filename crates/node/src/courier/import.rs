@@ -45,8 +45,8 @@ impl Courier {
 }
 
 impl Imports {
-    /// Waits until the files' orders have been carried out.
-    pub async fn finish(self) {
+    /// Waits until the files' orders have been carried out. It fails if the card has not taken them.
+    pub async fn finish(self) -> Result<()> {
         self.courier.finish_orders(self.trip).await
     }
 

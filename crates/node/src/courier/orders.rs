@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use super::Courier;
 use crate::orders::{Orders, TripId};
+use crate::{Error, Result};
 
 const POLL: Duration = Duration::from_millis(2);
 
@@ -61,13 +62,18 @@ impl Courier {
     }
 
     /// Waits until what the files had is on the disk and, on a gateway, has been carried out.
-    pub(super) async fn finish_orders(&self, trip: TripId) {
+    pub(super) async fn finish_orders(&self, trip: TripId) -> Result<()> {
         while self.driver.with_engine(|engine, _| engine.is_spooling()) {
             sleep(POLL).await;
         }
         match &self.orders {
-            Orders::Station(station) => station.end_trip(trip).await,
-            Orders::Office(office) => office.seal_what_awaits_keys().await,
+            Orders::Station(station) => {
+                station.end_trip(trip).await.then_some(()).ok_or(Error::OrdersUnstored)
+            }
+            Orders::Office(office) => {
+                office.seal_what_awaits_keys().await;
+                Ok(())
+            }
         }
     }
 }

@@ -7,8 +7,9 @@ use std::{fs, io};
 
 use blindmesh_platform::files::{free_bytes, sync_dir};
 use blindmesh_platform::names::file_name;
+use blindmesh_platform::script::Script;
 use blindmesh_sync::orders::{Outcome, Reason};
-use tokio::time::{Instant, sleep};
+use tokio::time::timeout;
 
 use super::StationOptions;
 use super::attachment::Failure;
@@ -22,7 +23,6 @@ const LEAST_FILE_BYTES: u64 = 64 << 10;
 /// No sent file can have this name.
 const DRAFT: &str = ".arriving";
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(600);
-const COMMAND_POLL: Duration = Duration::from_millis(50);
 
 pub(super) struct Inbox {
     path: PathBuf,
@@ -89,16 +89,11 @@ impl Inbox {
         let Some(line) = &self.command else { return Outcome::Delivered };
         let mut shell = blindmesh_platform::process::shell(line);
         shell.env("BLINDMESH_FILE", file).stdin(Stdio::null()).stdout(Stdio::null());
-        let Ok(mut child) = shell.spawn() else { return Outcome::CommandFailed(None) };
-        let deadline = Instant::now() + COMMAND_TIMEOUT;
-        // It is polled, since a gateway has no thread to spare for waiting.
-        loop {
-            match child.try_wait() {
-                Ok(Some(status)) if status.success() => return Outcome::Delivered,
-                Ok(Some(status)) => return Outcome::CommandFailed(status.code()),
-                Ok(None) if Instant::now() < deadline || child.kill().is_ok() => sleep(COMMAND_POLL).await,
-                Ok(None) | Err(_) => return Outcome::CommandFailed(None),
-            }
+        let Ok(mut script) = Script::start(&mut shell) else { return Outcome::CommandFailed(None) };
+        match timeout(COMMAND_TIMEOUT, script.wait()).await {
+            Ok(Ok(status)) if status.success() => Outcome::Delivered,
+            Ok(Ok(status)) => Outcome::CommandFailed(status.code()),
+            Ok(Err(_)) | Err(_) => Outcome::CommandFailed(None),
         }
     }
 }

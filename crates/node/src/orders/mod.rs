@@ -7,6 +7,7 @@
 //!   `controls` changes the settings, and `inbox` takes the files. A courier's orders wait in a `trip` first.
 
 mod attachment;
+mod card;
 mod controls;
 mod fleet;
 mod inbox;
@@ -17,6 +18,8 @@ mod standing;
 mod station;
 #[cfg(test)]
 mod tests;
+mod timer;
+mod traces;
 mod trip;
 
 use std::path::PathBuf;

@@ -356,6 +356,7 @@ fn cancellations(
             instruction: instruction_of(it.id)?,
             attachment: it.attachment,
             taken_at_s: None,
+            ran_ms: None,
         })
     });
     let replaced = Standing::replaced_through(target, opened.collect());

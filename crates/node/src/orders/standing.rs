@@ -11,6 +11,7 @@ use minicbor::{Decode, Encode};
 
 use super::instruction::{Instruction, Rank, SentFile, Task};
 use super::setting::Value;
+use super::traces::{Deliveries, Traces, tag};
 use super::{MAX_FILE_BYTES, SETTING_NAMES, check_file_name};
 
 /// The most open orders that a gateway keeps for settings, and again for files.
@@ -30,6 +31,8 @@ pub(super) struct Standing {
     /// still do at a gateway that never heard of the removal.
     #[cbor(n(3), default)] lapsed: Vec<OpenOrder>,
     #[cbor(n(4), default)] lapsed_delivered: Vec<(Rank, String)>,
+    /// Of every delivery that neither list has.
+    #[cbor(n(5), default)] traces: Traces,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -40,6 +43,8 @@ pub(super) struct OpenOrder {
     #[n(2)] pub attachment: Option<Attachment>,
     /// When it came, in seconds since 1970.
     #[n(3)] pub taken_at_s: Option<u64>,
+    /// For how long the gateway has run with it at least, if it is for a while.
+    #[n(4)] pub ran_ms: Option<u64>,
 }
 
 /// Who takes an order, and under which roster.
@@ -120,6 +125,7 @@ impl Standing {
             instruction,
             attachment: order.attachment,
             taken_at_s: Some(to.now_s),
+            ran_ms: None,
         });
         next.open.sort_by_key(|it| it.id);
         next.docket.note(
@@ -141,10 +147,33 @@ impl Standing {
     }
 
     /// Takes in what another card of this gateway has signed.
-    pub fn remind(&mut self, docket: &Docket) {
+    pub fn remind(&mut self, docket: &Docket, deliveries: Option<&Deliveries>) {
+        if let Some(deliveries) = deliveries {
+            self.traces.merge(deliveries, |id| !self.docket.has_ended(id));
+        }
         self.docket.merge(docket);
         self.open.retain(|it| !self.docket.has_ended(it.id));
         self.lapsed.retain(|it| !self.docket.has_ended(it.id));
+    }
+
+    /// What another card has to know of the files that were delivered.
+    pub fn deliveries(&self, to: &Addressee) -> Option<Deliveries> {
+        let mut all = self.traces.clone();
+        all.extend(self.delivered.iter().map(|(rank, name)| (*rank, Some(tag(to.secret, *rank, name)))));
+        Some(all.tell(|author| to.roster.is_admin(author))).filter(|it| !it.is_empty())
+    }
+
+    /// Ends the orders whose files could overwrite a later one of which only a trace is left.
+    pub fn end_outranked(&mut self, to: &Addressee) {
+        let end_of =
+            |it: &OpenOrder| Some((it.id, self.traces.judge(to, it.rank(), &it.instruction.file()?.name)?));
+        for (id, outcome) in Vec::from_iter(self.open.iter().filter_map(end_of)) {
+            self.end(id, outcome);
+        }
+    }
+
+    pub fn note_run(&mut self, id: OrderId, ran_ms: u64) {
+        self.open.iter_mut().filter(|it| it.id == id).for_each(|it| it.ran_ms = Some(ran_ms));
     }
 
     pub fn end(&mut self, id: OrderId, outcome: Outcome) {
@@ -160,7 +189,7 @@ impl Standing {
         self.delivered
             .retain(|((.., author), earlier)| *author != order.id.author || Some(earlier) != name.as_ref());
         self.delivered.extend(name.map(|name| (order.rank(), name)));
-        self.delivered.drain(..self.delivered.len().saturating_sub(REMEMBERED_NAMES));
+        forget_oldest(&mut self.delivered, &mut self.traces);
     }
 
     fn end_all(&mut self, outcome: Outcome, is_over: impl Fn(&Self, &OpenOrder) -> bool) {
@@ -181,7 +210,7 @@ impl Standing {
             .drain(..)
             .chain(self.delivered.drain(..))
             .partition(|&((.., author), _)| is_admin(author));
-        self.lapsed_delivered.drain(..self.lapsed_delivered.len().saturating_sub(REMEMBERED_NAMES));
+        forget_oldest(&mut self.lapsed_delivered, &mut self.traces);
         self.docket.follow_roster(is_admin);
         if is_any_back {
             self.update_docket(|_| false);
@@ -265,4 +294,9 @@ impl Standing {
     pub fn attachments(&self) -> Vec<Attachment> {
         self.open.iter().filter_map(|it| it.attachment).collect()
     }
+}
+
+fn forget_oldest(delivered: &mut Vec<(Rank, String)>, traces: &mut Traces) {
+    let oldest = delivered.drain(..delivered.len().saturating_sub(REMEMBERED_NAMES));
+    traces.extend(oldest.map(|(rank, _)| (rank, None)));
 }

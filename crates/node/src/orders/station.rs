@@ -1,12 +1,12 @@
 //! A gateway acting on its orders: it takes those that have come, applies them, delivers their files, and describes itself.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use blindmesh_store::{Outbox, files};
-use blindmesh_sync::orders::{Description, Mail, OrderId, Outcome, Paper, Reason, StationFacts, Storage};
+use blindmesh_seal::MachineId;
+use blindmesh_store::Outbox;
+use blindmesh_sync::orders::{Description, Docket, Mail, Outcome, Paper, Reason, StationFacts, Storage};
 use blindmesh_sync::{Engine, START_OF_2020};
 use blindmesh_unseal::OrderSecret;
 use minicbor::bytes::ByteVec;
@@ -17,13 +17,13 @@ use super::attachment::{self, Failure};
 use super::controls::Controls;
 use super::inbox::{self, Inbox};
 use super::standing::{Addressee, OpenOrder, Standing};
+use super::timer::Timer;
 use super::trip::Trip;
-use super::{Fleet, StationOptions, clock, this_program};
+use super::{Fleet, StationOptions, card, clock, this_program};
 use crate::driver::Driver;
 use crate::local_store::LocalStore;
 use crate::threads::blocking;
 
-const FILE: &str = "orders";
 /// How often an idle gateway looks at its card, and at its clock.
 const LOOK_EVERY: Duration = Duration::from_secs(600);
 const POLL: Duration = Duration::from_millis(20);
@@ -49,11 +49,12 @@ pub(crate) struct Station {
 struct State {
     standing: Standing,
     description: Option<Mail>,
+    /// The last description that the card has taken.
+    stored: Option<Mail>,
     is_unsaved: bool,
     /// That of a description by another card, which has just been taken in.
     serial_to_outdo: Option<u64>,
-    /// When this process first had each order. One that is for a while lasts no longer from then, even with no clock.
-    seen_at: BTreeMap<OrderId, Instant>,
+    timer: Timer,
     /// The imports that are under way.
     trips: Vec<(Weak<()>, Trip)>,
 }
@@ -63,6 +64,14 @@ struct State {
 pub(crate) struct TripId(Arc<()>);
 
 impl State {
+    /// Whether a restart would leave the orders as the description has them.
+    fn is_docket_stored(&self) -> bool {
+        let docket = |mail: &Option<Mail>| -> Docket {
+            mail.as_ref().and_then(Mail::description).map(|it| it.docket.clone()).unwrap_or_default()
+        };
+        docket(&self.stored) == docket(&self.description)
+    }
+
     fn take_trip(&mut self, id: &TripId) -> Trip {
         let id = Arc::downgrade(&id.0);
         self.trips.extract_if(.., |it| it.0.ptr_eq(&id)).next().unwrap_or_default().1
@@ -74,6 +83,7 @@ struct Outlook {
     description: Option<Mail>,
     /// An order whose file is here, and is next.
     deliverable: Option<OpenOrder>,
+    /// Until an order ends, or the card is to be told how long it has run.
     next_expiry: Option<Duration>,
 }
 
@@ -85,12 +95,18 @@ impl Station {
         store: LocalStore,
         driver: Arc<Driver>,
     ) -> Arc<Self> {
-        // A file that cannot be read is as a wiped card's: the archives have all that it had.
-        let file = files::load(&**store.disk(), FILE).ok().flatten().unwrap_or_default();
+        // A card that cannot give them is as a wiped one: the archives have all that it had.
+        let (file, is_saved) = card::load(&**store.disk());
         let (standing, description): (Standing, Option<ByteVec>) =
             minicbor::decode(&file).unwrap_or_default();
         let description = description.and_then(|bytes| Mail::parse(Vec::from(bytes).into()));
-        let mut state = State { standing, description, ..State::default() };
+        let mut state = State {
+            standing,
+            stored: description.clone(),
+            description,
+            is_unsaved: !is_saved,
+            ..State::default()
+        };
         if state.description.as_ref().is_some_and(|it| it.author() != driver.cx().signer.id()) {
             state = State::default();
         }
@@ -179,8 +195,8 @@ impl Station {
         .await
     }
 
-    /// Carries out what was held, under the roster of all its files.
-    pub async fn end_trip(self: &Arc<Self>, id: TripId) {
+    /// Carries out what was held, under the roster of all its files. Says whether the card has the outcome.
+    pub async fn end_trip(self: &Arc<Self>, id: TripId) -> bool {
         let station = self.clone();
         blocking(move || {
             let state = &mut *station.state.lock();
@@ -190,6 +206,8 @@ impl Station {
         .await;
         self.settle(false).await;
         self.carried_time_s.store(0, Relaxed);
+        let station = self.clone();
+        blocking(move || station.state.lock().is_docket_stored()).await
     }
 
     pub fn note_carried_time(&self, seconds_since_2020: u32) {
@@ -208,7 +226,7 @@ impl Station {
         )
     }
 
-    /// For a courier's file.
+    /// For a courier's file. It claims nothing that the card lacks, since no archive may be there to remind the gateway.
     pub async fn description(self: &Arc<Self>) -> Option<Mail> {
         self.review(Vec::new()).await.description
     }
@@ -240,9 +258,13 @@ impl Station {
             )
         });
         state.standing.update_docket(|file| !may_fetch && !whole.contains(&file));
+        if let Some(archive) = state.timer.doubt(state.standing.open()) {
+            self.driver.with_engine(|engine, now| engine.seek_second_opinion(now, archive));
+        }
+        state.is_unsaved |= state.timer.note_runs(&mut state.standing);
         self.describe(state);
         Outlook {
-            description: state.description.clone(),
+            description: if state.is_docket_stored() { &state.description } else { &state.stored }.clone(),
             deliverable: state
                 .standing
                 .next_files()
@@ -252,7 +274,7 @@ impl Station {
                 .standing
                 .open()
                 .iter()
-                .filter_map(|it| self.time_left(&state.seen_at, it))
+                .filter_map(|it| state.timer.time_left(it, self.local_time()).min(state.timer.until_note(it)))
                 .min(),
         }
     }
@@ -262,7 +284,7 @@ impl Station {
             id: self.driver.cx().signer.id(),
             secret: &self.secret,
             roster: &self.driver.roster(),
-            now_s: self.now().as_secs(),
+            now_s: self.local_time().max(self.archives_time().map_or(Duration::ZERO, |it| it.1)).as_secs(),
             check_inbox: &|sizes| self.inbox.check(sizes),
         })
     }
@@ -279,37 +301,36 @@ impl Station {
                 .as_ref()
                 .is_none_or(|ours| mail.is_reminder_for(ours, |id| roster.is_admin(id)));
             if is_news && mail.is_signed(roster.mesh()) {
-                state.standing.remind(&reminder.docket);
+                state.standing.remind(&reminder.docket, reminder.deliveries.as_ref());
                 state.serial_to_outdo = state.serial_to_outdo.max(Some(reminder.serial));
                 new.push(mail);
             }
         }
-        self.as_addressee(|me| new.extend(mail.iter().filter(|mail| state.standing.take(me, mail))));
+        self.as_addressee(|me| {
+            new.extend(mail.iter().filter(|mail| state.standing.take(me, mail)));
+            state.standing.end_outranked(me);
+        });
         new
     }
 
-    fn weed(&self, State { standing, seen_at, .. }: &mut State) {
-        let since = |it: &OpenOrder| (it.id, seen_at.get(&it.id).copied().unwrap_or_else(Instant::now));
-        *seen_at = standing.open().iter().map(since).collect();
-        standing.weed(&self.driver.roster(), |order| self.time_left(seen_at, order) == Some(Duration::ZERO));
+    fn weed(&self, State { standing, timer, .. }: &mut State) {
+        if let Some((archive, time)) = self.archives_time() {
+            timer.hear(archive, time);
+        }
+        let now = self.local_time();
+        standing.weed(&self.driver.roster(), |order| timer.time_left(order, now) == Some(Duration::ZERO));
+        timer.follow(standing.open());
     }
 
-    /// Since 1970, by whichever clock is furthest on: ours, or the last that we were told of. So none prolongs an order.
-    fn now(&self) -> Duration {
-        let archives_s =
-            self.driver.times().borrow().map_or(0, |(_, since_2020)| START_OF_2020 + u64::from(since_2020));
-        clock().max(Duration::from_secs(archives_s.max(self.carried_time_s.load(Relaxed))))
+    /// Since 1970, by whichever clock is further on: ours, or a courier's.
+    fn local_time(&self) -> Duration {
+        clock().max(Duration::from_secs(self.carried_time_s.load(Relaxed)))
     }
 
-    fn time_left(&self, seen_at: &BTreeMap<OrderId, Instant>, order: &OpenOrder) -> Option<Duration> {
-        let (given_at_s, until_s) = (order.instruction.given_at_s, order.instruction.until_s()?);
-        // It was given before it came, whatever its author's clock said.
-        let began_s = given_at_s.min(order.taken_at_s.unwrap_or(u64::MAX));
-        let age = self
-            .now()
-            .saturating_sub(Duration::from_secs(began_s))
-            .max(seen_at.get(&order.id).map_or(Duration::ZERO, Instant::elapsed));
-        Some(Duration::from_secs(until_s - given_at_s).saturating_sub(age))
+    /// The last time since 1970 that an archive has told, and which archive that was.
+    fn archives_time(&self) -> Option<(MachineId, Duration)> {
+        let (archive, since_2020) = (*self.driver.times().borrow())?;
+        Some((archive, Duration::from_secs(START_OF_2020 + u64::from(since_2020))))
     }
 
     /// Signs a new description if the last is no longer true, and has the card keep it with the orders.
@@ -331,6 +352,7 @@ impl Station {
                 storage,
             }),
             docket: state.standing.docket().clone(),
+            deliveries: self.as_addressee(|me| state.standing.deliveries(me)),
         };
         if last == Some(&next) && to_outdo.is_none() {
             return self.save(state);
@@ -351,7 +373,10 @@ impl Station {
         if state.is_unsaved {
             let description = state.description.as_ref().map(|it| ByteVec::from(it.bytes().to_vec()));
             let bytes = minicbor::to_vec((&state.standing, description)).expect("a Vec takes any write");
-            state.is_unsaved = files::save(&**self.store.disk(), FILE, &bytes).is_err();
+            state.is_unsaved = !card::save(&**self.store.disk(), &bytes);
+            if !state.is_unsaved {
+                state.stored = state.description.clone();
+            }
         }
     }
 
@@ -408,6 +433,10 @@ impl Station {
                 state.standing.end_delivered(order, outcome);
                 // The card has this before the command runs, so no crash runs that twice.
                 self.describe(state);
+                if self.inbox.has_command() && !state.is_docket_stored() {
+                    state.standing.end(order.id, Outcome::CommandFailed(None));
+                    return None;
+                }
                 return Some(path);
             }
             Ok(Err(Failure::Rotten)) => {

@@ -1,5 +1,7 @@
 //! What a gateway makes of orders that a thief has signed by hand, or that an archive has tampered with.
 
+use std::time::Duration;
+
 use blindmesh_roster::{Request, Role, Roster, Trust};
 use blindmesh_seal::{MachineKey, MeshId, OsEntropy, SealingKey, Signer};
 use blindmesh_store::MemDisk;
@@ -9,7 +11,8 @@ use blindmesh_unseal::OrderSecret;
 use super::instruction::{Instruction, SentFile, Task};
 use super::setting::{BUDGET, PATTERNS, SYNC_INTERVAL, Value};
 use super::standing::{Addressee, Standing};
-use super::{MOST_OPEN_OF_A_KIND, Setting, attachment};
+use super::timer::Timer;
+use super::{MOST_OPEN_OF_A_KIND, Setting, attachment, card};
 
 fn key(name: &str) -> MachineKey {
     MachineKey::from_seed(blake3::hash(name.as_bytes()).into())
@@ -83,7 +86,7 @@ impl Weir {
         Self { roster: roster(), secret: OrderSecret::of(&signer("weir")), standing: Standing::default() }
     }
 
-    fn take(&mut self, mail: &Mail) -> Option<Outcome> {
+    fn act<T>(&mut self, act: impl FnOnce(&mut Standing, &Addressee) -> T) -> T {
         let to = Addressee {
             id: key("weir").id(),
             secret: &self.secret,
@@ -91,7 +94,18 @@ impl Weir {
             now_s: 0,
             check_inbox: &|_| Ok(()),
         };
-        let is_taken = self.standing.take(&to, mail);
+        act(&mut self.standing, &to)
+    }
+
+    fn deliver(&mut self, author: &str, serial: u64, name: &str) {
+        self.take(&order(author, serial, serial, send(name)));
+        let next = self.standing.next_files().next().cloned().unwrap();
+        self.standing.end_delivered(&next, Outcome::Delivered);
+    }
+
+    fn take(&mut self, mail: &Mail) -> Option<Outcome> {
+        let is_taken = self.act(|standing, to| standing.take(to, mail));
+        self.act(Standing::end_outranked);
         self.standing.weed(&self.roster, |_| false);
         self.standing.update_docket(|_| false);
         self.standing.docket().outcome(mail.order()?.id).filter(|_| is_taken)
@@ -251,4 +265,56 @@ fn a_late_file_overwrites_no_later_one_however_often_another_was_sent_since() {
     }
     weir.take(&order("ben", 1, 1, send("logger.cr1")));
     assert!(weir.standing.docket().has_ended(id("ben", 1)) && weir.standing.open().is_empty());
+}
+
+#[test]
+fn a_file_that_is_older_than_a_forgotten_name_is_refused_while_that_names_sender_is_an_admin() {
+    let mut weir = Weir::new();
+    (100..357).for_each(|serial| weir.deliver("cy", serial, &serial.to_string()));
+    assert_eq!(weir.take(&order("ben", 1, 1, send("100"))), Some(Outcome::Refused(Reason::TooMany)));
+    assert_eq!(weir.take(&order("ben", 101, 101, send("100"))), Some(Outcome::Receiving));
+    weir.remove("cy");
+    assert_eq!(weir.take(&order("ada", 1, 1, send("other"))), Some(Outcome::Receiving));
+}
+
+#[test]
+fn no_later_card_lets_an_earlier_file_overwrite_what_the_first_delivered() {
+    let mut weir = Weir::new();
+    (100..120).for_each(|serial| weir.deliver("ada", serial, &serial.to_string()));
+    for _ in 0..2 {
+        let deliveries = weir.act(|standing, to| standing.deliveries(to));
+        let wiped = std::mem::take(&mut weir.standing);
+        weir.standing.remind(wiped.docket(), deliveries.as_ref());
+    }
+    let outcomes = [(1, "100"), (113, "119"), (114, "other"), (120, "119")]
+        .map(|(serial, name)| weir.take(&order("ben", serial, serial, send(name))).unwrap());
+    let refused = Outcome::Refused(Reason::TooMany);
+    assert_eq!(outcomes, [refused, Outcome::Replaced, Outcome::Receiving, Outcome::Receiving]);
+}
+
+#[test]
+fn a_full_card_takes_more_orders_and_keeps_them_through_a_power_cut() {
+    let disk = MemDisk::new();
+    assert!(card::save(&disk, b"none"));
+    for length in [1_000, 2_000] {
+        disk.set_capacity(Some(disk.files().iter().map(|it| it.1).sum()));
+        assert!(card::save(&disk, &vec![7; length]));
+        disk.crash(0);
+        assert_eq!(card::load(&disk), (vec![7; length].into(), true));
+    }
+}
+
+#[test]
+fn it_takes_two_archives_to_end_an_order_against_the_gateways_own_clock() {
+    let (mut weir, mut timer, at) = (Weir::new(), Timer::default(), Duration::from_secs);
+    let settings = vec![Setting { key: BUDGET, value: Value::Bytes(None) }];
+    weir.take(&order("ada", 1, 0, Task::Set { settings, for_s: Some(9_000) }));
+    let open = weir.standing.open();
+    let mut hear = |archive, time| {
+        timer.hear(key(archive).id(), at(time));
+        (timer.time_left(&open[0], at(1_000)).unwrap().as_secs(), timer.doubt(open))
+    };
+    assert_eq!(hear("fast", 99_000), (8_000, Some(key("fast").id())));
+    assert_eq!([hear("fast", 99_000), hear("right", 1_000)], [(8_000, None); 2]);
+    assert_eq!([hear("right", 9_000).0, hear("third", 9_000).0], [8_000, 0]);
 }

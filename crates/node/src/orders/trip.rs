@@ -27,7 +27,10 @@ impl Trip {
             self.keep(standing, to, mail);
         }
         let mut rehearsal = standing.clone();
-        self.reminders.iter().filter_map(Mail::description).for_each(|it| rehearsal.remind(&it.docket));
+        self.reminders
+            .iter()
+            .filter_map(Mail::description)
+            .for_each(|it| rehearsal.remind(&it.docket, it.deliveries.as_ref()));
         rehearsal.weed(to.roster, |_| false);
         let new_orders = self.orders.values().filter(|it| rehearsal.take(to, it)).count() as u64;
         self.attachments.extend(rehearsal.attachments());

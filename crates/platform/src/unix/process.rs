@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, geteuid, getrlimit, kill_process_group, setrlimit};
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tokio::net::unix::pipe;
@@ -83,6 +83,12 @@ pub fn shell(line: &str) -> Command {
 /// Puts a child out of reach of Ctrl-C.
 pub fn shield_from_interrupts(command: &mut Command) {
     command.process_group(0);
+}
+
+/// Kills a child that was [shielded](shield_from_interrupts) and has not been waited for, and all that it has started.
+pub fn kill_with_descendants(child: u32) -> io::Result<()> {
+    let group = Pid::from_raw(child.cast_signed()).ok_or(io::ErrorKind::InvalidInput)?;
+    Ok(kill_process_group(group, Signal::KILL)?)
 }
 
 /// Keeps this process's memory off the disk if it crashes.

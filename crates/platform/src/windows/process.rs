@@ -90,6 +90,10 @@ pub fn shield_from_interrupts(command: &mut Command) {
     command.creation_flags(CREATE_NEW_PROCESS_GROUP);
 }
 
+pub fn kill_with_descendants(child: u32) -> io::Result<()> {
+    Command::new("taskkill.exe").args(["/F", "/T", "/PID", &child.to_string()]).output().map(drop)
+}
+
 /// This keeps Windows Error Reporting away, which is what would write a dump.
 pub fn forbid_core_dumps() -> io::Result<()> {
     // SAFETY: neither call takes a pointer.

@@ -32,6 +32,13 @@ impl Proof {
         let receipts = receipts.iter().map(|receipt| receipt.to_wire(&Heads::default())).collect();
         Self { batch: batch.bytes().clone(), receipts, crowd: None }
     }
+
+    /// Whether fewer than three of its signers are archives still.
+    pub fn lacks_signers(&self, roster: &Roster) -> bool {
+        Batch::parse_trusted(roster.mesh(), self.batch.clone()).is_ok_and(|batch| {
+            matches!(check_receipts(roster, &batch, self.receipts.clone()), Err(Rejection::TooFewReceipts))
+        })
+    }
 }
 
 /// The good receipts, one from each archive, if there are enough.

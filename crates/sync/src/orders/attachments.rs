@@ -182,7 +182,7 @@ impl Attachments {
                 Finished::Removed
             });
         } else if let Some((&file, _)) = self.wanted.iter().find(|(_, reach)| reach.is_none()) {
-            self.change(cx, move |disk| Finished::Reached(file, spool::scan(disk, file)));
+            self.change(cx, move |disk| Finished::Reached(file, spool::resume(disk, file)));
         } else if may_fetch && self.request.is_none() {
             self.ask(cx);
         }

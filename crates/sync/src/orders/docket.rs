@@ -88,7 +88,7 @@ pub enum Reason {
     #[n(0)] Unreadable,
     #[error("it has a value that no order may have")]
     #[n(1)] BadValue,
-    #[error("the gateway has too many open orders; cancel some")]
+    #[error("the gateway has too many open orders; cancel some. Or this file came after too many later ones; send it again")]
     #[n(2)] TooMany,
     #[error("the gateway's inbox or card has no room for the file")]
     #[n(3)] NoRoom,

@@ -46,6 +46,18 @@ pub struct Description {
     /// Only a gateway has these.
     #[n(3)] pub station: Option<StationFacts>,
     #[n(4)] pub docket: Docket,
+    /// What a gateway has delivered of each admin's, so that its next card lets no earlier file overwrite that.
+    #[n(5)] pub deliveries: Option<Vec<(MachineId, Vec<Delivery>)>>,
+}
+
+/// An order whose file has been put in the inbox.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Delivery {
+    #[n(0)] pub precedence: u64,
+    #[n(1)] pub serial: u64,
+    /// Only the gateway can tell which name fits this. Without it, this stands for any earlier deliveries too.
+    #[n(2)] pub tag: Option<u64>,
 }
 
 /// Such as `0.1.0` on `linux-aarch64`.

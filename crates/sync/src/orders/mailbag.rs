@@ -72,7 +72,7 @@ impl Slot {
         usize::from(byte) % MAILBAG_PARTS
     }
 
-    fn is_allowed_by(self, roster: &Roster) -> bool {
+    pub(super) fn is_allowed_by(self, roster: &Roster) -> bool {
         match self {
             Self::Description(machine) => roster.member(machine).is_some(),
             Self::Transcript(id) => roster.is_admin(id.author),

@@ -36,9 +36,9 @@ const LAPSED: usize = 20_000;
 pub(crate) struct PostOffice {
     bag: Mailbag,
     drawer: Drawer,
-    /// On a laptop: the orders and transcripts of admins who are out. They are only listed, and never passed on.
+    /// On a laptop: the orders and transcripts of admins who are out, and the orders to gateways that are. None is passed on.
     lapsed: Vec<Mail>,
-    /// The files of those that are this laptop's own. A restatement may bring it back, and nobody else has kept them.
+    /// The files of those that are this laptop's own. They may stand again, and nobody else has kept them.
     own_lapsed_files: BTreeSet<Attachment>,
     file: BagFile,
     /// The edition of the mailbag that has what was last posted here.
@@ -158,6 +158,7 @@ impl PostOffice {
             program: program.clone(),
             station: None,
             docket: Docket::default(),
+            deliveries: None,
         };
         let mail = Mail::sign(cx.signer, Paper::Description(description.into()));
         // The others find it by the digest. So an empty disk that is about to be shown the same thing troubles nobody.
@@ -407,10 +408,13 @@ impl PostOffice {
         let dropped = self.bag.drop_lapsed(cx.roster);
         if cx.role == Role::Analyst {
             self.lapsed.extend(dropped.into_iter().filter(|mail| mail.description().is_none()));
-            // A restatement may have brought their author back.
-            for mail in self.lapsed.extract_if(.., |mail| cx.roster.is_admin(mail.author())) {
-                self.bag.add(cx.roster, &mail, || true);
-                if mail.author() == cx.me() {
+            // Their author or their gateway may be back.
+            for mail in std::mem::take(&mut self.lapsed) {
+                if !Slot::of(&mail).is_allowed_by(cx.roster)
+                    || self.bag.add(cx.roster, &mail, || true) == Verdict::Unfit
+                {
+                    self.lapsed.push(mail);
+                } else if mail.author() == cx.me() {
                     self.drawer.account_for(&self.bag, &mail);
                 }
             }

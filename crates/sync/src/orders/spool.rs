@@ -72,10 +72,21 @@ pub fn write(disk: &dyn Disk, file: Attachment, offset: u64, pieces: &[u8]) -> i
     let spool = if offset == 0 { disk.create(&path(file))? } else { disk.open(&path(file))? };
     spool.write_at(offset, &[pieces])?;
     if offset + pieces.len() as u64 == file.size {
-        spool.sync()?;
-        disk.sync_dir(DIR)?;
+        // The cache would go on showing what the disk has refused, and a second sync would report no error.
+        sync(disk, file).inspect_err(|_| drop(remove(disk, file)))?;
     }
     Ok(())
+}
+
+fn sync(disk: &dyn Disk, file: Attachment) -> io::Result<()> {
+    disk.open(&path(file))?.sync()?;
+    disk.sync_dir(DIR)
+}
+
+/// Where to go on from. A spool counts as whole only once it is synced, which its writer may not have lived to do.
+pub(super) fn resume(disk: &dyn Disk, file: Attachment) -> Reach {
+    let reach = scan(disk, file);
+    if reach.bytes < file.size || sync(disk, file).is_ok() { reach } else { Reach::start_of(file) }
 }
 
 /// Reads up to `count` pieces of a whole spool. `None` if there are none, or they have rotted.

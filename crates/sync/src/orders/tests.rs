@@ -45,7 +45,9 @@ fn description_of(version: &str, serial: u64, docket: Docket) -> Mail {
         Some(StationFacts { key: OrderKey([9; 32]), settings: OwnSettings::default(), storage: None });
     Mail::sign(
         &signer(WEIR),
-        Paper::Description(Description { machine: id(WEIR), serial, program, station, docket }.into()),
+        Paper::Description(
+            Description { machine: id(WEIR), serial, program, station, docket, deliveries: None }.into(),
+        ),
     )
 }
 
@@ -493,4 +495,29 @@ fn a_docket_that_was_stored_without_gaps_still_opens() {
     let stored = minicbor::to_vec((40, [(id(ADMIN), 8, [(9, Outcome::InForce(1))])])).unwrap();
     let docket: Docket = minicbor::decode(&stored).unwrap();
     assert_eq!([7, 9].map(|it| docket.has_ended(order_id(it))), [true, false]);
+}
+
+#[test]
+fn a_file_counts_as_whole_only_if_a_power_cut_would_leave_it() {
+    use blindmesh_store::Disk;
+    let (file, pieces) = spool::chain(&[7; 20_000]);
+    let path = format!("attachments/{}-{}", hex::encode(file.hash), file.size);
+    for was_killed in [false, true] {
+        let mut archive = Machine::new(ARCHIVES[0], &[order_by(ADMIN, 1, Some(file))]);
+        let disk = archive.kit.disk.clone();
+        if was_killed {
+            disk.create_dir("attachments").unwrap();
+            disk.create(&path).unwrap().write_at(0, &[&pieces]).unwrap();
+        } else {
+            archive.finish_jobs();
+            disk.fail_syncs(true);
+            assert!(archive.office.files.take(&mut archive.kit.cx(), file, 0, &pieces.clone().into()));
+            archive.finish_jobs();
+            disk.fail_syncs(false);
+        }
+        archive.finish_jobs();
+        assert_eq!(archive.office.files.is_whole(file), was_killed);
+        disk.crash(0);
+        assert_eq!(spool::scan(&disk, file).bytes == file.size, was_killed);
+    }
 }

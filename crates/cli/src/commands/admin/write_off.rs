@@ -172,7 +172,11 @@ impl WriteOff {
         if prefix.is_empty() {
             let (before, was_cloned) = (node.status().objects.lost, node.write_off_clone());
             ensure!(
-                node.write_off() || has_done_any || objects > 0 || was_cloned,
+                node.write_off()
+                    || has_done_any
+                    || objects > 0
+                    || was_cloned
+                    || node.role() == blindmesh_node::Role::Gateway,
                 "to tell what is lost, this node must be running and every archive must answer: \
                  bring back those that do not, or remove them"
             );

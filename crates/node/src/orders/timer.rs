@@ -1,0 +1,94 @@
+//! How long the orders that are for a while have left. Any clock may be wrong, and the gateway may restart at any moment.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use blindmesh_seal::MachineId;
+use blindmesh_sync::orders::OrderId;
+
+use super::standing::{OpenOrder, Standing};
+
+/// The card is told how long an order has run whenever this process's part of that has grown by this share.
+const UNSAVED_SHARE: u32 = 4;
+/// It is not told of less than this share of the order's time, as far as that lies within the next two bounds.
+const LEAST_SHARE: u32 = 1000;
+const LEAST_STEPS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
+const LONGEST_STEP: Duration = Duration::from_secs(3600);
+/// To ask another archive for the time ends a session, so it is done no more often than this.
+const DOUBT_EVERY: Duration = Duration::from_secs(3600);
+
+/// Its times are since 1970. Each `clock` is the gateway's own, or a courier's if that is further on.
+#[derive(Default)]
+pub(super) struct Timer {
+    /// When this process first had each order, and for how long that had run by then.
+    seen: BTreeMap<OrderId, (Instant, Duration)>,
+    last_told: Option<(MachineId, Duration)>,
+    /// Two archives, one after the other, have said that it is this late.
+    agreed: Duration,
+    doubted_at: Option<Instant>,
+}
+
+impl Timer {
+    pub fn follow(&mut self, open: &[OpenOrder]) {
+        let seen = |it: &OpenOrder| {
+            self.seen.get(&it.id).copied().unwrap_or_else(|| (Instant::now(), saved_run(it)))
+        };
+        self.seen = open.iter().map(|it| (it.id, seen(it))).collect();
+    }
+
+    pub fn hear(&mut self, archive: MachineId, time: Duration) {
+        if let Some((_, before)) = self.last_told.replace((archive, time)).filter(|it| it.0 != archive) {
+            self.agreed = before.min(time);
+        }
+    }
+
+    /// One archive's word is enough only against a clock by which the order has yet to be given.
+    pub fn time_left(&self, order: &OpenOrder, clock: Duration) -> Option<Duration> {
+        let told = self.last_told.filter(|_| clock.as_secs() < order.instruction.given_at_s);
+        self.left_at(order, clock.max(told.map_or(self.agreed, |it| it.1)))
+    }
+
+    /// The archive that alone says that the time of one of these is up, if another is to be asked now.
+    pub fn doubt(&mut self, open: &[OpenOrder]) -> Option<MachineId> {
+        let (archive, time) =
+            self.last_told.filter(|_| self.doubted_at.is_none_or(|at| at.elapsed() >= DOUBT_EVERY))?;
+        open.iter().find(|it| self.left_at(it, time) == Some(Duration::ZERO))?;
+        self.doubted_at = Some(Instant::now());
+        Some(archive)
+    }
+
+    /// Notes in the orders how long they have run, where that is worth a save, and says whether it was.
+    pub fn note_runs(&self, standing: &mut Standing) -> bool {
+        let due = standing.open().iter().filter(|it| self.until_note(it) == Some(Duration::ZERO));
+        let runs = Vec::from_iter(due.map(|it| (it.id, self.run(it))));
+        runs.iter()
+            .for_each(|&(id, run)| standing.note_run(id, run.as_millis().try_into().unwrap_or(u64::MAX)));
+        !runs.is_empty()
+    }
+
+    pub fn until_note(&self, order: &OpenOrder) -> Option<Duration> {
+        let least = (length(order)? / LEAST_SHARE).clamp(LEAST_STEPS[0], LEAST_STEPS[1]);
+        let saved_here = saved_run(order).saturating_sub(self.seen.get(&order.id)?.1);
+        let step = (saved_here / UNSAVED_SHARE).clamp(least, LONGEST_STEP);
+        Some((saved_run(order) + step).saturating_sub(self.run(order)))
+    }
+
+    fn left_at(&self, order: &OpenOrder, now: Duration) -> Option<Duration> {
+        // It was given before it came, whatever its author's clock said.
+        let began_s = order.instruction.given_at_s.min(order.taken_at_s.unwrap_or(u64::MAX));
+        let age = now.saturating_sub(Duration::from_secs(began_s)).max(self.run(order));
+        Some(length(order)?.saturating_sub(age))
+    }
+
+    fn run(&self, order: &OpenOrder) -> Duration {
+        self.seen.get(&order.id).map_or(saved_run(order), |&(at, before)| before + at.elapsed())
+    }
+}
+
+fn length(order: &OpenOrder) -> Option<Duration> {
+    Some(Duration::from_secs(order.instruction.until_s()? - order.instruction.given_at_s))
+}
+
+fn saved_run(order: &OpenOrder) -> Duration {
+    Duration::from_millis(order.ran_ms.unwrap_or(0))
+}
