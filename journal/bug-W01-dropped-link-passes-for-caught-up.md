@@ -15,3 +15,7 @@ that failed is then its own.
 
 **Attacked.** The laptop's half had no test, and now has `a_laptop_whose_link_drops_while_it_fetches_has_not_caught_up`. It held.
 Read for a heartbeat that overtakes its list on a new connection: `Follow` always goes before the first ping.
+
+**It came back,** when announcements replaced `wholeness.rs`. A model that replayed old bugs on real processes saw a new archive call itself `ready` with a third of the data, in 2 runs of 10.
+An archive was refilling only while a *live* archive had something announced that it lacked, and with its own link down none is live. It now stays `catching_up` if it lacks something announced and hears nobody
+(`an_archive_that_lacks_what_is_announced_does_not_become_ready_by_losing_its_link`). That costs nothing. We did not trace how its first wait, for what the others claim, had ended early in those runs.

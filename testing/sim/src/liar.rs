@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use blindmesh_roster::Role;
 use blindmesh_seal::{BatchId, Signature};
 use blindmesh_sync::wire::{self, Frame, Message, Reply};
 use blindmesh_sync::{ConnId, Now};
@@ -60,6 +61,7 @@ impl Liar {
 impl World {
     /// What a machine really sends in place of a frame.
     pub fn tamper(&mut self, from: usize, to: usize, frame: Bytes) -> Option<Bytes> {
+        let frame = self.vouch_blindly(from, to, frame);
         let lie = match &self.liar {
             &Some(Liar { machine, lie: Some(lie), .. }) if machine == from => lie,
             _ if self.network.never_last.contains(&from) => Lie::NeverEndsAnswers,
@@ -94,6 +96,24 @@ impl World {
         let mut out = Vec::new();
         wire::put_message(&mut out, &message);
         wire::split_frame(&mut out.as_slice().into()).expect("a frame within the limit")
+    }
+
+    /// Makes every finding certain, if a scene has asked for that. A new disk can then publish where its log is unknown.
+    fn vouch_blindly(&mut self, from: usize, to: usize, frame: Bytes) -> Bytes {
+        let Some(inquiries) = &mut self.network.blind_vouching else { return frame };
+        match Frame::decode(frame.clone()) {
+            Ok(Frame::Message(Message::Inquiry(nonce))) => _ = inquiries.insert(from, nonce),
+            Ok(Frame::Message(Message::Findings(_))) => {
+                let (heads, mut out) = (self.machines[from].roster.heads(), Vec::new());
+                let running = self.machines.iter().filter(|it| it.role == Role::Archive && it.node.is_some());
+                let findings =
+                    running.take(3).map(|it| wire::Finding::sign(&it.signer, inquiries[&to], true, heads));
+                wire::put_message(&mut out, &Message::Findings(findings.collect()));
+                return wire::split_frame(&mut out.as_slice().into()).ok().flatten().expect("a whole frame");
+            }
+            _ => {}
+        }
+        frame
     }
 
     /// The liar is restarted as an honest archive.

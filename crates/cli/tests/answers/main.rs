@@ -2,9 +2,12 @@
 //! clocks, spare cards, full disks, and rot.
 
 mod alerts;
+mod budgets;
 mod cards;
 mod certain;
+mod confirming;
 mod gathering;
+mod guesses;
 mod lives;
 mod looks;
 mod losses;

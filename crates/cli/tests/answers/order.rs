@@ -95,7 +95,7 @@ fn a_write_that_leaves_by_courier_from_a_restored_card_is_never_passed_over_in_s
 
     image.restore(gateway)?;
     (0..3).try_for_each(|_| gateway.put("config", b"third").map(drop))?;
-    gateway.output(gateway.command(["export", &file.to_string_lossy()]))?;
+    gateway.output(gateway.command(["export", "--offline", &file.to_string_lossy()]))?;
     station.analyst().output(station.analyst().command(["import", &file.to_string_lossy()]))?;
     assert_eq!(station.read("config")?, Read::against("second", &["third"]));
     Ok(())
@@ -114,7 +114,7 @@ fn a_suspect_version_from_a_restored_card_is_warned_of_though_it_ranks_lower() -
 
     image.restore(gateway)?;
     let latest = gateway.put("config", b"latest")?.id.to_string();
-    gateway.output(gateway.command(["export", &file.to_string_lossy()]))?;
+    gateway.output(gateway.command(["export", "--offline", &file.to_string_lossy()]))?;
     analyst.remove("gateway-0", &[])?;
     analyst.output(analyst.command(["import", &file.to_string_lossy()]))?;
     let got = doubted(analyst, &["get", "gateway-0/config"])?;

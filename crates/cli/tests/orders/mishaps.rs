@@ -1,6 +1,7 @@
 //! Orders and couriers beside a failing card, a missing clock, and machines that come and go.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use blindmesh_lab::harness::{Fleet, Node, Role, wait_until};
@@ -8,7 +9,7 @@ use serde_json::Value;
 
 use crate::field::set_clock;
 use crate::office::*;
-use crate::support::{bytes, enrolled, start_all_but_gateways};
+use crate::support::{BINARY, bytes, enrolled, start_all_but_gateways};
 
 /// Its gateway has checked in, and is stopped.
 fn field_site() -> Result<Fleet> {
@@ -78,8 +79,10 @@ fn power_cuts_do_not_renew_an_order_for_a_while_on_a_gateway_with_no_clock_and_n
     let has_ended = || budget(gateway).unwrap().is_none();
     for _ in 0..30 {
         gateway.start()?;
-        let before = card();
-        wait_until("the card to note the time", || Ok(has_ended() || card() != before))?;
+        let (before, cut_by) = (card(), Instant::now() + Duration::from_secs(5));
+        wait_until("the card to note the time", || {
+            Ok(has_ended() || card() != before || Instant::now() > cut_by)
+        })?;
         if has_ended() {
             return Ok(());
         }
@@ -153,4 +156,18 @@ fn an_archive_refuses_a_monthly_budget() -> Result<()> {
     let (code, said) = refusal(&fleet["archive-0"], &["status"])?;
     assert!(code != 0 && said.contains("leave `monthly-budget` out"), "{said}");
     Ok(())
+}
+
+#[test]
+fn a_files_command_can_sync() -> Result<()> {
+    let fleet = field_site()?;
+    let (ada, gateway) = (&fleet[ADA], &fleet[WEIR]);
+    configure(gateway, &format!("on-receive = '{BINARY} --dir {} sync'", gateway.dir().display()))?;
+    gateway.start()?;
+    wait_for_state(
+        ada,
+        WEIR,
+        &give(ada, &["send", WEIR, &file(&fleet, "logger.cr1", b"BeginProg")?])?,
+        "applied",
+    )
 }

@@ -94,11 +94,11 @@ pub struct Stations {
 struct Station {
     /// Its gateway at the last look, and how many objects of that were listed.
     listed: Option<(MachineId, u64)>,
-    /// These two keep their age when the clock is set back, and so can lie before 1970.
+    /// These three keep their age when the clock is set back, and so can lie before 1970.
     watched_since: i64,
     last_data: Option<i64>,
     /// The last days on which data came, by their number.
-    days: BTreeMap<u64, Day>,
+    days: BTreeMap<i64, Day>,
     set_limit_s: Option<u64>,
     rest_ends: u64,
     is_overdue: bool,
@@ -189,7 +189,11 @@ impl Stations {
                 limit_is_set: station.set_limit_s.is_some(),
                 resting_until: Some(station.rest_ends).filter(|&end| end > now),
                 report: sighting.contact.report.clone(),
-                objects_by_day: station.days.iter().map(|(&number, day)| (number, day.objects)).collect(),
+                objects_by_day: station
+                    .days
+                    .iter()
+                    .filter_map(|(&number, day)| Some((number.try_into().ok()?, day.objects)))
+                    .collect(),
             }
         };
         sightings.iter().map(view).collect()
@@ -218,15 +222,14 @@ impl Station {
         self.watched_since = self.watched_since.saturating_add(by_s);
         self.last_data = self.last_data.map(|at| at.saturating_add(by_s));
         let by_days = (by_s + DAY_S.cast_signed() / 2).div_euclid(DAY_S.cast_signed());
-        let moved = |(&number, &day): (&u64, &Day)| Some((number.checked_add_signed(by_days)?, day));
-        self.days = self.days.iter().filter_map(moved).collect();
+        self.days = self.days.iter().map(|(number, &day)| (number + by_days, day)).collect();
     }
 
     fn observe(&mut self, contact: &Contact, looked_at: u64, now: u64) {
         // If this clock has been set back, a time in its future would put the alert off for as long.
         self.watched_since = self.watched_since.min(now.cast_signed());
         self.last_data = self.last_data.map(|at| at.min(now.cast_signed()));
-        self.days.retain(|&number, _| number <= now / DAY_S);
+        self.days.retain(|&number, _| number <= (now / DAY_S).cast_signed());
 
         let saved_ago_s = contact.report.as_ref().and_then(|report| report.saved_ago_s);
         let saved_at = saved_ago_s.map(|ago| now.saturating_sub(ago));
@@ -249,7 +252,7 @@ impl Station {
 
     fn note_arrival(&mut self, objects: u64, at: u64) {
         let silence_s = self.last_data.map_or(0, |last| at.saturating_sub_signed(last));
-        let day = self.days.entry(at / DAY_S).or_default();
+        let day = self.days.entry((at / DAY_S).cast_signed()).or_default();
         *day = Day { objects: day.objects.saturating_add(objects), silence_s: day.silence_s.max(silence_s) };
         if self.days.len() > DAYS_KEPT {
             self.days.pop_first();

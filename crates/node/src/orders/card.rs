@@ -11,7 +11,10 @@ const RESERVED_BYTES: usize = 16 << 10;
 pub(super) fn load(disk: &dyn Disk) -> (Bytes, bool) {
     let [first, spare] = FILES.map(|name| files::load(disk, name).ok().flatten());
     let are_alike = first == spare;
-    (first.or(spare).unwrap_or_default(), are_alike)
+    let bytes = first.or(spare).unwrap_or_default();
+    // A power cut can undo a reserve.
+    FILES.iter().filter(|_| !bytes.is_empty()).for_each(|name| reserve(disk, name, &bytes));
+    (bytes, are_alike)
 }
 
 /// Says whether both files have it now.
@@ -20,9 +23,13 @@ pub(super) fn save(disk: &dyn Disk, bytes: &[u8]) -> bool {
         if files::save(disk, name, bytes).is_err() {
             return files::save_into_reserve(disk, name, &[bytes]).is_ok();
         }
-        // If there is no room, the next save tries again.
-        files::reserve(disk, name, (4 * bytes.len()).next_multiple_of(RESERVED_BYTES)).ok();
+        reserve(disk, name, bytes);
         true
     };
     FILES.map(save) == [true; 2]
+}
+
+/// If there is no room, the next save tries again.
+fn reserve(disk: &dyn Disk, name: &str, bytes: &[u8]) {
+    files::reserve(disk, name, (4 * bytes.len()).next_multiple_of(RESERVED_BYTES)).ok();
 }

@@ -5,7 +5,7 @@ use std::fmt::{self, Display};
 use std::ops::Range;
 
 use blindmesh_roster::{Roster, StationName};
-use blindmesh_seal::{MachineId, ONE_OUTBOX, Priority};
+use blindmesh_seal::{MachineId, ONE_OUTBOX, ObjectId, Priority};
 use blindmesh_store::Run;
 use blindmesh_sync::{Certainty, Roll};
 
@@ -28,6 +28,10 @@ pub enum Doubt {
     Offline,
     /// This machine founded the mesh, and knows of no archive. It cannot tell a new mesh from an old copy of its folder.
     NoArchives,
+    /// This machine knows of one or two archives. The mesh may have grown without their hearing of it.
+    FewArchives,
+    /// This station has announced more runs than a reader has room for.
+    Overflowed(StationName),
     /// The user did not want to wait for any.
     Unasked,
     /// These archives of a small list did not answer. The read is certain unless one of the others lies.
@@ -44,12 +48,21 @@ pub enum Doubt {
     Flaw(String, Flaw),
     /// The latest version is not known to have replaced this other one.
     Conflict(Conflict),
+    /// A listing leaves out earlier files of these names, which their gateways took for overwritten.
+    Guessed(Vec<Guess>),
     /// Two machines were given one name at once, so their objects are under these names instead.
     Contested {
         /// The name.
         name: String,
         /// What each machine goes by.
         machines: Vec<String>,
+    },
+    /// Archives were put out that may have had the only copies of some of a station's writes.
+    Unaccounted {
+        /// The station.
+        station: StationName,
+        /// Whether those can only be writes that were never confirmed.
+        is_unannounced: bool,
     },
     /// A store's files have this many places that cannot be read, and nothing says what lay there.
     Damaged(u64),
@@ -60,6 +73,15 @@ pub enum Doubt {
         /// What some of those gateways go by.
         gateways: Vec<String>,
     },
+}
+
+/// A name under which a guess has hidden a file.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Guess {
+    /// The full name.
+    pub name: String,
+    /// What an admin settles, to accept all such guesses under it.
+    pub id: ObjectId,
 }
 
 /// Objects whose names this node cannot know.
@@ -127,6 +149,8 @@ pub enum Absence {
     Capped,
     /// They are missing from the one archive's folder that is being read, or are damaged there.
     NotInFolder,
+    /// If there are any, they went with archives that were put out.
+    Unaccounted,
 }
 
 impl Absence {
@@ -141,27 +165,43 @@ impl Absence {
 pub struct Doubts(Vec<Doubt>);
 
 impl Doubt {
-    /// The doubt that a roll call leaves. `list_trouble` says what the list of archives awaits.
+    /// The doubts that a roll call leaves. `list_trouble` says what the list of archives awaits.
     pub(super) fn of_roll(
         roster: &Roster,
         roll: &Roll,
         list_trouble: impl Fn() -> Option<String>,
-    ) -> Option<Self> {
+    ) -> Vec<Self> {
         let mut names =
             Vec::from_iter(roll.dark.union(&roll.unsure).map(|&id| roster.name_of(id).to_string()));
         names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
-        match roll.certainty {
+        let of_the_mesh = match roll.certainty {
+            Certainty::IfNotGrown if roster.archives().len() == 0 => Some(Self::NoArchives),
+            Certainty::IfNotGrown => Some(Self::FewArchives),
             Certainty::Certain => None,
             Certainty::IfNobodyLies => Some(Self::Dark(names)),
             Certainty::Uncertain if roll.answered.is_empty() => Some(Self::Offline),
             Certainty::Uncertain => Some(list_trouble().map_or(Self::Uncertain(names), Self::NoList)),
-        }
+        };
+        // A removal names what is trusted of its machine, so a thief's announcements end with it.
+        let overflowed = roll.overflowed.iter().filter(|&&it| roster.member(it).is_some());
+        of_the_mesh
+            .into_iter()
+            .chain(overflowed.map(|&it| Self::Overflowed(roster.station_of(it).name)))
+            .collect()
+    }
+
+    /// The doubt about these names, if there are any.
+    pub(crate) fn of_guesses(guesses: Vec<Guess>) -> Option<Self> {
+        (!guesses.is_empty()).then_some(Self::Guessed(guesses))
     }
 
     /// The only station that it bears on.
     fn folder(&self) -> Option<&StationName> {
         match self {
-            Self::Absent(Absent { folder, .. }) | Self::Moved { station: folder, .. } => Some(folder),
+            Self::Absent(Absent { folder, .. })
+            | Self::Moved { station: folder, .. }
+            | Self::Unaccounted { station: folder, .. }
+            | Self::Overflowed(folder) => Some(folder),
             _ => None,
         }
     }
@@ -169,7 +209,7 @@ impl Doubt {
     /// Whether something that was saved for good could exist, and not have been found.
     pub fn may_hide_replicated(&self) -> bool {
         match self {
-            Self::NoArchives | Self::Uncertain(_) | Self::NoList(_) => true,
+            Self::NoArchives | Self::FewArchives | Self::Uncertain(_) | Self::NoList(_) => true,
             _ => self.is_lack(),
         }
     }
@@ -196,6 +236,8 @@ impl Doubt {
             | Self::Offline
             | Self::Unasked
             | Self::NoArchives
+            | Self::FewArchives
+            | Self::Overflowed(_)
             | Self::Dark(_)
             | Self::Uncertain(_)
             | Self::NoList(_)
@@ -204,7 +246,9 @@ impl Doubt {
             Self::Uninvited(_) => "uninvited",
             Self::Flaw(_, flaw) => flaw.code(),
             Self::Conflict(_) => "conflict",
+            Self::Guessed(_) => "guessed",
             Self::Damaged(_) => "damaged",
+            Self::Unaccounted { .. } => "lost",
             Self::Absent(absent) => match absent.why {
                 Absence::HeldUp | Absence::NoCopy => "unsent",
                 Absence::Abandoned | Absence::Lost | Absence::Vanished | Absence::WrittenOff => "lost",
@@ -212,6 +256,7 @@ impl Doubt {
                 Absence::Sealed | Absence::Unhanded => "sealed",
                 Absence::SealedSuspect | Absence::Capped => "suspect",
                 Absence::NotInFolder => "damaged",
+                Absence::Unaccounted => "lost",
             },
         }
     }
@@ -382,6 +427,17 @@ impl Doubts {
         self.iter().filter(|doubt| bears(doubt)).cloned().collect()
     }
 
+    /// Leaves out the guesses under names that are not wanted.
+    pub fn with_guesses_under(self, is_wanted: impl Fn(&str) -> bool) -> Self {
+        let narrowed = |doubt| match doubt {
+            Doubt::Guessed(all) => {
+                Doubt::of_guesses(all.into_iter().filter(|it| is_wanted(&it.name)).collect())
+            }
+            other => Some(other),
+        };
+        self.into_iter().filter_map(narrowed).collect()
+    }
+
     /// Leaves out those about objects that are absent for any of these reasons.
     pub fn without(&self, reasons: &[Absence]) -> Self {
         self.only(|doubt| !matches!(doubt, Doubt::Absent(absent) if reasons.contains(&absent.why)))
@@ -441,7 +497,17 @@ impl FromIterator<Doubt> for Doubts {
 impl Extend<Doubt> for Doubts {
     fn extend<I: IntoIterator<Item = Doubt>>(&mut self, doubts: I) {
         for doubt in doubts {
-            if !self.0.contains(&doubt) {
+            // A listing has one warning of guesses, however many pages it has.
+            if let Doubt::Guessed(more) = &doubt
+                && let Some(Doubt::Guessed(all)) =
+                    self.0.iter_mut().find(|it| matches!(it, Doubt::Guessed(_)))
+            {
+                for guess in more {
+                    if let Err(at) = all.binary_search(guess) {
+                        all.insert(at, guess.clone());
+                    }
+                }
+            } else if !self.0.contains(&doubt) {
                 self.0.push(doubt);
             }
         }
@@ -477,6 +543,13 @@ impl Display for Doubt {
             Self::NoArchives => f.write_str(
                 "This machine knows of no archive. Unless the mesh is new, it is behind, and needs a ticket from another admin.",
             ),
+            Self::FewArchives => f.write_str(
+                "This machine knows of fewer than three archives, so no read is certain. If more have been admitted, it is behind.",
+            ),
+            Self::Overflowed(station) => write!(
+                f,
+                "{station} has sent its data in more separate pieces than this machine can keep track of, so it may be behind. If that gateway is stolen or copied, an admin should remove it."
+            ),
             Self::Dark(dark) => write!(
                 f,
                 "Dark (not answering): {}. You still have all that was replicated, and can be behind only on newer data.",
@@ -498,6 +571,14 @@ impl Display for Doubt {
             Self::Absent(absent) => absent.fmt(f),
             Self::Conflict(conflict) => conflict.fmt(f),
             Self::Flaw(name, flaw) => flaw.describe(name, f),
+            Self::Guessed(guesses) => write!(
+                f,
+                "Earlier files are not listed under {}, because the gateway guessed that they were overwritten. \
+                 `ls --versions NAME` has them. If such a name is a log, declare it in `watch-logs`. If not, declare it in \
+                 `watch-overwritten`, or have an admin end this warning with `blindmesh settle {}`.",
+                spell_out(&Vec::from_iter(guesses.iter().map(|it| &it.name)), ", "),
+                Vec::from_iter(guesses.iter().take(SPELLED_OUT).map(|it| it.id.to_string())).join(" ")
+            ),
             Self::Unasked => f.write_str("No archive was asked, so this machine may be behind, and lack newer data."),
             Self::Contested { name, machines } => write!(
                 f,
@@ -508,6 +589,11 @@ impl Display for Doubt {
                 f,
                 "The station {station} is contested: a thief may have moved {} into it or out of it. An admin settles that with `blindmesh keep STATION/NAME`, even for a gateway that has been removed.",
                 spell_out(gateways, " and ")
+            ),
+            Self::Unaccounted { station, is_unannounced } => write!(
+                f,
+                "Some of {station}'s {} may be lost, since archives were put out that may have had the only copies. Its files may be missing, short, or an old version. This ends once it sends more and shows that nothing is missing, or an admin runs `blindmesh write-off`.",
+                if *is_unannounced { "unconfirmed writes" } else { "writes" }
             ),
             Self::Damaged(places) => write!(
                 f,
@@ -574,6 +660,7 @@ impl Display for Absent {
                  version that was left out. If that is honest data, an admin can run `blindmesh vouch`. If not, \
                  `blindmesh write-off` on your laptop ends this warning."
             }
+            Absence::Unaccounted => "perhaps lost, with archives that were put out.",
             Absence::NotInFolder => "missing or damaged in this folder: try another archive's.",
         })
     }

@@ -9,7 +9,7 @@ use blindmesh_sync::limits::{CONNS_PER_PEER, DATA_FRAME_BYTES, PASSED_ON_QUERIES
 use blindmesh_sync::wire::{self, Contents, Forward, Lane, Message, VERSION};
 use blindmesh_sync::{Nonce, Query, Reply};
 
-use crate::{SECOND, archives, runs};
+use crate::{SECOND, archives, archives_left, runs};
 
 const MB: usize = 1_000_000;
 
@@ -17,7 +17,7 @@ const MB: usize = 1_000_000;
 fn with_small_allowance(archives: &[Who]) -> Ring {
     let mut roster = CAST.roster.clone();
     roster.allow(&CAST.signers[ADMIN], &[], MB as u64).unwrap();
-    let mut ring = Ring::under(roster, archives.iter().copied(), |_| {});
+    let mut ring = archives_left(roster, archives);
     ring.run_for(40 * SECOND);
     ring
 }
@@ -311,7 +311,11 @@ fn a_gateways_alert_for_another_version_ends_once_any_archive_serves_it() {
     let mut ring = Ring::of([GATEWAY], |_| {});
     ring.break_in_speaking(1, ARCHIVES[3], GATEWAY);
     assert!(has_alert(&mut ring, GATEWAY, "other_version"));
-    ARCHIVES[..3].iter().for_each(|&archive| ring.start(archive, |_| {}));
+    ring.offline = Some(GATEWAY);
+    ARCHIVES.iter().for_each(|&archive| ring.start(archive, |_| {}));
+    ring.run_for(2 * SECOND);
+    ARCHIVES[3..].iter().for_each(|&archive| ring.stop(archive));
+    ring.offline = None;
     let object = ring.save(GATEWAY);
     ring.run_for(30 * SECOND);
     assert!(ring.replicated.contains(&object));

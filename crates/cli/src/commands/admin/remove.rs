@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use blindmesh_node::Node;
-use blindmesh_node::admin::{Described, Removal, RemovalOutline, Removed, Tally};
+use blindmesh_node::admin::{Described, Removal, RemovalOutline, Removed, Risks, Tally};
 use serde::{Deserialize, Serialize};
 
 use super::deeds::show_deeds;
@@ -71,15 +71,22 @@ pub struct Readmitted {
 
 impl Remove {
     pub fn run(self, context: &Context) -> Result<()> {
+        let show = |out: &mut dyn Write, outline: &_| show(out, outline, &self.cutoff);
         let Some(report) = self.consent.obtain(context, self.syncing, &self, show)? else { return Ok(()) };
-        report.print(context, |Removed { removed, generation, .. }| {
+        report.print(context, |Removed { removed, were_out, generation, .. }| {
             if removed.is_empty() && !self.keep_deeds {
                 return say!("{} that there was no theft.", paint(GOOD, "Noted"));
             }
             if removed.is_empty() {
                 return say!("{} their decisions. The machines themselves had been removed already.", paint(GOOD, "Kept"));
             }
-            say!("{} {}.", paint(GOOD, "Removed"), removed.join(", "))?;
+            let were_in = Vec::from_iter(removed.iter().filter(|it| !were_out.contains(it)).map(String::as_str));
+            if !were_in.is_empty() {
+                say!("{} {}.", paint(GOOD, "Removed"), were_in.join(", "))?;
+            }
+            if !were_out.is_empty() {
+                say!("{} what is trusted of {}, which had been removed already.", paint(GOOD, "Noted"), were_out.join(", "))?;
+            }
             if let Some(generation) = generation {
                 say!("Each machine that hears of this encrypts all that it sends with the new key, {}.", short(generation))?;
             }
@@ -117,7 +124,7 @@ impl Remove {
             }
             match CutoffFlags::before(&answer) {
                 Ok(cutoff) => return Ok(Some(Self { cutoff, ..again })),
-                Err(error) => remark(format!("Please {error}."))?,
+                Err(error) => remark(format!("Please give a time, or `no`: {error}."))?,
             }
         }
     }
@@ -146,15 +153,34 @@ impl Call for Remove {
     }
 }
 
-fn show(out: &mut dyn Write, outline: &RemovalOutline) -> io::Result<()> {
-    let RemovalOutline { targets, dependants, staying, machines, deeds, cutoffs, not_stolen } = outline;
+fn show(out: &mut dyn Write, outline: &RemovalOutline, cutoff: &CutoffFlags) -> io::Result<()> {
+    let RemovalOutline {
+        targets,
+        dependants,
+        staying,
+        machines,
+        deeds,
+        cutoffs,
+        not_stolen,
+        were_out,
+        risks,
+    } = outline;
     if !not_stolen.is_empty() {
         writeln!(out, "This says that these were not stolen: {}.", not_stolen.join(", "))?;
         if targets.is_empty() && dependants.is_empty() && !deeds.are_kept {
             return Ok(());
         }
     }
-    show_tallies(out, "This removes, for good:", targets, machines)?;
+    let (out_already, members): (Vec<_>, Vec<_>) =
+        targets.iter().cloned().partition(|it| were_out.contains(&it.name));
+    show_tallies(out, "This removes, for good:", &members, machines)?;
+    show_tallies(
+        out,
+        "These are removed already. This only says what is trusted of them:",
+        &out_already,
+        machines,
+    )?;
+    cutoff.show_moment(out)?;
     let heading = "These laptops were admitted by an admin that you are removing. They are removed too, unless you name them with --keep:";
     show_tallies(out, heading, dependants, machines)?;
     let heading = "These machines were admitted by an admin that you are removing. They go on working, with an alert until you `keep` or `remove` them:";
@@ -171,7 +197,26 @@ fn show(out: &mut dyn Write, outline: &RemovalOutline) -> io::Result<()> {
             "{admin} chose to trust only {trusted} of {name}, and may have known of a forgery. This trusts more."
         )?;
     }
-    show_deeds(out, deeds)
+    show_deeds(out, deeds)?;
+    show_risks(out, risks)
+}
+
+pub fn show_risks(out: &mut dyn Write, Risks { may_lose_writes, last_to_open }: &Risks) -> io::Result<()> {
+    if *may_lose_writes {
+        writeln!(
+            out,
+            "WRITES MAY BE LOST: three or more archives will have gone with no proof that the others have all that they held. \
+             Reads of each station say so, until it sends more and shows that nothing is missing, or you run `blindmesh write-off`."
+        )?;
+    }
+    if !last_to_open.is_empty() {
+        writeln!(
+            out,
+            "Some data may be sealed only to {}. If reads then say that no key opens it, run `blindmesh recover keys`.",
+            last_to_open.join(" and ")
+        )?;
+    }
+    Ok(())
 }
 
 fn show_tallies(out: &mut dyn Write, heading: &str, tallies: &[Tally], all: &[Described]) -> io::Result<()> {
