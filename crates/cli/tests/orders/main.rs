@@ -1,10 +1,12 @@
 //! Orders and the fleet's descriptions, on real processes.
 
 mod cards;
+mod clones;
 #[allow(dead_code, unused_imports, reason = "the tests of answers use the rest")]
 #[path = "../answers/field.rs"]
 mod field;
 mod files;
+mod mishaps;
 mod office;
 mod scale;
 mod settings;

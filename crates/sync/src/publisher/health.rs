@@ -5,7 +5,7 @@ use blindmesh_seal::{MachineId, PerPriority, Priority};
 use super::Publisher;
 use crate::cx::Cx;
 use crate::wire::{Alarm, RelayedReport, Report};
-use crate::{ConnId, Faults};
+use crate::{ConnId, Fault, Faults};
 
 impl Publisher {
     pub fn alarm_for_courier(&mut self, cx: &mut Cx, faults: Faults) -> Alarm {
@@ -16,7 +16,11 @@ impl Publisher {
     pub fn on_reports(&mut self, cx: &mut Cx, conn: ConnId, reports: &[RelayedReport]) {
         let faults = self.faults.unwrap_or_default();
         if let Some(standing) = own_among(cx, reports).filter(|it| it.faults != faults) {
-            self.alarm.on_shown(cx, conn, standing);
+            if self.alarm.adopt_clone(cx, standing) {
+                self.faults = Some(faults.iter().chain([Fault::Cloned]).collect());
+            } else {
+                self.alarm.on_shown(cx, conn, standing);
+            }
             self.stir(cx);
         }
     }
