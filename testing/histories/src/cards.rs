@@ -108,3 +108,16 @@ fn a_label_with_no_warrant_hides_no_file_that_grew_and_no_merged_file() {
     assert_eq!(names, ["a.csv", "a~0000000000000001.csv", "b.csv"]);
     assert!(cards.oracle.names.warns_of_a_guess("a.csv").unwrap());
 }
+
+#[test]
+fn a_log_that_is_rotated_during_an_upgrade_that_keeps_no_cursors_is_listed_once() {
+    let (mut cards, rows) = (Cards::new(), days(1..10));
+    for (offset, text) in [(0, &rows), (rows.len(), &days(10..12))] {
+        let mut old = found("a.csv", 1, offset, 2);
+        old.part.as_mut().unwrap().displaces = None;
+        cards.save(0, old, text);
+    }
+    cards.save(0, found("a.csv", 2, 0, 3), &days(20..30));
+    cards.save(0, found("b.csv", 3, 0, 1), &days(1..12));
+    assert_eq!(cards.listed(), [("a.csv".into(), false), ("b.csv".into(), false)]);
+}

@@ -163,10 +163,14 @@ impl Files<'_> {
         // The logger's folder may have been put back with the card, and a rotation have copied the old log before any look.
         if is_aside
             && let Some((next, Displaces::Unknown)) = self.successor(end)?
-            && next.key.rank.of_span() > end.key.rank.of_span()
-            && !is_old(end)
+            && if is_old(end) { !is_old(&next) } else { next.key.rank.of_span() > end.key.rank.of_span() }
         {
-            let since = Written::Between(end.details.time_ns, next.details.time_ns);
+            // So may it during an upgrade that kept no cursors. An old label has no time of its file's own.
+            let since = if is_old(end) {
+                Written::Before(next.details.time_ns)
+            } else {
+                Written::Between(end.details.time_ns, next.details.time_ns)
+            };
             found.extend(self.snapshot.files_begun(
                 station,
                 next.key.rank.of_span(),

@@ -83,7 +83,10 @@ impl Matcher {
             if cursor.name.is_none_or(|name| name == aside) {
                 found.extend(remnant.is_whole.then(|| self.save_remnant(scan, number, remnant)).flatten());
             } else if cursor.name == Some(hash_name(&remnant.name))
-                && !scan.may_lack_files
+                && cursor.stamp.len == remnant.to.len
+                && self.missing.contains_key(&number)
+                // A card that has dropped out may bring the file back.
+                && !(scan.may_lack_files || scan.trouble.gone.is_some())
                 && !found.contains_key(&remnant.name)
             {
                 let mut file = Found::new(cursor.stamp, None, scan.now, scan.options.finished_after);

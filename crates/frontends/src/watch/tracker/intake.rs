@@ -32,7 +32,7 @@ impl Tracker {
         // A file that has grown may have the rows of one that a later scan finds missing.
         let mut may_stay = if self.has_deferred { self.cursors.many / 16 } else { 0 };
         self.found.retain(|_, found| {
-            if found.last_part_from > Some(0) && may_stay > 0 {
+            if found.last_part_from > Some(0) && !found.is_finished() && may_stay > 0 {
                 may_stay -= 1;
                 return true;
             }
