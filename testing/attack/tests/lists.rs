@@ -385,9 +385,10 @@ fn an_upgraded_mesh_makes_its_first_list_once_all_but_two_have_been_up_at_some_t
     // No gateway passes its check yet, so this stands for what one had sent before the upgrade.
     let parcel = Thief::of(GATEWAY).forge(0, None, 100).parcel(blindmesh_sync::wire::Lane::Bulk);
     for &holder in &all[1..4] {
-        let line = ring.break_in(GATEWAY, holder);
+        let line = ring.break_in(all[8], holder);
         ring.write(line, &parcel);
-        ring.settle();
+        ring.run_for(SECOND);
+        ring.hang_up(line);
     }
     assert!(!write(&mut ring));
     assert_eq!(read(&mut ring), None);
