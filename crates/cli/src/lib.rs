@@ -21,6 +21,7 @@
 
 mod byte_range;
 mod commands;
+mod containment;
 mod copies;
 #[cfg(feature = "full")]
 mod demo;
@@ -29,7 +30,6 @@ mod folder;
 #[cfg(feature = "testing")]
 #[doc(hidden)]
 pub mod fuzz;
-mod glob;
 #[cfg(not(feature = "full"))]
 mod left_out;
 mod local;
@@ -39,6 +39,7 @@ mod output;
 mod selection;
 mod settings;
 mod stale;
+mod text;
 
 use std::ffi::OsString;
 use std::io::{self, Write};

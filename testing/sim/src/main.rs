@@ -60,6 +60,9 @@ struct Args {
     /// Play a storm that takes the nearest archives too, and the gateways' power.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "crowd"])]
     region: bool,
+    /// Check each write as it is confirmed, under splits, kills and rot in the bases of deltas.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "shares", "priorities", "crowd", "region"])]
+    confirming: bool,
     /// Play writes and reads while a mesh grows from nothing, forces an archive out, and has its founder restored.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "shares", "priorities", "crowd", "region"])]
     lists: bool,
@@ -85,6 +88,8 @@ impl Args {
             blindmesh_sim::run_tricks(seed, verbose)
         } else if self.mishaps {
             blindmesh_sim::run_mishaps(seed, verbose)
+        } else if self.confirming {
+            blindmesh_sim::run_confirming(seed, verbose)
         } else if self.quorums {
             blindmesh_sim::run_quorums(seed, verbose)
         } else if self.shares && self.reads {

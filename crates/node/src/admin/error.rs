@@ -34,6 +34,10 @@ pub enum AdminError {
     BadRequest { number: usize, source: blindmesh_roster::Error },
     #[error("{name} asks for the role {asked}, and not {expected}: admit each role on its own")]
     WrongRole { name: String, asked: Role, expected: Role },
+    #[error(
+        "the requests of {0} and {1} differ and have one key, so nothing was changed. If they are of two machines whose folders were copied from one image, run `blindmesh request` on each again, in an empty folder"
+    )]
+    OneKey(String, String),
 
     #[error(
         "that would leave no admin, so that only the recovery phrase could change the list of members: admit another first, or add --force"
@@ -57,6 +61,19 @@ pub enum AdminError {
         "too few archives answer to tell what those hold, so their copies cannot be counted: reach more of them first, or add --force"
     )]
     UncountedCopies,
+    #[error(
+        "these archives do not answer, so their copies cannot be counted: {}. Three such, with any that were forced out before, may hold a write that no other knows of. Bring some back first, or add --force",
+        .0.join(", ")
+    )]
+    Unheard(Vec<String>),
+    #[error(
+        "some data may be sealed only to {0}, and would then take the recovery phrase to read. Run `blindmesh sync` on an admin's laptop and then on {0}, until `status` shows 0 to rewrap, and try again with a link. Or add --force, and run `blindmesh recover keys` afterwards"
+    )]
+    LastToOpen(String),
+    #[error(
+        "that would leave no live archive with an address, so that no machine could reach any other: admit and start one first, or add --force"
+    )]
+    LastAddress,
     #[error(
         "too few archives would be left answering to hand the list over, since these do not: {}. Bring them back, or remove them all with --force",
         .0.join(", ")

@@ -301,6 +301,7 @@ impl Call {
         let certainty = if self.aim.gives() { certainty } else { knowledge.lists.worth_of_read(certainty) };
         Roll {
             certainty,
+            keyless: BTreeSet::new(),
             answered,
             unsure,
             dark,

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::io;
 
+use blindmesh_node::RowTime;
 use blindmesh_seal::Displaces;
 
 use super::{Matcher, Scan, Stranger};
@@ -38,6 +39,15 @@ impl Cursor {
             || self.is_rotated && len > 0
     }
 
+    /// Whether its logger may write the same bytes again, as a rain gauge with no calendar does on two dry days.
+    pub(super) fn may_recur(&self) -> bool {
+        match self.landmarks {
+            Some(Landmarks::Rows(rows)) => rows.time != RowTime::Date,
+            Some(_) => !self.has_grown,
+            None => true,
+        }
+    }
+
     /// Two logs that grew side by side can have the same rows, as two gauges do on a dry day.
     fn may_be_a_copy_of(&self, original: &Self, file: &Source) -> io::Result<bool> {
         Ok(!self.has_grown || file.stat()?.born.is_some_and(|born| original.stamp.was_written_by(born)))
@@ -68,11 +78,23 @@ impl Matcher {
         for (number, cursor) in candidates.into_iter().take(MAX_CANDIDATES) {
             let has_changed = !scan.is_in(number, cursor, &file)?;
             if !has_changed || scan.has_become(number, cursor, stranger, &file)? {
+                if !has_changed && self.may_be_alike_by_chance(scan, number, cursor, stranger.found) {
+                    self.twins.entry(stranger.name.to_owned()).or_insert(number);
+                    continue;
+                }
                 self.unclaimed.remove(&number);
                 return Ok(Some(Move { number, has_changed }));
             }
         }
         Ok(None)
+    }
+
+    /// Whether nothing but bytes that may recur says that a deleted file has moved to this one.
+    fn may_be_alike_by_chance(&self, scan: &Scan, number: u64, cursor: &Cursor, found: &Found) -> bool {
+        let has_other_signs = scan.may_be_at(number, cursor, found)
+            || self.replaced.contains(&number)
+            || cursor.stamp.written_ns() == found.stamp.written_ns();
+        cursor.may_recur() && !cursor.fits_any_log() && !has_other_signs
     }
 
     /// The move to make now. If that is of the file's forerunner, the next look finds the file's own.
@@ -98,6 +120,10 @@ impl Matcher {
             if scan.may_be_at(number, cursor, stranger.found) {
                 return true;
             }
+            // Like bytes are no reason to move a file to where it will be overwritten.
+            if scan.options.policy.is_overwritten(stranger.name) {
+                return false;
+            }
             if cursor.fits_any_log()
                 && stamp.len > cursor.stamp.len
                 && !scan.presence.is_in_sight(scan.folder, stranger.name)
@@ -116,9 +142,9 @@ impl Matcher {
         others.filter(|&(number, cursor)| is_candidate(number, cursor)).collect()
     }
 
-    /// A look may come between the copying of a file and its truncation or deletion. The copy then has a cursor of its
-    /// own, and the two would both be listed. So the cursor of the original takes the copy's place. It is
-    /// just so if a file is renamed onto one that had only its header.
+    /// A look may come between the copying of a file and its truncation or deletion, so that the copy has a cursor of its own.
+    /// If nothing of the copy is saved, the original's cursor takes its place. It is just so if a file is renamed onto one that
+    /// had only its header. Otherwise a file that was truncated is merged into its copy, and one that was deleted stays listed.
     pub(super) fn follow_into_copies(&mut self, scan: &mut Scan, kept: &mut [(&str, &mut Found)]) {
         let just_lost = self.unclaimed.iter().copied().filter(|number| !self.missing.contains_key(number));
         for number in Vec::from_iter(just_lost.filter(|_| !scan.may_lack_files)) {
@@ -133,16 +159,22 @@ impl Matcher {
             let Some((own, copy)) = found.number.and_then(|own| Some((own, scan.cursors.get(own)?))) else {
                 continue;
             };
-            let displaces = match copy.displaces() {
-                _ if !copy.is_arriving => Displaces::Version,
-                said if copy.known_len() == 0 => said,
-                _ => Displaces::Unknown,
-            };
+            if copy.known_len() > 0 && !scan.may_be_at(number, cursor, found) {
+                let is_rotation = self.replaced.contains(&number);
+                let merge =
+                    if is_rotation { Merge::at_start_of(own, cursor.known_len()) } else { Merge::twin(own) };
+                scan.cursors.update(own, |copy| copy.is_rotated |= is_rotation);
+                scan.cursors.update(number, |original| _ = original.merge.get_or_insert(merge));
+                continue;
+            }
+            let is_unsaved = copy.is_arriving && copy.known_len() == 0;
+            let (displaces, lineage) =
+                (if is_unsaved { copy.displaces() } else { Displaces::Unknown }, copy.lineage);
             scan.cursors.remove(own);
             scan.handles.close(own);
             scan.has_displaced = true;
             scan.rename(Move { number, has_changed: false }, name, found, displaces);
-            scan.cursors.update(number, |cursor| cursor.is_rotated = true);
+            scan.cursors.update(number, |cursor| (cursor.is_rotated, cursor.lineage) = (true, lineage));
             self.claim(Some(number), found);
             let checked = scan.still_fits(number, name, found);
             scan.trouble.attempt(name, checked);
@@ -170,7 +202,7 @@ impl Matcher {
         };
         let copy = scan.handles.iter().find(|(own, it)| is_its_copy(*own, &it.file).unwrap_or(false));
         if let Some((into, len)) = copy.map(|(own, _)| (own, log.known_len())) {
-            scan.cursors.update(number, |log| log.merge = Some(Merge { into, len }));
+            scan.cursors.update(number, |log| log.merge = Some(Merge::at_start_of(into, len)));
             scan.cursors.update(into, |copy| copy.is_rotated = true);
         }
     }
@@ -228,6 +260,9 @@ impl Scan<'_> {
             has_room_for_it && (is_alike || self.may_be_at(number, cursor, found))
         };
         let mut copies = Vec::from_iter((0..kept.len()).filter(|&at| may_be_copy(kept[at].1)));
+        copies.retain(|&at| {
+            !self.options.policy.is_overwritten(kept[at].0) || self.may_be_at(number, cursor, kept[at].1)
+        });
         copies.sort_by_key(|&at| Reverse(kept[at].1.stamp.changed()));
         copies.into_iter().take(MAX_CANDIDATES).find(|&at| {
             let (name, found) = (kept[at].0, &*kept[at].1);
