@@ -383,7 +383,9 @@ fn an_upgraded_mesh_makes_its_first_list_once_all_but_two_have_been_up_at_some_t
     admit(&mut roster, ADMIN, &all);
     let mut ring = Ring::under(roster, all[..6].iter().copied(), |_| {});
     // No gateway passes its check yet, so this stands for what one had sent before the upgrade.
-    let parcel = Thief::of(GATEWAY).forge(0, None, 100).parcel(blindmesh_sync::wire::Lane::Bulk);
+    let parcel = Thief::with_key(CAST.signers[GATEWAY].clone(), &ring.roster)
+        .forge(0, None, 100)
+        .parcel(blindmesh_sync::wire::Lane::Bulk);
     for &holder in &all[1..4] {
         let line = ring.break_in(all[8], holder);
         ring.write(line, &parcel);
@@ -561,4 +563,15 @@ fn a_hand_over_that_waits_for_an_archive_which_cannot_store_is_an_alert() {
     join(&mut ring, all[1], &all[4..]);
     ring.run_for(60 * SECOND);
     assert!(alert(&mut ring, all[1], "list_unsettled").is_some_and(|it| it.contains("disk is full")));
+}
+
+#[test]
+fn no_list_is_proposed_that_could_not_be_read_until_archives_start_which_never_do() {
+    let (mut roster, all) = (founded(), spares(5));
+    admit(&mut roster, ADMIN, &all[..3]);
+    admit(&mut roster, ADMIN, &all[3..]);
+    let mut ring = Ring::under(roster, all[..3].iter().copied(), |_| {});
+    ring.run_for(30 * SECOND);
+    assert!(write(&mut ring));
+    assert_eq!(read(&mut ring), Some(1));
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use blindmesh_attack::Thief;
 use blindmesh_lab::harness::{PATIENCE, files_under, noise_bytes, wait_within};
-use blindmesh_roster::{Role as Kind, Roster};
+use blindmesh_roster::{FirstList, Role as Kind, Roster};
 use blindmesh_seal::{
     BatchId, Domain, Heads, MAX_POSITION, MachineId, MachineKey, ObjectId, RecordId, Signer,
 };
@@ -95,13 +95,15 @@ impl Lair {
         .unwrap();
         _ = line.say(Message::Have { changes, fresh: true, of: None });
         let heads = self.roster.heads();
+        let FirstList::Signed(first) = self.roster.first_list() else { panic!("the mesh has a list") };
+        let stage = wire::Stage { completed: Some(first), ..Default::default() };
         // Each answer, and whether it is to a roll call. We say that we are sure, and have nothing new.
         let answer_to = |heard| match heard {
             Message::Query { number, query } | Message::PassOn { number, query, .. } => {
                 Some((Message::Reply { number, reply: answer(query) }, false))
             }
             Message::Call { call, .. } | Message::PassCall { call, .. } => {
-                let (heads, differing, stage) = (heads.clone(), Vec::new(), Default::default());
+                let (heads, differing, stage) = (heads.clone(), Vec::new(), stage.clone());
                 let response =
                     Response { start_number: 1, is_sure: true, heads, is_kept: true, differing, stage };
                 Some((

@@ -163,7 +163,9 @@ impl Engine {
         }
         let has_announced_stored =
             self.earlier_losses.is_empty() && self.roll_calls.has_announced_stored_runs(cx!(self));
-        let outlook = Outlook { in_reach: self.archives_in_reach(), has_announced_stored };
+        let sure =
+            self.tally_of_the_live().into_iter().filter(|(_, it)| it.is_sure).map(|(id, _)| id).collect();
+        let outlook = Outlook { in_reach: self.archives_in_reach(), sure, has_announced_stored };
         if self.list_keepers.hand_over.advance(cx!(self), &mut self.roll_calls.knowledge.lists, &outlook) {
             self.roll_calls.begin(cx!(self), Caller::HandOver, Purpose::HandOver, Scope::All, None);
         }

@@ -70,6 +70,8 @@ enum Progress {
 pub(crate) struct Outlook {
     /// The archives that can be asked now, and this one.
     pub in_reach: BTreeSet<MachineId>,
+    /// Those of them that have said that they are sure.
+    pub sure: BTreeSet<MachineId>,
     pub has_announced_stored: bool,
 }
 
@@ -90,7 +92,7 @@ impl HandOver {
     /// Says whether to call the roll now, for [`Purpose::HandOver`].
     #[must_use]
     pub fn advance(&mut self, cx: &mut Cx, lists: &mut LiveLists, outlook: &Outlook) -> bool {
-        propose(cx, lists, &outlook.in_reach);
+        propose(cx, lists, outlook);
         self.note_upgrades(cx, lists);
         let goal = self.goal(cx, lists, outlook);
         self.attempt.take_if(|attempt| Some(&attempt.goal) != goal.as_ref());
@@ -183,15 +185,18 @@ fn is_upgrading(cx: &Cx, lists: &LiveLists) -> bool {
 }
 
 /// A live list must pass in every read. So one whose archives have not started yet is not proposed.
-fn propose(cx: &mut Cx, lists: &mut LiveLists, in_reach: &BTreeSet<MachineId>) {
+fn propose(cx: &mut Cx, lists: &mut LiveLists, outlook: &Outlook) {
     let roster = cx.roster;
     if lists.has_rival() || !lists.needs_proposal(cx) || lists.has_voted(Step::Proposal, roster.heads()) {
         return;
     }
-    // An archive that is on no list yet has not caught up, and can do so only by a certain read of the new one.
-    let heard = |&archive| (archive, Heard { is_sure: lists.lists().contains(archive), is_steady: true });
-    let has_quorum =
-        Lists::from_iter([lists.members().clone()]).is_announced(&in_reach.iter().map(heard).collect());
+    // An archive that has not caught up, or is on no list yet, can then do so only by a certain read of the new one.
+    let is_sure = |archive| lists.lists().contains(archive) && outlook.sure.contains(&archive);
+    let heard = Tally::from_iter(
+        outlook.in_reach.iter().map(|&it| (it, Heard { is_sure: is_sure(it), is_steady: true })),
+    );
+    let new = Lists::from_iter([lists.members().clone()]);
+    let has_quorum = new.is_announced(&heard) && new.is_certain_if_none_lies(&heard);
     // A flood of records can keep some out of the heads.
     let is_latest = |ours: Edition| lists.succession().live().all(|list| ours.is_later_than(&list.edition));
     if has_quorum && roster.edition(roster.heads()).is_some_and(is_latest) {
