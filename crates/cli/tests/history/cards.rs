@@ -164,8 +164,10 @@ fn the_last_rows_of_both_sides_of_a_fork_are_given() -> Result {
     let shared = fs::read(station.logger.join("level.csv"))?;
     for minutes in [3..6, 20..25] {
         fs::write(station.logger.join("level.csv"), &shared)?;
-        station.log("level.csv", minutes)?;
         gateway.start()?;
+        // Only what it saves after it has heard the archives is proved to be the later.
+        gateway.put_replicated("empty", b"")?;
+        station.log("level.csv", minutes)?;
         station.wait_to_read("level.csv")?;
         put_back(&image, gateway)?;
     }
