@@ -44,5 +44,5 @@ fn one_copys_alert_about_a_clone_stands_on_the_other_until_it_is_written_off() -
     assert!(other.sync()?.has_alert("cloned") && archive.status()?.has_alert("gateway_cloned"));
     other.output(other.command(["write-off"]))?;
     assert!(!other.sync()?.has_alert("cloned"));
-    wait_for_no_alert(archive, "gateway_cloned")
+    Ok(wait_for_no_alert(archive, "gateway_cloned")?)
 }
