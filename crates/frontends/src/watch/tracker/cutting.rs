@@ -5,7 +5,7 @@ use std::io;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use blindmesh_platform::files::{Stat, wait_for_writes};
-use blindmesh_seal::{Displaces, Warrant, merged_name};
+use blindmesh_seal::{Displaces, Marks, Warrant, merged_name};
 
 use super::Tracker;
 use crate::watch::cursors::{Cursor, Offered, Origin, Unended};
@@ -209,7 +209,7 @@ impl Tracker {
         if is_rows && left > 0 && used == len && !found.holds_still() {
             let next = cursor.unended.map_or(Ok(Vec::new()), |it| file.read(it.tail.end, 1))?;
             let was_whole = next.iter().any(is_line_end);
-            let row = Remnant::of_last_row(name, &file, from, len - left..len, was_whole, &self.state);
+            let row = Remnant::of_last_row(name, &file, from, len - left..len, was_whole);
             // On a full card the other rows are still worth saving.
             self.matcher.keep_remnant(number, row.unwrap_or_default());
         }
@@ -244,7 +244,10 @@ impl Tracker {
             is_on_allowance,
             ..self.piece(name, number, cursor, found, to)
         };
-        let piece = self.offer(piece, landmarks);
+        let mut piece = self.offer(piece, landmarks);
+        if piece.to != cursor.saved {
+            piece.after = Marks::ending(piece.after, is_rows && !ends_a_line);
+        }
         self.cursors.update(number, |cursor| {
             cursor.has_grown |= has_grown;
             cursor.inherits_growth &= !has_grown;
@@ -284,7 +287,8 @@ impl Tracker {
         match cursor.merge {
             Some(merge) if name == merged_name(number) => Some(merge.warrant()),
             _ if self.options.policy.is_overwritten(name) => Some(Warrant::Declared),
-            _ => cursor.lineage.filter(|_| cursor.displaces() == Displaces::Version).map(Warrant::Over),
+            _ if cursor.displaces() == Displaces::Version => cursor.lineage.map(Warrant::Over),
+            _ => cursor.repeats.map(Warrant::Twin),
         }
     }
 
