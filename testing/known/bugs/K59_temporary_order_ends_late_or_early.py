@@ -21,7 +21,12 @@ def order(mesh, lasting):
     mesh.gauge.start()("sync")
     time.sleep(2)
     mesh.ada("set", "gauge", "hold-back=*.jpg", "--for", lasting)
-    until(lambda: mesh.gauge("sync") and obeys(mesh.gauge), "the order does not arrive", 10)
+    until(lambda: mesh.gauge("sync", "--allow-held-back") and obeys(mesh.gauge), "the order does not arrive", 10)
+
+
+def visit(gauge, pause):
+    time.sleep(pause)
+    gauge("sync", "--timeout", "60s", "--allow-held-back")
 
 
 def obeys(gauge):
@@ -51,11 +56,11 @@ def one_archives_clock_ends_it():
         archive.restart()
         mesh.settle()
         mesh.gauge.restart()
-        mesh.gauge.settle(1), mesh.gauge.settle(1)
+        visit(mesh.gauge, 1), visit(mesh.gauge, 1)
         archive.env = {}
         archive.restart()
     mesh.settle()
-    mesh.gauge.settle()
+    visit(mesh.gauge, 0.8)
     still = obeys(mesh.gauge)
     return (
         not still,

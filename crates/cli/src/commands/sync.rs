@@ -317,8 +317,10 @@ impl Call for Args {
             };
             Ok(synced?)
         };
+        // On a spent budget the first question gets no answer, and an order may then raise that.
+        let was_spent = node.role() == Role::Gateway && node.status().has_alert(Fault::BudgetSpent);
         let ((status, is_caught_up), so_far) = tokio::try_join!(syncing, confirming)?;
-        if so_far.is_some_and(|confirmed| confirmed.owed().is_none()) {
+        if so_far.is_some_and(|confirmed| confirmed.owed().is_none() || was_spent) {
             let time_left = timeout.saturating_sub(asked_at.elapsed());
             tokio::time::timeout(time_left, node.confirm_landed(saved)).await.ok().transpose()?;
         }
