@@ -30,6 +30,8 @@ pub struct Dependents {
     pub by_name: BTreeMap<String, (u64, ObjectId)>,
     /// Those that rest directly on one. Sparing these spares them all.
     pub nearest: Vec<ObjectId>,
+    /// Those that an admin has spared before, which would keep the retraction from them and from all that rests on them.
+    pub spared: Vec<ObjectId>,
 }
 
 impl Reader {
@@ -58,7 +60,11 @@ impl Reader {
                     if !it.key.name.starts_with(prefix) {
                         return Ok(false);
                     }
-                    if let Some(distance) = it.bases.iter().position(|it| is_named(it.base.id, it.base.file))
+                    let distance = it.bases.iter().position(|it| is_named(it.base.id, it.base.file));
+                    if distance.is_some() && visibility.roster.is_retracted(&it.key.id.as_spared()) {
+                        found.spared.push(it.key.id);
+                    }
+                    if let Some(distance) = distance
                         && !is_named(it.key.id, it.key_of_file())
                         && visibility.shows(&it)
                     {

@@ -31,6 +31,10 @@ pub enum Error {
     )]
     NotWhole(Doubts),
     #[error(
+        "nothing was changed, because it is not certain which version {0} stands for. Try again when these doubts have ended, or give an id from `blindmesh ls --versions`.\n{1}"
+    )]
+    NameInDoubt(String, Doubts),
+    #[error(
         "this machine is behind: its disk damaged its record of {0}, and no archive has sent that again yet. Run `blindmesh sync`"
     )]
     Unlisted(ObjectId),
@@ -171,6 +175,7 @@ impl Error {
             self,
             Behind { .. }
                 | NotWhole(_)
+                | NameInDoubt(..)
                 | Unlisted(_)
                 | Incomplete { .. }
                 | Unreachable(_)

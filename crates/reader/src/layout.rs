@@ -371,11 +371,13 @@ pub(crate) fn each_version(
 
 /// Picks out the versions, when it is shown one name's objects from the latest back.
 ///
-/// A file whose last parts are hidden is two versions: with them, and without.
+/// A file whose last parts are hidden is two versions: with them, and without. Suspect parts that no admin has decided on
+/// always end one, whatever is retracted after them.
 #[derive(Clone, Default)]
 pub(crate) struct VersionPicker {
     shown: Tips,
-    hidden: Tips,
+    suspect: Tips,
+    retracted: Tips,
 }
 
 impl VersionPicker {
@@ -383,7 +385,13 @@ impl VersionPicker {
         if !object.key.is_named() || !visibility.counts(object) {
             return false;
         }
-        let tips = if visibility.is_hidden(object) { &mut self.hidden } else { &mut self.shown };
+        let tips = if visibility.is_retracted(object) {
+            &mut self.retracted
+        } else if visibility.is_suspect(object) {
+            &mut self.suspect
+        } else {
+            &mut self.shown
+        };
         file_part(object, (), false).is_none_or(|part| tips.is_tip(&part))
     }
 }

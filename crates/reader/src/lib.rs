@@ -48,6 +48,7 @@ mod labels;
 mod layout;
 mod library;
 mod list;
+mod meant;
 mod mirrored;
 #[doc(hidden)]
 pub mod model;
@@ -98,6 +99,7 @@ pub use labels::Attributes;
 pub use layout::Fingerprint;
 pub use library::{Checked, Desk, Round};
 pub use list::{Browse, Entry, Listed, Listing, Page, Version};
+pub use meant::{Meant, Placed};
 pub use mirrored::KeptUp;
 use mirrored::Mirrored;
 pub use overlap::RowTime;

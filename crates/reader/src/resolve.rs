@@ -139,7 +139,9 @@ fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>
 
 /// The file that another has displaced, if this is the name that it has had since.
 fn aside<'a>(name: &str, files: Files<'a>) -> Result<Option<Resolved<Choice<'a>>>> {
-    let Some(end) = files.aside(name)? else { return Ok(None) };
+    let Some(end) = files.aside(name)? else {
+        return Ok(files.suspect_aside(name)?.map(|_| Resolved::Hidden { is_suspect: true }));
+    };
     let Some(mut last) = files.shown_end(&end)? else {
         return Ok(Some(Resolved::Hidden { is_suspect: false }));
     };
@@ -147,14 +149,7 @@ fn aside<'a>(name: &str, files: Files<'a>) -> Result<Option<Resolved<Choice<'a>>
     if last.key.id != end.key.id {
         flaws.extend(files.visibility.lapse(&end).into_iter().chain([Flaw::RetractedParts]));
     }
-    if files.visibility.roster.member(end.producer()).is_none() {
-        // Only the part that begins last is asked.
-        files.snapshot.parts_backwards(&end, |it| {
-            let is_left_out = it.part_end() > end.part_end() && !files.visibility.is_retracted(&it);
-            flaws.extend((is_left_out && files.visibility.is_suspect(&it)).then_some(Flaw::LaterSuspect));
-            false
-        })?;
-    }
+    flaws.extend(files.has_undecided_rows_after(&end, end.part_end())?.then_some(Flaw::LaterSuspect));
     name.clone_into(&mut last.key.name);
     let choice =
         Choice { flaws, is_alone: true, aside: Some(end), ..Choice::new(last, Which::Latest, files) };

@@ -36,7 +36,7 @@ impl Reader {
     ) -> Result<Whereabouts> {
         let (reader, name) = (self.at(name), name.to_owned());
         reader.unfold_around(&name, size).await?;
-        let mut found = reader
+        let found = reader
             .query(move |snapshot, visibility| {
                 let files = Files { snapshot, visibility };
                 let Some(part) = part_of_copy(files, &name, (size, time_ns), &is_it)? else {
@@ -52,14 +52,19 @@ impl Reader {
                 Ok(place.name(&end).map_or(unlisted, Whereabouts::Listed))
             })
             .await?;
+        reader.past_heirs(found).await
+    }
+
+    /// A file that is the start of its heir is listed only as that.
+    pub(crate) async fn past_heirs(&self, mut found: Whereabouts) -> Result<Whereabouts> {
         for _ in 0..MAX_HEIRS {
             let Whereabouts::Listed(name) = found.clone() else { break };
-            let overlap = reader.query(move |snapshot, visibility| {
+            let overlap = self.query(move |snapshot, visibility| {
                 let choice = resolve(&name, Which::Latest, snapshot, visibility)?.found();
                 Ok(choice.map(|it| it.overlap(Reach::Station)).transpose()?.flatten())
             });
             let Some(overlap) = overlap.await? else { break };
-            let Finding::Repeated(heir) = overlap.judge(&reader).await else { break };
+            let Finding::Repeated(heir) = overlap.judge(self).await else { break };
             found = heir.map_or(Whereabouts::Repeated, Whereabouts::Listed);
         }
         Ok(found)

@@ -64,6 +64,9 @@ impl Reader {
                     last.key.name.clone_from(&wanted);
                     found.push(describe(last, latest, snapshot, visibility)?);
                 }
+            } else if let Some(mut last) = (Files { snapshot, visibility }).suspect_aside(&wanted)? {
+                last.key.name.clone_from(&wanted);
+                found.push(describe(last, latest, snapshot, visibility)?);
             }
             Ok(((search, found), doubts.unwrap_or_default()))
         });

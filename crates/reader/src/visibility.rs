@@ -54,6 +54,17 @@ impl<'a> Visibility<'a> {
         Self { heeds_retractions: false, ..self }
     }
 
+    /// As if an admin had vouched for everything.
+    pub fn vouched(&self) -> Self {
+        let Self { is_present, heeds_retractions, .. } = *self;
+        Self { is_present, heeds_retractions, ..Self::judging(self.roster.clone(), |_| false) }
+    }
+
+    /// Whether it is suspect, and no admin has retracted it.
+    pub fn awaits_a_decision(&self, object: &Object) -> bool {
+        self.is_suspect(object) && self.counts(object) && !self.is_retracted(object)
+    }
+
     /// Whether a read by name may see this row.
     pub fn shows(&self, object: &Object) -> bool {
         self.counts(object) && !self.is_hidden(object)

@@ -356,6 +356,9 @@ impl Roster {
         if graph.is_nearly_full() && !is_urgent {
             return Err(Error::Full("records"));
         }
+        if !is_recovery && self.is_beyond_its_share(&record, &graph) {
+            return Err(Error::NoRoomToRetract);
+        }
         *self = Self::of(self.mesh(), graph)?;
         Ok(record)
     }

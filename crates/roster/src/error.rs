@@ -102,6 +102,11 @@ pub enum Error {
     /// A bound of [`crate::limits`] would be passed.
     #[error("the list of members has no room for more {0}, so nothing was changed")]
     Full(&'static str),
+    /// The signer has used its share of the room for retractions.
+    #[error(
+        "the list of members has no room for so many more retractions by this admin, so nothing was changed. Each admin has an equal share of that room, and `blindmesh recover restate` adds to it"
+    )]
+    NoRoomToRetract,
     /// This is no pattern of stations' names.
     #[error(
         "{0:?} is not a pattern of stations. Give whole names with no slash, such as gauge-7, 'gauge-*' or 'weir-[1-4]', with commas between them"

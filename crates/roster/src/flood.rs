@@ -12,7 +12,7 @@ use blindmesh_seal::{Heads, MAX_HEADS, MachineId, RecordId};
 use crate::graph::Graph;
 use crate::limits::{MAX_ROSTER_BYTES, NAMED_HEADS};
 use crate::past::Index;
-use crate::{Record, Roster};
+use crate::{Deed, Record, Roster};
 
 impl Roster {
     /// Whether a removal may exist that this roster could not take, or could not name to others.
@@ -35,6 +35,26 @@ impl Roster {
     pub fn has_caught_up_with(&self, heads: &Heads) -> bool {
         self.knows(heads) && names_every_removal(heads)
     }
+
+    /// Whether `graph`, which has this new record, would lack room if every other admin had meanwhile retracted as much as
+    /// its author. None can know that they have not.
+    ///
+    /// Hiding objects may take only two thirds of the room. The rest is for undoing that, for settling, and for other work.
+    pub(crate) fn is_beyond_its_share(&self, record: &Record, graph: &Graph) -> bool {
+        let thirds = match record.deed() {
+            Deed::Retract { places: Some(places), .. } if !places.is_empty() => 2,
+            Deed::Retract { places: Some(_), .. } => 3,
+            Deed::Restore { objects } if objects.iter().next().is_some() => 3,
+            // One with no places repeats a removed admin's, and must not hold up that removal.
+            _ => return false,
+        };
+        let used_by = |admin| graph.retraction_bytes.get(&admin).copied().unwrap_or_default();
+        let (own, used) = (used_by(record.author()), graph.retraction_bytes.values().sum::<usize>());
+        let admins = self.members().filter(|it| it.admin);
+        let unseen: usize = admins.map(|it| own.saturating_sub(used_by(it.id))).sum();
+        let room = graph.room_for_work_bytes().saturating_sub(graph.weight_bytes().saturating_sub(used));
+        used + unseen > room / 3 * thirds
+    }
 }
 
 /// A list of the greatest length may have been cut short.
@@ -53,8 +73,12 @@ impl Graph {
     }
 
     /// Honest admins leave the last of the room to removals, so that their own work never fills it.
+    fn room_for_work_bytes(&self) -> usize {
+        self.room_bytes() - MAX_ROSTER_BYTES / 8
+    }
+
     pub(crate) fn is_nearly_full(&self) -> bool {
-        self.weight_bytes() > self.room_bytes() - MAX_ROSTER_BYTES / 8
+        self.weight_bytes() > self.room_for_work_bytes()
     }
 
     /// The heads to declare. Of too many, it names the deepest, and then each removal or restatement

@@ -64,6 +64,8 @@ pub(crate) struct Graph {
     pub heads: BTreeSet<Index>,
     /// What the records weigh, each for itself.
     record_bytes: usize,
+    /// How much of that is each author's retractions and restorations.
+    pub retraction_bytes: BTreeMap<MachineId, usize>,
     pub recovery: Option<(MachineId, SealingKey)>,
     /// In order of their machines' ids, and then of arrival. A map would take five times the memory.
     grants: Vec<Grant>,
@@ -248,7 +250,11 @@ impl Graph {
         self.all.insert(index);
         self.by_id.insert(record.id(), index);
         // Its bytes, the same again decoded, and at worst a bit for each earlier record in its past.
-        self.record_bytes += 2 * record.bytes().len() + index / 8 + RECORD_OVERHEAD_BYTES;
+        let bytes = 2 * record.bytes().len() + index / 8 + RECORD_OVERHEAD_BYTES;
+        self.record_bytes += bytes;
+        if matches!(record.deed(), Deed::Retract { .. } | Deed::Restore { .. }) {
+            *self.retraction_bytes.entry(record.author()).or_default() += bytes;
+        }
     }
 
     fn index_deed(&mut self, index: Index, record: &Record, past: &Past) {

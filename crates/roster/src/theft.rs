@@ -232,7 +232,7 @@ impl Roster {
 /// A roster that a thief has all but filled still takes the removal itself.
 fn unless_full<T>(signed: Result<T, Error>) -> Result<(), Error> {
     match signed {
-        Ok(_) | Err(Error::Full(_) | Error::Flooded) => Ok(()),
+        Ok(_) | Err(Error::Full(_) | Error::NoRoomToRetract | Error::Flooded) => Ok(()),
         Err(error) => Err(error),
     }
 }

@@ -16,6 +16,7 @@ mod priorities;
 mod proof;
 mod reported;
 mod rescues;
+mod retractions;
 mod slow_links;
 mod superseded;
 mod times;

@@ -113,6 +113,10 @@ fn a_retraction_names_what_rests_on_it_and_can_keep_that() -> Result {
     assert!(analyst.get("gateway-0/wrong.db").is_err());
     assert!(fs::read(site.rescue()?.join("gateway-0/right.db"))? == changed);
     assert!(analyst.get_with_warnings("gateway-0/right.db")? == (changed, String::new()));
+
+    site.ask(&["retract", "--undo", &wrong])?;
+    site.ask(&["retract", &wrong])?;
+    assert!(analyst.get("gateway-0/right.db").is_err(), "it is still spared");
     Ok(())
 }
 

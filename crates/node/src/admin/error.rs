@@ -125,6 +125,11 @@ pub enum AdminError {
          retract its rows by their ids, which `blindmesh ls --objects` gives"
     )]
     Branch(String),
+    #[error(
+        "{0} only records that {1} was renamed or touched, so to retract it would hide no row. Give that name to hide the whole file, \
+         or the ids of its wrong rows, which `blindmesh ls --objects` gives"
+    )]
+    Hollow(ObjectId, String),
     #[error("{0} is not an admin's laptop. Every read takes a librarian's word, so only an admin can be one")]
     LibrarianNotAdmin(String),
     #[error("{0} is not retracted: `blindmesh ls --versions` marks what is")]

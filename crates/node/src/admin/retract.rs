@@ -1,13 +1,13 @@
 //! Hiding wrong objects from reads by name, and undoing that. No byte is ever deleted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use blindmesh_reader::{Dependents, Doubt, Doubts, File, Flaw, Stat};
+use blindmesh_reader::{Dependents, Doubt, Doubts, File, Flaw, Placed, Stat};
 use blindmesh_roster::Role;
 use blindmesh_seal::{MachineId, ObjectId};
 
 use super::{Admin, AdminError};
-use crate::{Demand, Result, Target, Warn};
+use crate::{Demand, ReadError, Result, Target, Warn};
 
 /// A retraction that is yet to be signed.
 pub struct Retraction {
@@ -21,10 +21,11 @@ pub struct Retraction {
 impl Admin {
     /// Finds the objects to retract: each by its id, or by a name, which means its latest version. The version
     /// before it is then what that name reads. Of a file that grows, all parts go, even those still to come.
-    /// The admin is told if that may not be the version that it means.
+    /// A name is refused unless it is certain which version that is.
     pub async fn plan_retraction(&self, targets: &[String], admin: &mut impl Warn) -> Result<Retraction> {
         let roster = self.authority.roster()?;
         let (mut objects, mut named, mut unplaced) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut by_name, mut more) = (BTreeMap::<_, BTreeSet<_>>::new(), Vec::new());
         for target in targets {
             // A warning gives the id, which may be that of a whole file, and so opens nothing.
             if let Some(id) = target.parse().ok().filter(|id| roster.is_undecided(id)) {
@@ -34,7 +35,15 @@ impl Admin {
             }
             let (reader, target) =
                 (self.reader.get()?.demanding(Demand::AtHand), Target::from(target.as_str()));
-            let file = reader.open(&target).await?.tell(admin);
+            let file = if let Target::Name(name) = &target {
+                let file = self.open_for_certain(name, admin).await?;
+                more.extend(reader.starts_of(name).await?);
+                file
+            } else {
+                let file = reader.open(&target).await?.tell(admin);
+                by_name.entry(file.stat().name.clone()).or_default().insert(file.stat().id);
+                file
+            };
             if file.is_branch() {
                 return Err(AdminError::Branch(file.stat().name.clone()).into());
             }
@@ -46,6 +55,18 @@ impl Admin {
                 unplaced.extend(positions.is_empty().then_some(id));
             }
         }
+        for (name, ids) in by_name {
+            let meant = self.reader.get()?.meant_by(&name, ids).await?;
+            if let Some(id) = meant.hollow {
+                return Err(AdminError::Hollow(id, name).into());
+            }
+            more.extend(meant.more);
+        }
+        let mut known = BTreeSet::from_iter(objects.iter().copied());
+        for Placed { id, to_retract, place } in more.into_iter().filter(|it| known.insert(it.id)) {
+            objects.push(id);
+            named.push((to_retract, Some(place)));
+        }
         // Only a gateway saves deltas.
         let is_gateway =
             |id: &MachineId| roster.machines().any(|it| it.id == *id && it.role == Role::Gateway);
@@ -55,13 +76,31 @@ impl Admin {
         Ok(Retraction { dependents, objects, named, unplaced })
     }
 
+    /// What a name reads as, on facts that leave no later version unknown, and none passed over.
+    async fn open_for_certain(&self, name: &str, admin: &mut impl Warn) -> Result<File> {
+        let (reader, mut doubts) = (self.reader.get()?.demanding(Demand::AtHand), Doubts::default());
+        // A read alone may leave the station out of this laptop's own catalog.
+        let known = reader.check(name).await?;
+        let file = match reader.open(&Target::Name(name.to_owned())).await {
+            Ok(file) => file.tell(&mut doubts),
+            Err(error) => return insist_on(name, &known).and(Err(error.into())),
+        };
+        insist_on(name, &doubts)?;
+        admin.warn_of(&doubts);
+        Ok(file)
+    }
+
     /// Signs it. If it `keeps_later`, what rests on its objects goes on being shown.
     pub async fn retract(&self, retraction: Retraction, keeps_later: bool) -> Result<Vec<ObjectId>> {
         let Retraction { dependents, objects, mut named, unplaced } = retraction;
+        let mut no_longer_spared = Vec::new();
         if keeps_later {
             named.extend(dependents.nearest.iter().map(|delta| (delta.as_spared(), None)));
+        } else {
+            no_longer_spared.extend(dependents.spared.iter().map(|delta| delta.as_spared()));
         }
         self.sign(self.authority.roster()?, |roster, signer| {
+            roster.restore(signer, &no_longer_spared)?;
             roster.retract(signer, &unplaced)?;
             roster.retract_at(signer, &named)
         })
@@ -96,7 +135,7 @@ impl Admin {
         let (mut objects, mut named, mut spared) = (Vec::new(), Vec::new(), Vec::new());
         for target in targets {
             let mut found = match target.parse() {
-                Ok(id) => vec![id],
+                Ok(id) => [id].into_iter().chain(self.retracted_with(id).await).collect(),
                 Err(_) => self.ids_under(target).await?,
             };
             found.retain(|&id| {
@@ -119,6 +158,16 @@ impl Admin {
         })
         .await?;
         Ok(objects)
+    }
+
+    /// What else a retraction of this id names. A whole file's id opens nothing, and stands for no more.
+    async fn retracted_with(&self, id: ObjectId) -> Vec<ObjectId> {
+        let meant = async {
+            let reader = self.reader.get().ok()?.demanding(Demand::AtHand);
+            let file = reader.open(&Target::Id(id)).await.ok()?.despite_doubts();
+            reader.meant_by(&file.stat().name, [id].into()).await.ok()
+        };
+        meant.await.unwrap_or_default().more.iter().map(|it| it.id).collect()
     }
 
     /// The id that this is, if that is not retracted itself and yet reads as retracted.
@@ -196,6 +245,7 @@ impl Admin {
 
     /// Every id by which something with this name can have been retracted.
     async fn ids_under(&self, name: &str) -> Result<Vec<ObjectId>> {
+        insist_on(name, &self.reader.get()?.demanding(Demand::AtHand).check(name).await?)?;
         let (mut listing, mut versions) = (self.reader.get()?.objects(name), BTreeSet::new());
         while let Some(page) = listing.next_page().await? {
             versions.extend(
@@ -208,6 +258,22 @@ impl Admin {
         }
         Ok(versions.into_iter().collect())
     }
+}
+
+/// Fails if the name may have a later version than the one at hand. A doubt about that one itself is a reason to retract it.
+fn insist_on(name: &str, doubts: &Doubts) -> Result<()> {
+    let bearing = doubts.only(|doubt| match doubt {
+        Doubt::Flaw(_, flaw) => matches!(
+            flaw,
+            Flaw::LaterSuspect
+                | Flaw::LaterUnfinished(_)
+                | Flaw::LaterNotKept
+                | Flaw::RestsOnRetracted { .. }
+        ),
+        Doubt::Conflict(_) => false,
+        _ => doubt.is_real(),
+    });
+    if bearing.is_empty() { Ok(()) } else { Err(ReadError::NameInDoubt(name.to_owned(), bearing).into()) }
 }
 
 /// These ids stand for no object, so no read has to look for them in a log.

@@ -48,7 +48,7 @@ impl Files<'_> {
     ///
     /// It does not go through the name's versions. A file is aside only if it is the last of an era, or if it or the
     /// next one said that it overwrote nothing.
-    fn possible_asides(&self, name: &str) -> Result<Vec<String>> {
+    pub(super) fn possible_asides(&self, name: &str) -> Result<Vec<String>> {
         let (mut ends, mut files) = (self.last_of_each_era(name)?, BTreeSet::new());
         // A rotation that keeps fifty files takes each through fifty names. What precedes a trusted object is trusted too.
         for last in &ends {
@@ -149,6 +149,7 @@ impl<'a> Names<'a> {
         if self.gone_through.insert(start.to_owned()) {
             for name in self.files.snapshot.family(start)? {
                 self.asides.extend(self.files.possible_asides(&name)?);
+                self.asides.extend(self.files.possible_suspect_asides(&name)?);
             }
         }
         Ok(())

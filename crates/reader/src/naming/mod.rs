@@ -7,11 +7,13 @@
 //! - `order` says which of two objects is the later, and whether one disk saved both.
 //! - `place` gives one file's place, and `heirs` finds its heirs.
 //! - `asides` goes the other way, from names to the files that are aside.
+//! - `suspects` keeps a name for each file that would be aside if an admin vouched for it.
 
 mod asides;
 mod heirs;
 mod order;
 mod place;
+mod suspects;
 
 pub(crate) use asides::Names;
 pub(crate) use heirs::{Heir, Kinship, Reach};

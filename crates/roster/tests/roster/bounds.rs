@@ -114,15 +114,14 @@ fn heads_go_unnamed_only_beyond_the_bound_and_the_next_record_joins_them() {
 
 #[test]
 fn the_last_of_the_room_is_kept_for_removals_and_a_full_roster_takes_only_a_restatement() {
-    let mut nearly_full = founded();
-    let objects = vec![ObjectId::of(b"junk"); MAX_RETRACTED];
-    while nearly_full.restore(&signer("b"), &objects).is_ok() {}
-    let mut full = nearly_full.clone();
+    let mut full = founded();
     let add_junk = |full: &mut Roster| {
         let record = Record::sign(&signer("b"), full.heads().clone(), junk(MAX_RETRACTED)).unwrap();
         full.merge(&bytes(&[record]), true).unwrap()
     };
-    add_junk(&mut full);
+    while full.clone().allow(&signer("a"), &[], 1).is_ok() {
+        add_junk(&mut full);
+    }
     assert_eq!(full.allow(&signer("a"), &[], 1).err(), Some(Error::Full("records")));
     assert_eq!(members(&full.removes("a", "b").mints("a")), "a c d");
 
@@ -132,6 +131,28 @@ fn the_last_of_the_room_is_kept_for_removals_and_a_full_roster_takes_only_a_rest
     let elsewhere = founded().admits("a", "x");
     assert_eq!(members(&full.and(&elsewhere)), "a b c d");
     assert_eq!(members(&full.and(&elsewhere.restates("a x"))), "a x");
+}
+
+#[test]
+fn admins_who_each_retract_all_they_may_unseen_leave_room_for_undoing_it_and_for_a_removal() {
+    let start = founded().enrols("a", Role::Gateway, "gauge");
+    let objects = Vec::from_iter((0..500u64).map(|at| ObjectId::of(&at.to_le_bytes())));
+    let placed = Vec::from_iter(objects.iter().map(|&it| (it, Some((id("gauge"), 1)))));
+    let mut met = start.clone();
+    for admin in ["a", "b", "c", "d"].into_iter().filter(|it| start.is_admin(id(it))) {
+        let (mut own, mut lots) = (start.clone(), 0);
+        while own.retract_at(&signer(admin), &placed).is_ok() {
+            lots += 1;
+        }
+        assert!(lots >= 10, "{lots}");
+        met = met.and(&own);
+        assert!(!met.is_flooded());
+        assert_eq!(own.retract_at(&signer(admin), &placed).err(), Some(Error::NoRoomToRetract));
+        own.restore(&signer(admin), &objects.repeat(lots)).unwrap();
+        while own.restore(&signer(admin), &objects).is_ok() {}
+        met = met.and(&own);
+    }
+    assert!(!met.removes("a", "gauge").mints("a").is_flooded());
 }
 
 #[test]

@@ -132,8 +132,13 @@ fn a_removal_costs_under_20_kb_among_10_000_members_whatever_its_target_wrote() 
 fn a_roster_that_a_thief_has_filled_can_still_be_restated() {
     let junk = vec![ObjectId::of(b"junk"); MAX_RETRACTED];
     let mut roster = founded();
-    let error = std::iter::repeat_with(|| roster.restore(&signer("b"), &junk)).find_map(Result::err);
-    assert_eq!(error, Some(Error::Full("records")));
+    while !roster.is_full() {
+        let deed = Deed::Restore { objects: junk.clone().into() };
+        roster
+            .merge(&bytes(&[Record::sign(&signer("b"), roster.heads().clone(), deed).unwrap()]), true)
+            .unwrap();
+    }
+    assert_eq!(roster.restore(&signer("a"), &junk).err(), Some(Error::Flooded));
     roster.restates("a c d").then(|roster| roster.restore(&signer("a"), &junk));
 }
 

@@ -12,7 +12,8 @@ use crate::output::{COMMAND, GOOD, count, paint, say};
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Retract {
     /// The objects. A name means its latest version, and the one before then takes its place. Of a watched
-    /// file that grew, it means all of that file, even rows still to come
+    /// file that grew, it means all of that file, even rows still to come. A name needs the archives in reach.
+    /// The id of a suspect version means all its suspect rows
     #[arg(value_name = "ID|NAME", required_unless_present = "dismiss")]
     objects: Vec<String>,
     /// Bring retracted objects back, or accept those that a removed admin had retracted
