@@ -16,6 +16,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A batch with a head](batch-head.md) | Proving a place in a log without the batch, and room for what comes next |
 | [Logs of losses](logs-of-losses.md) | A loss as a signed batch, health as one register, and a write-off as a deed |
 | [Packing binary records](binary-records.md) | TOB files and miniSEED as numbers |
+| [A copy within reach](a-copy-within-reach.md) | Data that only archives which dial hold |
 | [Rewraps under shares](rewraps-under-shares.md) | Asking fellow holders, in the place of one tree of all rewraps |
 | [Guests](guests.md) | Who seals a station's seeds to a guest, which invitation counts, and what `du` adds up |
 | [A rescue from several folders](rescue-from-several.md) | Merging folders, and saying what none of them has |
@@ -51,8 +52,11 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A gateway's processor time](gateway-processor.md) | Page faults cost more than hashing, so a few large blocks are used again |
 | [Radio bytes](radio-bytes.md) | Every byte of an empty sync, and the packets that an upload can do without |
 | [Announcements and roll calls](announcements.md) | How a quorum learns of a write, and how two books are compared |
+| [Confirming](confirming.md) | One answer to whether a write is confirmed, what is kept on the disk for it, and what exit 0 from `sync` means |
 | [Handing the list of archives over](lists.md) | Who may vote, what a removed admin can do, and the first list |
 | [Shares](shares.md) | Who keeps what, who repairs it, and what a thief or a liar can do about that |
+| [A proof for one list](proof-for-one-list.md) | When an archive stays sure, and how a mesh keeps to one first list |
+| [One check after every start](one-start-check.md) | Why a clean stop no longer counts, and whose findings are believed |
 | [The roster at a start](start-check.md) | Three findings, and why the dials stay |
 | [Couriers](couriers.md) | A stick in place of the first hop |
 
@@ -96,6 +100,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [The roster](roster.md) | Judging each record on its own past, cheaply |
 | [Administration](administration.md) | What `remove` signs, and how the phrase gets back in |
 | [Ending a theft](thefts.md) | Six holes around sound cryptography, and a search for the next |
+| [One meaning for each word](one-meaning.md) | Names that have meant two machines, one parser for each kind of input, and keys in what is saved |
+| [Giving up the last copy or key](last-copies.md) | What a removal must prove, and what reads say after one that could not |
 | [What is trusted after a theft](trust.md) | Cutoffs that rest on proof or stop, and deeds that end with their author |
 | [Commands that have ended](ended-commands.md) | One check before every step of a call, fresh facts in one place, and asking about a theft after the removal |
 | [The rewrap](rewrap.md) | Capsules and not keys, with the archives keeping the to-do list |
@@ -131,6 +137,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [One file, one number](one-file-one-key.md) | Nothing is joined; what tells a log from a file of state; following a file out of the folder |
 | [What a label says of a name](displacing.md) | Two bits in every part; files aside; comparing bytes after a card is changed; the loggers' model test |
 | [Orphans](orphans.md) | Deltas whose base is lost or retracted: how the gateway hears, and who sends the file again |
+| [Safe deltas](safe-deltas.md) | Keeping a delta as safe as the whole file: second copies, and bases that are read back |
+| [Leaving a listing](leaving-a-listing.md) | A word, a proof that has arrived, or a guess that warns |
 | [Each row once](each-row-once.md) | Old copies, short and trimmed logs, rows with no dates, merged and compressed files, a last row |
 | [Several folders](several-folders.md) | One tree of names, and what is ignored |
 | [Whole records](whole-records.md) | Where to cut a file, and a snapshot of SQLite that takes no lock |

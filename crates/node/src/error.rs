@@ -59,7 +59,7 @@ pub enum Error {
     )]
     BudgetWhileKeeping,
     #[error(
-        "this machine's monthly budget is spent, so it cannot catch up: raise --monthly-budget, or wait for the month to end"
+        "this machine's monthly budget is spent, so it can neither send nor catch up: raise --monthly-budget, or wait for the month to end"
     )]
     BudgetSpent,
     #[error(
@@ -89,6 +89,10 @@ pub enum Error {
         "not saved: an earlier part of it could not be written. Look at `blindmesh status`, and save it again"
     )]
     Unfinished,
+    #[error(
+        "not saved: it has a machine's secret key in it, which every analyst could then read for ever. Leave out the `identity` of any node's folder"
+    )]
+    HasKey,
     #[error("this node does not hold {0}")]
     NotHeld(ObjectId),
     #[error("this node is still catching up, and does not hold {0} yet: run `blindmesh sync`, and try again")]
@@ -110,6 +114,10 @@ pub enum Error {
     RosterNotStored,
     #[error("nothing may be exported, since {0}")]
     Embargo(blindmesh_sync::Embargo),
+    #[error(
+        "too few archives answer to show that this machine has forgotten no removal, so nothing was exported: try again later, or add --offline if its disk has never been put back"
+    )]
+    UncheckedStart,
 
     #[error("this needs the node's peers: start it with `blindmesh run`")]
     Offline,

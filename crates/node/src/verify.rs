@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use blindmesh_platform::files::drop_cache;
 use blindmesh_platform::stand_in;
-use blindmesh_store::{self as store, CutBodies, LargeFile, Outbox, Scrub, ScrubStep};
+use blindmesh_store::{self as store, Cut, CutBodies, FsDisk, LargeFile, Outbox, Outboxes, Scrub, ScrubStep};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -42,17 +42,25 @@ pub(crate) async fn outbox(
     let Some(outboxes) = store.outboxes() else { return Ok(Verified::default()) };
     outboxes.iter().for_each(|outbox| outbox.forget_read_ahead());
     let mut walk = OutboxWalk::new(outboxes.iter(), positions);
-    let mut checked = 0;
+    let (mut checked, mut copies) = (0, 0);
     while let Some(cut) = walk.next().await? {
         checked += cut.draft.items.len() as u64;
-        if let CutBodies::Large(file) = cut.bodies
-            && let Some(outbox) = outboxes.at(cut.draft.first).cloned()
-        {
-            if_intact(tasks.long_job(move || read_all(&outbox, &file)).await)?;
-        }
-        progress(Verified { checked, damaged: outboxes.total(Outbox::lost_unreleased) });
+        copies += rest_of(cut, outboxes, tasks).await?;
+        progress(Verified { checked, damaged: copies + outboxes.total(Outbox::lost_unreleased) });
     }
-    Ok(Verified { checked, damaged: outboxes.total(Outbox::lost_unreleased) })
+    Ok(Verified { checked, damaged: copies + outboxes.total(Outbox::lost_unreleased) })
+}
+
+/// Reads what cutting a batch has not: a large body, and second copies. Says how many objects had lost one of two copies.
+pub(crate) async fn rest_of(cut: Cut, outboxes: &Outboxes, tasks: &Tasks) -> Result<u64> {
+    let Some(outbox) = outboxes.at(cut.draft.first).cloned() else { return Ok(0) };
+    let check = move || {
+        if let CutBodies::Large(file) = &cut.bodies {
+            read_all(&outbox, file)?;
+        }
+        Ok(outbox.scrub_twins(cut.positions()))
+    };
+    Ok(if_intact(tasks.long_job(check).await)?.unwrap_or(0))
 }
 
 /// Checks all that the deltas at these positions of one log may rest on, and says where that begins.
@@ -135,7 +143,7 @@ fn has_byte_on_medium(path: &Path) -> io::Result<bool> {
     file.read(&mut start).map(|len| start[..len].iter().any(|&byte| byte != 0))
 }
 
-/// The check of the store's small files and those of `identity/`.
+/// The check of all that is neither data nor its keys.
 #[derive(Default)]
 pub(crate) struct SmallFiles {
     /// Only `fsck` mends these. As with a segment, the check that first meets one counts it, and `disk_errors` goes on naming it.
@@ -153,7 +161,27 @@ impl SmallFiles {
         let has_envelopes = Authority::new(driver.clone()).scrub_envelopes();
         rotten.extend((!has_envelopes).then(|| folder.identity_path(IdentityFile::Envelopes)));
         let files = stand_in::in_use(&folder.data_dir().join("files"), |_| false);
-        rotten.extend(store::files::scrub(&**store.disk())?.iter().map(|name| files.join(name)));
+        for name in store::files::scrub(&**store.disk())? {
+            // A read error may pass, so only a file that can be read is given up.
+            let is_beyond_mending = || {
+                matches!(store::files::load(&**store.disk(), &name), Err(store::Error::Damaged))
+                    && fs::read(files.join(&name)).is_ok()
+            };
+            if is_beyond_mending() && driver.with_engine(|engine, _| engine.gives_up_file(&name)) {
+                store::files::remove(&**store.disk(), &name)?;
+            }
+            rotten.push(files.join(name));
+        }
+        let disk = FsDisk::for_reading(folder.data_dir());
+        let notes = ["announced", "held"].map(|dir| store::log::Log::rotten_in(&disk, dir)).concat();
+        if notes.iter().any(|path| !stand_in::has_bad_inode(&folder.data_dir().join(path))) {
+            driver.with_engine(|engine, _| engine.renew_notes());
+        }
+        let outboxes =
+            store.outboxes().into_iter().flat_map(|all| all.iter()).filter(|it| !it.scrub_cursor());
+        let cursors = outboxes.map(|outbox| format!("outbox/{}", outbox.priority().file_name("cursor")));
+        let others = notes.into_iter().chain(cursors).chain(blindmesh_sync::orders::spool::rotten(&disk));
+        rotten.extend(others.map(|path| folder.data_dir().join(path)));
 
         rotten.retain(|path| !stand_in::has_bad_inode(path) || self.bad_inodes.lock().insert(path.clone()));
         rotten.iter().for_each(|path| tracing::warn!(file = %path.display(), "a small file has rotted"));

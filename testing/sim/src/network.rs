@@ -38,6 +38,8 @@ pub struct Network {
     pub stalled: BTreeMap<(usize, usize), Now>,
     /// Archives that never tell a publisher that its witnesses' answers are over.
     pub never_last: BTreeSet<usize>,
+    /// If archives are to vouch for any gateway's start: each machine's latest inquiry.
+    pub blind_vouching: Option<BTreeMap<usize, blindmesh_sync::Nonce>>,
 }
 
 /// One end of a connection.

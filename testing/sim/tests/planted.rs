@@ -39,6 +39,14 @@ fn a_holder_that_is_counted_twice_is_caught() {
 }
 
 #[test]
+fn a_write_that_is_confirmed_too_soon_is_caught() {
+    for (bug, words) in [("forget-what-is-owed", "have its announcement"), ("trust-the-bases", "intact")] {
+        let violation = first_violation(bug, &["--confirming"]);
+        assert!(violation.contains(": read: ") && violation.contains(words), "{bug}: {violation}");
+    }
+}
+
+#[test]
 fn a_backlog_that_is_not_sealed_again_is_caught() {
     assert_caught("skip-reseal", "revoked");
 }
@@ -148,5 +156,18 @@ fn a_certain_read_misses_an_announced_write_if_any_part_of_the_rule_is_left_out(
     ] {
         let violation = first_violation(part, &["--quorums"]);
         assert!(violation.contains(": read: "), "{part}: {violation}");
+    }
+}
+
+#[test]
+fn a_certain_read_misses_an_announced_write_if_it_need_not_be_for_the_one_true_list() {
+    for (bug, when) in [
+        ("sure-in-any-list", "read: beside old disks"),
+        ("sure-in-any-list", "read: after a forced removal"),
+        ("certain-without-a-list", "read: after growing apart from under three"),
+        ("elect-again", "read: after growing apart,"),
+        ("ignore-rivals", "read: beside a restored founder"),
+    ] {
+        assert!(first_violation_with(when, bug, &["--lists"]).starts_with("seed "), "{bug}: {when}");
     }
 }

@@ -72,7 +72,7 @@ faults! {
         "this machine has been shown a removal, and still lacks the changes to the roster before it, so to be safe it sends nothing",
         "Saving goes on, and this usually ends by itself. If it lasts, import a fresh courier's file here, or run `blindmesh recover restate` without any stolen laptop.";
     TooFewAnswer = 40, "too_few_answer",
-        "this machine did not stop cleanly, and too few of the archives have answered since. The rest could know of a removal, so to be safe it sends nothing",
+        "too few of the archives have answered since this machine started. The rest could know of a removal, so to be safe it sends nothing",
         "Saving goes on. Bring back the archives that do not answer. If they are gone for good, run `blindmesh remove NAME` on an admin's laptop.";
     RosterFlooded = 45, "roster_flooded",
         "a stolen admin has made so many changes to the roster that a removal could be hidden among them, so nothing is sent",
@@ -85,10 +85,10 @@ faults! {
         "Bring back any archive that does not answer, and new copies are made without you. If some objects are gone for good, run `blindmesh write-off`.";
     SavedLost = 1, "saved_lost",
         "some saved objects rotted on the disk before they were sent",
-        "Replace the card. A watched folder is saved again without you; `put` any other files again. Then run `blindmesh write-off`.";
+        "A watched folder is saved again without you; `put` any other files again. Then run `blindmesh write-off`. Replace the card, but keep it until `blindmesh sync` has succeeded with it: files that are held back have no other copy, and need `blindmesh export`.";
     Cloned = 32, "cloned",
         "two copies of this machine's folder are both in use",
-        "Find the other copy, and run `blindmesh sync` there. Once that has succeeded, delete its folder, and enrol that machine under a new name. Then run `blindmesh sync` and `blindmesh write-off` here, in that order.";
+        "Find the other copy, and run `blindmesh sync` there. If it holds files back, `blindmesh export` them. Once that sync has succeeded, delete its folder, and enrol that machine under a new name. Then run `blindmesh sync` and `blindmesh write-off` here, in that order.";
     WatchGone = 2, "watch_gone",
         "the watched folder cannot be read, so new readings are not being saved",
         "Run `blindmesh status` on that machine for the reason. Mount the logger's card again, let the node's user read the folder, or correct the `watch` setting.";
@@ -162,7 +162,7 @@ faults! {
         "other machines cannot connect to this one",
         "Raise the node's limit on open files, or free some memory.";
     KeysLost = 43, "keys_lost",
-        "every archive has lost the keys to some data, which only the recovery phrase opens now, and reads leave it out",
+        "every archive has lost the keys to some data, which only the recovery phrase opens now",
         "Run `blindmesh recover keys` on an admin's laptop.";
     KeysStuck = 27, "keys_stuck",
         "this analyst cannot make or pass on keys, so others may be unable to read",

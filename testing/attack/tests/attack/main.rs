@@ -27,6 +27,14 @@ fn archives() -> Ring {
     Ring::of(ARCHIVES, |_| {})
 }
 
+/// All five have met, and only these still run. Three that had started alone could make no certain read for a gateway.
+fn archives_left(roster: blindmesh_roster::Roster, left: &[Who]) -> Ring {
+    let mut ring = Ring::under(roster, ARCHIVES, |_| {});
+    ring.run_for(SECOND);
+    ARCHIVES.iter().filter(|it| !left.contains(it)).for_each(|&archive| ring.stop(archive));
+    ring
+}
+
 /// What an archive holds of a producer.
 fn runs(ring: &mut Ring, archive: Who, producer: Who) -> Vec<Run> {
     ring.engine(archive).holdings().runs(Shelf::Held, CAST.signers[producer].id()).to_vec()
