@@ -136,6 +136,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [What a sync waits for](sync-and-the-look.md) | When a look at the watched folder is over, and why a stand-in makes none |
 | [One file, one number](one-file-one-key.md) | Nothing is joined; what tells a log from a file of state; following a file out of the folder |
 | [What a label says of a name](displacing.md) | Two bits in every part; files aside; comparing bytes after a card is changed; the loggers' model test |
+| [Retracted rows that return](returning-rows.md) | How a read finds retracted rows in later files, and why it does not cut them out |
+| [Room for retractions](room-for-retractions.md) | How admins who cannot hear each other stay within the roster's bound |
 | [Orphans](orphans.md) | Deltas whose base is lost or retracted: how the gateway hears, and who sends the file again |
 | [Safe deltas](safe-deltas.md) | Keeping a delta as safe as the whole file: second copies, and bases that are read back |
 | [Leaving a listing](leaving-a-listing.md) | A word, a proof that has arrived, or a guess that warns |

@@ -67,6 +67,7 @@ mod reader;
 mod rebuild;
 mod repeats;
 mod resolve;
+mod returns;
 mod rounds;
 mod salvage;
 mod seeds;

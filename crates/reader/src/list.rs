@@ -13,6 +13,7 @@ use crate::layout::Lookup;
 use crate::naming::{Files, Names, Reach};
 use crate::overlap::{Finding, Overlap};
 use crate::resolve::{Resolved, Which, resolve};
+use crate::returns::{Returns, station_of};
 use crate::visibility::Visibility;
 use crate::whole::{contest_over, producers_under};
 use crate::{Answer, Doubt, Doubts, Guess, Reader, Result, Stat};
@@ -327,6 +328,12 @@ impl Browse {
                 }
                 Some(Finding::Apart) | None => true,
             });
+            for entries in Vec::from_iter(
+                page.files.chunk_by_mut(|one, next| station_of(&one.name) == station_of(&next.name)),
+            ) {
+                let returns = Returns::at(station_of(&entries[0].name), evidence).await?;
+                entries.iter_mut().for_each(|it| it.answer.doubts.extend(returns.doubts_of(&it.name)));
+            }
             // Some S3 clients go on from the last name of a page, so it must have one.
             let is_emptied = files_before > 0 && page.files.is_empty() && page.folders.is_empty();
             if !is_emptied || page.next.is_none() {

@@ -8,6 +8,7 @@ use crate::catalog::Object;
 use crate::layout::{Lookup, Parts, VersionPicker};
 use crate::naming::{Files, Reach};
 use crate::resolve::{Which, resolve};
+use crate::returns::station_of;
 use crate::{Reader, Result, Whereabouts};
 
 /// An object or a whole file, and where it lies in its producer's log.
@@ -79,7 +80,7 @@ impl Reader {
 
     /// The files that a listing leaves out only because the one with this name begins with them.
     pub async fn starts_of(&self, name: &str) -> Result<Vec<Placed>> {
-        let station = &name[..name.find('/').map_or(0, |slash| slash + 1)];
+        let station = station_of(name);
         let (mut found, mut names) = (Vec::new(), self.names_after(station, None).await?);
         while let Some(last) = names.last().cloned() {
             let with_heirs = self.query(move |snapshot, visibility| {

@@ -153,7 +153,7 @@ impl Reader {
                 }
             });
         };
-        let mut answer = answer.without_repeats(self).await;
+        let mut answer = answer.without_repeats(self).await?;
         if which == Which::Latest {
             answer.doubts.extend(rotten);
         }

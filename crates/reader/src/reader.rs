@@ -169,6 +169,11 @@ impl Reader {
         self.parts.checker.note_told(doubts);
     }
 
+    /// The suspect data under a prefix that this laptop cannot read, and that a `write-off` here would accept.
+    pub async fn unread_suspects(&self, prefix: &str) -> Vec<crate::Loss> {
+        self.parts.checker.unread_suspects(prefix).await
+    }
+
     /// Lists these producers' batches, as far as the archives in reach hand them over.
     pub async fn list_batches_of(&self, producers: BTreeSet<MachineId>) {
         self.parts.checker.list_batches_of(producers).await;

@@ -16,15 +16,16 @@ use crate::layout::{Layout, Lookup};
 use crate::naming::{Files, Reach, is_old};
 use crate::overlap::{Finding, Overlap};
 use crate::resolve::{Choice, Reading, Which, resolve};
+use crate::returns::{Returns, station_of};
 use crate::versions::{Cause, Content};
-use crate::{Answer, Doubt, Doubts, File, Reader, Stat, Version};
+use crate::{Answer, Doubt, Doubts, File, Reader, Result, Stat, Version};
 
 /// Up to this much of both versions is fetched, to compare them.
 const MAX_COMPARED_BYTES: u64 = 16 << 20;
 
 impl Answer<Reading> {
-    pub(crate) async fn without_repeats(self, evidence: &impl Evidence) -> Answer<Layout> {
-        let Reading { mut layout, overlap } = self.value;
+    pub(crate) async fn without_repeats(self, evidence: &impl Evidence) -> Result<Answer<Layout>> {
+        let Reading { mut layout, overlap, may_have_returns } = self.value;
         layout.is_branch = overlap.as_ref().is_some_and(Overlap::is_branch);
         let (mut doubts, mut conflicts) = (Doubts::default(), 0);
         for doubt in self.doubts {
@@ -41,7 +42,11 @@ impl Answer<Reading> {
         {
             doubts.extend([Doubt::Conflict(conflict)]);
         }
-        Answer { value: layout, doubts }
+        if may_have_returns {
+            let name = &layout.stat.name;
+            doubts.extend(Returns::at(station_of(name), evidence).await?.doubts_of(name));
+        }
+        Ok(Answer { value: layout, doubts })
     }
 }
 

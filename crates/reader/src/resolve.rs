@@ -54,6 +54,8 @@ pub(crate) struct Choice<'a> {
 pub(crate) struct Reading {
     pub layout: Layout,
     pub overlap: Option<Overlap>,
+    /// Whether it is a watched file, read by name, in a mesh in which something is retracted.
+    pub may_have_returns: bool,
 }
 
 /// Chooses the version that a name reads as, or finds the one that is asked for.
@@ -269,7 +271,14 @@ impl<'a> Choice<'a> {
 
     /// For a read. `known` are the doubts of a check that covered the name.
     pub fn read(self, known: &Doubts) -> Result<Answer<Reading>> {
-        let value = Reading { layout: self.parts.layout()?.clone(), overlap: self.overlap(Reach::OwnNames)? };
+        let may_have_returns = self.which == Which::Latest
+            && self.parts.last.details.part.is_some()
+            && self.parts.visibility.roster.retracted().next().is_some();
+        let value = Reading {
+            may_have_returns,
+            layout: self.parts.layout()?.clone(),
+            overlap: self.overlap(Reach::OwnNames)?,
+        };
         let mut doubts = self.among(known)?;
         doubts.extend(self.doubts()?);
         Ok(Answer { value, doubts })

@@ -10,6 +10,7 @@ use crate::{Deed, Roster};
 #[derive(Default)]
 pub(crate) struct Places {
     positions: BTreeSet<(MachineId, u64)>,
+    producers: BTreeSet<MachineId>,
     /// The ids that no record has given a place, and the records that name them.
     unplaced: BTreeSet<ObjectId>,
     unplaced_records: BTreeSet<RecordId>,
@@ -19,6 +20,11 @@ impl Roster {
     /// The positions in a producer's log at which records have retracted an object, or the file that it is a part of.
     pub fn retracted_positions(&self, producer: MachineId) -> impl Iterator<Item = u64> {
         self.places().positions.range((producer, 0)..=(producer, u64::MAX)).map(|&(_, position)| position)
+    }
+
+    /// The producers that have any such position.
+    pub fn producers_with_retractions(&self) -> impl Iterator<Item = MachineId> {
+        self.places().producers.iter().copied()
     }
 
     /// The retractions that name an object which could be anywhere, as all did that earlier releases signed.
@@ -39,6 +45,7 @@ impl Roster {
                     Deed::Retract { objects, places: Some(places) } => {
                         placed.extend(objects.iter());
                         all.positions.extend(places);
+                        all.producers.extend(places.iter().map(|(producer, _)| producer));
                     }
                     Deed::Retract { objects, places: None } => _ = others.insert(record.id(), objects),
                     _ => {}

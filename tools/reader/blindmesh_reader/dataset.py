@@ -16,6 +16,7 @@ from .folder import Place
 from .losses import announced_head, gaps, overtaken, signed_losses, unused_spans, without
 from .places import Evidence, Places, file_of, join_id, said
 from .roster import Roster
+from .rows import has_retracted_rows
 from .stretches import sound_stretches
 
 _LATEST_TIME = 2**63 - 1
@@ -138,16 +139,34 @@ class Dataset:
                 self._report(name, "rests on a retracted version, and was left out")
             if latest and not (latest.label.part and self._places.has_left_name(latest)):
                 listed[name] = latest, latest, doubts
-        files = {}
+        files, returns = {}, self._returns()
         for name, (end, latest, doubts) in listed.items():
             overlap = (latest.label.part or self.is_aside(name, latest)) and self._places.overlap(end, latest)
             id = join_id(latest.id) if end.label.part and not end.label.part.displaces else latest.id
             ids = [id] if overlap == "shared" and not self._is_id_settled(id) else []
             for id in ids + self._places.unsettled_merges(end):
                 doubts.append(f"may have rows that another file has too: {id.hex()}")
+            for id in returns.get(latest.id, []):
+                doubts.append(f"has rows again that an admin retracted: {id.hex()}")
             if overlap != "start":
                 files[name] = latest, doubts
         return files
+
+    def _returns(self) -> dict[bytes, list[bytes]]:
+        """The ids of the retracted parts whose rows each later file has, by the id of its last part."""
+        found = defaultdict(list)
+        for (producer, key), parts in self._parts.items():
+            with_bytes = [o for o in parts if o.label.part.offset < o.end()]
+            retracted = [o for o in with_bytes if o.hidden and not o.undermined]
+            is_whole = derive("blindmesh/2 file", producer + key.to_bytes(8, "little")) in self._retracted
+            for part in retracted[-1:] if is_whole else retracted:
+                if not self._is_settled(part) and (place := part.sound_place()):
+                    whole = self._text(part, True) if is_whole else None
+                    rows, is_a_start = whole or b"".join(part.plaintext(place)), bool(whole) or not part.label.part.offset
+                    has_rows = partial(has_retracted_rows, rows, is_a_start, with_bytes[-1].label.part.offset > 0)
+                    for carrier in self._places.carriers(part, has_rows):
+                        found[carrier.id].append(part.id)
+        return found
 
     def guesses(self) -> dict[str, bytes]:
         return self._places.guesses()

@@ -119,6 +119,23 @@ class Places:
         ids = (it.id if it.label.warrant else derive("blindmesh/4 bare merges", it.producer) for it in bearing)
         return [id for id in ids if not self._is.is_settled(id)]
 
+    def carriers(self, part: Part, has_rows: Callable[[bytes], bool]) -> list[Part]:
+        """What each file reads as that may have been made from this part's, and still has its rows."""
+        ends, found = [self._follow(it) for it in self._ends[file_of(part)].values()], []
+        for end in ends:
+            for last in map(self._follow, self._sequels(end)):
+                shown = None if any(last is it for it in ends) else self.shown_end(last)
+                if shown and ((text := self._read(shown)) is None or has_rows(text)):
+                    ends.append(last)
+                    found.append(shown)
+        return found
+
+    def _sequels(self, end: Part) -> list[Part]:
+        keys = (key for it in self._ends[file_of(end)].values() if _is_merged(it) for key in _other_keys(it))
+        merges = [it for key in keys for it in self._ends.get((end.producer, key), {}).values()]
+        heirs = [it for it, *_ in self._heirs(end)]
+        return [it for it in [self._successor(end)[0], *heirs, *merges] if it and file_of(it)]
+
     def shown_end(self, end: Part) -> Part | None:
         """What a file reads as under the name of its last part, though that be retracted."""
         if not end.hidden:

@@ -5,6 +5,7 @@ import re
 _NUMBER = re.compile(rb"(?<!\w)\d+(?!\w)")
 _WORD = re.compile(rb"[A-Za-z]{2,}")
 _MAX_HEADINGS = 8
+_RUN_BYTES = 1 << 20
 _HEAD_BYTES = 64 << 10
 _DATE = re.compile(rb"(?<!\d)\d{1,4}([-/.])\d{1,2}\1\d{2,4}(?!\d)|(?<![\d.])(20\d{6}|1\d{9})")
 
@@ -40,3 +41,18 @@ def shares_rows(older: bytes | None, newer: bytes | None, is_near: bool) -> bool
     if ours is None or theirs is None:
         return False
     return ours == theirs or is_near and (theirs in older.split(b"\n") or ours in newer.split(b"\n"))
+
+
+def has_retracted_rows(retracted: bytes, is_a_start: bool, is_of_a_log: bool, text: bytes) -> bool:
+    first = first_row(retracted) if is_a_start else None
+    body = retracted[(b"\n" + retracted).index(b"\n" + first + b"\n") :] if first else retracted
+    lines = [line for line in body.splitlines() if line]
+    are_dated = bool(lines) and not is_binary(lines[0]) and is_dated(lines[0])
+    if not are_dated and min(retracted[:_RUN_BYTES], default=9) < 9:
+        return retracted[:_RUN_BYTES] in text
+    rows = {_fields(it) for it in lines if (is_dated(it) if are_dated else is_of_a_log and re.search(rb"\d", it))}
+    return not rows.isdisjoint(map(_fields, text.splitlines())) if rows else b"\n" + body[:_RUN_BYTES] in b"\n" + text
+
+
+def _fields(row: bytes) -> tuple[bytes, ...]:
+    return tuple(re.findall(rb'[^,;"\s]+', row))

@@ -20,6 +20,7 @@ mod proof;
 mod reported;
 mod rescues;
 mod retractions;
+mod returns;
 mod slow_links;
 mod superseded;
 mod times;

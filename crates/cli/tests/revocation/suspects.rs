@@ -81,6 +81,8 @@ fn a_suspect_version_that_cannot_be_opened_yet_is_warned_of() -> Result<()> {
     }
     attempt(&laptop, &["write-off"])?;
     assert!(warning()?.contains("is suspect, and cannot be opened"));
+    let plan = attempt(&laptop, &["write-off", "--dry-run"])?;
+    assert!(String::from_utf8_lossy(&[plan.stdout, plan.stderr].concat()).contains("suspect and unreadable"));
     laptop.output(laptop.command(["write-off"]))?;
     assert!(!warning()?.contains("suspect"));
 

@@ -55,7 +55,7 @@ pub fn ask(rows: &Rows, question: u8) -> bool {
         if let Some(mut merge) = Merge::begin(&db)? {
             merge.step(&db)?;
         }
-        query(&Snapshot::new(db, &Default::default()), rows.name, &batch, question)
+        query(&Snapshot::new(db, &Default::default(), &Default::default()), rows.name, &batch, question)
     })
     .is_ok()
 }

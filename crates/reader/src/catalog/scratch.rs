@@ -10,6 +10,7 @@ use crate::Result;
 pub(crate) struct Scratch {
     writer: Mutex<Writer>,
     last_history: LastHistory,
+    returns: crate::returns::Memo,
 }
 
 impl Scratch {
@@ -18,7 +19,11 @@ impl Scratch {
         let db = Connection::open("")?;
         db.set_prepared_statement_cache_capacity(128);
         db.execute_batch(include_str!("schema.sql"))?;
-        Ok(Self { writer: Writer::new(db)?.into(), last_history: LastHistory::default() })
+        Ok(Self {
+            writer: Writer::new(db)?.into(),
+            last_history: LastHistory::default(),
+            returns: Default::default(),
+        })
     }
 
     pub fn add(&self, arrivals: Vec<Arrival>) -> Result<()> {
@@ -27,6 +32,6 @@ impl Scratch {
 
     pub fn read<R>(&self, queries: impl FnOnce(&Snapshot) -> Result<R>) -> Result<R> {
         let mut writer = self.writer.lock();
-        queries(&Snapshot::new(writer.db.transaction()?, &self.last_history))
+        queries(&Snapshot::new(writer.db.transaction()?, &self.last_history, &self.returns))
     }
 }

@@ -6,12 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindmesh_seal::{Displaces, EraId, MachineId, ObjectId, name_before_aside};
+use blindmesh_seal::{EraId, MachineId, ObjectId, name_before_aside};
 use rangemap::RangeSet;
 
 use super::log::{LIFE_POSITIONS, Log, Unread};
 use super::times::Times;
-use crate::catalog::{Object, displacement};
+use crate::catalog::Object;
 use crate::layout::Layout;
 use crate::library::{Line, Summary};
 use crate::naming::{Files, Reach, other_files_of};
@@ -219,11 +219,10 @@ impl Knowledge {
         Ok(grounds)
     }
 
-    /// Whether a file may have retracted rows of the files before it, under whatever names either has had.
+    /// Whether a file may have retracted rows of another, which a merge can have brought from any name.
     fn may_repeat_other_files(&self, last: &Object) -> bool {
-        let log = &self.logs[&last.producer()];
-        last.details.part.is_some_and(|part| matches!(displacement(part), Displaces::Unknown))
-            && log.runs.iter().any(|run| log.may_have_retracted(run))
+        last.details.part.is_some()
+            && self.logs.values().any(|log| log.runs.iter().any(|run| log.may_have_retracted(run)))
     }
 
     fn find_horizon(
@@ -303,13 +302,7 @@ impl Knowledge {
             return Ok(false);
         }
         let Some(horizon) = grounds.horizon.as_ref().filter(|_| !is_tangled) else { return Ok(true) };
-        // Rows that were retracted, and that this file has again, are a conflict.
-        let may_repeat_rows = horizon.details.part.is_some_and(|part| match displacement(part) {
-            // Those of the files before it count too, under whatever names they have had.
-            Displaces::Unknown => log.runs.iter().any(|run| log.may_have_retracted(run)),
-            _ => summary.is_none_or(|it| it.has_file(part.file)) && log.may_have_retracted(&unread.run),
-        });
-        Ok(may_repeat_rows || !self.is_before(unread, horizon, files)?)
+        Ok(!self.is_before(unread, horizon, files)?)
     }
 
     /// Whether all of a stretch was saved before an object.

@@ -201,7 +201,7 @@ impl Reading<'_> {
             Resolved::Absent => given.warn_of(&holes),
             Resolved::Hidden { .. } => given.files.push("hidden".to_owned()),
             Resolved::Found(answer) => {
-                let crate::Answer { value: layout, doubts } = answer.without_repeats(self).await;
+                let crate::Answer { value: layout, doubts } = answer.without_repeats(self).await?;
                 let readable = layout.gaps().last().map_or(0, |gap| gap.end)..layout.stat.size;
                 let bytes = self
                     .bytes_of(&layout, readable)

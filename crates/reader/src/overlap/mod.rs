@@ -459,7 +459,7 @@ async fn first_row(file: &Layout, evidence: &impl Evidence) -> Option<Row> {
     Some(first_row_in(&head).map_or(Row::None, |row| Row::Text(row.to_vec())))
 }
 
-fn is_dated(row: &[u8]) -> bool {
+pub(crate) fn is_dated(row: &[u8]) -> bool {
     RowTime::of(row) == RowTime::Date
 }
 
@@ -478,7 +478,7 @@ async fn last_records(file: &Layout, evidence: &impl Evidence) -> Option<Range<u
 }
 
 /// The first whole line that is no heading, with its ending. Every file of one logger has the same headings.
-fn first_row_in(head: &[u8]) -> Option<&[u8]> {
+pub(crate) fn first_row_in(head: &[u8]) -> Option<&[u8]> {
     let lines = head.split_inclusive(|&byte| byte == b'\n').filter(|line| line.ends_with(b"\n"));
     let lines = lines.filter(|line| !line.starts_with(b"#") && !line.trim_ascii().is_empty());
     // Campbell Scientific's files begin with four lines about the logger, which have numbers.

@@ -243,7 +243,7 @@ impl Salvage {
             Resolved::Hidden { is_suspect } => return Ok(Resolved::Hidden { is_suspect }),
             Resolved::Absent => return Ok(Resolved::Absent),
         };
-        let mut answer = at_once(answer.without_repeats(self));
+        let mut answer = at_once(answer.without_repeats(self))?;
         match overlap.map(|it| at_once(it.judge(self))) {
             Some(Finding::Repeated(_)) => return Ok(Resolved::Absent),
             Some(Finding::Shared(conflict)) => answer.doubts.extend([Doubt::Conflict(conflict)]),

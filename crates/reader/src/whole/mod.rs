@@ -328,7 +328,26 @@ impl Checker {
         }
     }
 
-    async fn write_off_suspects(&self, producers: &BTreeSet<MachineId>) -> Result<u64> {
+    /// The suspect data that [`write_off`](Self::write_off) would accept.
+    pub async fn unread_suspects(&self, prefix: &str) -> Vec<Loss> {
+        let roster = self.store.roster();
+        let (sealed, capped) = self.warned_suspects(&producers_under(&roster, self.store.id(), prefix)).await;
+        let sealed = sealed.iter().map(|it| (it.producer, it.count.into(), Absence::SealedSuspect));
+        let loss = |(producer, objects, why)| Loss {
+            producer,
+            station: roster.station_of(producer).name,
+            objects,
+            why,
+            ids: Vec::new(),
+        };
+        sealed.chain(capped.into_iter().map(|it| (it, 1, Absence::Capped))).map(loss).collect()
+    }
+
+    /// The suspect batches that do not open, and the producers whose cap has kept some out, of which reads still warn.
+    async fn warned_suspects(
+        &self,
+        producers: &BTreeSet<MachineId>,
+    ) -> (Vec<blindmesh_seal::BatchRef>, Vec<MachineId>) {
         let suspects = self.indexer.query(|snapshot, visibility| {
             let mut suspects = Vec::new();
             for producer in snapshot.sealed_producers()? {
@@ -338,11 +357,19 @@ impl Checker {
             Ok(suspects)
         });
         // A catalog that cannot be read must not keep other losses from being accepted.
-        let (mut suspects, mut capped) = (suspects.await.unwrap_or_default(), self.logs.capped());
+        let (mut suspects, mut capped) =
+            (suspects.await.unwrap_or_default(), Vec::from_iter(self.logs.capped()));
+        let (warned, known) =
+            (&suspects_warned_of(&*self.store) & producers, suspects_written_off(&*self.store));
+        suspects.retain(|it| warned.contains(&it.producer) && !known.0.contains(&it.id));
+        capped.retain(|it| warned.contains(it) && !known.1.contains(it));
+        (suspects, capped)
+    }
+
+    async fn write_off_suspects(&self, producers: &BTreeSet<MachineId>) -> Result<u64> {
+        let (suspects, capped) = self.warned_suspects(producers).await;
         let _changing = self.suspect_files.lock();
         let (warned, mut known) = (suspects_warned_of(&*self.store), suspects_written_off(&*self.store));
-        suspects.retain(|it| warned.contains(&it.producer) && producers.contains(&it.producer));
-        capped.retain(|it| warned.contains(it) && producers.contains(it));
         let sealed: u64 =
             suspects.iter().filter(|it| known.0.insert(it.id)).map(|it| u64::from(it.count)).sum();
         // Nothing here says how many the cap has kept out.

@@ -74,6 +74,9 @@ impl Plan {
                 Absence::HeldUp => "held up on its disk",
                 Absence::Lost => "damaged on its disk",
                 Absence::Abandoned => "never sent",
+                Absence::SealedSuspect | Absence::Capped => {
+                    "suspect and unreadable (accepted on this laptop only)"
+                }
                 Absence::Unaccounted => "whatever went with archives that were put out",
                 _ => "gone from the archives",
             };
@@ -111,7 +114,8 @@ impl Call for WriteOff {
         let change = self.syncing.begin(node, if is_laptop { Facts::Fresh } else { Facts::AsShown }).await;
         let prefix = self.prefix(node)?;
         let losses = if is_laptop { node.reader()?.losses(&prefix).await? } else { Vec::new() };
-        let plan = Plan::of(&losses);
+        let suspects = if is_laptop { node.reader()?.unread_suspects(&prefix).await } else { Vec::new() };
+        let plan = Plan::of(&[&losses[..], &suspects].concat());
         let (names, is_planned) = (Vec::from_iter(plan.stations.keys().cloned()), self.consent.dry_run);
         if names.len() > 1 && !self.consent.yes && !is_planned {
             bail!(
