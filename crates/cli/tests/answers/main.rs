@@ -19,6 +19,8 @@ mod priorities;
 mod proof;
 mod reported;
 mod rescues;
+mod retractions;
+mod returns;
 mod slow_links;
 mod superseded;
 mod times;
