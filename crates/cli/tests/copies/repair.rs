@@ -17,12 +17,15 @@ fn repair_needs_no_analyst_fetches_each_byte_once_and_spares_the_radio() -> Resu
     mesh["archive-0"].wipe()?;
 
     let spares = ["archive-3", "archive-4"];
+    // A link also counts what was sent to it while nothing listened.
+    let before = spares.map(|spare| mesh.link(spare).traffic().received);
     mesh.under_load(|| {
         spares.iter().try_for_each(|spare| mesh[spare].start())?;
         mesh["gateway-1"].sync()?;
-        for spare in spares {
+        for (spare, before) in spares.into_iter().zip(before) {
             mesh.wait_until_on_disk(spare, &ids)?;
-            let (received, held) = (mesh.link(spare).traffic().received, status(&mesh[spare])?.objects.held);
+            let (received, held) =
+                (mesh.link(spare).traffic().received - before, status(&mesh[spare])?.objects.held);
             let load = held.saturating_sub(1004) * KIB as u64;
             assert!(received < payload + payload / 20 + load, "{spare} received {received} for {payload}");
         }
