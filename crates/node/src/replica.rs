@@ -89,8 +89,8 @@ impl Network for ReaderHost {
         self.driver.with_engine(|engine, _| engine.claimed(archive, producer).to_vec())
     }
 
-    fn seconded(&self, producer: MachineId) -> Vec<(Run, Vec<MachineId>)> {
-        self.driver.with_engine(|engine, _| engine.seconded(producer))
+    fn unlisted_claims(&self, producer: MachineId) -> Vec<(Run, Vec<MachineId>)> {
+        self.driver.with_engine(|engine, _| engine.unlisted_claims(producer))
     }
 
     fn ask(&self, archive: MachineId, query: Query) -> BoxFuture<'_, Option<Reply>> {

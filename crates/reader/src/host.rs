@@ -57,8 +57,8 @@ pub trait Network: Member {
     fn sources(&self, batch: Option<&BatchRef>) -> Vec<MachineId>;
     /// The runs of a producer that an archive itself last told us of.
     fn claimed(&self, archive: MachineId, producer: MachineId) -> Vec<Run>;
-    /// Those that more than one archive has told us of and that this node does not list, each with those archives.
-    fn seconded(&self, producer: MachineId) -> Vec<(Run, Vec<MachineId>)>;
+    /// Those that this node does not list, each with the archives that have told us of it.
+    fn unlisted_claims(&self, producer: MachineId) -> Vec<(Run, Vec<MachineId>)>;
     /// Puts a query to a connected archive. `None` if the connection is lost, or times out.
     fn ask(&self, archive: MachineId, query: Query) -> BoxFuture<'_, Option<Reply>>;
     /// How many bytes have come over the connection that an archive's replies take.

@@ -180,15 +180,7 @@ fn a_pin_only_warns_of_an_object_whose_one_copy_is_gone() -> Result {
     // They are cut off, and not stopped. After a start they could not vouch for their disks while the third is dead.
     mesh.separate(&["gateway-0", "archive-0"], &others);
     gateway.put("rain", b"on one archive")?;
-    // No read by name lists what one archive alone has. A laptop that keeps the catalog does, and then stops keeping it.
-    let config = analyst.dir().join("config.toml");
-    let usual = std::fs::read_to_string(&config).unwrap_or_default();
-    for text in [format!("keep = 'catalog'\n{usual}"), usual] {
-        analyst.stop();
-        std::fs::write(&config, text)?;
-        analyst.start()?;
-        wait_until("it to be listed", || Ok(analyst.ls()?.len() == 2))?;
-    }
+    wait_until("it to be listed", || Ok(analyst.ls()?.len() == 2))?;
     gateway.kill();
     mesh["archive-0"].kill();
     analyst.wait_for("the other two", |status| status.holders.live == 2)?;

@@ -40,6 +40,11 @@ impl Admin {
         }
     }
 
+    /// The archives that cannot hear of a change, since they run a release with another protocol.
+    pub fn archives_of_other_protocols(&self) -> Vec<String> {
+        self.driver.with_engine(|engine, _| engine.archives_of_other_protocols())
+    }
+
     /// Checks a removal against the roster and the copies as they are now.
     /// Returns the archives that leave and could be taking an upload, with any that did not answer first.
     pub(super) async fn check_removal(

@@ -19,6 +19,7 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -134,9 +135,10 @@ impl Fetcher {
     pub async fn fetch_seconded(&self, roll: &Roll, producers: &BTreeSet<MachineId>) {
         let of_one = |&producer: &MachineId| {
             let announced = roll.announced.get(&producer).map_or(&[][..], Vec::as_slice);
-            let mut runs = self.network.seconded(producer);
+            let mut runs = self.network.unlisted_claims(producer);
             runs.retain(|(run, claimers)| {
-                claimers.iter().any(|it| roll.answered.contains(it))
+                claimers.len() > 1
+                    && claimers.iter().any(|it| roll.answered.contains(it))
                     && !announced.iter().any(|it| it.run.start <= run.start && it.run.tip == run.tip)
             });
             (!runs.is_empty()).then_some((producer, runs))
@@ -150,6 +152,52 @@ impl Fetcher {
                 }
             });
         self.unless_stalled(SECONDED_TIMEOUT, fetches).await;
+    }
+
+    /// Each archive's runs that go beyond all that is announced or seconded, if it is in reach. They may be made up.
+    fn lone_claims(
+        &self,
+        roll: &Roll,
+        producers: &BTreeSet<MachineId>,
+    ) -> BTreeMap<MachineId, Vec<(MachineId, Run)>> {
+        let (roster, mut lone) = (self.logs.roster(), BTreeMap::<_, Vec<_>>::new());
+        for &producer in producers.iter().filter(|&&it| roster.standing(it) == Standing::Member) {
+            let claims = self.network.unlisted_claims(producer);
+            let announced = roll.announced.get(&producer).into_iter().flatten().map(|it| it.run);
+            let seconded = claims.iter().filter(|(_, claimers)| claimers.len() > 1).map(|&(run, _)| run);
+            let known = RangeSet::from_iter(
+                announced.chain(seconded).map(|it| it.positions()).filter(|it| !it.is_empty()),
+            );
+            for (run, claimers) in
+                claims.iter().filter(|(run, _)| known.gaps(&run.positions()).next().is_some())
+            {
+                lone.entry(claimers[0]).or_default().push((producer, *run));
+            }
+        }
+        let reach = if lone.is_empty() { Vec::new() } else { self.network.reach() };
+        lone.retain(|archive, _| reach.iter().any(|(it, reach)| it == archive && reach.can_be_asked()));
+        lone
+    }
+
+    /// Lists what one archive alone has shown, as far as it hands over the signed batches.
+    pub async fn fetch_lone(&self, roll: &Roll, producers: &BTreeSet<MachineId>) {
+        let claims = self.lone_claims(roll, producers).into_iter();
+        join_all(Vec::from_iter(claims.map(|(archive, runs)| self.fetch_from(archive, runs)))).await;
+    }
+
+    /// The runs that one archive alone has shown, and whose last batch it hands over. Only those batches are listed.
+    pub async fn prove_lone(&self, roll: &Roll, producers: &BTreeSet<MachineId>) -> Vec<(MachineId, Run)> {
+        let claims = self.lone_claims(roll, producers);
+        let tip_of =
+            |&(producer, run): &(MachineId, Run)| (producer, Run { start: run.end - 1, base: None, ..run });
+        let fetches =
+            claims.iter().map(|(&archive, runs)| self.fetch_from(archive, runs.iter().map(tip_of).collect()));
+        join_all(Vec::from_iter(fetches)).await;
+        claims
+            .into_values()
+            .flatten()
+            .filter(|it| self.logs.last_unlisted(it.0, &tip_of(it).1).is_none())
+            .collect()
     }
 
     /// Lists every announced run of these producers, and returns those that it could not.

@@ -52,7 +52,11 @@ impl Checker {
 
     /// Those that two archives claim, and that are not listed here.
     pub fn seconded(&self, producer: MachineId) -> impl Iterator<Item = Run> + use<> {
-        self.network.seconded(producer).into_iter().map(|(run, _)| run)
+        self.network
+            .unlisted_claims(producer)
+            .into_iter()
+            .filter(|(_, claimers)| claimers.len() > 1)
+            .map(|(run, _)| run)
     }
 
     /// What the archives hold of these producers, if that may never have been announced.
@@ -67,6 +71,9 @@ impl Checker {
         let asking =
             Vec::from_iter(roll.witnesses(self.store.roster().archives().len()).into_iter().map(ask));
         for (producer, run) in join_all(asking).await.into_iter().flatten().flat_map(|it| it.runs) {
+            claimed.entry(producer).or_default().insert(run);
+        }
+        for (producer, run) in self.fetcher.prove_lone(roll, producers).await {
             claimed.entry(producer).or_default().insert(run);
         }
         claimed

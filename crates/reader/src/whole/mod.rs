@@ -430,6 +430,7 @@ impl Checker {
                     doubts.extend(self.missed.doubts(&missed));
                 }
             }
+            self.fetcher.fetch_lone(&roll, &asked).await;
             return Ok(doubts);
         }
     }

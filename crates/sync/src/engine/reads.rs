@@ -174,8 +174,8 @@ impl Engine {
         self.follower.claims().get(archive).map_or(&[], |holder| holder.first_hand(producer))
     }
 
-    /// The runs of a producer that we do not list, and that more than one archive itself has told us of, each with those archives.
-    pub fn seconded(&self, producer: MachineId) -> Vec<(Run, Vec<MachineId>)> {
+    /// The runs of a producer that we do not list, each with the archives that have themselves told us of it.
+    pub fn unlisted_claims(&self, producer: MachineId) -> Vec<(Run, Vec<MachineId>)> {
         let mut claimers = BTreeMap::<Run, Vec<MachineId>>::new();
         for (archive, holder) in self.follower.claims().iter().filter(|(_, holder)| !holder.is_discounted) {
             holder
@@ -183,7 +183,7 @@ impl Engine {
                 .iter()
                 .for_each(|&run| claimers.entry(run).or_default().push(archive));
         }
-        claimers.retain(|run, archives| archives.len() > 1 && self.last_unlisted(producer, run).is_some());
+        claimers.retain(|run, _| self.last_unlisted(producer, run).is_some());
         Vec::from_iter(claimers)
     }
 

@@ -64,6 +64,9 @@ pub struct Report<T> {
     /// A laptop that is out can no longer sync.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_out: bool,
+    /// The archives that run a release with another protocol, and so cannot hear of it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    other_version: Vec<String>,
 }
 
 /// The replies of a call that waits for consent between its plan and its work.
@@ -127,7 +130,13 @@ struct Change<'a> {
 impl Change<'_> {
     /// Sends the plan, and returns only if the operator agrees to it.
     async fn await_consent<Plan: Serialize + Sync>(&self, caller: &mut Caller, what: Plan) -> Result<()> {
-        let plan = Report { what, synced: self.is_informed, announced: None, is_out: false };
+        let plan = Report {
+            what,
+            synced: self.is_informed,
+            announced: None,
+            is_out: false,
+            other_version: Vec::new(),
+        };
         caller.output.message(&Step::<Plan, ()>::Planned(plan)).await?;
         caller.output.flush().await?;
         match caller.input.message().await? {
@@ -145,6 +154,7 @@ impl Change<'_> {
             synced,
             announced: Some(announced),
             is_out: self.node.roster().member(self.node.id()).is_none(),
+            other_version: self.node.admin().archives_of_other_protocols(),
         }
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::deeds::show_deeds;
 use super::trust::{CutoffFlags, show_suspect_files};
 use super::{Consent, Facts, Report, Step, Syncing, ask, pick, show_machines};
-use crate::commands::Context;
+use crate::commands::{Context, Unhealthy};
 use crate::local::{Call, Caller};
 use crate::output::{BOLD, COMMAND, GOOD, count, number, paint, remark, say, short};
 
@@ -102,6 +102,14 @@ impl Remove {
                      until an admin runs `blindmesh remove {name}` with --trust-before TIME or --not-stolen."
                 ))?,
             }
+        }
+        if !report.other_version.is_empty() && !report.what.removed.is_empty() {
+            remark(format!(
+                "The removal is stored, but these archives run another release, and cannot hear of it: {}. \
+                 They still serve the removed machine, and older gateways still send to them. Stop or upgrade them now.",
+                report.other_version.join(", ")
+            ))?;
+            return Err(Unhealthy.into());
         }
         Ok(())
     }

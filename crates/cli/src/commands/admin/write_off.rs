@@ -156,7 +156,7 @@ impl Call for WriteOff {
         let report = if is_admin && !losses.is_empty() || !bereft.is_empty() {
             change.deliver(done).await
         } else {
-            Report { what: done, synced: true, announced: None, is_out: false }
+            Report { what: done, synced: true, announced: None, is_out: false, other_version: Vec::new() }
         };
         caller.output.message(&Step::<Plan, _>::Done(report)).await
     }
