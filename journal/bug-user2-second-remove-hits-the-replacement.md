@@ -4,7 +4,7 @@
 
 **Cause.** `identify` chose the latest of one station's namesakes.
 
-**Fix.** It chooses none. Only `admit --replaces` takes the bare name, since only a station's last gateway can be replaced. So does `vouch`, while only one of them is out. [One meaning for each word](one-meaning.md) has the design.
+**Fix.** It chooses none. Only `admit --replaces` takes the bare name, since only a station's last gateway can be replaced. So does `vouch`, while only one of them is out, and `allow`, which can only be for the member. [One meaning for each word](one-meaning.md) has the design.
 
 **Cost.** The second command needs `NAME~ID`.
 

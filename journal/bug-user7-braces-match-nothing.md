@@ -4,8 +4,8 @@
 
 **Cause.** Settings had another matcher than reads.
 
-**Fix.** Settings and orders use the matcher of reads, and one check: a backslash, a comma between patterns or a space at either end is refused. A guest's patterns of stations keep their own grammar, which the roster's format fixes, and which refuses braces.
+**Fix.** Settings and orders use the matcher of reads. In a setting, a backslash parts folders, and `"*.mp4, *.avi"` is two patterns. A guest's patterns of stations keep their own grammar, which the roster's format fixes, and which refuses braces.
 
-**Cost.** A node with such a pattern does not start until that is mended.
+**Cost.** A node with a brace that is never closed does not start until that is mended.
 
-**Test.** `a_setting_that_cannot_work_is_refused_and_utf_16_is_read`, and `a_setting_takes_the_patterns_that_a_listing_does_and_refuses_what_could_only_match_nothing`.
+**Test.** `a_setting_that_cannot_work_is_refused_and_utf_16_is_read`, and `a_setting_takes_the_patterns_that_a_listing_does_and_those_that_people_type`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `a_setting_takes_the_patterns_that_a_listing_does_and_refuses_what_could_only_match_nothing`.
+**Test.** `a_setting_takes_the_patterns_that_a_listing_does_and_those_that_people_type`.

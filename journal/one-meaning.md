@@ -14,8 +14,8 @@ Orders and reads still take a station's name, since they are about the station.
 
 ## Times, patterns and text
 
-Each now has one parser, and in each case we kept the one that reads had. For a pattern that can only be a mistake, such as `camera\*.mp4`, we could have guessed the meaning or raised an alert.
-A wrong guess publishes a file for ever, and an alert comes after it has left. So the node refuses to start, as it does for any other fault in its settings.
+Each now has one parser, and in each case we kept the one that reads had. At first we refused a setting such as `camera\*.mp4` or `"*.mp4, *.avi"`, which had matched nothing.
+But a remote gateway would then not start after its upgrade, and so would save nothing. Each of those has only one likely meaning, which it now has.
 
 ## Keys in what is saved
 

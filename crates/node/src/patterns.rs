@@ -8,11 +8,10 @@ use crate::Glob;
 
 /// Matches names, without their station. One with no slash matches the last part of a name, in any folder.
 #[derive(Clone, Debug)]
-pub struct Pattern {
-    /// In lower case, since a FAT card may give a name in either.
-    glob: Glob,
-    has_slash: bool,
-}
+pub struct Pattern(
+    /// Each of a list, and whether it has a slash.
+    Vec<(Glob, bool)>,
+);
 
 /// The patterns that are given a priority.
 #[derive(Clone, Debug, Default)]
@@ -22,34 +21,39 @@ impl FromStr for Pattern {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        if text.is_empty() || text.starts_with('/') || text.starts_with("./") || text.ends_with('/') {
-            return Err(
-                "expected names as they are saved, without their station, such as *.csv or camera/**/*.jpg"
-                    .into(),
-            );
+        let mut texts = split_list(text);
+        if texts.len() > 1 {
+            texts.push(text);
         }
-        if text.contains('\\') {
-            return Err("folders are parted by /, on Windows too. To match a * itself, write [*]".into());
-        }
-        if is_a_list(text) || text.trim() != text {
-            return Err("give the setting once for each pattern, or in config.toml as a list, with no space around any. [,] matches a comma".into());
-        }
-        let glob = Glob::new(&text.to_lowercase()).map_err(|error| error.to_string())?;
-        Ok(Self { glob, has_slash: text.contains('/') })
+        let choice = |text: &str| Ok((glob_of(text)?, text.contains(['/', '\\'])));
+        texts.into_iter().map(choice).collect::<Result<_, _>>().map(Self)
     }
 }
 
-/// Whether it has a comma that is in no braces or brackets.
-fn is_a_list(text: &str) -> bool {
+/// A backslash parts folders, as on Windows. It is in lower case, since a FAT card may give a name in either.
+fn glob_of(text: &str) -> Result<Glob, String> {
+    let text = &text.trim().replace('\\', "/");
+    if text.is_empty() || text.starts_with('/') || text.starts_with("./") || text.ends_with('/') {
+        return Err(
+            "expected names as they are saved, without their station, such as *.csv or camera/**/*.jpg"
+                .into(),
+        );
+    }
+    Glob::new(&text.to_lowercase()).map_err(|error| error.to_string())
+}
+
+/// The patterns of a list such as `*.mp4, *.avi`. In `level,2027.csv` the comma is only a letter.
+fn split_list(text: &str) -> Vec<&str> {
     let mut depth = 0_usize;
-    text.chars().any(|letter| {
+    let parts = Vec::from_iter(text.split(|letter| {
         match letter {
             '{' | '[' => depth += 1,
             '}' | ']' => depth = depth.saturating_sub(1),
             _ => {}
         }
         letter == ',' && depth == 0
-    })
+    }));
+    if parts[1..].iter().all(|it| it.starts_with(' ') || it.contains('*')) { parts } else { vec![text] }
 }
 
 impl Pattern {
@@ -62,8 +66,13 @@ impl Pattern {
     pub fn matches(&self, name: &str) -> bool {
         let name = name.to_lowercase();
         // Each of a choice such as `{*.mp4,camera/*}` must match as it would alone.
-        self.glob.is_match(name.rsplit('/').next().unwrap_or(&name))
-            || self.has_slash && self.glob.is_match(&name)
+        let own_name = name.rsplit('/').next().unwrap_or(&name);
+        self.0.iter().any(|(glob, has_slash)| glob.is_match(own_name) || *has_slash && glob.is_match(&name))
+    }
+
+    /// Whether it was given as several, with commas between them.
+    pub(crate) fn is_a_list(&self) -> bool {
+        self.0.len() > 1
     }
 }
 
@@ -96,15 +105,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_setting_takes_the_patterns_that_a_listing_does_and_refuses_what_could_only_match_nothing() {
+    fn a_setting_takes_the_patterns_that_a_listing_does_and_those_that_people_type() {
         let pattern: Pattern = "{*.{MP4,avi},camera/*}".parse().unwrap();
         let names = ["2027/flood.mp4", "flood.AVI", "camera/1.jpg", "old/camera/1.jpg", "level.csv"];
         assert_eq!(names.map(|name| pattern.covers(name)), [true, true, true, false, false]);
         assert!("Вода/*.JPG".parse::<Pattern>().unwrap().matches("ВОДА/1.jpg"));
         assert!("a[,]b".parse::<Pattern>().unwrap().matches("a,b"));
-        for bad in ["*.mp4, *.avi", "*.mp4,*.avi", "camera\\*.mp4", " *.mp4", "*.{mp4"] {
-            assert!(bad.parse::<Pattern>().is_err(), "{bad}");
+        for text in ["*.avi, *.mp4", "*.avi,*.mp4", "camera\\*.mp4", " *.mp4", "videos, camera"] {
+            let pattern: Pattern = text.parse().unwrap();
+            assert!(pattern.covers("camera/1.mp4") && !pattern.covers("level.csv"), "{text}");
         }
+        let pattern: Pattern = "a,b.csv".parse().unwrap();
+        assert!(pattern.matches("a,b.csv") && !pattern.matches("b.csv"));
+        assert!("*.{mp4".parse::<Pattern>().is_err());
     }
 
     #[test]

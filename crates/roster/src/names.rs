@@ -278,10 +278,23 @@ impl Roster {
 
     /// The same for a command that can only be about a machine that is out.
     pub fn identify_one_out(&self, name_or_id: &str) -> Result<MachineId, Error> {
+        self.identify_at_one_station(name_or_id, |it| self.member(it).is_none())
+    }
+
+    /// The same for one that can only be about a member.
+    pub fn identify_member(&self, name_or_id: &str) -> Result<MachineId, Error> {
+        self.identify_at_one_station(name_or_id, |it| self.member(it).is_some())
+    }
+
+    fn identify_at_one_station(
+        &self,
+        name_or_id: &str,
+        can_be_meant: impl Fn(MachineId) -> bool,
+    ) -> Result<MachineId, Error> {
         let mut meanings = self.meanings_of(name_or_id);
         let is_one_station =
             meanings.windows(2).all(|it| self.station_of(it[0]).name == self.station_of(it[1]).name);
-        meanings.retain(|&it| self.member(it).is_none());
+        meanings.retain(|&it| can_be_meant(it));
         match meanings[..] {
             [only] if is_one_station => Ok(only),
             _ => self.identify(name_or_id),

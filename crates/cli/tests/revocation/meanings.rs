@@ -36,8 +36,10 @@ fn a_name_that_has_meant_two_gateways_removes_neither() -> Result<()> {
         let before = admin.status()?.roster.digest;
         let (words, code) = remove("gateway-0");
         assert!(code == Some(1) && words.contains(&old) && words.contains(&new), "{words}");
-        assert_eq!(said(admin, &["allow", "500GB", "gateway-0", OFFLINE]).1, Some(1));
         assert_eq!(admin.status()?.roster.digest, before);
+        admin.output(admin.command(["allow", "5kB", "gateway-0", OFFLINE]))?;
+        let roster = crate::attacker::roster_of(admin);
+        assert_eq!(roster.allowance(roster.identify(&new).unwrap()), 5000);
 
         let (words, code) = remove(&old);
         assert!(
@@ -92,7 +94,7 @@ fn no_way_of_saving_takes_a_machines_keys() -> Result<()> {
 fn a_setting_that_cannot_work_is_refused_and_utf_16_is_read() -> Result<()> {
     let mesh = Mesh::enrolled(1, 3, 1)?;
     let (node, config) = (&mesh["gateway-0"], mesh["gateway-0"].dir().join("config.toml"));
-    for line in ["sync-interval = 0", "rate-limit = 0", "hold-back = '*.mp4, *.avi'"] {
+    for line in ["sync-interval = 0", "rate-limit = 0", "hold-back = '*.{mp4'"] {
         fs::write(&config, line)?;
         let (words, code) = said(node, &["sync", "--timeout=1s"]);
         assert!(code == Some(1) && words.contains(line.split(' ').next().unwrap()), "{line}: {words}");

@@ -92,7 +92,8 @@ impl Admin {
     /// each that has no allowance of its own.
     pub async fn allow(&self, producers: &[String], monthly_bytes: u64) -> Result<()> {
         let roster = self.authority.roster()?;
-        let producers = find_all(&roster, producers)?;
+        let producers =
+            producers.iter().map(|name| roster.identify_member(name)).collect::<Result<Vec<_>, _>>()?;
         self.sign(roster, |roster, signer| roster.allow(signer, &producers, monthly_bytes)).await
     }
 

@@ -81,7 +81,12 @@ impl Setting {
                 parse_size::parse_size(text).or(Err("expected a size such as 500MB, or none"))?,
             )),
             (PATTERNS.., "none") => Value::Patterns(Vec::new()),
-            (PATTERNS.., _) if text.starts_with("[\"") || text.starts_with("['") || text == "[]" => {
+            (PATTERNS.., _)
+                if text.parse().is_ok_and(|it: Pattern| it.is_a_list())
+                    || text.starts_with("[\"")
+                    || text.starts_with("['")
+                    || text == "[]" =>
+            {
                 return Err(format!("give {name}=PATTERN once for each pattern, or {name}=none"));
             }
             (PATTERNS.., _) => Value::Patterns(vec![text.to_owned()]),
