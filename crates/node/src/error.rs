@@ -122,7 +122,7 @@ pub enum Error {
     #[error("this needs the node's peers: start it with `blindmesh run`")]
     Offline,
     #[error(
-        "this machine has been removed from the mesh: enrol it again in an empty folder, under a new name; or, if `blindmesh members` calls it void, have an admin readmit it"
+        "this machine has been removed from the mesh: rescue anything that is unsent with `blindmesh export`, and then enrol it again in an empty folder, under a new name; or, if `blindmesh members` calls it void, have an admin readmit it"
     )]
     Removed,
     #[error(

@@ -4,13 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindmesh_reader::{Desk, Reader, Round};
+use blindmesh_reader::{Desk, Reader, Round, SheetLock};
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Filing, ObjectId};
 use futures_util::future::BoxFuture;
 use tokio::time::sleep;
 
-use crate::{Meta, Result, Saver};
+use crate::{Meta, Result, Saver, blocking};
 
 /// A node that only stands in for one command has mostly gone by then.
 const FIRST_ROUND_AFTER: Duration = Duration::from_secs(60);
@@ -56,11 +56,25 @@ pub(crate) async fn run(reader: Reader, saver: Arc<Saver>) {
 struct SaversDesk(Arc<Saver>);
 
 impl Desk for SaversDesk {
-    fn save(&self, bytes: Vec<u8>, filing: Filing) -> BoxFuture<'_, io::Result<(ObjectId, u64)>> {
+    fn save(
+        &self,
+        bytes: Vec<u8>,
+        filing: Filing,
+        lock: Option<SheetLock>,
+    ) -> BoxFuture<'_, io::Result<(ObjectId, u64)>> {
         let saving = async move {
-            let mut upload = self.0.upload();
+            let (mut upload, is_latch, may_pack) = (self.0.upload(), lock.is_none(), self.0.packs());
+            let bytes = match lock {
+                Some(lock) => blocking(move || lock.close(bytes, may_pack)).await,
+                None => bytes,
+            };
             upload.write(&bytes).await?;
-            upload.finish(Meta { filing: Some(filing), ..Meta::named("library") }).await?.await
+            let saved = upload.finish(Meta { filing: Some(filing), ..Meta::named("library") }).await?.await;
+            if is_latch {
+                let saver = self.0.clone();
+                blocking(move || saver.end_chain()).await;
+            }
+            saved
         };
         Box::pin(async { saving.await.map(|saved| (saved.id, saved.position)).map_err(io::Error::other) })
     }

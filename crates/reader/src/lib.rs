@@ -96,7 +96,7 @@ pub use host::{Host, KeyStore, Logs, Member, Network, Store};
 pub use keys::{Rewrapped, envelope_for};
 pub use labels::Attributes;
 pub use layout::Fingerprint;
-pub use library::{Checked, Desk, Round};
+pub use library::{Checked, Desk, Round, SheetLock};
 pub use list::{Browse, Entry, Listed, Listing, Page, Version};
 pub use mirrored::KeptUp;
 use mirrored::Mirrored;

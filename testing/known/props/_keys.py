@@ -157,7 +157,7 @@ def opened_by(laptop, disks, ciphertext):
             except Refused:
                 pass
 
-    entries = [payload for disk in [laptop, *disks] for _, payload, _ in folder(disk)._entries("keys")]
+    entries = [payload for disk in [laptop, *disks] for _, payload, _ in folder(disk)._entries("keys", lambda *_: None)]
     if (laptop / "identity/envelopes").exists():
         entries += map(bytes.fromhex, (laptop / "identity/envelopes").read_text().split())
     notes = list(each(lambda it: Note(mesh_id, it), entries))

@@ -2,7 +2,7 @@
 
 use std::{fs, io};
 
-use blindmesh_node::Desk;
+use blindmesh_node::{Desk, SheetLock};
 use blindmesh_seal::Filing;
 use futures_util::future::BoxFuture;
 
@@ -14,8 +14,16 @@ const DAY_TWO: &str = "gateway-0/2026/01/02.csv";
 struct Tampering(blindmesh_node::Node, fn(&mut [u8]));
 
 impl Desk for Tampering {
-    fn save(&self, mut bytes: Vec<u8>, filing: Filing) -> BoxFuture<'_, io::Result<(ObjectId, u64)>> {
-        self.1(&mut bytes);
+    fn save(
+        &self,
+        mut bytes: Vec<u8>,
+        filing: Filing,
+        lock: Option<SheetLock>,
+    ) -> BoxFuture<'_, io::Result<(ObjectId, u64)>> {
+        if let Some(lock) = lock {
+            self.1(&mut bytes);
+            bytes = lock.close(bytes, true);
+        }
         Box::pin(async move {
             let mut upload = self.0.upload().unwrap();
             upload.write(&bytes).await.unwrap();

@@ -164,7 +164,7 @@ impl Attacker {
         self.seeds().values().map(|seed| self.roster.name_of(seed.producer()).to_string()).collect()
     }
 
-    /// Opens all that it can of a librarian's objects, by any 32 bytes in a handout or in what it has opened so far. Returns
+    /// Opens all that it can of a librarian's objects, by its seeds, and by any 32 bytes in a handout or in what it has opened so far. Returns
     /// how many it opened, and how many stay shut.
     pub fn ransack_library(&mut self, librarian: &Node, holder: &Node) -> (usize, usize) {
         let (mesh, librarian) = (self.roster.mesh(), self.roster.find(librarian.name()).unwrap().id);
@@ -176,21 +176,56 @@ impl Attacker {
             .flat_map(|(_, key)| self.handouts.iter().flat_map(|it| key.open_handout(mesh, it)));
         let (mut loot, count, mut next) =
             (Vec::from_iter(handed.map(|secret| secret.to_vec())), shut.len(), 0);
+        let (seeds, mut known) = (self.seeds(), BTreeSet::<[u8; 32]>::new());
+        for batch in self.batches.iter().filter(|batch| batch.producer() == librarian) {
+            let keys = (0..batch.items().count() as u32).flat_map(|index| keys_from(&seeds, batch, index));
+            loot.extend(keys.map(|key| [&[0x58, 32], &key.as_bytes()[..]].concat()));
+        }
+        let mut locked = Vec::new();
         while let Some(bytes) = loot.get(next).cloned() {
             next += 1;
             // In a sheet, as in all CBOR, these two bytes come before any string of 32.
             let strings = bytes.array_windows::<34>().filter_map(|window| window.strip_prefix(&[0x58, 32]));
             for key in strings.map(|key| ObjectKey::from_bytes(key.try_into().unwrap())) {
+                let as_latch = |number: u64| {
+                    blake3::derive_key(
+                        "blindmesh/8 sheet lock",
+                        &[&key.as_bytes()[..], &number.to_le_bytes()].concat(),
+                    )
+                };
+                known.extend((0..count as u64).map(as_latch).chain([*key.as_bytes()]));
                 for (id, item) in
                     shut.extract_if(.., |_, item| open_label(mesh, librarian, &key, item).is_ok())
                 {
                     let ciphertext = Bytes::from(holder.get_raw(id).unwrap());
-                    loot.push(open_plaintext(mesh, librarian, &key, &item, &ciphertext).unwrap().to_vec());
+                    locked.push(open_plaintext(mesh, librarian, &key, &item, &ciphertext).unwrap().to_vec());
+                    loot.extend(locked.last().cloned());
                 }
             }
+            locked.retain(|bytes| {
+                let sheet =
+                    known.iter().find_map(|key| blindmesh_node::SheetLock::open(key, bytes, u64::MAX));
+                sheet.map(|sheet| loot.push(sheet)).is_none()
+            });
         }
         self.loot = loot;
         (count - shut.len(), shut.len())
+    }
+
+    /// Takes the reader seal that follows any known capsule in a stolen file, as it does in an outbox. Returns how many.
+    pub fn take_seals_lying_about(&mut self) -> usize {
+        let mut found = Vec::new();
+        for capsule in &self.capsules {
+            let bare = capsule.without_reader_seal().to_bytes();
+            for file in &self.stolen_files {
+                let rest = memchr::memmem::find(file, &bare).map_or(&[][..], |at| &file[at + bare.len()..]);
+                found.extend(
+                    (1..rest.len().min(4096)).find_map(|len| capsule.with_reader_seal(&rest[..len]).ok()),
+                );
+            }
+        }
+        self.capsules.extend(found.iter().cloned());
+        found.len()
     }
 
     /// Every reader seal that has come its way.

@@ -103,3 +103,23 @@ fn the_last_archive_with_an_address_takes_force() -> Result<()> {
     let remove = || mesh["analyst-0"].command(["remove", "archive-0", "--not-stolen", "--yes"]);
     wait_until("that refusal", || Ok(refusal(remove()).contains("no live archive with an address")))
 }
+
+#[test]
+fn a_gateway_is_not_retired_until_its_unsent_files_have_arrived() -> Result<()> {
+    let mesh = Mesh::enrolled(1, 3, 1)?;
+    let (admin, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    gateway.add_flags(["--hold-back=*.mp4"]);
+    mesh.of(Role::Archive).try_for_each(|it| it.start())?;
+    gateway.start()?;
+    gateway.put("flood.mp4", b"a video")?;
+    let retire = |flag| admin.command(["remove", "gateway-0", "--not-stolen", flag]);
+    wait_until("its report to stop that", || {
+        publish(gateway, "level")?;
+        Ok(admin.output(retire("--dry-run")).is_err_and(|it| it.to_string().contains("1 unsent")))
+    })?;
+    import(admin, &export(&mesh, "gateway-0")?)?;
+    admin.sync()?;
+    wait_until("the retirement", || Ok(admin.output(retire("--yes")).is_ok()))?;
+    assert_eq!(admin.get("gateway-0/flood.mp4")?, b"a video");
+    Ok(())
+}

@@ -358,3 +358,35 @@ fn a_laptop_with_no_archive_in_reach_does_not_say_that_a_rewrap_is_done_until_it
     assert_eq!(admin.status()?.access.to_rewrap, 0);
     Ok(())
 }
+
+#[test]
+fn a_librarian_that_is_stolen_with_sheets_in_its_outbox_opens_nothing_after_the_erasure() -> Result<()> {
+    let (mesh, history) = with_history(2)?;
+    let (admin, librarian) = (&mesh["analyst-0"], &mesh["analyst-1"]);
+    librarian.output(librarian.command(["librarian", "appoint", "analyst-1"]))?;
+    librarian.output(librarian.command(["librarian", "update"]))?;
+    mesh.converge()?;
+    librarian.stop();
+
+    // Had its link gone just before the directory's receipts, its outbox would still have the directory's capsule.
+    let mut last = None::<blindmesh_seal::Batch>;
+    let (roster, disk) = (roster_of(admin), FsDisk::new(mesh["archive-0"].data_dir()));
+    let note_last = |found: scan::Found| {
+        let is_its = found.batch.producer() == roster.find("analyst-1").unwrap().id;
+        if is_its && last.as_ref().is_none_or(|it| it.first() < found.batch.first()) {
+            last = Some(found.batch);
+        }
+        Ok::<_, blindmesh_store::Error>(())
+    };
+    scan::batches(&disk, roster.mesh(), note_last).unwrap();
+    let capsule = &keys_on(&mesh["archive-0"]).capsules[&last.unwrap().capsule()];
+    std::fs::write(librarian.dir().join("as-in-its-outbox"), [&capsule.to_bytes()[..], &[0]].concat())?;
+    let mut thief = Attacker::stealing(&[librarian]);
+
+    admin.remove("analyst-1", &["--trust-nothing"])?;
+    await_erasure(&mesh, "analyst-0")?;
+    thief.read_disk(&mesh["archive-0"]);
+    assert!(thief.take_seals_lying_about() > 0 && thief.ransack_library(librarian, &mesh["archive-0"]).0 > 0);
+    assert!(history.iter().all(|it| thief.has_seen(it) && !thief.opens(it, &mesh["archive-0"])));
+    Ok(())
+}

@@ -75,6 +75,10 @@ pub enum AdminError {
     )]
     LastAddress,
     #[error(
+        "{name} last said that it has {objects} unsent objects, of which it has the only copies. Sync it first, or carry them with `blindmesh export` and `import`. If they are gone for good, add --force"
+    )]
+    Unsent { name: String, objects: u64 },
+    #[error(
         "too few archives would be left answering to hand the list over, since these do not: {}. Bring them back, or remove them all with --force",
         .0.join(", ")
     )]

@@ -1,5 +1,6 @@
 //! Removing machines: first a plan, for the operator to read, and then the records.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindmesh_roster::{Deeds, Role, Roster, Standing, Trust, Unheard};
@@ -69,6 +70,8 @@ pub struct Risks {
     pub may_lose_writes: bool,
     /// The laptops that go, if they may be the last that can open some data.
     pub last_to_open: Vec<String>,
+    /// The gateways that go, and last said that they had so many objects which have not arrived.
+    pub unsent: BTreeMap<String, u64>,
 }
 
 /// A removal that is ready to be signed.
@@ -133,9 +136,13 @@ impl Admin {
         if needs_proof && !last_to_open.is_empty() {
             return Err(AdminError::LastToOpen(last_to_open.join(" and ")).into());
         }
+        let unsent = self.unsent_of(&roster, &leaving);
+        if let Some((name, &objects)) = unsent.first_key_value().filter(|_| needs_proof) {
+            return Err(AdminError::Unsent { name: name.clone(), objects }.into());
+        }
         let archives = Vec::from_iter(roster.archives().map(|it| it.id).filter(|it| leaving.contains(it)));
         let unheard = if removal.force { self.note_for(&archives, removal.timeout).await } else { None };
-        let mut risks = Risks { may_lose_writes: false, last_to_open };
+        let mut risks = Risks { may_lose_writes: false, last_to_open, unsent };
         if let Some(unheard) = unheard.clone() {
             let (mut after, nothing) = (roster.clone(), |&machine| Trust { machine, tips: [].into() });
             after.note_unheard(&self.cx.signer, unheard)?;
@@ -199,6 +206,15 @@ impl Admin {
         };
         let checks_within = (!removal.force).then_some(removal.timeout);
         Ok(RemovalPlan { outline, roster, whom, trusted, kept_deeds, not_stolen, unheard, checks_within })
+    }
+
+    /// How many objects each of these gateways has waiting, as far as its last report has reached this laptop.
+    pub(super) fn unsent_of(&self, roster: &Roster, leaving: &[MachineId]) -> BTreeMap<String, u64> {
+        let contacts = self.driver.with_engine(|engine, now| engine.contacts(now)).into_iter();
+        let reports = contacts
+            .filter(|it| leaving.contains(&it.id))
+            .filter_map(|it| Some((it.id, it.report?.waiting_objects)));
+        reports.filter(|it| it.1 > 0).map(|(id, objects)| (roster.name_of(id).to_string(), objects)).collect()
     }
 
     /// Who chose to trust fewer than so many of a machine's objects, and how many.

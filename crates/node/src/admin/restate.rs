@@ -104,6 +104,7 @@ impl Admin {
         let unheard = self.note_for(&Vec::from_iter(archives.filter(is_left_out)), asked.timeout).await;
         let last_to_open =
             names_of(&roster, self.last_to_open(&roster, &leaving, asked.timeout.min(A_GLANCE)).await);
+        let unsent = self.unsent_of(&roster, &leaving);
         let mut trusted = Vec::new();
         for machine in leaving {
             let tips =
@@ -114,7 +115,7 @@ impl Admin {
         after.restate(&recovery.signer(), stay, trusted.clone())?;
         unheard.iter().try_for_each(|it| after.note_unheard(&recovery.signer(), it.clone()))?;
         let outline = RestatementOutline {
-            risks: Risks { may_lose_writes: may_lose_writes(&roster, &after), last_to_open },
+            risks: Risks { may_lose_writes: may_lose_writes(&roster, &after), last_to_open, unsent },
             losing_trust: losing_trust(&roster, &after, &trusted, &deeds),
             deeds: self.outline_deeds(&roster, (&deeds, &ended), asked.keep_deeds).await?,
             ..outline(&roster, stay)

@@ -270,7 +270,12 @@ impl Source for Remote {
                 return Err(unreadable());
             }
             let object = Opened::at(self.roster.mesh(), address, self.ciphertext(address).await?);
-            Plaintext::read_all(object.ok_or_else(unreadable)?).await.map_err(|_| unreadable())
+            let bytes =
+                Plaintext::read_all(object.ok_or_else(unreadable)?).await.map_err(|_| unreadable())?;
+            let Some(lock) = address.lock else { return Ok(bytes) };
+            let sheet =
+                crate::tasks::blocking(move || crate::SheetLock::open(&lock, &bytes, MAX_SHEET_BYTES)).await;
+            sheet.map(Bytes::from).ok_or_else(unreadable)
         })
     }
 

@@ -1,15 +1,16 @@
 //! Finding a librarian's directory at the end of its log, and each producer's manifest in that.
 
-use blindmesh_seal::{Filing, Label, MachineId};
+use blindmesh_seal::{Filing, Label, MachineId, ObjectId};
 use blindmesh_store::Run;
 use blindmesh_unseal::open_label;
 use futures_util::future::join_all;
 use tokio::sync::OnceCell;
 
+use super::lock::Latch;
 use super::sheets::{Directory, Page};
 use super::{Address, Root};
 use crate::Reader;
-use crate::excerpt::{OpenBatch, Remote, Source, Tried, batches_at, walk_back};
+use crate::excerpt::{NoShortcut, OpenBatch, Remote, Source, Tried, batches_at, walk_back};
 
 /// A librarian's user may save things too. Each round ends with a directory, so one is looked for among no more than this.
 const MOST_POSITIONS: u64 = 1 << 16;
@@ -78,13 +79,13 @@ impl Library {
         Self::read(remote, librarian, position, &address).await.map(Some)
     }
 
-    async fn read(
-        source: &dyn Source,
-        librarian: MachineId,
-        position: u64,
-        address: &Address,
-    ) -> Tried<Self> {
-        let directory: Directory = address.read(source).await?;
+    async fn read(remote: &Remote, librarian: MachineId, position: u64, address: &Address) -> Tried<Self> {
+        let mut address = address.clone();
+        if let Some((at, id)) = Latch::of(&remote.load(&address).await?) {
+            address.lock =
+                Some(latch_at(remote, librarian, at, id).await?.lock_for(Filing::Directory).key.into());
+        }
+        let directory: Directory = address.read(remote).await?;
         Ok(Self {
             librarian,
             position,
@@ -135,10 +136,32 @@ async fn directory_at(
     position: u64,
     runs: &[Run],
 ) -> Tried<Option<Address>> {
+    let found = filed_at(source, librarian, position, runs).await?;
+    Ok(found.filter(|it| it.0 == Filing::Directory).map(|it| it.1))
+}
+
+/// The librarian's log may have forked, so each run that has the position is tried.
+async fn latch_at(remote: &Remote, librarian: MachineId, position: u64, id: ObjectId) -> Tried<Latch> {
+    for run in remote.runs_of(librarian) {
+        if let Some((_, address)) =
+            filed_at(remote, librarian, position, &[run]).await?.filter(|it| it.1.id == id)
+        {
+            return Ok(Latch::new(position, address));
+        }
+    }
+    Err(NoShortcut::Unfetched)
+}
+
+async fn filed_at(
+    source: &dyn Source,
+    librarian: MachineId,
+    position: u64,
+    runs: &[Run],
+) -> Tried<Option<(Filing, Address)>> {
     let Some(&run) = runs.iter().find(|run| run.positions().contains(&position)) else { return Ok(None) };
     let batches = source.open(batches_at(source, librarian, run, position..position + 1).await?).await?;
     let mut filed = batches.iter().flat_map(|open| filed_in(source, open));
-    Ok(filed.find(|it| (it.0, it.1) == (position, Filing::Directory)).map(|(.., address)| address))
+    Ok(filed.find(|it| it.0 == position).map(|(_, filing, address)| (filing, address)))
 }
 
 /// The objects of a library that a batch has, each with its position.
@@ -156,6 +179,7 @@ pub(super) fn filed_in(
             size: item.size,
             packed,
             key: *key.as_bytes(),
+            lock: None,
         };
         Some((batch.first() + u64::from(index), filing?, address))
     });

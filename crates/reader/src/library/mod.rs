@@ -4,7 +4,7 @@
 //! *sheets*, in the order of the log. A *repack* has many successive parts of a file as one object. The *directory* points to
 //! every manifest. These are all ordinary objects in the librarian's own log, which archives hold and cannot read.
 //!
-//! - `leaf`, `summary`, `sheets` and `repack` are what is stored, and `directory` finds it.
+//! - `leaf`, `summary`, `sheets` and `repack` are what is stored, `lock` keeps it from a thief, and `directory` finds it.
 //! - `manifest` writes one producer's, and `rounds` those of all. `clocks` finds where its times are out of order.
 //! - `check` compares a manifest with its batches, and `trust` remembers who has failed that.
 //! - `guests` hands a guest the manifests of its own stations.
@@ -14,6 +14,7 @@ mod clocks;
 mod directory;
 mod guests;
 mod leaf;
+mod lock;
 mod manifest;
 mod repack;
 mod rounds;
@@ -26,6 +27,7 @@ pub(crate) use clocks::Uncompared;
 pub(crate) use directory::Library;
 pub(crate) use guests::GuestManifests;
 pub(crate) use leaf::{Folded, Leaf};
+pub use lock::SheetLock;
 pub(crate) use manifest::{Manifest, Press, Sizes};
 pub(crate) use repack::{Repack, rows_of_checkpoint};
 pub use rounds::{Desk, Round};

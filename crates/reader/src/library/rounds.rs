@@ -9,9 +9,11 @@ use blindmesh_seal::{Filing, MachineId, Mark, ObjectId};
 use futures_util::future::{BoxFuture, try_join_all};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 
 use super::directory::filed_in;
+use super::lock::{Latch, SheetLock};
 use super::sheets::{Directory, Page, encode};
 use super::{Address, Library, Manifest, Press, Root, Sizes, rows_of_checkpoint};
 use crate::excerpt::{Labelled, NoShortcut, OpenBatch, Remote, Source, Tried};
@@ -26,8 +28,14 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The node's way of saving.
 pub trait Desk: Send + Sync {
-    /// Saves an object under a capsule that opens only the library's objects. Returns its id and its position.
-    fn save(&self, bytes: Vec<u8>, filing: Filing) -> BoxFuture<'_, io::Result<(ObjectId, u64)>>;
+    /// Closes a sheet with its lock, and saves it under a capsule that opens only the library's objects. Returns its id and
+    /// its position. With no lock it is a latch, after which nothing more may be saved under that capsule.
+    fn save(
+        &self,
+        bytes: Vec<u8>,
+        filing: Filing,
+        lock: Option<SheetLock>,
+    ) -> BoxFuture<'_, io::Result<(ObjectId, u64)>>;
 }
 
 /// What a round came to.
@@ -51,6 +59,8 @@ struct Publisher {
     remote: Arc<Remote>,
     desk: Arc<dyn Desk>,
     last_directory: Option<u64>,
+    /// It is saved with the first sheet, and only one try is made. `None` if that failed.
+    latch: OnceCell<Option<Latch>>,
 }
 
 impl Reader {
@@ -69,7 +79,13 @@ impl Reader {
         let round = async {
             let library = Library::of(&remote, self.parts.indexer.own().id()).await?;
             let last_directory = library.as_ref().map(|it| it.position);
-            let publisher = Publisher { reader: self.clone(), remote: remote.clone(), desk, last_directory };
+            let publisher = Publisher {
+                reader: self.clone(),
+                remote: remote.clone(),
+                desk,
+                last_directory,
+                latch: OnceCell::new(),
+            };
             Arc::new(publisher).round(library, Vec::from_iter(producers)).await
         };
         round.await.map_err(|why| Error::LibraryStuck(why.to_string()))
@@ -166,7 +182,28 @@ impl Publisher {
     }
 
     async fn file(&self, bytes: Vec<u8>, filing: Filing) -> Tried<Address> {
-        let (id, position) = self.desk.save(bytes, filing).await.map_err(Error::Io)?;
+        let latch = self.latch.get_or_init(|| self.file_latch()).await.as_ref();
+        let lock =
+            latch.ok_or(NoShortcut::Unproved("three archives did not take its sheets"))?.lock_for(filing);
+        let key = Some(lock.key.into());
+        Ok(Address { lock: key, ..self.save(bytes, filing, Some(lock)).await?.1 })
+    }
+
+    async fn file_latch(&self) -> Option<Latch> {
+        let (position, address) =
+            self.save(Vec::new(), Filing::After(self.last_directory), None).await.ok()?;
+        // Its seal leaves the disk with its log, which may have had something of the user's too.
+        let drained = async {
+            while self.reader.parts.store.outbox().is_some_and(|outbox| outbox.pending() > 0) {
+                sleep(RECEIPT_POLL).await;
+            }
+        };
+        timeout(RECEIPT_TIMEOUT, drained).await.ok().map(|()| Latch::new(position, address))
+    }
+
+    /// Returns the object's position too, once it is replicated.
+    async fn save(&self, bytes: Vec<u8>, filing: Filing, lock: Option<SheetLock>) -> Tried<(u64, Address)> {
+        let (id, position) = self.desk.save(bytes, filing, lock).await.map_err(Error::Io)?;
         let (store, logs) = (&self.reader.parts.store, &self.reader.parts.logs);
         let replicated = async {
             loop {
@@ -195,7 +232,7 @@ impl Publisher {
             .flat_map(|open| filed_in(&*self.remote, open))
             .find(|it| it.2.id == id);
         filed
-            .map(|(.., address)| address)
+            .map(|(.., address)| (position, address))
             .ok_or(NoShortcut::Unproved("another copy of this laptop is publishing too"))
     }
 }

@@ -26,6 +26,8 @@ pub(crate) struct Address {
     /// As its label has it.
     #[n(4)] pub packed: Option<u64>,
     #[cbor(n(5), with = "minicbor::bytes")] pub key: [u8; 32],
+    /// The key of its [second lock](super::lock). Earlier releases gave it none.
+    #[n(6)] pub lock: Option<minicbor::bytes::ByteArray<32>>,
 }
 
 /// Stands for a stretch of one producer's log.

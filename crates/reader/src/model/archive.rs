@@ -327,7 +327,15 @@ impl Press for Archive {
         let (mut sheets, id) = (self.sheets.lock(), ObjectId::of(&bytes));
         let batch =
             BatchRef { producer: self.producer, first: 0, count: 1, id: BatchId::from_bytes([0; 32]) };
-        let address = Address { batch, index: 0, id, size: sheets.len() as u64, packed: None, key: [0; 32] };
+        let address = Address {
+            batch,
+            index: 0,
+            id,
+            size: sheets.len() as u64,
+            packed: None,
+            key: [0; 32],
+            lock: None,
+        };
         sheets.push(bytes.into());
         Box::pin(ready(Ok(address)))
     }

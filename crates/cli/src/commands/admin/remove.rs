@@ -201,7 +201,17 @@ fn show(out: &mut dyn Write, outline: &RemovalOutline, cutoff: &CutoffFlags) -> 
     show_risks(out, risks)
 }
 
-pub fn show_risks(out: &mut dyn Write, Risks { may_lose_writes, last_to_open }: &Risks) -> io::Result<()> {
+pub fn show_risks(
+    out: &mut dyn Write,
+    Risks { may_lose_writes, last_to_open, unsent }: &Risks,
+) -> io::Result<()> {
+    for (name, &objects) in unsent {
+        writeln!(
+            out,
+            "{name} has the only copy of {}. To rescue that, run `blindmesh export` there, and `import` and `vouch` here.",
+            count(objects, "unsent object")
+        )?;
+    }
     if *may_lose_writes {
         writeln!(
             out,
