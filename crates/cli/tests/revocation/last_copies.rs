@@ -114,7 +114,7 @@ fn a_gateway_is_not_retired_until_its_unsent_files_have_arrived() -> Result<()> 
     gateway.put("flood.mp4", b"a video")?;
     let retire = |flag| admin.command(["remove", "gateway-0", "--not-stolen", flag]);
     wait_until("its report to stop that", || {
-        publish(gateway, "level")?;
+        assert_eq!(gateway.command(["sync"]).output()?.status.code(), Some(3));
         Ok(admin.output(retire("--dry-run")).is_err_and(|it| it.to_string().contains("1 unsent")))
     })?;
     import(admin, &export(&mesh, "gateway-0")?)?;
