@@ -36,6 +36,10 @@ pub struct Args {
     #[arg(skip)]
     #[serde(default)]
     pub own: Vec<u64>,
+    /// Whether an `on-receive` command has run it.
+    #[arg(skip = std::env::var_os("BLINDMESH_FILE").is_some())]
+    #[serde(default)]
+    pub is_within_an_order: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -296,6 +300,8 @@ impl Call for Args {
                 Ok((node.status(), true))
             } else if let Some(down_to) = self.follows_write {
                 node.replicate_down_to(down_to).await.map(|()| (node.status(), true))
+            } else if self.is_within_an_order && node.role() == Role::Gateway {
+                node.sync_within_an_order().await
             } else {
                 node.sync_and_report().await
             }

@@ -189,6 +189,8 @@ impl Knowledge {
         let Some((choice, again)) = resolved()?.zip(resolved()?) else { return Ok(grounds) };
         let has_heirs = choice.overlap(reach)?.is_some();
         let (answer, last) = (choice.read(&self.holes)?, again.into_last());
+        grounds.files.extend(other_files_of(&last));
+        has_no_horizon |= !other_files_of(&last).is_empty();
         let may_be_cleared = |doubt: &Doubt| {
             matches!(doubt, Doubt::Conflict(_) | Doubt::Absent(_) | Doubt::Flaw(_, Flaw::Twin(..)))
         };
@@ -241,7 +243,7 @@ impl Knowledge {
             return Ok(());
         }
         let wanted_from = last_bytes.filter(|_| !is_out).map_or(0, |bytes| size.saturating_sub(bytes));
-        let Some(gap) = layout.gaps().last().filter(|gap| wanted_from < gap.end) else {
+        let Some(gap) = layout.gaps().find(|gap| wanted_from < gap.end) else {
             // In a listing, a file that took one of its earlier names may be its heir.
             grounds.horizon = if grounds.listed.is_some() && last.details.part.is_some() {
                 files.start_of(&last)?

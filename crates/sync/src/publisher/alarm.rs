@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 
 use crate::cx::Cx;
 use crate::wire::Alarm;
-use crate::{ConnId, Faults};
+use crate::{ConnId, Fault, Faults};
 
 const FILE: &str = "alarm";
 
@@ -17,6 +17,12 @@ pub(super) struct OwnAlarm {
     serial: u64,
     #[n(1)]
     faults: Faults,
+    /// The last serial with which this disk has outdone a `cloned`. None up to that is news.
+    #[n(2)]
+    outdone_clone: Option<u64>,
+    /// The folder that has taken `cloned` over from another copy. An image of it has not.
+    #[n(3)]
+    adopted_in: Option<u64>,
     /// Whether the next visit is to have it, though all is well.
     #[cbor(skip)]
     is_due: bool,
@@ -29,7 +35,37 @@ pub(super) struct OwnAlarm {
 
 impl OwnAlarm {
     pub fn load(cx: &mut Cx) -> Self {
-        cx.load_state::<Option<Self>>(FILE).unwrap_or_default()
+        let alarm = cx.load_state::<Option<Self>>(FILE).unwrap_or_default();
+        alarm.raise_adopted(cx);
+        alarm
+    }
+
+    fn raise_adopted(&self, cx: &Cx) {
+        if self.adopted_in == Some(cx.config.folder_made_ns) {
+            cx.config.alerts.raise(Fault::Cloned, "another copy has reported that");
+        }
+    }
+
+    /// Takes over another copy's `cloned`, which would end if this one outdid it. Says whether it has.
+    pub fn adopt_clone(&mut self, cx: &mut Cx, standing: Alarm) -> bool {
+        let is_news = standing.faults.contains(Fault::Cloned)
+            && !self.faults.contains(Fault::Cloned)
+            && Some(standing.serial) > self.outdone_clone
+            && standing.is_signed_by(cx.roster.mesh(), cx.me());
+        if is_news {
+            // With the same serial, a write-off on either copy covers it.
+            (self.serial, self.faults) = (self.serial.max(standing.serial), standing.faults);
+            self.adopted_in = Some(cx.config.folder_made_ns);
+            cx.save_state(FILE, self);
+            self.raise_adopted(cx);
+        }
+        is_news
+    }
+
+    pub fn write_off_clone(&mut self, cx: &mut Cx) {
+        if self.adopted_in.take().is_some() {
+            cx.save_state(FILE, self);
+        }
     }
 
     /// Whether an archive waits for a visit that has it.
@@ -79,8 +115,12 @@ impl OwnAlarm {
     /// The clock only spares a new disk from being shown its predecessor's.
     fn renew(&mut self, cx: &mut Cx, faults: Faults) {
         self.is_due |= !self.faults.is_empty();
+        let had_clone = self.faults.contains(Fault::Cloned);
         let time = (cx.config.clock)().unwrap_or(0).into();
         (self.serial, self.faults) = (self.serial.saturating_add(1).max(time), faults);
+        if had_clone {
+            self.outdone_clone = Some(self.serial);
+        }
         cx.save_state(FILE, self);
     }
 }

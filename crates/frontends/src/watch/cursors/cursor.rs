@@ -112,6 +112,12 @@ pub struct Cursor {
     /// Whether `has_grown` is true only of the file of which it is a new version.
     #[cbor(n(44), default)]
     pub inherits_growth: bool,
+    /// Whether it began as a second link to another cursor's file. Their inode then shows no move from one to the other.
+    #[cbor(n(45), default)]
+    pub is_a_link: bool,
+    /// The log of which it is a compressed copy. Readers are told of that, if it is saved after all.
+    #[n(47)]
+    pub repeats: Option<u64>,
 }
 
 /// How the start of a file was saved.
@@ -288,6 +294,8 @@ impl Cursor {
             last_slow_log: None,
             lineage: None,
             inherits_growth: false,
+            is_a_link: false,
+            repeats: None,
         }
     }
 
