@@ -51,6 +51,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A gateway's processor time](gateway-processor.md) | Page faults cost more than hashing, so a few large blocks are used again |
 | [Radio bytes](radio-bytes.md) | Every byte of an empty sync, and the packets that an upload can do without |
 | [Announcements and roll calls](announcements.md) | How a quorum learns of a write, and how two books are compared |
+| [Confirming](confirming.md) | One answer to whether a write is confirmed, what is kept on the disk for it, and what exit 0 from `sync` means |
 | [Handing the list of archives over](lists.md) | Who may vote, what a removed admin can do, and the first list |
 | [Shares](shares.md) | Who keeps what, who repairs it, and what a thief or a liar can do about that |
 | [The roster at a start](start-check.md) | Three findings, and why the dials stay |
@@ -131,6 +132,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [One file, one number](one-file-one-key.md) | Nothing is joined; what tells a log from a file of state; following a file out of the folder |
 | [What a label says of a name](displacing.md) | Two bits in every part; files aside; comparing bytes after a card is changed; the loggers' model test |
 | [Orphans](orphans.md) | Deltas whose base is lost or retracted: how the gateway hears, and who sends the file again |
+| [Safe deltas](safe-deltas.md) | Keeping a delta as safe as the whole file: second copies, and bases that are read back |
 | [Each row once](each-row-once.md) | Old copies, short and trimmed logs, rows with no dates, merged and compressed files, a last row |
 | [Several folders](several-folders.md) | One tree of names, and what is ignored |
 | [Whole records](whole-records.md) | Where to cut a file, and a snapshot of SQLite that takes no lock |
