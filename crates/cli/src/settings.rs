@@ -209,11 +209,15 @@ pub struct Watch {
     #[arg(long, value_name = "TIME", value_parser = duration, default_value = "1h")]
     watch_finished_after: Duration,
     // Leaves a thief no finished file to read, and spares the 3% of a core that keeping 50,000 files cost.
-    // Off, since the files are the logger's, and until they are sent the outbox then has the only copy. Turn
-    // it on where a gateway may be stolen, or has very many files. See journal/watched-folder.md.
-    /// Delete files once they are finished and saved
+    // Off, since the files are the logger's. Turn it on where a gateway has very many files. See journal/watched-folder.md.
+    /// Delete files once they are finished, and the archives have confirmed them
     #[arg(long)]
     watch_delete: bool,
+    // Leaves a thief no finished file to read even while the link is down. Off, since the outbox then has the only copy.
+    // Turn it on where a gateway is more likely to be stolen than its card to fail. See journal/what-the-watcher-gives-up.md.
+    /// Delete files once they are finished and saved, even if no archive has them yet
+    #[arg(long)]
+    watch_delete_unsent: bool,
     // These two end the gateway's own judgement of some files; there is no figure for that. Empty, since only the
     // operator can know better. Set them where `ls` shows that it judged wrongly. See journal/one-file-one-key.md.
     /// Files that stay listed when another takes their name, such as 'daily/*.csv'. It can be given more than once
@@ -235,7 +239,8 @@ impl Watch {
             interval: self.watch_interval,
             gather_for: self.watch_gather_for,
             finished_after: self.watch_finished_after,
-            delete: self.watch_delete,
+            delete: self.watch_delete || self.watch_delete_unsent,
+            delete_unsent: self.watch_delete_unsent,
             policy: watch::Policy {
                 logs: self.watch_logs.clone(),
                 overwritten: self.watch_overwritten.clone(),

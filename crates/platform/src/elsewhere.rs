@@ -82,6 +82,16 @@ pub fn is_locked_to_write(_: &File, _offset: u64) -> bool {
     false
 }
 
+/// There is no way to ask for this.
+pub fn is_locked(_: &File, _offset: u64) -> bool {
+    false
+}
+
+/// There is no way to ask for this.
+pub fn present_path(_: &File) -> Option<std::path::PathBuf> {
+    None
+}
+
 /// Only a file that was under a [`Lease`] needs this.
 pub fn rename_if_free(_from: &Path, _to: &Path) -> io::Result<()> {
     Err(Unsupported.into())

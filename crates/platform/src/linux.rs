@@ -155,6 +155,19 @@ pub fn is_locked_to_write(file: &File, offset: u64) -> bool {
     fcntl_getlk(file, &wanted).is_ok_and(|obstacle| obstacle.is_some())
 }
 
+/// Whether another process has any lock on this byte.
+pub fn is_locked(file: &File, offset: u64) -> bool {
+    let wanted = Flock { start: offset, length: 1, ..FlockType::WriteLock.into() };
+    fcntl_getlk(file, &wanted).is_ok_and(|obstacle| obstacle.is_some())
+}
+
+/// Where an open file is now, unless it has been deleted from there.
+pub fn present_path(file: &File) -> Option<std::path::PathBuf> {
+    let number = std::os::fd::AsRawFd::as_raw_fd(file);
+    let path = std::fs::read_link(format!("/proc/self/fd/{number}")).ok()?;
+    (Stat::without_following(&path).ok()?.id == Stat::of(file).ok()?.id).then_some(path)
+}
+
 /// A clock that nobody can set, and that runs on while the machine is suspended.
 #[allow(unsafe_code, reason = "`Instant` stands still in a suspend, and `SystemTime` too asks the C library")]
 pub fn uptime() -> Duration {

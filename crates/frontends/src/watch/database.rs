@@ -8,16 +8,21 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 
-use blindmesh_platform::files::is_locked_to_write;
+use blindmesh_platform::files::{is_locked, is_locked_to_write};
 use blindmesh_seal::{leaving_no_plaintext, saturating_usize};
 
 use super::cards::Folder;
 use super::files::{Stamp, unless_gone};
+use super::sides::Sides;
 use super::source::{Copy, Source};
 
 const MAGIC: &[u8] = b"SQLite format 3\0";
 /// A rollback journal begins with this from before the first page is overwritten until the commit is over.
 const JOURNAL_MAGIC: [u8; 8] = [0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
+/// With its last bit set. The log's index begins with its version, in the machine's order of bytes.
+const WAL_MAGIC: u32 = 0x377f_0683;
+const INDEX_VERSION: u32 = 3_007_000;
+const JOURNAL_HEADER_BYTES: u64 = 28;
 const HEADER_BYTES: u64 = 100;
 const WAL_HEADER_BYTES: u64 = 32;
 const FRAME_HEADER_BYTES: u64 = 24;
@@ -29,7 +34,7 @@ const BLOCK_BYTES: u64 = 64 << 10;
 const ATTEMPTS: usize = 3;
 
 pub const WAL: &str = "-wal";
-const JOURNAL: &str = "-journal";
+pub const JOURNAL: &str = "-journal";
 /// SQLite keeps files beside a database, whose names are its own with these added. None is saved.
 pub const SIDE_FILES: [&str; 3] = [WAL, JOURNAL, "-shm"];
 
@@ -40,9 +45,10 @@ pub struct Snapshot {
 }
 
 pub struct Database<'a> {
-    pub folder: &'a Folder,
-    pub name: &'a str,
     pub file: &'a Source,
+    pub sides: Sides,
+    /// The count of commits in its last snapshot.
+    pub saved_commits: Option<u32>,
     /// Whether it has not changed for so long that a lock on it is no sign of a commit.
     pub is_long_still: bool,
 }
@@ -82,11 +88,51 @@ pub fn count_of_commits(file: &Source) -> io::Result<Option<u32>> {
     Ok((header.len() as u64 == HEADER_BYTES && !uses_a_wal(&header)).then(|| word(&header, 24)))
 }
 
-/// The name of the database, if this is one of its side files.
-pub fn owner_of<'a>(folder: &Folder, name: &'a str) -> Option<&'a str> {
-    let owner = SIDE_FILES.iter().find_map(|ending| name.strip_suffix(ending))?;
-    let is_one = |file: Source| Ok(is_database(&file)? || is_being_made(folder, owner, &file)?);
-    Source::open(&folder.place(owner)).and_then(is_one).unwrap_or(false).then_some(owner)
+/// Whether this is one of SQLite's side files. If its database has gone, it is known by how it begins.
+pub fn is_side_file(folder: &Folder, name: &str) -> bool {
+    // A commit to several databases at once has a further journal, with a random name.
+    let of_several =
+        name.rsplit_once("-mj").filter(|(_, id)| id.len() == 9 && u64::from_str_radix(id, 16).is_ok());
+    let owner = SIDE_FILES.iter().find_map(|ending| name.strip_suffix(ending));
+    let Some(owner) = owner.or(of_several.map(|(owner, _)| owner)) else { return false };
+    let is_one = || match Source::open(&folder.place(owner)).map(Some).or_else(unless_gone)? {
+        Some(file) if file.stat()?.len > 0 => Ok(is_database(&file)? || is_being_made(folder, owner, &file)?),
+        empty => {
+            let start = Source::open(&folder.place(name))?.read(0, JOURNAL_HEADER_BYTES)?;
+            io::Result::Ok(start.is_empty() && empty.is_some() || begins_a_side_file(&start))
+        }
+    };
+    is_one().unwrap_or(false)
+}
+
+fn begins_a_side_file(start: &[u8]) -> bool {
+    start.len() as u64 == JOURNAL_HEADER_BYTES
+        && (word(start, 0) | 1 == WAL_MAGIC
+            || start.starts_with(&INDEX_VERSION.to_ne_bytes())
+            || [JOURNAL_MAGIC, [0; 8]].iter().any(|magic| start.starts_with(magic)))
+}
+
+/// Whether a writer has died in the midst of a commit, so that the database is whole only with its journal.
+pub fn is_torn(file: &Source, sides: &Sides) -> io::Result<bool> {
+    let is_hot = || {
+        let start = sides.journal()?.map(|it| it.read(0, JOURNAL_MAGIC.len() as u64)).transpose()?;
+        io::Result::Ok(start.is_some_and(|it| it == JOURNAL_MAGIC))
+    };
+    // A commit may end between the first two questions.
+    Ok(is_hot()? && !file.with(|file| Ok(is_locked_to_write(file, RESERVED_BYTE)))? && is_hot()?)
+}
+
+/// Whether a database's own file has every commit of this log.
+pub fn has_taken_in(file: &Source, wal: Source) -> io::Result<bool> {
+    let Some(mut wal) = Wal::open(wal)? else { return Ok(true) };
+    for (page, offset) in wal.committed()?.offsets {
+        if file.read(u64::from(page - 1) * wal.page_bytes, wal.page_bytes)?
+            != wal.file.read(offset, wal.page_bytes)?
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Whether it is in its first transaction. SQLite writes a database's header only as it commits.
@@ -108,10 +154,29 @@ impl Database<'_> {
 
     fn try_snapshot(&self, scratch: &Path) -> io::Result<Option<Snapshot>> {
         let (stamp, header) = (Stamp::of(self.file)?, self.file.read(0, HEADER_BYTES)?);
-        match self.wal(&header)? {
+        let snapshot = match self.wal(&header)? {
             Some(wal) => self.with_wal(wal, scratch),
             None => self.alone(stamp, &header, scratch),
+        }?;
+        if snapshot.is_none() || !self.sides.are_beside(stamp)? {
+            return Ok(None);
         }
+        self.sides.flush_with(self.file);
+        Ok(snapshot)
+    }
+
+    /// Whether a program has it open under another path, beside which its write-ahead log then is.
+    pub fn has_its_log_elsewhere(&self) -> io::Result<bool> {
+        // Each connection to such a database keeps this lock.
+        Ok(uses_a_wal(&self.file.read(0, HEADER_BYTES)?)
+            && self.file.with(|file| Ok(is_locked(file, SHARED_BYTE)))?
+            && self.sides.wal()?.is_none())
+    }
+
+    /// A writer changes the header only as it commits, and may have written other pages long before.
+    fn shows_a_new_commit(&self, header: &[u8]) -> io::Result<bool> {
+        let is_counted = count_of_commits(self.file)? != self.saved_commits;
+        Ok(is_counted && [0, Stamp::of(self.file)?.len].contains(&claimed_len(header)))
     }
 
     /// A commit overwrites pages in place, so none may overlap the copying.
@@ -140,11 +205,13 @@ impl Database<'_> {
 
     fn is_in_mid_commit(&self, header: &[u8]) -> io::Result<bool> {
         if uses_a_wal(header) {
-            return Ok(false);
+            return self.has_its_log_elsewhere();
+        }
+        if self.sides.lacks_its_journal || self.sides.is_deleted() && !self.shows_a_new_commit(header)? {
+            return Ok(true);
         }
         let is_locked = |byte| self.file.with(move |file| Ok(is_locked_to_write(file, byte)));
-        let journal =
-            self.side_file(JOURNAL)?.map(|it| it.read(0, JOURNAL_MAGIC.len() as u64)).transpose()?;
+        let journal = self.sides.journal()?.map(|it| it.read(0, JOURNAL_MAGIC.len() as u64)).transpose()?;
         let is_overwriting = is_locked(SHARED_BYTE)?;
         Ok(match journal {
             // A writer that has only reserved the file has not touched it. One that has died may have.
@@ -193,7 +260,7 @@ impl Database<'_> {
             }
         }
         let is_shrunk = Stamp::of(self.file)?.len < file_len.min(len);
-        let header = self.side_file(WAL)?.map(|it| it.read(0, WAL_HEADER_BYTES)).transpose()?;
+        let header = self.sides.wal()?.map(|it| it.read(0, WAL_HEADER_BYTES)).transpose()?;
         let is_sound = !is_shrunk && header == Some(wal.header);
         Ok(is_sound.then(|| Snapshot { source: copy.finish(), len }))
     }
@@ -202,11 +269,7 @@ impl Database<'_> {
         if !uses_a_wal(header) {
             return Ok(None);
         }
-        self.side_file(WAL)?.map_or(Ok(None), Wal::open)
-    }
-
-    fn side_file(&self, ending: &str) -> io::Result<Option<Source>> {
-        Source::open(&self.folder.place(&format!("{}{ending}", self.name))).map(Some).or_else(unless_gone)
+        self.sides.wal()?.map_or(Ok(None), Wal::open)
     }
 }
 
@@ -235,7 +298,7 @@ impl Wal {
         }
         let page_bytes = u64::from(word(&header, 8));
         let checksum = sum(&header, [0, 0], &header[..24]);
-        let is_sound = word(&header, 0) | 1 == 0x377f_0683
+        let is_sound = word(&header, 0) | 1 == WAL_MAGIC
             && page_bytes.is_power_of_two()
             && (512..=BLOCK_BYTES).contains(&page_bytes)
             && checksum == [word(&header, 24), word(&header, 28)];

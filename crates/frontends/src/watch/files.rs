@@ -45,6 +45,10 @@ impl Stamp {
         Stat::without_following(path).map(Self::from_stat)
     }
 
+    pub fn of_plain_file(path: &Path) -> io::Result<Option<Self>> {
+        path.symlink_metadata()?.is_file().then(|| Self::at(path)).transpose()
+    }
+
     pub fn of(file: &Source) -> io::Result<Self> {
         file.stat().map(Self::from_stat)
     }
@@ -60,6 +64,11 @@ impl Stamp {
         let changed =
             (self.changed.0.max(wal.changed.0), self.changed.1 ^ wal.changed.1 ^ wal.len.cast_signed());
         Self { changed, written: self.written.max(wal.written), ..self }
+    }
+
+    /// One that the file does not have, since that may have changed where no stamp shows it.
+    pub fn in_doubt(self) -> Self {
+        Self { changed: (self.changed.0, -1), ..self }
     }
 
     /// The same, once its inode holds another file's bytes.
@@ -93,19 +102,28 @@ impl Stamp {
     }
 
     #[expect(clippy::cast_possible_truncation, reason = "it is only a hint")]
+    pub fn short_digest(self) -> u16 {
+        self.digest() as u16
+    }
+
+    #[expect(clippy::cast_possible_truncation, reason = "it is only a hint")]
     pub fn short_inode(self) -> u32 {
         self.inode as u32
     }
 
-    /// The modification time, in nanoseconds since 1970.
+    /// The modification time, in nanoseconds since 1970. One that no label can hold becomes the nearest, which readers doubt.
     pub fn written_ns(self) -> Option<u64> {
         let (seconds, nanoseconds) = self.written?;
-        seconds.checked_mul(1_000_000_000)?.checked_add(nanoseconds)?.try_into().ok()
+        seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds).max(0).try_into().ok()
     }
 
     /// Whether its last write was no later than this time of its file system's.
     pub fn was_written_by(self, time: (i64, i64)) -> bool {
         self.written.is_some_and(|written| written.min(self.changed) <= time)
+    }
+
+    pub fn was_written_before(self, time: (i64, i64)) -> bool {
+        self.written.is_some_and(|written| written < time)
     }
 
     /// Whether the file was written to, and not just moved, copied or mounted again.
@@ -207,6 +225,10 @@ impl Listing<'_> {
             return Ok(());
         }
         let name = format!("{folder}{own_name}");
+        if matches!(entry, Ok(Entry::File(_))) && database::is_side_file(self.folder, &name) {
+            self.listed.wals.extend(name.strip_suffix(database::WAL).map(str::to_owned));
+            return Ok(());
+        }
         if self.folder.policy.ignores(&name) {
             return Ok(());
         }
@@ -219,16 +241,12 @@ impl Listing<'_> {
         Label::check_name(&name).map_err(io::Error::other)?;
         match entry? {
             Entry::Folder => self.folders.push(name + "/"),
-            Entry::File(stamp) => match database::owner_of(self.folder, &name) {
-                None => (self.visit)(&name, stamp),
-                Some(owner) if name.ends_with(database::WAL) => self.listed.wals.push(owner.to_owned()),
-                Some(_) => {}
-            },
+            Entry::File(stamp) => (self.visit)(&name, stamp),
             // Whoever can write to the folder could otherwise have any file saved, the node's keys too.
             Entry::Link(target) if !is_listed_itself(self.folder, parent, &target) => {
                 return Err(io::Error::other(
                     "it is a link, and links are not followed. Move what it leads to into the folder, or put that \
-                     there with `mount --bind`. To leave it out, use `watch-ignore`",
+                     there with `mount --bind`. Of a database, mount its whole folder. To leave it out, use `watch-ignore`",
                 ));
             }
             Entry::Link(_) | Entry::Other => {}

@@ -28,6 +28,9 @@ pub struct Found {
     pub stamp: Stamp,
     /// Whether what is saved of it is rows.
     pub has_rows: bool,
+    pub is_database: bool,
+    /// Whether it is a database of which this scan could take no snapshot.
+    pub is_refused: bool,
     /// Its cursor's number.
     pub number: Option<u64>,
     /// What this scan may save of it, if it has a cursor.
@@ -144,6 +147,8 @@ impl Found {
         Self {
             stamp,
             has_rows: before.is_some_and(|before| before.has_rows),
+            is_database: false,
+            is_refused: false,
             number: None,
             to_save: ToSave::Nothing,
             departed: None,
@@ -166,6 +171,11 @@ impl Found {
     /// Whether it may have something to save, and this scan has saved none of that.
     pub fn is_waiting(&self) -> bool {
         self.unsaved_since.is_some()
+    }
+
+    /// Whether that has lasted for more than a moment.
+    pub fn has_waited(&self) -> bool {
+        self.unsaved_since.is_some_and(|since| self.now - since >= SETTLING)
     }
 
     /// Whether it has been waited for long enough, and is to be saved as it is.

@@ -1,7 +1,7 @@
 //! A few hashes of a file's first and last records. By the time that another file has taken its name, its bytes are
 //! gone, and only these can show whether the new one has its records.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::ops::Range;
 
@@ -101,6 +101,16 @@ impl Stretch {
     pub fn opens(self, start: &[u8], known: &mut HashMap<u16, Option<u32>>) -> bool {
         let of_start = || start.get(..self.len.into()).map(|bytes| leaving_no_plaintext(|| hash(bytes)));
         *known.entry(self.len).or_insert_with(of_start) == Some(self.hash)
+    }
+
+    /// Whether one of these opens a file that begins with one of `starts`.
+    pub fn opens_any<'a>(all: &[Self], mut starts: impl Iterator<Item = &'a [u8]>) -> bool {
+        let hashes = BTreeSet::from_iter(all.iter().map(|it| (it.len, it.hash)));
+        let lens = BTreeSet::from_iter(all.iter().map(|it| it.len));
+        let opens = |start: &[u8], len: u16| {
+            start.get(..len.into()).is_some_and(|it| hashes.contains(&(len, hash(it))))
+        };
+        leaving_no_plaintext(|| starts.any(|start| lens.iter().any(|&len| opens(start, len))))
     }
 
     pub fn is_in(self, file: &Source) -> io::Result<bool> {

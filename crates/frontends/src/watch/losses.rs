@@ -32,7 +32,7 @@ impl Cursor {
         self.set_unsent(others);
     }
 
-    fn set_unsent(&mut self, mut stretches: Vec<Range<u64>>) {
+    pub fn set_unsent(&mut self, mut stretches: Vec<Range<u64>>) {
         let first = stretches.pop();
         (self.unsent_from, self.unsent_until) =
             first.map_or((self.unsent_from, None), |it| (it.start, Some(it.end)));
@@ -68,7 +68,7 @@ pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<
     cursors.commit()
 }
 
-/// Starts over on the files that may have had a part rot, and notes which are now safe from that.
+/// Starts over on the files that may have had a part rot.
 ///
 /// What rotted has lost its name. So every file is suspected that had a part in the outbox when that was last
 /// seen to have lost nothing more.
@@ -81,10 +81,14 @@ pub fn check(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<()> {
     if now != before {
         cursors.set_losses(now)?;
     }
-    let note_replicated = |it: &mut Cursor| {
-        it.set_unsent(it.unsent().filter(|stretch| !outbox.is_released_through(stretch.end)).collect());
+    Ok(())
+}
+
+/// Has the cursors forget the stretches that are safe.
+pub fn note_safe(cursors: &mut Cursors, is_safe: impl Fn(Range<u64>) -> bool) {
+    let forget = |it: &mut Cursor| {
+        it.set_unsent(it.unsent().filter(|stretch| !is_safe(stretch.clone())).collect());
         it.earlier.may_be_unsent &= it.unsent_until.is_some();
     };
-    cursors.update_unsent(|end| outbox.is_released_through(end), |_| true, note_replicated);
-    Ok(())
+    cursors.update_unsent(|end| is_safe(end.saturating_sub(1)..end), |_| true, forget);
 }

@@ -35,6 +35,7 @@ mod pulse;
 mod records;
 mod roots;
 mod round;
+mod sides;
 mod source;
 mod succession;
 #[cfg(test)]
@@ -54,6 +55,7 @@ pub mod model {
 }
 
 use std::path::{self, Path, PathBuf};
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
@@ -61,11 +63,14 @@ use std::{fs, io, thread};
 use blindmesh_node::orders::WatchTiming;
 use blindmesh_node::{Fault, Looked, Looks, Node, OutboxMarks, blocking, replace_file};
 use blindmesh_platform::files::path_from_bytes;
+use blindmesh_platform::stand_in::{has_bad_inode, in_use};
 use tokio::runtime::Handle;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use self::asked::Asked;
 pub use self::claimed::{NameIsWatched, WatchedNames};
+use self::outlet::NodeOutlet;
 pub use self::policy::Policy;
 use self::pulse::Pulse;
 use self::round::{gather, round};
@@ -75,8 +80,9 @@ use self::trouble::Trouble;
 const STATE_DIR: &str = "watch";
 /// Beside the cursors: the paths of the folders that they are of, with a zero between each two.
 const FOLDER_FILE: &str = "folder";
-/// Between attempts to open the cursors.
+/// Between attempts to open the cursors, or to have files confirmed.
 const LEAST_RETRY_PAUSE: Duration = Duration::from_secs(1);
+const MOST_RETRY_PAUSE: Duration = Duration::from_secs(3600);
 /// A folder that has given no answer for this long counts as gone. It is this many intervals, within these bounds.
 const SILENT_INTERVALS: u32 = 8;
 const LEAST_SILENCE: Duration = Duration::from_secs(15);
@@ -98,8 +104,10 @@ pub struct Options {
     /// A file that has not changed for this long is finished, so even an unended last line is saved. One that
     /// never stops changing is saved as it is after this long.
     pub finished_after: Duration,
-    /// Whether to delete files once they are finished and saved.
+    /// Whether to delete files once they are finished and confirmed.
     pub delete: bool,
+    /// Whether it is enough for that that they are saved.
+    pub delete_unsent: bool,
     /// What is declared of some files, by their names.
     pub policy: Policy,
 }
@@ -119,6 +127,7 @@ impl Options {
             gather_for: Duration::ZERO,
             finished_after: never,
             delete: false,
+            delete_unsent: false,
             policy,
         }
     }
@@ -225,7 +234,10 @@ pub fn stand_in(node: &Node) {
         let (outlet, gatherer) = (node.clone(), node.gatherer());
         node.spawn(async move {
             gatherer.wanted().await;
-            blocking(move || finish(&outlet, gather(&outlet, &mut tracker))).await;
+            blocking(move || {
+                finish(&outlet, gather(&NodeOutlet::new(outlet.clone(), Arc::default()), &mut tracker))
+            })
+            .await;
         });
     }
 }
@@ -246,7 +258,7 @@ fn open_tracker(node: &Node, options: Options, at_start: OutboxMarks) -> io::Res
 
 /// The folders that were last watched, if any ever were.
 pub fn last_folders(folder: &blindmesh_node::Folder) -> Option<Vec<PathBuf>> {
-    let paths = fs::read(folder.data_dir().join(STATE_DIR).join(FOLDER_FILE)).ok()?;
+    let paths = fs::read(state_dir_in(folder).join(FOLDER_FILE)).ok()?;
     Some(paths.split(|&byte| byte == 0).map(|path| path_from_bytes(path.to_vec())).collect())
 }
 
@@ -256,7 +268,11 @@ pub fn was_watching(node: &Node) -> bool {
 }
 
 fn state_dir(node: &Node) -> PathBuf {
-    node.folder().data_dir().join(STATE_DIR)
+    state_dir_in(node.folder())
+}
+
+fn state_dir_in(folder: &blindmesh_node::Folder) -> PathBuf {
+    in_use(&folder.data_dir().join(STATE_DIR), has_bad_inode)
 }
 
 fn own_folders(node: &Node) -> Vec<PathBuf> {
@@ -288,13 +304,26 @@ async fn watch(node: Node, tracker: Tracker) {
             }
         }
     };
-    let (handle, options) = (node.clone(), tracker.options().clone());
+    let (handle, options, proof_wanted) = (node.clone(), tracker.options().clone(), Arc::new(Notify::new()));
+    let outlet = NodeOutlet::new(node.clone(), proof_wanted.clone());
     tokio::join!(
-        blocking(move || make_rounds(&handle, tracker, &requests)),
+        blocking(move || make_rounds(&handle, outlet, tracker, &requests)),
+        confirm_when_wanted(&node, &proof_wanted),
         pass_on_requests,
         fail_looks_if_hung(looks, &options.folders),
         raise_if_hung(node.clone(), options.clone()),
     );
+}
+
+/// It asks less and less often while the archives' answers leave something owed.
+async fn confirm_when_wanted(node: &Node, wanted: &Notify) {
+    let mut pause = LEAST_RETRY_PAUSE;
+    loop {
+        wanted.notified().await;
+        let is_settled = node.confirm_landed(node.outbox_marks()).await.is_ok_and(|it| it.owed().is_none());
+        pause = if is_settled { LEAST_RETRY_PAUSE } else { (pause * 2).min(MOST_RETRY_PAUSE) };
+        sleep(pause).await;
+    }
 }
 
 /// A look may take any time while the folder answers. This wakes only while one is wanted.
@@ -329,16 +358,17 @@ async fn raise_if_hung(node: Node, Options { folders, interval, .. }: Options) {
 }
 
 /// Makes a round at every interval, and gathers or looks whenever it is asked to, until the node shuts down.
-fn make_rounds(node: &Node, mut tracker: Tracker, requests: &Receiver<Request>) {
+fn make_rounds(node: &Node, mut outlet: NodeOutlet, mut tracker: Tracker, requests: &Receiver<Request>) {
     let Ok(saver) = node.saver() else { return };
     let (looks, mut asked, mut last_outcome) = (saver.looks(), Asked::default(), None);
     let own_timing = tracker.options().timing();
     loop {
         tracker.set_timing(node.watch_timing(own_timing));
+        outlet.set_interval(tracker.options().interval);
         asked.take_up(looks);
         let began = Instant::now();
         // A row that is saved and not yet in its cursor would keep all held rows from being gathered.
-        if !finish(node, node.unbroken(round(node, &mut tracker))) {
+        if !finish(node, node.unbroken(round(&outlet, &mut tracker))) {
             return;
         }
         let trouble = std::mem::take(tracker.trouble());
@@ -355,7 +385,7 @@ fn make_rounds(node: &Node, mut tracker: Tracker, requests: &Receiver<Request>) 
         loop {
             let pause = if asked.wants_a_round(looks) { own_pause.min(LEAST_PAUSE) } else { own_pause };
             match requests.recv_timeout(pause.saturating_sub(ended_at.elapsed())) {
-                Ok(Request::Gather) => _ = finish(node, gather(node, &mut tracker)),
+                Ok(Request::Gather) => _ = finish(node, gather(&outlet, &mut tracker)),
                 Ok(Request::Look) => {}
                 Err(RecvTimeoutError::Timeout) => break,
                 Err(RecvTimeoutError::Disconnected) => return,

@@ -1,30 +1,116 @@
 //! Saving pieces on a node, from a thread that may wait for a disk.
 
+use std::cell::RefCell;
+use std::collections::HashSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use blindmesh_node::{Memos, Node, OutboxMarks, Saving, Upload};
+use blindmesh_node::{Confirmed, Memos, Node, OutboxMarks, Saving, Upload};
+use tokio::sync::Notify;
 
-use super::piece::Piece;
+use super::piece::{Piece, PieceReader};
 use super::round::Outlet;
 use super::trouble::Trouble;
-use super::{Error, pulse};
+use super::{Error, LEAST_PAUSE, pulse};
 
-impl Outlet for Node {
+/// A piece up to this long is saved at once. Larger ones follow, for one turn in each round.
+const SMALL_BYTES: u64 = 256 << 10;
+/// A turn lasts an interval, but no longer than this, unless looks are so slow that they would take most of the time.
+const LONGEST_TURN: Duration = Duration::from_secs(5);
+
+pub struct NodeOutlet {
+    node: Node,
+    proof_wanted: Arc<Notify>,
+    turn: Duration,
+    large: RefCell<Large>,
+}
+
+/// What the last turn left.
+#[derive(Default)]
+struct Large {
+    /// It goes on only if the next scan finds the very same piece, so nothing else need know of it.
+    begun: Option<Box<Reading>>,
+    put_off: Vec<Piece>,
+    ended_at: Option<Instant>,
+    /// The names of the files that changed while they were put off. Each is next saved in one go, or it might never be.
+    restless: HashSet<String>,
+}
+
+struct Reading {
+    piece: Piece,
+    reader: PieceReader,
+    upload: Upload,
+}
+
+enum Read {
+    Whole(Box<Upload>),
+    Partly(Box<Reading>),
+    /// The file was rotated or rewritten since the scan, which the next scan will sort out.
+    Changed,
+}
+
+impl NodeOutlet {
+    pub fn new(node: Node, proof_wanted: Arc<Notify>) -> Self {
+        Self { node, proof_wanted, turn: LONGEST_TURN, large: RefCell::default() }
+    }
+
+    pub fn set_interval(&mut self, interval: Duration) {
+        self.turn = interval.clamp(LEAST_PAUSE, LONGEST_TURN);
+    }
+
+    /// Reads on from where it was `begun`, until it ends or that time has come.
+    async fn read(
+        &self,
+        piece: &Piece,
+        begun: Option<Box<Reading>>,
+        until: Option<Instant>,
+    ) -> Result<Read, Error> {
+        let (mut upload, mut reader) = match begun {
+            Some(begun) => (begun.upload, begun.reader),
+            None => (self.node.upload()?.of(&piece.meta(&self.node.digest_key())), piece.reader()),
+        };
+        while !reader.is_done() {
+            let Some(bytes) = self.step(|| reader.next_block()).await? else { return Ok(Read::Changed) };
+            upload.write(&bytes).await?;
+            if !reader.is_done() && until.is_some_and(|until| until <= Instant::now()) {
+                return Ok(Read::Partly(Box::new(Reading { piece: piece.clone(), reader, upload })));
+            }
+        }
+        Ok(Read::Whole(upload.into()))
+    }
+
+    async fn queue(&self, piece: &mut Piece, upload: Box<Upload>, hold: bool) -> Result<Saving, Error> {
+        let part = upload.seal(piece.meta(&self.node.digest_key())).await?;
+        piece.copied_bytes = piece.size().saturating_sub(part.own_bytes());
+        let saver = self.node.saver()?;
+        Ok(if hold { saver.queue_held(part).await? } else { saver.queue(part).await? })
+    }
+}
+
+impl Reading {
+    fn is_of(&self, piece: &Piece) -> bool {
+        let own = &self.piece;
+        (own.number, own.from, own.to, own.before) == (piece.number, piece.from, piece.to, piece.before)
+            && own.name == piece.name
+    }
+}
+
+impl Outlet for NodeOutlet {
     fn now(&self) -> Instant {
         Instant::now()
     }
 
     fn marks(&self) -> OutboxMarks {
-        self.outbox_marks()
+        self.node.outbox_marks()
     }
 
     fn would_gather(&self) -> bool {
-        Node::would_gather(self)
+        self.node.would_gather()
     }
 
     fn hold_for(&self, wait: Duration) {
-        Node::hold_for(self, wait);
+        self.node.hold_for(wait);
     }
 
     /// Yields first, so that a shutdown can end a long round.
@@ -34,14 +120,37 @@ impl Outlet for Node {
     }
 
     /// Queues every piece before it waits for any, so that they share fsyncs.
-    async fn save(&self, pieces: Vec<Piece>, hold: bool, trouble: &mut Trouble) -> Vec<(Piece, u64)> {
+    async fn save(&self, mut pieces: Vec<Piece>, hold: bool, trouble: &mut Trouble) -> Vec<(Piece, u64)> {
         let (mut queued, mut saved) = (Vec::new(), Vec::new());
+        let Large { mut begun, ended_at, mut restless, .. } = self.large.take();
+        let given_up = begun.take_if(|begun| !pieces.iter().any(|piece| begun.is_of(piece)));
+        restless.extend(given_up.map(|it| it.piece.name));
+        let takes_turns = |piece: &Piece| piece.may_be_put_off && piece.size() > SMALL_BYTES;
+        pieces.sort_by_key(|it| (takes_turns(it), !begun.as_ref().is_some_and(|begun| begun.is_of(it))));
+        let (turn, mut turn_ends) = (ended_at.map_or(self.turn, |at| self.turn.max(at.elapsed())), None);
+        let mut left = Large::default();
         for mut piece in pieces {
-            match queue(self, &mut piece, hold).await {
-                Ok(saving) => queued.extend(saving.map(|saving| (piece, saving))),
+            let may_wait = takes_turns(&piece) && !restless.remove(&piece.name);
+            if may_wait && turn_ends.is_some_and(|end| end <= Instant::now()) {
+                left.put_off.push(piece);
+                continue;
+            }
+            let until = may_wait.then(|| *turn_ends.get_or_insert_with(|| Instant::now() + turn));
+            match self.read(&piece, begun.take_if(|it| it.is_of(&piece)), until).await {
+                Ok(Read::Whole(upload)) => match self.queue(&mut piece, upload, hold).await {
+                    Ok(saving) => queued.push((piece, saving)),
+                    Err(error) => trouble.note(&piece.name, error),
+                },
+                Ok(Read::Partly(reading)) => {
+                    left.begun = Some(reading);
+                    left.put_off.push(piece);
+                }
+                Ok(Read::Changed) => {}
                 Err(error) => trouble.note(&piece.name, error),
             }
         }
+        let ended_at = (!left.put_off.is_empty()).then(Instant::now);
+        self.large.replace(Large { ended_at, restless, ..left });
         for (piece, saving) in queued {
             match saving.await {
                 Ok(object) => saved.push((piece, object.position)),
@@ -54,44 +163,43 @@ impl Outlet for Node {
     async fn replace_held(&self, held: Range<u64>, pieces: &[Piece]) -> bool {
         let mut parts = Vec::new();
         for piece in pieces {
-            let Ok(Some(upload)) = read(self, piece).await else { return false };
-            let Ok(part) = upload.seal(piece.meta(&self.digest_key())).await else { return false };
+            let Ok(Read::Whole(upload)) = self.read(piece, None, None).await else { return false };
+            let Ok(part) = upload.seal(piece.meta(&self.node.digest_key())).await else { return false };
             parts.push(part);
         }
-        let Ok(saver) = self.saver() else { return false };
+        let Ok(saver) = self.node.saver() else { return false };
         saver.replace_held(held, parts).await.is_ok()
     }
 
     async fn verify(&self, positions: Range<u64>, trouble: &mut Trouble) -> bool {
-        let verified = self.verify_saved(positions).await;
+        let verified = self.node.verify_saved(positions).await;
         verified.map_err(|error| trouble.note("reading back what was saved", error)).is_ok()
     }
 
     fn memos(&self) -> Option<&Memos> {
-        Some(self.saver().ok()?.memos()?)
+        Some(self.node.saver().ok()?.memos()?)
     }
 
     async fn let_go(&self) {
-        if let Ok(saver) = self.saver() {
+        if let Ok(saver) = self.node.saver() {
             saver.let_held_go().await;
         }
     }
-}
 
-async fn queue(node: &Node, piece: &mut Piece, hold: bool) -> Result<Option<Saving>, Error> {
-    let Some(upload) = read(node, piece).await? else { return Ok(None) };
-    let part = upload.seal(piece.meta(&node.digest_key())).await?;
-    piece.copied_bytes = piece.size().saturating_sub(part.own_bytes());
-    let saver = node.saver()?;
-    Ok(Some(if hold { saver.queue_held(part).await? } else { saver.queue(part).await? }))
-}
-
-/// `None` if the file was rotated or rewritten since the scan, which the next scan will sort out.
-async fn read(node: &Node, piece: &Piece) -> Result<Option<Upload>, Error> {
-    let (mut upload, mut reader) = (node.upload()?.of(&piece.meta(&node.digest_key())), piece.reader());
-    while !reader.is_done() {
-        let Some(bytes) = node.step(|| reader.next_block()).await? else { return Ok(None) };
-        upload.write(&bytes).await?;
+    fn confirmed(&self) -> Confirmed {
+        self.node.confirmed()
     }
-    Ok(Some(upload))
+
+    fn ask_to_confirm(&self) {
+        self.proof_wanted.notify_one();
+    }
+
+    fn take_put_off(&self) -> Vec<Piece> {
+        let large = &mut *self.large.borrow_mut();
+        if large.put_off.is_empty() {
+            large.restless.extend(large.begun.take().map(|it| it.piece.name));
+            large.ended_at = None;
+        }
+        std::mem::take(&mut large.put_off)
+    }
 }

@@ -33,6 +33,8 @@ pub struct Piece {
     pub(super) is_of_a_stream: bool,
     /// Whether its size was taken from the allowance.
     pub(super) is_on_allowance: bool,
+    /// Whether the next scan could find it again at little cost.
+    pub(super) may_be_put_off: bool,
     /// Once it is saved: how much of it is copied from an earlier object.
     pub(super) copied_bytes: u64,
     pub(super) displaces: Displaces,

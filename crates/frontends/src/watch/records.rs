@@ -14,6 +14,8 @@ use super::source::Source;
 const ROW_ENDINGS: [&str; 7] = ["csv", "tsv", "dat", "txt", "log", "jsonl", "ndjson"];
 /// A search from the end goes back by this much at a time.
 const SEARCH_BYTES: u64 = 64 << 10;
+/// Text with no end of a line in so much has none.
+const LONGEST_LINE_BYTES: u64 = 1 << 20;
 /// So much of each end of a file is looked at, to tell whether it is text.
 pub const SAMPLE_BYTES: u64 = 4096;
 /// Less than this may be a row or two, of which half is framing.
@@ -29,6 +31,8 @@ pub struct Shape {
     encoding: Option<Encoding>,
     /// Its first characters, or bytes.
     start: Vec<u8>,
+    /// Whether those are all one line, and yet a line ends near the end of the file.
+    has_long_lines: bool,
 }
 
 /// How wide the units of a text are, and where in one an ASCII character has its byte.
@@ -60,14 +64,24 @@ impl Shape {
         let tail = encoding.narrow(&file.read(from, used - from)?);
         let last = &tail[tail.len().saturating_sub(LEAST_SAMPLE_BYTES)..];
         // Campbell's binary tables have a header of text, which may be most of the file.
-        let is_text = !start.starts_with(b"\"TOB") && ![&start, &tail, last].into_iter().any(is_binary);
-        Ok(Self { used, encoding: is_text.then_some(encoding), start })
+        let is_a_table = matches!(start[..], [b'"', b'T', b'O', b'B', b'1'..=b'3', b'"', ..]);
+        let is_text = !is_a_table && ![&start, &tail, last].into_iter().any(is_binary);
+        let mut shape = Self { used, encoding: is_text.then_some(encoding), start, has_long_lines: false };
+        shape.has_long_lines = is_text
+            && !shape.has_a_line()
+            && shape.end_of_lines(file, used.saturating_sub(LONGEST_LINE_BYTES), used)?.is_some();
+        Ok(shape)
     }
 
     pub fn is_text(&self) -> bool {
         self.encoding.is_some()
     }
 
+    pub fn has_any_line(&self) -> bool {
+        self.has_a_line() || self.has_long_lines
+    }
+
+    /// Whether a line ends near its start.
     pub fn has_a_line(&self) -> bool {
         self.start.iter().any(is_line_end)
     }

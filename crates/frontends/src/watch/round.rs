@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use blindmesh_node::{Memos, OutboxMarks};
+use blindmesh_node::{Confirmed, Memos, OutboxMarks};
 
 use super::piece::Piece;
 use super::tracker::Tracker;
@@ -38,20 +38,42 @@ pub trait Outlet {
     fn memos(&self) -> Option<&Memos> {
         None
     }
+    /// Which of its objects are known to be confirmed.
+    fn confirmed(&self) -> Confirmed {
+        Confirmed::default()
+    }
+    /// Has the archives asked to confirm what they have. It does not wait.
+    fn ask_to_confirm(&self) {}
+    /// The pieces that the last [`save`](Self::save) had no time for.
+    fn take_put_off(&self) -> Vec<Piece> {
+        Vec::new()
+    }
 }
 
 /// Saves what is new. The tracker then has whatever trouble there was.
 pub async fn round(outlet: &impl Outlet, tracker: &mut Tracker) {
+    if tracker.needs_proof() {
+        tracker.note_confirmed(outlet.confirmed());
+    }
     let (now, marks) = (outlet.now(), outlet.marks());
     let pieces = outlet.step(|| tracker.scan(now, marks)).await;
     let saved = if pieces.is_empty() { Vec::new() } else { save(outlet, tracker, pieces).await };
     let held = outlet.marks().held();
     outlet.step(|| tracker.settle(&saved, held)).await;
+    tracker.note_put_off(outlet.take_put_off());
     // These keep their files open, and an open file is not deleted.
     drop(saved);
     if tracker.is_deletion_due() {
+        tend(outlet, tracker).await;
         delete_finished(outlet, tracker).await;
     }
+    if tracker.needs_proof() && tracker.wants_proof() {
+        outlet.ask_to_confirm();
+    }
+    tend(outlet, tracker).await;
+}
+
+async fn tend(outlet: &impl Outlet, tracker: &mut Tracker) {
     if let Some(memos) = outlet.memos() {
         outlet.step(|| tracker.tend(memos)).await;
     }
@@ -82,7 +104,9 @@ async fn delete_finished(outlet: &impl Outlet, tracker: &mut Tracker) {
     if closed.is_empty() {
         return;
     }
-    replace_held(outlet, tracker).await;
+    if !tracker.needs_proof() {
+        replace_held(outlet, tracker).await;
+    }
     for positions in tracker.unsent_of(&closed) {
         if !outlet.verify(positions, tracker.trouble()).await {
             return;

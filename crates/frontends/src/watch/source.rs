@@ -54,6 +54,10 @@ impl Source {
         outcome
     }
 
+    pub fn card(&self) -> Option<Card> {
+        self.0.card.clone()
+    }
+
     pub fn stat(&self) -> io::Result<Stat> {
         self.with(Stat::of)
     }

@@ -2,8 +2,8 @@
 
 use std::io::{self, BufRead, BufReader, Read};
 
-use bzip2::bufread::MultiBzDecoder;
-use flate2::bufread::MultiGzDecoder;
+use bzip2::bufread::{BzDecoder, MultiBzDecoder};
+use flate2::bufread::{GzDecoder, MultiGzDecoder};
 use lzma_rust2::XzReader;
 use zstd_safe::{DCtx, DParameter, InBuffer, OutBuffer};
 
@@ -29,6 +29,7 @@ struct ZstdDecoder<R> {
     packed: R,
     context: DCtx<'static>,
     is_between_frames: bool,
+    goes_on: bool,
 }
 
 impl Compression {
@@ -38,16 +39,19 @@ impl Compression {
         all.into_iter().find_map(|(kind, ending)| Some((kind, name.strip_suffix(ending)?)))
     }
 
-    pub fn unpack(self, file: &Source) -> io::Result<Box<dyn Read + '_>> {
+    /// A compressor that is given several files packs each as a *member*. Unless `goes_on`, only the first is read.
+    pub fn unpack(self, file: &Source, goes_on: bool) -> io::Result<Box<dyn Read + '_>> {
         let packed = BufReader::new(Stream(file, 0));
         Ok(match self {
-            Self::Gzip => Box::new(MultiGzDecoder::new(packed)),
-            Self::Bzip2 => Box::new(MultiBzDecoder::new(packed)),
-            Self::Xz => Box::new(XzReader::new_mem_limit(packed, true, XZ_KIB)),
+            Self::Gzip if goes_on => Box::new(MultiGzDecoder::new(packed)),
+            Self::Gzip => Box::new(GzDecoder::new(packed)),
+            Self::Bzip2 if goes_on => Box::new(MultiBzDecoder::new(packed)),
+            Self::Bzip2 => Box::new(BzDecoder::new(packed)),
+            Self::Xz => Box::new(XzReader::new_mem_limit(packed, goes_on, XZ_KIB)),
             Self::Zstd => {
                 let mut context = DCtx::try_create().ok_or(io::ErrorKind::OutOfMemory)?;
                 context.set_parameter(DParameter::WindowLogMax(WINDOW_LOG)).map_err(zstd_error)?;
-                Box::new(ZstdDecoder { packed, context, is_between_frames: false })
+                Box::new(ZstdDecoder { packed, context, is_between_frames: false, goes_on })
             }
         })
     }
@@ -59,7 +63,7 @@ impl<R: BufRead> Read for ZstdDecoder<R> {
         while output.pos() == 0 && output.capacity() > 0 {
             let mut input = InBuffer::around(self.packed.fill_buf()?);
             let has_ended = input.src.is_empty();
-            if has_ended && self.is_between_frames {
+            if (has_ended || !self.goes_on) && self.is_between_frames {
                 break;
             }
             let wanted = self.context.decompress_stream(&mut output, &mut input).map_err(zstd_error)?;

@@ -166,7 +166,8 @@ impl WriteOff {
             objects += reader.write_off(prefix).await?;
         }
         if prefix.is_empty() || prefix == format!("{}/", node.roster().station_of(node.id()).name) {
-            objects += node.write_off_saved().await? + node.write_off_vanished() + node.take_orphans(|_| true);
+            objects +=
+                node.write_off_saved().await? + node.write_off_vanished() + node.take_orphans(|_| true);
         }
         // The count of copies is not kept by station.
         if prefix.is_empty() {

@@ -38,7 +38,7 @@ pub struct Cursor {
     /// Whether the file has yet to be compared with that, after it came to rest.
     #[n(4)]
     pub is_unchecked: bool,
-    /// The position after its last part in one log, until that is known to be replicated.
+    /// The position after its last part in one log, until that is known to be replicated, or confirmed if it is to be deleted.
     #[n(5)]
     pub unsent_until: Option<u64>,
     #[n(6)]
@@ -97,6 +97,9 @@ pub struct Cursor {
     /// Whether it was made from a [`Forerunner`]. Whatever has its name is then a version of it.
     #[cbor(n(35), default)]
     pub is_overwritten: bool,
+    /// Whether its name is declared overwritten, so that it will not stay listed.
+    #[cbor(n(45), default)]
+    pub is_declared_overwritten: bool,
     /// Set from when its rows are found in another file until a part has said so.
     #[n(36)]
     pub merge: Option<Merge>,
@@ -247,6 +250,7 @@ impl Cursor {
             snapshot_len: None,
             forerunner: None,
             is_overwritten: false,
+            is_declared_overwritten: false,
             merge: None,
             anchor: None,
             last_slow_log: None,

@@ -31,6 +31,7 @@ pub struct Rest {
     unsent_until: Option<NonZero<u64>>,
     /// The end of its file's inode number.
     pub inode: u32,
+    stamp_digest: u16,
     /// `None` if its file is to be looked at as soon as may be.
     pub stillness: Option<Stillness>,
     /// Whether the listing that is under way has found its file.
@@ -41,6 +42,17 @@ pub struct Rest {
 
 pub fn key_of(name: NameHash) -> Key {
     u64::from_le_bytes(std::array::from_fn(|index| name[index]))
+}
+
+impl Rest {
+    /// Whether its cursor is likely to have this stamp.
+    pub fn is_likely_of(&self, stamp: Stamp) -> bool {
+        self.stamp_digest == stamp.short_digest()
+    }
+
+    pub fn unsent_until(&self) -> Option<u64> {
+        self.unsent_until.map(NonZero::get)
+    }
 }
 
 impl Resting {
@@ -94,7 +106,9 @@ impl Cursors {
         let changed_s = u32::try_from(cursor.stamp.changed().0).ok().and_then(NonZero::new);
         let gone = cursor.is_gone.then(|| changed_s.unwrap_or(NonZero::<u32>::MIN));
         let (unsent_until, inode) = (cursor.unsent_until.and_then(NonZero::new), cursor.stamp.short_inode());
-        let rest = Rest { number, slot, unsent_until, inode, stillness, is_listed: false, gone };
+        let stamp_digest = cursor.stamp.short_digest();
+        let rest =
+            Rest { number, slot, unsent_until, inode, stamp_digest, stillness, is_listed: false, gone };
         self.resting.all.insert(key, rest);
         self.resting.numbers.insert(number);
         self.all.remove(&number);

@@ -57,7 +57,7 @@ impl Allowance {
 impl Scan<'_> {
     /// Says true, and leaves `found` nothing to save, if it is too soon to tell.
     pub(super) fn still_fits(&mut self, number: u64, name: &str, found: &mut Found) -> io::Result<bool> {
-        let (Some(cursor), stamp) = (self.cursors.get(number).cloned(), found.stamp) else {
+        let (Some(mut cursor), stamp) = (self.cursors.get(number).cloned(), found.stamp) else {
             return Ok(false);
         };
         let is_as_gzipped =
@@ -73,7 +73,14 @@ impl Scan<'_> {
         if is_made_again || may_be_another_log || !cursor.can_go_on() && !is_as_gzipped {
             return Ok(false);
         }
-        found.has_rows = cursor.rows().is_some();
+        (found.has_rows, found.is_database) = (cursor.rows().is_some(), cursor.snapshot_len.is_some());
+        if cursor.landmarks == Some(Landmarks::Database(None))
+            && !self.sides.wals.contains(name)
+            && self.database(name, &self.open(name, found)?, found, &cursor)?.has_its_log_elsewhere()?
+        {
+            cursor.stamp = cursor.stamp.in_doubt();
+            self.cursors.update(number, |it| it.stamp = cursor.stamp);
+        }
         let needs_a_snapshot =
             cursor.snapshot_len.is_some() && (cursor.has_unsaved() || !cursor.is_announced);
         // A new cursor has the stamp of a file that nothing has looked into.
@@ -90,7 +97,8 @@ impl Scan<'_> {
         }
         let (mut to_save, mut snapshot_len) = (ToSave::Bytes, None);
         if is_database(&file)? {
-            let Some(snapshot) = self.snapshot(name, &file, found)? else { return Ok(true) };
+            found.is_database = true;
+            let Some(snapshot) = self.snapshot(name, &file, found, &cursor)? else { return Ok(true) };
             (file, snapshot_len) = (snapshot.source.clone(), Some(snapshot.len));
             found.to_save = ToSave::Snapshot(snapshot);
             to_save = found.to_save.clone();
@@ -133,19 +141,54 @@ impl Scan<'_> {
         Ok(true)
     }
 
+    fn database<'a>(
+        &self,
+        name: &str,
+        file: &'a Source,
+        found: &Found,
+        cursor: &Cursor,
+    ) -> io::Result<Database<'a>> {
+        let sides = self.sides.of(self.folder, found.departed.is_none().then_some(name), file)?;
+        Ok(Database {
+            file,
+            sides,
+            saved_commits: cursor.saved_commits(),
+            is_long_still: found.is_finished(),
+        })
+    }
+
     /// `None` if there is to be none at this scan.
-    fn snapshot(&mut self, name: &str, file: &Source, found: &Found) -> io::Result<Option<Snapshot>> {
+    fn snapshot(
+        &mut self,
+        name: &str,
+        file: &Source,
+        found: &mut Found,
+        cursor: &Cursor,
+    ) -> io::Result<Option<Snapshot>> {
         if let ToSave::Snapshot(taken) = &found.to_save {
             return Ok(Some(taken.clone()));
         }
-        let is_at_rest = found.holds_still() && !self.wals.contains(name);
+        let is_at_rest = found.holds_still() && !self.sides.wals.contains(name);
         if self.snapshots == MAX_SNAPSHOTS || !(is_at_rest || self.has_allowance || found.is_overdue()) {
             return Ok(None);
         }
         self.snapshots += 1;
-        let database = Database { folder: self.folder, name, file, is_long_still: found.is_finished() };
+        let database = self.database(name, file, found, cursor)?;
         let snapshot = database.snapshot(self.scratch)?;
-        if snapshot.is_none() && found.is_overdue() {
+        found.is_refused = snapshot.is_none();
+        if found.is_refused && found.has_waited() && database.has_its_log_elsewhere()? {
+            return Err(io::Error::other(
+                "the database is open under another path, and its last commits are in the `-wal` file there. Watch or \
+                 mount the folder that has both",
+            ));
+        }
+        if found.is_refused && found.has_paused() && found.departed.is_some() {
+            return Err(io::Error::other(
+                "the database left the folder in the midst of a commit, so its last commits are not saved. Open it once \
+                 with SQLite, beside its journal, and `put` it",
+            ));
+        }
+        if found.is_refused && found.is_overdue() {
             return Err(io::Error::other(
                 "the database has been in the midst of a commit at each look. If its logger has stopped, open it \
                  once with SQLite. If that never pauses, have it use `journal_mode=wal`",
@@ -169,6 +212,16 @@ impl Scan<'_> {
         }
         let all = cursor.saved.extend(own, stat.len).unwrap_or_default();
         Ok(all.is_some() && all != cursor.saved.extend(file, stat.len)?)
+    }
+}
+
+impl Cursor {
+    /// The count of commits in its database, if that keeps one and is saved.
+    pub(super) fn saved_commits(&self) -> Option<u32> {
+        match self.landmarks? {
+            Landmarks::Database(count) => count.filter(|_| self.is_announced && !self.has_unsaved()),
+            _ => None,
+        }
     }
 }
 

@@ -11,8 +11,9 @@ use super::{Matcher, Remnant, Scan};
 use crate::watch::cursors::{Cursor, Origin, hash_name};
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
-use crate::watch::landmarks::Landmarks;
-use crate::watch::records::{SAMPLE_BYTES, unrotated};
+use crate::watch::landmarks::{Landmarks, Stretch};
+use crate::watch::policy::Kind;
+use crate::watch::records::{SAMPLE_BYTES, is_line_end, unrotated};
 use crate::watch::source::{Copy, Source};
 use crate::watch::unpacking::Compression;
 
@@ -26,6 +27,9 @@ impl Matcher {
             |name: &&String| Compression::of(name).is_some_and(|it| found.contains_key(it.1));
         let beside_originals = BTreeSet::from_iter(found.keys().filter(is_beside_its_original).cloned());
         for (name, file) in found.iter_mut() {
+            let is_declared = scan.options.policy.kind_of(name) == Some(Kind::Overwritten);
+            file.number
+                .inspect(|&own| scan.cursors.update(own, |it| it.is_declared_overwritten = is_declared));
             let (Some((compression, stem)), Some(own)) = (Compression::of(name), file.number) else {
                 continue;
             };
@@ -64,7 +68,11 @@ impl Matcher {
             let is_recent = !it.is_gone || self.missing.contains_key(number);
             let can_be_told =
                 it.is_log() && it.is_distinct() || it.fits_any_log() && names.contains(&it.name);
-            is_recent && it.merge.is_none() && can_be_told && it.has_parts_of_its_own()
+            is_recent
+                && !it.is_declared_overwritten
+                && it.merge.is_none()
+                && can_be_told
+                && it.has_parts_of_its_own()
         })
     }
 
@@ -76,7 +84,7 @@ impl Matcher {
         compression: Compression,
         copy: &Source,
     ) -> io::Result<Option<(u64, Option<Remnant>)>> {
-        let unpacked = || compression.unpack(copy);
+        let unpacked = || compression.unpack(copy, true);
         let (mut start, mut hashes) = (Vec::new(), HashMap::new());
         unpacked()?.take(SAMPLE_BYTES).read_to_end(&mut start)?;
         let mut logs = Vec::from_iter(self.lately_gone(scan, stem).filter(|(_, it)| {
@@ -93,7 +101,8 @@ impl Matcher {
                 return Ok(Some((number, None)));
             }
             if more < MAX_UNSAVED_BYTES
-                && let Some(to) = Fingerprint::of_stream(unpacked()?, from.len + more)?
+                && !has_another_log(scan, number, &unsaved)
+                && let Some(to) = Fingerprint::of_stream(compression.unpack(copy, false)?, from.len + more)?
             {
                 let (name, copy) = (unrotated(stem).to_owned(), Copy::of(unsaved, scan.scratch)?);
                 return Ok(Some((number, Some(Remnant { name, from, to, copy }))));
@@ -101,6 +110,15 @@ impl Matcher {
         }
         Ok(None)
     }
+}
+
+/// Whether some other log than this one begins at one of these lines, as after `cat *.csv | gzip`.
+fn has_another_log(scan: &Scan, log: u64, bytes: &[u8]) -> bool {
+    let others =
+        scan.cursors.iter().filter(|&(number, it)| number != log && it.rows().is_some_and(|it| it.has_a_row));
+    let openings = Vec::from_iter(others.filter_map(|(_, it)| it.landmarks?.opening()));
+    let starts = (0..bytes.len()).filter(|&at| at == 0 || is_line_end(&bytes[at - 1]));
+    Stretch::opens_any(&openings, starts.map(|at| &bytes[at..]))
 }
 
 impl Scan<'_> {

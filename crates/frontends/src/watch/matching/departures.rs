@@ -7,8 +7,9 @@ use std::time::Duration;
 use blindmesh_seal::{Displaces, aside_name};
 
 use super::{Matcher, Scan, owners};
+use crate::watch::cursors::resting::key_of;
 use crate::watch::cursors::{Cursor, Cursors, hash_name};
-use crate::watch::database::{SIDE_FILES, is_database};
+use crate::watch::database::{SIDE_FILES, count_of_commits, is_database};
 use crate::watch::files::Stamp;
 use crate::watch::found::{Found, ToSave};
 use crate::watch::handles::Handles;
@@ -23,15 +24,14 @@ impl Matcher {
     /// file has taken that. It is then the one that readers list it under.
     pub(super) fn departed(
         &self,
-        scan: &Scan,
+        scan: &mut Scan,
         found: &BTreeMap<String, Found>,
         before: &BTreeMap<String, Found>,
     ) -> BTreeMap<String, Found> {
-        let mut departed = BTreeMap::new();
+        let (mut departed, mut given_up) = (BTreeMap::new(), Vec::new());
         for (number, handle) in scan.handles.iter().filter(|(number, _)| self.unclaimed.contains(number)) {
-            let (Some(cursor), Ok(stamp)) = (scan.cursors.get(number), Stamp::of(&handle.file)) else {
-                continue;
-            };
+            let Some(cursor) = scan.cursors.get(number) else { continue };
+            let Ok(stamp) = scan.stamp_of_departed(cursor, &handle.file) else { continue };
             let has_changed = stamp.len != cursor.stamp.len || stamp.was_written_since(cursor.stamp);
             let is_still_here = found.values().any(|it| it.stamp.is_of_the_same_file(stamp));
             // Without its write-ahead log, a database may be older than its last snapshot.
@@ -48,12 +48,15 @@ impl Matcher {
             }
             let has_its_name = cursor.name == Some(hash_name(&handle.name));
             let name = if has_its_name { handle.name.clone() } else { aside_name(&handle.name, number) };
-            if !found.contains_key(&name) {
+            if before.get(&name).is_some_and(|it| cursor.is_past_saving(&handle.file, it)) {
+                given_up.push(number);
+            } else if !found.contains_key(&name) {
                 let mut file = Found::new(stamp, before.get(&name), scan.now, scan.options.finished_after);
                 file.departed = Some(handle.file.clone());
                 departed.insert(name, file);
             }
         }
+        given_up.into_iter().for_each(|number| scan.handles.close(number));
         departed
     }
 
@@ -65,6 +68,7 @@ impl Matcher {
         let sides =
             databases.flat_map(|(name, it)| SIDE_FILES.map(|ending| (format!("{name}{ending}"), it.stamp)));
         let sides = Vec::from_iter(sides.filter(|(name, _)| !found.contains_key(name)));
+        sides.iter().for_each(|(name, _)| _ = scan.cursors.wake(key_of(hash_name(name))));
         let owners = if sides.is_empty() { return } else { owners(scan.cursors) };
         for (name, mut stamp) in sides {
             let Some(&(mut number)) = owners.get(&hash_name(&name)) else { continue };
@@ -151,6 +155,16 @@ impl Matcher {
 }
 
 impl Cursor {
+    /// Whether it is a database that has left in the midst of a commit, and has no other to save or has been waited for enough.
+    fn is_past_saving(&self, file: &Source, last_look: &Found) -> bool {
+        let has_no_more =
+            || count_of_commits(file).is_ok_and(|it| it.is_some() && it == self.saved_commits());
+        last_look.is_refused
+            && last_look.departed.is_some()
+            && file.has_a_writer() != Some(true)
+            && (last_look.is_finished() || has_no_more())
+    }
+
     /// Whether its own file still has what was saved of it. Once that has left the folder, it may be shredded, or used
     /// for something else.
     fn lives_on_in(&self, file: &Source, len: u64) -> io::Result<bool> {
@@ -164,6 +178,13 @@ impl Cursor {
 }
 
 impl Scan<'_> {
+    fn stamp_of_departed(&self, cursor: &Cursor, file: &Source) -> io::Result<Stamp> {
+        let own = Stamp::of(file)?;
+        let wal =
+            if cursor.snapshot_len.is_some() { self.sides.of(self.folder, None, file)?.wal()? } else { None };
+        wal.map_or(Ok(own), |wal| Ok(own.with_wal(Stamp::of(&wal)?)))
+    }
+
     /// A logger goes on writing to a file that it has open, wherever that is moved. The kernel may not say whether it has.
     fn may_still_be_written(&self, number: u64, is_likely: bool) -> bool {
         let (Some(file), Some(cursor)) = (self.handles.get(number), self.cursors.get(number)) else {

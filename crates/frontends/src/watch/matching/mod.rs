@@ -36,6 +36,7 @@ use super::landmarks::{Landmarks, Likeness};
 use super::policy::Kind;
 use super::presence::Presence;
 use super::records::Shape;
+use super::sides::SideFiles;
 use super::source::Source;
 use super::succession::{Successor, Verdict, judge};
 use super::trouble::Trouble;
@@ -62,8 +63,7 @@ pub struct Scan<'a> {
     /// Where snapshots are kept.
     pub scratch: &'a Path,
     pub presence: &'a Presence,
-    /// The databases that have a write-ahead log.
-    pub wals: &'a HashSet<String>,
+    pub sides: &'a SideFiles,
     pub cursors: &'a mut Cursors,
     pub handles: &'a mut Handles,
     pub trouble: &'a mut Trouble,

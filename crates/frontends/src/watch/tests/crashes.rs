@@ -241,6 +241,7 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
     (stat.id.inode, stat.len, stat.born) = (far, far, Some((0, 999_999_999)));
     [stat.changed, stat.written] = [(i64::MAX, i64::MAX), (i64::MAX, 999_999_999)];
     let fullest = Cursor {
+        is_declared_overwritten: true,
         name: real.name,
         is_announced: true,
         stamp: Stamp::from_stat(stat),

@@ -48,6 +48,7 @@ impl Logger {
         fs::create_dir(&folder).unwrap();
         let mut options =
             Options { interval: HOUR, gather_for: HOUR, finished_after: HOUR, ..Options::new(vec![folder]) };
+        options.delete_unsent = true;
         change(&mut options);
         let tracker = open(&dir, &options, OutboxMarks::default());
         Self { dir, options, tracker, now: Instant::now(), saved: Vec::new(), outbox: OutboxMarks::default() }

@@ -28,6 +28,13 @@ const MAX_PIECES: usize = 16_384;
 #[derive(Default)]
 pub struct WallClock(Option<(Instant, Duration)>);
 
+/// A piece that awaits its turn. Its file need not be hashed again while it has this stamp.
+pub struct PutOff {
+    stamp: Stamp,
+    from: Fingerprint,
+    to: Fingerprint,
+}
+
 /// A file as it is about to be cut.
 struct Uncut<'a> {
     name: &'a str,
@@ -123,6 +130,15 @@ impl Tracker {
         pieces
     }
 
+    /// Has the next scan come at once for these pieces.
+    pub(in crate::watch) fn note_put_off(&mut self, pieces: Vec<Piece>) {
+        let noted = pieces.into_iter().filter_map(|Piece { name, number, from, to, .. }| {
+            Some((number, PutOff { stamp: self.found.get(&name)?.stamp, from, to }))
+        });
+        self.put_off = noted.collect();
+        self.has_backlog |= !self.put_off.is_empty();
+    }
+
     /// The listing may have seen a write's time and not yet its bytes. That is no write that added nothing.
     fn is_unchanged(&self, name: &str, number: u64, found: &Found) -> bool {
         let stamp = self.bytes_of(name, number).open().and_then(|file| {
@@ -145,7 +161,7 @@ impl Tracker {
     ) -> io::Result<Option<Piece>> {
         let from = cursor.next_from().0;
         let Some(to) = from.extend(&snapshot, len)?.filter(|to| to.len > from.len) else { return Ok(None) };
-        let is_on_allowance = !found.holds_still() || self.wals.contains(name);
+        let is_on_allowance = !found.holds_still() || self.sides.wals.contains(name);
         if is_on_allowance {
             self.allowance.spend(len);
         }
@@ -189,7 +205,7 @@ impl Tracker {
         };
         let (Cut { end, is_rows, ends_a_line, only_grows }, Uncut { shape, tail, .. }) =
             (uncut.cut()?, &uncut);
-        let is_all_one_line = !shape.has_a_line();
+        let is_all_one_line = !shape.has_any_line();
         let since_s = match cursor.unended {
             Some(it) if *tail == Tail::Unchanged || *tail == Tail::Grown && is_all_one_line => {
                 it.since_s.min(now_s)
@@ -217,7 +233,9 @@ impl Tracker {
         // Few loggers do this, and a power cut would otherwise take rows from the file that readers have had. The rows
         // are worth saving even if it fails.
         let _ = file.with(File::sync_data);
-        let to = from.extend(&file, end)?;
+        let known =
+            self.put_off.get(&number).filter(|it| (it.stamp, it.from, it.to.len) == (found.stamp, from, end));
+        let to = known.map_or_else(|| from.extend(&file, end), |it| Ok(Some(it.to)))?;
         let landmarks = if is_rows {
             Landmarks::of_rows(&file, end.min(used))
         } else {
@@ -241,6 +259,7 @@ impl Tracker {
         let piece = Piece {
             more_follows,
             is_of_a_stream,
+            may_be_put_off: !is_on_allowance,
             is_on_allowance,
             ..self.piece(name, number, cursor, found, to)
         };
@@ -269,6 +288,7 @@ impl Tracker {
             more_follows: false,
             is_of_a_stream: false,
             is_on_allowance: false,
+            may_be_put_off: false,
             copied_bytes: 0,
             displaces: cursor.displaces(),
             anchor: cursor.anchor_for(from.len),
@@ -312,7 +332,7 @@ impl Uncut<'_> {
     fn cut(&self) -> io::Result<Cut> {
         let (found, len) = (self.found, self.found.stamp.len);
         let is_growing = self.start > 0 || self.tail == Tail::Grown;
-        let has_lines = self.shape.has_a_line() && (is_growing || self.declared == Some(Kind::Log));
+        let has_lines = self.shape.has_any_line() && (is_growing || self.declared == Some(Kind::Log));
         let is_rows = self.shape.is_text()
             && (is_named_for_rows(self.name)
                 || has_lines
@@ -382,7 +402,7 @@ impl Uncut<'_> {
 
     /// Whether the end of a file of rows, which this scan leaves from `start` on, would be left by the next too.
     fn must_be_finished_from(&self, start: u64) -> io::Result<bool> {
-        let stays_rows = start > 0 && self.shape.has_a_line();
+        let stays_rows = start > 0 && self.shape.has_any_line();
         Ok(self.found.holds_still()
             || stays_rows && !self.is_written_whole() && !self.shape.is_closed_from(self.file, start)?)
     }
@@ -397,7 +417,7 @@ impl Uncut<'_> {
             return Ok(true);
         }
         // Records that end in some other way would otherwise never be saved.
-        if self.has_waited && self.tail == Tail::Grown && !self.shape.has_a_line() {
+        if self.has_waited && self.tail == Tail::Grown && !self.shape.has_any_line() {
             return Ok(true);
         }
         // A slow logger may take hours to fill the buffer that has the rest of the line.

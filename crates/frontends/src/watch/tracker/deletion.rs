@@ -7,12 +7,13 @@ use std::ops::Range;
 use blindmesh_node::OutboxMarks;
 use blindmesh_platform::files::{Lease, open_without_following};
 
-use super::{CURSORS, Tracker};
+use super::Tracker;
 use crate::watch::cards::Place;
-use crate::watch::database::WAL;
+use crate::watch::database::{WAL, is_torn};
+use crate::watch::doomed;
 use crate::watch::files::Stamp;
+use crate::watch::sides::Sides;
 use crate::watch::source::Source;
-use crate::watch::{doomed, losses};
 
 impl Tracker {
     pub(in crate::watch) fn is_deletion_due(&self) -> bool {
@@ -47,8 +48,7 @@ impl Tracker {
 
     /// Deletes these files, but for those that the outbox's losses call for saving again.
     pub(in crate::watch) fn delete_finished(&mut self, names: &[String], outbox: OutboxMarks) {
-        let checked = losses::check(&mut self.cursors, outbox);
-        self.trouble.attempt(CURSORS, checked);
+        self.check_against(outbox);
         // A cursor is marked only once its file has gone. After a crash in between, the next scan finds it missing.
         for name in names {
             let Some(number) =
@@ -67,9 +67,10 @@ impl Tracker {
         self.commit();
     }
 
-    fn is_done_with(&self, name: &str) -> bool {
+    pub(super) fn is_done_with(&self, name: &str) -> bool {
         let Some(found) = self.found.get(name) else { return false };
-        found.is_finished() && self.is_saved(found) && found.departed.is_none()
+        let is_safe = self.cursor_of(found).is_some_and(|(_, it)| self.may_delete(it.unsent_until));
+        is_safe && found.is_finished() && self.is_saved(found) && found.departed.is_none()
     }
 
     /// Deletes a file if nothing has it open, and every byte of it has been saved. Says whether it did.
@@ -78,14 +79,19 @@ impl Tracker {
             return Ok(false);
         };
         let (place, stamp) = (self.folder.place(name), cursor.stamp);
+        let file = Source::of(File::try_clone(lease.file())?, place.card.clone());
+        let (sides, is_database) = (Sides::beside(place.clone()), cursor.snapshot_len.is_some());
+        if is_database && is_torn(&file, &sides)? {
+            return Ok(false);
+        }
         // A database's last commits may be only in its log, which must go with it.
-        if self.wals.contains(name) {
+        if is_database && sides.wal()?.is_some() {
             return Err(io::Error::other(format!(
                 "it is saved, but is not deleted while {name}{WAL} is there. SQLite removes that when the database \
                  is next opened and closed"
             )));
         }
-        if !cursor.saved.matches_all(&Source::of(File::try_clone(lease.file())?, place.card.clone()))? {
+        if !cursor.saved.matches_all(&file)? {
             // Its stamp may not show the change, so the next scan is made to look.
             self.found.remove(name);
             self.cursors.update(number, |cursor| cursor.is_unchecked = true);

@@ -7,7 +7,6 @@ use std::time::Instant;
 use super::{Tracker, is_saved};
 use crate::watch::cursors::resting::{Key, key_of};
 use crate::watch::cursors::{Cursor, hash_name};
-use crate::watch::database::WAL;
 use crate::watch::files::{self, Listed, Stamp};
 use crate::watch::found::Found;
 use crate::watch::roots::Root;
@@ -19,7 +18,17 @@ struct Intake<'a> {
     /// Of the cursors that are awake. Their files must be attended to, or would be taken to have gone.
     names: HashSet<Key>,
     inodes: HashSet<u64>,
-    room: usize,
+    /// The other files that want a turn, as far as there is room. The most urgent is last, and then the one written last.
+    queue: BTreeMap<(Urgency, Option<u64>, String), Stamp>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    /// It looks as it did, and is only to be compared or deleted.
+    Unchanged,
+    New,
+    /// It is likely to be a live log.
+    Changed,
 }
 
 impl Tracker {
@@ -29,12 +38,13 @@ impl Tracker {
         if !self.cursors.are_many() {
             return;
         }
-        self.found.retain(|_, found| {
+        let doomed: HashSet<_> = self.found.keys().filter(|name| self.is_done_with(name)).cloned().collect();
+        self.found.retain(|name, found| {
             let is_saved = is_saved(&self.cursors, found);
             let cursor = found.number.and_then(|number| self.cursors.get(number));
             let idle = cursor.filter(|it| (is_saved || found.awaits_ending) && it.held_among(held).is_none());
-            let stillness =
-                idle.and_then(|it| found.stillness(it.is_unchecked, !is_saved || self.options.delete));
+            let idle = idle.filter(|_| !doomed.contains(name));
+            let stillness = idle.and_then(|it| found.stillness(it.is_unchecked, !is_saved));
             !found.number.zip(stillness).is_some_and(|(number, it)| self.cursors.rest(number, Some(it)))
         });
     }
@@ -49,20 +59,24 @@ impl Tracker {
         let present = || self.cursors.iter().filter(|(_, cursor)| !cursor.is_gone || cursor.name.is_none());
         let names = present().filter_map(|(_, cursor)| cursor.name.map(key_of)).collect();
         let inodes = present().map(|(_, cursor)| cursor.stamp.inode).collect();
-        let mut intake = Intake { now, before, names, inodes, room: self.room() };
+        let mut intake = Intake { now, before, names, inodes, queue: BTreeMap::new() };
         let (folder, mut trouble) = (self.folder.clone(), std::mem::take(&mut self.trouble));
         self.has_deferred = false;
         let mut listed = files::list(&folder, roots, &mut trouble, &mut |name, stamp| {
-            // Its log may be listed after it, so this goes by the last listing to say that it has one.
-            let wal = self.wals.contains(name).then(|| folder.place(&format!("{name}{WAL}")).run(Stamp::at));
-            self.consider(
-                &mut intake,
-                name,
-                wal.and_then(Result::ok).map_or(stamp, |wal| stamp.with_wal(wal)),
-            )
+            self.consider(&mut intake, name, self.sides.stamp_of(&folder, name, stamp));
         });
         self.trouble = trouble;
-        self.wals = std::mem::take(&mut listed.wals).into_iter().collect();
+        // A database may have been listed before its log was found to be new.
+        let known = std::mem::replace(&mut self.sides.wals, listed.wals.iter().cloned().collect());
+        for name in listed.wals.drain(..).filter(|name| !known.contains(name) && folder.lists(name)) {
+            let Ok(Some(stamp)) = folder.place(&name).run(Stamp::of_plain_file) else { continue };
+            intake.queue.retain(|(.., queued), _| *queued != name);
+            intake.before.extend(self.found.remove_entry(&name));
+            self.consider(&mut intake, &name, self.sides.stamp_of(&folder, &name, stamp));
+        }
+        for ((.., name), stamp) in std::mem::take(&mut intake.queue) {
+            self.take_up(name, stamp, None, now);
+        }
         self.left_unsaved.clear();
         self.wake_missing(self.has_deferred || listed.has_failed);
         listed
@@ -78,31 +92,60 @@ impl Tracker {
         self.cursors.many.div_ceil(2).saturating_sub(self.unsaved_pieces)
     }
 
+    /// Large files that await their turn take no room from live logs.
+    fn room_for(&self, urgency: Urgency) -> usize {
+        let spared = if urgency == Urgency::Changed { self.put_off.len() } else { 0 };
+        self.cursors.many.div_ceil(2).saturating_sub(self.unsaved_pieces.saturating_sub(spared))
+    }
+
     fn consider(&mut self, intake: &mut Intake, name: &str, stamp: Stamp) {
-        let (key, now, finished_after) = (key_of(hash_name(name)), intake.now, self.options.finished_after);
-        let mut before = intake.before.remove(name);
+        let (key, now) = (key_of(hash_name(name)), intake.now);
+        let before = intake.before.remove(name);
         let is_awake = before.is_some() || intake.names.contains(&key);
-        let mut is_unseen = self.left_unsaved.contains(&key);
+        let mut urgency = Urgency::New;
         if let Some(rest) = self.cursors.resting.get_mut(key) {
             // Another file may have its name and be left for later, while its own is taken up under a new one.
-            (rest.is_listed, is_unseen) = (rest.inode == stamp.short_inode(), rest.stillness.is_none());
-            before = before.or_else(|| rest.stillness?.recall(stamp, now, finished_after));
-            if !is_awake && rest.stillness.zip(before.as_ref()).is_some_and(|(it, found)| it.lasts(found)) {
-                return;
+            rest.is_listed = rest.inode == stamp.short_inode();
+            urgency = if rest.is_likely_of(stamp) { Urgency::Unchanged } else { Urgency::Changed };
+            let (stillness, unsent_until) = (rest.stillness, rest.unsent_until());
+            let recalled = stillness.and_then(|it| it.recall(stamp, now, self.options.finished_after));
+            if let Some((_, found)) =
+                stillness.zip(recalled).filter(|(it, found)| !is_awake && it.lasts(found))
+            {
+                if !found.is_finished() || !self.options.delete {
+                    return;
+                }
+                if !self.may_delete(unsent_until) {
+                    return self.proof.want_for(unsent_until);
+                }
             }
         }
-        if !is_awake && !intake.inodes.contains(&stamp.inode) {
-            self.has_deferred |= intake.room == 0;
-            let Some(room) = intake.room.checked_sub(1) else { return };
-            intake.room = room;
+        if is_awake || intake.inodes.contains(&stamp.inode) {
+            return self.take_up(name.to_owned(), stamp, before, now);
         }
+        intake.queue.insert((urgency, stamp.written_ns(), name.to_owned()), stamp);
+        while intake
+            .queue
+            .first_key_value()
+            .is_some_and(|(least, _)| intake.queue.len() > self.room_for(least.0))
+        {
+            intake.queue.pop_first();
+            self.has_deferred = true;
+        }
+    }
+
+    fn take_up(&mut self, name: String, stamp: Stamp, before: Option<Found>, now: Instant) {
+        let (key, finished_after) = (key_of(hash_name(&name)), self.options.finished_after);
+        let rest = self.cursors.resting.get(key);
+        let is_unseen = rest.map_or(self.left_unsaved.contains(&key), |it| it.stillness.is_none());
+        let before = before.or_else(|| rest?.stillness?.recall(stamp, now, finished_after));
         let woken = self.cursors.wake(key).and_then(|number| self.cursors.get(number));
         let mut found = Found::new(stamp, before.as_ref(), now, finished_after);
         // A gateway that is never up for long would otherwise wait for ever for such a file to hold still.
         if is_unseen && woken.is_none_or(Cursor::has_unsaved) {
             found.make_overdue();
         }
-        self.found.insert(name.to_owned(), found);
+        self.found.insert(name, found);
     }
 
     /// Wakes the cursors whose names have gone: those that a file of this scan may have, and others as there is room.

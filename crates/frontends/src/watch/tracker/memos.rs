@@ -35,7 +35,7 @@ impl Tracker {
 
 impl Cursor {
     /// Unlike after a loss, readers have its parts, and know what it displaced. A new `mark` keeps them from taking those parts.
-    fn save_again(&mut self, mark: Mark) {
+    pub(super) fn save_again(&mut self, mark: Mark) {
         self.mark = mark;
         (self.origin, self.is_announced, self.held) = (Origin::Lost, false, None);
     }

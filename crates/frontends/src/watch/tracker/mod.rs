@@ -5,6 +5,7 @@ mod deletion;
 mod intake;
 mod left;
 mod memos;
+mod proof;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
@@ -16,8 +17,9 @@ use std::time::{Duration, Instant};
 use blindmesh_node::OutboxMarks;
 use blindmesh_seal::{Displaces, Entropy, OsEntropy};
 
-use self::cutting::WallClock;
+use self::cutting::{PutOff, WallClock};
 pub(super) use self::left::Left;
+use self::proof::Proof;
 use super::cards::{Folder, is_silence};
 use super::cursors::resting::{Key, key_of};
 use super::cursors::{Cursor, Cursors, Fsync, NameHash};
@@ -28,6 +30,7 @@ use super::matching::{Allowance, Matcher, Scan};
 use super::piece::{Bytes, Piece};
 use super::presence::Presence;
 use super::roots::Root;
+use super::sides::SideFiles;
 use super::trouble::{Trouble, explained};
 use super::{Options, gathering, losses, upgrade};
 
@@ -66,8 +69,8 @@ pub struct Tracker {
     presence: Presence,
     folder: Folder,
     handles: Handles,
-    /// The databases that had a write-ahead log at the last look.
-    wals: HashSet<String>,
+    sides: SideFiles,
+    proof: Proof,
     allowance: Allowance,
     clock: WallClock,
     left_alone: usize,
@@ -87,6 +90,8 @@ pub struct Tracker {
     has_deferred: bool,
     /// How many of the last scan's pieces have not been saved.
     unsaved_pieces: usize,
+    /// Those of them that only await their turn, by the numbers of their files.
+    put_off: HashMap<u64, PutOff>,
     /// Whether the last look found a file in the place of another.
     has_displaced: bool,
     rows_saved_at: Option<Instant>,
@@ -117,7 +122,8 @@ impl Tracker {
             cursors,
             presence,
             handles: Handles::default(),
-            wals: HashSet::new(),
+            sides: SideFiles::default(),
+            proof: Proof::new(outbox),
             allowance: Allowance::default(),
             clock: WallClock::default(),
             left_alone: 0,
@@ -131,6 +137,7 @@ impl Tracker {
             has_backlog,
             has_deferred: false,
             unsaved_pieces: 0,
+            put_off: HashMap::new(),
             has_displaced,
             rows_saved_at: None,
             stillest_saved: None,
@@ -145,8 +152,7 @@ impl Tracker {
 
     /// Finds what is new.
     pub(super) fn scan(&mut self, now: Instant, outbox: OutboxMarks) -> Vec<Piece> {
-        let checked = losses::check(&mut self.cursors, outbox);
-        self.trouble.attempt(CURSORS, checked);
+        self.check_against(outbox);
         self.let_rest(&outbox.held());
         self.look(now);
         let pieces = self.new_pieces(now);
@@ -248,6 +254,7 @@ impl Tracker {
                 more_follows: false,
                 is_of_a_stream: true,
                 is_on_allowance: false,
+                may_be_put_off: false,
                 copied_bytes: 0,
                 displaces: rows.displaces.unwrap_or(Displaces::Log),
                 anchor: cursor.anchor_for(rows.from.len),
@@ -359,7 +366,7 @@ impl Tracker {
             options: &self.options,
             scratch: &self.state,
             presence: &self.presence,
-            wals: &self.wals,
+            sides: &self.sides,
             cursors: &mut self.cursors,
             handles: &mut self.handles,
             trouble: &mut self.trouble,
@@ -378,6 +385,7 @@ impl Tracker {
         }
         self.has_displaced = scan.has_displaced;
         self.keep_open();
+        self.sides.note(&self.folder, &self.found, &self.handles);
         self.note_held_names();
         for found in self.found.values_mut().filter(|found| is_saved(&self.cursors, found)) {
             found.note_progress();
@@ -401,7 +409,7 @@ impl Tracker {
     }
 
     fn keep_open(&mut self) {
-        self.handles.keep_open(&self.folder, &self.found);
+        self.handles.keep_open(&self.folder, &self.found, |number| self.put_off.contains_key(&number));
     }
 
     /// Where the bytes of a file are. Its handle has them even if it is moved before they are read.
