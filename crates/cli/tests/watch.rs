@@ -161,7 +161,7 @@ fn write_and_rotate(site: &Site, is_done: &AtomicBool) -> Result<()> {
 
 #[test]
 fn once_files_are_saved_and_deleted_a_stolen_gateway_holds_no_name_and_no_plaintext() -> Result<()> {
-    let site = Site::new(&["--watch-delete", "--watch-finished-after=0s"])?;
+    let site = Site::new(&["--watch-delete-unsent", "--watch-finished-after=0s"])?;
     site.fleet.of(Role::Archive).for_each(|archive| archive.kill());
     let (staging, table) = (site.fleet.root().join("staging"), rows("telltale", 100) + "unended");
     let photo = [b"telltale\0".repeat(100_000), noise_bytes(0, 900_000)].concat();

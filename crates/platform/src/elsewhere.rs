@@ -92,6 +92,11 @@ pub fn present_path(_: &File) -> Option<std::path::PathBuf> {
     None
 }
 
+/// Only a write can tell.
+pub fn stderr_has_room(_patience: Duration) -> bool {
+    true
+}
+
 /// Only a file that was under a [`Lease`] needs this.
 pub fn rename_if_free(_from: &Path, _to: &Path) -> io::Result<()> {
     Err(Unsupported.into())

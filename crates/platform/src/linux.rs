@@ -161,6 +161,12 @@ pub fn is_locked(file: &File, offset: u64) -> bool {
     fcntl_getlk(file, &wanted).is_ok_and(|obstacle| obstacle.is_some())
 }
 
+/// Waits so long at most until a line could be written to standard error at once. Says whether it could.
+pub fn stderr_has_room(patience: Duration) -> bool {
+    let patience = Timespec::try_from(patience).unwrap_or_default();
+    poll(&mut [PollFd::new(&io::stderr(), PollFlags::OUT)], Some(&patience)).is_ok_and(|ready| ready > 0)
+}
+
 /// Where an open file is now, unless it has been deleted from there.
 pub fn present_path(file: &File) -> Option<std::path::PathBuf> {
     let number = std::os::fd::AsRawFd::as_raw_fd(file);

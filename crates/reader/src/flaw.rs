@@ -49,6 +49,8 @@ pub enum Flaw {
     Retracted,
     /// It was asked for by this id, and is only one part of its file.
     OnePart(ObjectId),
+    /// It is the log or journal of an earlier version of a database.
+    StaleSideFile,
 }
 
 impl Flaw {
@@ -63,6 +65,7 @@ impl Flaw {
             Self::Joined(..) => "joined",
             Self::Hidden { .. } => "hidden",
             Self::OnePart(_) => "part",
+            Self::StaleSideFile => "leftover",
         }
     }
 
@@ -77,6 +80,11 @@ impl Flaw {
             Self::SuspectParts => write!(
                 f,
                 "{name} has suspect parts: they come from a machine that has been removed, so they count as missing. {VOUCH}"
+            ),
+            Self::StaleSideFile => write!(
+                f,
+                "{name} belongs to an earlier version of its database, and would spoil the present one, so it is not written \
+                 beside that. An empty file that is put under its name ends this warning."
             ),
             Self::RetractedParts => write!(
                 f,

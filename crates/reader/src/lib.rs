@@ -69,6 +69,7 @@ mod resolve;
 mod rounds;
 mod salvage;
 mod seeds;
+mod side_files;
 mod slices;
 mod survey;
 mod tasks;

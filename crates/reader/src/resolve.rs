@@ -378,6 +378,8 @@ impl<'a> Choice<'a> {
         let Parts { last, snapshot, visibility, .. } = &self.parts;
         let mut doubts = Doubts::default();
         if self.which == Which::Latest {
+            let staleness = Files { snapshot, visibility }.staleness_of(last)?;
+            doubts.extend(staleness.map(|flaw| Doubt::Flaw(last.key.name.clone(), flaw)));
             let rivals = Rivals { latest: last, is_alone: self.is_alone, snapshot, visibility };
             let mut conflicts = rivals.conflicts(&self.parts)?;
             // A flaw tells of these, and they are no rivals.

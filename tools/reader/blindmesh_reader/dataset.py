@@ -16,6 +16,7 @@ from .folder import Place
 from .losses import announced_head, gaps, overtaken, signed_losses, unused_spans, without
 from .places import Evidence, Places, file_of, said
 from .roster import Roster
+from .side_files import is_stale
 from .stretches import sound_stretches
 
 _LATEST_TIME = 2**63 - 1
@@ -144,7 +145,10 @@ class Dataset:
             id = latest.id if end.label.part and end.label.part.displaces else bytes(255 - b for b in latest.id)
             if overlap == "shared" and derive("blindmesh/5 settled", id) not in self._retracted:
                 doubts.append(f"may have rows that another file has too: {id.hex()}")
-            if overlap != "start":
+            if is_stale(name, latest, named):
+                doubts.append("belongs to an earlier version of its database")
+                files[f"{name}@{latest.id.hex()[:12]}"] = latest, doubts
+            elif overlap != "start":
                 files[name] = latest, doubts
         return files
 

@@ -94,7 +94,7 @@ fn a_put_an_export_and_a_deletion_each_have_the_rows_gathered_first() -> Result<
 
     let rows = log_rows(&station, "c.csv", 5)?;
     gateway.stop();
-    station.watch(&[&OFFLINE[..], &["--watch-delete", "--watch-finished-after=0s"]].concat())?;
+    station.watch(&[&OFFLINE[..], &["--watch-delete-unsent", "--watch-finished-after=0s"]].concat())?;
     wait_until("the files to be deleted", || Ok(files_under(&station.logger).is_empty()))?;
     gateway.kill();
     gateway.sync()?;

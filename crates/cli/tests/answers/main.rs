@@ -28,5 +28,6 @@ mod whole;
 
 #[allow(dead_code, unused_imports, reason = "each helper is for whichever tests need it")]
 mod field;
+mod side_files;
 mod stand_ins;
 mod station;

@@ -481,7 +481,7 @@ fn a_file_whose_part_has_rotted_unnoticed_is_saved_again_before_it_is_deleted() 
     let (station, path) = (Station::new()?, "level.csv");
     let rows = "row,1\n".repeat(200_000);
     station.watch(
-        &[&OFFLINE[..], &["--no-compress", "--watch-delete", "--watch-finished-after=100ms"]].concat(),
+        &[&OFFLINE[..], &["--no-compress", "--watch-delete-unsent", "--watch-finished-after=100ms"]].concat(),
     )?;
     let mut held_open = File::create(station.logger.join("level.tmp"))?;
     held_open.write_all(rows.as_bytes())?;
@@ -508,7 +508,7 @@ fn a_file_whose_part_the_card_has_stored_wrongly_is_saved_again_before_it_is_del
     let mut held_open = File::create(station.logger.join("level.csv"))?;
     held_open.write_all(rows.as_bytes())?;
     station.watch(
-        &[&OFFLINE[..], &["--no-compress", "--watch-delete", "--watch-finished-after=100ms"]].concat(),
+        &[&OFFLINE[..], &["--no-compress", "--watch-delete-unsent", "--watch-finished-after=100ms"]].concat(),
     )?;
     station.gateway().wait_for("the part", |status| status.objects.unreplicated == 1)?;
     let log =
@@ -525,6 +525,47 @@ fn a_file_whose_part_the_card_has_stored_wrongly_is_saved_again_before_it_is_del
     station.watch(&[])?;
     assert_eq!(exit_code(station.gateway(), &["write-off"])?, 0);
     station.wait_to_read("level.csv", &rows).map(drop)
+}
+
+#[test]
+fn a_file_is_deleted_only_once_it_is_announced() -> Result<()> {
+    let mesh = Fleet::running(BINARY, 1, 7, 1)?;
+    let (gateway, logger) = (&mesh["gateway-0"], mesh.root().join("logger"));
+    gateway.put_replicated("first", b"1")?;
+    mesh.converge()?;
+    let far_side = || mesh.of(Role::Archive).skip(3);
+    far_side().for_each(|archive| _ = archive.stop());
+    fs::create_dir(&logger)?;
+    fs::write(logger.join("level.csv"), "1\n")?;
+    watch(gateway, &logger, &["--watch-delete", "--watch-finished-after=0s", "--watch-gather-for=0s"])?;
+    // Each takes a further look, and the second would have deleted the file.
+    (0..3).try_for_each(|_| gateway.sync_without_quorum())?;
+    assert!(logger.join("level.csv").exists());
+
+    far_side().try_for_each(Node::start)?;
+    wait_until("the file to be deleted", || Ok(files_under(&logger).is_empty()))?;
+    assert_eq!(insisting(&mesh["analyst-0"], &["get", "gateway-0/level.csv"])?.stdout, b"1\n");
+    Ok(())
+}
+
+#[test]
+fn a_commit_is_on_the_loggers_card_before_it_is_saved() -> Result<()> {
+    const LOGGER: &str = "import os, sqlite3, sys
+db = sqlite3.connect(sys.argv[1], isolation_level=None)
+db.executescript('pragma journal_mode=wal; pragma synchronous=normal; create table nothing_has_synced(a)')
+os._exit(0)";
+    let station = Station::new()?;
+    let image = station.mesh.root().join("card");
+    let Some(_card) = CoarseCard::mount(&image, &station.logger) else { return Ok(()) };
+    assert!(
+        Command::new("python3").args(["-c", LOGGER]).arg(station.logger.join("a.db")).status()?.success()
+    );
+    station.watch(&[])?;
+    wait_until("a snapshot", || {
+        Ok(station.gateway().sync().is_ok() && !station.versions("a.db")?.is_empty())
+    })?;
+    assert!(memchr::memmem::find(&fs::read(image)?, b"nothing_has_synced").is_some());
+    Ok(())
 }
 
 #[test]

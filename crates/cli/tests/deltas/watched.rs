@@ -118,7 +118,7 @@ fn a_file_is_saved_again_before_it_is_deleted_if_its_base_has_rotted_and_its_mem
     let file = [b"another", &base[7..]].concat();
     site.restart(false)?;
     gateway.stop();
-    gateway.add_flags(["--watch-delete", "--watch-finished-after=1s"]);
+    gateway.add_flags(["--watch-delete-unsent", "--watch-finished-after=1s"]);
     gateway.start()?;
     // A file is not deleted while it is open.
     let keep =

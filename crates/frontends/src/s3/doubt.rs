@@ -13,8 +13,18 @@ use s3s::{S3Error, S3ErrorCode, S3Response, S3Result};
 const HEADER: HeaderName = HeaderName::from_static("x-blindmesh-doubt");
 
 /// The kinds of doubt for which a request can be refused, and so those that an operator can choose to accept.
-pub const REFUSED_DOUBTS: [&str; 9] =
-    ["behind", "conflict", "joined", "lapsed", "lost", "retracted", "suspect", "unfinished", "unsent"];
+pub const REFUSED_DOUBTS: [&str; 10] = [
+    "behind",
+    "conflict",
+    "joined",
+    "lapsed",
+    "leftover",
+    "lost",
+    "retracted",
+    "suspect",
+    "unfinished",
+    "unsent",
+];
 
 /// Those that a node accepts if it was told to answer with what is at hand.
 pub(super) const STALE_DOUBTS: [&str; 2] = ["behind", "lost"];

@@ -78,6 +78,13 @@ impl Doubt {
     }
 }
 
+impl Doubts {
+    /// Whether the file that they are about must not be written under its name, in a folder with the others.
+    pub fn keep_it_out_of_a_folder(&self) -> bool {
+        self.iter().any(|doubt| matches!(doubt, Doubt::Flaw(_, Flaw::StaleSideFile)))
+    }
+}
+
 impl Absence {
     fn weight(&self) -> Weight {
         match self {
@@ -103,7 +110,7 @@ impl Flaw {
             // The size counts a gap, and a read that touches it fails.
             Self::Gap(_) | Self::SuspectParts => Weight::Note,
             Self::Hidden { is_suspect: false } | Self::OnePart(_) => Weight::Note,
-            Self::RetractedParts | Self::Retracted => Weight::Accepted,
+            Self::RetractedParts | Self::Retracted | Self::StaleSideFile => Weight::Accepted,
             // Only an earlier build joined files. No row is missing, and no gateway can end the doubt any more.
             Self::Joined(..) => Weight::Accepted,
             Self::Hidden { is_suspect: true }

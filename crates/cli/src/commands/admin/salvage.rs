@@ -176,6 +176,10 @@ impl Rescue<'_> {
         if file.stat().is_folder_marker() {
             return Ok(());
         }
+        let name = &match doubts.keep_it_out_of_a_folder() {
+            true => format!("{name}@{}", short(file.stat().id)),
+            false => name.to_owned(),
+        };
         let size = file.stat().size;
         let written = self.destination.update(name, 0, Stamp::plain(file.stat()), |out| {
             Ok(file.write_to(0..size, &mut self.bar.wrap_write(out))?)

@@ -61,6 +61,8 @@ pub enum Offer {
     OtherDate(Stamp),
     /// All its versions are suspect or retracted.
     Hidden,
+    /// It would spoil the database beside it, so a copy is given another name.
+    Harmful(Stamp),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -271,7 +273,15 @@ impl<'a> Pass<'a> {
                     let why = "all its versions are now suspect or retracted. Delete it, unless you trust it";
                     self.note_outdated(name, why, last)?;
                 }
-                (Offer::OtherDate(_) | Offer::Hidden, _) => {}
+                // Any other file of that name is of the analyst's own connection.
+                (Offer::Harmful(current), Some(copy))
+                    if copy.fingerprint.is_some() || copy.matches(current) =>
+                {
+                    let to = blindmesh_seal::aside_name(&name, copy.time_ns);
+                    self.destination.rename(&name, &to)?;
+                    self.tell_of_a_copy(&format!("Renamed {name} to {to}"))?;
+                }
+                (Offer::OtherDate(_) | Offer::Hidden | Offer::Harmful(_), _) => {}
             }
         }
         if !wanted.is_empty() && !self.json && self.bar.is_hidden() {

@@ -170,6 +170,7 @@ impl Source {
         }
         let mut doubts = Doubts::default();
         let offer = match answer.tell(&mut doubts) {
+            Some(file) if doubts.keep_it_out_of_a_folder() => Offer::Harmful(self.stamper.stamp(&file)),
             Some(file) if self.selection.has_file(&self.reader, &file).await? => {
                 self.moves.note_listed(&name, &file);
                 if self.reader.demand().refuses_any(&doubts) {

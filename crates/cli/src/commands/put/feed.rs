@@ -58,7 +58,11 @@ struct Ending<R> {
 impl Source {
     /// A file or a folder, under its own name unless given another.
     pub fn path(path: &Path, name: Option<String>) -> io::Result<Self> {
-        let name = name.map_or_else(|| path.file_name().unwrap_or_default().into(), PathBuf::from);
+        // As for `cp`, `card/.` stands for what the folder holds.
+        let is_inside =
+            path.to_string_lossy().rsplit(std::path::is_separator).find(|it| !it.is_empty()) == Some(".");
+        let own_name = path.file_name().filter(|_| !is_inside).unwrap_or_default();
+        let name = name.map_or_else(|| own_name.into(), PathBuf::from);
         let path = path.to_owned();
         Ok(if fs::metadata(&path)?.is_dir() {
             Self::Folder { path, name }
@@ -144,7 +148,8 @@ impl Feed<'_, '_> {
     fn file(&mut self, path: &Path, name: &Path) -> Result<()> {
         let mut send = || {
             let file = File::open(path)?;
-            let written = file.metadata()?.modified()?.duration_since(UNIX_EPOCH).ok();
+            // A time before 1970 becomes the nearest that a label can hold, which readers doubt.
+            let written = Some(file.metadata()?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default());
             self.object(&object_name(name)?, written, Steady::new(&file, file.try_clone()?)?, None)
         };
         send().with_context(|| path.display().to_string())
@@ -153,7 +158,7 @@ impl Feed<'_, '_> {
     fn tar(&mut self, stream: impl Read) -> Result<()> {
         let stream = BufReader::with_capacity(CHUNK_BYTES, Live { stream, sender: self.sender });
         let mut archive = tar::Archive::new(Ending { stream, has_ended: false });
-        let (mut names, mut recent) = (Vec::new(), Some(HashSet::new()));
+        let (mut names, mut recent, mut first_link) = (Vec::new(), Some(HashSet::new()), None);
         for entry in archive.entries()? {
             let mut entry = entry?;
             let kind = entry.header().entry_type();
@@ -178,8 +183,17 @@ impl Feed<'_, '_> {
                     );
                     self.progress.suspend(|| crate::output::remark(said))?;
                 }
-                let written = entry.header().mtime().ok().map(Duration::from_secs);
+                // Programs that make tar streams give 0 for no time at all.
+                let written =
+                    entry.header().mtime().ok().filter(|&seconds| seconds > 0).map(Duration::from_secs);
                 self.object(&name, written, entry, Some(size))?;
+            } else if kind.is_hard_link() {
+                // A file that was named twice to `tar` is a link to itself.
+                let name = object_name(&entry.path()?)?;
+                if entry.link_name()?.is_none_or(|to| !object_name(&to).is_ok_and(|to| to == name)) {
+                    self.skip(&entry.path()?);
+                    first_link.get_or_insert(name);
+                }
             } else if !kind.is_dir() && !kind.is_pax_global_extensions() {
                 self.skip(&entry.path()?);
             }
@@ -195,6 +209,12 @@ impl Feed<'_, '_> {
             is_all_zeros(rest)?,
             "it goes on after tar's end marker, and what follows that is not saved. Put each tar stream on its own"
         );
+        if let Some(name) = first_link {
+            bail!(
+                "{name:?} is only a hard link in it, with no bytes, so that name is not saved. The plain files are. Make the \
+                 stream with `tar --hard-dereference`, or put the folder itself"
+            );
+        }
         Ok(())
     }
 
@@ -206,8 +226,8 @@ impl Feed<'_, '_> {
         mut bytes: impl Read,
         expected_size: Option<u64>,
     ) -> Result<()> {
-        // Programs that make tar streams give 0 for no time at all.
-        let written_ns = written.and_then(|time| time.as_nanos().try_into().ok()).filter(|&ns| ns > 0);
+        let written_ns =
+            written.map(|time| i64::try_from(time.as_nanos()).unwrap_or(i64::MAX).unsigned_abs());
         let heading = Heading { name: name.to_owned(), written_ns, is_awaited: self.is_awaited };
         self.sender.borrow_mut().message(&heading)?;
         let mut size = 0;

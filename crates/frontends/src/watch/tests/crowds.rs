@@ -102,3 +102,23 @@ fn files_that_have_gone_are_remembered_only_so_far_as_the_folder_once_had_as_man
     let slots = fs::metadata(logger.dir.path().join("state/cursors")).unwrap().len() as usize / SLOT_BYTES;
     assert!(slots <= 4096 + 2 * 500 + 1 && logger.tracker.awake() == 0, "{slots}");
 }
+
+#[test]
+fn live_logs_are_saved_at_the_first_look_after_a_restart_and_beside_a_crowd_of_new_files() {
+    let mut logger = crowded(|_| ());
+    let logs = Vec::from_iter((0..CROWD).step_by(100).map(|number| format!("{number}.csv")));
+    logger.restart();
+    (0..CROWD).for_each(|number| logger.append(&format!("new-{number}.csv"), "1\n"));
+    logs.iter().for_each(|name| logger.append(name, "x\n"));
+    logger.round();
+    assert!(logs.iter().all(|name| logger.read(name).ends_with("x\n")));
+}
+
+#[test]
+fn finished_files_that_are_not_confirmed_stay_and_their_cursors_rest() {
+    let mut logger = crowded(|options| (options.delete, options.delete_unsent) = (true, false));
+    logger.outbox.released = logger.outbox.end;
+    logger.now += HOUR;
+    logger.catch_up();
+    assert_eq!(fs::read_dir(logger.path("")).unwrap().count(), CROWD);
+}

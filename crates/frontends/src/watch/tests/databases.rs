@@ -264,3 +264,85 @@ fn a_database_that_is_moved_out_is_drained_though_looks_find_the_next_in_its_fir
     let aside = logger.saved.iter().rfind(|it| it.0.contains('~')).unwrap();
     assert_eq!([logger.commits_in(&logger.bytes_up_to(aside)), logger.commits("a.db")], [1, 0]);
 }
+
+impl Sqlite {
+    fn die(mut self) {
+        self.0.kill().unwrap();
+    }
+}
+
+impl Logger {
+    fn shell(&self, line: &str) {
+        assert!(Command::new("sh").args(["-c", line]).current_dir(self.path("")).status().unwrap().success());
+    }
+}
+
+const WAYS_OUT: [&str; 4] = ["mv a.db* ..", "mv a.db ..", "cp a.db* .. && rm a.db*", "mv a.db b.db"];
+
+#[test]
+fn a_database_that_is_moved_in_the_midst_of_a_commit_stays_as_its_last_snapshot() {
+    for (way, looks) in WAYS_OUT.into_iter().flat_map(|way| [(way, 0), (way, 2)]) {
+        let mut logger = Logger::new();
+        let mut sqlite = logger.database(MODES[2]);
+        logger.rest();
+        sqlite.run("pragma cache_size=2; begin; update r set level = level + 7");
+        sqlite.die();
+        (0..looks).for_each(|_| _ = logger.round());
+        logger.shell(way);
+        logger.rest();
+        assert_eq!(logger.commits_in(&logger.bytes_up_to(logger.saved.last().unwrap())), 0, "{way} {looks}");
+    }
+}
+
+#[test]
+fn a_database_that_is_moved_is_saved_with_the_commits_in_its_log_and_that_is_not_saved() {
+    for way in WAYS_OUT {
+        let mut logger = Logger::new();
+        let mut sqlite = logger.database("pragma journal_mode=wal");
+        sqlite.run("pragma wal_checkpoint(truncate)");
+        sqlite.run(COMMIT);
+        logger.rest();
+        // The file system's clock must show the next commit.
+        std::thread::sleep(Duration::from_millis(20));
+        sqlite.run(COMMIT);
+        sqlite.die();
+        logger.shell(way);
+        logger.rest();
+        assert!(logger.saved.iter().all(|it| it.0.ends_with(".db")), "{way}");
+        assert_eq!(logger.commits_in(&logger.bytes_up_to(logger.saved.last().unwrap())), 2, "{way}");
+    }
+}
+
+#[test]
+fn the_first_look_finds_a_commit_in_a_new_log_even_if_that_is_ignored_and_its_database_is_not_deleted() {
+    let mut logger = Logger::with(|options| {
+        (options.delete, options.policy.ignored) = (true, vec!["*-wal".parse().unwrap()]);
+    });
+    drop(logger.database("pragma journal_mode=wal"));
+    logger.rest();
+    let mut sqlite = Sqlite::open(logger.path("a.db"));
+    sqlite.run(COMMIT);
+    logger.round();
+    assert_eq!(logger.commits("a.db"), 1);
+    sqlite.die();
+    logger.rest();
+    logger.now += HOUR;
+    assert!(
+        logger.alert().contains("is not deleted while a.db-wal is there") && logger.path("a.db").exists()
+    );
+}
+
+#[test]
+fn a_database_whose_log_is_beside_another_of_its_names_is_an_alert_until_it_is_closed() {
+    let mut logger = Logger::new();
+    drop(logger.database("pragma journal_mode=wal"));
+    logger.shell("ln a.db ../home.db");
+    logger.rest();
+    let mut sqlite = Sqlite::open(logger.path("../home.db"));
+    sqlite.run(COMMIT);
+    let alerts = Vec::from_iter((0..5).map(|_| logger.alert()));
+    assert!(alerts[4].contains("a.db: the database is open under another path"), "{alerts:?}");
+    drop(sqlite);
+    logger.rest();
+    assert_eq!(logger.commits("a.db"), 1);
+}

@@ -11,6 +11,27 @@ fn shell(logger: &Logger, command: &str) {
 }
 
 #[test]
+fn a_packed_copy_is_saved_if_its_log_is_declared_overwritten() {
+    let mut logger = Logger::with(|options| options.policy.overwritten = vec!["today.csv".parse().unwrap()]);
+    logger.log("today.csv", &[&readings(0..100), &readings(100..200)]);
+    shell(&logger, "gzip -c today.csv > day-1.csv.gz && rm today.csv");
+    logger.rest();
+    assert_eq!(logger.read_bytes("day-1.csv.gz"), fs::read(logger.path("day-1.csv.gz")).unwrap());
+}
+
+#[test]
+fn several_logs_that_are_packed_as_one_file_are_not_joined() {
+    for packing in ["gzip -c a.csv b.csv > all.gz", "cat a.csv b.csv | gzip > all.gz"] {
+        let mut logger = Logger::new();
+        logger.log("a.csv", &[&readings(0..100), &readings(100..200)]);
+        logger.log("b.csv", &[&readings(200..300), &readings(300..400)]);
+        shell(&logger, &format!("{packing} && rm a.csv b.csv"));
+        logger.rest();
+        assert_eq!(Vec::from_iter(logger.listed().into_iter().map(|it| it.0)), ["a.csv", "b.csv", "all.gz"]);
+    }
+}
+
+#[test]
 fn a_file_that_is_added_to_another_and_deleted_is_listed_only_there() {
     for (header, looks_between, is_off) in
         [("", 0, false), ("", 3, false), ("time,level\n", 0, false), ("", 0, true)]

@@ -493,3 +493,24 @@ fn a_last_row_with_no_ending_is_saved_though_it_is_truncated_away_and_half_a_row
         logger.assert_lists(&[("a.csv~", saved), ("a.csv", &next)]);
     }
 }
+
+#[test]
+fn long_rows_and_rows_that_begin_like_a_binary_table_are_saved_whole() {
+    for row in [format!("1800000000{}\n", ",1234".repeat(900)), "\"TOBS\",1800000000,1234\n".to_owned()] {
+        let mut logger = Logger::new();
+        let (start, end) = row.split_at(row.len() - 3);
+        logger.append("a.csv", start);
+        for count in 1..5 {
+            logger.log("a.csv", &[&format!("{end}{start}")]);
+            assert_eq!(logger.read("a.csv"), row.repeat(count));
+            logger.now += HOUR * 2 / 3;
+        }
+    }
+}
+
+#[test]
+fn a_time_before_1970_is_saved_as_the_earliest_that_there_is() {
+    let mut logger = Logger::new();
+    logger.write_at("a.csv", "1\n", UNIX_EPOCH - HOUR);
+    assert_eq!(logger.scan()[0].written_ns, Some(0));
+}
