@@ -128,6 +128,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Deltas](deltas.md) | Sending only what changed: blocks' hashes that the file itself unlocks, and chains that merge by size |
 | [Gathering rows](gathering.md) | Hold them at the end of the outbox, and replace them with one rename; for a minute if the link is up |
 | [The watched folder](watched-folder.md) | A file is known by its bytes |
+| [What the watcher gives up](what-the-watcher-gives-up.md) | Deleting only what is confirmed, side files of databases, and turns for large files |
 | [What a sync waits for](sync-and-the-look.md) | When a look at the watched folder is over, and why a stand-in makes none |
 | [One file, one number](one-file-one-key.md) | Nothing is joined; what tells a log from a file of state; following a file out of the folder |
 | [What a label says of a name](displacing.md) | Two bits in every part; files aside; comparing bytes after a card is changed; the loggers' model test |

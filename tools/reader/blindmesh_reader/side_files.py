@@ -1,4 +1,4 @@
-"""A database's log or journal that belongs to an earlier version of it, and must not be written beside the present one."""
+"""A log or journal of an earlier version of a database, which must not be written beside the present one."""
 
 from collections.abc import Mapping, Sequence
 from typing import Any

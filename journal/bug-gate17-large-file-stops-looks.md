@@ -1,0 +1,11 @@
+# gate17: One large file stopped all looks
+
+A model that tested the watcher found it. Beside a 40 MB recording, an urgent row took 46 seconds, and a short-lived file was never saved.
+
+**Cause.** A round packed each piece to its end.
+
+**Fix.** Small pieces go first, and large ones get one turn in each round. See [the design](what-the-watcher-gives-up.md).
+
+**Cost.** More looks while a large file is packed. Snapshots, and files that change between turns, are still packed in one go.
+
+**Test.** The bug's script.
