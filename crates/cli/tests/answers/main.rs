@@ -7,6 +7,7 @@ mod cards;
 mod certain;
 mod confirming;
 mod gathering;
+mod guesses;
 mod lives;
 mod looks;
 mod losses;

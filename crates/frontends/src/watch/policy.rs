@@ -24,11 +24,15 @@ impl Policy {
         self.ignored.iter().any(|pattern| pattern.covers(name))
     }
 
+    pub(super) fn is_overwritten(&self, name: &str) -> bool {
+        self.kind_of(name) == Some(Kind::Overwritten)
+    }
+
     pub(super) fn kind_of(&self, name: &str) -> Option<Kind> {
         let kinds = [(&self.logs, Kind::Log), (&self.overwritten, Kind::Overwritten)];
         kinds
             .into_iter()
-            .find(|(patterns, _)| patterns.iter().any(|it| it.matches(name)))
+            .find(|(patterns, _)| patterns.iter().any(|it| it.covers(name)))
             .map(|(_, kind)| kind)
     }
 }

@@ -134,6 +134,10 @@ impl Admin {
         let mut named = Vec::new();
         for &id in versions {
             let (own, of_join) = (id.as_settled(), id.as_join().as_settled());
+            if roster.machines().any(|it| ObjectId::of_bare_merges(it.id) == id) {
+                named.push(own);
+                continue;
+            }
             let name = match reader.open(&Target::Id(id)).await {
                 Ok(file) => file.despite_doubts().stat().name.clone(),
                 Err(error) => {
@@ -166,7 +170,8 @@ impl Admin {
         let roster = self.authority.roster()?;
         let mut named = Vec::from_iter(losses.iter().flat_map(|loss| loss.ids.iter().copied()));
         // This is how a gateway learns that it may no longer rest deltas on what it has sent.
-        let producers = BTreeSet::from_iter(losses.iter().filter(|it| it.objects > 0).map(|it| it.producer));
+        let producers =
+            BTreeSet::from_iter(losses.iter().filter(|it| it.may_have_objects()).map(|it| it.producer));
         named.extend(producers.into_iter().map(|it| ObjectId::of_write_offs(it, roster.write_offs_of(it))));
         self.sign(roster, |roster, signer| roster.retract_at(signer, &placeless(&named))).await?;
         Ok(())

@@ -1,6 +1,7 @@
 //! Comparing a file with its heirs, which only their bytes can do.
 //!
-//! A file that is the start of an heir is not listed. Any other stays, and warns if it may have a row that an heir has too.
+//! A file that is the start of an heir is not listed, unless its logger may have written the same bytes twice. Any other
+//! stays, and warns if it may have a row that an heir has too.
 
 mod outlived;
 mod row_time;
@@ -8,7 +9,7 @@ mod strangers;
 
 use std::ops::Range;
 
-use blindmesh_seal::ObjectId;
+use blindmesh_seal::{Displaces, ObjectId};
 use memchr::memmem;
 
 pub use self::row_time::RowTime;
@@ -18,7 +19,7 @@ use crate::evidence::{Evidence, Question, remembered};
 use crate::layout::{Layout, Parts};
 use crate::naming::{Files, Heir, Kinship, Reach, is_old};
 use crate::versions::Cause;
-use crate::{Fingerprint, Result};
+use crate::{Fingerprint, Result, Whereabouts};
 
 /// Two files that differ mostly do so at once. So the first stretch that is fetched is short, and each is longer.
 const FIRST_STRETCH_BYTES: u64 = 512;
@@ -27,6 +28,8 @@ const LONGEST_STRETCH_BYTES: u64 = 4 << 20;
 const MAX_PARTS_BEFORE_A_GAP: usize = 4096;
 /// A file's first row is looked for within so many bytes.
 const HEAD_BYTES: u64 = 64 << 10;
+/// Lines with no date are headings if dated rows follow them within so many bytes.
+const HEADER_BYTES: u64 = 4096;
 /// A line after this many, comments aside, is a row whatever it looks like.
 const MAX_HEADINGS: usize = 8;
 /// In a file that is not text, so many bytes stand for its last records,
@@ -66,8 +69,8 @@ struct Side {
 
 /// What a file's heirs make of it.
 pub(crate) enum Finding {
-    /// This heir begins with all of it. It has no name if it has been overwritten.
-    Repeated(Option<String>),
+    /// This heir begins with all of it.
+    Repeated(Whereabouts),
     /// It may have rows that an heir has too.
     Shared(Conflict),
     /// It has its own rows.
@@ -115,23 +118,25 @@ impl Overlap {
             Ok(more) => heirs.extend(more),
             Err(_) => unsure = Some(&self.end.key.name),
         }
-        for (heir, namesake, Heir { name, kind, .. }) in heirs.iter().filter(|(.., it)| it.may_hide) {
+        for (heir, namesake, Heir { name, kind, whereabouts, .. }) in
+            heirs.iter().filter(|(.., it)| it.may_hide)
+        {
             match self.older.is_start_of(heir, evidence).await {
                 Some(true) if is_anothers_copy(heir, namesake.as_ref(), evidence).await => {}
                 Some(true) if *kind == Kinship::Elsewhere && self.is_only_headings(evidence).await => {}
-                Some(true) => return Finding::Repeated(name.clone()),
+                Some(true) if self.may_recur(heir, *kind, evidence).await => unsure = unsure.or(Some(name)),
+                Some(true) => return Finding::Repeated(whereabouts.clone()),
                 Some(false) => {}
                 // What is in a gap is not listed a second time.
                 None if heir.has_a_gap_before(self.older.size, evidence).await
                     && self.shares_rows(heir, Kinship::OfAnotherDisk, evidence).await == Some(false) => {}
-                None => unsure = unsure.or(name.as_ref()),
+                None => unsure = unsure.or(Some(name)),
             }
         }
         if self.is_settled {
             return Finding::Apart;
         }
         for (heir, namesake, Heir { name, kind, .. }) in &heirs {
-            let Some(name) = name else { continue };
             // A name can have thousands of these, and the search fetches all of both. So only a read makes it.
             if *kind == Kinship::Next && self.reach == Reach::Station {
                 continue;
@@ -145,6 +150,21 @@ impl Overlap {
         unsure.map_or(Finding::Apart, |name| Finding::Shared(self.conflict_with(name)))
     }
 
+    /// Whether the logger may have written the same bytes a second time, as on two dry days.
+    async fn may_recur(&self, heir: &Side, kind: Kinship, evidence: &impl Evidence) -> bool {
+        if self.older.was_found_again_as(heir, kind, evidence).await {
+            return false;
+        }
+        let search = async {
+            Some(match first_row(&self.older.layout(evidence).await?, evidence).await? {
+                Row::Text(row) => !is_dated(&row),
+                Row::Binary => !self.has_grown,
+                Row::None => false,
+            })
+        };
+        self.older.remembered("may recur", &self.older, evidence, search).await != Some(false)
+    }
+
     /// Many a file begins with those, so they are no reason to take one from its own name.
     async fn is_only_headings(&self, evidence: &impl Evidence) -> bool {
         if self.is_aside || self.older.size > HEAD_BYTES {
@@ -153,7 +173,7 @@ impl Overlap {
         let search = async {
             Some(matches!(first_row(&self.older.layout(evidence).await?, evidence).await?, Row::None))
         };
-        remembered(self.older.question("has no row", &self.older), evidence, search).await != Some(false)
+        self.older.remembered("has no row", &self.older, evidence, search).await != Some(false)
     }
 
     fn conflict_with(&self, other: &str) -> Conflict {
@@ -164,8 +184,8 @@ impl Overlap {
     /// Two stretches of one log overlap only if one of them has the other's first row.
     async fn shares_rows(&self, heir: &Side, kind: Kinship, evidence: &impl Evidence) -> Option<bool> {
         let is_near = kind != Kinship::Elsewhere;
-        let question =
-            self.older.question(if is_near { "shares a row" } else { "has the same first row" }, heir);
+        let about = if is_near { "shares a row" } else { "has the same first row" };
+        let question = self.older.question(about, heir, evidence).await?;
         if let Some(answer) = evidence.verdicts().and_then(|it| it.answer(&question)) {
             return Some(answer);
         }
@@ -179,9 +199,9 @@ impl Overlap {
             Row::None => return remembered(question, evidence, async { Some(false) }).await,
         };
         let newer_first = match first_row(&newer, evidence).await? {
-            Row::Text(row) => row,
+            Row::Text(row) if is_dated(&row) || !is_dated(&first) => row,
             // Its first row may still come, so this answer is not remembered.
-            Row::Binary | Row::None => return Some(false),
+            _ => return Some(false),
         };
         let search = async {
             if first == newer_first || !is_near {
@@ -239,11 +259,63 @@ impl Side {
     }
 
     /// An heir goes on growing, which changes no answer. So it is known by its key, its era, and how much is cut out of it.
-    fn question(&self, kind: &str, heir: &Self) -> Question {
+    ///
+    /// But either file may get the parts that it lacks. An answer that is given beside a gap holds only until one comes.
+    async fn question(&self, kind: &str, heir: &Self, evidence: &impl Evidence) -> Option<Question> {
         let (file, rank) = (heir.end.file_id().unwrap_or(heir.end.key.id), heir.end.key.rank);
         let cut = heir.end.part_end().unwrap_or_default().saturating_sub(heir.size).cast_signed();
         let numbers = [rank.tier, rank.major, rank.minor, cut].map(i64::to_le_bytes);
-        Question::new(kind, &[&self.fingerprint, file.as_bytes(), numbers.as_flattened()])
+        let beside = |gaps: [Vec<u8>; 2]| {
+            Question::new(
+                kind,
+                &[&self.fingerprint, file.as_bytes(), numbers.as_flattened(), &gaps[0], &gaps[1]],
+            )
+        };
+        let with_no_gap = beside(Default::default());
+        if evidence.verdicts().is_none_or(|it| it.answer(&with_no_gap).is_some()) {
+            return Some(with_no_gap);
+        }
+        Some(beside([self.state_of_gaps(evidence).await?, heir.state_of_gaps(evidence).await?]))
+    }
+
+    /// Where its gaps are, and how many parts have come that begin before their end. It is empty if there are none.
+    async fn state_of_gaps(&self, evidence: &impl Evidence) -> Option<Vec<u8>> {
+        let end = self.end.clone();
+        let state = evidence.query(move |snapshot, visibility| {
+            let parts = Parts::new(end.clone(), snapshot, visibility);
+            let mut numbers = Vec::from_iter(parts.layout()?.gaps().flat_map(|gap| [gap.start, gap.end]));
+            if let Some(&last) = numbers.last() {
+                let mut count = 0;
+                snapshot.parts_beside(&end, 0..=last, |it| count += u64::from(visibility.shows(&it)))?;
+                numbers.push(count);
+            }
+            Ok(numbers.into_iter().flat_map(u64::to_le_bytes).collect())
+        });
+        state.await.ok()
+    }
+
+    async fn remembered(
+        &self,
+        kind: &str,
+        heir: &Self,
+        evidence: &impl Evidence,
+        compare: impl Future<Output = Option<bool>>,
+    ) -> Option<bool> {
+        remembered(self.question(kind, heir, evidence).await?, evidence, compare).await
+    }
+
+    /// Whether an heir has this file's time, which a move keeps, or is what another disk found it to have grown to.
+    async fn was_found_again_as(&self, heir: &Self, kind: Kinship, evidence: &impl Evidence) -> bool {
+        let end = heir.end.clone();
+        let start = evidence.query(move |snapshot, visibility| Files { snapshot, visibility }.start_of(&end));
+        let start = start.await.ok().flatten();
+        let was_seen_to_begin =
+            start.as_ref().and_then(|it| it.details.part?.displaces) == Some(Displaces::Log);
+        let are_two_keys =
+            self.end.key_of_file().zip(heir.end.key_of_file()).is_some_and(|(one, other)| one != other);
+        let goes_on = !are_two_keys || heir.size > self.size && !was_seen_to_begin;
+        kind == Kinship::OfAnotherDisk && goes_on
+            || start.iter().chain([&heir.end]).any(|it| it.details.time_ns == self.end.details.time_ns)
     }
 
     async fn is_start_of(&self, heir: &Self, evidence: &impl Evidence) -> Option<bool> {
@@ -271,7 +343,7 @@ impl Side {
             });
             begins_with(&newer, &as_written.await.ok()?, evidence).await
         };
-        remembered(self.question("is the start", heir), evidence, compare).await
+        self.remembered("is the start", heir, evidence, compare).await
     }
 
     /// What follows a gap may be a few bytes that any file has. So each part that came before it is compared too.
@@ -308,7 +380,7 @@ impl Side {
 
     async fn begins_with_a_date(&self, evidence: &impl Evidence) -> Option<bool> {
         let first = first_row(&self.layout(evidence).await?, evidence).await?;
-        Some(matches!(first, Row::Text(row) if RowTime::of(&row) == RowTime::Date))
+        Some(matches!(first, Row::Text(row) if is_dated(&row)))
     }
 
     async fn has_a_gap_before(&self, end: u64, evidence: &impl Evidence) -> bool {
@@ -374,15 +446,21 @@ fn after_gaps(file: &Layout) -> u64 {
 async fn first_row(file: &Layout, evidence: &impl Evidence) -> Option<Row> {
     let mut head = Vec::new();
     for range in stretches(file).take_while(|range| range.start < after_gaps(file) + HEAD_BYTES) {
+        let has_text = first_row_in(&head).is_some();
         head.extend(evidence.bytes_of(file, range).await?);
-        if head.iter().any(|&byte| byte < b'\t') {
+        if !has_text && head.iter().any(|&byte| byte < b'\t') {
             return Some(Row::Binary);
         }
-        if let Some(row) = first_row_in(&head) {
-            return Some(Row::Text(row.to_vec()));
+        let is_sure = |row: &&[u8]| is_dated(row) || head.len() as u64 >= HEADER_BYTES;
+        if first_row_in(&head).as_ref().is_some_and(is_sure) {
+            break;
         }
     }
-    Some(Row::None)
+    Some(first_row_in(&head).map_or(Row::None, |row| Row::Text(row.to_vec())))
+}
+
+fn is_dated(row: &[u8]) -> bool {
+    RowTime::of(row) == RowTime::Date
 }
 
 /// Where a file's last bytes are, before any zeros that are yet to be filled in.
@@ -405,13 +483,14 @@ fn first_row_in(head: &[u8]) -> Option<&[u8]> {
     let lines = lines.filter(|line| !line.starts_with(b"#") && !line.trim_ascii().is_empty());
     // Campbell Scientific's files begin with four lines about the logger, which have numbers.
     let about_logger = if head.starts_with(b"\"TOA5\"") { 4 } else { 0 };
-    let lines = Vec::from_iter(lines.take(MAX_HEADINGS + 2));
-    let is_row = |&index: &usize| {
-        let is_wordier =
-            lines.get(index + 1).is_some_and(|next| words_in(lines[index]) >= words_in(next) + 2);
-        index >= MAX_HEADINGS || has_number(lines[index]) && !is_wordier
-    };
-    (about_logger..lines.len()).find(is_row).map(|index| lines[index])
+    let lines = Vec::from_iter(lines);
+    let is_wordier =
+        |index: usize| lines.get(index + 1).is_some_and(|next| words_in(lines[index]) >= words_in(next) + 2);
+    let begins_dates =
+        |&index: &usize| lines[index..].iter().take(2).all(|it| is_dated(it)) && !is_wordier(index);
+    let is_row = |&index: &usize| index >= MAX_HEADINGS || has_number(lines[index]) && !is_wordier(index);
+    let indices = about_logger..lines.len();
+    indices.clone().find(begins_dates).or_else(|| indices.clone().find(is_row)).map(|index| lines[index])
 }
 
 /// A heading that has a number, such as a logger's serial, still has more words than the rows below it.
@@ -449,6 +528,7 @@ mod tests {
             ("# made on 2027-01-04\nsite\ttime\n5s\t15s\nUSGS\t0101\n", Some("USGS\t0101\n")),
             ("{\"station\":\"a\",\"level\":7}\n", Some("{\"station\":\"a\",\"level\":7}\n")),
             ("20481234,HOBO U20 water level\n17,1.5\n", Some("17,1.5\n")),
+            ("Serial_number:\n2054321\nDate,LEVEL\n2027-01-04,1\n2027-01-05,2\n", Some("2027-01-04,1\n")),
             (toa5, Some("\"2027-01-04\",1\r\n")),
             ("a\nb\nc\nd\ne\nf\ng\nh\ni\n", Some("i\n")),
             ("time,level\n17,1", None),

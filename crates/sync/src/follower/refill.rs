@@ -54,12 +54,14 @@ impl Follower {
         cx.role == Role::Archive && !matches!(self.refill, Refill::Done)
     }
 
-    /// Whether a live archive has something announced that we have lacked since we became sure.
+    /// Whether a live archive has something announced that we have lacked since we became sure. If we hear none, the link that
+    /// has failed is ours, and any may have it.
     pub fn is_refilling(&self, cx: &Cx) -> bool {
         let Refill::Fetching(owed) = &self.refill else { return false };
-        owed.iter()
-            .rev()
-            .any(|(producer, run)| self.lacks(cx, *producer, run) && self.can_fetch(cx, *producer, run))
+        let is_cut_off = self.claims.live() <= 1 && cx.roster.archives().len() > 1;
+        owed.iter().rev().any(|(producer, run)| {
+            self.lacks(cx, *producer, run) && (is_cut_off || self.can_fetch(cx, *producer, run))
+        })
     }
 
     /// Whether the archives in reach may have something replicated that we lack, so that a gateway must not go by our list alone.

@@ -439,8 +439,13 @@ fn with_a_newcomer() -> (Ring, blindmesh_roster::Roster) {
         blindmesh_roster::Roster::found(&recovery.signer(), recovery.sealing_key(), &CAST.requests[ADMIN])
             .unwrap();
     roster.admit(admin, &CAST.requests[ARCHIVES[0]..ARCHIVES[3]], false).unwrap();
+    let mut ring = Ring::under(roster.clone(), ARCHIVES[..3].to_vec(), |_| {});
+    ring.run_for(SECOND);
+    ring.stop(ARCHIVES[0]);
     roster.admit(admin, &CAST.requests[ARCHIVES[3]..=GATEWAY], false).unwrap();
-    (Ring::under(roster.clone(), [ARCHIVES[1], ARCHIVES[2], ARCHIVES[3], GATEWAY], |_| {}), roster)
+    ring.roster = roster.clone();
+    [ARCHIVES[3], GATEWAY].into_iter().for_each(|who| ring.start(who, |_| {}));
+    (ring, roster)
 }
 
 fn is_a_write_replicated(ring: &mut Ring) -> bool {
@@ -463,4 +468,20 @@ fn an_archive_signs_after_losing_its_disk_though_all_restart_and_one_stays_dark(
     ARCHIVES[1..3].iter().for_each(|&archive| ring.restart(archive));
     ring.start(ARCHIVES[3], |_| {});
     assert!(is_a_write_replicated(&mut ring));
+}
+
+#[test]
+fn an_archive_that_lacks_what_is_announced_does_not_become_ready_by_losing_its_link() {
+    let mut ring = with_one_object();
+    ring.stop(EMPTIED);
+    hold_batches_back(&mut ring);
+    ring.start(EMPTIED, |_| {});
+    ring.run_for(3 * SECOND);
+    // It gives up waiting for the others, once it reaches only one that has nothing either.
+    ARCHIVES[1..].iter().for_each(|&archive| ring.stop(archive));
+    ring.start(ARCHIVES[1], |_| {});
+    ring.run_for(30 * SECOND);
+    assert!(ring.engine(EMPTIED).is_caught_up());
+    cut_links(&mut ring);
+    assert_eq!(state(&mut ring, EMPTIED), State::CatchingUp);
 }
