@@ -9,7 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use blindmesh_platform::files::path_from_bytes;
+use blindmesh_platform::files::{Stat, path_from_bytes};
 use parking_lot::Mutex;
 
 use super::roots::Root;
@@ -26,7 +26,7 @@ pub struct Folder {
     pub policy: Policy,
     /// By their paths. Each of several roots has one too.
     cards: BTreeMap<PathBuf, Card>,
-    /// The paths on which something is mounted.
+    /// The paths on which something is mounted, and the roots that are folders on a card.
     mounted: Vec<PathBuf>,
 }
 
@@ -70,16 +70,21 @@ impl Folder {
         }
     }
 
-    /// Learns which cards are now in the roots that are `present`.
-    pub fn find_cards(&mut self, present: &[Root]) {
+    /// Learns which cards are now in the roots that are `present`. `own` is a folder of the node's.
+    pub fn find_cards(&mut self, present: &[Root], own: &Path) {
+        let lasting = [Path::new("/"), own].map(|path| Stat::at(path).ok().map(|it| it.id.device));
         let mut inside = Vec::new();
         self.mounted.clear();
         for root in present {
             let place = self.place(&root.prefix);
-            let points = place.run(|path| Ok(mounted_in(path))).unwrap_or_default();
+            let mut points = place.run(|path| Ok(mounted_in(path))).unwrap_or_default();
+            points.remove(Path::new(""));
             let is_watched = |it: &PathBuf| self.lists(&format!("{}{}", root.prefix, it.display()));
             inside.extend(points.into_iter().filter(is_watched).map(|it| root.path.join(it)));
-            self.mounted.extend(place.run(files::is_mount_point).unwrap_or(false).then(|| root.path.clone()));
+            let is_on_a_card = move |path: &Path| {
+                Ok(files::is_mount_point(path)? || !lasting.contains(&Some(Stat::at(path)?.id.device)))
+            };
+            self.mounted.extend(place.run(is_on_a_card).unwrap_or(false).then(|| root.path.clone()));
         }
         self.cards.retain(|path, _| inside.contains(path) || self.roots.iter().any(|it| it.path == *path));
         for path in inside {
@@ -173,15 +178,14 @@ impl Card {
     }
 }
 
-/// The kernel's list touches none of them.
-fn mounted_in(folder: &Path) -> BTreeSet<PathBuf> {
+/// The kernel's list touches none of them. The folder itself is the empty path.
+pub fn mounted_in(folder: &Path) -> BTreeSet<PathBuf> {
     let (Ok(table), Ok(real)) = (fs::read("/proc/self/mounts"), folder.canonicalize()) else {
         return BTreeSet::new();
     };
     let points =
         table.split(|&byte| byte == b'\n').filter_map(|line| line.split(|&byte| byte == b' ').nth(1));
-    let inside = points.filter_map(|point| Some(unescaped(point).strip_prefix(&real).ok()?.to_owned()));
-    inside.filter(|path| path.iter().count() > 0).collect()
+    points.filter_map(|point| Some(unescaped(point).strip_prefix(&real).ok()?.to_owned())).collect()
 }
 
 /// That list has a backslash and three octal digits for each space or backslash.

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use blindmesh_node::replace_file;
 use blindmesh_platform::files::mount_of;
 
-use super::cards::Folder;
+use super::cards::{Folder, mounted_in};
 use super::cursors::hash_name;
 use super::files::is_mount_point;
 use super::roots::Root;
@@ -17,6 +17,8 @@ use super::trouble::Trouble;
 /// Beside the cursors: the path of the folder, once something has been seen mounted on it. Each further folder has a file
 /// of its own.
 const MOUNTED_FILE: &str = "mounted";
+/// This follows the path if that was only another folder of the same disk.
+const BOUND: &[u8] = b"\0bound";
 /// The same for the folders inside it: a hash of its path, and then one of each of their names.
 const MOUNTED_BELOW_FILE: &str = "mounted-below";
 const RECORD: &str = "the record of what is mounted";
@@ -49,31 +51,33 @@ impl Presence {
     pub fn check(&self, folder: &Folder, root: &Root, trouble: &mut Trouble) -> io::Result<()> {
         let earlier = folder.roots.iter().take_while(|it| it.prefix != root.prefix).map(|it| it.path.clone());
         let (own, earlier) = (self.own.clone(), Vec::from_iter(earlier));
-        let is_mounted = folder.place(&root.prefix).run(move |path| {
-            fs::read_dir(path)?;
+        let (is_a_card, is_bound, is_empty) = folder.place(&root.prefix).run(move |path| {
+            let is_empty = fs::read_dir(path)?.next().is_none();
             if overlaps(path, &own) {
                 return Err(io::Error::other("it overlaps this node's own keys or data"));
             }
             if overlaps(path, &earlier) {
                 return Err(io::Error::other("it overlaps another watched folder"));
             }
-            is_mount_point(path)
+            Ok((is_mount_point(path)?, mounted_in(path).contains(Path::new("")), is_empty))
         })?;
         let record = match root.prefix.as_str() {
             "" => self.mounted_file.clone(),
             prefix => self.mounted_file.with_extension(hex::encode(&hash_name(prefix)[..8])),
         };
         let path = root.path.as_os_str().as_encoded_bytes();
-        let was_mounted = fs::read(&record).is_ok_and(|noted| noted == path);
-        if was_mounted && !is_mounted {
+        let (noted, as_bound) = (fs::read(&record).unwrap_or_default(), [path, BOUND].concat());
+        // A service's sandbox binds a folder onto itself, and a node that is then run by hand finds the same files there.
+        if !is_a_card && (noted == path || noted == as_bound && !is_bound && is_empty) {
             return Err(io::Error::other(format!(
                 "it is no longer mounted. If it is to be a plain folder from now on, delete {}",
                 record.display()
             )));
         }
-        if is_mounted
-            && !was_mounted
-            && let Err(error) = replace_file(&record, path)
+        let note = if is_a_card { path } else { &as_bound };
+        if (is_a_card || is_bound)
+            && noted != note
+            && let Err(error) = replace_file(&record, note)
         {
             trouble.note(RECORD, error);
         }

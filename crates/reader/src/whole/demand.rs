@@ -116,7 +116,9 @@ impl Flaw {
             Self::Hidden { is_suspect: false } | Self::OnePart(_) => Weight::Note,
             // Its logger had both files at once, and a copy that stays is listed beside its original too.
             Self::Twin(..) => Weight::Note,
-            Self::RetractedParts | Self::Retracted | Self::SaidMerged(_) | Self::StaleSideFile => Weight::Accepted,
+            Self::RetractedParts | Self::Retracted | Self::SaidMerged(_) | Self::StaleSideFile => {
+                Weight::Accepted
+            }
             // Only an earlier build joined files. No row is missing, and no gateway can end the doubt any more.
             Self::Joined(..) => Weight::Accepted,
             Self::Hidden { is_suspect: true }

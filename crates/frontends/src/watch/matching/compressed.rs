@@ -12,7 +12,7 @@ use crate::watch::cursors::{Cursor, Origin, hash_name};
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
 use crate::watch::landmarks::{Landmarks, Stretch};
-use crate::watch::policy::Kind;
+use crate::watch::piece::Bytes;
 use crate::watch::records::{SAMPLE_BYTES, is_line_end, unrotated};
 use crate::watch::source::{Copy, Source};
 use crate::watch::unpacking::Compression;
@@ -27,7 +27,7 @@ impl Matcher {
             |name: &&String| Compression::of(name).is_some_and(|it| found.contains_key(it.1));
         let beside_originals = BTreeSet::from_iter(found.keys().filter(is_beside_its_original).cloned());
         for (name, file) in found.iter_mut() {
-            let is_declared = scan.options.policy.kind_of(name) == Some(Kind::Overwritten);
+            let is_declared = scan.options.policy.is_overwritten(name);
             file.number
                 .inspect(|&own| scan.cursors.update(own, |it| it.is_declared_overwritten = is_declared));
             let (Some((compression, stem)), Some(own)) = (Compression::of(name), file.number) else {
@@ -105,7 +105,17 @@ impl Matcher {
                 && let Some(to) = Fingerprint::of_stream(compression.unpack(copy, false)?, from.len + more)?
             {
                 let (name, copy) = (unrotated(stem).to_owned(), Copy::of(unsaved, scan.scratch)?);
-                return Ok(Some((number, Some(Remnant { name, from, to, copy }))));
+                return Ok(Some((
+                    number,
+                    Some(Remnant {
+                        name,
+                        from,
+                        to,
+                        copy: Bytes::Only(copy),
+                        looks_whole: true,
+                        was_closed: true,
+                    }),
+                )));
             }
         }
         Ok(None)
