@@ -351,7 +351,7 @@ impl Tracker {
             self.has_deferred = false;
             return;
         }
-        self.folder.find_cards(&present);
+        self.folder.find_cards(&present, &self.state);
         self.presence.begin_look(&self.folder);
         let Listed { mounts, has_failed, left_alone, .. } = self.take_in(&present, &mut before, now);
         let root = &self.options.folders[0];
