@@ -19,7 +19,10 @@ fn a_side_file_leaves_a_mirror_once_its_database_is_put_without_it() -> Result<(
         gateway.output(gateway.command(["put", "--wait", &card.join(".").to_string_lossy()]))?;
         let got = attempt(analyst, &["get", "-r", "gateway-0/", "-o", &mirror.to_string_lossy()])?;
         assert!(got.status.success(), "{got:?}");
-        Result::Ok((pairs.map(|(_, side)| mirror.join("gateway-0").join(side).exists()), text(got.stderr)))
+        Result::Ok((
+            pairs.map(|(_, side)| mirror.join("gateway-0").join(side).exists()),
+            String::from_utf8_lossy(&got.stderr).into_owned(),
+        ))
     };
     let write =
         |name: &str, byte| fs::write(card.join(name), vec![byte; if name == "field" { 100 } else { 4096 }]);

@@ -544,7 +544,7 @@ fn a_file_is_deleted_only_once_it_is_announced() -> Result<()> {
     (0..3).try_for_each(|_| gateway.sync_without_quorum())?;
     assert!(logger.join("level.csv").exists());
 
-    far_side().try_for_each(Node::start)?;
+    far_side().try_for_each(|archive| archive.start())?;
     wait_until("the file to be deleted", || Ok(files_under(&logger).is_empty()))?;
     assert_eq!(insisting(&mesh["analyst-0"], &["get", "gateway-0/level.csv"])?.stdout, b"1\n");
     Ok(())
