@@ -1,7 +1,6 @@
 //! What one scan found new in one file, on its way to becoming an object.
 
 use std::io;
-use std::sync::Arc;
 
 use blindmesh_node::Meta;
 use blindmesh_seal::{Anchor, Displaces, Mark, Marks, Part, Priority, Warrant};
@@ -10,7 +9,7 @@ use super::cards::Place;
 use super::cursors::{Earlier, Origin};
 use super::files;
 use super::fingerprint::{DigestKey, Fingerprint, Walk};
-use super::source::{Masked, Source};
+use super::source::Source;
 
 /// The bytes of a file between two fingerprints. There are none if only its name is new.
 #[derive(Clone)]
@@ -52,7 +51,6 @@ pub enum Bytes {
     In(Source),
     /// A private copy of just the piece.
     Only(Source),
-    Masked(Arc<Masked>),
 }
 
 /// Reads a piece a block at a time, and only if its bytes are still the ones that the scan saw.
@@ -68,7 +66,6 @@ impl Bytes {
         match self {
             Self::At(place) => Source::open(place),
             Self::In(source) | Self::Only(source) => Ok(source.clone()),
-            Self::Masked(_) => Err(io::ErrorKind::Unsupported.into()),
         }
     }
 }
@@ -128,10 +125,6 @@ impl PieceReader {
         if let Bytes::Only(copy) = &self.bytes {
             self.walk = None;
             return copy.read(0, copy.stat()?.len).map(Some);
-        }
-        if let Bytes::Masked(copy) = &self.bytes {
-            self.walk = None;
-            return copy.read().map(Some);
         }
         let Some(walk) = &mut self.walk else { return Ok(None) };
         let file = self.bytes.open()?;

@@ -31,12 +31,6 @@ pub struct Copy {
     len: u64,
 }
 
-/// A private copy of a few bytes, which takes no open file.
-pub struct Masked {
-    key: [u8; 32],
-    bytes: Vec<u8>,
-}
-
 impl Source {
     pub fn open(place: &Place) -> io::Result<Self> {
         Ok(Self::of(place.run(open_without_following)?, place.card.clone()))
@@ -126,19 +120,6 @@ impl Copy {
 
     pub fn finish(self) -> Source {
         Source(Arc::new(Open { file: Some(Arc::new(self.file)), card: None, key: Some(self.key) }))
-    }
-}
-
-impl Masked {
-    pub fn of(mut bytes: Vec<u8>) -> io::Result<Self> {
-        let mut key = [0; 32];
-        OsEntropy.fill(&mut key);
-        apply_key(&key, 0, &mut bytes).map(|()| Self { key, bytes })
-    }
-
-    pub fn read(&self) -> io::Result<Vec<u8>> {
-        let mut bytes = self.bytes.clone();
-        apply_key(&self.key, 0, &mut bytes).map(|()| bytes)
     }
 }
 

@@ -12,7 +12,6 @@ use crate::watch::cursors::{Cursor, Origin, hash_name};
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
 use crate::watch::landmarks::{Landmarks, Stretch};
-use crate::watch::piece::Bytes;
 use crate::watch::records::{SAMPLE_BYTES, is_line_end, unrotated};
 use crate::watch::source::{Copy, Source};
 use crate::watch::unpacking::Compression;
@@ -105,17 +104,7 @@ impl Matcher {
                 && let Some(to) = Fingerprint::of_stream(compression.unpack(copy, false)?, from.len + more)?
             {
                 let (name, copy) = (unrotated(stem).to_owned(), Copy::of(unsaved, scan.scratch)?);
-                return Ok(Some((
-                    number,
-                    Some(Remnant {
-                        name,
-                        from,
-                        to,
-                        copy: Bytes::Only(copy),
-                        looks_whole: true,
-                        was_closed: true,
-                    }),
-                )));
+                return Ok(Some((number, Some(Remnant { name, from, to, copy }))));
             }
         }
         Ok(None)

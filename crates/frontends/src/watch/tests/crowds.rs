@@ -122,17 +122,3 @@ fn finished_files_that_are_not_confirmed_stay_and_their_cursors_rest() {
     logger.catch_up();
     assert_eq!(fs::read_dir(logger.path("")).unwrap().count(), CROWD);
 }
-
-#[test]
-fn a_last_row_with_no_ending_is_saved_when_its_file_leaves_though_that_is_not_kept_open() {
-    for count in [300, 2000] {
-        let mut logger = Logger::new();
-        let tables =
-            Vec::from_iter((0..count).map(|it| (format!("{it}.csv"), readings(it * 3..it * 3 + 3) + "1,2")));
-        tables.iter().for_each(|(name, table)| logger.append(name, table));
-        logger.catch_up();
-        tables.iter().for_each(|(name, _)| logger.remove(name));
-        logger.catch_up();
-        assert_eq!(tables.iter().filter(|(name, table)| logger.read(name) != *table).count(), 0);
-    }
-}

@@ -222,13 +222,11 @@ impl Tracker {
         });
         found.has_rows = is_rows;
         found.unended_row = is_unended.then_some(len - left..used);
-        let is_newly_closed =
-            || !self.matcher.has_closed_remnant(number, name) && file.has_a_writer() == Some(false);
-        if is_rows && left > 0 && used == len && (!found.holds_still() || is_newly_closed()) {
+        if is_rows && left > 0 && used == len && !found.holds_still() {
             let next = cursor.unended.map_or(Ok(Vec::new()), |it| file.read(it.tail.end, 1))?;
             let was_whole = next.iter().any(is_line_end);
-            let row = Remnant::of_last_row(name, &file, from, len - left..len, was_whole);
-            // If that failed, the other rows are still worth saving.
+            let row = Remnant::of_last_row(name, &file, from, len - left..len, was_whole, &self.state);
+            // On a full card the other rows are still worth saving.
             self.matcher.keep_remnant(number, row.unwrap_or_default());
         }
         let Some(end) = end else { return Ok(None) };
