@@ -15,11 +15,11 @@ fn a_side_file_leaves_a_mirror_once_its_database_is_put_without_it() -> Result<(
         ("c.duckdb", "c.duckdb.wal"),
         ("field", "field-journal"),
     ];
-    let put_and_mirror = || {
+    let put_and_mirror = || -> Result<_> {
         gateway.output(gateway.command(["put", "--wait", &card.join(".").to_string_lossy()]))?;
         let got = attempt(analyst, &["get", "-r", "gateway-0/", "-o", &mirror.to_string_lossy()])?;
         assert!(got.status.success(), "{got:?}");
-        Result::Ok((
+        Ok((
             pairs.map(|(_, side)| mirror.join("gateway-0").join(side).exists()),
             String::from_utf8_lossy(&got.stderr).into_owned(),
         ))
