@@ -71,6 +71,7 @@ mod returns;
 mod rounds;
 mod salvage;
 mod seeds;
+mod side_files;
 mod slices;
 mod survey;
 mod tasks;

@@ -17,6 +17,7 @@ from .losses import announced_head, gaps, overtaken, signed_losses, unused_spans
 from .places import Evidence, Places, file_of, join_id, said
 from .roster import Roster
 from .rows import has_retracted_rows
+from .side_files import is_stale
 from .stretches import sound_stretches
 
 _LATEST_TIME = 2**63 - 1
@@ -148,7 +149,10 @@ class Dataset:
                 doubts.append(f"may have rows that another file has too: {id.hex()}")
             for id in returns.get(latest.id, []):
                 doubts.append(f"has rows again that an admin retracted: {id.hex()}")
-            if overlap != "start":
+            if is_stale(name, latest, named):
+                doubts.append("belongs to an earlier version of its database")
+                files[f"{name}@{latest.id.hex()[:12]}"] = latest, doubts
+            elif overlap != "start":
                 files[name] = latest, doubts
         return files
 
