@@ -15,7 +15,7 @@ and compares its own copies.
 | Hide a file only if the next has all its rows | Two dry days have equal bytes, so one is still lost. It also floods: with every name declared a log, five files that changed 100 times became 500, of which S3 refused 99. |
 | Announce a merge only once the other file is replicated | Argued only. It helps no courier's file, no rescue from one folder, and no part that rots later. |
 | Name the file that was overwritten | Argued only. While one version is backlog, the one before it would be listed aside. Naming the first of the lineage gives one answer in any order. |
-| Let the reader ask whether a file grew, by its parts | A table of over 16 MiB is saved in several parts, and so each version would stay. Readers do this only for labels with no warrant. |
+| Let the reader ask whether a file grew, by its parts | Rows that wait for the link are gathered into one part, so a log that grew can look as if it had not. Readers do this only for labels with no warrant. |
 | Only warn | The prototype did that for a `put`, a database that was reset, and a version that was aimed at another file. Each of these can be decided, and S3 shows no warning. |
 
 ## Wrong guesses

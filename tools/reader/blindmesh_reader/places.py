@@ -252,7 +252,9 @@ class Places:
         if not (file_of(end) and file_of(after)):
             return None
         if kind not in ("guessed", "sure"):
-            return None if self._had_grown(end) else "guess"
+            earlier = [it for it in self._parts[file_of(end)] if it.label.part.offset < it.end() < end.end()]
+            is_one_go = all(it.label.part.more_follows for it in earlier)
+            return "guess" if is_one_go and any(not it.label.part.offset for it in self._parts[file_of(end)]) else None
         lineage = end.label.warrant.key if _warrant(end) in ("guessed", "sure") else None
         if after.label.warrant.key not in (end.label.part.file, lineage):
             return None

@@ -6,7 +6,10 @@ _NUMBER = re.compile(rb"(?<!\w)\d+(?!\w)")
 _WORD = re.compile(rb"[A-Za-z]{2,}")
 _MAX_HEADINGS = 8
 _HEAD_BYTES = 64 << 10
-_DATE = re.compile(rb"(?<!\d)\d{1,4}([-/.])\d{1,2}\1\d{2,4}(?!\d)|(?<![\d.])(20\d{6}|1\d{9})")
+_DATE = re.compile(
+    rb"(?<!\d)\d{1,4}([-/.])\d{1,2}\1\d{2,4}(?!\d)|(?<![\d.])(20\d{6}|1\d{9})"
+    rb"|(?<!\d)20\d\d[\x80-\xff]\D*\d{1,2}[\x80-\xff]\D*\d{2,4}(?!\d)"
+)
 
 
 def is_dated(row: bytes) -> bool:

@@ -64,7 +64,10 @@ class Watched(unittest.TestCase):
 
     def assert_both_read(self, rows, others=(), doubted=None):
         """Each lists just these rows and the `others`, and warns only of the version that has the `doubted` ones. Gives its id."""
-        for machine in ["gauge", "ada", *self.mesh.archives]:
+        # A gateway that is stopped sends all that it has saved, and says with 3 that it has not looked at its folder.
+        sent = subprocess.run(self.mesh.command("gauge", "sync"), capture_output=True, timeout=PATIENCE_S)
+        self.assertEqual(json.loads(sent.stdout)["objects"]["unreplicated"], 0, sent)
+        for machine in ["ada", *self.mesh.archives]:
             self.mesh.run(machine, "sync")
         mirror = Path(tempfile.mkdtemp(dir=self.root))
         command = [word for word in self.mesh.command("ada", "get", "-r", "gauge/", "-o", mirror, "--stale") if word != "--json"]

@@ -135,7 +135,10 @@ impl Landmarks {
         let are_of_a_kind =
             is_row(row) && is_row(row_before) || count > 1 && words(row).next() == words(row_before).next();
         let first_lead = lines(&start).find(|line| is_row(line)).map(lead_of);
+        let is_only_a_day =
+            lead_of(row).iter().filter(|it| it.is_ascii_digit()).count() <= 8 && is_dated(lead_of(row));
         let is_of_one_moment = first_lead == lead
+            && !is_only_a_day
             && RowTime::of(lead_of(row)) != RowTime::None
             && RowTime::of(&row[lead_of(row).len()..]) == RowTime::None;
         let hash = |line| leaving_no_plaintext(|| hash_words(line, count));

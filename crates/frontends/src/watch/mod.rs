@@ -12,6 +12,7 @@
 mod asked;
 mod cards;
 mod claimed;
+mod closings;
 mod cursors;
 mod database;
 mod doomed;

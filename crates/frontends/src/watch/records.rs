@@ -104,6 +104,18 @@ impl Shape {
         search_back(file, encoding, start, end.min(self.used), |unit| is_line_end(&encoding.character(unit)))
     }
 
+    /// The first offset from this one on that is between two characters.
+    pub fn aligned(&self, offset: u64) -> u64 {
+        offset.next_multiple_of(self.encoding.unwrap_or(BYTES).width as u64)
+    }
+
+    /// Where the next line begins, after the ending that has its first telling byte here.
+    pub fn past_ending(&self, file: &Source, ending: u64) -> io::Result<u64> {
+        let (encoding, end) = (self.encoding.unwrap_or(BYTES), self.aligned(ending + 1));
+        let width = encoding.width as u64;
+        Ok(if encoding.narrow(&file.read(end - width, 2 * width)?) == b"\r\n" { end + width } else { end })
+    }
+
     /// Whether what follows its last line is the end of a document, such as `}` or `</log>`, and so no part of a row.
     pub fn is_closed_from(&self, file: &Source, start: u64) -> io::Result<bool> {
         let rest = file.read(start, self.used.saturating_sub(start).min(SAMPLE_BYTES))?;

@@ -13,6 +13,7 @@ use std::io;
 use blindmesh_node::RowTime;
 use blindmesh_seal::{Displaces, Lineage};
 
+use super::closings::has_grown_within;
 use super::cursors::{Cursor, LONG_BYTES, Origin};
 use super::database::{count_of_commits, is_database};
 use super::files::Stamp;
@@ -38,8 +39,10 @@ pub struct Successor<'a> {
 pub struct Verdict {
     pub displaces: Displaces,
     pub likeness: Likeness,
-    /// Whether the new file is the same database, with no commit taken back.
+    /// Whether the new file is the same database, with no commit taken back, or the same document.
     pub is_sure: bool,
+    /// Whether it is the same document, which has grown before its closing lines.
+    pub has_grown: bool,
 }
 
 impl Verdict {
@@ -68,8 +71,18 @@ pub fn judge(old: &Cursor, new: &Successor) -> io::Result<Verdict> {
     let is_expected = new.is_in_sight || old.displaces() == Displaces::Version;
     let likeness =
         old.landmarks.map_or(Ok(Likeness::Nothing), |it| it.compare(new.file, new.stamp.len, is_expected))?;
+    let is_in_its_place =
+        !old.is_gone && !new.has_moved_the_old && old.offered.is_none() && old.has_parts_of_its_own();
+    if is_in_its_place && has_grown_within(old.saved, new.file, new.stamp.len)? {
+        return Ok(Verdict {
+            displaces: after(old, Displaces::Version),
+            likeness,
+            is_sure: true,
+            has_grown: true,
+        });
+    }
     let is_sure = is_the_same_database(old, new)?;
-    let verdict = |displaces| Ok(Verdict { displaces, likeness, is_sure });
+    let verdict = |displaces| Ok(Verdict { displaces, likeness, is_sure, has_grown: false });
     let displaces = match new.declared {
         Some(Kind::Overwritten) => return verdict(Displaces::Version),
         _ if old.is_overwritten && new.stamp.is_of_the_same_file(old.stamp) => {

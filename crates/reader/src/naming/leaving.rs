@@ -17,7 +17,7 @@ use crate::{Doubt, Flaw, Guess, Result, is_time_doubtful};
 pub(super) enum Ground {
     /// A person has declared its name overwritten, or has put one file over another.
     Word,
-    /// The later one is the same database.
+    /// The later one is the same database, or the same document with more in it.
     Proof,
     Guess,
 }
@@ -42,8 +42,21 @@ impl Files<'_> {
                     is_meant.then_some(Ground::Guess)
                 }
             }
-            (Some(_), Some(_)) => (!self.had_grown(end)?).then_some(Ground::Guess),
+            (Some(_), Some(_)) => self.was_saved_in_one_go(end)?.then_some(Ground::Guess),
         })
+    }
+
+    /// Whether a file never grew, though it may have been too long for one part.
+    fn was_saved_in_one_go(&self, end: &Object) -> Result<bool> {
+        let Some(last) = end.details.part.filter(|it| it.offset > 0) else { return Ok(true) };
+        let mut has_its_start = false;
+        self.snapshot.parts_before((end.producer(), last.file), last.offset, |it| {
+            let Some(part) = it.details.part.filter(|_| it.details.size > 0) else { return Ok(true) };
+            let is_of_that_go = part.more_follows || it.part_end() == end.part_end();
+            has_its_start = is_of_that_go && part.offset == 0;
+            Ok(is_of_that_go)
+        })?;
+        Ok(has_its_start)
     }
 
     /// What a listing says of this name, if a guess has hidden a file under it. One of the files since some time lacks

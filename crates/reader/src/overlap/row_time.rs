@@ -24,9 +24,13 @@ impl RowTime {
         let text = Vec::from_iter(line.iter().copied().filter(|&byte| byte != 0));
         let runs = Vec::from_iter(text.chunk_by(|one, other| one.is_ascii_digit() == other.is_ascii_digit()));
         let digits = |run: &[u8]| if run[0].is_ascii_digit() { run.len() } else { 0 };
-        // Such as 2027-01-04 or 4.1.27.
+        // Such as 2027-01-04, 4.1.27 or 2027年01月04日.
         let has_three_numbers = runs.windows(5).any(|it| {
-            let are_joined = it[1] == it[3] && matches!(it[1], b"-" | b"/" | b".");
+            let are_joined = it[1] == it[3] && matches!(it[1], b"-" | b"/" | b".")
+                || digits(it[0]) == 4
+                    && it[0].starts_with(b"20")
+                    && !it[1][0].is_ascii()
+                    && !it[3][0].is_ascii();
             are_joined && digits(it[0]) <= 4 && digits(it[2]) <= 2 && (2..=4).contains(&digits(it[4]))
         });
         // Such as 20270104, or seconds since 1970.

@@ -34,7 +34,7 @@ pub struct Lineage {
     /// The key of the first.
     #[n(0)]
     pub first: u64,
-    /// Whether they are all states of one database. Otherwise it is a guess, and none that was overwritten had grown.
+    /// Whether they are all states of one database, or of one document that only grows. Otherwise it is a guess.
     #[n(1)]
     pub is_sure: bool,
 }

@@ -125,6 +125,10 @@ impl Scan<'_> {
         let is_rewritten = stamp.was_written_since(cursor.stamp) && !has_grown && snapshot_len.is_none();
         let has_shrunk = stamp.len < cursor.stamp.len && snapshot_len.is_none();
         self.cursors.update(number, |cursor| {
+            // The document that was compared has changed again before it could be saved.
+            if cursor.known_len() == 0 && cursor.has_grown && cursor.stamp != stamp && !has_grown {
+                cursor.lineage.iter_mut().for_each(|lineage| lineage.is_sure = false);
+            }
             cursor.is_announced &= !(is_rewritten || has_shrunk || cursor.is_gone);
             (cursor.is_gone, cursor.landmarks, cursor.snapshot_len) = (false, landmarks, snapshot_len);
             (cursor.stamp, cursor.is_unchecked) = (stamp, !(is_whole && found.is_settled()));

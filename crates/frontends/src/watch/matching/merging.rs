@@ -15,7 +15,7 @@ use super::{Matcher, Scan};
 use crate::watch::cursors::{Cursor, Merge, Origin, hash_name};
 use crate::watch::found::{Found, ToSave};
 use crate::watch::landmarks::{any_line, hash_words};
-use crate::watch::records::{SAMPLE_BYTES, is_line_end, is_row};
+use crate::watch::records::{SAMPLE_BYTES, Shape, is_line_end, is_row};
 use crate::watch::source::{Copy, Source};
 
 const BLOCK_BYTES: u64 = 64 << 10;
@@ -116,7 +116,7 @@ impl Scan<'_> {
                 wanted.is_empty()
             })?;
             for ((number, cursor), end) in ends {
-                let end = end + if file.read(end, 2)? == b"\r\n" { 2 } else { 1 };
+                let end = Shape::of(&file, found.stamp.len)?.past_ending(&file, end)?;
                 merged.extend(
                     self.place_among(number, cursor, &file, added.start..end)?.map(|place| (number, place)),
                 );
@@ -137,7 +137,8 @@ impl Scan<'_> {
         let headings = start.split_inclusive(is_line_end).take_while(|line| !is_row(line));
         let len = self.handles.get(number).map_or(Ok(0), |own| own.stat().map(|it| it.len))?;
         let end = range.end + len.saturating_sub(cursor.saved.len);
-        for header in BTreeSet::from([0, headings.map(|line| line.len() as u64).sum()]) {
+        let header = Shape::of(other, range.end)?.aligned(headings.map(|line| line.len() as u64).sum());
+        for header in BTreeSet::from([0, header]) {
             let from = (range.end + header).checked_sub(cursor.saved.len);
             // A file that begins with another is its copy or its twin, which `following` tells apart.
             let Some(from) = from.filter(|&from| from > header && range.contains(&from)) else { continue };

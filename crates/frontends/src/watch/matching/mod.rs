@@ -201,6 +201,7 @@ impl Matcher {
                 displaces: scan.of_a_free_name(stranger, moved.is_none()),
                 likeness: Likeness::Nothing,
                 is_sure: false,
+                has_grown: false,
             },
         };
         let is_unsettled = displaced.is_some_and(|(_, old)| is_too_soon(old, stranger.found, verdict));
@@ -379,8 +380,9 @@ fn next_after(stranger: &Stranger, file: &Source, verdict: Verdict) -> io::Resul
         Some(Landmarks::Bytes { last, .. }) => file.read(last.end, 64)?.iter().any(|&byte| byte != 0),
         _ => false,
     };
-    cursor.has_grown = verdict.likeness == Likeness::HasItsEnd && (former.has_grown || has_more);
-    cursor.inherits_growth = true;
+    cursor.has_grown =
+        verdict.has_grown || verdict.likeness == Likeness::HasItsEnd && (former.has_grown || has_more);
+    cursor.inherits_growth = !verdict.has_grown;
     Ok(cursor)
 }
 

@@ -83,7 +83,6 @@ fn dropped_from(
             return Ok(None);
         }
     }
-    // In wide text, the ending before that row may have more bytes.
-    let cut = Shape::of(log, len)?.end_of_lines(log, 0, cut + 3)?.unwrap_or(cut);
+    let cut = Shape::of(log, len)?.aligned(cut);
     Ok(Fingerprint::EMPTY.extend(log, cut)?.zip(Some(Landmarks::of_rows(log, cut)?)))
 }

@@ -97,3 +97,56 @@ fn a_binary_log_stays_listed_though_the_next_has_the_same_long_header() {
     logger.rest();
     assert_eq!(logger.listed().len(), 2);
 }
+
+#[test]
+fn a_document_that_grows_before_its_closing_lines_is_listed_once_and_stays_when_it_is_begun_again() {
+    let gpx: fn(&[String]) -> String =
+        |rows| format!("<gpx>\n  <trk>\n    <p>{}</p>\n  </trk>\n</gpx>\n", rows.join("</p>\n    <p>"));
+    let json: fn(&[String]) -> String =
+        |rows| format!("{{\"rows\": [\n  \"{}\"\n]}}\n", rows.join("\",\n  \""));
+    let rows = Vec::from_iter(readings(0..9000).lines().map(str::to_owned));
+    for (document, is_declared) in [(gpx, false), (gpx, true), (json, false), (json, true)] {
+        let mut logger =
+            Logger::with(|it| it.policy.logs.extend(is_declared.then(|| "track".parse().unwrap())));
+        for some in [0..2, 0..100, 0..8000, 8000..8001, 8000..9000] {
+            logger.write("track", document(&rows[some]));
+            logger.rest();
+        }
+        logger.assert_lists(&[("track~", &document(&rows[..8000])), ("track", &document(&rows[8000..]))]);
+        assert!(matches!(logger.last_under("track").1.warrant, Some(Warrant::Over(it)) if it.is_sure));
+    }
+}
+
+#[test]
+fn a_short_table_whose_rows_begin_with_their_day_is_not_of_one_moment() {
+    for form in ["202701DD,HH00", "DD.01.2027;HH.00", "2027年01月DD日 HH时"] {
+        let day = |day| {
+            String::from_iter(
+                (10..24).map(|hour| form.replace("DD", day).replace("HH", &hour.to_string()) + ",1234\n"),
+            )
+        };
+        let mut logger = Logger::new();
+        logger.log("a.csv", &[&day("04")]);
+        logger.replace("a.csv", day("05"));
+        logger.rest();
+        logger.assert_lists(&[("a.csv~", &day("04")), ("a.csv", &day("05"))]);
+    }
+}
+
+#[test]
+fn a_wide_log_that_is_added_to_another_is_listed_only_there() {
+    for order in [u16::to_le_bytes, u16::to_be_bytes] {
+        let table = |minutes| {
+            let text = format!("\u{feff}time,level\n{}", readings(minutes)).replace('\n', "\r\n");
+            Vec::from_iter(text.encode_utf16().flat_map(order))
+        };
+        let mut logger = Logger::new();
+        logger.write("year.txt", table(0..10));
+        logger.write("today.txt", table(10..20));
+        logger.rest();
+        logger.write("year.txt", table(0..20));
+        logger.remove("today.txt");
+        logger.rest();
+        assert_eq!(Vec::from_iter(logger.listed().into_iter().map(|it| it.0)), ["year.txt"]);
+    }
+}

@@ -1,0 +1,9 @@
+# wire2: an hourly table was taken for state, if its times had no colon
+
+**How it showed.** A model that tested files as loggers really write them found it. Each day's 24 rows left the listing when the next day's came.
+
+**Cause.** All began with one date, and no other field looked like a time, so they seemed to be of one moment.
+
+**Fix.** A date alone is no moment, and a date may be written with characters between its numbers. **Campbell's `101,2027,4,0100` still has no time that the gateway knows,** so such a table becomes a version, and its name warns.
+
+**Test.** `a_short_table_whose_rows_begin_with_their_day_is_not_of_one_moment`.
