@@ -29,7 +29,10 @@ and compares its own copies.
 
 `blindmesh-histories --arrivals` has loggers that merge, trim, correct, and write identical days. Each object is put into any of four logs, which are sent from either end.
 After every arrival, each row that has come must be listed, or lie in a file with a gap. At the end a reader that watched must agree with a fresh one, and each row is counted.
-Before the fix, 294 of 300 histories failed. After it, the model found that a dry day under a new name was still taken for a move of the last, deleted one.
+Before the fix, 294 of 300 histories failed, 46 of them on the daily table of gate8. Seed 4 was gate2, seed 215 was lazy3, and seed 340 was ops9.
+
+After the fix the model found two more. A dry day under a new name was taken for a move of the last, deleted one. And the design let a new card's next file of a name hide any
+file that it began with. It must now be longer, and not have been seen to begin.
 
 ## What it costs
 
@@ -39,4 +42,4 @@ Before the fix, 294 of 300 histories failed. After it, the model found that a dr
 
 ## What is left
 
-S3 shows a guess only in a header. If a logger writes the very same bytes over a file, that is one file. While a bulky log waits, the rows of a merge can arrive before its marker, and are listed twice until that comes.
+S3 shows a guess only in a header. If a logger writes the very same bytes over a file, that is one file. So is half a dry day that a card died in, if the next card finds more of another under that name. While a bulky log waits, the rows of a merge can arrive before its marker, and are listed twice until that comes.

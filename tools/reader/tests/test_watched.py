@@ -46,6 +46,12 @@ class Watched(unittest.TestCase):
         process.terminate()
         process.wait()
 
+    def send(self):
+        """A gateway that is stopped sends all that it has saved, and says with 3 that it has not looked at its folder."""
+        sent = subprocess.run(self.mesh.command("gauge", "sync"), capture_output=True, timeout=PATIENCE_S)
+        said = json.loads(sent.stdout)
+        self.assertEqual((sent.returncode, said["objects"]["unreplicated"]), (3 if said.get("not_looked") else 0, 0))
+
     def get(self):
         command = [word for word in self.mesh.command("ada", "get", "gauge/level.csv", "--stale") if word != "--json"]
         return subprocess.run(command, capture_output=True, timeout=PATIENCE_S)
@@ -64,9 +70,7 @@ class Watched(unittest.TestCase):
 
     def assert_both_read(self, rows, others=(), doubted=None):
         """Each lists just these rows and the `others`, and warns only of the version that has the `doubted` ones. Gives its id."""
-        # A gateway that is stopped sends all that it has saved, and says with 3 that it has not looked at its folder.
-        sent = subprocess.run(self.mesh.command("gauge", "sync"), capture_output=True, timeout=PATIENCE_S)
-        self.assertEqual(json.loads(sent.stdout)["objects"]["unreplicated"], 0, sent)
+        self.send()
         for machine in ["ada", *self.mesh.archives]:
             self.mesh.run(machine, "sync")
         mirror = Path(tempfile.mkdtemp(dir=self.root))
@@ -127,12 +131,12 @@ class Watched(unittest.TestCase):
         with self.watching():
             self.write(b"2027-01-01\n")
             self.write(b"2027-01-02\n")
-            self.mesh.run("gauge", "sync")
+            self.send()
         with open(self.log, "ab") as file:
             file.write(b"3\n")
         self.log.rename(self.log.with_name("level.csv.1"))
         self.put_image_back()
-        self.mesh.run("gauge", "sync")
+        self.send()
         with self.watching():
             self.write(b"4\n")
         self.assert_both_read(b"4\n", [b"2027-01-01\n2027-01-02\n3\n"])
@@ -144,20 +148,20 @@ class Watched(unittest.TestCase):
         year.write_bytes(b"2027-01-01,1\n")
         with self.watching():
             self.write(rows)
-            self.mesh.run("gauge", "sync")
+            self.send()
         self.put_image_back()
-        self.mesh.run("gauge", "sync")
+        self.send()
         with self.watching():
-            self.mesh.run("gauge", "sync")
+            self.send()
         year.write_bytes(b"2027-01-01,1\n" + rows)
         self.log.unlink()
         with self.watching():
-            self.mesh.run("gauge", "sync")
+            self.send()
             self.write(b"2027-01-04,1\n")
         self.assert_both_read(b"2027-01-04,1\n", [year.read_bytes()])
 
     def retract_the_last_row(self):
-        self.mesh.run("gauge", "sync")
+        self.send()
         listing = subprocess.run(self.mesh.command("ada", "ls", "--versions", "gauge/level.csv"), capture_output=True, check=True)
         self.mesh.run("ada", "retract", json.loads(listing.stdout.splitlines()[0])["id"])
 
@@ -176,13 +180,13 @@ class Watched(unittest.TestCase):
         self.start_archives()
         with self.watching():
             self.write(b"1\n")
-            self.mesh.run("gauge", "sync")
+            self.send()
         self.take_image()
         with self.watching():
             self.write(b"-9\n")
         self.retract_the_last_row()
         self.put_image_back()
-        self.mesh.run("gauge", "sync")
+        self.send()
         with self.watching():
             self.write(b"3\n")
         self.assert_both_read(b"1\n-9\n3\n", doubted=b"1\n-9\n")
@@ -212,7 +216,7 @@ class Watched(unittest.TestCase):
         with self.watching():
             self.write(b"1\n")
             self.write(b"2\n")
-            self.mesh.run("gauge", "sync")
+            self.send()
         self.take_image()
         self.log.rename(rotated)
         with self.watching():
@@ -221,7 +225,7 @@ class Watched(unittest.TestCase):
         rotated.rename(self.log)
         if is_the_gateways_card:
             self.put_image_back()
-            self.mesh.run("gauge", "sync")
+            self.send()
         with self.watching():
             self.write(b"3\n")
         self.assert_both_read(b"1\n2\n3\n", [b"a\n"])
@@ -244,14 +248,14 @@ class Watched(unittest.TestCase):
         self.start_archives()
         with self.watching():
             self.write(b"1\n")
-            self.mesh.run("gauge", "sync")
+            self.send()
         self.take_image()
         with self.watching():
             self.write(b"2\n")
         self.assert_both_read(b"1\n2\n")
         self.log.write_bytes(b"1\n")
         self.put_image_back()
-        self.mesh.run("gauge", "sync")
+        self.send()
         self.rotate_to(b"x\n")
         self.assert_both_read(b"x\n", [b"1\n2\n", b"1\n4\n"], doubted=b"1\n2\n")
 
@@ -266,6 +270,6 @@ class Watched(unittest.TestCase):
         with self.watching():
             wait_until(lambda: self.get().stdout == b"1\n2\n3\n")
             self.write(b"begun again\n", "wb")
-            self.mesh.run("gauge", "sync")
+            self.send()
         self.put_image_back()
         self.assert_both_read(b"begun again\n", [b"1\n2\n3\n"])

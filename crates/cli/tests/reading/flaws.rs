@@ -162,7 +162,15 @@ fn a_file_that_is_saved_again_reads_as_before_until_it_has_caught_up() -> Result
     save(&fleet, &[(2, 4, "ef+")])?;
     assert_reads(&fleet, Some("abcdef"), Some("only the start of a longer file"))?;
     save(&fleet, &[(2, 6, "g")])?;
-    assert_reads(&fleet, Some("abcdefg"), None)
+    assert_gets_in_silence(&fleet, "abcdefg")?;
+    // These labels have no warrant, so only a guess says that the first file was overwritten.
+    let listing = run(&fleet, &["ls", "--names", "--json"])?;
+    let [listed, said] = [listing.stdout, listing.stderr].map(|it| String::from_utf8_lossy(&it).into_owned());
+    assert!(
+        listed.lines().count() == 1 && said.lines().count() == 1 && said.contains("guessed"),
+        "{listed}{said}"
+    );
+    Ok(())
 }
 
 /// For when other ways of reading have something else to say: that a copy was replaced, or a version left out.
