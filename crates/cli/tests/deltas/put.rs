@@ -147,6 +147,35 @@ fn a_correction_that_is_put_before_its_gateway_has_heard_of_the_retraction_is_co
 }
 
 #[test]
+fn events_do_not_confirm_a_delta_whose_base_is_retracted() -> Result {
+    let site = Site::new()?;
+    let (gateway, mistake) = (site.gateway(), noise_bytes(0, 300_000));
+    let archives = Vec::from_iter(site.fleet.of(blindmesh_lab::harness::Role::Archive));
+    gateway.put_replicated("a.db", &mistake)?;
+    gateway.stop();
+    site.ask(&["retract", "gateway-0/a.db", "--sync-timeout=10m"])?;
+    archives.iter().for_each(|archive| archive.stop());
+    gateway.start()?;
+    let events = gateway.events()?;
+    let orphan = gateway.put("a.db", &with_insertion(&mistake, 10))?.id;
+    assert!(site.cost_of(orphan)? < mistake.len() / 2);
+    // Deltas are told of later than whole files are, so only another shows that the first has had its turn.
+    let other = noise_bytes(1, 300_000);
+    gateway.put("b.db", &other)?;
+    archives.iter().try_for_each(|archive| archive.start())?;
+    gateway.command(["sync"]).output()?;
+    let sound = gateway.put_replicated("b.db", &with_insertion(&other, 10))?.id;
+    for event in events {
+        let ids = event?.ids;
+        assert!(!ids.contains(&orphan));
+        if ids.contains(&sound) {
+            return Ok(());
+        }
+    }
+    panic!("the events ended")
+}
+
+#[test]
 fn the_memo_of_a_file_that_is_no_longer_put_goes() -> Result {
     let site = Site::new()?;
     site.gateway().put_replicated("a.db", &noise_bytes(0, 300_000))?;

@@ -1,6 +1,7 @@
 //! The memos' files, each named for its object's position: `length u32 ‖ memo ‖ its keyed hash ‖ encrypted part`.
 //!
-//! None is ever made durable. One that is missing or torn costs only radio bytes, so no failure here is an error.
+//! A delta's is made durable, since only that has its file sent again if a base is retracted. Any other that is missing or
+//! torn costs only radio bytes. The object is saved by then, so no failure here is an error.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -60,10 +61,17 @@ impl Shelf {
             [&saturating_u32(bytes.len()).to_le_bytes()[..], &bytes, self.hash(&bytes).as_bytes()].concat();
         let write = || {
             // Never with its parents, which would hide that the node's folder has gone.
-            fs::create_dir(&self.folder).ok();
+            if fs::create_dir(&self.folder).is_ok() {
+                self.folder.parent().and_then(|parent| sync_dir(parent).ok());
+            }
             let mut file = open_private(&self.path(position))?;
             file.set_len(0)?;
-            file.write_all(&start).and_then(|()| file.write_all(sealed))
+            file.write_all(&start).and_then(|()| file.write_all(sealed))?;
+            if memo.chain.len() > 1 {
+                file.sync_all().ok();
+                self.sync();
+            }
+            io::Result::Ok(())
         };
         write().inspect_err(|_| self.remove(position)).is_ok()
     }

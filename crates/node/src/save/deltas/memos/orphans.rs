@@ -69,6 +69,25 @@ impl Memos {
         .await
     }
 
+    /// Leaves out of these the deltas that rest on what is retracted, as far as the memos go back.
+    pub async fn without_undermined(self: &Arc<Self>, mut ids: Vec<ObjectId>) -> Vec<ObjectId> {
+        let (memos, roster) = (self.clone(), self.roster.get());
+        if roster.retracted().next().is_none() {
+            return ids;
+        }
+        blocking(move || {
+            memos.add_those_let_go();
+            for Entry { memo, .. } in memos.entries().lock().iter() {
+                for (at, delta) in memo.chain.iter().map(|it| it.base.id).enumerate() {
+                    let bases = || memo.chain[..at].iter().rev().map(|it| &it.base);
+                    ids.retain(|&id| id != delta || roster.retracted_base(id, memos.me, bases()).is_none());
+                }
+            }
+            ids
+        })
+        .await
+    }
+
     /// One that is retracted itself is meant to be hidden.
     fn is_orphan(&self, memo: &Memo, roster: &Roster) -> bool {
         (memo.is_bereft || self.is_undermined(memo, roster))
