@@ -8,7 +8,6 @@ use crate::catalog::Object;
 use crate::layout::{Lookup, Parts, VersionPicker};
 use crate::naming::{Files, Reach};
 use crate::resolve::{Which, resolve};
-use crate::returns::station_of;
 use crate::{Reader, Result, Whereabouts};
 
 /// An object or a whole file, and where it lies in its producer's log.
@@ -78,10 +77,10 @@ impl Reader {
         .await
     }
 
-    /// The files that a listing leaves out only because the one with this name begins with them.
-    pub async fn starts_of(&self, name: &str) -> Result<Vec<Placed>> {
-        let station = station_of(name);
-        let (mut found, mut names) = (Vec::new(), self.names_after(station, None).await?);
+    /// The files that a station's listing leaves out only because another begins with them, by that one's full name.
+    pub async fn starts_at(&self, station: &str) -> Result<BTreeMap<String, Vec<Placed>>> {
+        let station = &format!("{station}/");
+        let (mut found, mut names) = (BTreeMap::<_, Vec<_>>::new(), self.names_after(station, None).await?);
         while let Some(last) = names.last().cloned() {
             let with_heirs = self.query(move |snapshot, visibility| {
                 let mut found = Vec::new();
@@ -94,9 +93,12 @@ impl Reader {
                 }
                 Ok(found)
             });
-            for (other, file) in with_heirs.await?.into_iter().filter(|(other, _)| other != name) {
-                let heir = self.past_heirs(Whereabouts::Listed(other)).await?;
-                found.extend(matches!(heir, Whereabouts::Listed(it) if it == name).then_some(file));
+            for (name, file) in with_heirs.await? {
+                if let Whereabouts::Listed(heir) = self.past_heirs(Whereabouts::Listed(name.clone())).await?
+                    && heir != name
+                {
+                    found.entry(heir).or_default().push(file);
+                }
             }
             names = self.names_after(station, Some(&last)).await?;
         }

@@ -154,7 +154,7 @@ fn events_do_not_confirm_a_delta_whose_base_is_retracted() -> Result {
     gateway.put_replicated("a.db", &mistake)?;
     gateway.stop();
     site.ask(&["retract", "gateway-0/a.db", "--sync-timeout=10m"])?;
-    archives.iter().for_each(|archive| archive.stop());
+    archives.iter().for_each(|archive| _ = archive.stop());
     gateway.start()?;
     let events = gateway.events()?;
     let orphan = gateway.put("a.db", &with_insertion(&mistake, 10))?.id;

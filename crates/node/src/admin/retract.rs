@@ -25,6 +25,7 @@ impl Admin {
     pub async fn plan_retraction(&self, targets: &[String], admin: &mut impl Warn) -> Result<Retraction> {
         let roster = self.authority.roster()?;
         let (mut objects, mut named, mut unplaced) = (Vec::new(), Vec::new(), Vec::new());
+        let mut by_station = BTreeMap::<_, Vec<_>>::new();
         let (mut by_name, mut more) = (BTreeMap::<_, BTreeSet<_>>::new(), Vec::new());
         for target in targets {
             // A warning gives the id, which may be that of a whole file, and so opens nothing.
@@ -36,9 +37,9 @@ impl Admin {
             let (reader, target) =
                 (self.reader.get()?.demanding(Demand::AtHand), Target::from(target.as_str()));
             let file = if let Target::Name(name) = &target {
-                let file = self.open_for_certain(name, admin).await?;
-                more.extend(reader.starts_of(name).await?);
-                file
+                let station = name.split('/').next().unwrap_or_default();
+                by_station.entry(station.to_owned()).or_default().push(name.clone());
+                self.open_for_certain(name, admin).await?
             } else {
                 let file = reader.open(&target).await?.tell(admin);
                 by_name.entry(file.stat().name.clone()).or_default().insert(file.stat().id);
@@ -54,6 +55,10 @@ impl Admin {
                 named.extend(positions.iter().map(|(&producer, &position)| (id, Some((producer, position)))));
                 unplaced.extend(positions.is_empty().then_some(id));
             }
+        }
+        for (station, names) in by_station {
+            let starts = self.reader.get()?.demanding(Demand::AtHand).starts_at(&station).await?;
+            more.extend(names.iter().filter_map(|name| starts.get(name)).flatten().copied());
         }
         for (name, ids) in by_name {
             let meant = self.reader.get()?.meant_by(&name, ids).await?;
