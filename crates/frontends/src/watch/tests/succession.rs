@@ -411,7 +411,7 @@ fn a_daily_table_stays_listed_whatever_its_header_and_its_footer() {
         };
         let mut logger = Logger::new();
         logger.log("a.csv", &[&day(1)]);
-        logger.supersede(Way::ByRenaming, "a.csv", &day(2));
+        logger.supersede(Way::ByRenaming, "a.csv", day(2));
         logger.assert_lists(&[("a.csv~", &day(1)), ("a.csv", &day(2))]);
     }
 }
@@ -424,7 +424,7 @@ fn a_log_that_ends_in_a_torn_row_shares_no_row_with_the_next() {
     logger.now += HOUR * 2;
     logger.rest();
     logger.restart();
-    logger.supersede(Way::InPlace, "a.csv", &month(2));
+    logger.supersede(Way::InPlace, "a.csv", month(2));
     logger.assert_lists(&[("a.csv~", &torn), ("a.csv", &month(2))]);
 }
 
@@ -433,7 +433,7 @@ fn a_log_that_grows_and_is_trimmed_between_two_looks_has_each_row_listed_once() 
     let mut logger = Logger::new();
     logger.log("a.csv", &[&readings(0..1000)]);
     logger.append("a.csv", &readings(1000..1700));
-    logger.supersede(Way::ByRenaming, "a.csv", &readings(900..1700));
+    logger.supersede(Way::ByRenaming, "a.csv", readings(900..1700));
     logger.assert_lists(&[("a.csv", &readings(900..1700)), ("a.csv~", &readings(0..900))]);
 }
 
