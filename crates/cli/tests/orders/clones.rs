@@ -24,21 +24,18 @@ fn one_copys_alert_about_a_clone_stands_on_the_other_until_it_is_written_off() -
     let (archive, mut copies) = (&fleet["archive-0"], [&fleet[WEIR], &*twin]);
     copies[0].put_replicated("level.csv", b"0")?;
     Image::of(copies[0])?.restore(&twin)?;
-    for _ in 0..10 {
-        copies[0].start()?;
-        copies[0].sync()?;
-        copies[0].put_replicated("level.csv", b"1")?;
+    copies.iter().try_for_each(|copy| copy.start())?;
+    for _ in 0..40 {
+        copies[0].put("level.csv", b"1")?;
         if copies[0].sync()?.has_alert("cloned") {
             break;
         }
-        copies[0].stop();
         copies.reverse();
     }
     let [aware, other] = copies;
     fleet.of(Role::Archive).try_for_each(|it| wait_for_alert(it, "gateway_cloned").map(drop))?;
     aware.stop();
-    other.start()?;
-    other.sync()?;
+    assert!(other.sync()?.has_alert("cloned"));
     other.stop();
     other.start()?;
     assert!(other.sync()?.has_alert("cloned") && archive.status()?.has_alert("gateway_cloned"));
