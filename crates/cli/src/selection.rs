@@ -282,27 +282,32 @@ fn literal_start(pattern: &str) -> &str {
 }
 
 /// `into_day` is how far into it a bare day stands for.
-pub fn moment_ns(text: &str, into_day: Duration) -> Result<u64> {
+fn moment(text: &str, into_day: Duration) -> Option<Duration> {
     let ago = || SystemTime::UNIX_EPOCH.elapsed().ok()?.checked_sub(humantime::parse_duration(text).ok()?);
     let on = |rest: &str| {
         let time = OffsetDateTime::parse(&format!("{}{rest}", text.replacen(' ', "T", 1)), &Rfc3339).ok()?;
         Some(Duration::new(time.unix_timestamp().try_into().ok()?, time.nanosecond()))
     };
     let day = || Some(on("T00:00:00Z")? + into_day);
-    let moment = ago().or_else(day).or_else(|| ["", "Z", ":00Z"].into_iter().find_map(on));
-    let nanos = moment.and_then(|moment| moment.as_nanos().try_into().ok());
+    ago().or_else(day).or_else(|| ["", "Z", ":00Z"].into_iter().find_map(on))
+}
+
+/// The same in nanoseconds.
+pub fn moment_ns(text: &str, into_day: Duration) -> Result<u64> {
+    let nanos = moment(text, into_day).and_then(|moment| moment.as_nanos().try_into().ok());
     nanos.context("expected a day such as 2027-01-04, a time such as 2027-01-04T18:30, or an age such as 7d")
 }
 
 /// The same in seconds, where a span such as 90d counts on from now.
-pub fn moment_ahead_s(text: &str, into_day: Duration) -> Result<u64> {
+pub fn moment_ahead_s(text: &str, into_day: Duration, latest_s: u64) -> Result<u64> {
     let moment = match humantime::parse_duration(text) {
         Ok(span) => SystemTime::UNIX_EPOCH.elapsed()?.checked_add(span),
-        Err(_) => moment_ns(text, into_day).ok().map(Duration::from_nanos),
+        Err(_) => moment(text, into_day),
     };
-    let moment_s = moment.filter(|it| u64::try_from(it.as_nanos()).is_ok()).map(|it| it.as_secs());
-    moment_s
-        .context("expected a day such as 2027-06-30, a time such as 2027-06-30T18:00, or a span such as 90d")
+    moment
+        .map(|it| it.as_secs())
+        .filter(|&it| it <= latest_s)
+        .context("expected a date such as 2027-06-30, a time such as 2027-06-30T18:00, or a span such as 90d")
 }
 
 #[cfg(test)]

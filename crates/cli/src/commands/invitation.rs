@@ -86,7 +86,7 @@ pub fn say_if_guest(Machine { name, stations, until_s, removed, .. }: &Machine) 
 }
 
 fn end_s(text: &str) -> Result<u64> {
-    let end_s = moment_ahead_s(text, DAY)?;
+    let end_s = moment_ahead_s(text, DAY, u64::MAX / 1_000_000_000)?;
     ensure!(now_s() < end_s, "that is in the past. To end a guest's reading now, use `blindmesh remove`");
     Ok(end_s)
 }

@@ -117,7 +117,8 @@ fn limit_s(text: &str) -> Result<u64> {
 }
 
 fn future_time(text: &str) -> Result<u64> {
-    let time = crate::selection::moment_ahead_s(text, Duration::ZERO)?;
+    const END_OF_9999_S: u64 = 253_402_300_799;
+    let time = crate::selection::moment_ahead_s(text, Duration::ZERO, END_OF_9999_S)?;
     ensure!(time > unix_now(), "that has passed already; to end a rest, use --as-usual");
     Ok(time)
 }
