@@ -4,7 +4,7 @@ alert, and `sync` says nothing. That breaks P64 and P98.
 Right: `watch_gone`, as for a card that drops out while the gateway runs (--control).
 """
 
-# Play: 25 s, race, bind_mount
+# Play: 25 s, race, never_seen_mounted
 
 from _known import *
 
@@ -25,7 +25,7 @@ def story(how, is_seen):
     sp.run(["umount", "-l", mesh.logger], check=True)
     is_seen or mesh.gauge.watch(mesh.logger)
     is_told = within(20, lambda: "watch_gone" in mesh.gauge.alerts())
-    return not is_told, f"alerts {mesh.gauge.alerts()}; sync says {mesh.gauge.settle().err!r}"
+    return not is_told, f"alerts {mesh.gauge.alerts()}; sync says {mesh.gauge.may('sync').err!r}"
 
 
 card = lambda mesh: ["-t", "tmpfs", "-o", "size=1m", "card"]
