@@ -41,7 +41,8 @@ def rollback_journal():
             for _ in iter(lambda: mesh.gauge.p.poll() is None, False)
         ]
     )
-    mesh.gauge.settle(45)
+    time.sleep(45)
+    mesh.gauge.may("sync", "--timeout", "60s")
     count, _ = commits(mesh)
     return (
         count < len(made) / 4,

@@ -42,7 +42,7 @@ impl Tracker {
         let mut may_stay = if self.has_deferred { self.cursors.many / 16 } else { 0 };
         let doomed: HashSet<_> = self.found.keys().filter(|name| self.is_done_with(name)).cloned().collect();
         self.found.retain(|name, found| {
-            if found.last_part_from > Some(0) && may_stay > 0 {
+            if found.last_part_from > Some(0) && !found.is_finished() && may_stay > 0 {
                 may_stay -= 1;
                 return true;
             }
