@@ -8,4 +8,4 @@ A model that tested the watcher found it. Beside a 40 MB recording, an urgent ro
 
 **Cost.** More looks while a large file is packed. Snapshots, and files that change between turns, are still packed in one go.
 
-**Test.** The bug's script.
+**Test.** `rows_are_saved_while_a_large_file_is_packed` in `answers/watching.rs`. With the bug's script on a busy machine, the row took 74 seconds before the fix, and 1 after it.

@@ -183,8 +183,8 @@ fn once_files_are_saved_and_deleted_a_stolen_gateway_holds_no_name_and_no_plaint
 fn the_cursor_of_a_live_file_holds_no_name_and_no_plaintext() -> Result<()> {
     let site = Site::new(&[])?;
     site.append("telltale.csv", "telltale\ntelltale, unended")?;
-    site.append(&format!("telltale{}.csv", "\u{7}".repeat(240)), "a name that is refused\n")?;
     site.wait_to_read("telltale.csv", "telltale\n")?;
+    site.append(&format!("telltale{}.csv", "\u{7}".repeat(240)), "a name that is refused\n")?;
     wait_until("the warning", || Ok(site.gateway().log().contains("watch_unsaved")))?;
     site.gateway().kill();
     assert!(!files_under(&site.gateway().data_dir().join("watch")).is_empty());

@@ -551,6 +551,41 @@ fn a_file_is_deleted_only_once_it_is_announced() -> Result<()> {
 }
 
 #[test]
+fn rows_are_saved_while_a_large_file_is_packed() -> Result<()> {
+    let station = Station::new()?;
+    // Samples of ten bits are the slowest to pack. The test ends long before they all are.
+    let mut samples = noise_bytes(0, 200 * MIB);
+    samples.iter_mut().skip(1).step_by(2).for_each(|high| *high %= 4);
+    fs::write(station.logger.join("sound.raw"), samples)?;
+    station.watch(&["--watch-gather-for=0s"])?;
+    // The second look begins on the large file.
+    (0..4).try_for_each(|row| station.log("alarm.csv", &format!("{row}\n")))?;
+    let read = |name| insisting(station.analyst(), &["get", name]);
+    wait_until("the rows", || Ok(read("gateway-0/alarm.csv")?.stdout == b"0\n1\n2\n3\n"))?;
+    assert!(!read("gateway-0/sound.raw")?.status.success());
+    Ok(())
+}
+
+#[test]
+fn large_files_that_are_packed_in_turns_read_whole_even_if_one_is_deleted_meanwhile() -> Result<()> {
+    let station = Station::new()?;
+    let files = [(1, "a.raw"), (2, "b.raw")].map(|(seed, name)| {
+        let mut samples = noise_bytes(seed, 4 * MIB);
+        samples.iter_mut().skip(1).step_by(2).for_each(|high| *high %= 4);
+        (name, samples)
+    });
+    files.iter().try_for_each(|(name, samples)| fs::write(station.logger.join(name), samples))?;
+    station.watch(&["--watch-gather-for=0s"])?;
+    (0..3).try_for_each(|row| station.log("alarm.csv", &format!("{row}\n")))?;
+    fs::remove_file(station.logger.join("b.raw"))?;
+    station.gateway().sync()?;
+    for (name, samples) in files {
+        assert!(station.analyst().get(&format!("gateway-0/{name}"))? == samples);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_commit_is_on_the_loggers_card_before_it_is_saved() -> Result<()> {
     const LOGGER: &str = "import os, sqlite3, sys
 db = sqlite3.connect(sys.argv[1], isolation_level=None)
