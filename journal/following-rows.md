@@ -81,6 +81,6 @@ That showed one more fault: a read from an excerpt left out the losses that only
 | The stamps that archives keep for cut-offs | They name a batch, and so all before it. But the newest batch is sent first, and the backlog behind it arrives later. |
 | **Each archive notes a time for each stretch of positions** | Chosen. Times are rounded up as they age, so ten years of minutes come to fewer than 256 entries. |
 
-A reader takes a position for old only if two archives say so. Every error therefore shows more files, and never fewer: rounding, a crash, a refill, an upgrade, or one liar.
+A reader takes a position for old only if [enough archives](bug-client15-arrived-on-two-archives.md) say so. These errors therefore show more files, and never fewer: rounding, a crash, a refill, an upgrade, or one liar.
 
 A laptop's `events` counts arrivals from the have-lists, which it already follows. To name the files it would have to fetch every batch, which is what `tail --follow` is for.

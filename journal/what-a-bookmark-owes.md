@@ -24,7 +24,12 @@ These were argued, and only the chosen ones were built.
 | Zero bytes | Leave out each line that has one | After a power cut, a good row follows a run of zeros on one line. |
 | | **Print it as it is, unless it has several runs of control bytes** | Chosen. A file is not text if a quarter of it is such lines. |
 
+## The model
+
+`whatever_the_order_a_follower_gets_just_the_rows_of_the_files_that_have_had_a_followed_name` cuts 48 files anywhere, moves them in and out of the pattern, sends their parts through three logs,
+and restarts the follower after every 25. It checks which rows are printed, and not how often. Its first form lost rows, because it saved the parts of one log out of order, as no gateway does. The searches rely on that order.
+
 ## What is left
 
 A gateway of an earlier release does not say that a part begins in mid-row, and plain `tail` does not ask after a gap. A file that was made and rotated while its gateway
-was off never had the followed name. The searches stop 16,384 objects back in each log, and a bookmark keeps 256 waits.
+was off never had the followed name. If a gateway's clock goes back just after a move, rows in another log that overtake the move can be missed. The searches stop 16,384 objects back in each log, and a bookmark keeps 256 waits.

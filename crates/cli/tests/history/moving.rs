@@ -1,14 +1,15 @@
 //! Reading and following files whose parts arrive in any order, under any names, and cut anywhere.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
-use blindmesh_node::{Browse, ReadError};
+use blindmesh_node::{Browse, Priority, ReadError};
 
 use crate::following::Running;
 use crate::*;
 
 const TEXT: &str = "one\ntwo\nsix\nten\n";
+const SENT_LOGS: [Priority; 3] = [Priority::High, Priority::Normal, Priority::Low];
 
 /// A part: its file's key, its name, and its bytes of the text.
 type Piece<'a> = (u64, &'a str, Range<usize>);
@@ -16,7 +17,7 @@ type Piece<'a> = (u64, &'a str, Range<usize>);
 struct Scene {
     fleet: Fleet,
     bookmarks: BTreeMap<String, String>,
-    ends: usize,
+    ends: u64,
 }
 
 impl Scene {
@@ -29,18 +30,29 @@ impl Scene {
     }
 
     fn save(&self, text: &str, pieces: &[Piece]) -> Result<Vec<ObjectId>> {
-        let mark =
-            |at: usize| Marks::ending((at as u64) << 16, at > 0 && !text[..at].ends_with(['\n', '\r']));
+        self.save_each(pieces.iter().map(|piece| (Priority::Normal, text, piece.clone())))
+    }
+
+    fn save_each<'a>(
+        &self,
+        pieces: impl Iterator<Item = (Priority, &'a str, Piece<'a>)>,
+    ) -> Result<Vec<ObjectId>> {
         as_node(&self.fleet["gateway-0"], async |node| {
             let mut ids = Vec::new();
-            for (file, name, bytes) in pieces.iter().cloned() {
+            for (log, text, (file, name, bytes)) in pieces {
+                let mark = |at: usize| {
+                    Marks::ending((at as u64) << 16, at > 0 && !text[..at].ends_with(['\n', '\r']))
+                };
                 let marks =
                     Marks { before: mark(bytes.start), after: mark(bytes.end), follows_unmarked: false };
                 let (offset, displaces) = (bytes.start as u64, Some(blindmesh_seal::Displaces::Log));
                 let part = Part { file, offset, marks: Some(marks), displaces, ..Part::default() };
+                let priority = Some(log);
                 let mut upload = node.upload()?;
                 upload.write(text[bytes].as_bytes()).await?;
-                ids.push(upload.finish(Meta { part: Some(part), ..Meta::named(name) }).await?.await?.id);
+                ids.push(
+                    upload.finish(Meta { part: Some(part), priority, ..Meta::named(name) }).await?.await?.id,
+                );
             }
             Ok(ids)
         })
@@ -48,22 +60,25 @@ impl Scene {
 
     /// The ended rows that a new follower of `in/` prints, from where the last one stopped.
     fn follow(&mut self) -> Result<Vec<String>> {
-        self.ends += 1;
-        self.save("end\n", &[(1000 + self.ends as u64, &format!("in/end-{}", self.ends), 0..4)])?;
+        let ends = SENT_LOGS.map(|log| {
+            self.ends += 1;
+            (log, 1000 + self.ends, format!("in/end-{}", self.ends))
+        });
+        self.save_each(ends.iter().map(|(log, file, name)| (*log, "end\n", (*file, &**name, 0..4))))?;
         let input = self.fleet.root().join("bookmarks");
         fs::write(&input, String::from_iter(self.bookmarks.values().cloned()))?;
         let mut command = self.laptop().command(["tail", "--follow", "--all", "--bookmarks", "-", "*/in/"]);
         command.stdin(fs::File::open(input)?);
-        let (follower, mut rows, mut has_ended) = (Running::start(command)?, Vec::new(), false);
+        let (follower, mut rows, mut ends) = (Running::start(command)?, Vec::new(), 0);
         loop {
             let line = follower.next()?;
             if let Some(station) = line["station"].as_str() {
                 self.bookmarks.insert(station.to_owned(), line.to_string());
-                if has_ended {
+                if ends == SENT_LOGS.len() {
                     return Ok(rows);
                 }
             } else if line["row"] == "end" {
-                has_ended = true;
+                ends += 1;
             } else if line["ended"] == true {
                 rows.push(line["row"].as_str().unwrap().to_owned());
             }
@@ -238,4 +253,54 @@ fn a_lapsed_cut_off_of_one_station_stops_no_other() -> Result {
     run(first, &["remove", second.name(), "--yes", "--not-stolen"])?;
     assert!(run(first, &["ls", "--arrived-since", "1d"])?.contains("gateway-1/level"));
     Running::start(first.command(["tail", "--follow", "*/lev*"]))?.expect_rows(&["1.42"])
+}
+
+#[test]
+fn whatever_the_order_a_follower_gets_just_the_rows_of_the_files_that_have_had_a_followed_name() -> Result {
+    let mut scene = Scene::new()?;
+    let log_of = |bytes: &Range<usize>| SENT_LOGS[(bytes.start + 2 * bytes.len()) % 3];
+    for round in 0..4 {
+        let mut noise = blake3::Hasher::new().update(&[round]).finalize_xof();
+        let mut below = |bound: usize| {
+            let mut bytes = [0; 2];
+            noise.fill(&mut bytes);
+            usize::from(u16::from_le_bytes(bytes)) % bound
+        };
+        let (mut parts, mut due) = (Vec::new(), BTreeSet::new());
+        for file in (0..12).map(|number| 100 * u64::from(round) + number) {
+            let text = String::from_iter((0..8).map(|row| format!("{file},{row}\n")));
+            let (mut is_in, mut at, mut moves) = (below(2) == 0, 0, 0);
+            while at < text.len() {
+                let has_moved = at > 0 && below(4) == 0;
+                if has_moved {
+                    (is_in, moves) = (below(3) == 0, moves + 1);
+                }
+                let name = format!("{}/{file}.{moves}", if is_in { "in" } else { "out" });
+                let end = text.len().min(at + 1 + below(14));
+                parts.extend(has_moved.then(|| (text.clone(), file, name.clone(), at..at)));
+                parts.push((text.clone(), file, name, at..end));
+                due.extend(text.lines().filter(|_| is_in).map(str::to_owned));
+                at = end;
+            }
+        }
+        let mut printed = BTreeSet::new();
+        while !parts.is_empty() {
+            // They are saved as they are to arrive. So each log keeps its order, and no rows are saved before the move that they follow.
+            let some = Vec::from_iter((0..parts.len().min(25)).map(|_| {
+                let mut drawn = below(parts.len());
+                while let Some(earlier) = parts[..drawn].iter().position(|(_, file, _, bytes)| {
+                    *file == parts[drawn].1 && (bytes.is_empty() || log_of(bytes) == log_of(&parts[drawn].3))
+                }) {
+                    drawn = earlier;
+                }
+                parts.remove(drawn)
+            }));
+            scene.save_each(some.iter().map(|(text, file, name, bytes)| {
+                (log_of(bytes), &**text, (*file, &**name, bytes.clone()))
+            }))?;
+            printed.extend(scene.follow()?);
+        }
+        assert_eq!(&printed ^ &due, BTreeSet::new(), "round {round}");
+    }
+    Ok(())
 }

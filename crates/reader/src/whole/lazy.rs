@@ -86,26 +86,60 @@ impl Checker {
         self.fetcher.ask_for(last, query, useless).await
     }
 
-    /// The positions that two archives say that they had by some time. One may lie, or have been refilled since.
+    /// The positions that most archives had by some time. Two may have been cut off with a batch, which a certain read
+    /// then lacked. With shares no batch is on most, and two must do.
     pub async fn held_before(&self, roll: &Roll, producer: MachineId, time_ns: u64) -> RangeSet<u64> {
         let announced = roll.announced.get(&producer).map_or(&[][..], Vec::as_slice);
         let last =
             announced.last().map(|it| BatchRef { producer, first: it.run.end - 1, count: 1, id: it.run.tip });
         let best = self.network.sources(last.as_ref()).into_iter().take(COPIES);
-        let archives = BTreeSet::from_iter(announced.iter().flat_map(|it| it.holders).chain(best));
-        let ask = |archive| {
+        let (roster, mut asked) = (
+            self.store.roster(),
+            BTreeSet::from_iter(announced.iter().flat_map(|it| it.holders).chain(best)),
+        );
+        if roster.has_had_shares() {
+            return held_by(2, &self.each_held_before(&asked, producer, time_ns).await);
+        }
+        asked.extend(&roll.answered);
+        let majority =
+            |replies: &[_]| held_by((roster.archives().len() / 2 + 1).min(replies.len()).max(2), replies);
+        let mut replies = self.each_held_before(&asked, producer, time_ns).await;
+        // One may lie, or have been refilled since.
+        if majority(&replies) != held_by(2, &replies) {
+            let in_reach = self.network.reach().into_iter().filter(|(_, reach)| reach.can_be_asked());
+            let others = &BTreeSet::from_iter(in_reach.map(|(archive, _)| archive)) - &asked;
+            replies.extend(self.each_held_before(&others, producer, time_ns).await);
+        }
+        majority(&replies)
+    }
+
+    async fn each_held_before(
+        &self,
+        archives: &BTreeSet<MachineId>,
+        producer: MachineId,
+        time_ns: u64,
+    ) -> Vec<RangeSet<u64>> {
+        let ask = |&archive: &MachineId| {
             self.fetcher.hedger.ask_only(archive, async move {
                 claims::once_connected(&*self.network, archive).await?;
-                self.network.ask(archive, Query::HeldBefore(producer, time_ns / 1_000_000_000)).await
+                let reply =
+                    self.network.ask(archive, Query::HeldBefore(producer, time_ns / 1_000_000_000)).await?;
+                let Reply::Held(held) = reply else { return None };
+                Some(held.into_iter().filter(|positions| !positions.is_empty()).collect())
             })
         };
-        let (mut by_one, mut by_two) = (RangeSet::new(), RangeSet::new());
-        for reply in join_all(Vec::from_iter(archives.into_iter().map(ask))).await {
-            let Some(Reply::Held(held)) = reply else { continue };
-            let held = RangeSet::from_iter(held.into_iter().filter(|positions| !positions.is_empty()));
-            by_two = &by_two | &(&by_one & &held);
-            by_one = &by_one | &held;
-        }
-        by_two
+        join_all(Vec::from_iter(archives.iter().map(ask))).await.into_iter().flatten().collect()
     }
+}
+
+/// The positions that are in at least so many of the replies.
+fn held_by(count: usize, replies: &[RangeSet<u64>]) -> RangeSet<u64> {
+    let mut by_more_than = vec![RangeSet::new(); count];
+    for held in replies {
+        for others in (1..count).rev() {
+            by_more_than[others] = &by_more_than[others] | &(&by_more_than[others - 1] & held);
+        }
+        by_more_than[0] = &by_more_than[0] | held;
+    }
+    by_more_than.pop().unwrap_or_default()
 }

@@ -20,6 +20,8 @@ const ROW_BYTES: u64 = 80;
 /// A file is not called binary for fewer of its last bytes than this, which may only be a log's damage.
 const SAMPLE_BYTES: u64 = 8 << 10;
 const STATIONS_AT_ONCE: usize = 32;
+/// The ends of files are read so much at a time. Their rows take several times that.
+const BYTES_AT_ONCE: u64 = 16 << 20;
 const PAGE_FILES: usize = 4096;
 
 /// What was sent.
@@ -167,8 +169,9 @@ impl Sender<'_> {
         last_bytes: u64,
     ) -> Result<Vec<String>> {
         let (mut too_short, lines, mut told) = (Vec::new(), self.tail.lines, Doubts::default());
+        let at_once = blindmesh_seal::saturating_usize(BYTES_AT_ONCE / last_bytes).clamp(1, PAGE_FILES);
         while !names.is_empty() {
-            let files = reader.open_some(names.iter().take(PAGE_FILES).cloned().collect(), known).await;
+            let files = reader.open_some(names.iter().take(at_once).cloned().collect(), known).await;
             let read = async |opened: Result<blindmesh_node::Answer<File>, ReadError>| {
                 let mut doubts = Doubts::default();
                 let file = opened?.tell(&mut doubts);
