@@ -54,6 +54,8 @@ pub(crate) struct Choice<'a> {
 pub(crate) struct Reading {
     pub layout: Layout,
     pub overlap: Option<Overlap>,
+    /// Whether it is a watched file, read by name, in a mesh in which something is retracted.
+    pub may_have_returns: bool,
 }
 
 /// Chooses the version that a name reads as, or finds the one that is asked for.
@@ -142,7 +144,9 @@ fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>
 
 /// The file that another has displaced, if this is the name that it has had since.
 fn aside<'a>(name: &str, files: Files<'a>) -> Result<Option<Resolved<Choice<'a>>>> {
-    let Some(end) = files.aside(name)? else { return Ok(None) };
+    let Some(end) = files.aside(name)? else {
+        return Ok(files.suspect_aside(name)?.map(|_| Resolved::Hidden { is_suspect: true }));
+    };
     let Some(mut last) = files.shown_end(&end)? else {
         return Ok(Some(Resolved::Hidden { is_suspect: false }));
     };
@@ -150,14 +154,7 @@ fn aside<'a>(name: &str, files: Files<'a>) -> Result<Option<Resolved<Choice<'a>>
     if last.key.id != end.key.id {
         flaws.extend(files.visibility.lapse(&end).into_iter().chain([Flaw::RetractedParts]));
     }
-    if files.visibility.roster.member(end.producer()).is_none() {
-        // Only the part that begins last is asked.
-        files.snapshot.parts_backwards(&end, |it| {
-            let is_left_out = it.part_end() > end.part_end() && !files.visibility.is_retracted(&it);
-            flaws.extend((is_left_out && files.visibility.is_suspect(&it)).then_some(Flaw::LaterSuspect));
-            false
-        })?;
-    }
+    flaws.extend(files.has_undecided_rows_after(&end, end.part_end())?.then_some(Flaw::LaterSuspect));
     name.clone_into(&mut last.key.name);
     let choice =
         Choice { flaws, is_alone: true, aside: Some(end), ..Choice::new(last, Which::Latest, files) };
@@ -277,7 +274,14 @@ impl<'a> Choice<'a> {
 
     /// For a read. `known` are the doubts of a check that covered the name.
     pub fn read(self, known: &Doubts) -> Result<Answer<Reading>> {
-        let value = Reading { layout: self.parts.layout()?.clone(), overlap: self.overlap(Reach::OwnNames)? };
+        let may_have_returns = self.which == Which::Latest
+            && self.parts.last.details.part.is_some()
+            && self.parts.visibility.roster.retracted().next().is_some();
+        let value = Reading {
+            may_have_returns,
+            layout: self.parts.layout()?.clone(),
+            overlap: self.overlap(Reach::OwnNames)?,
+        };
         let mut doubts = self.among(known)?;
         doubts.extend(self.doubts()?);
         Ok(Answer { value, doubts })
@@ -381,6 +385,8 @@ impl<'a> Choice<'a> {
         let Parts { last, snapshot, visibility, .. } = &self.parts;
         let mut doubts = Doubts::default();
         if self.which == Which::Latest {
+            let staleness = Files { snapshot, visibility }.staleness_of(last)?;
+            doubts.extend(staleness.map(|flaw| Doubt::Flaw(last.key.name.clone(), flaw)));
             let rivals = Rivals { latest: last, is_alone: self.is_alone, snapshot, visibility };
             let mut conflicts = rivals.conflicts(&self.parts)?;
             // A flaw tells of these, and they are no rivals.

@@ -81,7 +81,7 @@ impl Reader {
     }
 
     /// A file that is the start of its heir is listed only as that.
-    async fn past_heirs(&self, mut found: Whereabouts) -> Result<Whereabouts> {
+    pub(crate) async fn past_heirs(&self, mut found: Whereabouts) -> Result<Whereabouts> {
         for _ in 0..MAX_HEIRS {
             let Whereabouts::Listed(name) = found.clone() else { break };
             let overlap = self.query(move |snapshot, visibility| {

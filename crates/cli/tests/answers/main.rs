@@ -19,6 +19,8 @@ mod priorities;
 mod proof;
 mod reported;
 mod rescues;
+mod retractions;
+mod returns;
 mod slow_links;
 mod superseded;
 mod times;
@@ -29,5 +31,6 @@ mod whole;
 
 #[allow(dead_code, unused_imports, reason = "each helper is for whichever tests need it")]
 mod field;
+mod side_files;
 mod stand_ins;
 mod station;

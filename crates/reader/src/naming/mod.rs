@@ -8,12 +8,14 @@
 //! - `place` gives one file's place, and `heirs` finds its heirs.
 //! - `leaving` decides whether a label may take a file out of the listing.
 //! - `asides` goes the other way, from names to the files that are aside.
+//! - `suspects` keeps a name for each file that would be aside if an admin vouched for it.
 
 mod asides;
 mod heirs;
 mod leaving;
 mod order;
 mod place;
+mod suspects;
 
 pub(crate) use asides::Names;
 pub(crate) use heirs::{Heir, Kinship, Reach};

@@ -49,6 +49,7 @@ impl Logger {
         fs::create_dir(&folder).unwrap();
         let mut options =
             Options { interval: HOUR, gather_for: HOUR, finished_after: HOUR, ..Options::new(vec![folder]) };
+        options.delete_unsent = true;
         change(&mut options);
         let tracker = open(&dir, &options, OutboxMarks::default());
         Self { dir, options, tracker, now: Instant::now(), saved: Vec::new(), outbox: OutboxMarks::default() }
@@ -206,7 +207,7 @@ impl Logger {
                 Some(Warrant::Within(first, rest)) if !(is_saved(first) && rest.is_none_or(is_saved)) => {
                     continue;
                 }
-                Some(Warrant::Twin(_)) => continue,
+                Some(Warrant::Twin(_)) if *name == merged_name(part.file) => continue,
                 _ => {}
             }
             let other = names.iter().find(|it| *it.0 != part.file && it.1 == name);
