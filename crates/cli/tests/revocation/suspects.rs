@@ -37,7 +37,7 @@ fn a_removed_gateway_is_cut_off_and_its_late_objects_converge_as_suspect() -> Re
     assert_eq!(suspects(admin)?, names("gateway-0/late"));
     assert_eq!(admin.get("gateway-0/early")?, early.plaintext);
     let read = admin.command(["get", "gateway-0/late"]).output()?;
-    assert!(read.status.code() == Some(3) && String::from_utf8(read.stderr)?.contains("suspect"));
+    assert!(read.status.code() == Some(3) && String::from_utf8_lossy(&read.stderr).contains("suspect"));
     assert_eq!(admin.get(late.saved.id)?, late.plaintext);
 
     admin.output(admin.command(["vouch", "gateway-0"]))?;
