@@ -43,3 +43,15 @@ Three archives that started beside a fourth, which never did, proposed the list 
 An archive now proposes a list only if it could be read with those that really are sure (`no_list_is_proposed_that_could_not_be_read_until_archives_start_which_never_do`).
 
 About thirty tests had started three of four, five or six archives, and then a gateway. They now let all the archives meet first. Those that need a new disk to publish where its log is unknown switch the check off, or export with `--offline`.
+
+## The storm
+
+`blackout` and `blackout-shares` have 300 gateways that lost power, and 30 archives. Ten are homes, and ten of the others are dark until all has drained.
+Each was played once, by a debug build on stream links, on a host with two to three times as much load as cores. So the times show only that the drain ends.
+
+| | 180,000 objects were replicated within | Reads by name that were certain | Promises broken |
+|---|--:|--:|--:|
+| `blackout` | 21 s | 100% | 0 |
+| `blackout-shares` | 17 s | 100% | 0 |
+
+The lab ends a drain at three receipts, so these runs do not show that every object was also announced while those ten were dark. The script of [stress2](bug-stress2-storm-ends-the-wait.md) has a hundred gateways wait for that beside ten dark archives, and none was refused.

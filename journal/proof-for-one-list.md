@@ -17,7 +17,7 @@ Before any fix, 100 of its first 200 seeds failed:
 | after a forced removal | 15 | lead18, or core3 again |
 | (an archive never became sure) | 2 | not traced |
 
-After the fixes none of those 200 failed. Each rule is also planted as a bug, which the mode must find.
+After the fixes none of those 200 failed, nor any of 500 new ones. Each rule is also planted as a bug, which the mode must find.
 
 ## When does an archive stay sure?
 

@@ -575,3 +575,12 @@ fn no_list_is_proposed_that_could_not_be_read_until_archives_start_which_never_d
     assert!(write(&mut ring));
     assert_eq!(read(&mut ring), Some(1));
 }
+
+#[test]
+fn a_gateway_starts_and_sends_to_the_last_of_three_archives_and_two_that_are_on_no_list_yet() {
+    let all = spares(5);
+    let mut ring = mesh_of(&all[..3]);
+    all[..2].iter().for_each(|&archive| ring.stop(archive));
+    join(&mut ring, all[2], &all[3..]);
+    assert!(sends_after_start(&mut ring, false));
+}

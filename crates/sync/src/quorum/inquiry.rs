@@ -98,17 +98,19 @@ impl Gathering {
     /// False once there is nothing more to do.
     fn advance(&mut self, cx: &mut Cx, lists: &Lists, nonce: Nonce) -> bool {
         let Some(open) = cx.conns.get(self.gateway.conn) else { return false };
+        // A gateway believes an archive that is on no list yet only once most of its fellows have started. So those come last.
+        let needed = rosters_needed(cx.roster);
+        let in_reach = cx.conns.archives().map(|(_, open)| open.peer).chain([cx.me()]);
+        let are_too_few_listed = in_reach.filter(|&it| lists.contains(it)).take(needed).count() < needed;
+        let may_sign = |archive| are_too_few_listed || lists.contains(archive);
         let ours = self.found.get(&cx.me()).map(|(finding, _)| finding.is_certain);
         // If our own read was certain, an archive that says otherwise must not cost the gateway its start, unless all do.
         let is_choosy = ours == Some(true) && cx.now < self.since + 2 * SILENCE;
         // Heads that we cannot supply would make the gateway take us for the one who withholds them.
         let is_usable =
             |(it, heads): &&(Finding, Heads)| cx.roster.knows(heads) && (it.is_certain || !is_choosy);
-        // A gateway believes an archive that is on no list yet only once most of its fellows have started.
-        let listed =
-            self.found.iter().filter(|&(&archive, _)| lists.contains(archive)).map(|(_, found)| found);
+        let listed = self.found.iter().filter(|&(&archive, _)| may_sign(archive)).map(|(_, found)| found);
         let mut usable = Vec::from_iter(listed.filter(is_usable).map(|(finding, _)| finding));
-        let needed = rosters_needed(cx.roster);
         if ours.is_some() && usable.len() >= needed {
             usable.sort_by_key(|finding| !finding.is_certain);
             let findings = usable[..needed].iter().map(|it| it.in_brief(&open.our_heads)).collect();
@@ -116,17 +118,15 @@ impl Gathering {
             return false;
         }
         if cx.is_due(self.ask_at) {
-            self.ask_more(cx, lists, nonce);
+            self.ask_more(cx, may_sign, nonce);
         }
         cx.now < self.since + 4 * SILENCE
     }
 
     /// Asks a spare too, since any may have failed unnoticed.
-    fn ask_more(&mut self, cx: &mut Cx, lists: &Lists, nonce: Nonce) {
+    fn ask_more(&mut self, cx: &mut Cx, may_sign: impl Fn(MachineId) -> bool, nonce: Nonce) {
         let mut others = Vec::from_iter(
-            cx.conns
-                .archives()
-                .filter(|(_, open)| lists.contains(open.peer) && !self.asked.contains(&open.peer)),
+            cx.conns.archives().filter(|(_, open)| may_sign(open.peer) && !self.asked.contains(&open.peer)),
         );
         others.sort_by_cached_key(|(_, it)| {
             (cx.conns.is_unreliable(it, cx.now), affinity(self.gateway.id, it.peer))
