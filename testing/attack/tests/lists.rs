@@ -542,10 +542,20 @@ fn a_wait_goes_on_to_another_archive_if_its_own_cannot_gather_three_signatures()
     let all = spares(3);
     for (one, other) in [(all[0], all[1]), (all[1], all[2]), (all[2], all[0])] {
         let mut ring = mesh_of(&all);
+        ring.start(GATEWAY, |_| {});
+        ring.save_quietly(GATEWAY);
+        ring.run_for(5 * SECOND);
         ring.slow_dials.extend([(one, other), (other, one)]);
-        ring.restart(one);
+        for line in ring.lines().into_iter().filter(|line| line.0 == one) {
+            if ring.far_end(line).is_some_and(|far| far.0 == other) {
+                ring.hang_up(line);
+            }
+        }
+        ring.run_for(10 * SECOND);
+        let now = ring.now;
+        ring.engine(GATEWAY).await_announced(now);
         ring.run_for(30 * SECOND);
-        assert!(write(&mut ring));
+        assert_eq!(ring.announced, [true]);
     }
 }
 
