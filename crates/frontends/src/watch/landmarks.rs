@@ -1,7 +1,7 @@
 //! A few hashes of a file's first and last records. By the time that another file has taken its name, its bytes are
 //! gone, and only these can show whether the new one has its records.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::ops::Range;
 
@@ -103,6 +103,16 @@ impl Stretch {
         *known.entry(self.len).or_insert_with(of_start) == Some(self.hash)
     }
 
+    /// Whether one of these opens a file that begins with one of `starts`.
+    pub fn opens_any<'a>(all: &[Self], mut starts: impl Iterator<Item = &'a [u8]>) -> bool {
+        let hashes = BTreeSet::from_iter(all.iter().map(|it| (it.len, it.hash)));
+        let lens = BTreeSet::from_iter(all.iter().map(|it| it.len));
+        let opens = |start: &[u8], len: u16| {
+            start.get(..len.into()).is_some_and(|it| hashes.contains(&(len, hash(it))))
+        };
+        leaving_no_plaintext(|| starts.any(|start| lens.iter().any(|&len| opens(start, len))))
+    }
+
     pub fn is_in(self, file: &Source) -> io::Result<bool> {
         Ok(self.len > 0 && Self::of(file, self.end, self.len.into())? == self)
     }
@@ -135,7 +145,10 @@ impl Landmarks {
         let are_of_a_kind =
             is_row(row) && is_row(row_before) || count > 1 && words(row).next() == words(row_before).next();
         let first_lead = lines(&start).find(|line| is_row(line)).map(lead_of);
+        let is_only_a_day =
+            lead_of(row).iter().filter(|it| it.is_ascii_digit()).count() <= 8 && is_dated(lead_of(row));
         let is_of_one_moment = first_lead == lead
+            && !is_only_a_day
             && RowTime::of(lead_of(row)) != RowTime::None
             && RowTime::of(&row[lead_of(row).len()..]) == RowTime::None;
         let hash = |line| leaving_no_plaintext(|| hash_words(line, count));

@@ -74,6 +74,10 @@ impl Source {
         outcome
     }
 
+    pub fn card(&self) -> Option<Card> {
+        self.0.card.clone()
+    }
+
     pub fn stat(&self) -> io::Result<Stat> {
         self.with(Stat::of)
     }

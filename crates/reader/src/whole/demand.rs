@@ -82,6 +82,13 @@ impl Doubt {
     }
 }
 
+impl Doubts {
+    /// Whether the file that they are about must not be written under its name, in a folder with the others.
+    pub fn keep_it_out_of_a_folder(&self) -> bool {
+        self.iter().any(|doubt| matches!(doubt, Doubt::Flaw(_, Flaw::StaleSideFile)))
+    }
+}
+
 impl Absence {
     fn weight(&self) -> Weight {
         match self {
@@ -109,7 +116,9 @@ impl Flaw {
             Self::Hidden { is_suspect: false } | Self::OnePart(_) => Weight::Note,
             // Its logger had both files at once, and a copy that stays is listed beside its original too.
             Self::Twin(..) => Weight::Note,
-            Self::RetractedParts | Self::Retracted | Self::SaidMerged(_) => Weight::Accepted,
+            Self::RetractedParts | Self::Retracted | Self::SaidMerged(_) | Self::StaleSideFile => {
+                Weight::Accepted
+            }
             // Only an earlier build joined files. No row is missing, and no gateway can end the doubt any more.
             Self::Joined(..) => Weight::Accepted,
             Self::Hidden { is_suspect: true }

@@ -36,6 +36,7 @@ use super::landmarks::{Landmarks, Likeness};
 use super::policy::Kind;
 use super::presence::Presence;
 use super::records::{Shape, is_named_for_rows};
+use super::sides::SideFiles;
 use super::source::Source;
 use super::succession::{Successor, Verdict, judge};
 use super::trouble::Trouble;
@@ -64,8 +65,7 @@ pub struct Scan<'a> {
     /// Where snapshots are kept.
     pub scratch: &'a Path,
     pub presence: &'a Presence,
-    /// The databases that have a write-ahead log.
-    pub wals: &'a HashSet<String>,
+    pub sides: &'a SideFiles,
     pub cursors: &'a mut Cursors,
     pub handles: &'a mut Handles,
     pub trouble: &'a mut Trouble,
@@ -201,6 +201,7 @@ impl Matcher {
                 displaces: scan.of_a_free_name(stranger, moved.is_none()),
                 likeness: Likeness::Nothing,
                 is_sure: false,
+                has_grown: false,
             },
         };
         let is_unsettled = displaced.is_some_and(|(_, old)| is_too_soon(old, stranger.found, verdict));
@@ -379,8 +380,9 @@ fn next_after(stranger: &Stranger, file: &Source, verdict: Verdict) -> io::Resul
         Some(Landmarks::Bytes { last, .. }) => file.read(last.end, 64)?.iter().any(|&byte| byte != 0),
         _ => false,
     };
-    cursor.has_grown = verdict.likeness == Likeness::HasItsEnd && (former.has_grown || has_more);
-    cursor.inherits_growth = true;
+    cursor.has_grown =
+        verdict.has_grown || verdict.likeness == Likeness::HasItsEnd && (former.has_grown || has_more);
+    cursor.inherits_growth = !verdict.has_grown;
     Ok(cursor)
 }
 
