@@ -542,10 +542,20 @@ fn a_wait_goes_on_to_another_archive_if_its_own_cannot_gather_three_signatures()
     let all = spares(3);
     for (one, other) in [(all[0], all[1]), (all[1], all[2]), (all[2], all[0])] {
         let mut ring = mesh_of(&all);
+        ring.start(GATEWAY, |_| {});
+        ring.save_quietly(GATEWAY);
+        ring.run_for(5 * SECOND);
         ring.slow_dials.extend([(one, other), (other, one)]);
-        ring.restart(one);
+        for line in ring.lines().into_iter().filter(|line| line.0 == one) {
+            if ring.far_end(line).is_some_and(|far| far.0 == other) {
+                ring.hang_up(line);
+            }
+        }
+        ring.run_for(10 * SECOND);
+        let now = ring.now;
+        ring.engine(GATEWAY).await_announced(now);
         ring.run_for(30 * SECOND);
-        assert!(write(&mut ring));
+        assert_eq!(ring.announced, [true]);
     }
 }
 
@@ -574,4 +584,13 @@ fn no_list_is_proposed_that_could_not_be_read_until_archives_start_which_never_d
     ring.run_for(30 * SECOND);
     assert!(write(&mut ring));
     assert_eq!(read(&mut ring), Some(1));
+}
+
+#[test]
+fn a_gateway_starts_and_sends_to_the_last_of_three_archives_and_two_that_are_on_no_list_yet() {
+    let all = spares(5);
+    let mut ring = mesh_of(&all[..3]);
+    all[..2].iter().for_each(|&archive| ring.stop(archive));
+    join(&mut ring, all[2], &all[3..]);
+    assert!(sends_after_start(&mut ring, false));
 }
