@@ -8,4 +8,4 @@
 
 **Fix.** [A ledger](confirming.md) that a start can always complete. It costs one small file whenever a chain breaks.
 
-**Test.** `a_kill_does_not_make_a_gateway_forget_an_earlier_write_that_is_not_announced`.
+**Test.** `a_kill_does_not_make_a_gateway_forget_an_earlier_write_that_is_not_announced`, and the simulator's `--confirming`.

@@ -14,19 +14,19 @@ from _disk import *
 lap, archives = mesh(3)
 (gauge,) = enrol(lap, "gateway", [Node("gauge")])
 gauge.start()
-gauge("sync")
+gauge("sync", "--allow-held-back")
 lap("set", "gauge", "hold-back=*.jpg")
-gauge("sync")
+gauge("sync", "--allow-held-back")
 for number in range(20):
     gauge.put(f"{number}.jpg", os.urandom(200_000))
-assert gauge.j("sync")[0]["objects"]["held_back"] == 20
+assert gauge.j("sync", "--allow-held-back")[0]["objects"]["held_back"] == 20
 gauge.stop()
 if FAULT:
     path = Path(gauge.dir, "data/files/orders")
     assert path.stat().st_size <= 4096
     path.write_bytes(bytes(path.stat().st_size))
 gauge.start()
-status = gauge.j("sync")[0]
+status = gauge.j("sync", "--allow-held-back")[0]
 sent, held = status["link"]["sent"], status["objects"].get("held_back", 0)
 verdict(
     sent > 100_000,

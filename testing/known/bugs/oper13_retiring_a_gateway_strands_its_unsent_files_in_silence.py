@@ -18,7 +18,7 @@ ada("sync"), gauge.start()
 gauge.put("level.csv", b"1.42\n")
 for n in range(5):
     gauge.put(f"flood-{n}.mp4", os.urandom(200_000))
-gauge("sync")
+gauge("sync", "--allow-held-back")
 print(
     "the archives know of",
     [(a.j("stations")[0].get("report") or {}).get("waiting_objects") for a in A],

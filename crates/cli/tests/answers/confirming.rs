@@ -24,29 +24,6 @@ fn on_the_small_side_of(count: usize) -> Result<Fleet> {
 }
 
 #[test]
-fn a_kill_does_not_make_a_gateway_forget_an_earlier_write_that_is_not_announced() -> Result<()> {
-    let mesh = on_the_small_side_of(9)?;
-    let gateway = &mesh["gateway-0"];
-    replicate(gateway, "level")?;
-    mesh["analyst-0"].stop();
-    // Or it would send that write to the others too.
-    for segment in files_under(&gateway.data_dir().join("segments")) {
-        std::fs::write(segment, "")?;
-    }
-    archives(&mesh, 0..3).for_each(|archive| _ = archive.stop());
-    archives(&mesh, 3..9).try_for_each(Node::start)?;
-    replicate(gateway, "other")?;
-    gateway.kill();
-    gateway.start()?;
-    assert_ne!(exit_code(gateway, &["sync", "--timeout", "20s"])?, 0);
-
-    archives(&mesh, 0..3).try_for_each(Node::start)?;
-    wait_until("a sync to succeed", || Ok(exit_code(gateway, &["sync"])? == 0))?;
-    assert_eq!(mesh["analyst-0"].get("gateway-0/level")?, b"new");
-    Ok(())
-}
-
-#[test]
 fn a_write_off_does_not_give_up_a_write_that_only_lacks_its_announcement() -> Result<()> {
     let mesh = on_the_small_side_of(7)?;
     let gateway = &mesh["gateway-0"];

@@ -3,6 +3,7 @@
 use blindmesh_seal::{BatchId, Heads, RecordId};
 
 use super::*;
+use crate::Lack;
 use crate::Receipt;
 use crate::courier::{Rejection, check_receipts};
 use crate::kit::Sample;
@@ -316,5 +317,20 @@ fn a_delta_costs_no_visit_while_nobody_follows_the_events_and_a_restart_leaves_i
     gateway.commit();
     gateway.do_tasks();
     gateway.restart();
-    assert_eq!(gateway.publisher.confirmed().lack_of(base + 2..base + 3), Some(crate::Lack::Unfounded));
+    assert_eq!(gateway.publisher.confirmed().lack_of(base + 2..base + 3), Some(Lack::Unfounded));
+}
+
+#[test]
+fn a_kill_does_not_make_a_gateway_forget_an_earlier_write_that_is_not_announced() {
+    let mut gateway = Gateway::new();
+    let (first, _, conn) = (gateway.outbox.end(), gateway.save(100), gateway.check_in(ARCHIVES[0]));
+    for _ in 0..3 {
+        gateway.drain(conn);
+        gateway.commit();
+        gateway.do_tasks();
+        gateway.save(100);
+    }
+    gateway.restart();
+    let lacks = [0, 1, 2, 3].map(|index| gateway.publisher.confirmed().lack_of(first + index..first + index + 1));
+    assert_eq!(lacks, [Lack::Unannounced, Lack::Unannounced, Lack::Unannounced, Lack::Unsent].map(Some));
 }
