@@ -35,7 +35,7 @@ class Station:
 
     def sync(self, pause=1.0, check=True):
         time.sleep(pause)
-        return bm(self.name, "sync", "--timeout", "60s", check=check)
+        return bm(self.name, "sync", "--allow-held-back", "--timeout", "60s", check=check)
 
     def mirror(self):
         """The files that `get -r` gives into a new folder, its exit code, and its warnings."""

@@ -331,6 +331,7 @@ fn a_kill_does_not_make_a_gateway_forget_an_earlier_write_that_is_not_announced(
         gateway.save(100);
     }
     gateway.restart();
-    let lacks = [0, 1, 2, 3].map(|index| gateway.publisher.confirmed().lack_of(first + index..first + index + 1));
+    let lacks =
+        [0, 1, 2, 3].map(|index| gateway.publisher.confirmed().lack_of(first + index..first + index + 1));
     assert_eq!(lacks, [Lack::Unannounced, Lack::Unannounced, Lack::Unannounced, Lack::Unsent].map(Some));
 }
