@@ -30,7 +30,7 @@ The second copy has no capsule. Its log has that twice, and a third would be one
 The drain does not wait for it. The question is put when a user waits or follows the events, and once 128 deltas are owed. A base that travels in the same session as its delta needs none.
 
 A read that meets rot withdraws that archive's claim, and the visit that follows has the archives fetch the gateway's copy. So the gateway rests a delta only on what its store has, and drops that last.
-If five answers in a row lack a base, with nothing arriving, its deltas are orphans. That is a guess, but a wrong one only sends a file whole.
+If 40 answers in a row lack a base, with nothing arriving, its deltas are orphans. With no copy to send, five do. At first a welcome that called the base gone ended the wait too, but that can come just before the archive asks for the copy. That is a guess, but a wrong one only sends a file whole.
 
 The simulator found a slip in our first version, in 2 seeds of 400: an archive vouched for a base that had just been sent again, and was not yet on its disk. It now waits for its fsync, as for a receipt.
 

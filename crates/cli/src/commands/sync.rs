@@ -332,8 +332,7 @@ impl Call for Args {
                 // A `put` picks out its own.
                 let mut since = Default::default();
                 if self.follows_write.is_none() {
-                    let last_sync = memos.note_synced();
-                    since = [last_sync, began.unwrap_or(last_sync)];
+                    since = began.unwrap_or(memos.note_synced());
                 }
                 memos.orphans_put_since(since, self.follows_write.is_none()).await
             }

@@ -29,7 +29,7 @@ fn a_write_off_does_not_give_up_a_write_that_only_lacks_its_announcement() -> Re
     let gateway = &mesh["gateway-0"];
     replicate(gateway, "level")?;
     gateway.sync_without_quorum()?;
-    assert_eq!(exit_code(gateway, &["write-off"])?, 1);
+    assert_eq!(exit_code(gateway, &["write-off"])?, 0);
     gateway.sync_without_quorum()
 }
 

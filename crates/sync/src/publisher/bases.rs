@@ -20,6 +20,8 @@ use crate::{ConnId, Keep, Now};
 const MANY_DELTAS: usize = 128;
 /// How often an archive has to lack a base, and be fetching nothing from us, before that is given up.
 const TRIES: u8 = 5;
+/// The same if we have a copy, which an archive fetches only once it has heard that no other has one.
+const TRIES_WITH_A_COPY: u8 = 40;
 /// The pause between those, in which archives that have met rot withdraw their claims.
 const PAUSE: Duration = Duration::from_secs(1);
 /// An archive that could not tell, or has not answered in this time, is not asked again for as long, unless a user waits.
@@ -125,11 +127,18 @@ impl Publisher {
         let Some(asked) = self.base_check.asked.take_if(|asked| asked.conn == conn) else { return };
         let lacking =
             Vec::from_iter(asked.bases.iter().copied().filter(|&base| lacking.contains(&self.in_log(base))));
-        let (is_on_its_way, are_lost) =
-            (is_receiving || self.is_mending(), lacking.iter().all(|&it| self.is_known_lost(it)));
+        let is_on_its_way = is_receiving || self.is_mending();
+        let has_copy = |&base: &u64| self.outboxes().at(base).is_some_and(|outbox| outbox.has_copy(base));
+        let tries = if lacking.iter().any(has_copy) {
+            TRIES_WITH_A_COPY
+        } else if lacking.iter().all(|&base| self.is_known_lost(base)) {
+            0
+        } else {
+            TRIES
+        };
         let check = &mut self.base_check;
         check.fruitless += u8::from(!is_on_its_way && !is_cut_off);
-        let is_final = are_lost || check.fruitless >= TRIES;
+        let is_final = check.fruitless >= tries;
         if is_final {
             check.fruitless = 0;
         } else if is_cut_off && !is_on_its_way {

@@ -294,10 +294,10 @@ fn beside_an_earlier_release_a_delta_is_told_of_once_a_later_welcome_has_not_cal
 fn a_follower_is_told_of_a_delta_only_once_the_archives_have_shown_its_base() {
     for is_mended in [false, true] {
         let (mut gateway, conn, lost, [orphan, sound]) = with_two_deltas(true);
-        for round in 0..12 {
+        for round in 0..47 {
             gateway.publisher.on_seeking_bases(conn);
             assert_eq!(gateway.welcome_with_loss(conn, None, false), []);
-            let lacking = Vec::from_iter((round < 11 || !is_mended).then_some(lost));
+            let lacking = Vec::from_iter((round < 46 || !is_mended).then_some(lost));
             // No try counts while the base may be on its way.
             gateway.publisher.on_bases(&mut gateway.kit.cx(), conn, &lacking, false, round < 7);
             let due = [(round == 0).then_some(sound), lacking.is_empty().then_some(orphan)];

@@ -37,15 +37,11 @@ impl Memos {
         std::mem::replace(&mut self.synced.lock(), OutboxMarks::of_all(&self.outboxes))
     }
 
-    /// The orphans that were put, and have not been put again. A watched file needs nobody's help, unless it has left the folder.
+    /// The orphans of a retraction that were put, and have not been put again. A watched file needs nobody's help, unless it has left the folder.
     /// A `sync` is told once of each of those.
     ///
-    /// It leaves out those that were replicated by these marks: the first if a base is lost, and the second if it is retracted.
-    pub async fn orphans_put_since(
-        self: &Arc<Self>,
-        [lost, retracted]: [OutboxMarks; 2],
-        is_for_sync: bool,
-    ) -> Vec<ObjectId> {
+    /// It leaves out those that were replicated by these marks.
+    pub async fn orphans_put_since(self: &Arc<Self>, marks: OutboxMarks, is_for_sync: bool) -> Vec<ObjectId> {
         let (memos, roster) = (self.clone(), self.roster.get());
         if self.gone().is_empty() && roster.retracted().next().is_none() && self.entries.get().is_none() {
             return Vec::new();
@@ -54,11 +50,14 @@ impl Memos {
             memos.note_the_bereft();
             let entries = memos.entries().lock();
             let is_news = |memo: &Memo| {
-                let marks = if memo.is_bereft { lost } else { retracted };
                 memo.has_left && is_for_sync
                     || memo.latest().file.is_none() && !marks.is_released_through(memo.latest().position + 1)
             };
-            let orphans = entries.iter().filter(|it| is_news(&it.memo) && memos.is_orphan(&it.memo, &roster));
+            let orphans = entries.iter().filter(|it| {
+                is_news(&it.memo)
+                    && memos.is_undermined(&it.memo, &roster)
+                    && memos.is_orphan(&it.memo, &roster)
+            });
             let orphans = orphans.map(|it| it.memo.latest().id).collect();
             drop(entries);
             memos.retain(|Entry { memo, .. }| {
