@@ -14,6 +14,8 @@ use super::trouble::Trouble;
 pub struct Asked {
     /// The last request that came before the latest round began.
     taken: u64,
+    /// The one for which a sweep is under way.
+    sweeping: Option<u64>,
     /// The last for which every file has been seen.
     seen: u64,
     /// Those of them that have no answer yet, each with when that was.
@@ -24,8 +26,12 @@ pub struct Asked {
 
 impl Asked {
     /// Call it just before a round.
-    pub fn take_up(&mut self, looks: &Looks) {
+    pub fn take_up(&mut self, looks: &Looks, tracker: &mut Tracker) {
         self.taken = looks.last_asked();
+        if self.taken > self.seen && self.sweeping.is_none() {
+            self.sweeping = Some(self.taken);
+            tracker.begin_sweep();
+        }
     }
 
     pub fn wants_a_round(&self, looks: &Looks) -> bool {
@@ -46,12 +52,14 @@ impl Asked {
         if tracker.has_backlog() || trouble.has_met_silence && hung.is_none() {
             // Some files are yet to be seen for the first time, and their wait begins only then.
             self.seen = self.waiting.drain(..).next().map_or(self.seen, |(first, _)| first - 1);
+            self.sweeping = None;
             return looks.prolong(self.taken);
         }
         // Files that are left for the next round are newer than any request for which all had been seen.
-        if self.taken > self.seen && !tracker.has_more_to_save() {
-            self.seen = self.taken;
-            self.waiting.push((self.taken, Instant::now()));
+        let is_all_seen = !tracker.has_more_to_save();
+        if let Some(swept) = self.sweeping.take_if(|_| is_all_seen || tracker.has_swept()) {
+            self.seen = if is_all_seen { self.taken } else { swept };
+            self.waiting.push((self.seen, Instant::now()));
         }
         let left = tracker.left();
         let over = self.waiting.iter().take_while(|&&(_, seen_at)| is_over(&left, seen_at, began)).count();

@@ -365,7 +365,7 @@ fn make_rounds(node: &Node, mut outlet: NodeOutlet, mut tracker: Tracker, reques
     loop {
         tracker.set_timing(node.watch_timing(own_timing));
         outlet.set_interval(tracker.options().interval);
-        asked.take_up(looks);
+        asked.take_up(looks, &mut tracker);
         let began = Instant::now();
         // A row that is saved and not yet in its cursor would keep all held rows from being gathered.
         if !finish(node, node.unbroken(round(&outlet, &mut tracker))) {

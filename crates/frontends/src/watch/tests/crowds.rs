@@ -122,3 +122,21 @@ fn finished_files_that_are_not_confirmed_stay_and_their_cursors_rest() {
     logger.catch_up();
     assert_eq!(fs::read_dir(logger.path("")).unwrap().count(), CROWD);
 }
+
+#[test]
+fn a_sweep_ends_with_every_earlier_file_saved_though_new_ones_come_faster_than_any_round() {
+    let mut logger = Logger::new();
+    (0..CROWD).for_each(|number| logger.append(&format!("{number}.csv"), &format!("{number}\n")));
+    logger.tracker.begin_sweep();
+    for round in 0.. {
+        assert!(round < 12, "it never ends");
+        logger.round();
+        if logger.tracker.has_swept() {
+            break;
+        }
+        (0..600).for_each(|number| {
+            logger.append(&format!("new-{round}-{number}.csv"), &format!("{round},{number}\n"))
+        });
+    }
+    assert!((0..CROWD).all(|number| logger.read(&format!("{number}.csv")) == format!("{number}\n")));
+}

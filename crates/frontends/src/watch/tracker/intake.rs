@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 use std::time::Instant;
 
+use super::sweep::Sweep;
 use super::{Tracker, is_saved};
 use crate::watch::cursors::resting::{Key, key_of};
 use crate::watch::cursors::{Cursor, hash_name};
@@ -18,8 +19,10 @@ struct Intake<'a> {
     /// Of the cursors that are awake. Their files must be attended to, or would be taken to have gone.
     names: HashSet<Key>,
     inodes: HashSet<u64>,
-    /// The other files that want a turn, as far as there is room. The most urgent is last, and then the one written last.
-    queue: BTreeMap<(Urgency, Option<u64>, String), Stamp>,
+    /// The other files that want a turn, as far as there is room. The most urgent is last, then one that a `sync` waits for,
+    /// and then the one written last.
+    queue: BTreeMap<(Urgency, bool, Option<u64>, String), Stamp>,
+    sweep: Sweep,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,7 +68,14 @@ impl Tracker {
         let present = || self.cursors.iter().filter(|(_, cursor)| !cursor.is_gone || cursor.name.is_none());
         let names = present().filter_map(|(_, cursor)| cursor.name.map(key_of)).collect();
         let inodes = present().map(|(_, cursor)| cursor.stamp.inode).collect();
-        let mut intake = Intake { now, before, names, inodes, queue: BTreeMap::new() };
+        let mut intake = Intake {
+            now,
+            before,
+            names,
+            inodes,
+            queue: BTreeMap::new(),
+            sweep: std::mem::take(&mut self.sweep),
+        };
         let (folder, mut trouble) = (self.folder.clone(), std::mem::take(&mut self.trouble));
         self.has_deferred = false;
         let mut listed = files::list(&folder, roots, &mut trouble, &mut |name, stamp| {
@@ -91,6 +101,16 @@ impl Tracker {
     #[cfg(test)]
     pub(in crate::watch) fn awake(&self) -> usize {
         self.cursors.iter().count()
+    }
+
+    /// Has the files that the next listing finds go ahead of those that come later.
+    pub(in crate::watch) fn begin_sweep(&mut self) {
+        self.sweep = Sweep::Begun;
+    }
+
+    /// Whether each of those has been taken up.
+    pub(in crate::watch) fn has_swept(&self) -> bool {
+        matches!(self.sweep, Sweep::Over)
     }
 
     /// Files that cannot be saved stay in memory, so no more are taken up while there are many of those.
@@ -129,13 +149,17 @@ impl Tracker {
         if is_awake || intake.inodes.contains(&stamp.inode) {
             return self.take_up(name.to_owned(), stamp, before, now);
         }
-        intake.queue.insert((urgency, stamp.written_ns(), name.to_owned()), stamp);
+        let is_awaited = intake.sweep.has(key);
+        let urgency = if is_awaited { urgency.max(Urgency::New) } else { urgency };
+        intake.queue.insert((urgency, is_awaited, stamp.written_ns(), name.to_owned()), stamp);
         while intake
             .queue
             .first_key_value()
             .is_some_and(|(least, _)| intake.queue.len() > self.room_for(least.0))
         {
-            intake.queue.pop_first();
+            if let Some(((_, true, _, name), _)) = intake.queue.pop_first() {
+                self.sweep.add(key_of(hash_name(&name)));
+            }
             self.has_deferred = true;
         }
     }

@@ -6,6 +6,7 @@ mod intake;
 mod left;
 mod memos;
 mod proof;
+mod sweep;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
@@ -88,6 +89,7 @@ pub struct Tracker {
     has_backlog: bool,
     /// Whether the last look left files for the next.
     has_deferred: bool,
+    sweep: sweep::Sweep,
     /// How many of the last scan's pieces have not been saved.
     unsaved_pieces: usize,
     /// Those of them that only await their turn, by the numbers of their files.
@@ -136,6 +138,7 @@ impl Tracker {
             is_standing_in: false,
             has_backlog,
             has_deferred: false,
+            sweep: Default::default(),
             unsaved_pieces: 0,
             put_off: HashMap::new(),
             has_displaced,
