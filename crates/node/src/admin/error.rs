@@ -75,6 +75,10 @@ pub enum AdminError {
     )]
     LastAddress,
     #[error(
+        "{name} last said that it has {objects} unsent objects, of which it has the only copies. Sync it first, or carry them with `blindmesh export` and `import`. If they are gone for good, add --force"
+    )]
+    Unsent { name: String, objects: u64 },
+    #[error(
         "too few archives would be left answering to hand the list over, since these do not: {}. Bring them back, or remove them all with --force",
         .0.join(", ")
     )]
@@ -142,6 +146,11 @@ pub enum AdminError {
          retract its rows by their ids, which `blindmesh ls --objects` gives"
     )]
     Branch(String),
+    #[error(
+        "{0} only records that {1} was renamed or touched, so to retract it would hide no row. Give that name to hide the whole file, \
+         or the ids of its wrong rows, which `blindmesh ls --objects` gives"
+    )]
+    Hollow(ObjectId, String),
     #[error("{0} is not an admin's laptop. Every read takes a librarian's word, so only an admin can be one")]
     LibrarianNotAdmin(String),
     #[error("{0} is not retracted: `blindmesh ls --versions` marks what is")]

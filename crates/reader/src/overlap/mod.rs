@@ -461,11 +461,11 @@ async fn first_row(file: &Layout, evidence: &impl Evidence) -> Option<Row> {
 }
 
 /// A row without its separators, quotes and ending, which a spreadsheet changes when it saves a file again.
-fn fields_of(row: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(crate) fn fields_of(row: &[u8]) -> impl Iterator<Item = &[u8]> {
     row.split(|byte| b",;\"".contains(byte) || byte.is_ascii_whitespace()).filter(|field| !field.is_empty())
 }
 
-fn is_dated(row: &[u8]) -> bool {
+pub(crate) fn is_dated(row: &[u8]) -> bool {
     RowTime::of(row) == RowTime::Date
 }
 
@@ -484,7 +484,7 @@ async fn last_records(file: &Layout, evidence: &impl Evidence) -> Option<Range<u
 }
 
 /// The first whole line that is no heading, with its ending. Every file of one logger has the same headings.
-fn first_row_in(head: &[u8]) -> Option<&[u8]> {
+pub(crate) fn first_row_in(head: &[u8]) -> Option<&[u8]> {
     let lines = head.split_inclusive(|&byte| byte == b'\n').filter(|line| line.ends_with(b"\n"));
     let lines = lines.filter(|line| !line.starts_with(b"#") && !line.trim_ascii().is_empty());
     // Campbell Scientific's files begin with four lines about the logger, which have numbers.
