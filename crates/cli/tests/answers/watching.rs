@@ -533,13 +533,13 @@ fn a_file_whose_part_the_card_has_stored_wrongly_is_saved_again_before_it_is_del
 fn a_file_is_deleted_only_once_it_is_announced() -> Result<()> {
     let mesh = Fleet::running(BINARY, 1, 7, 1)?;
     let (gateway, logger) = (&mesh["gateway-0"], mesh.root().join("logger"));
+    fs::create_dir(&logger)?;
+    watch(gateway, &logger, &["--watch-delete", "--watch-finished-after=0s"])?;
     gateway.put_replicated("first", b"1")?;
     mesh.converge()?;
     let far_side = || mesh.of(Role::Archive).skip(3);
     far_side().for_each(|archive| _ = archive.stop());
-    fs::create_dir(&logger)?;
     fs::write(logger.join("level.csv"), "1\n")?;
-    watch(gateway, &logger, &["--watch-delete", "--watch-finished-after=0s", "--watch-gather-for=0s"])?;
     // Each takes a further look, and the second would have deleted the file.
     (0..3).try_for_each(|_| gateway.sync_without_quorum())?;
     assert!(logger.join("level.csv").exists());
