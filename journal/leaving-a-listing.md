@@ -15,7 +15,7 @@ and compares its own copies.
 | Hide a file only if the next has all its rows | Two dry days have equal bytes, so one is still lost. It also floods: with every name declared a log, five files that changed 100 times became 500, of which S3 refused 99. |
 | Announce a merge only once the other file is replicated | Argued only. It helps no courier's file, no rescue from one folder, and no part that rots later. |
 | Name the file that was overwritten | Argued only. While one version is backlog, the one before it would be listed aside. Naming the first of the lineage gives one answer in any order. |
-| Let the reader ask whether a file grew, by its parts | A table of over 16 MiB is saved in several parts, and so each version would stay. Readers do this only for labels with no warrant. |
+| Let the reader ask whether a file grew, by its parts | Rows that wait for the link are gathered into one part, so a log that grew can look as if it had not. Readers do this only for labels with no warrant. |
 | Only warn | The prototype did that for a `put`, a database that was reset, and a version that was aimed at another file. Each of these can be decided, and S3 shows no warning. |
 
 ## Wrong guesses
@@ -29,7 +29,10 @@ and compares its own copies.
 
 `blindmesh-histories --arrivals` has loggers that merge, trim, correct, and write identical days. Each object is put into any of four logs, which are sent from either end.
 After every arrival, each row that has come must be listed, or lie in a file with a gap. At the end a reader that watched must agree with a fresh one, and each row is counted.
-Before the fix, 294 of 300 histories failed. After it, the model found that a dry day under a new name was still taken for a move of the last, deleted one.
+Before the fix, 294 of 300 histories failed, 46 of them on the daily table of gate8. Seed 4 was gate2, seed 215 was lazy3, and seed 340 was ops9.
+
+After the fix the model found two more. A dry day under a new name was taken for a move of the last, deleted one. And the design let a new card's next file of a name hide any
+file that it began with. It must now be longer, and not have been seen to begin.
 
 ## What it costs
 
@@ -39,4 +42,4 @@ Before the fix, 294 of 300 histories failed. After it, the model found that a dr
 
 ## What is left
 
-S3 shows a guess only in a header. If a logger writes the very same bytes over a file, that is one file. While a bulky log waits, the rows of a merge can arrive before its marker, and are listed twice until that comes.
+S3 shows a guess only in a header. If a logger writes the very same bytes over a file, that is one file. So is half a dry day that a card died in, if the next card finds more of another under that name. While a bulky log waits, the rows of a merge can arrive before its marker, and are listed twice until that comes.
