@@ -24,6 +24,7 @@ NOT_DRAWN = {
     "run --watch-logs --watch-overwritten": "testing/histories draws them, for loggers whose intent it knows.",
     "run --watch-ignore": "An ignored file is as one that is not there. See crates/cli/tests/watch.rs.",
     "run --priority-high --priority-normal --priority-low --hold-back": "See crates/cli/tests/answers/priorities.rs.",
+    "sync --allow-held-back": "No history holds files back. See crates/cli/tests/answers/confirming.rs.",
     "set --for --sync-timeout": "It changes when data is sent, and no answer. See crates/cli/tests/orders.",
     "send --sync-timeout": "Its file is no object. See crates/cli/tests/orders.",
     "orders --cancel --sync-timeout": "The same.",

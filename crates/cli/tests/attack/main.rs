@@ -24,7 +24,8 @@ const BINARY: &str = env!("CARGO_BIN_EXE_blindmesh");
 /// An object makes the whole trip, and no process has crashed or outgrown its role.
 fn assert_unharmed(fleet: &Fleet) {
     let saved = fleet["gateway-0"].put_replicated("level.csv", b"1.42").unwrap();
-    fleet["analyst-0"].sync().unwrap();
+    // Three archives that have restarted beside a seized fourth cannot make a read certain.
+    fleet["analyst-0"].sync_with_those_in_reach().unwrap();
     assert_eq!(fleet["analyst-0"].get(saved.id).unwrap(), b"1.42");
     assert_within_bounds(fleet);
 }

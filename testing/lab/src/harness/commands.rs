@@ -77,6 +77,18 @@ impl Node {
         Ok(serde_json::from_slice(&output.stdout)?)
     }
 
+    /// The same on a laptop that may hear too few archives. It may say so, and exit 3, if nothing else is left.
+    pub fn sync_with_those_in_reach(&self) -> Result<()> {
+        match self.sync() {
+            Err(Error::Failed { code: Some(3), stderr, .. })
+                if stderr.contains("to have caught up") && !stderr.contains("Besides") =>
+            {
+                Ok(())
+            }
+            synced => synced.map(drop),
+        }
+    }
+
     /// The same on a gateway that may hold files back.
     pub fn sync_all_but_held_back(&self) -> Result<Status> {
         self.json(&["sync", "--allow-held-back", "--timeout", &format!("{}s", PATIENCE.as_secs())])
