@@ -14,9 +14,9 @@ from _disk import *
 lap, archives = mesh(3)
 (gauge,) = enrol(lap, "gateway", [Node("gauge")])
 gauge.start()
-gauge("sync")
+gauge("sync", "--allow-held-back")
 lap("set", "gauge", "hold-back=*.jpg")
-gauge("sync")
+gauge("sync", "--allow-held-back")
 for number in range(20):
     gauge.put(f"{number}.jpg", os.urandom(200_000))
 assert gauge.j("sync", "--allow-held-back")[0]["objects"]["held_back"] == 20
