@@ -9,7 +9,7 @@ use crate::Result;
 use crate::versions::Rank;
 
 /// Takes in a part that says that its file has overwritten another.
-pub(super) fn note_version(db: &Connection, key: &Key, part: Part, is_new_span: bool) -> Result<()> {
+pub(super) fn note_version(db: &Connection, key: &Key, part: Part, may_take_the_name: bool) -> Result<()> {
     let (lineage, is_a_guess) = match part.warrant {
         Some(Warrant::Over(Lineage { first, is_sure })) => (first, !is_sure),
         // A label with no warrant hides no file that grew, so each of those stands alone.
@@ -22,7 +22,7 @@ pub(super) fn note_version(db: &Connection, key: &Key, part: Part, is_new_span: 
         ON CONFLICT DO UPDATE SET ordinal = ?6, file = ?7 WHERE ordinal < ?6",
     )?
     .execute(params![key.name, lineage.cast_signed(), tier, major, minor, key.ordinal, file])?;
-    if is_a_guess && is_new_span {
+    if is_a_guess && may_take_the_name {
         db.prepare_cached("INSERT OR IGNORE INTO guesses VALUES (?, ?, ?, ?, ?, ?)")?.execute(params![
             key.name,
             tier,

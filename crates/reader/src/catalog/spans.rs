@@ -58,7 +58,8 @@ pub(super) fn note(db: &Connection, key: &Key, details: &Details) -> Result<()> 
         let keeps = "INSERT OR IGNORE INTO keepers VALUES (?, ?)";
         db.prepare_cached(keeps)?.execute(params![name, file])?;
     } else {
-        overwriting::note_version(db, key, part, is_new)?;
+        // A file that comes back to a name has its span already, and says so by an empty part.
+        overwriting::note_version(db, key, part, is_new || details.size == 0)?;
     }
     if part.offset == 0 && part.displaces == Some(Displaces::Unknown) {
         db.prepare_cached("INSERT OR IGNORE INTO unknowns VALUES (?2, ?3, ?4, ?5, ?6, ?1)")?.execute(span)?;

@@ -247,7 +247,12 @@ impl Reading<'_> {
 
 impl Given {
     fn warn_of(&mut self, doubts: &Doubts) {
-        self.warnings.extend(doubts.iter().map(ToString::to_string));
+        for doubt in doubts.iter() {
+            match doubt {
+                crate::Doubt::Guessed(all) => self.warnings.extend(all.iter().map(|it| format!("{it:?}"))),
+                _ => _ = self.warnings.insert(doubt.to_string()),
+            }
+        }
     }
 }
 
