@@ -3,6 +3,7 @@
 use blindmesh_seal::{BatchId, Heads, RecordId};
 
 use super::*;
+use crate::Lack;
 use crate::Receipt;
 use crate::courier::{Rejection, check_receipts};
 use crate::kit::Sample;
@@ -293,10 +294,10 @@ fn beside_an_earlier_release_a_delta_is_told_of_once_a_later_welcome_has_not_cal
 fn a_follower_is_told_of_a_delta_only_once_the_archives_have_shown_its_base() {
     for is_mended in [false, true] {
         let (mut gateway, conn, lost, [orphan, sound]) = with_two_deltas(true);
-        for round in 0..12 {
+        for round in 0..47 {
             gateway.publisher.on_seeking_bases(conn);
             assert_eq!(gateway.welcome_with_loss(conn, None, false), []);
-            let lacking = Vec::from_iter((round < 11 || !is_mended).then_some(lost));
+            let lacking = Vec::from_iter((round < 46 || !is_mended).then_some(lost));
             // No try counts while the base may be on its way.
             gateway.publisher.on_bases(&mut gateway.kit.cx(), conn, &lacking, false, round < 7);
             let due = [(round == 0).then_some(sound), lacking.is_empty().then_some(orphan)];
@@ -316,5 +317,21 @@ fn a_delta_costs_no_visit_while_nobody_follows_the_events_and_a_restart_leaves_i
     gateway.commit();
     gateway.do_tasks();
     gateway.restart();
-    assert_eq!(gateway.publisher.confirmed().lack_of(base + 2..base + 3), Some(crate::Lack::Unfounded));
+    assert_eq!(gateway.publisher.confirmed().lack_of(base + 2..base + 3), Some(Lack::Unfounded));
+}
+
+#[test]
+fn a_kill_does_not_make_a_gateway_forget_an_earlier_write_that_is_not_announced() {
+    let mut gateway = Gateway::new();
+    let (first, _, conn) = (gateway.outbox.end(), gateway.save(100), gateway.check_in(ARCHIVES[0]));
+    for _ in 0..3 {
+        gateway.drain(conn);
+        gateway.commit();
+        gateway.do_tasks();
+        gateway.save(100);
+    }
+    gateway.restart();
+    let lacks =
+        [0, 1, 2, 3].map(|index| gateway.publisher.confirmed().lack_of(first + index..first + index + 1));
+    assert_eq!(lacks, [Lack::Unannounced, Lack::Unannounced, Lack::Unannounced, Lack::Unsent].map(Some));
 }
