@@ -15,13 +15,14 @@ NAME = "flow.csv"
 
 
 class LostRows(Feature):
-    draws = ["run --watch-delete --watch-finished-after", "settle --undo"]
+    draws = ["run --watch-delete --watch-delete-unsent --watch-finished-after", "settle --undo"]
 
     def after_enrolling(self, dice):
         """The gateway that deletes has a station to itself, since the model must know when each file goes."""
         mesh, station = self.mesh, Station("sluice")
         self._deleter = mesh.new_gateway(Disk(Producer(station.name, station)))
-        self._deleter.settings |= {"watch-delete": True, "watch-finished-after": "1s"}
+        # Its steps need only three archives, which may be too few to confirm a file.
+        self._deleter.settings |= {"watch-delete": True, "watch-delete-unsent": True, "watch-finished-after": "1s"}
         mesh.admit("gateway", [self._deleter])
         mesh.spread_roster(mesh.admin)
         mesh.stations.append(station)
