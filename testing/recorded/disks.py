@@ -20,7 +20,7 @@ from .content import sha
 
 recovery_key, folder = RecoveryKey(sys.argv[2]), Folder(Path(sys.argv[1]), lambda *_: None)
 mesh = recovery_key.mesh
-entries = [(kind, payload) for kind, payload, _ in folder._entries("keys")]
+entries = [(kind, payload) for kind, payload, _ in folder._entries("keys", lambda *_: None)]
 seals = {payload[:32]: payload[32:] for kind, payload in entries if kind == 2}
 capsules = {
     (id := Capsule(mesh, payload).id): Capsule(mesh, payload + seals.get(id, b""))
@@ -35,7 +35,7 @@ openable = {id for id in capsules if id in seals or id in rewrapped}
 def chains_open_to(laptop):
     """Tries every key that the laptop has or can get from this disk, whatever the roster says."""
     chains, identity = {}, laptop / "identity"
-    its_own = [Note(mesh, payload) for kind, payload, _ in Folder(laptop, lambda *_: None)._entries("keys") if kind == 3]
+    its_own = [Note(mesh, payload) for kind, payload, _ in Folder(laptop, lambda *_: None)._entries("keys", lambda *_: None) if kind == 3]
     own, generations = OpeningKey((identity / "opening.key").read_bytes()), {}
     kept = (identity / "envelopes").read_text().split() if (identity / "envelopes").exists() else []
     for note in [Note(mesh, bytes.fromhex(line)) for line in kept] + notes + its_own:

@@ -25,6 +25,7 @@ NOT_DRAWN = {
     "run --watch-ignore": "An ignored file is as one that is not there. See crates/cli/tests/watch.rs.",
     "run --priority-high --priority-normal --priority-low --hold-back": "See crates/cli/tests/answers/priorities.rs.",
     "sync --allow-held-back": "No history holds files back. See crates/cli/tests/answers/confirming.rs.",
+    "export --offline": "It only leaves out a visit to the archives. See crates/cli/tests/answers/order.rs.",
     "set --for --sync-timeout": "It changes when data is sent, and no answer. See crates/cli/tests/orders.",
     "send --sync-timeout": "Its file is no object. See crates/cli/tests/orders.",
     "orders --cancel --sync-timeout": "The same.",
