@@ -57,6 +57,10 @@ impl Reader {
                 below: None,
             };
             let (search, mut found) = search.go_on(snapshot, visibility)?;
+            if let Some(mut last) = (Files { snapshot, visibility }).suspect_aside(&wanted)? {
+                last.key.name.clone_from(&wanted);
+                found.push(describe(last, latest, snapshot, visibility)?);
+            }
             // No label has an aside name. Its file is its one version, even if that is retracted.
             if let Some(end) = (Files { snapshot, visibility }).aside(&wanted)? {
                 let shown = Files { snapshot, visibility }.shown_end(&end)?;
@@ -64,9 +68,6 @@ impl Reader {
                     last.key.name.clone_from(&wanted);
                     found.push(describe(last, latest, snapshot, visibility)?);
                 }
-            } else if let Some(mut last) = (Files { snapshot, visibility }).suspect_aside(&wanted)? {
-                last.key.name.clone_from(&wanted);
-                found.push(describe(last, latest, snapshot, visibility)?);
             }
             Ok(((search, found), doubts.unwrap_or_default()))
         });

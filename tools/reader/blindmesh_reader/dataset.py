@@ -141,8 +141,12 @@ class Dataset:
             if latest and not (latest.label.part and self._places.has_left_name(latest)):
                 listed[name] = latest, latest, doubts
         files, returns = {}, self._returns()
+        undecided = (o for o in self.objects if o.suspect and o.label.part and not self._retracted & o.ids())
+        suspect_ends = {file_of(o): o.end() for o in sorted(undecided, key=Object.end)}
         for name, (end, latest, doubts) in listed.items():
             overlap = (latest.label.part or self.is_aside(name, latest)) and self._places.overlap(end, latest)
+            if overlap == "start" and end.label.part and suspect_ends.get(file_of(end), 0) > end.end():
+                overlap = "shared"
             id = join_id(latest.id) if end.label.part and not end.label.part.displaces else latest.id
             ids = [id] if overlap == "shared" and not self._is_id_settled(id) else []
             for id in ids + self._places.unsettled_merges(end):

@@ -123,3 +123,23 @@ fn a_suspect_log_stops_listings_beside_its_replacements_until_its_one_version_is
     assert_eq!((code, said.as_str()), (0, ""));
     Ok(())
 }
+
+#[test]
+fn a_logs_suspect_end_is_warned_of_though_the_replacement_has_saved_its_trusted_start() -> Result<()> {
+    let mut station = Station::new()?;
+    station.watch(&[])?;
+    station.log("level.csv", &rows(0..2))?;
+    station.wait_to_read("level.csv", &rows(0..2))?;
+    let honest = station.versions("level.csv")?.remove(0).id;
+    station.log("level.csv", &rows(50..52))?;
+    station.sync_and_kill()?;
+    fs::write(station.logger.join("level.csv"), rows(0..3))?;
+    let heir = station.replace_gateway(&format!("--trust-through={honest}"))?;
+    station.wait_to_read_from(&heir, "level.csv", &rows(0..3))?;
+    let said = station.run(&["ls", "--names", "gateway-0/"])?.2;
+    assert!(said.contains("is suspect"), "{said}");
+
+    station.must(&["retract", &station.versions("level~")?[0].id])?;
+    assert_eq!(station.run(&["ls", "--names", "gateway-0/"])?.2, "");
+    Ok(())
+}

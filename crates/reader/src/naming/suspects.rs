@@ -13,10 +13,12 @@ impl Files<'_> {
         if has_suspects { vouched.possible_asides(name) } else { Ok(Vec::new()) }
     }
 
-    /// The last part of the file whose rows vouching would list under this name, at which nothing is aside now.
+    /// The suspect last part of the file to which vouching would add rows under this name.
     pub fn suspect_aside(&self, name: &str) -> Result<Option<Object>> {
         let vouched = Files { snapshot: self.snapshot, visibility: &self.visibility.vouched() };
-        let Some(end) = vouched.aside(name)? else { return Ok(None) };
+        let Some(end) = vouched.aside(name)?.filter(|it| self.visibility.is_suspect(it)) else {
+            return Ok(None);
+        };
         let Some(file) = end.key_of_file() else {
             return Ok(self.visibility.awaits_a_decision(&end).then_some(end));
         };

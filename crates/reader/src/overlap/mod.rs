@@ -51,6 +51,8 @@ pub(crate) struct Overlap {
     reach: Reach,
     is_aside: bool,
     has_grown: bool,
+    /// Whether it has suspect rows too. Only it can warn of those, so it stays listed until an admin has decided.
+    is_undecided: bool,
     /// The id that its warning gives, and whether an admin has settled that.
     warning_id: ObjectId,
     is_settled: bool,
@@ -102,6 +104,7 @@ impl Overlap {
             reach,
             is_aside,
             has_grown: files.had_grown(end)?,
+            is_undecided: files.has_undecided_rows_after(end, end.part_end())?,
             is_settled: files.visibility.is_settled(warning_id),
         }))
     }
@@ -119,7 +122,7 @@ impl Overlap {
             Err(_) => unsure = Some(&self.end.key.name),
         }
         for (heir, namesake, Heir { name, kind, whereabouts, .. }) in
-            heirs.iter().filter(|(.., it)| it.may_hide)
+            heirs.iter().filter(|(.., it)| it.may_hide && !self.is_undecided)
         {
             match self.older.is_start_of(heir, evidence).await {
                 Some(true) if is_anothers_copy(heir, namesake.as_ref(), evidence).await => {}
