@@ -197,10 +197,10 @@ class Watched(unittest.TestCase):
             for row in [b"1\n", b"-9\n"]:
                 self.write(row)
         self.retract_the_last_row()
-        self.log.write_bytes(b"20\n21\n-9\n")
+        self.log.write_bytes(b"20\n22\n-9\n")
         with self.watching():
             self.write(b"3\n")
-        self.assert_both_read(b"20\n21\n-9\n3\n", [b"1\n"], doubted=b"1\n-9\n")
+        self.assert_both_read(b"20\n22\n-9\n3\n", [b"1\n"], doubted=b"1\n-9\n")
 
     def test_a_file_keeps_its_new_name_though_the_row_that_came_with_that_is_retracted(self):
         self.start_archives()
