@@ -28,6 +28,7 @@ SHARED = Cause("a later file has some of this one's rows, or cannot be compared 
 # DESIGN.md, "The roster", rule 6
 SUSPECT = Cause("a later version is suspect")
 LAPSED = Cause("a removed admin had retracted it")
+SAVED_AGAIN = Cause("another file, or another disk, has saved retracted rows again")
 LEFT_OUT = Cause("a listing leaves out names whose versions are all suspect or retracted")
 
 # What a read may say, and the causes of which one must then stand. A warning in other words has no excuse.
@@ -54,6 +55,7 @@ WORDS = {
     "Another disk of its machine went on with this file": [OTHER_ROWS, COPIED],
     "gateway of its station saved it too": [LATE],
     "may have rows that": [SHARED],
+    "its gateway has saved them again": [SAVED_AGAIN],
     "has a later version that is suspect": [SUSPECT, GAP],
     "suspect, and cannot be opened here yet": [SUSPECT, GAP, LEFT_OUT],
     "beyond what this laptop takes": [],
@@ -82,7 +84,7 @@ CODES = {
     "gap": [GAP],
     "retracted": [GAP],
     "unfinished": [GAP],
-    "conflict": [UNORDERED, COPIED, LATE, OTHER_ROWS, SHARED],
+    "conflict": [UNORDERED, COPIED, LATE, OTHER_ROWS, SHARED, SAVED_AGAIN],
     "suspect": [SUSPECT, GAP],
     "lapsed": [LAPSED],
     "hidden": [LEFT_OUT],

@@ -17,6 +17,7 @@ from .causes import (
     OFFLINE,
     OTHER_ROWS,
     PARTED,
+    SAVED_AGAIN,
     SHARED,
     SUSPECT,
     UNORDERED,
@@ -230,6 +231,8 @@ class Name:
             yield LAPSED
         if write.file and not write.must_show:
             yield GAP
+        if write.file and self._repeats_retracted_rows(write):
+            yield SAVED_AGAIN
         if any(
             lost.disk.producer.place >= producer.place for lost in self.station.abandoned - write.known_past - {write}
         ):
@@ -248,6 +251,12 @@ class Name:
                 yield LATE
             if other.file and write.file and other not in write.own_past and not write.data.startswith(other.data):
                 yield OTHER_ROWS
+
+    def _repeats_retracted_rows(self, write):
+        retracted = (it for it in self.station.all_writes() if it.file and it.retracted == Known.YES)
+        others = (it for it in retracted if it.file is not write.file or it.disk is not write.disk)
+        rows = set(filter(None, write.data.split(b"\n")))
+        return any(not rows.isdisjoint(it.data.split(b"\n")) for it in others)
 
     def _may_share_rows(self):
         """Whether a file of this name has the first row of another, or another that may have it cannot be read."""
