@@ -533,13 +533,13 @@ fn a_file_whose_part_the_card_has_stored_wrongly_is_saved_again_before_it_is_del
 fn a_file_is_deleted_only_once_it_is_announced() -> Result<()> {
     let mesh = Fleet::running(BINARY, 1, 7, 1)?;
     let (gateway, logger) = (&mesh["gateway-0"], mesh.root().join("logger"));
+    fs::create_dir(&logger)?;
+    watch(gateway, &logger, &["--watch-delete", "--watch-finished-after=0s"])?;
     gateway.put_replicated("first", b"1")?;
     mesh.converge()?;
     let far_side = || mesh.of(Role::Archive).skip(3);
     far_side().for_each(|archive| _ = archive.stop());
-    fs::create_dir(&logger)?;
     fs::write(logger.join("level.csv"), "1\n")?;
-    watch(gateway, &logger, &["--watch-delete", "--watch-finished-after=0s", "--watch-gather-for=0s"])?;
     // Each takes a further look, and the second would have deleted the file.
     (0..3).try_for_each(|_| gateway.sync_without_quorum())?;
     assert!(logger.join("level.csv").exists());
@@ -547,6 +547,41 @@ fn a_file_is_deleted_only_once_it_is_announced() -> Result<()> {
     far_side().try_for_each(|archive| archive.start())?;
     wait_until("the file to be deleted", || Ok(files_under(&logger).is_empty()))?;
     assert_eq!(insisting(&mesh["analyst-0"], &["get", "gateway-0/level.csv"])?.stdout, b"1\n");
+    Ok(())
+}
+
+#[test]
+fn rows_are_saved_while_a_large_file_is_packed() -> Result<()> {
+    let station = Station::new()?;
+    // Samples of ten bits are the slowest to pack. The test ends long before they all are.
+    let mut samples = noise_bytes(0, 200 * MIB);
+    samples.iter_mut().skip(1).step_by(2).for_each(|high| *high %= 4);
+    fs::write(station.logger.join("sound.raw"), samples)?;
+    station.watch(&["--watch-gather-for=0s"])?;
+    // The second look begins on the large file.
+    (0..4).try_for_each(|row| station.log("alarm.csv", &format!("{row}\n")))?;
+    let read = |name| insisting(station.analyst(), &["get", name]);
+    wait_until("the rows", || Ok(read("gateway-0/alarm.csv")?.stdout == b"0\n1\n2\n3\n"))?;
+    assert!(!read("gateway-0/sound.raw")?.status.success());
+    Ok(())
+}
+
+#[test]
+fn large_files_that_are_packed_in_turns_read_whole_even_if_one_is_deleted_meanwhile() -> Result<()> {
+    let station = Station::new()?;
+    let files = [(1, "a.raw"), (2, "b.raw")].map(|(seed, name)| {
+        let mut samples = noise_bytes(seed, 4 * MIB);
+        samples.iter_mut().skip(1).step_by(2).for_each(|high| *high %= 4);
+        (name, samples)
+    });
+    files.iter().try_for_each(|(name, samples)| fs::write(station.logger.join(name), samples))?;
+    station.watch(&["--watch-gather-for=0s"])?;
+    (0..3).try_for_each(|row| station.log("alarm.csv", &format!("{row}\n")))?;
+    fs::remove_file(station.logger.join("b.raw"))?;
+    station.gateway().sync()?;
+    for (name, samples) in files {
+        assert!(station.analyst().get(&format!("gateway-0/{name}"))? == samples);
+    }
     Ok(())
 }
 
