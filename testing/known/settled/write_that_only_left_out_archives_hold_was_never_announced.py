@@ -16,13 +16,16 @@ with Mesh() as mesh:
         archive.start()
     for node in *added, gauge:
         node.call("sync")
+    # A gateway that starts with half of the archives off publishes nothing.
+    gauge.start()
+    gauge.put("other", b"1", "--wait")
 
     for archive in mesh.archives:
         archive.stop()
     put = gauge.call("put", "--wait", "--name", "level", "-", data=b"second", check=False)
     expect(put.returncode == 3, f"three of six have confirmed a write: {said(put)}")
-    for archive in added:
-        archive.stop()
+    for node in gauge, *added:
+        node.stop()
     (mesh.root / "phrase").write_text(mesh.phrase)
     words = "--yes", "--phrase-file", mesh.root / "phrase", "--sync-timeout", "0s"
     for _ in range(2):
