@@ -120,7 +120,7 @@ async fn an_appended_file_reads_whole_through_repeats_and_rotation_but_never_acr
     assert_eq!(read(&reader, "gateway-0/torn", Some(4..6)).await?, b"ef");
     let torn = read(&reader, "gateway-0/torn", None).await.unwrap_err();
     assert!(
-        matches!(torn.downcast_ref(), Some(ReadError::Incomplete { gap, .. }) if *gap == (0..4)),
+        matches!(torn.downcast_ref(), Some(ReadError::Incomplete { gap, .. }) if *gap == (2..4)),
         "{torn}"
     );
 
@@ -130,13 +130,13 @@ async fn an_appended_file_reads_whole_through_repeats_and_rotation_but_never_acr
     tokio::join!(gateway.shutdown(), analyst.shutdown());
     drop((reader, analyst));
 
-    for (flag, code, text) in [("--range=0-", 3, ""), ("--range=-2", 0, "ef"), ("--stale", 0, "ef")] {
+    for (flag, code, text) in [("--range=0-", 3, ""), ("--range=-2", 0, "ef"), ("--stale", 0, "abef")] {
         let output = fleet["analyst-0"].plain_command(["get", "gateway-0/torn", flag]).output()?;
         assert_eq!((output.status.code(), &output.stdout[..]), (Some(code), text.as_bytes()), "{output:?}");
-        assert!(String::from_utf8_lossy(&output.stderr).contains("gap: bytes 0 to 4"), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains("gap: bytes 2 to 4"), "{output:?}");
     }
 
-    // What lies before the gap may be of another history, so it is a version of its own.
+    // What lies before the gap can be read whole, as a version of its own.
     let run = |args: [&str; 4]| fleet["analyst-0"].plain_command(args).output().map(|output| output.stdout);
     let versions = run(["ls", "--versions", "--json", "gateway-0/torn"])?;
     let earliest = versions.trim_ascii_end().rsplit(|&byte| byte == b'\n').next().unwrap();
