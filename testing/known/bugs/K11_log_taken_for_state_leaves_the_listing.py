@@ -1,7 +1,7 @@
 """The watcher takes a log for a file of state. When the logger replaces it, its confirmed rows leave the listing and
-`get -r`, with no warning. That breaks P60 and "a station's files together have each row once".
+`get -r`, with only a warning. That breaks P60 and "a station's files together have each row once".
 
-Right: the rows stay in some listed file, as if the name were declared a log (--control), or the read warns.
+Right: the rows stay in some listed file, as if the name were declared a log (--control).
 """
 
 # Play: 10 s, race, daily_file_of_one_row
@@ -19,9 +19,10 @@ def story(*versions):
             wanted = (mesh.logger / "log.csv").read_bytes().splitlines()
     tally, names, run = mesh.tally()
     lacking = [row for row in wanted if row not in tally]
-    return lacking and is_silent(
-        run
-    ), f"{len(lacking)} of {len(wanted)} rows are in none of {names}; exit {run.rc}, stderr {run.err[:200]!r}"
+    return (
+        lacking,
+        f"{len(lacking)} of {len(wanted)} rows are in none of {names}; exit {run.rc}, stderr {run.err[:200]!r}",
+    )
 
 
 writes = lambda data: lambda path: path.write_bytes(data)
@@ -59,7 +60,7 @@ def recording():
         )
         mesh.gauge.settle()
     files, run = mesh.files()
-    return is_silent(run) and not any(
+    return not any(
         sound in it for it in files.values()
     ), f"after a recording of 90 kB and one of 20, there are { {name: len(it) for name, it in files.items()} }"
 

@@ -3,7 +3,7 @@
 Right: the rows are sent, or `sync` does not exit 0.
 """
 
-# Play: 5 s, race, node_stopped
+# Play: 5 s, race, edit_through_a_mapping
 
 from _known import *
 

@@ -1,8 +1,8 @@
-"""A gateway has seen a laptop's removal, which is announced. Its card is put back from an image. With every archive in
-reach, `export` writes a courier's file without asking any, and the removed laptop opens it, with an archive that has
-not heard. That breaks B7, B15, P25 and P65.
+"""A gateway has seen a laptop's removal, which is announced. Its card is put back from an image. `export --offline`
+asks no archive, and the removed laptop opens its file, with an archive that has not heard. That breaks B7, B15, P25 and
+P65.
 
-Right: `export` catches up first, or refuses.
+Right: the file does not open. But the card looks just like one that never saw the removal.
 """
 
 # Play: 10 s, race
@@ -24,7 +24,7 @@ assert mesh.ada.j("remove", "ben", "--yes", "--not-stolen")[0]["announced"]
 until(lambda: gauge("sync") and "ben" in gauge.removed(), "the gateway does not hear")
 FAULT and gauge.restore(card)
 secret = gauge.put("after.txt", b"secret")
-export = gauge.may("export", stick)
+export = gauge.may("export", "--offline", stick)
 for archive in mesh.A:
     archive.stop()
 if export.rc:

@@ -1,11 +1,9 @@
-"""A temporary order never ends on a gateway with no link and no clock, since each restart begins its time again. And
-one archive whose clock is ahead ends it at once, though the gateway's clock and the other archives' are right. That
-breaks P134 and P29.
+"""One archive whose clock is ahead ends a temporary order at once, if the gateway has no clock. That breaks P134 and P29.
 
-Right: the order lasts for its time.
+Right: the order lasts for its time, as it does in the first two cases.
 """
 
-# Play: 70 s, race, restarts_renew_it
+# Play: 70 s, race, so_it_does_with_no_clock
 
 from _known import *
 
@@ -47,9 +45,10 @@ def restarts_renew_it():
     return still, f"after 60 s of running, the order of 20 s is in force: {still}"
 
 
-def one_archives_clock_ends_it():
+def one_archives_clock_ends_it(has_a_clock=True):
     """Each archive in turn has the wrong clock, since any may be the gateway's own."""
     mesh = Mesh()
+    mesh.gauge.env = {} if has_a_clock else clock("@1970-01-02 00:00:00")
     order(mesh, "1d")
     for archive in mesh.A:
         archive.env = clock("+2d") if FAULT else {}
@@ -68,4 +67,8 @@ def one_archives_clock_ends_it():
     )
 
 
-play(restarts_renew_it, one_archives_clock_ends_it)
+def so_it_does_with_no_clock():
+    return one_archives_clock_ends_it(has_a_clock=False)
+
+
+play(restarts_renew_it, one_archives_clock_ends_it, so_it_does_with_no_clock)

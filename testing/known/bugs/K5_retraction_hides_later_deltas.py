@@ -1,10 +1,10 @@
 """An admin retracts one wrong version. A later version, which the gateway sends as a delta of it, cannot be read by
-name, though `events` calls it replicated and announced. That breaks P5, P30 and P44.
+name, though it was confirmed. That breaks P5, P30 and P44.
 
 Right: the later version reads, or is not confirmed.
 """
 
-# Play: 10 s, race, events_confirm_an_orphan
+# Play: 10 s, race, copy_is_hidden_too
 
 from _known import *
 

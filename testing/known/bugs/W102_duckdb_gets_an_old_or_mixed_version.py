@@ -1,10 +1,10 @@
-"""Through the Python package, a new DuckDB query of a Parquet file gets the old version while another result is open,
-and a query that names one CSV twice mixes two versions. Both only warn. That breaks P56 and P57.
+"""Through the Python package, a DuckDB query that names one CSV twice mixes two versions, and only warns. That breaks
+P56 and P57.
 
-Right: the latest version, and one version, or else `NotWhole`.
+Right: the latest version, and one version, or else `NotWhole`, as for a Parquet file beside an open result.
 """
 
-# Play: 10 s, steady, parquet_beside_an_open_result
+# Play: 10 s, race, csv_named_twice
 
 import io
 import warnings

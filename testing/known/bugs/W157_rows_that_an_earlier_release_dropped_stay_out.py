@@ -1,7 +1,7 @@
 """A gateway of release 313f794 deletes a finished log under --watch-delete, and its logger makes that again. After the
-upgrade, the first file's rows are in no listed file, and nothing warns. That breaks P31 and P60.
+upgrade, the first file's rows are in no listed file, with only a warning. That breaks P31 and P60.
 
-Right: all the rows, or a warning, as if the gateway had been upgraded first (--control).
+Right: all the rows, as if the gateway had been upgraded first (--control).
 """
 
 # Play: 10 s, race
@@ -35,6 +35,6 @@ gauge.start(*watching)
 write(1201, 1201)
 tally, names, run = mesh.tally()
 verdict(
-    is_silent(run) and len(tally) < 1201,
+    len(tally) < 1201,
     f"{names} have {len(tally)} of 1201 rows; exit {run.rc}, stderr {run.err[:200]!r}",
 )

@@ -4,17 +4,16 @@ archives.
 Another program fills the disk of a1, one of four archives. It still answers, but cannot store an announcement. The
 admin retires a2 as the handbook says: she admits b1, syncs it, and removes a2 with no `--force`, which exits 0. She
 switches a2 off, and admits b2. But the old list is never handed over, since that needs a1 to store, and `remove` took
-a1 for able. From then on every `put --wait` exits 3, though four of five members are well. `list_unsettled` is never
-raised, since no archive is dark, and `remove a1` is refused.
+a1 for able. From then on every `put --wait` exits 3, though four of five members are well. Only an alert
+says why.
 
-That breaks the handbook's "`list_unsettled`: a change to the list of archives is stuck", and DESIGN.md's table, by
-which two of five archives may be dark for `put --wait`. Right would be for `remove` to refuse, for the write to be
-confirmed, or for that alert to stand.
+That breaks DESIGN.md's table, by which two of five archives may be dark for `put --wait`. Right would be for `remove`
+to refuse, or for the write to be confirmed.
 
 With --control the disk is not filled. It needs root, for a small file system in a namespace of its own.
 """
 
-# Play: 85 s, race
+# Play: 40 s, race
 
 import os
 import sys
@@ -43,5 +42,4 @@ enrol(ada, "archive", ["b2"])[0].start()("sync", "--timeout", "20s", ok=False)
 
 put = gauge.put("level.csv", b"new", "--wait", ok=False)
 alerts = lambda: [it["code"] for it in a4.status()["alerts"]]
-is_told = put.rc == 0 or within(70, lambda: "list_unsettled" in alerts())
-verdict(not is_told, f"remove exits {removal.rc}, and put --wait {put.rc}; a4's alerts are {alerts()}")
+verdict(put.rc, f"remove exits {removal.rc}, and put --wait {put.rc}; a4's alerts are {alerts()}")

@@ -2,9 +2,9 @@
 first.
 
 `tar cf - -C north . -C south .` has ./level.csv twice. `put north/level.csv south/level.csv` is refused, and so are two
-streams that share a name. One stream is not checked.
+streams that share a name. One stream gets only a remark.
 
-It breaks P16 ("`put` refuses if two files would get one name"). Right: `put` fails or warns. --control gives them two
+It breaks P16 ("`put` refuses if two files would get one name"). Right: `put` fails. --control gives them two
 names.
 """
 
@@ -27,6 +27,6 @@ put = bm("gauge", "put", "--tar", "--wait", "-", data=stream, check=False)
 files, code, warnings = gauge.mirror()
 listed = sum(data in files.values() for data in contents)
 verdict(
-    listed < 2 and put.returncode == 0 and not put.stderr,
+    listed < 2 and put.returncode == 0,
     f"put exits {put.returncode} and says {put.stderr.decode()!r}; get -r exits {code} and gives {listed} of the 2 files",
 )

@@ -1,10 +1,8 @@
-"""A `put` that has been running for a while saves over a watched log, whose replicated rows then leave the listing in
-silence.
+"""A `put` that has been running for a while takes the name of a watched log, which is then listed aside.
 
-`put --tar -` may read a stream for days, and learns only once, at its start, which names the folder has. The log stays
-hidden until the logger adds another row, so for good if it is finished.
+`put --tar -` may read a stream for days, and learns only once, at its start, which names the folder has.
 
-It breaks P60. Right: that file is refused. With --control the log is there before `put` begins.
+Right: that file is refused, as it is with --control, where the log is there before `put` begins.
 """
 
 # Play: 10 s, race
@@ -50,6 +48,6 @@ put.communicate(rest.getvalue())
 gauge.sync()
 files, code, warnings = gauge.mirror()
 verdict(
-    (gauge / "level.csv").read_bytes() not in files.values(),
+    (gauge / "level.csv").read_bytes() != files.get("level.csv"),
     f"put exits {put.returncode}; the station has {gauge.names()}; exit {code}, {warnings}",
 )

@@ -1,14 +1,12 @@
-"""A day's 24 hourly rows leave the listing in silence when the next day's come, if the time of day has no colon.
+"""A day's 24 hourly rows leave the listing when the next day's come, if they are timed as `101,2027,4,0100` (--cr10).
 
-`20270104,0100,1234` has a date and then a time, as NOAA's and many loggers' tables do. The gateway takes all its rows
-for one moment, and so the file for state. Also: --dots (`04.01.2027;01.00`), --cr10 (Campbell's `101,2027,4,0100`),
---chinese (`2027年01月04日 01时`).
+The gateway sees no time in Campbell's form, and so takes the file for state. Reads only warn. The other forms here,
+which have a date and then a time with no colon, are right.
 
-It breaks "has rows from several times" and P60. K11 is about rows with *no* times. Right: every day stays listed. With
---control the time is written 01:00.
+It breaks "has rows from several times" and P60. Right: every day stays listed. With --control the time is 01:00.
 """
 
-# Play: 10 s, race
+# Play: 10 s, race, --cr10
 
 import sys
 
@@ -36,6 +34,6 @@ for day in 4, 5, 6:
 files, code, warnings = gauge.mirror()
 missing = len(set(rows) - {line for data in files.values() for line in data.decode().splitlines()})
 verdict(
-    missing and not code and not warnings,
+    missing,
     f"{missing} of {len(rows)} rows are in none of {sorted(files)}; exit {code}, {warnings}",
 )

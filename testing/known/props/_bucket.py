@@ -9,7 +9,10 @@ from _needs import installed
 
 def serve(name, *command, env=None):
     RUNNING[name] = subprocess.Popen(
-        list(map(str, command)), env=os.environ | (env or {}), stdout=open(ROOT / f"{name}.log", "ab"), stderr=subprocess.STDOUT
+        list(map(str, command)),
+        env=os.environ | (env or {}),
+        stdout=open(ROOT / f"{name}.log", "ab"),
+        stderr=subprocess.STDOUT,
     )
 
 

@@ -23,6 +23,6 @@ except AssertionError as error:
     gauge.p = None
     verdict("config.toml" not in str(error), "the setting is refused")
 gauge.put("clip.mp4", os.urandom(300_000))
-assert within(30, lambda: gauge("sync") and "gauge/level.csv" in ada.mirror().files)
+assert within(30, lambda: gauge("sync", "--allow-held-back") and "gauge/level.csv" in ada.mirror().files)
 sent = sorted(set(ada.mirror().files) - {"gauge/level.csv"})
 verdict(sent, f"sent by radio, though ignored or held back: {sent}")

@@ -19,7 +19,7 @@ videos, private = (["*.{mp4,avi}"], ["*.{ini,key}"]) if FAULT else (["*.mp4", "*
 start("gauge", *WATCH)
 if FAULT and RUNNING["gauge"].poll() is not None and "{" in (ROOT / "gauge.log").read_text():
     verdict(False, "the node refuses the pattern")
-settle(2)
+bm("gauge", "sync", "--allow-held-back")
 listed = names("gauge/")
 verdict(
     listed != ["gauge/level.csv"],
