@@ -14,7 +14,7 @@ appended.
 import os
 
 from _client import QUICK, Follower, log, put
-from _mesh import FAULT, LOGGER, csv, mesh, settle, start, verdict, within
+from _mesh import FAULT, LOGGER, mesh, settle, start, verdict, within
 
 mesh()
 start("gauge", *QUICK)
