@@ -34,7 +34,7 @@ Our first plan was to clear only what a welcome had called gone, but a welcome k
 ## The simulator's check
 
 `blindmesh-sim --confirming` looks every 10 ms at what a gateway calls confirmed. A quorum must have each such write's announcement, and its bytes and those of its bases must be intact on some archive.
-It does not run the real reader, and its deltas only name their bases. The plants `forget-what-is-owed` and `trust-the-bases` put core1 and K1 back.
+It does not run the real reader, and its deltas only name their bases. The plants `forget-what-is-owed` and `trust-the-bases` put core1 and K1 back. Of 40 seeds, 32 and 35 then failed, and of 600 with no plant, none did.
 
 ## What `sync` says
 

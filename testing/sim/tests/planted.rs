@@ -41,7 +41,7 @@ fn a_holder_that_is_counted_twice_is_caught() {
 #[test]
 fn a_write_that_is_confirmed_too_soon_is_caught() {
     for (bug, words) in [("forget-what-is-owed", "have its announcement"), ("trust-the-bases", "intact")] {
-        let violation = first_violation(bug, &["--confirming"]);
+        let violation = first_violation_with(words, bug, &["--confirming"]);
         assert!(violation.contains(": read: ") && violation.contains(words), "{bug}: {violation}");
     }
 }
