@@ -20,7 +20,8 @@ start("weir", "--watch", loose, *WATCH[2:])
 
 def drop_or_return(node, folder):
     folder.rmdir() if folder.exists() else folder.mkdir()
-    settle(1, node)
+    time.sleep(1)
+    bm(node, "sync", check=False)
 
 
 def with_alert():

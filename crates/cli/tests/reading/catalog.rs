@@ -58,7 +58,7 @@ fn an_analyst_that_hears_none_of_an_objects_holders_does_not_say_not_found() -> 
     holders.iter().chain(&["gateway-0"]).for_each(|name| fleet[name].kill());
     others.iter().chain(&["analyst-0"]).try_for_each(|name| fleet[name].start())?;
 
-    fleet["analyst-0"].sync()?;
+    fleet["analyst-0"].sync_with_those_in_reach()?;
     for target in ["gateway-0/new.csv", &saved.id.to_string()] {
         let said = complaint(&fleet["analyst-0"], target);
         assert!(said.contains("behind") && !said.contains("not found"), "{said}");
