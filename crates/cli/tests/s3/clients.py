@@ -559,7 +559,7 @@ def a_file_with_a_retracted_part_or_a_suspect_successor_fails_every_client_until
                 file.write(rows)
             while len(parts := blindmesh("analyst-0", "ls", "gateway-1/")) < count:
                 blindmesh("gateway-1", "sync")
-    settle()
+        settle()
     blindmesh("analyst-0", "retract", parts[0]["id"])
     blindmesh("analyst-0", "remove", "gateway-0", "--trust-through", honest, "--yes")
 
