@@ -34,13 +34,15 @@ A card that was put back and has no link has the same bytes as one that never sa
 
 - A publisher that starts on the small side of a split replicates nothing there. One that was running goes on.
 - With four or five archives, one dead, and another restarted, no read is certain. Gateways that start then wait until the dead one is back or removed.
-- A start asks for the answers of homes too. A gateway that stays running asks for findings with its first visit.
+- A start asks for the answers of homes too. A gateway that stays running asks for findings even if it is idle, unless all have answered.
 - An export beside a dead link takes up to 10 s longer.
 
 ## What the change brought out
 
 Three archives that started beside a fourth, which never did, proposed the list of four before any was sure. No read could then be certain. That race was old, and had stopped only reads. Now it stopped the drain, and a test caught it.
 An archive now proposes a list only if it could be read with those that really are sure (`no_list_is_proposed_that_could_not_be_read_until_archives_start_which_never_do`).
+
+At first every gateway that stays running sent its inquiry with its first visit. An archive of the first release hangs up on that before it tells its version, so `other_version` was never raised. A random history with an upgrade caught it.
 
 About thirty tests had started three of four, five or six archives, and then a gateway. They now let all the archives meet first. Those that need a new disk to publish where its log is unknown switch the check off, or export with `--offline`.
 

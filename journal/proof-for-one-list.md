@@ -18,6 +18,7 @@ Before any fix, 100 of its first 200 seeds failed:
 | (an archive never became sure) | 2 | not traced |
 
 After the fixes none of those 200 failed, nor any of 500 new ones. Each rule is also planted as a bug, which the mode must find.
+At first it no longer found core9 that way: the founder stayed with the newcomers, and they could now take the true list from it. So the newcomers now meet alone.
 
 ## When does an archive stay sure?
 

@@ -164,15 +164,16 @@ impl World {
         self.start(FOUNDER);
         let count = self.dice.usize(3..=6);
         let new = self.admit_archives(count)?;
-        self.meet(&new)?;
+        let side = [&[FOUNDER], &new[..]].concat();
+        self.meet(&side)?;
         self.hand(FOUNDER, &lost)?;
-        self.meet(&new)?;
+        self.meet(&side)?;
         self.read_on_a_new_laptop(&new)
     }
 
-    /// Leaves these archives to themselves and the founder, for long enough to change the list if they can.
-    fn meet(&mut self, archives: &[usize]) -> Result<(), Violation> {
-        self.keep_links(|a, b| (a == FOUNDER || archives.contains(&a)) && archives.contains(&b))?;
+    /// Leaves these machines to themselves, for long enough to change the list if they can.
+    fn meet(&mut self, machines: &[usize]) -> Result<(), Violation> {
+        self.keep_links(|a, b| machines.contains(&a) && machines.contains(&b))?;
         self.redial()?;
         self.run_for(20 * SECOND)
     }

@@ -55,7 +55,7 @@ fn a_liar_cannot_get_an_honest_archive_discounted() -> Result {
     let mesh = with_liar("slander")?;
     // The first two hear of the third only through the liar, until another archive comes up.
     mesh.separate(&["archive-1", "analyst-0"], &["archive-2"]);
-    mesh.nodes().iter().filter(|node| node.name() != "archive-3").try_for_each(|node| node.start())?;
+    mesh.start_but(&["archive-3"])?;
     let witnesses = ["archive-1", "analyst-0"].map(|name| &mesh[name]);
     let ids = replicate(&mesh["gateway-1"], 0..500, 4 * KIB)?;
     let is_well_audited = |audits: u64| {

@@ -161,14 +161,21 @@ impl Clearance {
     }
 
     /// For a visit that asks for our answers. It saves a round trip if those are not likely to be enough, as after a storm.
-    /// A gateway that stays running asks in any case, for the same reason as in [`Self::wanted_early`].
     pub fn inquire_early(&mut self, cx: &mut Cx, conn: ConnId, has_crashed: bool) {
+        let is_asking = self.answers == Answers::Awaited || cx.config.stays_running;
         let may_lack_answers = has_crashed || cx.roster.archives().len() > WITNESSES;
-        let is_wanted = cx.config.stays_running || self.answers == Answers::Awaited && may_lack_answers;
-        if is_wanted && !self.is_granted && !self.has_read(cx) {
-            if self.answers == Answers::Unasked {
-                self.findings.ask_again();
-            }
+        if self.answers == Answers::Unasked {
+            self.findings.ask_again();
+        }
+        if is_asking && may_lack_answers && !self.is_granted && !self.has_read(cx) {
+            self.findings.inquire(cx, conn);
+        }
+    }
+
+    /// A gateway with nothing to publish asks too, for the same reason as in [`Self::wanted_early`]. It first hears its
+    /// archive, since one of the first release would hang up on an inquiry before it had told its version.
+    pub fn inquire_if_idle(&mut self, cx: &mut Cx, conn: ConnId) {
+        if cx.config.stays_running && self.has_unasked() && !self.has_read(cx) {
             self.findings.inquire(cx, conn);
         }
     }

@@ -9,6 +9,7 @@ const FILES: usize = 12;
 /// A gateway with a backlog, whose session has a fresh roster. One archive has not answered, and more answers may come.
 fn held() -> (Gateway, ConnId, Nonce) {
     let mut gateway = Gateway::new();
+    gateway.restart();
     (0..FILES).for_each(|_| _ = gateway.save(FILE));
     let (conn, nonce) = gateway.connect(ARCHIVES[0]);
     let heads = gateway.kit.roster.heads().clone();
@@ -114,6 +115,7 @@ fn a_small_first_batch_does_not_leave_the_link_idle_during_the_check_of_the_rost
 /// trip, and its challenge comes back in `round_trip`. One of the two may wake after three seconds.
 fn tenths_held(round_trip: Duration, does_one_wake: bool) -> u32 {
     let mut gateway = Gateway::new();
+    gateway.restart();
     gateway.save(100);
     let (conn, nonce) = gateway.connect(ARCHIVES[0]);
     // An archive could send this unasked, so it shows nothing of the round trip.
