@@ -21,25 +21,31 @@ impl FromStr for Pattern {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
+        if text.is_empty() || text.starts_with('/') || text.starts_with("./") || text.ends_with('/') {
+            return Err(
+                "expected names as they are saved, without their station, such as *.csv or camera/**/*.jpg"
+                    .into(),
+            );
+        }
         let mut texts = split_list(text);
         if texts.len() > 1 {
             texts.push(text);
         }
-        let choice = |text: &str| Ok((glob_of(text)?, text.contains(['/', '\\'])));
-        texts.into_iter().map(choice).collect::<Result<_, _>>().map(Self)
+        texts.into_iter().map(choice_of).collect::<Result<_, _>>().map(Self)
     }
 }
 
 /// A backslash parts folders, as on Windows. It is in lower case, since a FAT card may give a name in either.
-fn glob_of(text: &str) -> Result<Glob, String> {
-    let text = &text.trim().replace('\\', "/");
-    if text.is_empty() || text.starts_with('/') || text.starts_with("./") || text.ends_with('/') {
-        return Err(
-            "expected names as they are saved, without their station, such as *.csv or camera/**/*.jpg"
-                .into(),
-        );
-    }
-    Glob::new(&text.to_lowercase()).map_err(|error| error.to_string())
+fn choice_of(text: &str) -> Result<(Glob, bool), String> {
+    let typed = text.replace('\\', "/").to_lowercase();
+    let tidy = typed.trim().trim_start_matches("./").trim_matches('/');
+    let text = if is_only_stars(tidy) { &typed } else { tidy };
+    Ok((Glob::new(text).map_err(|error| error.to_string())?, text.contains('/')))
+}
+
+/// No tidying may leave such a pattern, which matches every name.
+fn is_only_stars(text: &str) -> bool {
+    !text.is_empty() && text.chars().all(|it| it == '*')
 }
 
 /// The patterns of a list such as `*.mp4, *.avi`. In `level,2027.csv` the comma is only a letter.
@@ -53,7 +59,8 @@ fn split_list(text: &str) -> Vec<&str> {
         }
         letter == ',' && depth == 0
     }));
-    if parts[1..].iter().all(|it| it.starts_with(' ') || it.contains('*')) { parts } else { vec![text] }
+    let is_a_list = parts[1..].iter().all(|it| it.starts_with(' ') || it.contains('*'));
+    if is_a_list && !parts.iter().any(|it| is_only_stars(it.trim())) { parts } else { vec![text] }
 }
 
 impl Pattern {
@@ -118,6 +125,19 @@ mod tests {
         let pattern: Pattern = "a,b.csv".parse().unwrap();
         assert!(pattern.matches("a,b.csv") && !pattern.matches("b.csv"));
         assert!("*.{mp4".parse::<Pattern>().is_err());
+    }
+
+    #[test]
+    fn tidying_neither_refuses_a_pattern_nor_makes_it_match_everything() {
+        for text in ["camera\\", ".\\camera\\*.mp4", "\\camera", "*.mp4, *.avi, ", "camera/, *.avi"] {
+            let pattern: Pattern = text.parse().unwrap();
+            assert!(pattern.covers("camera/1.mp4") && !pattern.covers("level.csv"), "{text}");
+        }
+        for (text, name) in [("*, copy*", "a, copy"), ("*,*", "a,b"), ("* ", "a "), (" *", " a")] {
+            let pattern: Pattern = text.parse().unwrap();
+            assert!(pattern.covers(name) && !pattern.covers("level.csv"), "{text}");
+        }
+        assert!(!" ".parse::<Pattern>().unwrap().covers("level.csv"));
     }
 
     #[test]

@@ -91,7 +91,7 @@ pub use catalog::fuzz;
 pub use conflict::Conflict;
 pub use error::{Error, Hint, Result};
 pub use excerpt::{Shortcuts, Want};
-pub use feed::{Arrived, Bookmark, Chosen, Feed, Given, Joint, MissingPart, SavedAgain};
+pub use feed::{Arrived, Bookmark, Chosen, Feed, Joint, MissingPart, SavedAgain};
 pub use file::{Contents, File, Stat, Target};
 pub use flaw::Flaw;
 pub use guest::Uninvited;

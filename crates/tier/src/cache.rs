@@ -26,7 +26,10 @@ pub(crate) struct Cache {
 impl Cache {
     pub fn get(&mut self, block: &Block) -> Option<Bytes> {
         let (bytes, used) = self.fetched.get_mut(block)?;
-        *used = Instant::now();
+        // One that came short may be whole in the bucket again, so no use keeps it here.
+        if bytes.len() as u64 == BLOCK_BYTES {
+            *used = Instant::now();
+        }
         Some(bytes.clone())
     }
 

@@ -580,7 +580,7 @@ fn large_files_that_are_packed_in_turns_read_whole_even_if_one_is_deleted_meanwh
     fs::remove_file(station.logger.join("b.raw"))?;
     station.gateway().sync()?;
     for (name, samples) in files {
-        assert!(station.analyst().get(&format!("gateway-0/{name}"))? == samples);
+        assert!(station.analyst().get(format!("gateway-0/{name}"))? == samples);
     }
     Ok(())
 }

@@ -133,27 +133,6 @@ fn the_rows_that_a_card_saves_again_after_it_is_put_back_are_given_once() -> Res
 }
 
 #[test]
-fn the_rows_that_card_after_card_saves_again_while_nobody_follows_are_given_once() -> Result {
-    const CARDS: u32 = 14;
-    let station = Station::new()?;
-    let (gateway, image) = (&station.fleet["gateway-0"], station.fleet.root().join("image"));
-    gateway.put_replicated("empty", b"")?;
-    gateway.stop();
-    copy_folder(gateway.dir(), &image)?;
-    // The last cards go on from one log, so that their copies come in the same news.
-    for card in 0..CARDS {
-        put_back(&image, gateway)?;
-        station.log("level.csv", card..card + 1)?;
-        gateway.start()?;
-        station.wait_to_read("level.csv")?;
-    }
-    let follower = station.follow("bookmarks")?;
-    expect(&follower, 0..CARDS)?;
-    station.log("level.csv", CARDS..CARDS + 1)?;
-    expect(&follower, CARDS..CARDS + 1)
-}
-
-#[test]
 fn the_last_rows_of_both_sides_of_a_fork_are_given() -> Result {
     let station = Station::new()?;
     let (gateway, image) = (&station.fleet["gateway-0"], station.fleet.root().join("image"));

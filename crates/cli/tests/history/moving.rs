@@ -226,14 +226,13 @@ fn with_no_link_everything_at_hand_counts_as_arrived() -> Result {
 }
 
 #[test]
-fn a_version_repeats_no_dated_row_of_the_one_before() -> Result {
+fn each_version_is_printed_though_it_equals_the_one_before() -> Result {
     let mut scene = Scene::new()?;
-    let row = |minute: &u32| format!("2026-01-01 00:0{minute},1.5");
-    for minutes in [[0, 1], [1, 2], [2, 0]] {
-        let text = format!("{}\n{}\nopen\n", row(&minutes[0]), row(&minutes[1]));
-        scene.fleet["gateway-0"].put_replicated("in/window", text.as_bytes())?;
+    let row = "2026-01-01,tip,0.2";
+    for _ in 0..3 {
+        scene.fleet["gateway-0"].put_replicated("in/tip", format!("{row}\n").as_bytes())?;
     }
-    assert_eq!(scene.follow()?, [&row(&0), &row(&1), "open", &row(&2), "open", &row(&0), "open"]);
+    assert_eq!(scene.follow()?, [row; 3]);
     Ok(())
 }
 

@@ -6,9 +6,13 @@ use std::time::Duration;
 use blindmesh_roster::{Roster, Unheard};
 use blindmesh_seal::MachineId;
 use blindmesh_sync::quorum::{Certainty, Purpose, Scope};
+use blindmesh_sync::wire::{Query, Reply};
+use futures_util::future::join_all;
+use tokio::time;
 
 use super::unread::OPTIONAL_WAIT;
 use super::{Admin, AdminError, names_of};
+use crate::unlisted::archives_in_reach;
 
 impl Admin {
     /// A certain read shows only what is announced, and any three archives that are not heard may hold more.
@@ -25,9 +29,25 @@ impl Admin {
         Ok(())
     }
 
-    /// The archives that do not answer in time.
+    /// The archives that do not answer in time. One that we cannot dial sends us no heartbeat, so it is asked through another.
     pub(super) async fn unheard_archives(&self, timeout: Duration) -> Vec<MachineId> {
-        self.hear_from(&Vec::from_iter(self.driver.roster().archives().map(|it| it.id)), timeout).await.0
+        let roster = self.driver.roster();
+        let those = |listen: bool| {
+            Vec::from_iter(roster.archives().filter(|it| it.address.is_some() == listen).map(|it| it.id))
+        };
+        let (silent, _) = self.hear_from(&those(true), timeout).await;
+        let in_reach = &archives_in_reach(&self.driver);
+        let unless_it_answers = |archive: MachineId| async move {
+            let ask = || self.driver.ask(archive, Query::Runs(vec![self.id()], None));
+            let answers = in_reach.contains(&archive)
+                && matches!(time::timeout(timeout, ask()).await, Ok(Some(Reply::Runs { .. })));
+            (!answers).then_some(archive)
+        };
+        join_all(silent.into_iter().chain(those(false)).map(unless_it_answers))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     /// The note that must go with a forced removal of these archives, or with a restatement that leaves them out, if any must.

@@ -7,7 +7,6 @@
 //! `losses` says what a station's logs lack, and `saved_again` and `given` find the news that only repeats earlier rows.
 
 mod debts;
-mod given;
 mod losses;
 mod moves;
 mod neighbours;
@@ -27,7 +26,6 @@ use futures_util::FutureExt;
 
 pub use self::debts::MissingPart;
 use self::debts::{Debts, Turn};
-pub use self::given::Given;
 pub use self::moves::Chosen;
 pub use self::saved_again::SavedAgain;
 use crate::excerpt::{

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use blindmesh_node::{
-    Arrived, Bookmark, Chosen, Doubts, Feed, Given, Joint, MissingPart, ObjectId, ReadError, Reader,
-    SavedAgain, StationName,
+    Arrived, Bookmark, Chosen, Doubts, Feed, Joint, MissingPart, ObjectId, ReadError, Reader, SavedAgain,
+    StationName,
 };
 use futures_util::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
@@ -43,7 +43,6 @@ struct Follower {
     losses: BTreeMap<StationName, Doubts>,
     /// The last rows that were sent at the start, which may be news too.
     sent: HashMap<ObjectId, Range<u64>>,
-    given: Given,
     /// The stations that have failed since the last roll call.
     failed: BTreeSet<StationName>,
     /// The warnings since the last roll call, and since the one before.
@@ -87,7 +86,6 @@ pub async fn follow(tail: &Tail, reader: &Reader, Caller { input, output, .. }: 
         sent,
         failed,
         said,
-        given: Given::default(),
         retry_at: Instant::now(),
     };
     while let Some(Place { station, bookmark }) = input.message::<Option<Place>>().await?.flatten() {
@@ -360,7 +358,7 @@ impl Follower {
                     first_noise = first_noise.or(is_due.then_some(line.bytes.start));
                     continue;
                 };
-                if self.given.is_new(object, row.offset, &row.row, row.ended) && is_due {
+                if is_due {
                     output.message(&Reply::Row(row)).await?;
                 }
             }

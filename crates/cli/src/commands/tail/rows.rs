@@ -32,6 +32,8 @@ pub struct Line {
     pub bytes: Range<u64>,
     text: Vec<u8>,
     ended: bool,
+    /// Whether it ended in bytes that are mostly not text, so that it must prove to be.
+    is_among_noise: bool,
 }
 
 impl NotRows {
@@ -76,7 +78,8 @@ impl Cutter {
 
     /// Takes the file's next bytes, and gives the lines that end in them.
     pub fn cut(&mut self, bytes: &[u8]) -> Result<Vec<Line>, NotRows> {
-        if !self.is_text && !is_text(bytes) {
+        let is_among_noise = !is_text(bytes);
+        if !self.is_text && is_among_noise {
             return Err(NotRows);
         }
         self.is_text |= !bytes.is_empty();
@@ -84,6 +87,7 @@ impl Cutter {
         for piece in bytes.split_inclusive(is_ending) {
             let ending = piece.last().copied().filter(is_ending);
             let text = &piece[..piece.len() - usize::from(ending.is_some())];
+            self.line.is_among_noise = is_among_noise;
             self.line.bytes.end += piece.len() as u64;
             self.line.text.extend(&text[..text.len().min(MAX_ROW_BYTES - self.line.text.len())]);
             let is_more_ending =
@@ -111,7 +115,10 @@ impl Line {
             self.text.strip_prefix("\u{feff}".as_bytes()).filter(|_| offset == 0).unwrap_or(&self.text);
         let row = str::from_utf8(text)
             .map_or_else(|_| text.iter().copied().map(char::from).collect(), str::to_owned);
-        (!is_noise(&self.text)).then(|| Row { name: name.to_owned(), file, offset, row, ended: self.ended })
+        let is_plain =
+            str::from_utf8(text).is_ok_and(|it| !it.contains(|it: char| it.is_control() && it != '\t'));
+        let is_row = !is_noise(&self.text) && (!self.is_among_noise || is_plain && !text.is_empty());
+        is_row.then(|| Row { name: name.to_owned(), file, offset, row, ended: self.ended })
     }
 }
 
@@ -150,6 +157,8 @@ mod tests {
     fn noise_costs_a_log_only_its_own_line_and_other_files_are_not_rows() {
         let rows = rows_of(&[b"1,20\n2,2\x001\n", b"\0\xff\x01\xfe\0\n3,22\n"]);
         assert_eq!(Vec::from_iter(rows.iter().map(|it| &it.1)), ["1,20", "2,2\x001", "3,22"]);
+        let rows = rows_of(&[b"header\n", b"\0\xff\x01\xfe\0\n\x9aA\x02\r\x1fB\n"]);
+        assert_eq!(Vec::from_iter(rows.iter().map(|it| &it.1)), ["header"]);
         let mut picture = vec![0; 4096];
         blake3::Hasher::new().finalize_xof().fill(&mut picture);
         let wide = Vec::from_iter("1,20\r\n2,21\r\n".encode_utf16().flat_map(u16::to_le_bytes));

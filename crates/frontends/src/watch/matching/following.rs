@@ -161,6 +161,11 @@ impl Matcher {
             };
             if copy.known_len() > 0 && !scan.may_be_at(number, cursor, found) {
                 let is_rotation = self.replaced.contains(&number);
+                // An older file, or one that stands for an earlier log already, may be another day with the same bytes.
+                let is_made_of_it = !copy.is_rotated && found.stamp.written_ns() >= cursor.stamp.written_ns();
+                if is_rotation && cursor.may_recur() && !is_made_of_it {
+                    continue;
+                }
                 let merge =
                     if is_rotation { Merge::at_start_of(own, cursor.known_len()) } else { Merge::twin(own) };
                 scan.cursors.update(own, |copy| copy.is_rotated |= is_rotation);
@@ -247,7 +252,9 @@ impl Scan<'_> {
             return Ok(false);
         }
         if !self.is_surely_at(number, cursor, stranger.found) {
-            return cursor.landmarks.map_or(Ok(false), |it| it.are_all_in(file, stranger.found.stamp.len));
+            // Any two pictures may begin and end alike.
+            let landmarks = cursor.landmarks.filter(|_| cursor.rows().is_some() || cursor.has_grown);
+            return landmarks.map_or(Ok(false), |it| it.are_all_in(file, stranger.found.stamp.len));
         }
         let verdict = self.judge(number, cursor, stranger.name, file, false)?;
         Ok(verdict.displaces != Displaces::Log || verdict.likeness != Likeness::Nothing)
