@@ -729,6 +729,8 @@ fn a_sync_succeeds_only_once_the_account_of_its_loss_is_announced() -> Result<()
     let (gateway, far_side) = (&fleet["gateway-0"], || fleet.of(Role::Archive).skip(3));
     gateway.put_replicated("rating.txt", b"older")?;
     gateway.stop();
+    // No read is certain among three of seven, so a gateway that kept to its check would send them nothing.
+    gateway.set_env("BLINDMESH_PLANT", "skip-clearance");
     far_side().for_each(|archive| _ = archive.stop());
     lose(gateway, "rating.txt")?;
     assert_eq!(exit_code(gateway, &["sync"])?, 1);

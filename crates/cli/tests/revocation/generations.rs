@@ -68,10 +68,10 @@ fn a_gateway_brings_the_envelopes_from_the_only_archive_that_heard_of_a_generati
     let mesh = Mesh::running(2, 4, 2)?;
     let (gateway, first) = (&mesh["gateway-0"], &mesh["archive-0"]);
     let others = ["archive-1", "archive-2", "archive-3"].map(|name| &mesh[name]);
-    [gateway, &mesh["gateway-1"], &mesh["analyst-1"]]
-        .into_iter()
-        .chain(others)
-        .for_each(|node| _ = node.stop());
+    [gateway, &mesh["gateway-1"], &mesh["analyst-1"]].into_iter().for_each(|node| _ = node.stop());
+    // They are cut off, and not stopped. After a start, three of four could make no certain read for the gateway.
+    others.into_iter().try_for_each(|archive| archive.sync().map(drop))?;
+    mesh.partition(&["archive-0 analyst-0 gateway-0", "archive-1 archive-2 archive-3"]);
     mesh["analyst-0"].remove("gateway-1", &[OFFLINE])?;
     mesh.await_roster_of("analyst-0", "archive-0")?;
     gateway.start()?;
@@ -80,7 +80,7 @@ fn a_gateway_brings_the_envelopes_from_the_only_archive_that_heard_of_a_generati
     gateway.stop();
     ["analyst-0", first.name()].into_iter().try_for_each(|name| mesh.destroy(name))?;
 
-    others.into_iter().try_for_each(|archive| archive.start())?;
+    mesh.network.heal();
     gateway.start()?;
     await_reads(&mesh["analyst-1"], [&publish(gateway, "after")?])
 }
