@@ -33,7 +33,7 @@ A card that was put back and has no link has the same bytes as one that never sa
 ## What it costs
 
 - A publisher that starts on the small side of a split replicates nothing there. One that was running goes on.
-- With four or five archives, one dead, and another restarted, no read is certain. Gateways that start then wait until the dead one is back or removed.
+- No read is certain with two of five or six archives dark and one more restarted, nor with one of four or five dark and all the others restarted. Gateways that start then wait until a dark one is back or removed ([dark5](bug-dark5-no-drain-among-six.md)).
 - A start asks for the answers of homes too. A gateway that stays running asks for findings even if it is idle, unless all have answered.
 - An export beside a dead link takes up to 10 s longer.
 

@@ -16,6 +16,7 @@ use blindmesh_seal::{Heads, MachineId};
 
 use super::calls::Calls;
 use super::findings::Findings;
+use super::session::Session;
 use super::witnesses::Answers;
 use crate::cx::Cx;
 use crate::limits::{SENIOR_ADDRESSES, SILENCE, WITNESSES};
@@ -85,6 +86,11 @@ impl Clearance {
 
     pub fn is_demanded(&self) -> bool {
         self.is_demanded && !self.is_granted && !self.is_stalled
+    }
+
+    /// Whether the check can go on over this session. An export needs no room at its archive.
+    pub fn can_use(&self, session: &Session) -> bool {
+        if self.is_demanded() { session.has_shown_fresh_roster() } else { session.has_fresh_roster() }
     }
 
     pub fn is_granted(&self) -> bool {

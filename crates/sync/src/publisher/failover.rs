@@ -34,7 +34,7 @@ impl Publisher {
         if !is_publishing {
             session.watch().forget_lateness();
             self.route.on_idle();
-        } else if session.is_full() {
+        } else if session.is_full() && !self.witnesses.clearance().is_demanded() {
             return self.leave(cx, "it is full");
         }
         // Any other archive would begin again with the same long past, and the witnesses are asked as ever.
@@ -236,7 +236,9 @@ impl Publisher {
     /// Hears the witnesses, if only they hold up a page. Says whether a visit should name them.
     fn seek_clearance(&mut self, cx: &mut Cx, has_work: bool) -> bool {
         let has_work = has_work || self.witnesses.clearance().is_demanded();
-        let Some(session) = self.session.as_ref().filter(|it| has_work && it.has_fresh_roster()) else {
+        let Some(session) =
+            self.session.as_ref().filter(|it| has_work && self.witnesses.clearance().can_use(it))
+        else {
             return false;
         };
         // Until the archive has welcomed the last visit, the link may be down, and every dial in vain.
