@@ -57,3 +57,6 @@ Each was played once, by a debug build on stream links, on a host with two to th
 | `blackout-shares` | 17 s | 100% | 0 |
 
 The lab ends a drain at three receipts, so these runs do not show that every object was also announced while those ten were dark. The script of [stress2](bug-stress2-storm-ends-the-wait.md) has a hundred gateways wait for that beside ten dark archives, and none was refused.
+
+A scene of the simulator then failed too, with three copies unreported for 10 s. That was an old race, which new timings had hit: a partner finished its copy, claimed it, and only then declined ours.
+One that declined first was asked to sign, and this one was not. It now is, once for each relay (`an_archive_that_is_slow_to_receive_is_sent_a_large_object_once`).
