@@ -33,7 +33,7 @@ A card that was put back and has no link has the same bytes as one that never sa
 ## What it costs
 
 - A publisher that starts on the small side of a split replicates nothing there. One that was running goes on.
-- With four or five archives, one dead, and another restarted, no read is certain. Gateways that start then wait until the dead one is back or removed.
+- No read is certain with two of five or six archives dark and one more restarted, nor with one of four or five dark and all the others restarted. Gateways that start then wait until a dark one is back or removed ([dark5](bug-dark5-no-drain-among-six.md)).
 - A start asks for the answers of homes too. A gateway that stays running asks for findings even if it is idle, unless all have answered.
 - An export beside a dead link takes up to 10 s longer.
 
@@ -57,3 +57,6 @@ Each was played once, by a debug build on stream links, on a host with two to th
 | `blackout-shares` | 17 s | 100% | 0 |
 
 The lab ends a drain at three receipts, so these runs do not show that every object was also announced while those ten were dark. The script of [stress2](bug-stress2-storm-ends-the-wait.md) has a hundred gateways wait for that beside ten dark archives, and none was refused.
+
+A scene of the simulator then failed too, with three copies unreported for 10 s. That was an old race, which new timings had hit: a partner finished its copy, claimed it, and only then declined ours.
+One that declined first was asked to sign, and this one was not. It now is, once for each relay (`an_archive_that_is_slow_to_receive_is_sent_a_large_object_once`).
