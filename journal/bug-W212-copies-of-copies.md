@@ -4,8 +4,4 @@
 
 **Cause.** Each card's copy was compared only with files that the bookmark had passed, and [those were often not the right ones](following-rows.md#copies-of-copies).
 
-**Fix.** The follower's [memory of dated rows](bug-client13-each-version-printed-whole.md) also leaves out a row that another card has at the same offset under the same name.
-
-**Still open.** Rows with no date can be repeated, and so can those that a logger copies to another name.
-
-**Test.** `the_rows_that_card_after_card_saves_again_while_nobody_follows_are_given_once`.
+**What was tried.** The follower left out a dated row that another card had at the same offset under the same name. That [dropped new rows](bug-rows8-follower-drops-rows-after-a-reboot.md), so it was taken out, and the bug is open.

@@ -4,9 +4,5 @@
 
 **Cause.** Each version is an object of its own, and only a new card's files were compared with earlier ones.
 
-**Fix.** A follower keeps hashes of up to 400,000 dated rows in memory, and leaves out those that the name's last version had. A row with no date may be a new reading, and is printed.
+**What was tried.** A follower kept hashes of dated rows in memory, and left out those that the name's last version had. That [dropped new readings](bug-desk1-follower-drops-new-readings.md), so it was taken out, and the bug is open.
 To fetch the version before would take a search of the log for every `put`, mostly in vain. Hashes in the bookmark would let a thief check guesses.
-
-**Still open.** After a follower is started, the next version of each name is printed whole.
-
-**Test.** `a_version_repeats_no_dated_row_of_the_one_before`.

@@ -63,9 +63,7 @@ with Mesh() as mesh:
         node.address = address
     radio = Radio([*near, far, *(node for node, _ in thiefs)]).guard(gauge)
     for node, address in thiefs:
-        threading.Thread(
-            target=cut_every_call, args=(socket.create_server(endpoint(address)), Key(node)), daemon=True
-        ).start()
+        threading.Thread(target=cut_every_call, args=(socket.create_server(endpoint(address)), Key(node)), daemon=True).start()
     for archive in near:
         archive.restart()
     gauge.start()

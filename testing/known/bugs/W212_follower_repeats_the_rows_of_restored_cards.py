@@ -1,5 +1,5 @@
 """A gateway's card is put back twelve times while nobody follows it, and saves its logger's file again each time.
-`tail --follow` then prints undated rows many times, though a listing has each of them once.
+`tail --follow` then prints the same rows many times, though a listing has each of them once.
 
 Right: each row is printed once, as it is if the card is not put back (--control).
 """
@@ -15,7 +15,7 @@ with Mesh() as mesh:
     gauge.put("empty", b"", "--wait")
     card, rows = image(gauge), []
     for minute in range(12):
-        rows.append(f"reading {chr(97 + minute)},1.{minute}\n")
+        rows.append(f"2026-01-01T00:{minute:02}:00Z,1.{minute}\n")
         if FAULT:
             restore(gauge, card)
         with (logger / "level.csv").open("a") as log:

@@ -1,4 +1,4 @@
-"""A follower prints a file's undated rows again with each new version, under a new file id, so no database can tell.
+"""A follower prints all of a file's rows again with each new version, under a new file id, so no database can tell.
 
 A logger uploads its growing day's file after each reading (`put`, or S3), or keeps a rolling window in a watched
 folder. `ls` and `get` have each row once. The follower prints them once for each version, and since `file` differs,
@@ -14,11 +14,11 @@ appended.
 import os
 
 from _client import QUICK, Follower, log, put
-from _mesh import FAULT, LOGGER, mesh, settle, start, verdict, within
+from _mesh import FAULT, LOGGER, csv, mesh, settle, start, verdict, within
 
 mesh()
 start("gauge", *QUICK)
-rows = [f"{n},{n * n % 9973}\n" for n in range(105)]
+rows = csv(0, 105).splitlines(keepends=True)
 log("window.csv", "".join(rows[:100]))
 put("day.csv", "".join(rows[:100]).encode())
 settle()
