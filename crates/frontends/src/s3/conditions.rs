@@ -40,7 +40,11 @@ impl Conditions {
             (None, None) => true,
         };
         if !is_expected {
-            return Err(s3_error!(PreconditionFailed));
+            // s3fs knows the error by these words.
+            return Err(s3_error!(
+                PreconditionFailed,
+                "At least one of the pre-conditions you specified did not hold"
+            ));
         }
         Ok(match (&self.if_none_match, &self.if_modified_since) {
             (Some(condition), _) => matches(tag, condition),

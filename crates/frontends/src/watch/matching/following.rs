@@ -252,8 +252,9 @@ impl Scan<'_> {
             return Ok(false);
         }
         if !self.is_surely_at(number, cursor, stranger.found) {
-            // Any two pictures may begin and end alike.
-            let landmarks = cursor.landmarks.filter(|_| cursor.rows().is_some() || cursor.has_grown);
+            // Any two pictures of one size may end alike.
+            let grows = cursor.has_grown || stranger.found.stamp.len > cursor.known_len();
+            let landmarks = cursor.landmarks.filter(|_| cursor.rows().is_some() || grows);
             return landmarks.map_or(Ok(false), |it| it.are_all_in(file, stranger.found.stamp.len));
         }
         let verdict = self.judge(number, cursor, stranger.name, file, false)?;
