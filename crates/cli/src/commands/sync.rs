@@ -287,8 +287,6 @@ impl Call for Args {
         // The sync is begun even with no time left, since that is the nudge.
         let time_left = timeout.saturating_sub(asked_at.elapsed());
         let memos = node.saver().ok().and_then(|saver| saver.memos());
-        // A stand-in has gone online for this command, and may have sent all before it is asked.
-        let began = caller.stand_in().is_none().then(|| memos.map(|_| node.outbox_marks())).flatten();
         let saved = node.outbox_marks();
         let sync = async {
             if self.follows_write.is_some() && node.role() == Role::Analyst {
@@ -330,14 +328,8 @@ impl Call for Args {
         let bereft =
             node.take_orphans(|position| self.follows_write.is_none() || self.own.contains(&position));
         let orphans = match memos {
-            Some(memos) => {
-                // A `put` picks out its own.
-                let mut since = Default::default();
-                if self.follows_write.is_none() {
-                    since = began.unwrap_or(memos.note_synced());
-                }
-                memos.orphans_put_since(since, self.follows_write.is_none()).await
-            }
+            // A `put` picks out its own.
+            Some(memos) => memos.orphans_to_tell(self.follows_write.is_none()).await,
             None => Default::default(),
         };
         caller

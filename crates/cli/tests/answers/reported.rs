@@ -727,14 +727,21 @@ fn what_only_dark_archives_hold_is_not_called_lost_for_an_earlier_loss() -> Resu
 fn a_sync_succeeds_only_once_the_account_of_its_loss_is_announced() -> Result<()> {
     let fleet = Fleet::running(BINARY, 1, 7, 1)?;
     let (gateway, far_side) = (&fleet["gateway-0"], || fleet.of(Role::Archive).skip(3));
-    gateway.put_replicated("rating.txt", b"older")?;
     gateway.stop();
+    gateway.set_flags(["--hold-back=*.raw"]);
+    gateway.start()?;
+    gateway.put_replicated("rating.txt", b"older")?;
+    fleet.converge()?;
     far_side().for_each(|archive| _ = archive.stop());
-    lose(gateway, "rating.txt")?;
-    assert_eq!(exit_code(gateway, &["sync"])?, 1);
-    assert_eq!([exit_code(gateway, &["write-off"])?, exit_code(gateway, &["sync"])?], [0, UNHEALTHY]);
+    gateway.put("sonar.raw", &noise_bytes(0, MIB))?;
+    let mut bodies = files_under(&gateway.data_dir().join("outbox")).into_iter();
+    spoil(&bodies.find(|path| path.to_string_lossy().contains("/large-")).expect("it is large"), 20_000, 16)?;
+    assert_eq!(exit_code(gateway, &["verify"])?, UNHEALTHY);
+    assert_eq!([exit_code(gateway, &["sync"])?, exit_code(gateway, &["write-off"])?], [1, 0]);
+    let said = gateway.sync_all_but_held_back().expect_err("the account is not announced").to_string();
+    assert!(said.contains("code 3") && said.contains("readers may not see it yet"), "{said}");
     far_side().try_for_each(|archive| archive.start())?;
-    wait_until("the announcement", || Ok(exit_code(gateway, &["sync"])? == 0))?;
+    wait_until("the announcement", || Ok(gateway.sync_all_but_held_back().is_ok()))?;
     assert_eq!(exit_code(&fleet["analyst-0"], &GET)?, UNHEALTHY);
     Ok(())
 }

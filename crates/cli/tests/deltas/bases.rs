@@ -93,3 +93,36 @@ fn a_sync_fails_once_for_an_orphan_whose_file_has_left_the_folder() -> Result {
     }
     Ok(())
 }
+
+#[test]
+fn a_sync_fails_once_for_an_orphan_that_was_put_and_had_left_before_it_began() -> Result {
+    let site = Site::new()?;
+    let (gateway, file) = (site.gateway(), noise_bytes(0, 300_000));
+    let wrong = gateway.put_replicated("a.db", &file)?.id;
+    site.restart(false)?;
+    site.ask(&["retract", &wrong.to_string()])?;
+    gateway.put("a.db", &with_insertion(&file, 10))?;
+    site.restart(true)?;
+    gateway.wait_for("receipts", |status| status.objects.unreplicated == 0)?;
+    site.restart(true)?;
+    let said = gateway.sync().expect_err("it cannot be read").to_string();
+    assert!(said.contains("1 file went as a change"), "{said}");
+    Ok(gateway.sync().map(drop)?)
+}
+
+#[test]
+fn rows_that_were_held_as_a_delta_of_a_retracted_file_are_sent_again_whole() -> Result {
+    let site = Site::new()?;
+    let wrong = String::from_iter((0..3000u64).map(|row| format!("{row},{}\n", row * row * 7919 % 100_003)));
+    let (right, draft) = (wrong.replace("\n2900,", "\n2900,1"), site.fleet.root().join("next"));
+    let deliver =
+        |name, text| fs::write(&draft, text).and_then(|()| fs::rename(&draft, site.folder.join(name)));
+    deliver("monday.csv", &wrong)?;
+    site.wait_to_read("monday.csv", wrong.as_bytes())?;
+    site.restart(false)?;
+    deliver("corrected.csv", &right)?;
+    site.gateway().wait_for("a save", |status| status.objects.unreplicated > 0)?;
+    site.ask(&["retract", "gateway-0/monday.csv"])?;
+    site.restart(true)?;
+    site.wait_to_read("corrected.csv", right.as_bytes())
+}

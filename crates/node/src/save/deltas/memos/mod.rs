@@ -52,6 +52,8 @@ pub struct Memos {
     judged_by: Mutex<Weak<Roster>>,
     /// How far the outboxes had come when the last `sync` ended, or else at this start.
     synced: Mutex<OutboxMarks>,
+    /// The folder `data/`. It is held while the list of the deltas that a wait has answered for is changed.
+    answering: Mutex<std::path::PathBuf>,
     me: MachineId,
     outboxes: Arc<Outboxes>,
     roster: Arc<RosterCopy>,
@@ -95,6 +97,7 @@ impl Memos {
             shelf: Shelf { folder: cx.folder.data_dir().join("memos"), secret: derive("blindmesh/7 memos") },
             judged_by: Mutex::default(),
             synced: Mutex::new(OutboxMarks::of_all(&outboxes)),
+            answering: Mutex::new(cx.folder.data_dir()),
             me: cx.signer.id(),
             entries,
             queued,
@@ -105,7 +108,12 @@ impl Memos {
         };
         // A folder that is copied while its node runs can get memos of objects that its outbox never had.
         let mut strange = memos.shelf.positions();
-        strange.retain(|&position| !memos.has_had(position));
+        // A stub of a held delta stays, since nothing can rest on it.
+        let is_stub = |position| memos.shelf.sealed_part(position).is_ok_and(|sealed| sealed.is_empty());
+        strange.retain(|&position| {
+            !(memos.has_had(position)
+                || memos.outboxes.normal().span().contains(&position) && is_stub(position))
+        });
         if !strange.is_empty() {
             strange.into_iter().for_each(|position| memos.shelf.remove(position));
             memos.shelf.sync();
@@ -238,6 +246,13 @@ impl Memos {
     pub(crate) fn forget_held(&self) {
         self.add_those_let_go();
         self.held.lock().clear();
+        let held = self.outboxes.normal().held();
+        self.retain(|Entry { memo, .. }| !held.contains(&memo.latest().position));
+        self.shelf
+            .positions()
+            .into_iter()
+            .filter(|it| held.contains(it))
+            .for_each(|it| self.shelf.remove(it));
     }
 
     fn add_those_let_go(&self) {
@@ -251,6 +266,7 @@ impl Memos {
     /// Forgets the memos of the parts whose files have gone, given a file's key and the hash of its name.
     /// A delta that no `sync` has answered for leaves a stub with no name, since it may yet turn out to be an orphan.
     pub fn forget_files(&self, has_gone: impl Fn(u64, [u8; 32]) -> bool) {
+        self.add_those_let_go();
         let (synced, mut stubs) = (*self.synced.lock(), Vec::new());
         self.retain(|Entry { memo, .. }| {
             let has_gone = memo.watched_file().is_some_and(|file| has_gone(file, memo.subject.name_hash));
@@ -406,10 +422,18 @@ impl Draft {
     pub fn note_held(mut self, position: u64) {
         let (memo, sealed) = self.take_at(position);
         self.memos.add_those_let_go();
+        // It may yet turn out to be an orphan, even after a restart.
+        let stub = (memo.chain.len() > 1).then(|| Memo { locks: Vec::new(), ..memo.clone() });
+        stub.iter().for_each(|stub| _ = self.memos.shelf.write(stub, &[]));
         let mut held = self.memos.held.lock();
-        held.retain(|(old, _)| old.overlap_with(&memo.subject, memo.size) == 0);
+        let replaced = held.extract_if(.., |(old, _)| old.overlap_with(&memo.subject, memo.size) > 0);
+        replaced
+            .filter(|(old, _)| old.chain.len() > 1)
+            .for_each(|(old, _)| self.memos.shelf.remove(old.latest().position));
         if held.iter().map(|(_, sealed)| sealed.len()).sum::<usize>() < HELD_BYTES {
             held.push((memo, sealed));
+        } else {
+            held.extend(stub.map(|stub| (stub, Vec::new())));
         }
     }
 

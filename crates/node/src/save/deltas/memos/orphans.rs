@@ -5,10 +5,14 @@ use std::sync::Arc;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::ObjectId;
+use blindmesh_store::{FsDisk, files};
 
 use super::{Entry, Memo, Memos};
 use crate::OutboxMarks;
 use crate::threads::blocking;
+
+/// The positions of the deltas that were put, and that a wait has found sound or told of. If it is lost, a `sync` may fail once more.
+const ANSWERED_FILE: &str = "answered-deltas";
 
 impl Memos {
     /// See [`blindmesh_store::Outbox::gone`].
@@ -18,6 +22,7 @@ impl Memos {
 
     /// The keys of the watched files that have an orphan for a part. Each is given once. It may wait for the disk.
     pub fn take_orphaned_files(&self) -> Vec<u64> {
+        self.add_those_let_go();
         let (roster, mut files) = (self.roster.get(), Vec::new());
         let before = std::mem::replace(&mut *self.judged_by.lock(), Arc::downgrade(&roster));
         if before.ptr_eq(&Arc::downgrade(&roster)) && self.gone().is_empty() {
@@ -32,40 +37,42 @@ impl Memos {
         files
     }
 
-    /// Gives the marks of the last time that this was called.
-    pub fn note_synced(&self) -> OutboxMarks {
-        std::mem::replace(&mut self.synced.lock(), OutboxMarks::of_all(&self.outboxes))
+    /// The orphans of a retraction that were put, and have not been put again. A watched file needs nobody's help, unless it
+    /// has left the folder. Call it as a wait ends. A `sync` is told of each once, and of none that an earlier wait found sound.
+    pub async fn orphans_to_tell(self: &Arc<Self>, is_for_sync: bool) -> Vec<ObjectId> {
+        let memos = self.clone();
+        blocking(move || memos.answer_for_deltas(is_for_sync)).await
     }
 
-    /// The orphans of a retraction that were put, and have not been put again. A watched file needs nobody's help, unless it has left the folder.
-    /// A `sync` is told once of each of those.
-    ///
-    /// It leaves out those that were replicated by these marks.
-    pub async fn orphans_put_since(self: &Arc<Self>, marks: OutboxMarks, is_for_sync: bool) -> Vec<ObjectId> {
-        let (memos, roster) = (self.clone(), self.roster.get());
-        if self.gone().is_empty() && roster.retracted().next().is_none() && self.entries.get().is_none() {
-            return Vec::new();
+    fn answer_for_deltas(&self, is_for_sync: bool) -> Vec<ObjectId> {
+        let data = self.answering.lock();
+        let (marks, roster, disk) =
+            (OutboxMarks::of_all(&self.outboxes), self.roster.get(), FsDisk::new(&*data));
+        self.add_those_let_go();
+        self.note_the_bereft();
+        let is_sent = |memo: &Memo| marks.is_released_through(memo.latest().position + 1);
+        let is_ours = |memo: &Memo| memo.chain.len() > 1 && memo.watched_file().is_none() && is_sent(memo);
+        let deltas = Vec::from_iter(
+            self.entries().lock().iter().map(|it| it.memo.clone()).filter(|memo| is_ours(memo)),
+        );
+        let saved = files::load(&disk, ANSWERED_FILE).ok().flatten();
+        let before: Vec<u64> = saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default();
+        let (mut orphans, mut answered) = (Vec::new(), Vec::new());
+        for memo in deltas {
+            let was_answered = before.contains(&memo.latest().position);
+            let is_orphan = self.is_undermined(&memo, &roster) && self.is_orphan(&memo, &roster);
+            orphans.extend((is_orphan && !(is_for_sync && was_answered)).then_some(memo.latest().id));
+            answered.extend((was_answered || is_for_sync || !is_orphan).then_some(memo.latest().position));
         }
-        blocking(move || {
-            memos.note_the_bereft();
-            let entries = memos.entries().lock();
-            let is_news = |memo: &Memo| {
-                memo.has_left && is_for_sync
-                    || memo.latest().file.is_none() && !marks.is_released_through(memo.latest().position + 1)
-            };
-            let orphans = entries.iter().filter(|it| {
-                is_news(&it.memo)
-                    && memos.is_undermined(&it.memo, &roster)
-                    && memos.is_orphan(&it.memo, &roster)
-            });
-            let orphans = orphans.map(|it| it.memo.latest().id).collect();
-            drop(entries);
-            memos.retain(|Entry { memo, .. }| {
-                !(is_for_sync && memo.has_left && memos.is_released(memo.latest().position))
-            });
-            orphans
-        })
-        .await
+        if answered.iter().any(|position| !before.contains(position)) && data.is_dir() {
+            files::save(&disk, ANSWERED_FILE, &minicbor::to_vec(&answered).expect("a Vec takes any write"))
+                .ok();
+        }
+        if is_for_sync {
+            *self.synced.lock() = marks;
+            self.retain(|Entry { memo, .. }| !(memo.has_left && is_sent(memo)));
+        }
+        orphans
     }
 
     /// Leaves out of these the deltas that rest on what is retracted, as far as the memos go back.
