@@ -126,3 +126,22 @@ fn rows_that_were_held_as_a_delta_of_a_retracted_file_are_sent_again_whole() -> 
     site.restart(true)?;
     site.wait_to_read("corrected.csv", right.as_bytes())
 }
+
+#[test]
+fn an_orphan_is_sent_again_though_it_was_rotated_and_another_file_took_its_name() -> Result {
+    let site = Site::new()?;
+    let (gateway, monday) = (site.gateway(), site.record("monday.bin", 300_000)?);
+    let (draft, table) = (site.fleet.root().join("next"), site.folder.join("table.bin"));
+    let deliver = |bytes: &[u8]| fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, &table));
+    site.wait_to_read("monday.bin", &monday)?;
+    site.restart(false)?;
+    let tuesday = with_insertion(&monday, 290_000);
+    deliver(&tuesday)?;
+    gateway.wait_for("a save", |status| status.objects.unreplicated > 0)?;
+    fs::rename(&table, site.folder.join("tuesday.bin"))?;
+    deliver(&noise_bytes(1, 300_000))?;
+    gateway.wait_for("the rotation", |status| status.objects.unreplicated >= 3)?;
+    site.ask(&["retract", "gateway-0/monday.bin"])?;
+    site.restart(true)?;
+    site.wait_to_read("tuesday.bin", &tuesday)
+}

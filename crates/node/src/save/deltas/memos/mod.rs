@@ -334,6 +334,13 @@ impl Memos {
 
     fn add(&self, mut memo: Memo, sealed: Vec<u8>) {
         let (subject, size, is_whole) = (memo.subject, memo.size, memo.chain.len() == 1);
+        let (roster, file, mut rotated) = (self.roster.get(), memo.watched_file(), Vec::new());
+        // The file that had this name may live on under another, and is sent again if it is an orphan.
+        let may_be_rotated_orphan = |old: &Memo| {
+            old.chain.len() > 1
+                && old.watched_file().is_some_and(|it| Some(it) != file)
+                && (!self.is_released(old.latest().position) || self.is_orphan(old, &roster))
+        };
         self.retain(|Entry { memo: old, .. }| {
             // The start of a file that is slowly written again must leave the old memo for the rest.
             let overlap = old.overlap_with(&subject, size);
@@ -344,8 +351,15 @@ impl Memos {
             if is_replaced {
                 memo.prospect = Prospect::Changing;
             }
+            if is_replaced && may_be_rotated_orphan(old) {
+                rotated.push(old.latest().position);
+                return true;
+            }
             !is_replaced
         });
+        if !rotated.is_empty() {
+            self.make_stubs(|old| rotated.contains(&old.latest().position), false);
+        }
         let (prospect, bytes) = (memo.prospect, sealed.len() as u64);
         let is_worth_a_write = size >= WORTH_A_WRITE_BYTES || !is_whole;
         if is_worth_a_write && !self.shelf.write(&memo, &sealed) {

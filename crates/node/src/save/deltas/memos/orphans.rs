@@ -95,7 +95,7 @@ impl Memos {
     }
 
     /// One that is retracted itself is meant to be hidden.
-    fn is_orphan(&self, memo: &Memo, roster: &Roster) -> bool {
+    pub(super) fn is_orphan(&self, memo: &Memo, roster: &Roster) -> bool {
         (memo.is_bereft || self.is_undermined(memo, roster))
             && !roster.is_base_retracted(self.me, memo.latest())
     }
