@@ -180,6 +180,8 @@ impl Office {
         self.expect_admin()?;
         let _turn = self.signing.lock().await;
         let (bag, signer, reader) = (self.bag(), self.driver.cx().signer.clone(), self.reader.clone());
+        let lapsed = self.driver.with_engine(|engine, _| engine.lapsed_mail());
+        let bag = Mailbag::from_iter(lapsed.into_iter().chain(bag.iter().cloned()));
         let (wanted, drawer) = (label.to_owned(), Mailbag::from_iter(self.drawer()));
         let cancel_all = move || {
             let mut instructions = BTreeMap::new();

@@ -14,7 +14,7 @@ use super::exchange::{Exchange, send, send_mail};
 use super::mailbag::Verdict;
 use super::posting::{Posting, copies_wanted};
 use super::vouching::{Canvass, Question};
-use super::{Attachment, Description, Docket, Finished, Mail, Mailbag, Paper, Program, Slot};
+use super::{Attachment, Description, Docket, Finished, Mail, Mailbag, Paper, Program, Slot, Stage};
 use crate::cx::Cx;
 use crate::limits::MAIL_PER_MESSAGE;
 use crate::peers::Peer;
@@ -38,6 +38,8 @@ pub(crate) struct PostOffice {
     drawer: Drawer,
     /// On a laptop: the orders and transcripts of admins who are out, and the orders to gateways that are. None is passed on.
     lapsed: Vec<Mail>,
+    /// How many of those have been cancelled since the start.
+    lapsed_cancellations: u64,
     /// The files of those that are this laptop's own. They may stand again, and nobody else has kept them.
     own_lapsed_files: BTreeSet<Attachment>,
     file: BagFile,
@@ -97,6 +99,7 @@ impl PostOffice {
             bag,
             drawer,
             lapsed: Vec::new(),
+            lapsed_cancellations: 0,
             own_lapsed_files: BTreeSet::new(),
             file: BagFile::default(),
             posted_edition: 0,
@@ -136,7 +139,7 @@ impl PostOffice {
 
     /// It grows at each change to what is saved.
     fn edition(&self) -> u64 {
-        self.bag.edition() + self.drawer.edition()
+        self.bag.edition() + self.drawer.edition() + self.lapsed_cancellations
     }
 
     /// Signs a description of this machine, unless the one that stands is true.
@@ -168,11 +171,22 @@ impl PostOffice {
 
     /// Takes what this machine has signed: all of it, or none.
     pub fn post(&mut self, cx: &mut Cx, mail: &[Mail]) -> Result<(), NoRoom> {
+        let cancels_lapsed = |it: &Mail| {
+            it.order().is_some_and(|order| {
+                order.stage == Stage::Cancelled && cx.roster.member(order.gateway).is_none()
+            })
+        };
+        let (aside, mail): (Vec<_>, Vec<_>) = mail.iter().cloned().partition(cancels_lapsed);
         let mut bag = self.bag.clone();
         if mail.iter().any(|it| bag.add(cx.roster, it, || true) == Verdict::Unfit) {
             return Err(NoRoom);
         }
         self.bag = bag;
+        for cancellation in aside {
+            self.lapsed.retain(|it| Slot::of(it) != Slot::of(&cancellation));
+            self.lapsed.push(cancellation);
+            self.lapsed_cancellations += 1;
+        }
         mail.iter().for_each(|it| self.drawer.account_for(&self.bag, it));
         self.on_posted(cx, mail.iter().map(Slot::of).collect());
         Ok(())
@@ -418,6 +432,8 @@ impl PostOffice {
                     self.drawer.account_for(&self.bag, &mail);
                 }
             }
+            // Only its author would know if an order were cancelled while its gateway is out.
+            self.lapsed.retain(|mail| mail.author() == cx.me() || !cx.roster.is_admin(mail.author()));
             self.lapsed.drain(..self.lapsed.len().saturating_sub(LAPSED));
             let own = self.lapsed.iter().filter(|mail| mail.author() == cx.me());
             self.own_lapsed_files = own.filter_map(|mail| mail.order()?.attachment).collect();

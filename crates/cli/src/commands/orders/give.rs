@@ -169,7 +169,10 @@ impl Call for Give {
         let office = node.office().context("a gateway gives no orders: run this on an admin's laptop")?;
         let is_in_reach = node.role() == blindmesh_node::Role::Analyst && self.reaching.catch_up(node).await;
         office.expect_admin()?;
-        let gateways = gateways(node, &self.stations)?;
+        let gateways = match self.what {
+            What::Cancel(_) => super::gateways_among(node, &self.stations, true)?,
+            _ => gateways(node, &self.stations)?,
+        };
         let given = match self.what {
             What::Set(settings, lasting) => office.set(gateways, settings, lasting).await?,
             What::Send(name) => office.send(gateways, name, contents).await?,

@@ -46,8 +46,15 @@ impl Reaching {
 
 /// The gateways that these names, ids and patterns stand for. A word that stands for none is an error, since it is likely mistyped.
 fn gateways(node: &Node, words: &[String]) -> Result<Vec<MachineId>> {
+    gateways_among(node, words, false)
+}
+
+/// The same, and perhaps those that are out too, since they may come back.
+fn gateways_among(node: &Node, words: &[String], takes_those_out: bool) -> Result<Vec<MachineId>> {
     let (roster, mut chosen) = (node.roster(), BTreeSet::new());
-    let members = roster.members().filter(|it| it.role == Role::Gateway);
+    let members = roster
+        .machines()
+        .filter(|it| it.role == Role::Gateway && (takes_those_out || roster.member(it.id).is_some()));
     let all = Vec::from_iter(members.map(|it| (it.id, roster.station_of(it.id).name)));
     for word in words {
         let glob = Glob::new(word.trim_end_matches('/'))?;
