@@ -267,9 +267,8 @@ impl Call for Pack {
     type Reply = Exported;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        if !self.is_offline {
-            node.courier().check_roster(GoOnline::now(node, caller)).await?;
-        }
+        let may_carry_data =
+            self.is_offline || node.courier().check_roster(GoOnline::now(node, caller)).await?;
         let output = &mut caller.output;
         let (file, mut parts) = mpsc::channel::<Vec<u8>>(1);
         let passing_on = async {
@@ -278,7 +277,7 @@ impl Call for Pack {
             }
             anyhow::Ok(())
         };
-        let exporting = async { Ok(node.courier().export(file, self.enough_bytes).await?) };
+        let exporting = async { Ok(node.courier().export(file, self.enough_bytes, may_carry_data).await?) };
         let (exported, ()) = tokio::try_join!(exporting, passing_on)?;
         output.end(Ok(())).await?;
         output.message(&exported).await

@@ -59,22 +59,33 @@ struct Export<'a> {
 impl Courier {
     /// Makes the check that comes after each start, so that a disk which was put back exports nothing to a removed laptop.
     /// It awaits `going_online` only if the check is needed. With no link it cannot be made, and the export goes ahead.
+    /// Says whether the file may carry data. It may not if there was none to check for, whatever is saved meanwhile.
     pub async fn check_roster<E: From<Error>>(
         &self,
         going_online: impl Future<Output = Result<(), E>>,
-    ) -> Result<(), E> {
+    ) -> Result<bool, E> {
+        if let Some(saver) = &self.saver {
+            saver.gather().await;
+        }
         let is_offline = !self.driver.is_started();
-        let begin = |engine: &mut Engine, now| engine.begin_start_check(now, is_offline).then_some(now);
-        let Some(since) = self.driver.with_engine(begin) else { return Ok(()) };
-        going_online.await?;
+        let begin = |engine: &mut Engine, now| (engine.begin_start_check(now, is_offline), now);
+        let (is_needed, since) = self.driver.with_engine(begin);
+        if is_needed {
+            going_online.await?;
+        } else {
+            return Ok(
+                self.driver.with_engine(|engine, now| engine.start_check(now, since)) == StartCheck::Passed
+            );
+        }
         let (began, mut has_link) = (tokio::time::Instant::now(), false);
         while began.elapsed() < TO_CHECK {
             match self.driver.with_engine(|engine, now| engine.start_check(now, since)) {
-                StartCheck::Passed => return Ok(()),
+                StartCheck::Passed => return Ok(true),
+                StartCheck::NoData => return Ok(false),
                 StartCheck::TooFewAnswer => break,
                 StartCheck::Asking => has_link = true,
-                StartCheck::NoLink if !has_link => return Ok(()),
-                StartCheck::Dialling if !has_link && began.elapsed() > TO_CONNECT => return Ok(()),
+                StartCheck::NoLink if !has_link => return Ok(true),
+                StartCheck::Dialling if !has_link && began.elapsed() > TO_CONNECT => return Ok(true),
                 StartCheck::NoLink | StartCheck::Dialling => {}
             }
             tokio::time::sleep(LOOK).await;
@@ -85,7 +96,12 @@ impl Courier {
     /// Sends a courier's file, a part at a time. This publishes, under the roster that the node has now.
     ///
     /// No batch is begun once the file has `enough_bytes`. The objects stay here until their receipts come.
-    pub async fn export(&self, file: mpsc::Sender<Vec<u8>>, enough_bytes: u64) -> Result<Exported> {
+    pub async fn export(
+        &self,
+        file: mpsc::Sender<Vec<u8>>,
+        enough_bytes: u64,
+        may_carry_data: bool,
+    ) -> Result<Exported> {
         if let Some(saver) = &self.saver {
             saver.gather().await;
         }
@@ -114,7 +130,7 @@ impl Courier {
         if let Orders::Office(office) = &self.orders {
             export.write_orders(office, enough_bytes).await?;
         }
-        for cursor in cursors {
+        for cursor in cursors.into_iter().filter(|_| may_carry_data) {
             export.write_outbox(cursor, enough_bytes).await?;
         }
         let lost = count_lost();

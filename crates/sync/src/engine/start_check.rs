@@ -5,8 +5,10 @@ use crate::{Engine, Now};
 /// How far a publisher has come in finding out whether it has forgotten a removal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StartCheck {
-    /// It has not, or it has nothing to publish.
+    /// It has not.
     Passed,
+    /// It has nothing to publish so far, and so does not ask.
+    NoData,
     /// No archive has been heard yet.
     Dialling,
     /// Every dial has failed.
@@ -20,7 +22,7 @@ pub enum StartCheck {
 impl Engine {
     /// Sets about the check, and says whether any is needed. With `is_only_checking`, no data is sent until a sync is asked for.
     pub fn begin_start_check(&mut self, now: Now, is_only_checking: bool) -> bool {
-        let is_needed = self.start_check(now, now) != StartCheck::Passed;
+        let is_needed = !matches!(self.start_check(now, now), StartCheck::Passed | StartCheck::NoData);
         if is_needed {
             self.begin_activity(now);
             self.dialler.redial_now(cx!(self));
@@ -34,6 +36,9 @@ impl Engine {
         self.now = now;
         if !self.side.with_publisher(|it| it.needs_clearance_to_export(cx!(self))) {
             return StartCheck::Passed;
+        }
+        if !self.side.publisher().is_some_and(|it| it.has_data_to_export()) {
+            return StartCheck::NoData;
         }
         let mut dialled =
             self.roster.addresses().iter().filter(|it| self.roster.member(it.archive).is_some());

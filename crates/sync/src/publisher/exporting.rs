@@ -4,11 +4,14 @@ use super::Publisher;
 use crate::cx::Cx;
 
 impl Publisher {
-    /// Whether a file would carry pages that the check has yet to let out.
+    /// Whether the check has yet to let any page out.
     pub fn needs_clearance_to_export(&self, cx: &Cx) -> bool {
-        !self.witnesses.clearance().is_granted()
-            && cx.roster.member(cx.me()).is_some()
-            && self.outboxes().iter().any(|outbox| outbox.pending() + outbox.aside().strays > 0)
+        !self.witnesses.clearance().is_granted() && cx.roster.member(cx.me()).is_some()
+    }
+
+    /// Whether anything that is saved by now could go in a file. What seems lost may yet be read.
+    pub fn has_data_to_export(&self) -> bool {
+        self.outboxes().iter().any(|it| it.pending() + it.aside().strays + it.lost_not_written_off() > 0)
     }
 
     /// Sets about the check. If the node goes online only for that, it sends nothing until [`Self::let_uploads_go`].
