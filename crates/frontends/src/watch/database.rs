@@ -122,6 +122,17 @@ pub fn is_torn(file: &Source, sides: &Sides) -> io::Result<bool> {
     Ok(is_hot()? && !file.with(|file| Ok(is_locked_to_write(file, RESERVED_BYTE)))? && is_hot()?)
 }
 
+/// Whether a write-ahead log has any commit.
+pub fn has_a_commit(wal: Source) -> io::Result<bool> {
+    let Some(mut wal) = Wal::open(wal)? else { return Ok(false) };
+    while let Some(frame) = wal.next_frame()? {
+        if frame.pages_after > 0 {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Whether a database's own file has every commit of this log.
 pub fn has_taken_in(file: &Source, wal: Source) -> io::Result<bool> {
     let Some(mut wal) = Wal::open(wal)? else { return Ok(true) };

@@ -14,6 +14,7 @@ use super::files::{Stamp, unless_gone};
 use super::found::Found;
 use super::handles::Handles;
 use super::source::Source;
+use super::trouble::Trouble;
 
 /// So many logs are kept open.
 const MAX_KEPT: usize = 64;
@@ -23,6 +24,8 @@ const MAX_KEPT: usize = 64;
 pub struct SideFiles {
     /// The names beside which the last listing found a write-ahead log, even one that is ignored.
     pub wals: HashSet<String>,
+    /// Those of them whose log has commits, and has had no database beside it since it was first listed.
+    strays: Vec<String>,
     /// The databases that are kept open, by their inodes.
     seen: HashMap<u64, Seen>,
 }
@@ -71,6 +74,31 @@ impl SideFiles {
             self.moved(Some(name), own).and_then(|seen| Stamp::of(&seen.wal_for(own)?).ok())
         };
         wal.map_or(own, |wal| own.with_wal(wal))
+    }
+
+    /// Call it after each listing. `known` is what `wals` was before that.
+    pub fn find_strays(&mut self, folder: &Folder, known: &HashSet<String>, trouble: &mut Trouble) {
+        let is_stray = |name: &str| {
+            let place = folder.place(name);
+            let is_alone = place.run(Stamp::at).map(|it| it.len).or_else(unless_gone)? == 0;
+            io::Result::Ok(is_alone && Sides::beside(place).wal()?.map_or(Ok(false), database::has_a_commit)?)
+        };
+        let doubtful = self.wals.iter().filter(|name| !known.contains(*name) || self.strays.contains(name));
+        self.strays =
+            doubtful.filter(|name| folder.lists(name) && is_stray(name).unwrap_or(true)).cloned().collect();
+        self.strays.sort();
+        for name in &self.strays {
+            trouble.note(
+                &format!("{name}{WAL}"),
+                "its database has gone, and its commits may not be saved. Put it beside that database, under that \
+                 one's name with `-wal` added. If its commits are not wanted, delete it",
+            );
+        }
+    }
+
+    /// Whether any database that has no write-ahead log beside it may have been parted from one.
+    pub fn has_strays(&self) -> bool {
+        !self.strays.is_empty()
     }
 
     /// Call it at the end of each look.

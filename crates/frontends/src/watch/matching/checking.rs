@@ -74,6 +74,15 @@ impl Scan<'_> {
             return Ok(false);
         }
         (found.has_rows, found.is_database) = (cursor.rows().is_some(), cursor.snapshot_len.is_some());
+        // Without its write-ahead log, a database is older than its last snapshot.
+        if found.is_database
+            && self.sides.has_strays()
+            && !self.sides.wals.contains(name)
+            && (stamp.is_of_the_same_file(cursor.stamp) || stamp.was_born_with(cursor.stamp))
+            && stamp.written_ns() < cursor.stamp.written_ns()
+        {
+            return Ok(true);
+        }
         if cursor.landmarks == Some(Landmarks::Database(None))
             && !self.sides.wals.contains(name)
             && self.database(name, &self.open(name, found)?, found, &cursor)?.has_its_log_elsewhere()?

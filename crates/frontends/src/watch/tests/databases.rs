@@ -373,3 +373,31 @@ fn a_database_whose_log_is_beside_another_of_its_names_is_an_alert_until_it_is_c
     logger.rest();
     assert_eq!(logger.commits("a.db"), 1);
 }
+
+#[test]
+fn a_log_that_a_start_finds_without_its_database_is_an_alert_and_that_is_neither_set_back_nor_deleted() {
+    for (is_saved, is_move_seen) in [(true, true), (true, false), (false, false)] {
+        let mut logger = Logger::with(|options| options.delete = true);
+        let mut sqlite = logger.database("pragma journal_mode=wal");
+        sqlite.run("pragma wal_checkpoint(truncate)");
+        File::open(logger.path("a.db")).unwrap().set_modified(SystemTime::now() - HOUR).unwrap();
+        sqlite.run(COMMIT);
+        sqlite.die();
+        if is_saved {
+            logger.rest();
+        }
+        logger.rename("a.db", "b.db");
+        if is_move_seen {
+            logger.rest();
+        }
+        logger.restart();
+        for _ in 0..5 {
+            assert!(logger.alert().contains("a.db-wal: its database has gone"));
+            logger.now += HOUR;
+        }
+        assert_eq!((logger.commits("b.db"), logger.path("b.db").exists()), (is_saved.into(), true));
+        logger.rename("a.db-wal", "b.db-wal");
+        logger.rest();
+        assert_eq!(logger.commits("b.db"), 1);
+    }
+}

@@ -85,7 +85,6 @@ impl Tracker {
 
     pub(in crate::watch) fn new_pieces(&mut self, now: Instant) -> Vec<Piece> {
         let (mut pieces, now_s) = (Vec::new(), self.clock.seconds(now));
-        self.has_backlog = false;
         let mut all = std::mem::take(&mut self.found);
         for (name, found) in &mut all {
             let Some((number, cursor)) = self.cursor_of(found).filter(|_| !self.is_saved(found)) else {
@@ -135,8 +134,25 @@ impl Tracker {
         let noted = pieces.into_iter().filter_map(|Piece { name, number, from, to, .. }| {
             Some((number, PutOff { stamp: self.found.get(&name)?.stamp, from, to }))
         });
-        self.put_off = noted.collect();
+        let mut before = std::mem::replace(&mut self.put_off, noted.collect());
         self.has_backlog |= !self.put_off.is_empty();
+        // Deleting a file changes its stamp, so its piece is found again only once it holds still.
+        for found in self.found.values() {
+            let Some((number, it)) = found.number.and_then(|it| before.remove_entry(&it)) else { continue };
+            let is_unsaved = self.cursors.get(number).is_some_and(|cursor| cursor.next_from().0 == it.from);
+            let stamp = self.handles.get(number).and_then(|file| Stamp::of(file).ok());
+            if is_unsaved && stamp.is_some_and(|now| now != found.stamp || !found.holds_still()) {
+                self.put_off.entry(number).or_insert(it);
+            }
+        }
+    }
+
+    /// This file, if it has been deleted while it awaited its turn. Rows are not lost to the next file, so they need not go first.
+    pub(super) fn deleted_in_waiting(&self, found: &Found) -> Option<(Source, Stamp)> {
+        let number = found.number.filter(|_| !found.has_rows)?;
+        let (put_off, file) = (self.put_off.get(&number)?, self.handles.get(number)?);
+        let stamp = Stamp::from_stat(file.stat().ok().filter(|it| it.links == 0)?);
+        (!stamp.was_written_since(put_off.stamp)).then(|| (file.clone(), stamp))
     }
 
     /// The listing may have seen a write's time and not yet its bytes. That is no write that added nothing.

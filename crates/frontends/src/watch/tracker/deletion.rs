@@ -9,7 +9,7 @@ use blindmesh_platform::files::{Lease, open_without_following};
 
 use super::Tracker;
 use crate::watch::cards::Place;
-use crate::watch::database::{WAL, is_torn};
+use crate::watch::database::{WAL, count_of_commits, is_torn};
 use crate::watch::doomed;
 use crate::watch::files::Stamp;
 use crate::watch::sides::Sides;
@@ -81,7 +81,8 @@ impl Tracker {
         let (place, stamp) = (self.folder.place(name), cursor.stamp);
         let file = Source::of(File::try_clone(lease.file())?, place.card.clone());
         let (sides, is_database) = (Sides::beside(place.clone()), cursor.snapshot_len.is_some());
-        if is_database && is_torn(&file, &sides)? {
+        let may_lack_its_log = is_database && self.sides.has_strays() && count_of_commits(&file)?.is_none();
+        if may_lack_its_log || is_database && is_torn(&file, &sides)? {
             return Ok(false);
         }
         // A database's last commits may be only in its log, which must go with it.

@@ -84,6 +84,7 @@ impl Tracker {
         self.trouble = trouble;
         // A database may have been listed before its log was found to be new.
         let known = std::mem::replace(&mut self.sides.wals, listed.wals.iter().cloned().collect());
+        self.sides.find_strays(&folder, &known, &mut self.trouble);
         for name in listed.wals.drain(..).filter(|name| !known.contains(name) && folder.lists(name)) {
             let Ok(Some(stamp)) = folder.place(&name).run(Stamp::of_plain_file) else { continue };
             intake.queue.retain(|(.., queued), _| *queued != name);
@@ -170,7 +171,12 @@ impl Tracker {
         let is_unseen = rest.map_or(self.left_unsaved.contains(&key), |it| it.stillness.is_none());
         let before = before.or_else(|| rest?.stillness?.recall(stamp, now, finished_after));
         let woken = self.cursors.wake(key).and_then(|number| self.cursors.get(number));
-        let mut found = Found::new(stamp, before.as_ref(), now, finished_after);
+        // A file keeps its name until it has had its turn, and the one that has taken that is left for a later scan.
+        let (waiting, own) = before.as_ref().and_then(|it| self.deleted_in_waiting(it)).unzip();
+        self.has_backlog |= waiting.is_some();
+        self.has_deferred |= waiting.is_some();
+        let mut found = Found::new(own.unwrap_or(stamp), before.as_ref(), now, finished_after);
+        found.departed = waiting;
         // A gateway that is never up for long would otherwise wait for ever for such a file to hold still.
         if is_unseen && woken.is_none_or(Cursor::has_unsaved) {
             found.make_overdue();

@@ -157,6 +157,7 @@ impl Tracker {
     pub(super) fn scan(&mut self, now: Instant, outbox: OutboxMarks) -> Vec<Piece> {
         self.check_against(outbox);
         self.let_rest(&outbox.held());
+        self.has_backlog = false;
         self.look(now);
         let pieces = self.new_pieces(now);
         self.unsaved_pieces = pieces.len();
