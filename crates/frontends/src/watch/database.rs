@@ -99,7 +99,8 @@ pub fn is_side_file(folder: &Folder, name: &str) -> bool {
         Some(file) if file.stat()?.len > 0 => Ok(is_database(&file)? || is_being_made(folder, owner, &file)?),
         empty => {
             let start = Source::open(&folder.place(name))?.read(0, JOURNAL_HEADER_BYTES)?;
-            io::Result::Ok(start.is_empty() && empty.is_some() || begins_a_side_file(&start))
+            let is_blank = start.is_empty() || start.starts_with(&[0; JOURNAL_MAGIC.len()]);
+            io::Result::Ok(is_blank && empty.is_some() || begins_a_side_file(&start))
         }
     };
     is_one().unwrap_or(false)
@@ -109,7 +110,7 @@ fn begins_a_side_file(start: &[u8]) -> bool {
     start.len() as u64 == JOURNAL_HEADER_BYTES
         && (word(start, 0) | 1 == WAL_MAGIC
             || start.starts_with(&INDEX_VERSION.to_ne_bytes())
-            || [JOURNAL_MAGIC, [0; 8]].iter().any(|magic| start.starts_with(magic)))
+            || start.starts_with(&JOURNAL_MAGIC))
 }
 
 /// Whether a writer has died in the midst of a commit, so that the database is whole only with its journal.

@@ -160,7 +160,9 @@ impl Matcher {
                 continue;
             };
             if copy.known_len() > 0 && !scan.may_be_at(number, cursor, found) {
-                let is_rotation = self.replaced.contains(&number);
+                // An older file, or one that stands for an earlier log, may have the same bytes by chance.
+                let is_fresh = !copy.is_rotated && cursor.stamp.was_written_by(found.stamp.changed());
+                let is_rotation = self.replaced.contains(&number) && (is_fresh || !cursor.may_recur());
                 let merge =
                     if is_rotation { Merge::at_start_of(own, cursor.known_len()) } else { Merge::twin(own) };
                 scan.cursors.update(own, |copy| copy.is_rotated |= is_rotation);
