@@ -1,11 +1,11 @@
-# rows12: Dry days vanished into an old file
+# rows12: dry days vanished into an old file
 
-A model that attacked the fixes found it. A log of undated rows was emptied each day, beside an old file with the same bytes. A mirror had 288 of 1,440 rows, with no warning.
+**Who found it.** A model that attacked the fixes.
 
-**Cause.** The fix of lazy11 merged an emptied log into any saved file that had its bytes.
+**How it showed.** A log of undated rows was emptied each day. Beside one old file with the same bytes, every dry day left the listing in silence.
 
-**Fix.** Bytes that may recur are merged only into a file that has changed since the log's last write, and that stands for no earlier log. Otherwise the log stays listed, as a twin.
+**Cause.** The fix for lazy11 merged a truncated log into any saved file that began with its bytes.
 
-**Cost.** Each such day has a warning. If the clock goes back before a true copy is made, its rows are listed twice, with that warning.
+**Fix.** Bytes that may recur are merged only into a file that was written no earlier than the log, and that stands for no earlier log.
 
-**Test.** The bug's script, in `testing/known/settled`. Its three variants failed before the fix.
+**Test.** The script in `testing/known/settled`, which failed before.

@@ -1,14 +1,18 @@
-"""Every dry day of a log that grew and was replicated leaves the listing in silence, if the folder has one old file with the same bytes.
+"""Every dry day of a log that grew and was replicated leaves the listing in silence, if the folder has one old file
+with the same bytes.
 
-A rain gauge's rows have only the time of day, and it empties today.csv each midnight. The folder also has old/may-01.csv, a dry day
-from before the gateway came. At each midnight the gateway says that the day was merged into that file, and readers take it for proof.
-`get -r` exits 0 with no warning and none of the four days. 3246982c hides only the first. With --declared the name is in `watch-logs`.
-With --yesterday there is no old file: the logger runs `cp today.csv yesterday.csv`, and a look falls before it empties the log.
-3246982c then lists every day.
+A rain gauge's rows have only the time of day, and it empties today.csv each midnight. The folder also has
+old/may-01.csv, a dry day from before the gateway came. At each midnight the gateway says that the day was merged
+into that file, and readers take it for proof. `get -r` exits 0 with no warning and none of the four days. 3246982c
+lists them all. With --declared the name is in `watch-logs`. With --yesterday there is no old file: the logger runs
+`cp today.csv yesterday.csv`, and a look falls before it empties the log.
 
-It breaks P33, P60 and WATCHING.md ("A file that grew always stays listed"). Right: each day, or a warning. --control has no such file.
+It breaks P33, P60 and WATCHING.md ("A file that grew always stays listed"). Right: each day, or a warning. --control
+has no such file.
 """
-# Play: 20 s, steady
+
+# Play: 20 s, race
+
 import shutil
 import sys
 
@@ -38,4 +42,7 @@ for day in range(4):
     gauge.sync()
 files, code, warnings = gauge.mirror()
 rows, written = sum(len(data.splitlines()) for data in files.values()), (4 + HAS_AN_OLD_DAY) * 288
-verdict(rows < written and not warnings, f"{rows} of {written} rows, in {sorted(files)}; exit {code}, {len(warnings)} warnings")
+verdict(
+    rows < written and not warnings,
+    f"{rows} of {written} rows, in {sorted(files)}; exit {code}, {len(warnings)} warnings",
+)

@@ -16,6 +16,7 @@ use blindmesh_seal::{Heads, MachineId};
 
 use super::calls::Calls;
 use super::findings::Findings;
+use super::session::Session;
 use super::witnesses::Answers;
 use crate::cx::Cx;
 use crate::limits::{SENIOR_ADDRESSES, SILENCE, WITNESSES};
@@ -85,6 +86,11 @@ impl Clearance {
 
     pub fn is_demanded(&self) -> bool {
         self.is_demanded && !self.is_granted && !self.is_stalled
+    }
+
+    /// Whether the check can go on over this session. An export needs no room at its archive.
+    pub fn can_use(&self, session: &Session) -> bool {
+        if self.is_demanded() { session.has_shown_fresh_roster() } else { session.has_fresh_roster() }
     }
 
     pub fn is_granted(&self) -> bool {
@@ -161,14 +167,21 @@ impl Clearance {
     }
 
     /// For a visit that asks for our answers. It saves a round trip if those are not likely to be enough, as after a storm.
-    /// A gateway that stays running asks in any case, for the same reason as in [`Self::wanted_early`].
     pub fn inquire_early(&mut self, cx: &mut Cx, conn: ConnId, has_crashed: bool) {
+        let is_asking = self.answers == Answers::Awaited || cx.config.stays_running;
         let may_lack_answers = has_crashed || cx.roster.archives().len() > WITNESSES;
-        let is_wanted = cx.config.stays_running || self.answers == Answers::Awaited && may_lack_answers;
-        if is_wanted && !self.is_granted && !self.has_read(cx) {
-            if self.answers == Answers::Unasked {
-                self.findings.ask_again();
-            }
+        if self.answers == Answers::Unasked {
+            self.findings.ask_again();
+        }
+        if is_asking && may_lack_answers && !self.is_granted && !self.has_read(cx) {
+            self.findings.inquire(cx, conn);
+        }
+    }
+
+    /// A gateway with nothing to publish asks too, for the same reason as in [`Self::wanted_early`]. It first hears its
+    /// archive, since one of the first release would hang up on an inquiry before it had told its version.
+    pub fn inquire_if_idle(&mut self, cx: &mut Cx, conn: ConnId) {
+        if cx.config.stays_running && self.has_unasked() && !self.has_read(cx) {
             self.findings.inquire(cx, conn);
         }
     }
