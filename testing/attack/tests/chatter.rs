@@ -111,14 +111,15 @@ fn only_the_first_three_holders_tell_of_a_write_in_full_and_yet_every_node_count
     let mut mesh = Mesh::of(16);
     mesh.keep_busy();
     let heard = mesh.tap(|_, _| false);
-    for _ in 0..10 {
+    for _ in 0..30 {
         mesh.write(1, 9 * SECOND);
         assert!(mesh.statuses().iter().all(|it| it.alerts.is_empty() && it.objects.below_three == 0));
     }
-    // Those go to the laptop. In that time, each archive may earn one round to all of its followers.
-    assert!(count(&heard, |it| matches!(it, Message::Have { .. })) <= 10 * 3 + 16 * 16);
+    // Those go to the laptop. In the time of ten writes, each archive may earn one round to all of its followers.
+    // A round is paid for afterwards, so one such time alone can hold more.
+    assert!(count(&heard, |it| matches!(it, Message::Have { .. })) <= 3 * (10 * 3 + 16 * 16));
     assert_eq!(count(&heard, |it| matches!(it, Message::Explain(_))), 0);
-    assert!(mesh.time_until(|it| it.copies[16] == 20) <= HEARTBEAT);
+    assert!(mesh.time_until(|it| it.copies[16] == 40) <= HEARTBEAT);
 }
 
 #[test]
