@@ -6,6 +6,6 @@
 
 **Cause.** It is that of [loss6](bug-loss6-like-ends-take-a-name.md). Each new file claimed the other's cursor.
 
-**Fix.** The same.
+**Fix.** The same. Tables with equal first and last rows did it too. So without the inode as proof, a changed file is not taken for the move of one whose name still has a file.
 
 **Test.** The script in `testing/known/settled`, which failed before.

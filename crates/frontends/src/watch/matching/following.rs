@@ -77,7 +77,10 @@ impl Matcher {
         });
         for (number, cursor) in candidates.into_iter().take(MAX_CANDIDATES) {
             let has_changed = !scan.is_in(number, cursor, &file)?;
-            if !has_changed || scan.has_become(number, cursor, stranger, &file)? {
+            // Two like files could otherwise claim each other's cursors at every look.
+            let may_have_left =
+                !self.replaced.contains(&number) || scan.is_surely_at(number, cursor, stranger.found);
+            if !has_changed || may_have_left && scan.has_become(number, cursor, stranger, &file)? {
                 if !has_changed && self.may_be_alike_by_chance(scan, number, cursor, stranger.found) {
                     self.twins.entry(stranger.name.to_owned()).or_insert(number);
                     continue;
