@@ -6,8 +6,10 @@ import tempfile
 import time
 from pathlib import Path
 
+import _mesh
 from _mesh import ROOT, bm, start, stop
 
+TODAYS = _mesh.PROGRAM
 HEADER = "time,record,level,temp,battery\n"
 
 
@@ -35,7 +37,8 @@ class Station:
 
     def sync(self, pause=1.0, check=True):
         time.sleep(pause)
-        return bm(self.name, "sync", "--allow-held-back", "--timeout", "60s", check=check)
+        flags = ["--allow-held-back"] * (_mesh.PROGRAM == TODAYS)
+        return bm(self.name, "sync", *flags, "--timeout", "60s", check=check)
 
     def mirror(self):
         """The files that `get -r` gives into a new folder, its exit code, and its warnings."""
