@@ -176,6 +176,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Other machines](platforms.md) | 32 bits, a 7 MB gateway, Windows, and what a 4 GiB object showed |
 | [Runs of the checks](runs-of-the-checks.md) | What each run of the checks of the promises found, up to `090a275` |
 | [The state of the tests](state-of-the-tests.md) | What the long and repeated runs have shown, and what they allow for |
+| [The attack on the fixes](attack-on-the-fixes.md) | What new testers found in the first fixes after `3246982c`, what nobody attacked, and which tests were loosened |
 | [Playing the bugs](playing-the-bugs.md) | A script for every open bug, and why most of them count as races |
 | [A shorter manual](shorter-manual.md) | What was left out of the users' pages, and what trying the recipes found |
 | [The fine print](fine-print.md) | The exact bounds and rare cases that the manual no longer lists |
@@ -637,3 +638,266 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [47002 D](bug-status-waits-for-the-tiers-queue.md) | `status` waited for a stalled disk on an archive with a cold store |
 | [47002 C](bug-judge-takes-a-put-to-outlive-its-card.md) | The judge took a `put` on `logger1` to outlive its card |
 | [Orders](bug-deliveries-push-out-a-failure.md) | Later deliveries pushed a failed order out of the docket |
+
+### Since `3246982c`, by id
+
+| | |
+|---|---|
+| [No id](bug-chatter-test-depends-on-phase.md) | A test of chatter depended on when its count began |
+| [No id](bug-claim-overtakes-a-decline.md) | A third receipt came ten seconds late |
+| [client1](bug-client1-old-etag-for-ever.md) | pandas kept reading a log as it was once listed |
+| [client2](bug-client2-tail-omits-a-branch.md) | `tail` left out the live log after a restore |
+| [client3](bug-client3-zero-byte-drops-rows.md) | One zero byte dropped 600 rows |
+| [client4](bug-client4-restart-repeats-a-moved-file.md) | A restarted follower repeated a moved file |
+| [client5](bug-client5-all-is-ignored.md) | `--all` was ignored after an earlier follower |
+| [client6](bug-client6-rows-that-end-in-a-return.md) | Rows that end in a carriage return were one row |
+| [client7](bug-client7-undo-never-reaches-a-follower.md) | `retract --undo` never reached a follower |
+| [client8](bug-client8-too-few-rows-beside-a-gap.md) | `tail` exited 0 with 1 row of 100 |
+| [client9](bug-client9-short-copy-under-a-rotated-name.md) | `get -r` left a short copy under a rotated name |
+| [client10](bug-client10-half-a-row.md) | Half a row was printed as a whole one |
+| [client11](bug-client11-move-overtakes-its-file.md) | A follower lost a file whose move overtook it |
+| [client12](bug-client12-versions-of-a-renamed-name.md) | `ListObjectVersions` left out a renamed name |
+| [client13](bug-client13-each-version-printed-whole.md) | A follower printed all of a file's rows with each version |
+| [client14](bug-client14-feed-ignores-stale.md) | `--stale` did not reach `tail NAME` or `--arrived-since` |
+| [client15](bug-client15-arrived-on-two-archives.md) | `--arrived-since` missed a file that two archives had |
+| [client16](bug-client16-suspect-name-is-404.md) | S3 said 404 of a file whose only version is suspect |
+| [client17](bug-client17-two-uploads-in-a-second.md) | rclone kept the first of two uploads in one second |
+| [client18](bug-client18-rclone-passes-over-1970.md) | `rclone --update` kept a thief's bytes |
+| [client19](bug-client19-bookmarks-outlive-their-rows.md) | A power cut kept the bookmarks and lost the rows |
+| [client20](bug-client20-one-station-stops-all.md) | One station's doubt stopped `--arrived-since` and `--follow` for all |
+| [client21](bug-client21-columns-of-another-version.md) | DuckDB read one version's rows under another's columns |
+| [clone1](bug-clone1-rival-listed-aside.md) | A clone's rows are now and then listed aside, with no conflict |
+| [core1](bug-core1-kill-forgets-an-unannounced-write.md) | After a kill, `sync` confirmed a write that was not announced |
+| [core2](bug-core2-write-off-confirms.md) | `write-off` made `sync` confirm what was not announced |
+| [core3](bug-core3-sure-by-an-old-roster.md) | An emptied archive was sure by the roster in its backup |
+| [core4](bug-core4-certain-among-two.md) | A laptop that knew two archives was certain of "not found" |
+| [core5](bug-core5-full-book-drops-announcements.md) | A running laptop filled its book, and then dropped announcements in silence |
+| [core6](bug-core6-small-mesh-skips-the-read.md) | Among five archives, an old card missed an announced removal |
+| [core7](bug-core7-dead-replacement.md) | A replacement that died left a mesh that needed the phrase |
+| [core8](bug-core8-plain-remove-of-three-dark-archives.md) | A plain `remove` of three cut-off archives lost replicated data |
+| [core9](bug-core9-first-list-elected-again.md) | Newcomers to an upgraded mesh elected a first list again |
+| [core10](bug-core10-full-disk-stalls-a-hand-over.md) | One full disk stalled a hand-over, with no alert for that |
+| [core11](bug-core11-released-by-an-order.md) | `sync` did not announce what an order released during it |
+| [dark2](bug-dark2-homes-count-as-dark.md) | `remove` took every archive that only dials for dark |
+| [dark3](bug-dark3-outage-taken-for-rot.md) | An outage of a bucket's data disk was taken for rot, for good |
+| [dark4](bug-dark4-export-beside-full-archives.md) | `export` hung and failed beside full archives |
+| [dark5](bug-dark5-no-drain-among-six.md) | With two of six archives dark, one restart stops the drain |
+| [dark8](bug-dark8-export-beside-a-put.md) | `export` beside a `put` skipped the check after a start |
+| [desk1](bug-desk1-follower-drops-new-readings.md) | A follower dropped new readings that looked dated |
+| [desk2](bug-desk2-binary-records-as-rows.md) | A follower prints binary records as rows |
+| [desk3](bug-desk3-old-pattern-stops-a-start.md) | An old settings file stopped an upgraded gateway |
+| [desk4](bug-desk4-narrow-pattern-ignores-all.md) | A narrow pattern ignored every file |
+| [desk6](bug-desk6-cancelled-order-revived.md) | A cancelled order was carried out after `readmit` |
+| [desk11](bug-desk11-s3fs-does-not-raise-file-expired.md) | s3fs did not raise `FileExpired` |
+| [disk1](bug-disk1-full-gateway-does-not-start.md) | A full gateway did not start again |
+| [disk3](bug-disk3-refused-save-comes-back.md) | A refused save came back as another disk's version |
+| [disk4](bug-disk4-saves-after-a-failed-fsync.md) | Saves were confirmed after a failed fsync |
+| [disk5](bug-disk5-scrub-skips-the-outbox.md) | Rot in a held-back file was silent until its original had gone |
+| [disk6](bug-disk6-file-counted-after-a-failed-fsync.md) | `send` counted archives whose fsync had failed |
+| [disk7](bug-disk7-one-sector-undid-the-orders.md) | One bad sector undid a gateway's orders |
+| [disk8](bug-disk8-unstored-order-called-applied.md) | An order that a full card had not stored was shown as applied |
+| [disk9](bug-disk9-bad-inode-of-the-cursors.md) | A bad inode of `data/watch` stopped all saving |
+| [disk10](bug-disk10-rot-in-the-spending.md) | One bit in the count of spending silenced a gateway |
+| [disk11](bug-disk11-read-error-lists-a-gz-twice.md) | A passing read error listed a log beside its `.gz`, in silence |
+| [gate1](bug-gate1-deleted-file-vanishes-into-its-copy.md) | A deleted file vanished if the folder had a copy of it |
+| [gate2](bug-gate2-merge-overtakes-its-rows.md) | A merged log was hidden before its rows had arrived in the other file |
+| [gate3](bug-gate3-second-hard-link.md) | A file's second hard link was never saved |
+| [gate4](bug-gate4-commit-in-a-new-log.md) | `sync` missed a commit in a new `-wal` |
+| [gate5](bug-gate5-put-and-log-hide-each-other.md) | A log and a file that was put hid each other |
+| [gate6](bug-gate6-database-reset-by-cp.md) | A database that was reset with `cp` was hidden |
+| [gate7](bug-gate7-tar-names-twice.md) | `put --tar` gave two files one name in silence |
+| [gate8](bug-gate8-daily-table-hidden.md) | A daily table with a constant header or footer was hidden by the next |
+| [gate9](bug-gate9-power-cut-takes-commits.md) | A power cut took replicated rows out of a database |
+| [gate10](bug-gate10-budget-and-power-cuts.md) | A gateway on a power timer never used up its budget |
+| [gate11](bug-gate11-deleted-with-unsaved-commits.md) | A database was deleted with unsaved commits |
+| [gate12](bug-gate12-wide-rows-cut.md) | Rows of over 4 kB were cut |
+| [gate13](bug-gate13-version-aimed-at-another.md) | A small version overtook a bulky file, and hid the one before that |
+| [gate14](bug-gate14-live-log-reads-as-its-old-copy.md) | Deleting an old copy made the live log read as that copy |
+| [gate15](bug-gate15-merge-in-a-large-folder.md) | In a folder of thousands of files, a merged log was listed twice |
+| [gate16](bug-gate16-card-stays-busy.md) | A card stayed busy if the watched folder was a folder on it |
+| [gate17](bug-gate17-large-file-stops-looks.md) | One large file stopped all looks |
+| [gate18](bug-gate18-restart-during-a-rewrite.md) | A restart during a slow rewrite listed a log twice |
+| [gate19](bug-gate19-torn-last-row.md) | A log that ended in a torn row was hidden by the next |
+| [hub1](bug-hub1-courier-repeats-rows.md) | A follower repeated rows that a courier brought too |
+| [hub2](bug-hub2-last-archive-with-an-address.md) | `remove` took the only archive that could be dialled |
+| [hub3](bug-hub3-put-wait-beside-a-loss.md) | `put --wait` succeeded while `saved_lost` stood |
+| [hub4](bug-hub4-small-file-never-mended.md) | A small file that had rotted in both copies was never mended |
+| [K1](bug-K1-delta-on-a-lost-base.md) | Deltas on a lost base were confirmed |
+| [K2](bug-K2-deleted-before-it-was-sent.md) | `watch-delete` deleted files that no archive had |
+| [K4](bug-K4-forced-removal-drops-a-write.md) | A forced removal or a restatement dropped a write in silence |
+| [K5](bug-K5-retraction-hides-later-deltas.md) | A retraction hides later deltas (partly fixed) |
+| [K11](bug-K11-log-taken-for-state.md) | A log that is taken for a file of state leaves the listing |
+| [K12](bug-K12-sync-exits-0-with-rows-unsent.md) | `sync` exited 0 with rows unsent |
+| [K15](bug-K15-later-version-is-a-start.md) | A later version that was only the start of another card's file read as the older |
+| [K17](bug-K17-write-off-accepts-suspect-data-unshown.md) | `write-off` accepted suspect data that its plan did not show |
+| [K18](bug-K18-laptop-has-not-caught-up.md) | A laptop's `sync` exited 0 without catching up |
+| [K22](bug-K22-object-on-one-archive.md) | An object that only one archive had was left out in silence |
+| [K26](bug-K26-late-file-after-256-names.md) | A very late file overwrote a later one |
+| [K28](bug-K28-many-starts.md) | Many starts with no link made a false conflict |
+| [K29](bug-K29-export-skips-the-check.md) | A restored card exported to a removed laptop |
+| [K32](bug-K32-removal-during-an-upgrade.md) | A removal during an upgrade missed the older archives, and `remove` said that all was well |
+| [K41](bug-K41-metadata-service-asked-unbidden.md) | The program asks the host's metadata service, unasked |
+| [K52](bug-K52-sync-beside-a-stream.md) | `sync` never ended beside a stream of files |
+| [K55](bug-K55-commits-left-behind.md) | Some commits of a database were never saved |
+| [K59](bug-K59-order-for-a-while.md) | An order for a while ended late or early |
+| [K64](bug-K64-card-drops-out.md) | A card that dropped out raised no alert |
+| [K68](bug-K68-put-wait-and-earlier-files.md) | `put --wait` said nothing of earlier files that were held back |
+| [K71](bug-K71-second-admins-first-archives.md) | If a second admin admits the first archives, nothing is announced |
+| [keys1](bug-keys1-removals-put-off-the-erasure.md) | Each later removal began `retire-after` again |
+| [keys2](bug-keys2-held-back-file-keeps-a-capsule-open.md) | A held-back file keeps open all that was replicated under its capsule |
+| [keys3](bug-keys3-orders-dropped-with-their-gateway.md) | Orders vanished while their gateway was out |
+| [keys4](bug-keys4-earlier-file-on-a-new-card.md) | On a new card, an earlier file overwrote a later one |
+| [keys5](bug-keys5-sync-never-mints.md) | After concurrent removals no order could be given |
+| [keys6](bug-keys6-librarians-outbox-opens-the-fleet.md) | A librarian's outbox opened every station, past the erasure |
+| [keys7](bug-keys7-removal-brings-back-a-wider-invitation.md) | Removing an admin brought back a wider invitation |
+| [keys8](bug-keys8-keep-signs-a-thiefs-invitation.md) | `remove ADMIN --keep GUEST` signed an invitation that its plan said would end |
+| [keys9](bug-keys9-restatement-voids-staying-admins.md) | A restatement voided the decisions of an admin who stayed |
+| [keys10](bug-keys10-command-outlived-its-time.md) | `on-receive` outlived its ten minutes |
+| [keys11](bug-keys11-narrowing-loses-to-a-renewal.md) | A narrowing lost to a concurrent renewal |
+| [keys12](bug-keys12-last-laptop-that-opens.md) | `remove` retired the last laptop that could open some data |
+| [known1](bug-known1-keyless-batch.md) | A batch with no keys let a read give the older version |
+| [known2](bug-known2-edit-lost-when-the-log-leaves.md) | An edit far back was lost when the log left the folder |
+| [known3](bug-known3-orphan-whose-file-has-left.md) | `sync` confirmed an orphan whose file had left the folder |
+| [known4](bug-known4-one-bit-twenty-files.md) | One rotten bit lost many unsent files |
+| [lazy2](bug-lazy2-undo-by-name-goes-by-old-names.md) | `retract --undo NAME` restored only the versions that the laptop had listed |
+| [lazy3](bug-lazy3-verdict-beside-a-gap.md) | One listing during a backlog hid a file from that laptop for good |
+| [lazy4](bug-lazy4-shared-rows-forgotten.md) | One listing during a backlog ended the warning of shared rows |
+| [lazy6](bug-lazy6-log-hidden-behind-a-backlog.md) | A log was taken for overwritten while its true successor was backlog |
+| [lazy9](bug-lazy9-rolling-log-not-found.md) | A trimmed log was "not found", and its copy was deleted |
+| [lazy10](bug-lazy10-merge-brings-back-retracted-rows.md) | A trim or a merge brought retracted rows back |
+| [lazy11](bug-lazy11-copy-and-truncate-behind-a-backlog.md) | A rotation by copying hid the last rotation behind a backlog |
+| [lead1](bug-lead1-cursor-outgrows-its-slot.md) | One cursor outgrew its slot, and no watched file was saved |
+| [lead2](bug-lead2-short-runs-never-erase.md) | An archive with short runs never erased |
+| [lead3](bug-lead3-rows-lost-at-a-rotation.md) | A follower lost the rows before each rotation |
+| [lead4](bug-lead4-local-time-taken-for-utc.md) | Python took a local time for UTC |
+| [lead5](bug-lead5-keep-later-outlives-its-undo.md) | `--keep-later` outlived its `--undo` |
+| [lead6](bug-lead6-put-behind-a-renamed-file.md) | Another card's `put` was "not found" |
+| [lead7](bug-lead7-retract-by-name-with-no-link.md) | `retract NAME` with no link hid the good version |
+| [lead8](bug-lead8-burst-and-trim.md) | A burst and a trim between two looks hid replicated rows |
+| [lead9](bug-lead9-restored-laptop-publishes.md) | A restored laptop published to a removed one |
+| [lead10](bug-lead10-second-first-list.md) | A restored founder began a second first list |
+| [lead11](bug-lead11-wrong-clock-skips-thirty-days.md) | One wrong clock skips the 30 days of shares |
+| [lead12](bug-lead12-no-latest-version.md) | s3fs with `version_aware` left out a doubtful file |
+| [lead13](bug-lead13-identical-days-become-one.md) | `--watch-delete` made one file of identical days |
+| [lead14](bug-lead14-guest-opens-a-gateway-that-lost-its-name.md) | A guest went on opening a gateway that had lost its name |
+| [lead15](bug-lead15-s3fs-omits-a-station.md) | s3fs left out a station that had a loss |
+| [lead16](bug-lead16-another-laptops-mirror.md) | Another laptop's mirror kept a rotated log twice |
+| [lead17](bug-lead17-removal-beside-a-restatement.md) | A removal beside a restatement made a whole history suspect |
+| [lead18](bug-lead18-sure-on-an-outcasts-word.md) | An archive stayed sure on the word of one that was forced out |
+| [loss1](bug-loss1-held-orphan.md) | `--watch-delete` deleted an orphan that had been held |
+| [loss2](bug-loss2-orphan-left-before-the-sync.md) | `sync` exited 0 beside an orphan that had left before it began |
+| [loss3](bug-loss3-database-parted-from-its-wal.md) | A restart took commits from a database that had left its `-wal` |
+| [loss4](bug-loss4-waiting-file-dropped.md) | A large file that awaited its turn was dropped |
+| [loss5](bug-loss5-rotated-orphan.md) | `--watch-delete` deleted an orphan that had been rotated |
+| [loss6](bug-loss6-like-ends-take-a-name.md) | A later file with the same end took a confirmed file's name away |
+| [loss7](bug-loss7-like-ends-renamed-for-ever.md) | Two files with like ends were renamed for ever |
+| [loss8](bug-loss8-file-named-like-a-side-file.md) | A plain file that was named like a side file was never saved |
+| [oper1](bug-oper1-receipts-of-a-retired-archive.md) | A courier's visits stopped once an archive was retired |
+| [oper2](bug-oper2-slow-clock-ended-no-data.md) | A boot with a slow clock ended `no_data` |
+| [oper3](bug-oper3-restatement-keeps-the-thief.md) | `recover restate --without STATION` kept the stolen replacement |
+| [oper4](bug-oper4-sync-on-a-spent-budget.md) | `sync` never ended on a spent budget |
+| [oper5](bug-oper5-slow-clock-renewed-the-budget.md) | Each boot with a slow clock renewed the budget |
+| [oper6](bug-oper6-last-archive-with-an-address.md) | `remove` took the last archive with an address |
+| [oper7](bug-oper7-budget-on-an-archive.md) | An archive's monthly budget bounded nothing |
+| [oper8](bug-oper8-sync-within-on-receive.md) | A `sync` within `on-receive` blocked every sync |
+| [oper10](bug-oper10-other-version-not-passed-on.md) | A laptop never heard of `other_version` |
+| [oper11](bug-oper11-list-in-one-string.md) | A list of patterns in one string matched nothing |
+| [oper12](bug-oper12-phrase-saved-on-windows.md) | A phrase or a ticket that Windows had saved was called wrong |
+| [oper13](bug-oper13-retiring-strands-unsent-files.md) | Retiring a gateway stranded its unsent files in silence |
+| [oper14](bug-oper14-rate-limit-of-zero.md) | `rate-limit = 0` stopped a gateway with no alert |
+| [oper15](bug-oper15-up-to-ignored-sent-files.md) | `export --up-to` ignored sent files |
+| [ops1](bug-ops1-rotation-brings-back-retracted-rows.md) | A rotation on a replaced gateway brought retracted rows back |
+| [ops2](bug-ops2-edit-brings-back-retracted-rows.md) | A logger's edit brought retracted rows back |
+| [ops3](bug-ops3-one-lost-row-hides-a-history.md) | One rotten row hid all of a log's earlier rows |
+| [ops4](bug-ops4-rescue-drops-a-whole-log.md) | One bad bit costs a rescue a whole log |
+| [ops5](bug-ops5-python-reader-misses-announced-data.md) | The Python reader exits 0 without announced data |
+| [ops6](bug-ops6-log-begun-again-during-an-upgrade.md) | A log that was begun again during an upgrade lost or repeated rows |
+| [ops7](bug-ops7-python-reader-and-a-merged-heir.md) | The Python reader wrote a merged log twice |
+| [ops9](bug-ops9-dry-days-vanish.md) | Twelve dry days vanished when a gateway was replaced |
+| [ops10](bug-ops10-renamed-log-behind-a-camera.md) | A replaced gateway beside a camera listed a renamed log twice |
+| [ops12](bug-ops12-retract-hides-nothing.md) | `retract` succeeded and hid nothing |
+| [ops13](bug-ops13-verify-skips-files.md) | `verify` skipped several kinds of file |
+| [record1](bug-record1-log-merged-during-a-read.md) | `get -r` dropped a log that was merged during the read |
+| [record3](bug-record3-sync-gives-up-beside-one-dark-archive.md) | With `copies 3`, `sync` said that too few archives were in reach, though seven of eight answered |
+| [record6](bug-record6-head-across-keepers.md) | New keepers stop followers, `--arrived-since` and the librarian |
+| [record7](bug-record7-rows-twice-after-a-merge.md) | After a merge and a `sync`, a day's rows were listed twice |
+| [record8](bug-record8-log-beside-its-gz-after-a-short-run.md) | A log and its `.gz` were both listed after a short run |
+| [rows8](bug-rows8-follower-drops-rows-after-a-reboot.md) | A follower dropped the rows of a logger whose clock began again |
+| [rows12](bug-rows12-dry-days-vanish.md) | Dry days vanished into an old file |
+| [share1](bug-share1-rewrap-ends-unproved.md) | "0 to rewrap" while a station has been rewrapped nowhere |
+| [share2](bug-share2-rescue-takes-a-fork-for-the-tip.md) | `recover read` writes an old version and exits 0 |
+| [share3](bug-share3-run-announced-in-pieces.md) | `sync` exits 3 for ever in a healthy mesh with shares |
+| [share4](bug-share4-whole-copy-lacks-a-station.md) | A laptop with `--keep all` is `ready` without a station's data |
+| [share5](bug-share5-wiped-gateway-never-shown.md) | A wiped gateway's next version is a conflict for ever |
+| [share6](bug-share6-home-never-catches-up.md) | A new home server never catches up |
+| [share7](bug-share7-sleeping-home-keeps-seals.md) | A home server that slept through a rewrap keeps its old seals |
+| [share8](bug-share8-offline-remove-after-copies-all.md) | After `copies all`, an offline removal trusted nothing |
+| [share11](bug-share11-welcome-waits-in-vain.md) | A gateway with a new card sends nothing for minutes |
+| [share12](bug-share12-recover-keys-misses-homes.md) | `recover keys` misses what only home servers hold |
+| [share13](bug-share13-no-orders-from-a-full-archive.md) | An idle gateway takes no order from a full archive |
+| [spec1](bug-spec1-rot-in-a-real-bucket.md) | Rot in a real bucket is never mended, and stops the scrub |
+| [spec2](bug-spec2-dead-address-of-a-name.md) | One dead address of a name stops all sending |
+| [spec3](bug-spec3-several-logs-in-one-gzip.md) | Several logs in one gzip were spliced |
+| [spec4](bug-spec4-bind-mounted-database.md) | A bind-mounted database was saved without its log |
+| [spec5](bug-spec5-old-log-spoils-the-next.md) | An old `-wal` spoilt the next database |
+| [spec9](bug-spec9-saved-in-mid-commit.md) | A database that left with its journal was saved in mid-commit |
+| [spec10](bug-spec10-packed-archive-never-saved.md) | The packed archive of an overwritten name was never saved |
+| [spec11](bug-spec11-service-needed-the-roster-file.md) | The service did not start without `identity/roster` |
+| [spec12](bug-spec12-bucket-loses-its-landmark.md) | A bucket that loses its landmark is down for ever |
+| [spec13](bug-spec13-csv-taken-for-tob.md) | A CSV that began with `"TOB` was cut in mid-row |
+| [stress1](bug-stress1-wait-outlives-a-removal.md) | `sync` hung if its gateway was removed before the announcement |
+| [stress2](bug-stress2-storm-ends-the-wait.md) | In a storm, `sync` said that too few archives were in reach |
+| [stress3](bug-stress3-no-file-descriptors.md) | A moment without file descriptors stopped a node for good |
+| [stress5](bug-stress5-blind-after-a-restart.md) | Live logs went unwatched after a restart |
+| [stress6](bug-stress6-honest-retractions-flood-the-roster.md) | Two honest retractions flooded the roster |
+| [stress7](bug-stress7-one-broken-link.md) | `sync` exited with 3 beside one broken link between archives |
+| [stress8](bug-stress8-key-and-its-spare.md) | One bad bit in a key stopped every start, though its spare was intact |
+| [stress9](bug-stress9-homes-count-for-nothing.md) | After a power cut, no gateway drained with a third of the archives dark |
+| [user1](bug-user1-trust-before-drops-a-zone.md) | `--trust-before` dropped a time zone |
+| [user2](bug-user2-second-remove-hits-the-replacement.md) | The advice to run `remove NAME` again removed the replacement |
+| [user3](bug-user3-put-saves-the-keys.md) | `put` of a home folder published the machine's keys |
+| [user4](bug-user4-cure-for-a-copied-card.md) | The cure for a copied card deleted held-back files |
+| [user5](bug-user5-other-copy-ended-cloned.md) | One copy's sync ended the other's `cloned` |
+| [user6](bug-user6-theft-alerts-reach-no-archive.md) | No archive told of an unanswered theft |
+| [user7](bug-user7-braces-match-nothing.md) | A pattern with braces in a setting matched nothing |
+| [user8](bug-user8-folder-declares-nothing.md) | `watch-logs = ["daily"]` declared nothing |
+| [user9](bug-user9-flapping-station-hid-an-alert.md) | One station's alert was never told while another's came and went |
+| [user10](bug-user10-deaf-to-ipv6.md) | An archive with a host's name listens only on IPv4 |
+| [user11](bug-user11-ticket-in-a-mail.md) | No ticket survived a mail's body |
+| [user12](bug-user12-passphrase-with-a-bom.md) | A byte order mark became part of a passphrase |
+| [user13](bug-user13-time-before-1970.md) | A time before 1970 became the present |
+| [user14](bug-user14-unread-log-stops-saving.md) | A log that nobody read stopped all saving |
+| [user15](bug-user15-two-requests-with-one-key.md) | Two requests with one key became one station |
+| [user16](bug-user16-old-log-after-put.md) | `get -r` laid an old `-wal` over a database that was put |
+| [user17](bug-user17-duckdb-log.md) | A DuckDB database had rows twice in a mirror |
+| [user18](bug-user18-cure-for-a-failing-card.md) | The cure for a failing card threw away intact files |
+| [user19](bug-user19-write-off-blamed-the-archives.md) | `write-off` on a gateway blamed the archives |
+| [user20](bug-user20-suspect-version-cannot-be-retracted.md) | The handbook's step for a thief's rows never ended |
+| [user21](bug-user21-replacement-hides-a-suspect-log.md) | A replacement's log hid a suspect one in silence |
+| [user22](bug-user22-remove-of-a-replaced-station.md) | `remove STATION` removed a long-dead gateway again, and left the thief in |
+| [user23](bug-user23-sync-interval-of-zero.md) | `sync-interval = 0` synced without a pause |
+| [W212](bug-W212-copies-of-copies.md) | A follower repeated the rows of restored cards |
+| [wire1](bug-wire1-days-that-share-a-row.md) | Days that shared their midnight row hid each other |
+| [wire2](bug-wire2-hourly-table-taken-for-state.md) | An hourly table was taken for state, if its times had no colon |
+| [wire3](bug-wire3-header-in-another-alphabet.md) | A header in another alphabet was taken for a row |
+| [wire5](bug-wire5-tar-drops-hard-links.md) | `put --tar` dropped hard links and exited with 0 |
+| [wire6](bug-wire6-case-beyond-ascii.md) | Case mattered in patterns beyond ASCII |
+| [wire7](bug-wire7-exact-name-hides-a-station.md) | `tail '*/level'` left out a station |
+| [wire8](bug-wire8-packed-and-then-emptied.md) | A log that was compressed, and emptied some seconds later, was listed twice in silence |
+| [wire9](bug-wire9-saved-again-by-a-spreadsheet.md) | A log that a spreadsheet saved again was listed twice in silence |
+| [wire10](bug-wire10-log-that-grows-before-its-closing-line.md) | A GPX, XML or JSON log was wrong under every setting |
+| [wire11](bug-wire11-wide-binary-table.md) | A binary log with a long header was hidden by the next |
+| [wire12](bug-wire12-relative-passphrase-file.md) | Python could not use a relative passphrase file |
+| [wire13](bug-wire13-example-cuts-rows.md) | `rows_to_sqlite.py` cut rows short |
+| [wire14](bug-wire14-return-in-a-key.md) | A key with a carriage return was listed as another |
+| [wire15](bug-wire15-upload-under-a-stuck-clock.md) | rclone kept an old upload under a stuck clock |
+| [wire16](bug-wire16-broken-uploads-stop-all.md) | 256 broken uploads stopped all others for a day |
+| [wire17](bug-wire17-resumed-upload.md) | A resumed upload replaced a file with its end |
+| [wire19](bug-wire19-last-row-of-a-file-that-leaves.md) | A last row with no ending was lost when its file left |
+| [wire20](bug-wire20-all-rows-in-memory.md) | `tail` held every file's rows in memory at once |
+| [wire21](bug-wire21-long-put-hides-a-log.md) | A long `put` hid a watched log |
+| [wire23](bug-wire23-put-of-a-dot.md) | `put card/.` named files unlike `cp` |
+| [wire25](bug-wire25-utf16-merge.md) | A UTF-16 log that was added to another was listed twice |
+| [wire26](bug-wire26-copy-and-truncate-of-named-rows.md) | A rotation by copying doubled a log whose rows begin with a word |
+| [wire27](bug-wire27-database-moved-out-while-off.md) | A database that was moved out while the gateway was off was hidden |
+| [wire28](bug-wire28-utf16-log-cut-in-mid-character.md) | A trimmed UTF-16 log was cut in mid-character |
