@@ -12,6 +12,8 @@ Three kinds stand out.
 - **A fix that stopped hiding rows now lists some twice.** [The rule of leaving](leaving-a-listing.md) errs that way on purpose. But S3 then refuses the extra file, or serves it with no warning. Most of these are open.
 - **[One check after every start](one-start-check.md) stops more drains.** Wherever a small mesh could make no read certain, a gateway that starts now sends nothing. That is `dark5`, `dark6` and `dark7`, which are open.
 
+A fifth model then attacked the fixes of those finds, for about a quarter of an hour. It found `late1` to `late6`, of which three were new with them. All six are open. It only read the fixes of `loss1` and `loss8`, and did not try those of `desk1`, `desk11`, `rows8` and `dark3`.
+
 ## Fixes that nobody has attacked
 
 - Confirming and disks: core11, K12, K18, K28, user18, known1, disk3, disk4, gate9 and spec4.
@@ -34,6 +36,8 @@ The same models read the older tests that had been changed. These are weaker tha
 | `watch/tests/succession.rs` and `histories/src/rows.rs` | They accept rows that come twice with a warning. |
 | `cli/tests/attack/main.rs` | `assert_unharmed` lets every caller's laptop be unsure. |
 | `attack/tests/attack/announcing.rs` | It does not show that a wait ends beside silent archives. |
+| `attack/tests/chatter.rs` | It [counts over three times as long](bug-chatter-test-depends-on-phase.md), so a burst can pass. |
+| `upgrade/folders.rs` | The laptop on a full disk lists the files first. Only that of `3246982c` needs to. |
 | About thirty set-ups | They let all archives meet first, or switch the check at a start off. That hides stalls such as `dark5`. |
 
 A script in `testing/known/settled` that is marked as a race is only skipped if it cannot set up. So a change that breaks its set-up ends that test in silence.
@@ -41,6 +45,7 @@ A script in `testing/known/settled` that is marked as a race is only skipped if 
 ## Leads that nobody has followed
 
 - `watch-delete` seems still to drop equal days, if the logger gives every file one fixed time. That would be the rest of `lead13`.
+- A frozen archive uses up half of the 10 s after which `export` goes ahead unchecked. Over a slow radio it might use all.
 - A `sync` that is killed may use up the one report of an orphan, and over 256 stubs may crowd an orphan's out.
 - `put` saves another machine's key file, and `send` accepts the admin's own.
 - A doubt about one station fails an s3fs read of others by a pattern.

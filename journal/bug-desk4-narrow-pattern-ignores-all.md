@@ -9,3 +9,5 @@
 **Fix.** A pattern is neither split nor trimmed if that would leave only stars.
 
 **Test.** `tidying_neither_refuses_a_pattern_nor_makes_it_match_everything`, and the script in `testing/known/settled`.
+
+**Attacked.** Another model found `late4`, which is [open](../README.md#known-issues).

@@ -11,3 +11,5 @@
 **Cost.** Such an order arrives only once its author's laptop has synced after the `readmit`.
 
 **Test.** Its script in `testing/known/settled`.
+
+**Attacked.** Another model found `late1`, which is [open](../README.md#known-issues).

@@ -11,3 +11,5 @@ A model that attacked the fixes found it. A dead logger's database was renamed a
 **Still open.** If the log is deleted, or a new database takes its name, a restart still saves the bare file as the latest version. The commits are then only in the version before.
 
 **Test.** `a_log_that_a_start_finds_without_its_database…` in `watch/tests/databases.rs`, and the bug's script.
+
+**Attacked.** Another model found `late2`, which is [open](../README.md#known-issues).

@@ -9,3 +9,5 @@
 **Fix.** Without the inode as proof, only a file that has rows or has grown is followed through a move and a change at once. A longer file that has the same kilobyte where the old one ended still counts as grown, since a recording that is closed, copied and deleted looks just so.
 
 **Test.** The script in `testing/known/settled`, which failed before.
+
+**Attacked.** Another model found `late3`, which is [open](../README.md#known-issues).

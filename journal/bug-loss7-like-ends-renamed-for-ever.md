@@ -9,3 +9,5 @@
 **Fix.** The same. Tables with equal first and last rows did it too. So without the inode as proof, a changed file is not taken for the move of one whose name still has a file.
 
 **Test.** The script in `testing/known/settled`, which failed before.
+
+**Attacked.** Another model found `late5`, which is [open](../README.md#known-issues).

@@ -9,3 +9,5 @@
 **Fix.** Bytes that may recur are merged only into a file that was written no earlier than the log, and that stands for no earlier log.
 
 **Test.** The script in `testing/known/settled`, which failed before.
+
+**Attacked.** Another model found `late6`, which is [open](../README.md#known-issues).
