@@ -33,7 +33,31 @@ A third of the archives go dark in this workload. In every run five promises hel
 The median read and a gateway's memory were higher in every run after the fixes than in any run before. The ranges of the drain overlap.
 The two runs with the slowest median read also waited longest for the host, so these runs do not show how much of that is due to the fixes.
 
+## `churn`
+
+The command was the same, with `churn.toml`. In every run five promises held, two were untested and none was broken.
+
+| Figure | Before | After |
+|---|---|---|
+| Longest wait for three copies, s | 40.7, 37.4, 39.6 | 42.0, 42.0, 37.3 |
+| Time until the mesh converged, s | 105.2, 107.3, 108.0 | 106.4, 109.2, 105.3 |
+| p99 wait, s | 25.9, 27.2, 26.7 | 27.2, 27.2, 27.6 |
+| p99 over floor | 1.112, 1.166, 1.134 | 1.158, 1.155, 1.168 |
+| Link bytes | 1.180, 1.194, 1.172 | 1.193, 1.183, 1.164 |
+| Reads | 769, 769, 769 | 769, 769, 769 |
+| Median read, ms | 450, 790, 527 | 453, 662, 553 |
+| p99 read, s | 7.8, 7.1, 8.1 | 13.2, 24.8, 10.4 |
+| Slowest read, s | 26.7, 25.7, 31.7 | 37.4, 37.6, 29.8 |
+| Reads refused | 0, 0, 0 | 0, 0, 0 |
+| Saves refused | 0, 0, 0 | 0, 0, 0 |
+| Objects never replicated | 0, 0, 0 | 0, 0, 0 |
+| Peak memory of a gateway, MiB | 19.4, 19.8, 19.6 | 21.5, 21.8, 20.9 |
+| Time the virtual processors waited for their host, s | 97, 55, 149 | 23, 1,109, 330 |
+
+The p99 read and a gateway's memory were higher in every run after the fixes than in any run before. The ranges of the drain overlap.
+A busy host disturbed the second and third runs after the fixes. But the first waited least of all six, and its p99 read was still 13.2 s. The cause was not looked for.
+
 ## What was not measured
 
-`rough-storm` makes no reads by name, so it gives no share of certain reads, and does not show whether such reads are refused.
-No other workload was run, and no fix was measured by itself.
+Neither workload makes reads by name, so they give no share of certain reads, and do not show whether such reads are refused.
+No other workload or later commit was run, and no fix was measured by itself.
