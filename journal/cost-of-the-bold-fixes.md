@@ -1,0 +1,63 @@
+# What the bold fixes cost
+
+Commit `3246982c` (before) and commit `340cbb0b` (after) took turns, three times, on a 32-core virtual machine that ran nothing else.
+Each was run by its own lab, with no warm-up. The tables give the runs in order.
+
+```sh
+cargo build --release --locked -p blindmesh -p blindmesh-lab -p blindmesh-links
+target/release/blindmesh-lab run testing/workloads/rough-storm.toml --links packet --quiet-spell 0s --report r.json
+testing/drivers/figures.py r.json
+```
+
+## `rough-storm`
+
+A third of the archives go dark in this workload. In every run five promises held, two were untested and none was broken.
+
+| Figure | Before | After |
+|---|---|---|
+| Longest wait for three copies, s | 89.2, 91.4, 87.4 | 88.2, 89.0, 102.7 |
+| Time until the mesh converged, s | 105.1, 105.3, 104.7 | 105.0, 103.4, 113.9 |
+| p99 wait, s | 43.8, 44.2, 43.8 | 45.3, 45.1, 43.5 |
+| p99 over floor | 1.241, 1.245, 1.234 | 1.271, 1.273, 1.230 |
+| Link bytes | 1.183, 1.175, 1.173 | 1.170, 1.174, 1.172 |
+| Reads | 198, 198, 198 | 198, 198, 198 |
+| Median read, ms | 282, 263, 215 | 430, 291, 416 |
+| p99 read, s | 8.3, 9.9, 4.7 | 11.0, 3.7, 6.6 |
+| Slowest read, s | 8.4, 10.9, 11.7 | 15.9, 4.4, 8.5 |
+| Reads refused | 0, 0, 0 | 0, 0, 0 |
+| Saves refused | 0, 0, 0 | 0, 0, 0 |
+| Objects never replicated | 0, 0, 0 | 0, 0, 0 |
+| Peak memory of a gateway, MiB | 18.9, 19.0, 19.2 | 20.5, 20.6, 20.1 |
+| Time the virtual processors waited for their host, s | 14, 15, 13 | 38, 8, 43 |
+
+The median read and a gateway's memory were higher in every run after the fixes than in any run before. The ranges of the drain overlap.
+The two runs with the slowest median read also waited longest for the host, so these runs do not show how much of that is due to the fixes.
+
+## `churn`
+
+The command was the same, with `churn.toml`. In every run five promises held, two were untested and none was broken.
+
+| Figure | Before | After |
+|---|---|---|
+| Longest wait for three copies, s | 40.7, 37.4, 39.6 | 42.0, 42.0, 37.3 |
+| Time until the mesh converged, s | 105.2, 107.3, 108.0 | 106.4, 109.2, 105.3 |
+| p99 wait, s | 25.9, 27.2, 26.7 | 27.2, 27.2, 27.6 |
+| p99 over floor | 1.112, 1.166, 1.134 | 1.158, 1.155, 1.168 |
+| Link bytes | 1.180, 1.194, 1.172 | 1.193, 1.183, 1.164 |
+| Reads | 769, 769, 769 | 769, 769, 769 |
+| Median read, ms | 450, 790, 527 | 453, 662, 553 |
+| p99 read, s | 7.8, 7.1, 8.1 | 13.2, 24.8, 10.4 |
+| Slowest read, s | 26.7, 25.7, 31.7 | 37.4, 37.6, 29.8 |
+| Reads refused | 0, 0, 0 | 0, 0, 0 |
+| Saves refused | 0, 0, 0 | 0, 0, 0 |
+| Objects never replicated | 0, 0, 0 | 0, 0, 0 |
+| Peak memory of a gateway, MiB | 19.4, 19.8, 19.6 | 21.5, 21.8, 20.9 |
+| Time the virtual processors waited for their host, s | 97, 55, 149 | 23, 1,109, 330 |
+
+The p99 read and a gateway's memory were higher in every run after the fixes than in any run before. The ranges of the drain overlap.
+A busy host disturbed the second and third runs after the fixes. But the first waited least of all six, and its p99 read was still 13.2 s. The cause was not looked for.
+
+## What was not measured
+
+Neither workload makes reads by name, so they give no share of certain reads, and do not show whether such reads are refused.
+No other workload or later commit was run, and no fix was measured by itself.
