@@ -33,6 +33,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Bodies before the check](bodies-before-the-check.md) | Where `churn` lost its time, parking, and the wait that has to stay |
 | [Earlier runs of the drain](earlier-runs.md) | Each release's figures |
 | [What the fixes cost](cost-of-the-fixes.md) | The price of mending 400 bugs one by one |
+| [What the bold fixes cost](cost-of-the-bold-fixes.md) | Two storms, before and after the first fixes since `3246982c` |
 | [A head start](head-start.md) | Bodies during the handshake, what else a failover lost, and what the floor leaves out |
 | [Jammed lines](jammed-lines.md) | How roll calls and further copies made the worst gateway worse |
 | [The last seconds](last-seconds.md) | What the check at a start bounds, four small cures, and a window that lost |
