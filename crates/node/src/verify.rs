@@ -209,7 +209,7 @@ pub(crate) async fn store(
         let damaged = driver.with_engine(|engine, _| engine.damage_in(&step));
         driver.with_engine(|engine, _| engine.note_damage(damaged));
         found.checked += step.checked;
-        found.damaged += damaged + step.torn;
+        found.damaged += damaged + step.torn + step.unmended;
         progress(found);
         if step.done {
             return Ok(found);

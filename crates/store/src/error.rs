@@ -43,10 +43,14 @@ pub enum Error {
 }
 
 impl Error {
-    /// `ENFILE` or `EMFILE`, which have these numbers on every Unix.
     pub(crate) fn is_want_of_descriptors(&self) -> bool {
-        cfg!(unix) && matches!(self, Self::Io(error) if matches!(error.raw_os_error(), Some(23 | 24)))
+        matches!(self, Self::Io(error) if is_want_of_descriptors(error))
     }
+}
+
+/// `ENFILE` or `EMFILE`, which have these numbers on every Unix.
+pub(crate) fn is_want_of_descriptors(error: &io::Error) -> bool {
+    cfg!(unix) && matches!(error.raw_os_error(), Some(23 | 24))
 }
 
 impl From<io::Error> for Error {

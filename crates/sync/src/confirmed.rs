@@ -15,6 +15,11 @@ pub struct Confirmed {
     /// How far each outbox is released.
     released: Vec<u64>,
     lacks: Vec<(Range<u64>, Lack)>,
+    /// What has rotted in the outboxes.
+    #[serde(default)]
+    rotted: Vec<Range<u64>>,
+    #[serde(default)]
+    is_any_forgotten: bool,
 }
 
 /// Why a write is not confirmed. The worst comes last.
@@ -35,8 +40,18 @@ pub enum Lack {
 }
 
 impl Confirmed {
-    pub(crate) fn new(released: Vec<u64>, lacks: Vec<(Range<u64>, Lack)>) -> Self {
-        Self { released, lacks }
+    pub(crate) fn new(
+        released: Vec<u64>,
+        lacks: Vec<(Range<u64>, Lack)>,
+        rotted: Vec<Range<u64>>,
+        is_any_forgotten: bool,
+    ) -> Self {
+        Self { released, lacks, rotted, is_any_forgotten }
+    }
+
+    /// Whether the archives have lost writes that they signed for, and all word of them too. That lasts until it is written off.
+    pub fn is_any_forgotten(&self) -> bool {
+        self.is_any_forgotten
     }
 
     /// Whether every write at these positions of one log is confirmed.
@@ -46,10 +61,16 @@ impl Confirmed {
 
     /// If not, the worst that any of them lacks.
     pub fn lack_of(&self, positions: Range<u64>) -> Option<Lack> {
+        let has_rotted = self.rotted.iter().any(|it| overlap(it, &positions));
+        self.lack_of_the_intact(positions).max(has_rotted.then_some(Lack::Lost))
+    }
+
+    /// The same, but for those that have rotted here.
+    pub fn lack_of_the_intact(&self, positions: Range<u64>) -> Option<Lack> {
         let last = positions.clone().next_back()?;
         let is_released =
             self.released.iter().any(|&end| Priority::at(end) == Priority::at(last) && last < end);
-        let lacks = self.lacks.iter().filter(|(it, _)| it.start < positions.end && positions.start < it.end);
+        let lacks = self.lacks.iter().filter(|(it, _)| overlap(it, &positions));
         lacks.map(|&(_, lack)| lack).chain((!is_released).then_some(Lack::Unsent)).max()
     }
 
@@ -69,6 +90,10 @@ impl Confirmed {
         let released = self.released.into_iter().filter_map(|it| Some(it.min(end_for(it)?)));
         let lacks =
             self.lacks.into_iter().filter(|(it, _)| end_for(it.start).is_some_and(|end| it.start < end));
-        Self { released: released.collect(), lacks: lacks.collect() }
+        Self { released: released.collect(), lacks: lacks.collect(), ..self }
     }
+}
+
+fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
+    one.start.max(other.start) < one.end.min(other.end)
 }

@@ -16,6 +16,8 @@ use crate::settings;
 const GRACE: Duration = Duration::from_secs(5);
 /// The longest that the backlog waits for a look, so as to leave in one visit with what that finds.
 const SLOW_LOOK: Duration = Duration::from_millis(1500);
+const FORGOTTEN: &str = "every archive has lost some data of this machine's, as when all are put back from backups: put those \
+                         files again, and then run `blindmesh write-off` here";
 
 #[derive(clap::Args, Default, Serialize, Deserialize)]
 pub struct Args {
@@ -162,6 +164,7 @@ impl Args {
             held_back.map(|said| format!("some files are held back, and so are {said}")),
             orphans,
             confirmed.owed().map(explain),
+            confirmed.is_any_forgotten().then(|| FORGOTTEN.to_owned()),
             (!is_caught_up).then(|| behind.to_owned()),
         ];
         expect_nothing_left(left.into_iter().flatten())

@@ -416,7 +416,7 @@ fn host(line: &mut Intruder, archives: &[Signer], heads: &Heads) -> io::Result<B
         summary: Summary::default(),
         has_room: true,
         needs_mending: None,
-        gone: None,
+        gone: None, forgotten: None,
     })?;
     let mut listener = wire::Listener::default();
     loop {

@@ -21,19 +21,30 @@ impl Losses {
 impl Cursor {
     /// The stretch of each log in which it may have parts that are not replicated.
     pub fn unsent(&self) -> impl Iterator<Item = Range<u64>> {
+        self.stretches().filter(|_| !self.is_replicated)
+    }
+
+    /// Where one of those ends, if there are any.
+    pub fn unsent_end(&self) -> Option<u64> {
+        self.unsent_until.filter(|_| !self.is_replicated)
+    }
+
+    /// The stretches that it still remembers, replicated or not.
+    pub fn stretches(&self) -> impl Iterator<Item = Range<u64>> {
         let first = self.unsent_until.map(|end| self.unsent_from..end);
         first.into_iter().chain(self.also_unsent.iter().flatten().cloned())
     }
 
     pub fn note_unsent(&mut self, position: u64) {
         let (same_log, mut others): (Vec<_>, Vec<_>) =
-            self.unsent().partition(|stretch| Priority::at(stretch.end) == Priority::at(position));
+            self.stretches().partition(|stretch| Priority::at(stretch.end) == Priority::at(position));
         others.push(same_log.first().map_or(position, |stretch| stretch.start.min(position))..position + 1);
         self.set_unsent(others);
     }
 
     pub fn set_unsent(&mut self, mut stretches: Vec<Range<u64>>) {
         let first = stretches.pop();
+        self.is_replicated = false;
         (self.unsent_from, self.unsent_until) =
             first.map_or((self.unsent_from, None), |it| (it.start, Some(it.end)));
         self.also_unsent = (!stretches.is_empty()).then(|| stretches.into());

@@ -52,7 +52,7 @@ pub(crate) enum Tag {
     Lost,
     /// Nothing: the name of the epoch of cursors.
     Epoch,
-    /// Nothing: how many envelopes a start has found damaged, and forgotten, since a scrub last said so.
+    /// Nothing: how many records of the key logs a start has found damaged, and forgotten, since a scrub last said so.
     RottenEnvelopes,
     /// Producer, capsule id: that id. Only an archive has these.
     CapsuleOf,
@@ -60,6 +60,10 @@ pub(crate) enum Tag {
     CapsulesFiled,
     /// A [`HandoutSlot`](crate::HandoutSlot): where its handout is.
     Handout,
+    /// The key of a note or a handout: that an archive has lost it to damage, and not stored it again.
+    LostKey,
+    /// A [`Place`]: damage in a key log that has been counted, and must stay as it is.
+    Spoilt,
 }
 
 impl Tag {

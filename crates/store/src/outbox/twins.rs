@@ -39,11 +39,16 @@ fn body_path(position: u64) -> String {
 impl Outbox {
     /// Makes sure that an object is either replicated, or durably here twice. Only then may a delta rest on it. Blocks.
     pub fn keep_twice(&self, position: u64) -> Result<()> {
-        if position >= self.cursor().position && !self.twins.lock().contains(&position) {
+        if self.needs_twin(position) {
             self.write_twin(position)?;
             self.twins.lock().insert(position);
         }
         Ok(())
+    }
+
+    /// Whether that would write one.
+    pub fn needs_twin(&self, position: u64) -> bool {
+        position >= self.cursor().position && !self.twins.lock().contains(&position)
     }
 
     /// Reads both copies of each such object, makes a damaged one again if it can, and says how many were damaged. Blocks.
@@ -116,6 +121,10 @@ impl Outbox {
     fn write_twin(&self, position: u64) -> Result<()> {
         let record = self.first_record(position)?;
         let entry = Entry::decode(record.clone()).ok_or(Error::Damaged)?;
+        // To try would fill the card under other saves.
+        if self.disk.free_bytes().is_ok_and(|free| free < entry.item.size) {
+            return Err(Error::Full);
+        }
         let (body_draft, draft) = (Temporary::new(self.disk.clone())?, Temporary::new(self.disk.clone())?);
         let file = self.disk.create(draft.path())?;
         file.write_at(0, &[&record, &crc32fast::hash(&record).to_le_bytes()])?;
@@ -159,7 +168,7 @@ impl Outbox {
         LargeFile::open(&*self.disk, &body_path(*position), item.id, item.size)
     }
 
-    fn has_intact_twin(&self, position: u64) -> bool {
+    pub(super) fn has_intact_twin(&self, position: u64) -> bool {
         let has_body = |entry: Entry| {
             !entry.is_large() || self.twin_body(&entry).is_ok_and(|it| it.find_harm().is_none())
         };

@@ -1,7 +1,7 @@
 //! Checking the erased records of the key logs, which no row names.
 //!
-//! One that has rotted is erased again, so that it counts once. What may be left of a key is not touched here: its row
-//! has told of that damage.
+//! One that has rotted is erased again, so that it counts once. What may be left of a key is not touched here, and
+//! only its place is noted.
 
 use blindmesh_seal::saturating_usize;
 
@@ -59,12 +59,18 @@ impl Store {
             .progress
             .overwrites()
             .any(|(log, it)| log == from.log && it.start < end && from.offset < it.end);
-        let Some(len) = erasable_len(&piece).filter(|_| !is_in_hand) else { return Ok((end, false)) };
+        if is_in_hand || piece.kind.is_none() {
+            return Ok((end, false));
+        }
+        let len = saturating_usize(piece.bytes - HEADER_BYTES);
 
         // The reads above may have been answered before a commit overwrote it. Nothing else asks for this length.
         let mut afresh = log.read_unchecked(from.offset, len + 1)?;
         afresh.truncate(saturating_usize(piece.bytes));
         let is_damaged = log.check(from.offset, &afresh).is_err();
+        if is_damaged && erasable_len(&piece).is_none() {
+            return Ok((end, self.note_spoilt(from)?));
+        }
         if is_damaged {
             tracing::warn!(place = ?from, "the place of an erased key has rotted on this disk");
             self.progress.blanks.push((from, len));

@@ -11,7 +11,7 @@ use crate::index::rows::{Condition, Place};
 use crate::index::{Index, IndexLocation};
 use crate::key_record::KeyRecord;
 use crate::ledger::Ledger;
-use crate::log::LogName;
+use crate::log::{Log, LogName};
 use crate::log_set::Extent;
 use crate::segment::{Contents, Entries, Entry, open_large};
 use crate::{Error, Result};
@@ -97,8 +97,10 @@ impl Store {
         let log = self.key_logs.adopt(name);
         let mut intact_to = extent.indexed;
         if !is_rot(&log) {
-            for record in log?.reader(extent.indexed, extent.size) {
+            let log = log?;
+            for record in log.reader(extent.indexed, extent.size) {
                 let record = record?;
+                self.count_if_rotten(&log, intact_to..record.offset)?;
                 self.step_over(name, replace(&mut intact_to, record.end())..record.offset);
                 if let Some(key) = KeyRecord::parse(self.mesh, &record) {
                     self.file_key(&key, Place { log: name, offset: record.offset }, record.payload.len())?;
@@ -108,9 +110,22 @@ impl Store {
                     return Ok(());
                 }
             }
+            self.count_if_rotten(&log, intact_to..extent.size)?;
         }
         self.step_over(name, intact_to..extent.size);
         self.key_logs.update(name, |extent| extent.indexed = extent.size);
+        Ok(())
+    }
+
+    /// A power cut leaves a record that is cut short, or a sector of zeros. Any other gap is rot. Either may hold a capsule, which stays.
+    fn count_if_rotten(&mut self, log: &Log, gap: Range<u64>) -> Result<()> {
+        if gap.is_empty() {
+            return Ok(());
+        }
+        let is_torn = log.ends_at(gap.start, gap.end) || log.may_be_torn(gap.clone())?;
+        if self.note_spoilt(Place { log: log.name(), offset: gap.start })? && !is_torn {
+            self.note_rot_at_start();
+        }
         Ok(())
     }
 

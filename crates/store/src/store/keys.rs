@@ -241,10 +241,7 @@ impl Store {
             match self.read_row(row)? {
                 Found::Intact(KeyRecord::Note(note)) => _ = self.envelopes.insert(id, (row.place, note)),
                 Found::Intact(_) | Found::Erased => {}
-                Found::Damaged => {
-                    self.rotten_envelopes = self.rotten_envelopes.saturating_add(1);
-                    self.ledger.index.set(key.clone(), &self.rotten_envelopes);
-                }
+                Found::Damaged => self.note_rot_at_start(),
             }
         }
         Ok(())
@@ -326,6 +323,7 @@ impl Store {
             // No row will name that copy, so it could never be erased later.
             self.blank(earlier);
         }
+        self.note_key_is_back(row.kind)?;
         self.ledger.index.set(row.kind.key(), &row);
         self.file_by_producer(row.kind);
         if let (Kind::Envelope(id), KeyRecord::Note(note)) = (row.kind, record) {
@@ -409,6 +407,7 @@ impl Store {
                 "a sealed key cannot be read from this disk; an archive fetches it again from the others"
             );
             self.set_aside(place.log, place.offset..place.offset + HEADER_BYTES + len as u64);
+            self.note_lost_key(kind, place);
             return self.unfile_key(row).map(|()| Found::Damaged);
         }
         let record = read?;
@@ -423,6 +422,7 @@ impl Store {
                     ?place,
                     "a sealed key has rotted on this disk; an archive fetches it again from the others"
                 );
+                self.note_lost_key(kind, place);
                 self.forget_key(row).map(|()| Found::Damaged)
             }
         }

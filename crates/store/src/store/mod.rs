@@ -23,6 +23,7 @@ mod rotten;
 mod scrub;
 mod spared;
 mod spool;
+mod unmended;
 mod unread;
 
 use std::collections::BTreeMap;

@@ -57,6 +57,8 @@ pub struct ScrubStep {
     pub batches: Vec<BatchRef>,
     /// The objects among them that were once held, and of which the pass has met no trace.
     pub unmet: u64,
+    /// Notes and handouts that were found damaged before this pass, and are not back.
+    pub unmended: u64,
     /// Objects in batches that a power cut tore, and that are not yet repaired.
     pub torn: u64,
     /// How often the index has proved wrong since the last step. It was rebuilt, and nothing was lost.
@@ -142,6 +144,7 @@ impl Store {
 
     /// Counts what is gone, and so was not met on the way.
     fn end_pass(&mut self, mut counted: u64, step: &mut ScrubStep) -> Result<()> {
+        step.unmended = self.lost_keys()?.saturating_sub(counted);
         for batch in self.report_lost()? {
             counted = counted.saturating_add(batch.count.into());
             step.found_rotten(batch);

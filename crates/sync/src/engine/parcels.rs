@@ -143,15 +143,17 @@ impl Engine {
         if self.side.with_holder(|it| it.greet(cx!(self), holder_view!(self))) {
             let summary = self.follower.summary_for_visitors(cx!(self));
             let over_allowance = self.follower.over_allowance(cx!(self));
-            let needs_mending_by = |cx: &mut Cx, visitor| self.follower.needs_mending_by(cx, visitor);
             let book = &self.roll_calls.knowledge.book;
+            let visitors = self.side.with_holder(|it| it.unwelcomed(cx!(self))).into_iter();
+            let forgotten = visitors.map(|it| (it, self.follower.forgotten_of(cx!(self), it, || book.positions(it)))).collect();
+            let needs_mending_by = |cx: &mut Cx, visitor| self.follower.needs_mending_by(cx, visitor);
             let gone_of = |cx: &Cx, visitor, had_receipts: &[_]| {
                 let mut once_held = book.positions(visitor);
                 once_held.extend(had_receipts.iter().cloned());
                 self.follower.gone_of(cx, visitor, once_held)
             };
             self.side
-                .with_holder(|it| it.welcome(cx!(self), summary, &over_allowance, needs_mending_by, gone_of));
+                .with_holder(|it| it.welcome(cx!(self), summary, &over_allowance, needs_mending_by, gone_of, &forgotten));
         }
     }
 }

@@ -31,10 +31,15 @@ impl Follower {
         if gone.is_empty() || cx.store.is_indexing() || !has_heard_all() {
             return Vec::new();
         }
-        let gone = Vec::from_iter(gone);
-        let logs = gone.chunk_by(|one, next| Priority::at(one.start) == Priority::at(next.start));
-        logs.map(|log| log[0].start..log[log.len() - 1].end).collect()
+        one_for_each_log(gone)
     }
+}
+
+/// For each log that has any of these positions, the stretch from the first to the last.
+pub(crate) fn one_for_each_log(positions: RangeSet<u64>) -> Vec<Range<u64>> {
+    let all = Vec::from_iter(positions);
+    let logs = all.chunk_by(|one, next| Priority::at(one.start) == Priority::at(next.start));
+    logs.map(|log| log[0].start..log[log.len() - 1].end).collect()
 }
 
 #[cfg(test)]

@@ -13,6 +13,7 @@ use super::frontier::{Frontier, Known};
 use super::gathering::{Challenge, Gathering};
 use super::{Holder, View};
 use crate::cx::Cx;
+use crate::follower::Forgotten;
 use crate::limits::{COPIES, FRESH_BYTES, LEAST_GRANT_BYTES, PROGRESS, QUEUE_STEP, progress_in_queue};
 use crate::line::Priority;
 use crate::peers::Conn;
@@ -185,6 +186,11 @@ impl Holder {
         !self.visits.unwelcomed.is_empty() && cx.is_due(self.visits.next_welcome)
     }
 
+    /// The machines that wait for a welcome.
+    pub fn unwelcomed(&self, cx: &Cx) -> Vec<MachineId> {
+        self.visits.unwelcomed.keys().filter_map(|&conn| Some(cx.conns.get(conn)?.peer)).collect()
+    }
+
     /// A summary takes time in proportion to the producers, so in a crowd one serves all who are waiting.
     pub fn welcome(
         &mut self,
@@ -193,16 +199,25 @@ impl Holder {
         over_allowance: &[MachineId],
         needs_mending_by: impl Fn(&mut Cx, MachineId) -> bool,
         gone_of: impl Fn(&Cx, MachineId, &[std::ops::Range<u64>]) -> Vec<std::ops::Range<u64>>,
+        forgotten: &BTreeMap<MachineId, Forgotten>,
     ) {
         self.visits.next_welcome =
             cx.now + WELCOME_PER_MACHINE * saturating_u32(cx.roster.machines().count());
         for (conn, visits) in std::mem::take(&mut self.visits.unwelcomed) {
             let Some(visitor) = cx.conns.get(conn).map(|open| open.peer) else { continue };
+            let forgotten = match forgotten.get(&visitor) {
+                Some(Forgotten::Asking) => {
+                    self.visits.unwelcomed.insert(conn, visits);
+                    continue;
+                }
+                Some(Forgotten::These(positions)) => Some(positions.clone()),
+                Some(Forgotten::CannotTell) | None => None,
+            };
             let has_room = cx.has_room() && !over_allowance.contains(&visitor);
             let needs_mending = (has_room && needs_mending_by(cx, visitor)).then_some(true);
             let had_receipts = self.visits.visitors.get(&conn).map_or(&[][..], |it| &it.had_receipts);
             let gone = Some(gone_of(cx, visitor, had_receipts)).filter(|gone| !gone.is_empty());
-            let welcome = Message::Welcome { summary, has_room, needs_mending, gone };
+            let welcome = Message::Welcome { summary, has_room, needs_mending, gone, forgotten };
             (0..visits).for_each(|_| cx.send(conn, &welcome));
         }
     }

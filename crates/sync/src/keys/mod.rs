@@ -254,6 +254,7 @@ impl Keys {
                 self.handouts.recount(cx);
             }
         }
+        self.forget_lost_keys_if_whole(cx);
         self.store_refused(cx);
         self.erase_retired(cx);
         self.handouts.begin_if_outdated(cx);
@@ -263,6 +264,18 @@ impl Keys {
         self.send_reports(cx);
         self.send_diallers(cx);
         self.tick_pulls(cx);
+    }
+
+    /// What was lost to damage may have been made anew, or be needed no longer.
+    fn forget_lost_keys_if_whole(&mut self, cx: &mut Cx) {
+        if cx.role == Role::Archive
+            && cx.has_quorum
+            && !self.is_surveying()
+            && self.handouts.owed.is_nothing()
+            && self.own_access(cx).to_rewrap == 0
+        {
+            cx.store.writable(WRITES).forget_lost_keys();
+        }
     }
 
     pub fn on_message(&mut self, cx: &mut Cx, peer: Peer, message: NoteMessage) -> Handled {

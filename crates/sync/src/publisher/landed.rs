@@ -15,6 +15,8 @@ use crate::statement::VerifiedReceipt;
 
 /// What the store had of ours when this gateway was first known not to follow archives. Earlier builds left no such file.
 const FETCHED_FILE: &str = "may-be-fetched";
+/// The outbox keeps the id of each object that has landed, until it has let go of that. These take about 3 MB.
+const MOST_UNRELEASED: u64 = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct Landed {
@@ -93,6 +95,11 @@ impl Landed {
     pub fn shift(&mut self, by: i64, prev: Option<BatchId>) {
         self.cursor = OutboxCursor { position: self.cursor.position.saturating_add_signed(by), prev };
         self.released = self.released.saturating_add_signed(by);
+    }
+
+    /// Whether no more should be sent until the outbox has let go of what has landed.
+    pub fn is_far_ahead(&self) -> bool {
+        self.cursor.position.saturating_sub(self.released) > MOST_UNRELEASED
     }
 
     pub fn is_unreleased(&self) -> bool {

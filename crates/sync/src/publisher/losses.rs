@@ -23,11 +23,13 @@ pub(super) struct LossLog {
     /// The last batch, and those before it that are not replicated. Each says whether it is.
     batches: Vec<(Batch, bool)>,
     has_signed_since_start: bool,
+    /// What the archives have lost of its log, with all word of it.
+    forgotten: Option<Range<u64>>,
 }
 
 impl LossLog {
     pub fn new(log: Priority) -> Self {
-        Self { log, batches: Vec::new(), has_signed_since_start: false }
+        Self { log, batches: Vec::new(), has_signed_since_start: false, forgotten: None }
     }
 
     pub fn load(cx: &mut Cx, log: Priority) -> Self {
@@ -39,6 +41,10 @@ impl LossLog {
             batches.extend(own.map(|batch| (batch, is_replicated)));
         }
         Self { batches, ..Self::new(log) }
+    }
+
+    pub fn note_forgotten(&mut self, of_all_logs: &[Range<u64>]) {
+        self.forgotten = of_all_logs.iter().find(|it| Priority::at(it.start) == self.log).cloned();
     }
 
     /// What the outbox has to say now.
@@ -56,7 +62,7 @@ impl LossLog {
         let unused = if lineage.outbox(self.log).shift() == 0 { outbox.unused() } else { Vec::new() };
         let in_log = |positions| lineage.in_log(self.log, positions);
         Account {
-            lost: last_stretches(outbox.rotted_positions().into_iter().filter_map(in_log).chain(told.lost)),
+            lost: last_stretches(outbox.rotted_positions().into_iter().filter_map(in_log).chain(told.lost).chain(self.forgotten.clone())),
             last_lost: last_lost.or(told.last_lost),
             last_unread: unread.as_ref().and(last_unread).and_then(missed),
             unread: Vec::from_iter(unread.and_then(in_log)),

@@ -4,6 +4,7 @@
 //! there since to be owed too. It is written whenever a start could not work that out, and before the outbox lets go.
 
 mod deltas;
+mod forgotten;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -47,6 +48,12 @@ struct Ledger {
     /// Their positions that, by the last welcome, no archive has any longer.
     #[cbor(n(5), default)] vanished: Vec<Range<u64>>,
     #[cbor(n(6), default)] deltas: deltas::Deltas,
+    /// All that the last welcome called gone, announced or not.
+    #[cbor(n(7), default)] gone: Vec<Range<u64>>,
+    /// The latest stretches that have been announced.
+    #[cbor(n(8), default)] announced: Vec<Range<u64>>,
+    /// What the last archive that could tell has called forgotten.
+    #[cbor(n(9), default)] forgotten: Vec<Range<u64>>,
 }
 
 /// What is known of the chains in a producer's logs.
@@ -133,6 +140,7 @@ impl Owed {
 
     /// Of a run that has grown since it was named, the rest is still owed.
     pub fn on_announced(&mut self, announced: &[Run]) {
+        self.now.note_announced(announced);
         for done in announced {
             self.now.runs.retain_mut(|(run, _)| {
                 let is_done = (run.start, run.tip) == (done.start, done.tip);
@@ -159,14 +167,16 @@ impl Owed {
     pub fn on_gone(&mut self, gone: &RangeSet<u64>) {
         let owed = RangeSet::from_iter(self.now.runs.iter().map(|(run, _)| run.positions()));
         let vanished = Vec::from_iter(owed.intersection(gone));
-        self.has_changed |= vanished != self.now.vanished;
-        self.now.vanished = vanished;
+        let all = Vec::from_iter(gone.iter().cloned());
+        self.has_changed |= (&vanished, &all) != (&self.now.vanished, &self.now.gone);
+        (self.now.vanished, self.now.gone) = (vanished, all);
     }
 
-    /// Gives up what has vanished, since it will never be announced, and says how many positions that is.
+    /// Gives up what has vanished or is forgotten, and says how many positions that is.
     pub fn write_off(&mut self) -> u64 {
-        let mut count = 0;
-        for gone in std::mem::take(&mut self.now.vanished) {
+        let mut count = self.now.write_off_announced();
+        let lost = [&mut self.now.vanished, &mut self.now.forgotten].map(std::mem::take);
+        for gone in RangeSet::from_iter(lost.into_iter().flatten()) {
             self.now.runs.retain_mut(|(run, _)| {
                 if run.start < gone.end && gone.start < run.end {
                     count += run.end.min(gone.end) - run.start.max(gone.start);
@@ -179,11 +189,17 @@ impl Owed {
         count
     }
 
-    pub fn confirmed(&self, lineage: &Lineage, logs: impl Iterator<Item = Priority>) -> Confirmed {
+    /// `mending` is what no archive has, while this machine may yet send it again.
+    pub fn confirmed(
+        &self,
+        lineage: &Lineage,
+        logs: impl Iterator<Item = Priority>,
+        mending: &[Range<u64>],
+    ) -> Confirmed {
         let accounts = self.now.runs.iter().filter(|(run, _)| run.is_of_losses());
         let mut lacks = Vec::from_iter(accounts.map(|(run, _)| (run.positions(), Lack::Unannounced)));
         lacks.extend(self.now.deltas.lacks(lineage.outboxes()));
-        let mut released = Vec::new();
+        let (mut released, mut rotted) = (Vec::new(), Vec::new());
         for log in logs {
             let (shifted, outbox) = (lineage.outbox(log), lineage.outbox(log).unshifted());
             // Read first, since whatever the cursor passes has been judged by then.
@@ -197,10 +213,16 @@ impl Owed {
                 lacks.push((shifted.to_outbox(run.start)..shifted.to_outbox(run.end), lack));
             }
             lacks.extend(outbox.spans_set_aside().into_iter().map(|positions| (positions, Lack::Unsent)));
-            let lost = outbox.rotted_positions().into_iter().chain(outbox.gone());
-            lacks.extend(lost.map(|positions| (positions, Lack::Lost)));
+            lacks.extend(outbox.gone().map(|positions| (positions, Lack::Lost)));
+            rotted.extend(outbox.rotted_positions());
+            for (stretches, lack) in
+                [(mending, Lack::Unsent), (&self.now.gone, Lack::Lost), (&self.now.forgotten, Lack::Lost)]
+            {
+                let own = stretches.iter().filter(|it| Priority::at(it.start) == log);
+                lacks.extend(own.map(|it| (shifted.to_outbox(it.start)..shifted.to_outbox(it.end), lack)));
+            }
         }
-        Confirmed::new(released, lacks)
+        Confirmed::new(released, lacks, rotted, !self.now.forgotten.is_empty())
     }
 }
 
@@ -238,6 +260,7 @@ impl Ledger {
         };
         chains(self) == chains(other)
             && self.deltas == other.deltas
+            && (&self.gone, &self.announced, &self.forgotten) == (&other.gone, &other.announced, &other.forgotten)
             && (self.is_denied, &self.vanished) == (other.is_denied, &other.vanished)
     }
 

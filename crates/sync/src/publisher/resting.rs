@@ -87,6 +87,11 @@ impl RestingDeltas {
         });
     }
 
+    /// What the archives are fetching from this machine, since none has it.
+    pub fn mending(&self) -> Vec<Range<u64>> {
+        self.called_gone.iter().flat_map(RangeSet::iter).cloned().collect()
+    }
+
     /// How many of a log's wait for its front to move.
     pub fn count(&self, outbox: &ShiftedOutbox, front: u64) -> u64 {
         let of_log = self.waiting.iter().filter(|it| it.log() == outbox.priority());

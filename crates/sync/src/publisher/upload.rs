@@ -45,12 +45,15 @@ pub(super) struct Upload<'a> {
 impl Upload<'_> {
     /// Appends one step of one flight, or nothing if all have to wait.
     pub fn step(&mut self, cx: &mut Cx) {
-        for batch in self.flights.take_unasked() {
+        for batch in self.flights.take_unasked(cx.frugal) {
             wire::put_message(self.out, &Message::Attest(batch.reference()));
         }
         // Readers are to hear of a loss before they have all that came after it.
         if let Some(index) = self.flights.next_account().filter(|_| self.session.is_cleared()) {
             self.advance(cx, index, Lane::Urgent);
+        }
+        if cx.frugal {
+            return;
         }
         if let Some(index) = self.next_held_page() {
             let lane = self.flights.get_mut(index).lane;

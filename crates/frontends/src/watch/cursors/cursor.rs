@@ -38,7 +38,7 @@ pub struct Cursor {
     /// Whether the file has yet to be compared with that, after it came to rest.
     #[n(4)]
     pub is_unchecked: bool,
-    /// The position after its last part in one log, until that is known to be replicated, or confirmed if it is to be deleted.
+    /// The position after its last part in one log, until that is known to be replicated. A file that is to be deleted keeps it.
     #[n(5)]
     pub unsent_until: Option<u64>,
     #[n(6)]
@@ -54,6 +54,9 @@ pub struct Cursor {
     /// The same two positions for each other log in which it may have unsent parts.
     #[n(40)]
     pub also_unsent: Option<Box<[Range<u64>]>>,
+    /// Whether three archives have had all those positions.
+    #[cbor(n(48), default)]
+    pub is_replicated: bool,
     /// Whether the file has left the folder, or another has its name.
     #[cbor(n(10), default)]
     pub is_gone: bool,
@@ -277,6 +280,7 @@ impl Cursor {
             mark: 0,
             unsent_from: 0,
             also_unsent: None,
+            is_replicated: false,
             is_gone: false,
             earlier: Earlier::default(),
             habit: None,

@@ -105,7 +105,7 @@ impl Cursors {
         let (Some(key), Ok(slot)) = (key, u32::try_from(*slot)) else { return false };
         let changed_s = u32::try_from(cursor.stamp.changed().0).ok().and_then(NonZero::new);
         let gone = cursor.is_gone.then(|| changed_s.unwrap_or(NonZero::<u32>::MIN));
-        let (unsent_until, inode) = (cursor.unsent_until.and_then(NonZero::new), cursor.stamp.short_inode());
+        let (unsent_until, inode) = (cursor.unsent_end().and_then(NonZero::new), cursor.stamp.short_inode());
         let stamp_digest = cursor.stamp.short_digest();
         let rest =
             Rest { number, slot, unsent_until, inode, stamp_digest, stillness, is_listed: false, gone };
@@ -156,7 +156,7 @@ impl Cursors {
         is_wanted: impl Fn(&Cursor) -> bool,
         change: impl Fn(&mut Cursor),
     ) -> usize {
-        let is_wanted = |it: &Cursor| it.unsent_until.is_some_and(&is_such_end) && is_wanted(it);
+        let is_wanted = |it: &Cursor| it.unsent_end().is_some_and(&is_such_end) && is_wanted(it);
         let mut count = self.update_where(is_wanted, &change);
         let unsent = self
             .resting

@@ -37,6 +37,7 @@ impl Cursor {
     /// Unlike after a loss, readers have its parts, and know what it displaced. A new `mark` keeps them from taking those parts.
     pub(super) fn save_again(&mut self, mark: Mark) {
         self.mark = mark;
+        self.set_unsent(Vec::from_iter(self.unsent()));
         (self.origin, self.is_announced, self.held) = (Origin::Lost, false, None);
     }
 }

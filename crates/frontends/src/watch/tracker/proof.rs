@@ -1,7 +1,7 @@
 //! Whether the archives have a file so surely that the logger's own copy may go.
 //!
-//! A cursor keeps the positions of its parts until they are replicated. Where files are deleted, it keeps them until they
-//! are confirmed.
+//! A cursor keeps the positions of its parts until they are replicated. Where files are deleted, it keeps them to the end,
+//! since the archives may lose a part between confirming it and that moment.
 
 use std::ops::Range;
 
@@ -29,7 +29,16 @@ impl Proof {
         Self { confirmed: Confirmed::default(), ends_at_start, covers_earlier_runs: false, is_wanted: false }
     }
 
-    /// Whether it covers the file whose cursor has this `unsent_until`.
+    /// What the archives lack of a cursor's parts. Rot in the outbox is left to the count of losses, since other files'
+    /// parts lie among these.
+    fn lack_of(&self, cursor: &Cursor) -> Option<Lack> {
+        let of_stretch = |it: Range<u64>| {
+            self.confirmed.lack_of(last_before(it.end)).max(self.confirmed.lack_of_the_intact(it))
+        };
+        cursor.stretches().filter_map(of_stretch).max()
+    }
+
+    /// Whether it may cover the file whose cursor has this `unsent_end`.
     pub fn covers(&self, unsent_until: Option<u64>) -> bool {
         self.covers_earlier_runs && unsent_until.is_none()
     }
@@ -57,12 +66,18 @@ impl Tracker {
     pub(in crate::watch) fn wants_proof(&mut self) -> bool {
         let finished = self.found.values().filter(|it| it.is_finished());
         for cursor in finished.filter_map(|it| self.cursors.get(it.number?)) {
-            self.proof.want_for(cursor.unsent_until);
+            self.proof.want_for(cursor.unsent_end());
+            self.proof.is_wanted |= cursor.is_replicated && self.proof.lack_of(cursor).is_some();
         }
         self.proof.is_wanted && self.proof.confirmed.owed().is_some()
     }
 
-    /// Whether a file that is finished and saved is to be deleted, given the `unsent_until` of its cursor.
+    /// Whether a file that is finished and saved is to be deleted.
+    pub(super) fn may_delete_file_of(&self, cursor: &Cursor) -> bool {
+        self.may_delete(cursor.unsent_end()) && (!self.needs_proof() || self.proof.lack_of(cursor).is_none())
+    }
+
+    /// Whether it could be, by the `unsent_end` of its cursor alone.
     pub(super) fn may_delete(&self, unsent_until: Option<u64>) -> bool {
         self.options.delete && (self.options.delete_unsent || self.proof.covers(unsent_until))
     }
@@ -75,21 +90,26 @@ impl Tracker {
         if !self.needs_proof() {
             return losses::note_safe(&mut self.cursors, |stretch| outbox.is_released_through(stretch.end));
         }
-        let (confirmed, mark) = (&self.proof.confirmed, random(&mut *self.entropy));
-        let worst = |cursor: &Cursor| cursor.unsent().filter_map(|stretch| confirmed.lack_of(stretch)).max();
-        self.cursors.update_unsent(
-            |end| matches!(confirmed.lack_of(last_before(end)), None | Some(Lack::Lost | Lack::Orphaned)),
-            |cursor| worst(cursor) >= Some(Lack::Lost),
-            |cursor| {
-                if worst(cursor) == Some(Lack::Orphaned) {
-                    cursor.save_again(mark ^ cursor.mark);
-                } else {
-                    cursor.start_over();
-                }
+        let (proof, mark) = (&self.proof, random(&mut *self.entropy));
+        let judge = |cursor: &mut Cursor| match proof.lack_of(cursor) {
+            Some(Lack::Orphaned) => {
+                cursor.save_again(mark ^ cursor.mark);
                 cursor.set_unsent(Vec::new());
-            },
+            }
+            Some(Lack::Lost) => cursor.start_over(),
+            _ => (cursor.is_replicated, cursor.earlier.may_be_unsent) = (true, false),
+        };
+        let is_decided = |lack| !matches!(lack, Some(Lack::Unsent | Lack::Vanished));
+        self.cursors.update_unsent(
+            |end| is_decided(proof.confirmed.lack_of(last_before(end))),
+            |cursor| is_decided(proof.lack_of(cursor)),
+            judge,
         );
-        losses::note_safe(&mut self.cursors, |stretch| confirmed.covers(stretch));
+        for number in self.found.values().filter(|it| it.is_finished()).filter_map(|it| it.number) {
+            if self.cursors.get(number).is_some_and(|cursor| proof.lack_of(cursor) >= Some(Lack::Lost)) {
+                self.cursors.update(number, judge);
+            }
+        }
     }
 }
 

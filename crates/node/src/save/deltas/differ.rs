@@ -13,7 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::locks::{self, LEAST_WINDOW_BYTES, Picker, Window};
 use super::memo::{Losses, Memo, Prospect, Secrets, Subject, Version};
 use super::{Draft, Memos, hash_name};
-use crate::Meta;
+use crate::{Meta, Saver};
 
 /// How much of an object waits while a memo is sought that it opens.
 const HEAD_BYTES: usize = 256 << 10;
@@ -29,6 +29,7 @@ const SCATTERED_BYTES: u64 = 64 << 10;
 const CHEAP_BYTES: u64 = 1 << 10;
 
 pub(in crate::save) struct Differ {
+    saver: Arc<Saver>,
     memos: Arc<Memos>,
     subject: Subject,
     size: u64,
@@ -75,7 +76,7 @@ pub(in crate::save) struct Resting {
 }
 
 impl Differ {
-    pub fn new(memos: Arc<Memos>, meta: &Meta, priority: Priority) -> Self {
+    pub fn new(saver: Arc<Saver>, memos: Arc<Memos>, meta: &Meta, priority: Priority) -> Self {
         let subject = Subject {
             name_hash: leaving_no_plaintext(|| hash_name(&meta.name)),
             offset: meta.part.map_or(0, |part| part.offset),
@@ -86,6 +87,7 @@ impl Differ {
         };
         let (size, waiting, checker, notes, chain, maps, passed_over_bytes, room) = Default::default();
         Self {
+            saver,
             memos,
             subject,
             size,
@@ -259,6 +261,10 @@ impl Differ {
         let count = self.versions_to_rest_on(memo);
         if count == 0 || maps[..count - 1].iter().map(Map::count).sum::<usize>() > MAX_COPIES_IN_CHAIN {
             return;
+        }
+        let bytes = self.memos.bytes_to_secure(&memo.chain[..count]);
+        if bytes > 0 {
+            self.saver.make_way(blindmesh_seal::saturating_usize(bytes)).await;
         }
         if !self.memos.secure(memo.chain[..count].iter().map(|it| it.base.position).collect()).await {
             return;

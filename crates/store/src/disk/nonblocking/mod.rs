@@ -17,6 +17,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::{Disk, File};
+use crate::error::is_want_of_descriptors;
 use answers::{Answers, Question};
 use handle::{Handle, QueuedFile};
 
@@ -47,7 +48,7 @@ struct State {
     /// How many have left the queue.
     made: u64,
     queued_bytes: u64,
-    /// The disk had no room for the first change, which will be tried again.
+    /// There was no room, or no file descriptor, for the first change, which will be tried again.
     is_stuck: bool,
     /// The names that could not be given to files.
     failed_links: Vec<String>,
@@ -159,7 +160,7 @@ impl NonBlocking {
         self.state().answers.forget_file(path);
     }
 
-    /// Blocks until the changes so far are made. Fails only if the disk has no room for them just now.
+    /// Blocks until the changes so far are made. Fails only if there is no room, or no file descriptor, for them just now.
     pub fn write_out(&self) -> io::Result<()> {
         let _writing = self.0.writing.lock();
         let count = self.state().changes.len();
@@ -191,7 +192,7 @@ impl NonBlocking {
         };
         let mut state = self.state();
         match (made, change) {
-            (Err(error), _) if is_full(&error) => return Err(error),
+            (Err(error), _) if is_full(&error) || is_want_of_descriptors(&error) => return Err(error),
             (Err(_), Change::Link(_, to)) => state.failed_links.push(to),
             (Err(error), Change::CreateDir(path) | Change::Remove(path)) => {
                 tracing::warn!(%error, path, "a name could not be made, or removed")

@@ -66,6 +66,10 @@ impl Owed {
         !self.unchecked.is_empty()
     }
 
+    pub(in crate::keys) fn is_nothing(&self) -> bool {
+        !self.has_work() && self.settled.is_empty()
+    }
+
     /// A number that changes when more is owed. `None` if nothing is, or no handout could be stored.
     pub(in crate::keys) fn report(&self, cx: &Cx) -> Option<u64> {
         let can_store = !cx.store.is_full() && !cx.store.is_failed();

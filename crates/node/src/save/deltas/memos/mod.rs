@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use super::locks::{Key, Window};
-use super::memo::{Losses, Memo, Prospect, Subject};
+use super::memo::{Losses, Memo, Prospect, Subject, Version};
 use super::shelf::Shelf;
 use crate::OutboxMarks;
 use crate::context::Context;
@@ -140,14 +140,21 @@ impl Memos {
 
     /// Whether all of these would outlast damage to any one copy. If not, a delta would be less safe than the whole file.
     /// One that is unsent is given a second copy here. One that is replicated must be in the store, to be sent again.
+    /// A card that has no room for the second copy has none for the whole file either, so there the one copy has to do.
     pub(super) async fn secure(self: &Arc<Self>, positions: Vec<u64>) -> bool {
         let is_secured = |outbox: &Arc<Outbox>, position| {
-            position >= outbox.cursor().position && outbox.keep_twice(position).is_ok()
+            position >= outbox.cursor().position && matches!(outbox.keep_twice(position), Ok(()) | Err(blindmesh_store::Error::Full))
                 || outbox.has_copy(position)
         };
         let outboxes = self.outboxes.clone();
         blocking(move || positions.into_iter().all(|at| outboxes.at(at).is_some_and(|it| is_secured(it, at))))
             .await
+    }
+
+    /// The room that this would take.
+    pub(super) fn bytes_to_secure(&self, chain: &[Version]) -> u64 {
+        let needs_twin = |at: u64| self.outboxes.at(at).is_some_and(|outbox| outbox.needs_twin(at));
+        chain.iter().filter(|it| needs_twin(it.base.position)).map(|it| it.sent_bytes).sum()
     }
 
     fn has_had(&self, position: u64) -> bool {
