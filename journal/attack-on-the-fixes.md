@@ -35,7 +35,6 @@ The same models read the older tests that had been changed. These are weaker tha
 | `watch/tests/moves.rs` | It drops the slow copy, which is `rows5`. |
 | `watch/tests/succession.rs` and `histories/src/rows.rs` | They accept rows that come twice with a warning. |
 | `cli/tests/attack/main.rs` | `assert_unharmed` lets every caller's laptop be unsure. |
-| `attack/tests/attack/announcing.rs` | It does not show that a wait ends beside silent archives. |
 | `attack/tests/chatter.rs` | It [counts over three times as long](bug-chatter-test-depends-on-phase.md), so a burst can pass. |
 | `upgrade/folders.rs` | The laptop on a full disk lists the files first. Only that of `3246982c` needs to. |
 | About thirty set-ups | They let all archives meet first, or switch the check at a start off. That hides stalls such as `dark5`. |
@@ -46,7 +45,6 @@ A script in `testing/known/settled` that is marked as a race is only skipped if 
 
 - `watch-delete` seems still to drop equal days, if the logger gives every file one fixed time. That would be the rest of `lead13`.
 - A frozen archive uses up half of the 10 s after which `export` goes ahead unchecked. Over a slow radio it might use all.
-- A `sync` that is killed may use up the one report of an orphan, and over 256 stubs may crowd an orphan's out.
 - `put` saves another machine's key file, and `send` accepts the admin's own.
 - A doubt about one station fails an s3fs read of others by a pattern.
 - `recover read` wrote no piece of a large file that had been cut short.

@@ -34,9 +34,15 @@ Our first plan was to clear only what a welcome had called gone, but a welcome k
 ## The simulator's check
 
 `blindmesh-sim --confirming` looks every 10 ms at what a gateway calls confirmed. A quorum must have each such write's announcement, and its bytes and those of its bases must be intact on some archive.
-It does not run the real reader, and its deltas only name their bases. The plants `forget-what-is-owed` and `trust-the-bases` put core1 and K1 back. Of 40 seeds, 32 and 35 then failed, and of 600 with no plant, none did.
+Each seed is then played again with the real reader, which starts from an empty disk at each confirmation, and reads the write and its bases by id. Its deltas only name their bases. The plants `forget-what-is-owed` and `trust-the-bases` put core1 and K1 back. Of 40 seeds, 32 and 35 then failed, and of 600 with no plant, none did.
 
 ## What `sync` says
 
 Exit 3 for a failed look was once built and taken out, since a script that tries again spends the radio ([the look](sync-and-the-look.md)). But scripts and people also delete cards on exit 0, and that cannot be undone.
 We considered a `sync --all` for them. That leaves the unsafe meaning as the default, so the flag goes the other way: `--allow-held-back`.
+
+## One list of duties
+
+A machine that only ran `sync` never scrubbed, and as a librarian never made a round, since each timer counted running time. `node/duties.rs` has the one list. A running node loops over it. A `sync` with no node does what has fallen due by the clock, which `files/duties` keeps.
+A scrub in a `sync` reads its share for the time that has passed, and at most 256 MB. It runs beside the exchange and not after it, or a gateway with no link would never come to it. A whole `verify` once a week was the simpler way, but it could hold up a laptop's `sync` for an hour.
+`settled/duties1_*.py` is the test.

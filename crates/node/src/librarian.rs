@@ -8,12 +8,9 @@ use blindmesh_reader::{Desk, Reader, Round, SheetLock};
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Filing, ObjectId};
 use futures_util::future::BoxFuture;
-use tokio::time::sleep;
 
 use crate::{Meta, Result, Saver, blocking};
 
-/// A node that only stands in for one command has mostly gone by then.
-const FIRST_ROUND_AFTER: Duration = Duration::from_secs(60);
 /// A listing fetches every batch since the last round, and each round adds a few kB to the archives for each station.
 const ROUNDS_APART: Duration = Duration::from_secs(3600);
 
@@ -31,26 +28,22 @@ pub(crate) async fn update(reader: &Reader, saver: &Arc<Saver>) -> Result<Round>
     Ok(reader.update_library(Arc::new(SaversDesk(saver.clone()))).await?)
 }
 
-/// Does a round each hour, and checks the other librarians' work, whenever this laptop is a librarian.
-pub(crate) async fn run(reader: Reader, saver: Arc<Saver>) {
-    let mut pause = FIRST_ROUND_AFTER;
-    loop {
-        sleep(std::mem::replace(&mut pause, FIRST_ROUND_AFTER)).await;
-        if !reader.is_librarian() {
-            continue;
-        }
-        match update(&reader, &saver).await {
-            Ok(round) if round.more => pause = Duration::ZERO,
-            Ok(Round { added, behind, .. }) => {
-                tracing::info!(added, behind = behind.len(), "brought the manifests up to date");
-                if let Err(error) = reader.check_other_librarians().await {
-                    tracing::debug!(%error, "the other librarians' work will be checked next time");
-                }
-                pause = ROUNDS_APART;
-            }
-            Err(error) => tracing::debug!(%error, "the manifests will be brought up to date later"),
-        }
+/// Does a round, checks the other librarians' work, and says when the next is due. `None` if it fails, or this is no librarian.
+pub(crate) async fn round(reader: &Reader, saver: &Arc<Saver>) -> Option<Duration> {
+    if !reader.is_librarian() {
+        return None;
     }
+    let updated = update(reader, saver).await;
+    let Round { added, behind, more, .. } =
+        updated.inspect_err(|error| tracing::debug!(%error, "the manifests will be brought up to date later")).ok()?;
+    if more {
+        return Some(Duration::ZERO);
+    }
+    tracing::info!(added, behind = behind.len(), "brought the manifests up to date");
+    if let Err(error) = reader.check_other_librarians().await {
+        tracing::debug!(%error, "the other librarians' work will be checked next time");
+    }
+    Some(ROUNDS_APART)
 }
 
 struct SaversDesk(Arc<Saver>);

@@ -1,4 +1,4 @@
-//! The routine check of what the engine's own scrub leaves out: unsent data, and then the small files.
+//! The routine check of what the engine's own scrub leaves out: unsent data, and the store of a node that does not stay running.
 //!
 //! Unsent data has no other copy, and may wait for months. Rot there has to be found while the logger still has the file.
 
@@ -6,14 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_seal::Priority;
-use blindmesh_store::{Outbox, files};
+use blindmesh_store::{Outbox, Scrub, files};
 use blindmesh_sync::Engine;
-use tokio::time::Instant;
 
 use crate::driver::Driver;
 use crate::local_store::LocalStore;
-use crate::roster_copy::RosterCopy;
-use crate::verify::{self, SmallFiles};
+use crate::verify;
 use crate::walk::OutboxWalk;
 use crate::{Result, blocking};
 
@@ -22,40 +20,43 @@ const PLACE_FILE: &str = "scrub-unsent";
 /// Unsent data is read at least this often, however long the store's pass may take.
 const LONGEST_PASS: Duration = Duration::from_secs(24 * 3600);
 const STEPS_IN_A_PASS: u32 = 144;
-/// The first step comes sooner, for a gateway that is never on for long.
-const FIRST_STEP: Duration = Duration::from_secs(60);
+/// The same for the store, where a `sync` scrubs that.
+const STORE_PLACE_FILE: &str = "scrub-by-sync";
+/// The most that is read at once, since a `sync` waits for it.
+const MOST_BYTES: f64 = (256 << 20) as f64;
 
-pub(crate) async fn run(
-    store: LocalStore,
-    driver: Arc<Driver>,
-    roster: Arc<RosterCopy>,
-    files: Arc<SmallFiles>,
-    interval: Duration,
-) {
-    let pass = interval.clamp(Duration::from_secs(1), LONGEST_PASS);
-    let pause = (pass / STEPS_IN_A_PASS).max(Duration::from_secs(1));
-    let mut checked_files_at = Instant::now();
-    driver.tick_after(pause.min(FIRST_STEP)).await;
-    loop {
-        let unsent_bytes = store.count_in_outboxes(Outbox::pending_bytes);
-        if unsent_bytes > 0
-            && let Err(error) = step(&store, &driver, unsent_bytes / (pass.as_secs() / pause.as_secs())).await
-        {
-            tracing::warn!(%error, "the routine check of unsent data had to leave some out");
-        }
-        if checked_files_at.elapsed() >= interval {
-            checked_files_at = Instant::now();
-            let parts = (store.clone(), driver.clone(), roster.clone(), files.clone());
-            // Each file that has rotted is logged, and mended if it can be.
-            driver.cx().tasks.long_job(move || parts.3.check(&parts.0, &parts.1, &parts.2)).await.ok();
-        }
-        driver.tick_after(pause).await;
-    }
+/// The time between two steps.
+pub(crate) fn pause(interval: Duration) -> Duration {
+    (interval.min(LONGEST_PASS) / STEPS_IN_A_PASS).max(Duration::from_secs(1))
 }
 
-/// Reads about this much, and at least one batch.
-async fn step(store: &LocalStore, driver: &Arc<Driver>, most_bytes: u64) -> Result<()> {
-    let Some(outboxes) = store.outboxes() else { return Ok(()) };
+/// How much of a `pass` over so many bytes is due after so long.
+#[expect(clippy::cast_possible_truncation, reason = "it is at most MOST_BYTES")]
+fn due_bytes(bytes: u64, pass: Duration, waited: Duration) -> u64 {
+    (bytes as f64 * waited.div_duration_f64(pass.max(Duration::from_secs(1)))).min(MOST_BYTES) as u64
+}
+
+/// Reads what is due of the store, as far as the end of a pass.
+pub(crate) async fn stored(store: &LocalStore, driver: &Arc<Driver>, interval: Duration, waited: Duration) -> Result<()> {
+    let (disk, most_bytes) = (store.disk().clone(), due_bytes(store.look(|it| it.stored_bytes()), interval, waited));
+    let saved = blocking(move || files::load(&*disk, STORE_PLACE_FILE)).await.ok().flatten();
+    let (mut place, mut read_bytes): (Scrub, _) = (saved.and_then(|it| minicbor::decode(&it).ok()).unwrap_or_default(), 0);
+    loop {
+        let (step, _) = verify::step_of_store(store, driver, &mut place).await?;
+        read_bytes += step.bytes;
+        if step.done || read_bytes > most_bytes {
+            break;
+        }
+    }
+    let (disk, bytes) = (store.disk().clone(), minicbor::to_vec(place).expect("a Vec takes any write"));
+    Ok(blocking(move || files::save(&*disk, STORE_PLACE_FILE, &bytes)).await?)
+}
+
+/// Reads what is due of the outboxes, and at least one batch.
+pub(crate) async fn unsent(store: &LocalStore, driver: &Arc<Driver>, interval: Duration, waited: Duration) -> Result<()> {
+    let unsent_bytes = store.count_in_outboxes(Outbox::pending_bytes);
+    let Some(outboxes) = store.outboxes().filter(|_| unsent_bytes > 0) else { return Ok(()) };
+    let most_bytes = due_bytes(unsent_bytes, interval.min(LONGEST_PASS), waited);
     let (disk, folder) = (store.disk().clone(), driver.cx().folder.data_dir().join("outbox"));
     let from = blocking(move || {
         verify::drop_caches(&folder).ok();

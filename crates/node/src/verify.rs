@@ -199,23 +199,30 @@ pub(crate) async fn store(
 ) -> Result<Verified> {
     // What the store has lately read is to be read again.
     store.look(|store| (0..2).for_each(|_| store.age()));
-    let (mut scrub, only_waiting) = (Scrub::default(), ScrubStep { waiting: true, ..ScrubStep::default() });
+    let mut scrub = Scrub::default();
     loop {
-        let step = store.read(|store| {
-            let step = store.scrub(&mut scrub, STEP_BYTES as u64)?;
-            if step == only_waiting { Err(store::Error::Cold) } else { Ok(step) }
-        });
-        let step = step.await?;
-        let damaged = driver.with_engine(|engine, _| engine.damage_in(&step));
-        driver.with_engine(|engine, _| engine.note_damage(damaged));
+        let (step, damaged) = step_of_store(store, driver, &mut scrub).await?;
         found.checked += step.checked;
         found.damaged += damaged + step.torn + step.unmended;
         progress(found);
         if step.done {
             return Ok(found);
         }
-        tokio::task::yield_now().await;
     }
+}
+
+/// Also says how much damage it found that is not written off. That is fetched again.
+pub(crate) async fn step_of_store(store: &LocalStore, driver: &Arc<Driver>, scrub: &mut Scrub) -> Result<(ScrubStep, u64)> {
+    let only_waiting = ScrubStep { waiting: true, ..ScrubStep::default() };
+    let step = store.read(|store| {
+        let step = store.scrub(scrub, STEP_BYTES as u64)?;
+        if step == only_waiting { Err(store::Error::Cold) } else { Ok(step) }
+    });
+    let step = step.await?;
+    let damaged = driver.with_engine(|engine, _| engine.damage_in(&step));
+    driver.with_engine(|engine, _| engine.note_damage(damaged));
+    tokio::task::yield_now().await;
+    Ok((step, damaged))
 }
 
 fn read_all(outbox: &Outbox, file: &LargeFile) -> store::Result<()> {

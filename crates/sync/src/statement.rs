@@ -196,6 +196,11 @@ pub(crate) fn with_heads(subject: &[u8], heads: &Heads) -> Vec<u8> {
     bytes
 }
 
+/// Enough of an id to tell a few batches of one producer apart.
+pub(crate) fn short(batch: BatchId) -> u32 {
+    u32::from_le_bytes(*batch.as_bytes().first_chunk().expect("an id has 32 bytes"))
+}
+
 /// What stands for a key where radio bytes count. A signature settles any doubt.
 pub(crate) fn key_prefix(id: MachineId) -> u32 {
     (prefix(id.as_bytes()) >> 32) as u32

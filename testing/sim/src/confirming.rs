@@ -2,25 +2,32 @@
 //!
 //! So a quorum has its announcement, and its bytes and those of its bases are intact on some archive. The gateway writes files
 //! and deltas at every priority, on either side of a split, and is killed at any moment. Bases rot on every archive unnoticed.
+//!
+//! Each seed is played twice. The second time, the real reader also reads each write and its bases as soon as it is confirmed.
 
 use std::time::Duration;
 
+use blindmesh_reader::{Doubts, Error, Target};
 use blindmesh_roster::Role;
-use blindmesh_seal::{Awaited, Priority};
+use blindmesh_seal::{Awaited, ObjectId, Priority};
 use blindmesh_store::{Disk, MemDisk};
 use blindmesh_sync::Lack;
 use blindmesh_sync::quorum::quorum_of;
 use fastrand::Rng;
 
 use crate::cast::{self, Cast};
+use crate::reads::Readings;
 use crate::shares::Terms;
 use crate::world::World;
 use crate::{Tally, Violation, quorums};
 
 const SECOND: Duration = Duration::from_secs(1);
 const STEP: Duration = Duration::from_millis(10);
+const READER: usize = 0;
+const PLAINTEXT: [u8; 40] = [7; 40];
 
 struct Write {
+    id: ObjectId,
     position: u64,
     ciphertext: Vec<u8>,
     /// Earlier writes, by their places in the list.
@@ -33,10 +40,17 @@ struct Story {
     gateway: usize,
     archives: Vec<usize>,
     writes: Vec<Write>,
+    /// The archives that the gateway reaches. The others reach only each other.
+    side: Vec<usize>,
 }
 
 /// Plays one seed.
 pub fn run_confirming(seed: u64, verbose: bool) -> Result<Tally, Violation> {
+    let tally = play(seed, verbose, false)?;
+    Ok(Tally { user_reads: play(seed, verbose, true)?.user_reads, ..tally })
+}
+
+fn play(seed: u64, verbose: bool, has_reader: bool) -> Result<Tally, Violation> {
     let mut dice = Rng::with_seed(seed);
     let count = [4, 7, 9][dice.usize(..3)];
     let terms = if dice.bool() { Terms::draw(count, &mut dice) } else { Terms::default() };
@@ -48,12 +62,15 @@ pub fn run_confirming(seed: u64, verbose: bool) -> Result<Tally, Violation> {
     }
     let of = |role| Vec::from_iter((0..machines.len()).filter(|&it| machines[it].role == role));
     let (gateway, archives) = (of(Role::Gateway)[0], of(Role::Archive));
+    let readings = has_reader.then(|| Readings::grant(&machines, READER, &mut dice));
     let mut story = Story {
+        side: archives.clone(),
         world: World::among(recovery, machines, dice, verbose),
         gateway,
         archives,
         writes: Vec::new(),
     };
+    story.world.readings = readings;
     for _ in 0..4 {
         story.settle()?;
         if story.world.dice.bool() { story.split()? } else { story.rot_a_base()? }
@@ -65,6 +82,7 @@ pub fn run_confirming(seed: u64, verbose: bool) -> Result<Tally, Violation> {
 impl Story {
     /// With all joined, each write is confirmed in the end, unless it is an orphan.
     fn settle(&mut self) -> Result<(), Violation> {
+        self.side = self.archives.clone();
         self.world.join_all(4 * SECOND)?;
         self.save(None)?;
         for _ in 0..20 {
@@ -88,6 +106,7 @@ impl Story {
         let (few, rest) = archives.split_at(3);
         for side in [few, rest] {
             self.world.fault(gateway, format_args!("== writes among {side:?}"));
+            self.side = side.to_vec();
             let is_inside = |it| it == gateway || side.contains(&it);
             self.world.keep_links(|a, b| is_inside(a) == is_inside(b))?;
             for _ in 0..self.world.dice.u8(1..=4) {
@@ -142,7 +161,7 @@ impl Story {
         let mut bases = base.map(|base| [&writes[base].bases[..], &[base]].concat()).unwrap_or_default();
         let (priority, mut saved) = (Priority::ALL[world.dice.usize(..Priority::ALL.len())], None);
         let outcome = world.machines[*gateway].seal_and_write(
-            &[vec![7; 40]],
+            &[PLAINTEXT.to_vec()],
             &mut world.dice,
             |outboxes, capsule, objects, entropy| {
                 let outbox_of = |position| outboxes.at(position).expect("it was saved there");
@@ -167,10 +186,10 @@ impl Story {
                 Ok(())
             },
         );
-        let (position, ciphertext) = outcome.ok().and(saved).expect("its card is sound");
+        let (ids, (position, ciphertext)) = outcome.ok().zip(saved).expect("its card is sound");
         world.tell(*gateway, format_args!("saves {position} on the writes {bases:?}"));
         world.tally.objects += 1;
-        writes.push(Write { position, ciphertext, bases, is_confirmed: false });
+        writes.push(Write { id: ids[0], position, ciphertext, bases, is_confirmed: false });
         world.drive(world.process(*gateway).expect("it runs"), |engine, now| {
             engine.saved(now);
             engine.replicate(now);
@@ -206,10 +225,49 @@ impl Story {
             let Write { position, is_confirmed, .. } = self.writes[index];
             if !is_confirmed && confirmed.covers(position..position + 1) {
                 self.check_readable(index)?;
+                if self.world.readings.is_some() {
+                    self.read(index)?;
+                }
                 self.writes[index].is_confirmed = true;
                 self.world.tally.announced += 1;
             }
         }
+        Ok(())
+    }
+
+    /// A laptop with an empty disk reads a write and its bases, while a third of the archives are out of its reach. It may be
+    /// refused what those hold, but never told that there is no such thing. With all in reach it must get the bytes.
+    fn read(&mut self, index: usize) -> Result<(), Violation> {
+        let mut dark = self.archives.clone();
+        self.world.dice.shuffle(&mut dark);
+        dark.truncate(dark.len() / 3);
+        self.start_reader(&dark)?;
+        for needed in [&[index], &self.writes[index].bases[..]].concat() {
+            let (Write { id, position, .. }, mut doubts) = (&self.writes[needed], Doubts::default());
+            let (target, position) = (Target::Id(*id), *position);
+            loop {
+                let process = self.world.process(READER).expect("it runs");
+                match self.world.read_anew(process, &target, &mut doubts)? {
+                    Ok((_, bytes)) if bytes == PLAINTEXT => break,
+                    Err(refusal) if !dark.is_empty() && is_unsure(&refusal) => {
+                        dark.clear();
+                        self.start_reader(&dark)?;
+                    }
+                    read => return Err(Violation::Read(format!("{position} is confirmed, and reads as {read:?}"))),
+                }
+            }
+            self.world.tally.user_reads += 1;
+        }
+        Ok(())
+    }
+
+    fn start_reader(&mut self, dark: &[usize]) -> Result<(), Violation> {
+        let Self { world, gateway, side, .. } = self;
+        world.stop(READER, false)?;
+        world.machines[READER].disk = MemDisk::new();
+        let is_inside = |it| it == *gateway || side.contains(&it);
+        world.keep_links(|a, b| if a == READER { !dark.contains(&b) } else { is_inside(a) == is_inside(b) })?;
+        world.start(READER);
         Ok(())
     }
 
@@ -235,6 +293,10 @@ impl Story {
         }
         Ok(())
     }
+}
+
+fn is_unsure(refusal: &Error) -> bool {
+    refusal.is_lack() || matches!(refusal, Error::NotFound { doubts, .. } if !doubts.is_empty())
 }
 
 /// Where a store has these bytes.

@@ -4,7 +4,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use blindmesh_node::{Confirmed, Fault, Folder, Lack, Looked, Node, Priority, Role, State, Status};
+use blindmesh_node::{Asker, Confirmed, Fault, Folder, Lack, Looked, Node, Priority, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, status};
@@ -55,7 +55,7 @@ pub struct Synced {
     pub is_caught_up: bool,
     /// How many deltas have been found to rest on what no archive can give, and no command has told of.
     pub bereft: u64,
-    /// The files that this sync sent as deltas of what may be lost, or is retracted.
+    /// The files that went as deltas of what is retracted, or no archive could give, and have not been put again.
     pub orphans: Vec<blindmesh_node::ObjectId>,
     /// What came of the look at the watched folders.
     #[serde(default)]
@@ -154,7 +154,8 @@ impl Args {
         let orphans = (orphans > 0).then(|| {
             format!(
                 "{} went as a change to what is retracted, or every archive may have lost, and the rest are replicated. \
-                 Files that are still in a watched folder go again by themselves: put the others again, and they go whole",
+                 Files that are still in a watched folder go again by themselves: put the others again, and they go whole. \
+                 To do without them, run `blindmesh write-off` here",
                 count(orphans, "file")
             )
         });
@@ -289,7 +290,6 @@ impl Call for Args {
         };
         // The sync is begun even with no time left, since that is the nudge.
         let time_left = timeout.saturating_sub(asked_at.elapsed());
-        let memos = node.saver().ok().and_then(|saver| saver.memos());
         let saved = node.outbox_marks();
         let sync = async {
             if self.follows_write.is_some() && node.role() == Role::Analyst {
@@ -330,11 +330,8 @@ impl Call for Args {
         let looked = looked.clone().ok_or_else(|| timed_out(&status))?;
         let bereft =
             node.take_orphans(|position| self.follows_write.is_none() || self.own.contains(&position));
-        let orphans = match memos {
-            // A `put` picks out its own.
-            Some(memos) => memos.orphans_to_tell(self.follows_write.is_none()).await,
-            None => Default::default(),
-        };
+        // A `put` picks out its own.
+        let orphans = node.orphans(if self.follows_write.is_none() { Asker::Sync } else { Asker::Put }).await;
         caller
             .output
             .message(&Synced { status, confirmed, passed_over, is_caught_up, bereft, orphans, looked })

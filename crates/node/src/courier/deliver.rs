@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_seal::{BatchId, LOSS_LOG};
-use blindmesh_sync::courier::{CheckedParcel, Underway};
+use blindmesh_sync::courier::{Announcement, CheckedParcel, Underway};
 use tokio::sync::{OwnedMutexGuard, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -87,6 +87,21 @@ impl Deliverer {
 
     pub async fn finish(&mut self) -> Result<()> {
         self.wait_until(|underway| underway.bytes == 0).await.map(drop)
+    }
+
+    /// Says whether all that has been delivered is announced, once that is known or the time is up.
+    pub async fn announce(&mut self) -> Result<bool> {
+        let (mut changes, began) = (self.driver.changes(), Instant::now());
+        loop {
+            let is_late = self.has_given_up || began.elapsed() > self.stall_timeout;
+            match self.driver.with_engine(|engine, now| engine.announce_deliveries(now)) {
+                Announcement::Asking | Announcement::AskingOfEarlier if !is_late => {}
+                Announcement::Made | Announcement::AskingOfEarlier => return Ok(true),
+                Announcement::Asking | Announcement::Denied => return Ok(false),
+            }
+            // Either way, it is time to look again.
+            self.driver.cx().tasks.until_stopped(timeout(LOOK_EVERY, changes.changed())).await?.ok();
+        }
     }
 
     async fn wait_until(&mut self, is_enough: impl Fn(&Underway) -> bool) -> Result<bool> {

@@ -1,8 +1,9 @@
 //! Reading a courier's file. Each entry is taken or refused alone.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindmesh_seal::Batch;
+use blindmesh_seal::{Batch, MachineId};
 use blindmesh_store::outbox::MAX_NEWS;
 use blindmesh_store::{LargeFile, LargeWriter};
 use blindmesh_sync::courier::{Entry, Found, Letter, Parcel, Proof, Rejection, Scanner};
@@ -34,6 +35,8 @@ pub struct Import {
     crowded_ends: Vec<Batch>,
     /// Whether the file has a gateway's alarm of a loss, which may have no other way to the archives.
     tells_of_loss: bool,
+    /// The last letter of each machine that has signed one.
+    letters: BTreeMap<MachineId, Letter>,
     tally: Tally,
 }
 
@@ -63,6 +66,7 @@ impl Imports {
             large: None,
             crowded_ends: Vec::new(),
             tells_of_loss: false,
+            letters: BTreeMap::new(),
             tally: Tally::default(),
         }
     }
@@ -83,6 +87,10 @@ impl Import {
         self.deliverer.finish().await?;
         self.tally.is_loss_untold = !self.deliverer.accounts.is_empty()
             || self.tells_of_loss && !self.deliverer.pass_on_report().await?;
+        for letter in self.letters.values() {
+            self.courier.driver.with_engine(|engine, now| engine.take_announcements(now, letter));
+        }
+        self.tally.is_unannounced = !self.deliverer.announce().await?;
         let status = self.courier.driver.with_engine(|engine, now| engine.status(now));
         self.tally.report(self.deliverer.delivered, status.objects.unreplicated)
     }
@@ -117,6 +125,9 @@ impl Import {
                             .roster()
                             .member(letter.author)
                             .is_some_and(|it| it.role == Role::Gateway);
+                    if letter.is_signed() && self.courier.driver.roster().machine(letter.author).is_some() {
+                        self.letters.insert(letter.author, letter);
+                    }
                 }
                 Found::Entry(Entry::Piece { size, offset, bytes }) => {
                     self.take_piece(size, offset, bytes).await?

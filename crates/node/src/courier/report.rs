@@ -38,7 +38,7 @@ pub struct Imported {
 /// Something in a file that was not taken.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Problem {
-    /// `damaged`, `cut_short`, `no_roster`, `missing`, `refused`, `undelivered` or `receipts_refused`.
+    /// `damaged`, `cut_short`, `no_roster`, `missing`, `refused`, `undelivered`, `unannounced` or `receipts_refused`.
     pub code: String,
     /// How many objects it concerns, if that is known.
     pub objects: Option<u64>,
@@ -54,6 +54,7 @@ pub(super) struct Tally {
     pub out_of_turn: u64,
     pub orders: u64,
     pub is_loss_untold: bool,
+    pub is_unannounced: bool,
     has_entries: bool,
     from: Option<String>,
     records: u64,
@@ -211,6 +212,12 @@ impl Tally {
             "undelivered",
             undelivered,
             "did not reach three archives: see `blindmesh status`, and import again",
+        );
+        add(
+            "unannounced",
+            if self.is_unannounced && undelivered == 0 { delivered } else { 0 },
+            "reached three archives, but could not be announced, so readers may not see them yet: import again \
+             when more archives are in reach",
         );
         let mut doubted = BTreeMap::<_, u64>::new();
         for (positions, rejection) in self.doubted.iter() {

@@ -1,14 +1,17 @@
 //! Whether what this machine has saved is confirmed. Whoever says so, or gives up another copy, goes by a [`Confirmed`].
 
+use std::sync::Arc;
+
 use blindmesh_sync::Engine;
 
 use super::Node;
-use crate::{Confirmed, Error, OutboxMarks, Priority, Result};
+use crate::{Asker, Confirmed, Error, Memos, ObjectId, OutboxMarks, Priority, Result};
 
 impl Node {
     /// What is known to be confirmed. It asks nobody, and a restart forgets none of it.
     pub fn confirmed(&self) -> Confirmed {
-        self.0.driver.with_engine(|engine, _| engine.confirmed())
+        let undermined = self.memos().into_iter().flat_map(|memos| memos.undermined());
+        self.0.driver.with_engine(|engine, _| engine.confirmed()).with_undermined(undermined)
     }
 
     /// The same, of what had been saved by these marks.
@@ -36,6 +39,18 @@ impl Node {
     /// How many of the deltas at the positions that this picks are orphans. Each is counted once, so tell the user.
     pub fn take_orphans(&self, is_picked: impl Fn(u64) -> bool) -> u64 {
         self.0.driver.with_engine(|engine, _| engine.take_orphans(is_picked))
+    }
+
+    /// See [`Memos::orphans_to_tell`].
+    pub async fn orphans(&self, asker: Asker) -> Vec<ObjectId> {
+        match self.memos() {
+            Some(memos) => memos.orphans_to_tell(self.confirmed(), asker).await,
+            None => Vec::new(),
+        }
+    }
+
+    fn memos(&self) -> Option<&Arc<Memos>> {
+        self.0.saver.as_ref()?.memos()
     }
 
     /// Waits until all that is saved so far, and may use the link, is replicated. Then it asks the archives for the rest.

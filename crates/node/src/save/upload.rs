@@ -67,8 +67,7 @@ impl Upload {
     #[must_use]
     pub fn of(self, meta: &Meta) -> Self {
         assert_eq!(self.size, 0, "it comes before the first write");
-        let priority = self.saver.priority_of(meta.priority, &meta.name, 0);
-        let differ = |memos: &Arc<_>| Box::new(Differ::new(self.saver.clone(), Arc::clone(memos), meta, priority));
+        let differ = |memos: &Arc<_>| Box::new(Differ::new(self.saver.clone(), Arc::clone(memos), meta));
         Self { differ: self.saver.memos().map(differ), ..self }
     }
 

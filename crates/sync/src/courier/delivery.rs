@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use blindmesh_seal::{Batch, BatchId, BatchRef};
 
 use super::Proof;
-use crate::Event;
+use super::announcing::{Announcing, Gathered};
+use crate::{ConnId, Event, Receipt};
 use crate::cx::Cx;
 use crate::limits::{COPIES, DELIVERIES, DELIVERY_BYTES};
 use crate::statement::VerifiedReceipt;
@@ -17,6 +18,8 @@ use crate::statement::VerifiedReceipt;
 pub(crate) struct Deliveries {
     open: BTreeMap<BatchId, Batch>,
     proofs: Vec<(BatchRef, Proof)>,
+    pub announcing: Announcing,
+    pub gathered: Gathered,
 }
 
 /// How the deliveries stand.
@@ -46,13 +49,21 @@ impl Deliveries {
 
     /// Returns those that were open.
     pub fn abandon(&mut self) -> Vec<BatchId> {
-        std::mem::take(self).open.into_keys().collect()
+        (self.proofs, self.announcing) = Default::default();
+        std::mem::take(&mut self.open).into_keys().collect()
+    }
+
+    pub fn on_announced(&mut self, cx: &mut Cx, conn: ConnId, prefix: u64, signatures: Vec<Receipt>) {
+        if let Some(announced) = self.announcing.on_announced(cx, conn, prefix, signatures) {
+            self.gathered.add(cx, announced);
+        }
     }
 
     /// A delivery has ended, with enough receipts or not.
     pub fn on_ended(&mut self, cx: &mut Cx, id: BatchId, receipts: &[VerifiedReceipt]) {
         let Some(batch) = self.open.remove(&id) else { return };
         if receipts.len() >= COPIES {
+            self.announcing.on_delivered(cx, &batch, receipts);
             self.proofs.push((batch.reference(), Proof::new(&batch, receipts)));
         }
         cx.emit(Event::Delivered);

@@ -51,6 +51,12 @@ pub struct Letter {
     /// A gateway's description, which has a signature of its own.
     #[n(11)]
     pub description: Option<minicbor::bytes::ByteVec>,
+    /// Its author's runs that have had their receipts, and are not known to be announced.
+    #[n(12)]
+    pub(crate) unannounced: Option<Box<[blindmesh_store::Run]>>,
+    /// The archives' word on such runs of others. Each has signatures of its own.
+    #[n(13)]
+    pub(crate) announced: Option<Box<[super::AnnouncedRuns]>>,
 }
 
 /// The generations that a laptop leaves out of its letter's roster, for a machine that can keep their envelopes too.
@@ -108,6 +114,8 @@ impl Letter {
             alarms: None,
             export: None,
             description: None,
+            unannounced: None,
+            announced: None,
             other_waiting: Some(others).filter(|it| !it.is_empty()),
         }
     }

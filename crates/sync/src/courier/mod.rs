@@ -2,18 +2,22 @@
 //!
 //! 1. A producer with no link exports: a [`Letter`] with its roster, and a [`Parcel`] for each batch.
 //! 2. A member with a link imports that, and `delivery` gets three receipts for each: a [`Proof`].
+//!    `announcing` then gets three archives' word that they are announced.
 //! 3. That member exports in turn: its letter, the proofs, and each producer's last batches.
 //! 4. The producer imports those, checks the receipts itself, and lets go of the objects.
 //!
 //! The producer remembers nothing in between, since a proof has the batch that it is for.
 //! `file` is the framing, which keeps damage to the entries that it touches.
 
+mod announcing;
 mod delivery;
 mod file;
 mod letter;
 mod parcel;
 mod proof;
 
+pub use announcing::Announcement;
+pub(crate) use announcing::AnnouncedRuns;
 pub(crate) use delivery::Deliveries;
 pub use delivery::Underway;
 pub use file::{Entry, Found, Scanner};

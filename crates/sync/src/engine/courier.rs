@@ -7,7 +7,7 @@ use blindmesh_store::{Bodies, Cut, CutBodies, Error, OutboxCursor};
 use super::{Engine, Side};
 use crate::SyncId;
 use crate::alerts::EarlierReport;
-use crate::courier::{CheckedParcel, Letter, Parcel, Rejection, Underway, check_receipts};
+use crate::courier::{Announcement, CheckedParcel, Letter, Parcel, Rejection, Underway, check_receipts};
 use crate::keys::has_sure_keys;
 use crate::limits::EARLY_ENVELOPE_BYTES;
 use crate::{Now, Receipt};
@@ -26,6 +26,10 @@ impl Engine {
         let standing =
             self.reports.alarms().filter(|it| it.alarm.is_some_and(|alarm| !alarm.faults.is_empty()));
         letter.alarms = Some(Box::from_iter(standing)).filter(|it| !it.is_empty());
+        let unannounced = self.side.with_publisher(|it| it.unannounced());
+        letter.unannounced = Some(unannounced.into_boxed_slice()).filter(|it| !it.is_empty());
+        let announced = self.deliveries.gathered.all(cx!(self)).clone();
+        letter.announced = Some(announced.into_boxed_slice()).filter(|it| !it.is_empty());
         let held_back = self.roster.beyond(roster.ids());
         // If they cannot be read, the generations stay behind too.
         let mut envelopes = self.side.with_keys(|it| it.envelopes_at_hand(cx!(self)));
@@ -68,6 +72,29 @@ impl Engine {
         } else {
             self.reports.on_carried(cx!(self), letter.author, alarm);
         }
+    }
+
+    /// Takes what a letter asks and tells of announcements. The receipts of its file must have been taken.
+    pub fn take_announcements(&mut self, now: Now, letter: &Letter) {
+        self.begin_activity(now);
+        let runs = letter.unannounced.as_deref().unwrap_or_default();
+        self.deliveries.announcing.on_letter(cx!(self), letter.author, runs);
+        let mut ours = Vec::from_iter(letter.announced.iter().flatten().filter(|it| it.producer == self.me()));
+        ours.sort_by_key(|it| it.runs.iter().map(|run| run.start).min());
+        // A word counts only once all before it has, and one may be of several logs.
+        for announced in ours.iter().chain(&ours) {
+            self.side.with_publisher(|it| it.take_announced(cx!(self), announced));
+        }
+    }
+
+    /// Asks whether what has been delivered is announced. [`Event::Delivered`](crate::Event::Delivered) is a reason to ask again.
+    pub fn announce_deliveries(&mut self, now: Now) -> Announcement {
+        self.begin_activity(now);
+        let announcement = self.deliveries.announcing.advance(cx!(self));
+        if announcement == Announcement::Asking {
+            self.side.with_publisher(|it| it.find_an_archive(cx!(self)));
+        }
+        announcement
     }
 
     /// This machine's accounts that are not replicated, for the end of an export.

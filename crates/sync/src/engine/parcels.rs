@@ -149,7 +149,9 @@ impl Engine {
             let needs_mending_by = |cx: &mut Cx, visitor| self.follower.needs_mending_by(cx, visitor);
             let gone_of = |cx: &Cx, visitor, had_receipts: &[_]| {
                 let mut once_held = book.positions(visitor);
-                once_held.extend(had_receipts.iter().cloned());
+                // What a dark archive last claimed may be from before it signed.
+                let are_all_live = self.follower.claims().iter().all(|(_, it)| it.is_live);
+                once_held.extend(had_receipts.iter().filter(|_| are_all_live).cloned());
                 self.follower.gone_of(cx, visitor, once_held)
             };
             self.side

@@ -13,6 +13,7 @@ use super::{Holder, View};
 use crate::cx::Cx;
 use crate::limits::HEDGE;
 use crate::peers::Peer;
+use crate::statement::short;
 use crate::wire::Message;
 use crate::{ConnId, Now};
 
@@ -30,13 +31,14 @@ pub(super) struct BaseQuestions {
 
 struct Question {
     producer: MachineId,
-    unsought: Vec<u64>,
+    unsought: Vec<(u64, Option<u32>)>,
     searches: BTreeMap<u64, Search>,
     lacking: Vec<u64>,
 }
 
 #[derive(Default)]
 struct Search {
+    batch: Option<u32>,
     has_tried_ours: bool,
     asked: BTreeSet<ConnId>,
     /// Those that have yet to answer, and until when they may.
@@ -45,7 +47,8 @@ struct Search {
 }
 
 impl Holder {
-    pub fn on_want_bases(&mut self, cx: &mut Cx, gateway: Peer, unsought: Vec<u64>) {
+    pub fn on_want_bases(&mut self, cx: &mut Cx, gateway: Peer, positions: Vec<u64>, batches: Vec<Option<u32>>) {
+        let unsought = positions.into_iter().zip(batches.into_iter().chain(std::iter::repeat(None))).collect();
         let question =
             Question { producer: gateway.id, unsought, searches: BTreeMap::new(), lacking: Vec::new() };
         self.base_questions.open.insert(gateway.conn, question);
@@ -54,8 +57,9 @@ impl Holder {
     }
 
     /// Reads our own copy back, for a gateway or for the archive that asks on its behalf.
-    pub fn read_base(&mut self, cx: &mut Cx, asker: ConnId, producer: MachineId, position: u64) {
-        match cx.store.at(Shelf::Held, producer, position.min(MAX_POSITION)).unwrap_or_default().first() {
+    pub fn read_base(&mut self, cx: &mut Cx, asker: ConnId, producer: MachineId, position: u64, batch: Option<u32>) {
+        let held = cx.store.at(Shelf::Held, producer, position.min(MAX_POSITION)).unwrap_or_default();
+        match held.iter().find(|it| batch.is_none_or(|meant| meant == short(it.id))) {
             Some(&batch) => self.reread_base(cx, batch, asker, position),
             None => self.on_base_read(cx, asker, producer, position, false),
         }
@@ -126,10 +130,10 @@ impl Holder {
                 searches.extract_if(.., |&position, search| !search.goes_on(cx, view, *producer, position));
             lacking.extend(failed.map(|(position, _)| position));
             while searches.len() < AT_ONCE
-                && let Some(position) = unsought.pop()
+                && let Some((position, batch)) = unsought.pop()
             {
-                searches.insert(position, Search::default());
-                to_read.push((conn, *producer, position));
+                searches.insert(position, Search { batch, ..Search::default() });
+                to_read.push((conn, *producer, position, batch));
             }
             if searches.is_empty() {
                 let hears_most = cx.has_quorum && 2 * view.claims.live() > cx.roster.archives().len();
@@ -141,7 +145,7 @@ impl Holder {
         });
         to_read
             .into_iter()
-            .for_each(|(conn, producer, position)| self.read_base(cx, conn, producer, position));
+            .for_each(|(conn, producer, position, batch)| self.read_base(cx, conn, producer, position, batch));
     }
 }
 
@@ -167,7 +171,7 @@ impl Search {
             for (conn, _) in next {
                 self.asked.insert(conn);
                 self.pending.insert(conn, cx.now + time);
-                cx.send(conn, &Message::ReadBase { producer, position });
+                cx.send(conn, &Message::ReadBase { producer, position, batch: self.batch });
             }
             self.ask_more_at = cx.now + 2 * HEDGE;
             cx.wake_by(self.ask_more_at);

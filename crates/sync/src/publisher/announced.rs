@@ -3,19 +3,17 @@
 //! Archives announce without being asked, so a publisher that does not wait sends and hears nothing of it. One that waits
 //! names its runs to its archive, and is sent three signatures.
 
-use std::collections::BTreeSet;
-
 use blindmesh_seal::MachineId;
-use blindmesh_store::Run;
+use blindmesh_store::{Run, Shelf};
 
 use super::Publisher;
+use crate::courier::AnnouncedRuns;
 use crate::cx::Cx;
 use crate::limits::{ANNOUNCING, COPIES};
 use crate::quorum::Awaited;
 use crate::refusal::Handled;
-use crate::statement::key_prefix;
 use crate::wire::Message;
-use crate::{ConnId, Event, Now, Receipt, Refusal, SyncId};
+use crate::{ConnId, Event, Keep, Now, Receipt, Refusal, SyncId};
 
 /// An archive that says nothing is waiting for a queue, unless it lies. So another is asked, each after twice as long.
 const PATIENCE: std::time::Duration = ANNOUNCING.saturating_mul(7);
@@ -108,15 +106,11 @@ impl Publisher {
         if awaited.prefix() != prefix {
             return Ok(());
         }
-        let has_signed = |&archive: &MachineId| {
-            let mut theirs = signatures.iter().filter(|it| it.signer == key_prefix(archive));
-            theirs.any(|it| awaited.is_signed_by(cx.roster.mesh(), archive, &it.signature))
-        };
-        let signers = BTreeSet::from_iter(cx.roster.archives().map(|archive| archive.id).filter(has_signed));
-        if (1..COPIES).contains(&signers.len()) && announcing.referrals < COPIES {
+        let signers = awaited.signers(cx.roster, signatures);
+        if (1..COPIES).contains(&signers) && announcing.referrals < COPIES {
             announcing.referrals += 1;
             self.ask_another(cx);
-        } else if signers.len() < COPIES {
+        } else if signers < COPIES {
             self.on_denied(cx);
         } else if let Some(Asked { wait, runs, has_more, .. }) = announcing.asked.take() {
             self.flights.owed.on_announced(&runs);
@@ -124,6 +118,27 @@ impl Publisher {
             if has_more { cx.wake_by(cx.now) } else { self.end_wait(cx, wait, true) }
         }
         Ok(())
+    }
+
+    /// The runs that a courier's file is to ask about.
+    pub fn unannounced(&self) -> Vec<Run> {
+        self.flights.owed.runs_to_name()
+    }
+
+    /// Takes three archives' word from a courier's file. It may be of what another copy of this disk sent.
+    pub fn take_announced(&mut self, cx: &mut Cx, announced: &AnnouncedRuns) {
+        if announced.producer != cx.me() || !announced.is_signed(cx.roster) {
+            return;
+        }
+        let mut runs = announced.runs.clone();
+        runs.sort_unstable();
+        for run in runs {
+            let stored = cx.store.at(Shelf::Listed, cx.me(), run.end.saturating_sub(1)).unwrap_or_default();
+            let is_stored = cx.config.keep == Keep::Own && stored.iter().any(|it| it.id == run.tip);
+            self.flights.owed.on_carried_word(run, is_stored);
+        }
+        self.flights.keep_owed(cx);
+        cx.commit_soon();
     }
 
     fn ask_another(&mut self, cx: &mut Cx) {

@@ -106,7 +106,13 @@ impl Publisher {
         }
         let (conn, bases, number) =
             (session.conn(), Vec::from_iter(bases.into_iter().take(ASKED_BASES)), cx.next_number());
-        cx.send(conn, &Message::WantBases(bases.iter().map(|&base| self.in_log(base)).collect()));
+        let positions = Vec::from_iter(bases.iter().map(|&base| self.in_log(base)));
+        let batch_at = |&position: &u64| match cx.store.at(Shelf::Listed, cx.me(), position).as_deref() {
+            Ok([only]) => Some(crate::statement::short(only.id)),
+            _ => None,
+        };
+        let batches = positions.iter().map(batch_at).collect();
+        cx.send(conn, &Message::WantBases(positions, batches));
         let deltas = self.flights.owed.deltas().collect();
         self.base_check.asked = Some(Asked { conn, bases, deltas, number, at: cx.now, is_taken_up: false });
         self.visit_unless_since(cx, number);

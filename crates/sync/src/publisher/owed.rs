@@ -25,7 +25,7 @@ const FILE: &str = "unannounced";
 const RESERVED_BYTES: usize = 8 << 10;
 
 #[derive(Default)]
-pub(super) struct Owed {
+pub(crate) struct Owed {
     now: Ledger,
     saved: Ledger,
     /// Whether the file may no longer do.
@@ -66,7 +66,7 @@ struct Chains {
 
 impl Owed {
     /// `accounts` are the last of each log of losses, if those are replicated.
-    pub fn load(cx: &mut Cx, ranges: &SendRanges, lineage: &Lineage, accounts: &[&Batch]) -> Self {
+    pub(super) fn load(cx: &mut Cx, ranges: &SendRanges, lineage: &Lineage, accounts: &[&Batch]) -> Self {
         // Without this room, a full disk would refuse the file, and a kill then forget some of what is owed.
         if cx.role == blindmesh_roster::Role::Gateway {
             blindmesh_store::files::reserve(&**cx.store.disk(), FILE, RESERVED_BYTES).ok();
@@ -88,7 +88,7 @@ impl Owed {
     }
 
     /// Writes the file, unless a start would come to what is owed now with the one that there is, and with no copy in the store.
-    pub fn keep(&mut self, cx: &mut Cx, ranges: &SendRanges, lineage: &Lineage, accounts: &[&Batch]) {
+    pub(super) fn keep(&mut self, cx: &mut Cx, ranges: &SendRanges, lineage: &Lineage, accounts: &[&Batch]) {
         if !std::mem::take(&mut self.has_changed) {
             return;
         }
@@ -100,7 +100,7 @@ impl Owed {
         }
     }
 
-    pub fn save(&mut self, cx: &mut Cx, ranges: &SendRanges, lineage: &Lineage, accounts: &[&Batch]) {
+    pub(super) fn save(&mut self, cx: &mut Cx, ranges: &SendRanges, lineage: &Lineage, accounts: &[&Batch]) {
         let in_outbox = |range: &super::ranges::SendRange| {
             let outbox = lineage.outbox(range.priority());
             outbox.to_outbox(range.landed.position)..outbox.to_outbox(range.end())
@@ -153,6 +153,16 @@ impl Owed {
         (self.now.is_denied, self.has_changed) = (false, true);
     }
 
+    /// The same, of a run that another machine has named. It counts if its last batch is ours, as one that `is_stored` is.
+    pub fn on_carried_word(&mut self, done: Run, is_stored: bool) {
+        if !is_stored && self.now.runs.iter().all(|(run, _)| run.tip != done.tip) {
+            return;
+        }
+        let begun = self.now.runs.iter().map(|&(run, _)| run).filter(|run| done.positions().contains(&run.start));
+        let part_of = |run: Run| if run.end <= done.end { run } else { Run { start: run.start, ..done } };
+        self.on_announced(&Vec::from_iter(begun.map(part_of)));
+    }
+
     pub fn on_denied(&mut self) {
         (self.now.is_denied, self.has_changed) = (true, true);
     }
@@ -190,7 +200,7 @@ impl Owed {
     }
 
     /// `mending` is what no archive has, while this machine may yet send it again.
-    pub fn confirmed(
+    pub(super) fn confirmed(
         &self,
         lineage: &Lineage,
         logs: impl Iterator<Item = Priority>,

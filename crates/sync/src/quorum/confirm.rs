@@ -65,6 +65,15 @@ impl Awaited {
         signer.sign(Domain::Announced, &self.0)
     }
 
+    /// How many of the archives have made one of these signatures.
+    pub(crate) fn signers(self, roster: &blindmesh_roster::Roster, signatures: &[Receipt]) -> usize {
+        let has_signed = |&archive: &MachineId| {
+            let mut theirs = signatures.iter().take(COPIES).filter(|it| it.signer == key_prefix(archive));
+            theirs.any(|it| self.is_signed_by(roster.mesh(), archive, &it.signature))
+        };
+        roster.archives().map(|archive| archive.id).filter(has_signed).count()
+    }
+
     pub(crate) fn is_signed_by(self, mesh: MeshId, archive: MachineId, signature: &Signature) -> bool {
         signature.verify(mesh, archive, Domain::Announced, &self.0).is_ok()
     }
@@ -72,13 +81,19 @@ impl Awaited {
 
 #[derive(Default)]
 pub(super) struct Confirmations {
-    /// The publishers that wait with us.
-    waits: BTreeMap<ConnId, Wait>,
+    /// Those that wait with us. Each may have one wait for its own runs, and one for runs that a courier has brought it.
+    waits: BTreeMap<(ConnId, Whose), Wait>,
     /// What we are to check, for those and for other archives.
     checks: Vec<Check>,
     pub ancestry: Ancestry,
     /// When the calls so far will have been earned.
     spent_until: Now,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Whose {
+    Own,
+    Carried,
 }
 
 struct Wait {
@@ -97,6 +112,8 @@ struct Wait {
 struct Check {
     /// A publisher, or another archive.
     asker: Peer,
+    /// Which of its waits this is for. `None` if it gathers the signatures itself.
+    wait: Option<Whose>,
     producer: MachineId,
     runs: Vec<Run>,
     since: Now,
@@ -116,18 +133,22 @@ impl Confirmations {
         cx: &mut Cx,
         view: View,
         pledging: &mut Pledging,
-        publisher: Peer,
+        asker: Peer,
+        producer: MachineId,
         runs: Vec<Run>,
     ) -> Handled {
-        self.checks.retain(|check| check.asker.conn != publisher.conn);
-        self.add_check(cx, publisher, publisher.id, runs.clone())?;
-        if !pledging.is_busy_with(publisher.id) {
-            wish_all(cx, view, pledging, publisher.id, &runs);
+        let whose = if producer == asker.id { Whose::Own } else { Whose::Carried };
+        self.checks.retain(|check| (check.asker.conn, check.wait) != (asker.conn, Some(whose)));
+        self.begin_check(cx, asker, Some(whose), producer, runs.clone())?;
+        if cx.is_writer(producer) {
+            if !pledging.is_busy_with(producer) {
+                wish_all(cx, view, pledging, producer, &runs);
+            }
+            pledging.hurry(producer);
         }
-        pledging.hurry(publisher.id);
         let (signatures, asked, pending, hedge) = Default::default();
         let wait = Wait {
-            producer: publisher.id,
+            producer,
             runs,
             since: cx.now,
             excused_at: cx.now,
@@ -136,17 +157,22 @@ impl Confirmations {
             pending,
             hedge,
         };
-        self.waits.insert(publisher.conn, wait);
+        self.waits.insert((asker.conn, whose), wait);
         Ok(())
     }
 
     pub fn add_check(&mut self, cx: &mut Cx, asker: Peer, producer: MachineId, runs: Vec<Run>) -> Handled {
+        self.begin_check(cx, asker, None, producer, runs)
+    }
+
+    fn begin_check(&mut self, cx: &mut Cx, asker: Peer, wait: Option<Whose>, producer: MachineId, runs: Vec<Run>) -> Handled {
         if runs.len() > AWAITED_RUNS || runs.iter().any(|run| run.start >= run.end) {
             return Err(Refusal::Malformed);
         }
         if self.checks.iter().filter(|check| check.asker.conn == asker.conn).count() < 16 * CALLS_PER_CONN {
             self.checks.push(Check {
                 asker,
+                wait,
                 producer,
                 runs,
                 since: cx.now,
@@ -219,7 +245,7 @@ impl Confirmations {
                 continue;
             }
             if has_quorum && !was_covered && check.is_worth_waiting_for(cx, view, book) {
-                if !check.asker.is_archive() && !pledging.is_busy_with(check.producer) {
+                if check.wait.is_some() && !pledging.is_busy_with(check.producer) {
                     // Its holders may not have told us of it yet.
                     cx.tell(News::SeekHolders(check.producer));
                     wish_all(cx, view, pledging, check.producer, &check.runs);
@@ -231,13 +257,15 @@ impl Confirmations {
             }
             let awaited = Awaited::of(check.producer, &check.runs);
             let signature = (has_quorum && was_covered).then(|| awaited.sign(cx.signer));
-            if check.asker.is_archive() {
+            let Some(key) = check.wait.map(|whose| (check.asker.conn, whose)) else {
                 cx.send(check.asker.conn, &Message::Checked { awaited: awaited.prefix(), signature });
-            } else if let Some((wait, signature)) = self.waits.get_mut(&check.asker.conn).zip(signature) {
+                continue;
+            };
+            if let Some((wait, signature)) = self.waits.get_mut(&key).zip(signature) {
                 wait.signatures.insert(cx.me(), signature);
                 wait.excused_at = cx.now;
                 wait.hedge = Some((roll.answered.clone(), cx.now + FIRST_WORD + cost_of_call(cx)));
-            } else if let Some(wait) = self.waits.remove(&check.asker.conn) {
+            } else if let Some(wait) = self.waits.remove(&key) {
                 wait.tell(cx, check.asker.conn);
             }
         }
@@ -267,7 +295,7 @@ impl Confirmations {
 
     /// Asks other archives to check too, and tells each publisher whose wait is over.
     pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge) {
-        self.waits.retain(|&conn, wait| {
+        self.waits.retain(|&(conn, _), wait| {
             if wait.signatures.len() < COPIES
                 && (!wait.asked.is_empty()
                     || self.ancestry.uncovered(cx, &knowledge.book, wait.producer, &wait.runs).is_empty())
@@ -292,7 +320,7 @@ impl Confirmations {
     }
 
     pub fn on_closed(&mut self, conn: ConnId) {
-        self.waits.remove(&conn);
+        self.waits.retain(|&(asker, _), _| asker != conn);
         self.waits.values_mut().for_each(|wait| _ = wait.pending.remove(&conn));
         self.checks.retain(|check| check.asker.conn != conn);
     }

@@ -444,8 +444,8 @@ impl RollCalls {
         self.pledging.on_pledged(cx, archive.conn, batch, answer)
     }
 
-    pub fn on_await(&mut self, cx: &mut Cx, view: View, publisher: Peer, runs: Vec<Run>) -> Handled {
-        self.confirmations.on_await(cx, view, &mut self.pledging, publisher, runs)
+    pub fn on_await(&mut self, cx: &mut Cx, view: View, asker: Peer, producer: MachineId, runs: Vec<Run>) -> Handled {
+        self.confirmations.on_await(cx, view, &mut self.pledging, asker, producer, runs)
     }
 
     pub fn on_ancestry_reply(

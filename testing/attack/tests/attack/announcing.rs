@@ -197,6 +197,27 @@ fn a_wait_says_no_while_too_few_can_store_and_yes_once_they_can_even_after_a_res
 }
 
 #[test]
+fn a_wait_says_no_beside_silent_archives_and_yes_once_they_speak_even_after_a_restart() {
+    let mut ring = with_a_gateway();
+    // A gateway sends nothing until it has made one certain read.
+    assert!(write_and_wait(&mut ring));
+    ring.tap = Box::new(|from, sent| match message(sent.clone()) {
+        Some(Message::Called { .. }) if ARCHIVES[1..].contains(&from) => Vec::new(),
+        _ => vec![sent],
+    });
+    ring.save_quietly(GATEWAY);
+    ring.run_for(5 * SECOND);
+    ring.restart(GATEWAY);
+    let now = ring.now;
+    ring.engine(GATEWAY).await_announced(now);
+    ring.run_for(40 * SECOND);
+    assert_eq!(std::mem::take(&mut ring.announced), [false]);
+    ring.tap = Box::new(|_, sent| vec![sent]);
+    ring.run_for(70 * SECOND);
+    assert!(wait(&mut ring));
+}
+
+#[test]
 fn one_archives_signature_three_times_over_does_not_end_a_wait_with_yes() {
     let mut ring = with_a_gateway();
     ring.tap = Box::new(|_, sent| match message(sent.clone()) {

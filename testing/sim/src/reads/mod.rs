@@ -98,14 +98,7 @@ impl World {
             None => Target::Name(format!("{}/level.csv", self.machines[gateway].name)),
         };
         let mut doubts = Doubts::default();
-        let read = self.with_reader(process, async |reader| {
-            let file = reader.open(&target).await?.tell(&mut doubts);
-            let (mut contents, mut bytes) = (file.read(0..file.stat().size)?, Vec::new());
-            while let Some(more) = contents.next().await? {
-                bytes.extend(more);
-            }
-            Ok((file.stat().id, bytes))
-        })?;
+        let read = self.read_anew(process, &target, &mut doubts)?;
         let is_old = match &read {
             Ok(version) => {
                 let place = versions.iter().position(|it| it == version);
@@ -135,6 +128,18 @@ impl World {
         }
         self.tally.user_reads += 1;
         Ok(doubts.is_empty())
+    }
+
+    /// The id and the bytes that a new reader gets.
+    pub fn read_anew(&mut self, process: Process, target: &Target, doubts: &mut Doubts) -> Result<Result<(ObjectId, Vec<u8>), Error>, Violation> {
+        self.with_reader(process, async |reader| {
+            let file = reader.open(target).await?.tell(doubts);
+            let (mut contents, mut bytes) = (file.read(0..file.stat().size)?, Vec::new());
+            while let Some(more) = contents.next().await? {
+                bytes.extend(more);
+            }
+            Ok((file.stat().id, bytes))
+        })
     }
 
     /// A read that hears what was announced, and can fetch none of it. Random faults seldom bring that about.

@@ -174,8 +174,8 @@ impl WriteOff {
             objects += reader.write_off(prefix).await?;
         }
         if prefix.is_empty() || prefix == format!("{}/", node.roster().station_of(node.id()).name) {
-            objects +=
-                node.write_off_saved().await? + node.write_off_vanished() + node.take_orphans(|_| true);
+            let orphans = node.orphans(blindmesh_node::Asker::WriteOff).await.len() as u64;
+            objects += node.write_off_saved().await? + node.write_off_vanished() + node.take_orphans(|_| true).max(orphans);
         }
         // The count of copies is not kept by station.
         if prefix.is_empty() {

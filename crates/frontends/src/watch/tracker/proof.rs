@@ -91,23 +91,33 @@ impl Tracker {
             return losses::note_safe(&mut self.cursors, |stretch| outbox.is_released_through(stretch.end));
         }
         let (proof, mark) = (&self.proof, random(&mut *self.entropy));
-        let judge = |cursor: &mut Cursor| match proof.lack_of(cursor) {
-            Some(Lack::Orphaned) => {
-                cursor.save_again(mark ^ cursor.mark);
-                cursor.set_unsent(Vec::new());
+        let save_again = |cursor: &mut Cursor| {
+            if proof.lack_of(cursor) == Some(Lack::Lost) {
+                cursor.start_over();
             }
-            Some(Lack::Lost) => cursor.start_over(),
-            _ => (cursor.is_replicated, cursor.earlier.may_be_unsent) = (true, false),
+            cursor.set_unsent(Vec::new());
+            cursor.save_again(mark ^ cursor.mark);
+        };
+        // Only the last part in each log is sure to be this file's. For any other, it is saved again once it is finished.
+        let judge = |cursor: &mut Cursor| {
+            if cursor.stretches().any(|it| proof.confirmed.lack_of(last_before(it.end)) >= Some(Lack::Lost)) {
+                save_again(cursor);
+            } else {
+                (cursor.is_replicated, cursor.earlier.may_be_unsent) = (true, false);
+            }
         };
         let is_decided = |lack| !matches!(lack, Some(Lack::Unsent | Lack::Vanished));
         self.cursors.update_unsent(
             |end| is_decided(proof.confirmed.lack_of(last_before(end))),
-            |cursor| is_decided(proof.lack_of(cursor)),
+            |cursor| {
+                is_decided(proof.lack_of(cursor))
+                    && cursor.stretches().all(|it| is_decided(proof.confirmed.lack_of(last_before(it.end))))
+            },
             judge,
         );
         for number in self.found.values().filter(|it| it.is_finished()).filter_map(|it| it.number) {
             if self.cursors.get(number).is_some_and(|cursor| proof.lack_of(cursor) >= Some(Lack::Lost)) {
-                self.cursors.update(number, judge);
+                self.cursors.update(number, save_again);
             }
         }
     }

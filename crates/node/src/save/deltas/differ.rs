@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use blindmesh_pack::delta::{Checker, Map, Matcher, Sketcher, versions_to_rest_on};
 use blindmesh_seal::{
-    Base, Delta, Displaces, Label, MAX_DELTA_BYTES, OwnedItem, Priority, leaving_no_plaintext, saturating_u32,
+    Base, Delta, Displaces, Label, MAX_DELTA_BYTES, OwnedItem, leaving_no_plaintext, saturating_u32,
 };
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -32,6 +32,8 @@ pub(in crate::save) struct Differ {
     saver: Arc<Saver>,
     memos: Arc<Memos>,
     subject: Subject,
+    /// Whether it is to have its priority whatever its size.
+    is_priority_fixed: bool,
     size: u64,
     stage: Stage,
     /// The bytes that wait for a memo to be opened.
@@ -76,7 +78,8 @@ pub(in crate::save) struct Resting {
 }
 
 impl Differ {
-    pub fn new(saver: Arc<Saver>, memos: Arc<Memos>, meta: &Meta, priority: Priority) -> Self {
+    pub fn new(saver: Arc<Saver>, memos: Arc<Memos>, meta: &Meta) -> Self {
+        let [priority, if_bulky] = [0, u64::MAX].map(|size| saver.priority_of(meta.priority, &meta.name, size));
         let subject = Subject {
             name_hash: leaving_no_plaintext(|| hash_name(&meta.name)),
             offset: meta.part.map_or(0, |part| part.offset),
@@ -90,6 +93,7 @@ impl Differ {
             saver,
             memos,
             subject,
+            is_priority_fixed: priority == if_bulky,
             size,
             stage: Stage::Head,
             waiting,
@@ -208,7 +212,7 @@ impl Differ {
         let pick = |head: &[u8], most| leaving_no_plaintext(|| Picker::after(head, most, &memos.secret));
         let mut picker = pick(&self.waiting, usize::MAX);
         let mut likely = memos.like(&subject, &picker.windows).await;
-        likely.retain(|memo| memos.may_rest_on(memo, &subject));
+        likely.retain(|memo| memos.may_rest_on(memo, &subject, self.is_priority_fixed));
         likely.sort_by_key(|memo| Reverse(memo.overlap_with(&subject, LIKELY_PART_BYTES)));
         let of_its_name = likely.iter().filter(|memo| memo.overlap_with(&subject, LIKELY_PART_BYTES) > 0);
         let of_its_name = Vec::from_iter(of_its_name.take(SOUGHT).cloned());

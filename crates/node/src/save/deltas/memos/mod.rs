@@ -6,11 +6,12 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, Priority};
 use blindmesh_store::{Outbox, Outboxes};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
+pub use self::orphans::Asker;
 use super::locks::{Key, Window};
 use super::memo::{Losses, Memo, Prospect, Subject, Version};
 use super::shelf::Shelf;
@@ -27,7 +28,7 @@ const HELD_BYTES: usize = 1 << 20;
 const WORTH_A_WRITE_BYTES: u64 = 256 << 10;
 /// Once there are this many stubs, no further watched file begins a chain of deltas.
 const MAX_STUBS: usize = 1024;
-/// No more are kept of files that were put.
+/// No more are kept of files that were put, are sent, and are no orphans.
 const MAX_STUBS_OF_PUTS: usize = 256;
 const DAY: Duration = Duration::from_secs(86_400);
 /// How long the memo of a file that was put is kept, unless it is put again. A weekly file stays within this.
@@ -177,14 +178,14 @@ impl Memos {
     }
 
     /// Whether an object may be saved as a delta of this memo's.
-    pub(super) fn may_rest_on(&self, memo: &Memo, subject: &Subject) -> bool {
+    pub(super) fn may_rest_on(&self, memo: &Memo, subject: &Subject, is_priority_fixed: bool) -> bool {
         // What is set aside is behind the cursor, and yet not replicated.
         let has_strays = self.outboxes.total(|outbox| outbox.aside().strays) > 0;
         let may_be_lost = memo.losses != self.losses() || has_strays || memo.has_any_among(&self.gone());
         let may_be_an_old_card = self.outboxes.normal().with_trail(|trail| trail.has_news());
         // It would have to follow its base into another log than the settings give it.
-        let would_change_logs =
-            memo.subject.priority != subject.priority && !self.is_released(memo.latest().position);
+        let its_log = if is_priority_fixed { Priority::at(memo.latest().position) } else { memo.subject.priority };
+        let would_change_logs = its_log != subject.priority && !self.is_released(memo.latest().position);
         let roster = self.roster.get();
         let is_hidden = roster.is_base_retracted(self.me, memo.latest()) || self.is_undermined(memo, &roster);
         let begins_a_chain = memo.chain.len() == 1 || memo.subject.name_hash != subject.name_hash;
@@ -382,12 +383,16 @@ impl Memos {
     /// A delta that is crowded out leaves a stub, so that its file is still sent again if a base is lost or retracted.
     fn make_room(&self, prospect: Prospect) {
         let ((most, most_bytes), mut count, mut bytes) = (prospect.room(), 0, 0);
-        let (mut crowded_deltas, mut stubs_of_puts) = (Vec::new(), 0);
+        let (mut crowded_deltas, mut stubs_of_puts, roster) = (Vec::new(), 0, self.roster.get());
         self.retain(|entry| {
             let memo = &entry.memo;
             if memo.is_stub() {
-                stubs_of_puts += usize::from(memo.watched_file().is_none());
-                return memo.watched_file().is_some() || stubs_of_puts <= MAX_STUBS_OF_PUTS;
+                // `MAX_STUBS` bounds the others.
+                let is_spare = memo.watched_file().is_none()
+                    && self.is_released(memo.latest().position)
+                    && !self.is_orphan(memo, &roster);
+                stubs_of_puts += usize::from(is_spare);
+                return !is_spare || stubs_of_puts <= MAX_STUBS_OF_PUTS;
             }
             if memo.prospect != prospect {
                 return true;

@@ -4,15 +4,24 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::ObjectId;
+use blindmesh_seal::{Base, ObjectId};
 use blindmesh_store::{FsDisk, files};
 
 use super::{Entry, Memo, Memos};
-use crate::OutboxMarks;
+use crate::{Confirmed, Lack, OutboxMarks};
 use crate::threads::blocking;
 
-/// The positions of the deltas that were put, and that a wait has found sound or told of. If it is lost, a `sync` may fail once more.
+/// The positions of the deltas that were put, and that a wait has found confirmed, or are written off. If it is lost, a `sync` may fail needlessly.
 const ANSWERED_FILE: &str = "answered-deltas";
+
+/// The command that asks for the orphans.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each is named for its command")]
+pub enum Asker {
+    Put,
+    Sync,
+    WriteOff,
+}
 
 impl Memos {
     /// See [`blindmesh_store::Outbox::gone`].
@@ -37,14 +46,14 @@ impl Memos {
         files
     }
 
-    /// The orphans of a retraction that were put, and have not been put again. A watched file needs nobody's help, unless it
-    /// has left the folder. Call it as a wait ends. A `sync` is told of each once, and of none that an earlier wait found sound.
-    pub async fn orphans_to_tell(self: &Arc<Self>, is_for_sync: bool) -> Vec<ObjectId> {
+    /// The orphans that were put, and have not been put again or written off. A watched file needs nobody's help, unless it has
+    /// left the folder. Call it as a wait ends. It gives none that an earlier wait found confirmed.
+    pub async fn orphans_to_tell(self: &Arc<Self>, confirmed: Confirmed, asker: Asker) -> Vec<ObjectId> {
         let memos = self.clone();
-        blocking(move || memos.answer_for_deltas(is_for_sync)).await
+        blocking(move || memos.answer_for_deltas(&confirmed, asker)).await
     }
 
-    fn answer_for_deltas(&self, is_for_sync: bool) -> Vec<ObjectId> {
+    fn answer_for_deltas(&self, confirmed: &Confirmed, asker: Asker) -> Vec<ObjectId> {
         let data = self.answering.lock();
         let (marks, roster, disk) =
             (OutboxMarks::of_all(&self.outboxes), self.roster.get(), FsDisk::new(&*data));
@@ -58,21 +67,46 @@ impl Memos {
         let saved = files::load(&disk, ANSWERED_FILE).ok().flatten();
         let before: Vec<u64> = saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default();
         let (mut orphans, mut answered) = (Vec::new(), Vec::new());
-        for memo in deltas {
-            let was_answered = before.contains(&memo.latest().position);
-            let is_orphan = self.is_undermined(&memo, &roster) && self.is_orphan(&memo, &roster);
-            orphans.extend((is_orphan && !(is_for_sync && was_answered)).then_some(memo.latest().id));
-            answered.extend((was_answered || is_for_sync || !is_orphan).then_some(memo.latest().position));
+        for delta in deltas.iter().map(|memo| memo.latest()) {
+            let was_answered = before.contains(&delta.position) || roster.is_base_retracted(self.me, delta);
+            let lack = confirmed.lack_of(delta.position..delta.position + 1);
+            let is_orphan = lack == Some(Lack::Orphaned);
+            orphans.extend((is_orphan && !was_answered).then_some(delta.id));
+            let is_settled = matches!(lack, None | Some(Lack::Lost)) || is_orphan && asker == Asker::WriteOff;
+            answered.extend((was_answered || is_settled).then_some(delta.position));
         }
         if answered.iter().any(|position| !before.contains(position)) && data.is_dir() {
             files::save(&disk, ANSWERED_FILE, &minicbor::to_vec(&answered).expect("a Vec takes any write"))
                 .ok();
         }
-        if is_for_sync {
+        if asker == Asker::Sync {
             *self.synced.lock() = marks;
-            self.retain(|Entry { memo, .. }| !(memo.has_left && is_sent(memo)));
         }
+        let is_spent = |memo: &Memo| memo.has_left || memo.is_stub() && self.is_orphan(memo, &roster);
+        self.retain(|Entry { memo, .. }| !(is_spent(memo) && answered.contains(&memo.latest().position)));
         orphans
+    }
+
+    /// The positions of the deltas that rest on what is retracted, as far as the memos go back.
+    pub(crate) fn undermined(&self) -> Vec<u64> {
+        let roster = self.roster.get();
+        let deltas = self.undermined_in(&roster).into_iter();
+        deltas.filter(|it| !roster.is_base_retracted(self.me, it)).map(|it| it.position).collect()
+    }
+
+    fn undermined_in(&self, roster: &Roster) -> Vec<Base> {
+        if roster.retracted().next().is_none() {
+            return Vec::new();
+        }
+        let mut chains = Vec::from_iter(self.held.lock().iter().map(|(memo, _)| memo.chain.clone()));
+        chains.extend(self.entries().lock().iter().map(|it| it.memo.chain.clone()));
+        chains.retain(|chain| chain.iter().any(|it| roster.is_base_retracted(self.me, &it.base)));
+        let mut undermined = Vec::new();
+        for (chain, at) in chains.iter().flat_map(|chain| (1..chain.len()).map(move |at| (chain, at))) {
+            let (delta, bases) = (chain[at].base, chain[..at].iter().rev().map(|it| &it.base));
+            undermined.extend(roster.retracted_base(delta.id, self.me, bases).map(|_| delta));
+        }
+        undermined
     }
 
     /// Leaves out of these the deltas that rest on what is retracted, as far as the memos go back.
@@ -81,17 +115,9 @@ impl Memos {
         if roster.retracted().next().is_none() {
             return ids;
         }
-        blocking(move || {
-            memos.add_those_let_go();
-            for Entry { memo, .. } in memos.entries().lock().iter() {
-                for (at, delta) in memo.chain.iter().map(|it| it.base.id).enumerate() {
-                    let bases = || memo.chain[..at].iter().rev().map(|it| &it.base);
-                    ids.retain(|&id| id != delta || roster.retracted_base(id, memos.me, bases()).is_none());
-                }
-            }
-            ids
-        })
-        .await
+        let undermined = blocking(move || memos.undermined_in(&roster)).await;
+        ids.retain(|&id| undermined.iter().all(|it| it.id != id));
+        ids
     }
 
     /// One that is retracted itself is meant to be hidden.
