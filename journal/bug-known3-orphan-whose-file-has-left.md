@@ -8,4 +8,4 @@
 
 **Fix.** A lost base is now found from [the ledger](safe-deltas.md), whatever became of the file. For a retracted one, the file leaves a stub with no name until a `sync` has answered for it. One `sync` exits 3.
 
-**Test.** `a_sync_fails_once_for_an_orphan_whose_file_has_left_the_folder`.
+**Test.** `every_sync_fails_for_an_orphan_whose_file_has_left_the_folder`.

@@ -8,4 +8,4 @@
 
 **Fix.** A small file lists the deltas that a wait has answered for. It is written once for each wait that confirms a delta which was put.
 
-**Test.** `a_sync_fails_once_for_an_orphan_that_was_put_and_had_left_before_it_began`.
+**Test.** `every_sync_fails_for_an_orphan_that_was_put_and_had_left_before_it_began`.

@@ -70,12 +70,15 @@ impl Duties {
         if self.stays_running || duties.is_empty() {
             return false;
         }
-        let (disk, now_s) = (self.store.disk().clone(), SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs()));
+        let (disk, now_s) =
+            (self.store.disk().clone(), SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_secs()));
         let saved = blocking(move || files::load(&*disk, FILE)).await.ok().flatten();
-        let before: BTreeMap<u8, (u64, u64)> = saved.and_then(|it| minicbor::decode(&it).ok()).unwrap_or_default();
+        let before: BTreeMap<u8, (u64, u64)> =
+            saved.and_then(|it| minicbor::decode(&it).ok()).unwrap_or_default();
         let (mut times, mut has_worked) = (before.clone(), false);
         for duty in duties {
-            let (last_s, pause_s) = *times.entry(duty as u8).or_insert((now_s, self.first_pause(duty).as_secs()));
+            let (last_s, pause_s) =
+                *times.entry(duty as u8).or_insert((now_s, self.first_pause(duty).as_secs()));
             // A clock that has gone back must not put it off.
             let waited_s = now_s.checked_sub(last_s).unwrap_or(pause_s);
             if waited_s >= pause_s {
@@ -88,7 +91,8 @@ impl Duties {
             }
         }
         if times != before {
-            let (disk, bytes) = (self.store.disk().clone(), minicbor::to_vec(times).expect("a Vec takes any write"));
+            let (disk, bytes) =
+                (self.store.disk().clone(), minicbor::to_vec(times).expect("a Vec takes any write"));
             // If this fails, the next sync does them again.
             blocking(move || files::save(&*disk, FILE, &bytes)).await.ok();
         }
@@ -117,11 +121,17 @@ impl Duties {
             Duty::ScrubSmallFiles => {
                 let it = self.clone();
                 // Each file that has rotted is logged, and mended if it can be.
-                driver.cx().tasks.long_job(move || it.small_files.check(&it.store, &it.driver, &it.roster)).await.ok();
+                driver
+                    .cx()
+                    .tasks
+                    .long_job(move || it.small_files.check(&it.store, &it.driver, &it.roster))
+                    .await
+                    .ok();
                 return self.first_pause(duty);
             }
             Duty::Library => {
-                let Some((reader, saver)) = self.reader.if_laptop().ok().flatten().zip(self.saver.as_ref()) else {
+                let Some((reader, saver)) = self.reader.if_laptop().ok().flatten().zip(self.saver.as_ref())
+                else {
                     return FIRST_PAUSE;
                 };
                 return librarian::round(&reader, saver).await.unwrap_or(FIRST_PAUSE);

@@ -34,8 +34,9 @@ pub(crate) async fn round(reader: &Reader, saver: &Arc<Saver>) -> Option<Duratio
         return None;
     }
     let updated = update(reader, saver).await;
-    let Round { added, behind, more, .. } =
-        updated.inspect_err(|error| tracing::debug!(%error, "the manifests will be brought up to date later")).ok()?;
+    let Round { added, behind, more, .. } = updated
+        .inspect_err(|error| tracing::debug!(%error, "the manifests will be brought up to date later"))
+        .ok()?;
     if more {
         return Some(Duration::ZERO);
     }

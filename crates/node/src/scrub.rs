@@ -37,10 +37,17 @@ fn due_bytes(bytes: u64, pass: Duration, waited: Duration) -> u64 {
 }
 
 /// Reads what is due of the store, as far as the end of a pass.
-pub(crate) async fn stored(store: &LocalStore, driver: &Arc<Driver>, interval: Duration, waited: Duration) -> Result<()> {
-    let (disk, most_bytes) = (store.disk().clone(), due_bytes(store.look(|it| it.stored_bytes()), interval, waited));
+pub(crate) async fn stored(
+    store: &LocalStore,
+    driver: &Arc<Driver>,
+    interval: Duration,
+    waited: Duration,
+) -> Result<()> {
+    let (disk, most_bytes) =
+        (store.disk().clone(), due_bytes(store.look(|it| it.stored_bytes()), interval, waited));
     let saved = blocking(move || files::load(&*disk, STORE_PLACE_FILE)).await.ok().flatten();
-    let (mut place, mut read_bytes): (Scrub, _) = (saved.and_then(|it| minicbor::decode(&it).ok()).unwrap_or_default(), 0);
+    let (mut place, mut read_bytes): (Scrub, _) =
+        (saved.and_then(|it| minicbor::decode(&it).ok()).unwrap_or_default(), 0);
     loop {
         let (step, _) = verify::step_of_store(store, driver, &mut place).await?;
         read_bytes += step.bytes;
@@ -53,7 +60,12 @@ pub(crate) async fn stored(store: &LocalStore, driver: &Arc<Driver>, interval: D
 }
 
 /// Reads what is due of the outboxes, and at least one batch.
-pub(crate) async fn unsent(store: &LocalStore, driver: &Arc<Driver>, interval: Duration, waited: Duration) -> Result<()> {
+pub(crate) async fn unsent(
+    store: &LocalStore,
+    driver: &Arc<Driver>,
+    interval: Duration,
+    waited: Duration,
+) -> Result<()> {
     let unsent_bytes = store.count_in_outboxes(Outbox::pending_bytes);
     let Some(outboxes) = store.outboxes().filter(|_| unsent_bytes > 0) else { return Ok(()) };
     let most_bytes = due_bytes(unsent_bytes, interval.min(LONGEST_PASS), waited);

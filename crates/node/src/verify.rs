@@ -212,7 +212,11 @@ pub(crate) async fn store(
 }
 
 /// Also says how much damage it found that is not written off. That is fetched again.
-pub(crate) async fn step_of_store(store: &LocalStore, driver: &Arc<Driver>, scrub: &mut Scrub) -> Result<(ScrubStep, u64)> {
+pub(crate) async fn step_of_store(
+    store: &LocalStore,
+    driver: &Arc<Driver>,
+    scrub: &mut Scrub,
+) -> Result<(ScrubStep, u64)> {
     let only_waiting = ScrubStep { waiting: true, ..ScrubStep::default() };
     let step = store.read(|store| {
         let step = store.scrub(scrub, STEP_BYTES as u64)?;

@@ -253,7 +253,11 @@ impl Story {
                         dark.clear();
                         self.start_reader(&dark)?;
                     }
-                    read => return Err(Violation::Read(format!("{position} is confirmed, and reads as {read:?}"))),
+                    read => {
+                        return Err(Violation::Read(format!(
+                            "{position} is confirmed, and reads as {read:?}"
+                        )));
+                    }
                 }
             }
             self.world.tally.user_reads += 1;
@@ -266,7 +270,8 @@ impl Story {
         world.stop(READER, false)?;
         world.machines[READER].disk = MemDisk::new();
         let is_inside = |it| it == *gateway || side.contains(&it);
-        world.keep_links(|a, b| if a == READER { !dark.contains(&b) } else { is_inside(a) == is_inside(b) })?;
+        world
+            .keep_links(|a, b| if a == READER { !dark.contains(&b) } else { is_inside(a) == is_inside(b) })?;
         world.start(READER);
         Ok(())
     }

@@ -416,7 +416,8 @@ fn host(line: &mut Intruder, archives: &[Signer], heads: &Heads) -> io::Result<B
         summary: Summary::default(),
         has_room: true,
         needs_mending: None,
-        gone: None, forgotten: None,
+        gone: None,
+        forgotten: None,
     })?;
     let mut listener = wire::Listener::default();
     loop {

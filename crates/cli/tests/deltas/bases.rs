@@ -67,7 +67,7 @@ fn rot_in_one_unsent_file_costs_none_of_those_that_are_like_it() -> Result {
 }
 
 #[test]
-fn a_sync_fails_once_for_an_orphan_whose_file_has_left_the_folder() -> Result {
+fn every_sync_fails_for_an_orphan_whose_file_has_left_the_folder() -> Result {
     for is_retracted in [true, false] {
         let site = Site::new()?;
         let (gateway, monday) = (site.gateway(), site.record("monday.bin", 300_000)?);
@@ -89,13 +89,14 @@ fn a_sync_fails_once_for_an_orphan_whose_file_has_left_the_folder() -> Result {
         gateway.start()?;
         let said = gateway.sync().expect_err("it cannot be read").to_string();
         assert!(said.contains("1 file went as a change"), "{said}");
+        site.fails_until_written_off()?;
         site.sync_after_rot()?;
     }
     Ok(())
 }
 
 #[test]
-fn a_sync_fails_once_for_an_orphan_that_was_put_and_had_left_before_it_began() -> Result {
+fn every_sync_fails_for_an_orphan_that_was_put_and_had_left_before_it_began() -> Result {
     let site = Site::new()?;
     let (gateway, file) = (site.gateway(), noise_bytes(0, 300_000));
     let wrong = gateway.put_replicated("a.db", &file)?.id;
@@ -107,6 +108,7 @@ fn a_sync_fails_once_for_an_orphan_that_was_put_and_had_left_before_it_began() -
     site.restart(true)?;
     let said = gateway.sync().expect_err("it cannot be read").to_string();
     assert!(said.contains("1 file went as a change"), "{said}");
+    site.fails_until_written_off()?;
     Ok(gateway.sync().map(drop)?)
 }
 

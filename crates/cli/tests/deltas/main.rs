@@ -134,6 +134,13 @@ impl Site {
         })?)
     }
 
+    /// A sync that has told of an orphan is not the last to fail for it.
+    fn fails_until_written_off(&self) -> Result {
+        let said = self.gateway().sync().expect_err("it still cannot be read").to_string();
+        assert!(said.contains("1 file went as a change"), "{said}");
+        Ok(self.gateway().output(self.gateway().plain_command(["write-off"])).map(drop)?)
+    }
+
     /// No read is certain meanwhile, either.
     fn wait_to_read_after_rot(&self, name: &str, bytes: &[u8]) -> Result {
         self.sync_after_rot()?;

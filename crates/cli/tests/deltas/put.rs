@@ -164,6 +164,7 @@ fn events_do_not_confirm_a_delta_whose_base_is_retracted() -> Result {
     gateway.put("b.db", &other)?;
     archives.iter().try_for_each(|archive| archive.start())?;
     gateway.command(["sync"]).output()?;
+    site.fails_until_written_off()?;
     let sound = gateway.put_replicated("b.db", &with_insertion(&other, 10))?.id;
     for event in events {
         let ids = event?.ids;
@@ -302,7 +303,7 @@ fn a_delta_whose_base_every_archive_has_lost_is_not_confirmed_and_the_next_versi
 }
 
 #[test]
-fn a_sync_fails_once_if_it_has_sent_a_delta_whose_base_every_archive_has_lost() -> Result {
+fn every_sync_fails_if_it_has_sent_a_delta_whose_base_every_archive_has_lost() -> Result {
     let site = Site::new()?;
     let (gateway, file) = (site.gateway(), noise_bytes(0, 300_000));
     gateway.put_replicated("a.db", &file)?;
@@ -312,6 +313,7 @@ fn a_sync_fails_once_if_it_has_sent_a_delta_whose_base_every_archive_has_lost() 
         panic!("it was confirmed, and cannot be read")
     };
     assert!(stderr.contains("every archive may have lost"), "{stderr}");
+    site.fails_until_written_off()?;
     site.sync_after_rot()
 }
 

@@ -10,7 +10,10 @@ use crate::index::rows::{Place, Tag};
 impl Store {
     /// How many notes and handouts have been lost to damage, and are not back.
     pub(super) fn lost_keys(&self) -> Result<u64> {
-        self.ledger.index.values::<bool>(Tag::LostKey.key(&[])).try_fold(0, |count, row| row.map(|_| count + 1))
+        self.ledger
+            .index
+            .values::<bool>(Tag::LostKey.key(&[]))
+            .try_fold(0, |count, row| row.map(|_| count + 1))
     }
 
     /// Nothing is lacking that those gave, so they are not going to be stored again.

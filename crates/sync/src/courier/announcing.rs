@@ -84,8 +84,10 @@ impl Announcing {
         let Some((producer, runs)) = self.question() else { return Announcement::Made };
         let is_of_earlier = self.delivered.is_empty();
         self.pending.retain(|&conn| cx.conns.get(conn).is_some());
-        let unasked =
-            cx.conns.archives().filter(|(conn, open)| open.their_heads.is_some() && !self.asked.contains(conn));
+        let unasked = cx
+            .conns
+            .archives()
+            .filter(|(conn, open)| open.their_heads.is_some() && !self.asked.contains(conn));
         let next = unasked.min_by_key(|(_, open)| open.rtt).map(|(conn, _)| conn);
         let is_nobody_left = next.is_none() && self.pending.is_empty();
         if self.denials > 1 || is_nobody_left && (self.denials > 0 || is_of_earlier) {
@@ -105,8 +107,15 @@ impl Announcing {
     }
 
     /// Gives the word, if this is it.
-    pub fn on_announced(&mut self, cx: &mut Cx, conn: ConnId, prefix: u64, signatures: Vec<Receipt>) -> Option<AnnouncedRuns> {
-        let (producer, runs) = self.question().filter(|_| self.awaits(prefix) && self.pending.remove(&conn))?;
+    pub fn on_announced(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        prefix: u64,
+        signatures: Vec<Receipt>,
+    ) -> Option<AnnouncedRuns> {
+        let (producer, runs) =
+            self.question().filter(|_| self.awaits(prefix) && self.pending.remove(&conn))?;
         cx.emit(Event::Delivered);
         let announced = AnnouncedRuns { producer, runs, signatures };
         if announced.signatures.len() > COPIES || !announced.is_signed(cx.roster) {
@@ -123,7 +132,8 @@ impl Announcing {
     }
 
     fn question(&self) -> Option<(MachineId, Vec<Run>)> {
-        let delivered = self.delivered.first_key_value().map(|(&producer, owed)| (producer, owed.runs_to_name()));
+        let delivered =
+            self.delivered.first_key_value().map(|(&producer, owed)| (producer, owed.runs_to_name()));
         delivered.or_else(|| self.earlier.first_key_value().map(|(&producer, runs)| (producer, runs.clone())))
     }
 }
@@ -141,7 +151,8 @@ impl Gathered {
         let (all, producer) = (self.all(cx), announced.producer);
         all.retain(|it| (it.producer, &it.runs) != (producer, &announced.runs));
         all.push(announced);
-        let surplus = all.iter().filter(|it| it.producer == producer).count().saturating_sub(MOST_OF_A_PRODUCER);
+        let surplus =
+            all.iter().filter(|it| it.producer == producer).count().saturating_sub(MOST_OF_A_PRODUCER);
         all.extract_if(.., |it| it.producer == producer).take(surplus).for_each(drop);
         all.drain(..all.len().saturating_sub(MOST_KEPT));
         cx.save_state(FILE, all);

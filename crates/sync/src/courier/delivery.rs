@@ -9,10 +9,10 @@ use blindmesh_seal::{Batch, BatchId, BatchRef};
 
 use super::Proof;
 use super::announcing::{Announcing, Gathered};
-use crate::{ConnId, Event, Receipt};
 use crate::cx::Cx;
 use crate::limits::{COPIES, DELIVERIES, DELIVERY_BYTES};
 use crate::statement::VerifiedReceipt;
+use crate::{ConnId, Event, Receipt};
 
 #[derive(Default)]
 pub(crate) struct Deliveries {

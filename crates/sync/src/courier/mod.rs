@@ -16,8 +16,8 @@ mod letter;
 mod parcel;
 mod proof;
 
-pub use announcing::Announcement;
 pub(crate) use announcing::AnnouncedRuns;
+pub use announcing::Announcement;
 pub(crate) use delivery::Deliveries;
 pub use delivery::Underway;
 pub use file::{Entry, Found, Scanner};

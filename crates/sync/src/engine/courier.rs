@@ -79,7 +79,8 @@ impl Engine {
         self.begin_activity(now);
         let runs = letter.unannounced.as_deref().unwrap_or_default();
         self.deliveries.announcing.on_letter(cx!(self), letter.author, runs);
-        let mut ours = Vec::from_iter(letter.announced.iter().flatten().filter(|it| it.producer == self.me()));
+        let mut ours =
+            Vec::from_iter(letter.announced.iter().flatten().filter(|it| it.producer == self.me()));
         ours.sort_by_key(|it| it.runs.iter().map(|run| run.start).min());
         // A word counts only once all before it has, and one may be of several logs.
         for announced in ours.iter().chain(&ours) {

@@ -145,7 +145,9 @@ impl Engine {
             let over_allowance = self.follower.over_allowance(cx!(self));
             let book = &self.roll_calls.knowledge.book;
             let visitors = self.side.with_holder(|it| it.unwelcomed(cx!(self))).into_iter();
-            let forgotten = visitors.map(|it| (it, self.follower.forgotten_of(cx!(self), it, || book.positions(it)))).collect();
+            let forgotten = visitors
+                .map(|it| (it, self.follower.forgotten_of(cx!(self), it, || book.positions(it))))
+                .collect();
             let needs_mending_by = |cx: &mut Cx, visitor| self.follower.needs_mending_by(cx, visitor);
             let gone_of = |cx: &Cx, visitor, had_receipts: &[_]| {
                 let mut once_held = book.positions(visitor);
@@ -154,8 +156,9 @@ impl Engine {
                 once_held.extend(had_receipts.iter().filter(|_| are_all_live).cloned());
                 self.follower.gone_of(cx, visitor, once_held)
             };
-            self.side
-                .with_holder(|it| it.welcome(cx!(self), summary, &over_allowance, needs_mending_by, gone_of, &forgotten));
+            self.side.with_holder(|it| {
+                it.welcome(cx!(self), summary, &over_allowance, needs_mending_by, gone_of, &forgotten)
+            });
         }
     }
 }

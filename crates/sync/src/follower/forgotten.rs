@@ -47,7 +47,9 @@ impl Follower {
         gateway: MachineId,
         announced: impl FnOnce() -> RangeSet<u64>,
     ) -> Forgotten {
-        let Some((named, asked_at)) = self.landings.named.remove(&gateway) else { return Forgotten::CannotTell };
+        let Some((named, asked_at)) = self.landings.named.remove(&gateway) else {
+            return Forgotten::CannotTell;
+        };
         let mut missed = RangeSet::from_iter(named.iter().cloned());
         let known = cx.store.runs(Shelf::Listed, gateway).iter().chain(self.claims.believed_runs(gateway));
         known.map(Run::positions).for_each(|it| missed.remove(it));
@@ -59,11 +61,13 @@ impl Follower {
         if missed.is_empty() {
             return Forgotten::These(Vec::new());
         }
-        let still_missed = earlier.map(|(then, since)| (&then & &missed, since)).filter(|(it, _)| !it.is_empty());
+        let still_missed =
+            earlier.map(|(then, since)| (&then & &missed, since)).filter(|(it, _)| !it.is_empty());
         let (missed, since) = still_missed.unwrap_or((missed, cx.now));
         let others = || self.claims.iter().filter(|&(id, _)| id != cx.me());
         let can_all_tell = !cx.store.is_indexing() && others().all(|(_, it)| it.counts() && !it.is_unsure);
-        let unheard = Vec::from_iter(others().map(|(id, _)| id).filter(|&id| !self.claims.is_fresh(id, since)));
+        let unheard =
+            Vec::from_iter(others().map(|(id, _)| id).filter(|&id| !self.claims.is_fresh(id, since)));
         if can_all_tell && unheard.is_empty() {
             return Forgotten::These(one_for_each_log(missed));
         }

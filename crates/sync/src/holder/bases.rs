@@ -47,8 +47,15 @@ struct Search {
 }
 
 impl Holder {
-    pub fn on_want_bases(&mut self, cx: &mut Cx, gateway: Peer, positions: Vec<u64>, batches: Vec<Option<u32>>) {
-        let unsought = positions.into_iter().zip(batches.into_iter().chain(std::iter::repeat(None))).collect();
+    pub fn on_want_bases(
+        &mut self,
+        cx: &mut Cx,
+        gateway: Peer,
+        positions: Vec<u64>,
+        batches: Vec<Option<u32>>,
+    ) {
+        let unsought =
+            positions.into_iter().zip(batches.into_iter().chain(std::iter::repeat(None))).collect();
         let question =
             Question { producer: gateway.id, unsought, searches: BTreeMap::new(), lacking: Vec::new() };
         self.base_questions.open.insert(gateway.conn, question);
@@ -57,7 +64,14 @@ impl Holder {
     }
 
     /// Reads our own copy back, for a gateway or for the archive that asks on its behalf.
-    pub fn read_base(&mut self, cx: &mut Cx, asker: ConnId, producer: MachineId, position: u64, batch: Option<u32>) {
+    pub fn read_base(
+        &mut self,
+        cx: &mut Cx,
+        asker: ConnId,
+        producer: MachineId,
+        position: u64,
+        batch: Option<u32>,
+    ) {
         let held = cx.store.at(Shelf::Held, producer, position.min(MAX_POSITION)).unwrap_or_default();
         match held.iter().find(|it| batch.is_none_or(|meant| meant == short(it.id))) {
             Some(&batch) => self.reread_base(cx, batch, asker, position),
@@ -143,9 +157,9 @@ impl Holder {
             }
             !searches.is_empty() && cx.conns.get(conn).is_some()
         });
-        to_read
-            .into_iter()
-            .for_each(|(conn, producer, position, batch)| self.read_base(cx, conn, producer, position, batch));
+        to_read.into_iter().for_each(|(conn, producer, position, batch)| {
+            self.read_base(cx, conn, producer, position, batch)
+        });
     }
 }
 

@@ -49,7 +49,8 @@ impl Publisher {
         for shifted in self.flights.logs().map(|log: Priority| self.flights.outbox(log)) {
             let outbox = shifted.unshifted();
             ours.extend(Some(shifted.in_log(outbox.start()..outbox.end())).filter(|it| !it.is_empty()));
-            let holes = outbox.rotted_positions().into_iter().chain(outbox.spans_set_aside()).chain(outbox.unused());
+            let holes =
+                outbox.rotted_positions().into_iter().chain(outbox.spans_set_aside()).chain(outbox.unused());
             holes.map(|it| shifted.in_log(it)).filter(|it| !it.is_empty()).for_each(|it| landed.remove(it));
         }
         &landed & &ours

@@ -62,7 +62,14 @@ impl LossLog {
         let unused = if lineage.outbox(self.log).shift() == 0 { outbox.unused() } else { Vec::new() };
         let in_log = |positions| lineage.in_log(self.log, positions);
         Account {
-            lost: last_stretches(outbox.rotted_positions().into_iter().filter_map(in_log).chain(told.lost).chain(self.forgotten.clone())),
+            lost: last_stretches(
+                outbox
+                    .rotted_positions()
+                    .into_iter()
+                    .filter_map(in_log)
+                    .chain(told.lost)
+                    .chain(self.forgotten.clone()),
+            ),
             last_lost: last_lost.or(told.last_lost),
             last_unread: unread.as_ref().and(last_unread).and_then(missed),
             unread: Vec::from_iter(unread.and_then(in_log)),

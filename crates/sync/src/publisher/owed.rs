@@ -158,7 +158,8 @@ impl Owed {
         if !is_stored && self.now.runs.iter().all(|(run, _)| run.tip != done.tip) {
             return;
         }
-        let begun = self.now.runs.iter().map(|&(run, _)| run).filter(|run| done.positions().contains(&run.start));
+        let begun =
+            self.now.runs.iter().map(|&(run, _)| run).filter(|run| done.positions().contains(&run.start));
         let part_of = |run: Run| if run.end <= done.end { run } else { Run { start: run.start, ..done } };
         self.on_announced(&Vec::from_iter(begun.map(part_of)));
     }
@@ -270,7 +271,8 @@ impl Ledger {
         };
         chains(self) == chains(other)
             && self.deltas == other.deltas
-            && (&self.gone, &self.announced, &self.forgotten) == (&other.gone, &other.announced, &other.forgotten)
+            && (&self.gone, &self.announced, &self.forgotten)
+                == (&other.gone, &other.announced, &other.forgotten)
             && (self.is_denied, &self.vanished) == (other.is_denied, &other.vanished)
     }
 

@@ -147,16 +147,8 @@ impl Confirmations {
             pledging.hurry(producer);
         }
         let (signatures, asked, pending, hedge) = Default::default();
-        let wait = Wait {
-            producer,
-            runs,
-            since: cx.now,
-            excused_at: cx.now,
-            signatures,
-            asked,
-            pending,
-            hedge,
-        };
+        let wait =
+            Wait { producer, runs, since: cx.now, excused_at: cx.now, signatures, asked, pending, hedge };
         self.waits.insert((asker.conn, whose), wait);
         Ok(())
     }
@@ -165,7 +157,14 @@ impl Confirmations {
         self.begin_check(cx, asker, None, producer, runs)
     }
 
-    fn begin_check(&mut self, cx: &mut Cx, asker: Peer, wait: Option<Whose>, producer: MachineId, runs: Vec<Run>) -> Handled {
+    fn begin_check(
+        &mut self,
+        cx: &mut Cx,
+        asker: Peer,
+        wait: Option<Whose>,
+        producer: MachineId,
+        runs: Vec<Run>,
+    ) -> Handled {
         if runs.len() > AWAITED_RUNS || runs.iter().any(|run| run.start >= run.end) {
             return Err(Refusal::Malformed);
         }

@@ -444,7 +444,14 @@ impl RollCalls {
         self.pledging.on_pledged(cx, archive.conn, batch, answer)
     }
 
-    pub fn on_await(&mut self, cx: &mut Cx, view: View, asker: Peer, producer: MachineId, runs: Vec<Run>) -> Handled {
+    pub fn on_await(
+        &mut self,
+        cx: &mut Cx,
+        view: View,
+        asker: Peer,
+        producer: MachineId,
+        runs: Vec<Run>,
+    ) -> Handled {
         self.confirmations.on_await(cx, view, &mut self.pledging, asker, producer, runs)
     }
 

@@ -118,7 +118,13 @@ fn handing_over_a_harmless_record_does_not_make_a_gateway_forget_a_withheld_remo
     ARCHIVES[1..].iter().for_each(|&archive| ring.say(line, &answer(archive, nonce, CAST.roster.heads())));
     ring.say(
         line,
-        &Message::Welcome { summary: Summary::default(), has_room: true, needs_mending: None, gone: None, forgotten: None },
+        &Message::Welcome {
+            summary: Summary::default(),
+            has_room: true,
+            needs_mending: None,
+            gone: None,
+            forgotten: None,
+        },
     );
 
     ring.say(line, &answer(HOSTILE, nonce, &harmless_heads));

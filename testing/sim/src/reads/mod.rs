@@ -131,7 +131,12 @@ impl World {
     }
 
     /// The id and the bytes that a new reader gets.
-    pub fn read_anew(&mut self, process: Process, target: &Target, doubts: &mut Doubts) -> Result<Result<(ObjectId, Vec<u8>), Error>, Violation> {
+    pub fn read_anew(
+        &mut self,
+        process: Process,
+        target: &Target,
+        doubts: &mut Doubts,
+    ) -> Result<Result<(ObjectId, Vec<u8>), Error>, Violation> {
         self.with_reader(process, async |reader| {
             let file = reader.open(target).await?.tell(doubts);
             let (mut contents, mut bytes) = (file.read(0..file.stat().size)?, Vec::new());

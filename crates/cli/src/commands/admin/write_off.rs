@@ -175,7 +175,9 @@ impl WriteOff {
         }
         if prefix.is_empty() || prefix == format!("{}/", node.roster().station_of(node.id()).name) {
             let orphans = node.orphans(blindmesh_node::Asker::WriteOff).await.len() as u64;
-            objects += node.write_off_saved().await? + node.write_off_vanished() + node.take_orphans(|_| true).max(orphans);
+            objects += node.write_off_saved().await?
+                + node.write_off_vanished()
+                + node.take_orphans(|_| true).max(orphans);
         }
         // The count of copies is not kept by station.
         if prefix.is_empty() {

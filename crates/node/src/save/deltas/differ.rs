@@ -79,7 +79,8 @@ pub(in crate::save) struct Resting {
 
 impl Differ {
     pub fn new(saver: Arc<Saver>, memos: Arc<Memos>, meta: &Meta) -> Self {
-        let [priority, if_bulky] = [0, u64::MAX].map(|size| saver.priority_of(meta.priority, &meta.name, size));
+        let [priority, if_bulky] =
+            [0, u64::MAX].map(|size| saver.priority_of(meta.priority, &meta.name, size));
         let subject = Subject {
             name_hash: leaving_no_plaintext(|| hash_name(&meta.name)),
             offset: meta.part.map_or(0, |part| part.offset),

@@ -31,7 +31,9 @@ impl Owed {
     pub fn last_of(positions: RangeSet<u64>) -> Vec<Range<u64>> {
         let all = Vec::from_iter(positions);
         let logs = all.chunk_by(|one, next| Priority::at(one.start) == Priority::at(next.start));
-        logs.flat_map(|log| &log[log.len().saturating_sub(AWAITED_RUNS / Priority::ALL.len())..]).cloned().collect()
+        logs.flat_map(|log| &log[log.len().saturating_sub(AWAITED_RUNS / Priority::ALL.len())..])
+            .cloned()
+            .collect()
     }
 }
 

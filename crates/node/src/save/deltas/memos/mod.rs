@@ -144,7 +144,8 @@ impl Memos {
     /// A card that has no room for the second copy has none for the whole file either, so there the one copy has to do.
     pub(super) async fn secure(self: &Arc<Self>, positions: Vec<u64>) -> bool {
         let is_secured = |outbox: &Arc<Outbox>, position| {
-            position >= outbox.cursor().position && matches!(outbox.keep_twice(position), Ok(()) | Err(blindmesh_store::Error::Full))
+            position >= outbox.cursor().position
+                && matches!(outbox.keep_twice(position), Ok(()) | Err(blindmesh_store::Error::Full))
                 || outbox.has_copy(position)
         };
         let outboxes = self.outboxes.clone();
@@ -184,7 +185,8 @@ impl Memos {
         let may_be_lost = memo.losses != self.losses() || has_strays || memo.has_any_among(&self.gone());
         let may_be_an_old_card = self.outboxes.normal().with_trail(|trail| trail.has_news());
         // It would have to follow its base into another log than the settings give it.
-        let its_log = if is_priority_fixed { Priority::at(memo.latest().position) } else { memo.subject.priority };
+        let its_log =
+            if is_priority_fixed { Priority::at(memo.latest().position) } else { memo.subject.priority };
         let would_change_logs = its_log != subject.priority && !self.is_released(memo.latest().position);
         let roster = self.roster.get();
         let is_hidden = roster.is_base_retracted(self.me, memo.latest()) || self.is_undermined(memo, &roster);

@@ -8,8 +8,8 @@ use blindmesh_seal::{Base, ObjectId};
 use blindmesh_store::{FsDisk, files};
 
 use super::{Entry, Memo, Memos};
-use crate::{Confirmed, Lack, OutboxMarks};
 use crate::threads::blocking;
+use crate::{Confirmed, Lack, OutboxMarks};
 
 /// The positions of the deltas that were put, and that a wait has found confirmed, or are written off. If it is lost, a `sync` may fail needlessly.
 const ANSWERED_FILE: &str = "answered-deltas";
