@@ -46,3 +46,7 @@ We considered a `sync --all` for them. That leaves the unsafe meaning as the def
 A machine that only ran `sync` never scrubbed, and as a librarian never made a round, since each timer counted running time. `node/duties.rs` has the one list. A running node loops over it. A `sync` with no node does what has fallen due by the clock, which `files/duties` keeps.
 A scrub in a `sync` reads its share for the time that has passed, and at most 256 MB. It runs beside the exchange and not after it, or a gateway with no link would never come to it. A whole `verify` once a week was the simpler way, but it could hold up a laptop's `sync` for an hour.
 `settled/duties1_*.py` is the test.
+
+## A wait beside silent archives
+
+The test that a wait ends within 40 s beside silent archives had been dropped. Put back, it took 44 s, since the archive's own roll call now queues behind the one for the gateway's start. An archive now says no once every other has declined.

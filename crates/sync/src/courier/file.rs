@@ -23,6 +23,7 @@ const HEADER_BYTES: usize = 20;
 /// One entry.
 #[derive(Clone, Debug, Encode, Decode)]
 #[allow(missing_docs, reason = "an entry's comment covers its fields")]
+#[allow(clippy::large_enum_variant, reason = "only one is held at a time")]
 #[rustfmt::skip]
 pub enum Entry {
     #[n(0)] Letter(#[n(0)] Letter),

@@ -306,7 +306,10 @@ impl Confirmations {
             }
             let is_hopeless = wait.hedge.is_some()
                 && (wait.pending.is_empty() || cx.is_due(wait.excused_at + 2 * ANNOUNCING));
-            let is_over = wait.signatures.len() >= COPIES || is_hopeless;
+            // Our own signature would not be enough, so our check need not end first.
+            let have_all_declined =
+                !wait.asked.is_empty() && wait.pending.is_empty() && wait.signatures.is_empty();
+            let is_over = wait.signatures.len() >= COPIES || is_hopeless || have_all_declined;
             if is_over {
                 wait.tell(cx, conn);
             }
