@@ -18,6 +18,8 @@ use crate::{Role, Saver, blocking, librarian, scrub};
 const FILE: &str = "duties";
 /// Nothing waits longer than this at first, for a machine that is never on for long.
 const FIRST_PAUSE: Duration = Duration::from_secs(60);
+/// A log that still grows has its parity written anew this often.
+const PARITY_PAUSE: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Duty {
@@ -25,6 +27,7 @@ pub(crate) enum Duty {
     ScrubSmallFiles,
     ScrubStore,
     Library,
+    Parity,
 }
 
 #[derive(Clone)]
@@ -40,7 +43,8 @@ pub(crate) struct Duties {
 }
 
 impl Duty {
-    const ALL: [Self; 4] = [Self::ScrubUnsent, Self::ScrubSmallFiles, Self::ScrubStore, Self::Library];
+    const ALL: [Self; 5] =
+        [Self::ScrubUnsent, Self::ScrubSmallFiles, Self::ScrubStore, Self::Library, Self::Parity];
 
     fn needs_archives(self) -> bool {
         self == Self::Library
@@ -108,7 +112,7 @@ impl Duties {
         match duty {
             Duty::ScrubUnsent | Duty::ScrubStore => scrub::pause(self.scrub_interval).min(FIRST_PAUSE),
             Duty::ScrubSmallFiles => self.scrub_interval.max(scrub::pause(self.scrub_interval)),
-            Duty::Library => FIRST_PAUSE,
+            Duty::Library | Duty::Parity => FIRST_PAUSE,
         }
     }
 
@@ -128,6 +132,20 @@ impl Duties {
                     .await
                     .ok();
                 return self.first_pause(duty);
+            }
+            Duty::Parity => {
+                for outbox in Vec::from_iter(store.outboxes().into_iter().flat_map(|all| all.iter()).cloned())
+                {
+                    let mut last = None;
+                    loop {
+                        let outbox = outbox.clone();
+                        last = driver.cx().tasks.long_job(move || outbox.protect_next(last)).await;
+                        if last.is_none() {
+                            break;
+                        }
+                    }
+                }
+                return PARITY_PAUSE;
             }
             Duty::Library => {
                 let Some((reader, saver)) = self.reader.if_laptop().ok().flatten().zip(self.saver.as_ref())

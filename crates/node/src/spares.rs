@@ -5,7 +5,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use blindmesh_store::{Disk, Error, Options, QueuedIo};
+use blindmesh_store::{Disk, Error, Options, Outboxes, QueuedIo};
 use blindmesh_sync::Engine;
 
 use crate::driver::Driver;
@@ -18,6 +18,7 @@ const COMMIT_POLL: Duration = Duration::from_millis(5);
 pub(crate) struct Spares {
     disk: Arc<dyn Disk>,
     queued_io: QueuedIo,
+    outboxes: Option<Arc<Outboxes>>,
     /// It owns the saver, which owns this.
     driver: Weak<Driver>,
 }
@@ -27,6 +28,7 @@ impl Spares {
         Self {
             disk: store.disk().clone(),
             queued_io: store.queued_io().clone(),
+            outboxes: store.outboxes().cloned(),
             driver: Arc::downgrade(driver),
         }
     }
@@ -61,6 +63,7 @@ impl Spares {
                 // Removals are made even if the writes before them are stuck.
                 Ok(true) => drop(self.queued_io.write_out()),
                 Err(Error::Cold) => return false,
+                _ if self.outboxes.iter().flat_map(|all| all.iter()).any(|it| it.drop_some_parity()) => {}
                 // The save itself says so if it does not fit.
                 Ok(false) | Err(_) => break,
             }

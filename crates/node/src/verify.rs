@@ -48,6 +48,7 @@ pub(crate) async fn outbox(
         copies += rest_of(cut, outboxes, tasks).await?;
         progress(Verified { checked, damaged: copies + outboxes.total(Outbox::lost_unreleased) });
     }
+    copies += outboxes.total(Outbox::take_mended);
     Ok(Verified { checked, damaged: copies + outboxes.total(Outbox::lost_unreleased) })
 }
 
@@ -180,7 +181,12 @@ impl SmallFiles {
         let outboxes =
             store.outboxes().into_iter().flat_map(|all| all.iter()).filter(|it| !it.scrub_cursor());
         let cursors = outboxes.map(|outbox| format!("outbox/{}", outbox.priority().file_name("cursor")));
-        let others = notes.into_iter().chain(cursors).chain(blindmesh_sync::orders::spool::rotten(&disk));
+        let parity = store.outboxes().into_iter().flat_map(|all| all.iter()).flat_map(|it| it.scrub_parity());
+        let others = notes
+            .into_iter()
+            .chain(cursors)
+            .chain(parity)
+            .chain(blindmesh_sync::orders::spool::rotten(&disk));
         rotten.extend(others.map(|path| folder.data_dir().join(path)));
 
         rotten.retain(|path| !stand_in::has_bad_inode(path) || self.bad_inodes.lock().insert(path.clone()));

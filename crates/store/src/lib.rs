@@ -48,6 +48,7 @@ mod lives;
 pub mod log;
 mod log_set;
 pub mod outbox;
+mod parity;
 pub mod replay;
 mod run;
 pub mod scan;

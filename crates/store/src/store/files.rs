@@ -270,7 +270,7 @@ fn crc_of(parts: &[&[u8]]) -> [u8; 4] {
     hasher.finalize().to_le_bytes()
 }
 
-fn checked(copy: Bytes) -> Option<Bytes> {
+pub(crate) fn checked(copy: Bytes) -> Option<Bytes> {
     let (contents, crc) = copy.split_last_chunk()?;
     (crc32fast::hash(contents).to_le_bytes() == *crc).then(|| copy.slice(..contents.len()))
 }

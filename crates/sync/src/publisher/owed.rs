@@ -174,6 +174,10 @@ impl Owed {
         RangeSet::from_iter(runs.iter().map(Run::positions)).into_iter().collect()
     }
 
+    pub fn gone(&self) -> &[Range<u64>] {
+        &self.now.gone
+    }
+
     /// A welcome has called these positions gone, and we cannot send them again.
     pub fn on_gone(&mut self, gone: &RangeSet<u64>) {
         let owed = RangeSet::from_iter(self.now.runs.iter().map(|(run, _)| run.positions()));

@@ -7,14 +7,16 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 
+use blindmesh_roster::Role;
 use blindmesh_seal::{BatchRef, Draft, MachineId, ObjectId, Priority};
+use blindmesh_store::Shelf;
 use rangemap::RangeSet;
 
 use super::Publisher;
 use super::outbox::ShiftedOutbox;
 use super::owed::Owed;
-use crate::Event;
 use crate::cx::Cx;
+use crate::{Event, Keep};
 
 /// Beyond these, the oldest are never told of. A `sync` still waits for them.
 const MAX_WAITING: usize = 4096;
@@ -119,10 +121,27 @@ impl Publisher {
         let stretches = self.flights.logs().filter_map(|log| gone.iter().find(|it| is_of(log, it)));
         let stretches =
             stretches.map(|it| it.start..it.end.min(self.flights.outbox(Priority::at(it.start)).end()));
-        self.flights.resting.called_gone = Some(stretches.filter(|it| !it.is_empty()).collect());
+        let gone = RangeSet::from_iter(stretches.filter(|it| !it.is_empty()));
+        let is_unoffered = (cx.role, cx.config.keep) != (Role::Gateway, Keep::Own)
+            && self.flights.owed.gone().is_empty()
+            && self.flights.resting.mending().is_empty();
+        if is_unoffered
+            && cx.store.runs(Shelf::Held, cx.me()).iter().any(|run| gone.overlaps(&run.positions()))
+        {
+            self.stay_to_mend(cx, true);
+        }
+        self.flights.resting.called_gone = Some(gone);
         if !self.is_mending() {
             self.give_up_mending(cx);
         }
+    }
+
+    /// Whether a visit has been welcomed since this point of the engine's counter, and its archive wants no more of us.
+    pub fn has_mended_since(&mut self, cx: &mut Cx, number: u64) -> bool {
+        if self.welcomed <= number {
+            self.visit_unless_since(cx, number);
+        }
+        self.session.is_none() || self.welcomed > number && !self.is_mending()
     }
 
     /// Takes what the last welcome called gone for lost. A mending that fails can end its session, and so a sync, with no further welcome.

@@ -149,6 +149,7 @@ impl Session {
         report: Option<Report>,
         witnesses: Option<Vec<MachineId>>,
         description: Option<u32>,
+        is_any_gone: bool,
     ) {
         let is_first = self.has_room.is_none() && self.visits.is_empty();
         let mut challenge = None;
@@ -159,7 +160,8 @@ impl Session {
         let witnesses = witnesses.map(|named| named.into_iter().take(WITNESSES).map(key_prefix).collect());
         self.visits.push_back(cx.next_number());
         self.next_visit = cx.now + cx.config.sync_interval;
-        let can_mend = cx.role == Role::Gateway && cx.config.keep != crate::Keep::All;
+        // One that follows the archives waits to hear of a loss, or it would be asked for all that only dark ones hold.
+        let can_mend = is_any_gone || cx.role == Role::Gateway && cx.config.keep != crate::Keep::All;
         let held = if can_mend { cx.store.runs(Shelf::Held, cx.me()) } else { &[] };
         let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
         let progress_ms = u16::try_from(self.watch.progress_interval().as_millis()).unwrap_or(u16::MAX);

@@ -5,13 +5,15 @@
 
 use std::collections::VecDeque;
 
-use blindmesh_seal::{Batch, Priority};
+use blindmesh_seal::{Batch, Priority, saturating_usize};
+use blindmesh_store::Shelf;
 use blindmesh_store::outbox::MAX_NEWS;
 
 use super::Publisher;
 use super::flights::Flights;
 use super::outbox::ShiftedOutbox;
 use super::task::{self, Finished};
+use crate::Keep;
 use crate::cx::Cx;
 use crate::job::Effort;
 
@@ -37,7 +39,7 @@ impl Unjudged {
 }
 
 impl Flights {
-    fn maker_of(&self, batch: &Batch) -> Maker {
+    fn maker_of(&self, cx: &mut Cx, batch: &Batch) -> Maker {
         let log = Priority::at(batch.first());
         if self.lineage().remembers(batch) {
             return Maker::ThisDisk;
@@ -50,6 +52,8 @@ impl Flights {
             Maker::ThisDisk
         } else if (outbox.cursor().position..outbox.end()).contains(&(batch.end() - 1)) {
             Maker::Ask(outbox.clone())
+        } else if has_landed_last_of(cx, batch) {
+            Maker::ThisDisk
         } else {
             Maker::Another
         }
@@ -61,11 +65,20 @@ fn has_last_of(outbox: &ShiftedOutbox, batch: &Batch) -> bool {
         || outbox.cursor().prev == Some(batch.id())
 }
 
+/// A batch that was signed again has left its first form on some archive. Only a store that follows nobody shows what landed.
+fn has_landed_last_of(cx: &mut Cx, batch: &Batch) -> bool {
+    let (position, last) = (batch.end() - 1, batch.items().last().map(|item| item.id));
+    let stored = cx.store.at(Shelf::Listed, cx.me(), position).unwrap_or_default();
+    let has_it =
+        |ours: Batch| ours.items().nth(saturating_usize(position - ours.first())).map(|item| item.id) == last;
+    cx.config.keep == Keep::Own && stored.iter().any(|ours| cx.store.holdings().batch(ours).is_ok_and(has_it))
+}
+
 impl Publisher {
     /// Takes one from a courier's file. That may wait for the disk.
     pub fn take_frontier(&mut self, cx: &mut Cx, batch: &Batch) {
         self.flights.take_up_new_logs();
-        let is_own = match self.flights.maker_of(batch) {
+        let is_own = match self.flights.maker_of(cx, batch) {
             Maker::Ask(outbox) => has_last_of(&outbox, batch),
             maker => matches!(maker, Maker::ThisDisk),
         };
@@ -96,7 +109,7 @@ impl Publisher {
                     continue;
                 }
             };
-            let is_own = match (found.take(), self.flights.maker_of(&batch)) {
+            let is_own = match (found.take(), self.flights.maker_of(cx, &batch)) {
                 (Some(is_own), _) => is_own,
                 (None, Maker::Ask(outbox)) => {
                     self.flights.unjudged.0.push_front(Shown::Batch(batch.clone()));

@@ -3,7 +3,7 @@
 use super::*;
 
 /// The ids of all that can be sent, with every byte read.
-fn sendable(producer: &Producer) -> Vec<ObjectId> {
+pub(super) fn sendable(producer: &Producer) -> Vec<ObjectId> {
     let (outbox, mut ids) = (&producer.outbox, Vec::new());
     let mut from = outbox.cursor().position;
     while let Some(cut) = outbox.cut(from, usize::MAX).unwrap() {

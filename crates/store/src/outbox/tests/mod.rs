@@ -1,5 +1,6 @@
 mod disks;
 mod gate;
+mod mending;
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;

@@ -1,0 +1,176 @@
+//! Parity for the files that have to wait, so that a flipped bit or a bad sector there costs nothing.
+//!
+//! A save does not wait for it, since most objects are replicated within moments. It leaves out capsules, which a log has twice,
+//! so no seal is left to erase.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+use blindmesh_seal::range::GROUP_BYTES;
+use rangemap::RangeSet;
+
+use super::scan::Scan;
+use super::staged::{self, Temporary};
+use super::{DIR, Outbox, entry};
+use crate::large::{LargeFile, file_bytes};
+use crate::log::{Log, LogName};
+use crate::parity::{Cover, Parity};
+use crate::{Error, Options, Result};
+
+const PREFIX: &str = "parity-";
+
+/// A file that can have parity.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Waiting {
+    Log(LogName),
+    Body(u64),
+}
+
+/// The files that have parity, each with the size that it had then, if this process made that.
+pub type Protected = BTreeMap<Waiting, Option<u64>>;
+
+pub fn protected_among(names: &[String]) -> Protected {
+    let parse = |name: &str| {
+        LogName::parse(name).map(Waiting::Log).or(staged::large_position(name).map(Waiting::Body))
+    };
+    names.iter().filter_map(|name| Some((parse(name.strip_prefix(PREFIX)?)?, None))).collect()
+}
+
+impl Waiting {
+    fn path(self) -> String {
+        match self {
+            Self::Log(name) => name.path(DIR),
+            Self::Body(position) => staged::large_path(position),
+        }
+    }
+
+    fn parity_path(self) -> String {
+        self.path().replacen('/', &format!("/{PREFIX}"), 1)
+    }
+
+    fn file_bytes(self, size: u64) -> u64 {
+        if let Self::Body(_) = self { file_bytes(size) } else { size }
+    }
+}
+
+impl Outbox {
+    /// Gives parity to the first file that waits, lacks it, and comes after the one that this gave last. Blocks.
+    pub fn protect_next(&self, last: Option<Waiting>) -> Option<Waiting> {
+        let waiting = self.view.lock().waiting();
+        let is_due = |&(file, size): &(Waiting, u64)| {
+            Some(file) > last && self.protected.lock().get(&file) != Some(&Some(size))
+        };
+        let (file, size) = waiting.into_iter().find(is_due).filter(|_| !self.is_failed())?;
+        let has_it = self.parity_of(file).is_some_and(|it| it.cover.len == file.file_bytes(size));
+        match if has_it { Ok(()) } else { self.write_parity(file, size) } {
+            Ok(()) => _ = self.protected.lock().insert(file, Some(size)),
+            Err(error) => tracing::debug!(%error, "a file that waits has no parity"),
+        }
+        self.drop_spent_parity();
+        Some(file)
+    }
+
+    /// Deletes some parity, to make room for a save. False if there is none.
+    pub fn drop_some_parity(&self) -> bool {
+        let last = self.protected.lock().pop_last();
+        last.map(|(file, _)| self.disk.remove(&file.parity_path())).is_some()
+    }
+
+    /// Reads all the parity, deletes what has rotted so that it is made again, and gives the paths of that. Blocks.
+    pub fn scrub_parity(&self) -> Vec<String> {
+        let all = Vec::from_iter(self.protected.lock().keys().copied());
+        let rotten = all.into_iter().filter(|&file| !self.parity_of(file).is_some_and(|it| it.is_intact()));
+        let paths =
+            rotten.filter(|file| self.protected.lock().remove(file).is_some()).map(Waiting::parity_path);
+        paths.inspect(|path| _ = self.disk.remove(path)).collect()
+    }
+
+    /// How often a file has been mended since this was last asked.
+    pub fn take_mended(&self) -> u64 {
+        self.mended.swap(0, Relaxed)
+    }
+
+    pub(super) fn drop_spent_parity(&self) {
+        if self.protected.lock().is_empty() {
+            return;
+        }
+        let waiting = self.view.lock().waiting();
+        let spent =
+            Vec::from_iter(self.protected.lock().extract_if(.., |file, _| !waiting.contains_key(file)));
+        spent.into_iter().for_each(|(file, _)| _ = self.disk.remove(&file.parity_path()));
+    }
+
+    /// Mends the logs that should have these positions.
+    pub(super) fn mend_logs(&self, positions: Range<u64>) {
+        let first = self.view.lock().log_for(positions.start).map(|(log, _)| log);
+        let logs = self.view.lock().logs_before(positions.end);
+        for name in logs.into_iter().filter(|&log| Some(log) >= first) {
+            if let Some(parity) = self.parity_of(Waiting::Log(name))
+                && let Ok((gaps, _)) =
+                    Log::open(&*self.disk, DIR, name).and_then(|log| survey(&log, parity.cover.len))
+            {
+                self.mend(&parity, Waiting::Log(name), gaps);
+            }
+        }
+    }
+
+    /// The same for these bytes of a large body, and the hashes that prove them. False if it has no parity.
+    pub(super) fn mend_body(&self, position: u64, body: &LargeFile, offsets: Range<u64>) -> bool {
+        let groups = offsets.start / GROUP_BYTES * GROUP_BYTES..offsets.end.next_multiple_of(GROUP_BYTES);
+        let stretches = [groups, body.size()..u64::MAX].into_iter().filter(|it| !it.is_empty()).collect();
+        let parity =
+            self.parity_of(Waiting::Body(position)).filter(|it| it.cover.tag == *body.id().as_bytes());
+        parity.map(|it| self.mend(&it, Waiting::Body(position), stretches)).is_some()
+    }
+
+    /// Nothing is synced. If a power cut undoes this, it is done again.
+    fn mend(&self, parity: &Parity, file: Waiting, stretches: RangeSet<u64>) {
+        if let Ok(file) = self.disk.open(&file.path())
+            && stretches.into_iter().filter(|it| parity.mend(&*file, it.clone())).count() > 0
+        {
+            tracing::warn!("unsent data was damaged on this disk, and has been mended: check the disk");
+            self.mended.fetch_add(1, Relaxed);
+        }
+    }
+
+    fn parity_of(&self, file: Waiting) -> Option<Parity> {
+        self.protected.lock().get(&file)?;
+        Parity::open(self.disk.open(&file.parity_path()).ok()?)
+    }
+
+    fn write_parity(&self, file: Waiting, size: u64) -> Result<()> {
+        if self.disk.free_bytes()? < 2 * Options::default().reserve_bytes + size / 8 {
+            return Err(Error::Full);
+        }
+        let (tag, left_out) = match file {
+            Waiting::Log(name) => {
+                // Or the new parity would keep the damage that the old could still undo.
+                self.mend_logs(name.number..name.number + 1);
+                let (gaps, capsules) = survey(&Log::open(&*self.disk, DIR, name)?, size)?;
+                ([0; 32], &gaps | &capsules)
+            }
+            Waiting::Body(position) => {
+                let found = Scan::starting_at(position).next_if(self, |it, _| it.position == position)?;
+                (*found.ok_or(Error::Damaged)?.0.item.id.as_bytes(), RangeSet::new())
+            }
+        };
+        let name = Temporary::new(self.disk.clone())?;
+        let (draft, cover) =
+            (self.disk.create(name.path())?, Cover { tag, len: file.file_bytes(size), left_out });
+        Parity::write(&*draft, &cover, &*self.disk.open(&file.path())?)?;
+        draft.sync()?;
+        Ok(self.disk.rename(name.path(), &file.parity_path())?)
+    }
+}
+
+/// Where the first `len` bytes of a log have no intact record, and where they have a capsule.
+fn survey(log: &Log, len: u64) -> Result<(RangeSet<u64>, RangeSet<u64>)> {
+    let (mut intact, mut capsules) = (RangeSet::new(), RangeSet::new());
+    for record in log.reader(0, len) {
+        let record = record?;
+        intact.insert(record.offset..record.end());
+        capsules.extend((record.kind == entry::CAPSULE).then(|| record.offset..record.end()));
+    }
+    Ok((intact.gaps(&(0..len)).collect(), capsules))
+}

@@ -1,0 +1,84 @@
+//! Parity for what has to wait.
+
+use super::disks::sendable;
+use super::*;
+
+fn protect(outbox: &Outbox) {
+    std::iter::successors(outbox.protect_next(None), |&last| outbox.protect_next(Some(last))).for_each(drop);
+}
+
+fn waiting() -> (Producer, Vec<ObjectId>) {
+    let mut producer = Producer::new();
+    let mut ids = producer.save(&[100, 9000, LARGE]).unwrap();
+    protect(&producer.outbox);
+    ids.extend(producer.save(&[300_000, 100]).unwrap());
+    protect(&producer.outbox);
+    (producer, ids)
+}
+
+fn files_named(producer: &Producer, is_meant: impl Fn(&str) -> bool) -> Vec<(String, u64)> {
+    producer.disk.files().into_iter().filter(|(path, _)| path.starts_with(DIR) && is_meant(path)).collect()
+}
+
+#[test]
+fn what_has_waited_outlasts_a_flipped_bit_or_a_sector_of_zeros_anywhere() {
+    let (producer, ids) = waiting();
+    let image = producer.disk.snapshot();
+    for (path, len) in files_named(&producer, |path| !path.contains("cursor")) {
+        for (index, offset) in (0..len).step_by(len as usize / 60 + 1).chain([len - 40, len - 40]).enumerate()
+        {
+            producer.disk.restore(&image);
+            if index % 2 == 0 {
+                assert!(producer.disk.flip_bit(&path, 8 * offset));
+            } else {
+                let start = offset / 4096 * 4096;
+                let zeros = vec![0; (len - start).min(4096) as usize];
+                producer.disk.open(&path).unwrap().write_at(start, &[&zeros]).unwrap();
+            }
+            let producer = producer.restart(1);
+            assert_eq!(sendable(&producer), ids, "{path} at {offset}");
+            assert_eq!(producer.outbox.lost(), 0, "{path} at {offset}");
+        }
+    }
+}
+
+#[test]
+fn a_sector_that_cannot_be_read_is_written_again_and_counted() {
+    let (producer, ids) = waiting();
+    for (path, _) in files_named(&producer, |path| !path.contains("cursor") && !path.contains("parity")) {
+        producer.disk.spoil_sector(&path, 100_000);
+    }
+    assert_eq!(sendable(&producer), ids);
+    assert_eq!([producer.outbox.lost(), producer.outbox.take_mended()], [0, 2]);
+}
+
+#[test]
+fn parity_has_no_seal_and_goes_with_its_objects() {
+    let mut producer = Producer::new();
+    let ids = producer.save(&[100, LARGE]).unwrap();
+    protect(&producer.outbox);
+    let (parity, seal) =
+        (files_named(&producer, |it| it.contains("parity")), producer.chain.capsule().reader_seal().unwrap());
+    assert_eq!(parity.len(), 2);
+    for (path, len) in parity {
+        let bytes = producer.disk.open(&path).unwrap().read_at(0, len as usize).unwrap();
+        assert!(seal.chunks_exact(16).all(|piece| memchr::memmem::find(&bytes, piece).is_none()));
+    }
+    let producer = producer.restart(1);
+    producer.outbox.prove(ids);
+    producer.outbox.release(OutboxCursor { position: producer.outbox.end(), prev: None }).unwrap();
+    assert_eq!(files_named(&producer, |it| it.contains("parity")), []);
+}
+
+#[test]
+fn parity_that_has_rotted_is_found_and_made_again() {
+    let (producer, _) = waiting();
+    let parity = files_named(&producer, |it| it.contains("parity"));
+    for (path, len) in &parity {
+        producer.disk.flip_bit(path, 4 * len);
+        assert_eq!(producer.outbox.scrub_parity(), std::slice::from_ref(path));
+        protect(&producer.outbox);
+        assert_eq!(files_named(&producer, |it| it.contains("parity")), parity);
+    }
+    assert!(producer.outbox.scrub_parity().is_empty());
+}
