@@ -48,10 +48,6 @@ impl Waiting {
     fn parity_path(self) -> String {
         self.path().replacen('/', &format!("/{PREFIX}"), 1)
     }
-
-    fn file_bytes(self, size: u64) -> u64 {
-        if let Self::Body(_) = self { file_bytes(size) } else { size }
-    }
 }
 
 impl Outbox {
@@ -62,7 +58,7 @@ impl Outbox {
             Some(file) > last && self.protected.lock().get(&file) != Some(&Some(size))
         };
         let (file, size) = waiting.into_iter().find(is_due).filter(|_| !self.is_failed())?;
-        let has_it = self.parity_of(file).is_some_and(|it| it.cover.len == file.file_bytes(size));
+        let has_it = self.parity_of(file).is_some_and(|it| it.cover.len >= size);
         match if has_it { Ok(()) } else { self.write_parity(file, size) } {
             Ok(()) => _ = self.protected.lock().insert(file, Some(size)),
             Err(error) => tracing::debug!(%error, "a file that waits has no parity"),
@@ -143,21 +139,21 @@ impl Outbox {
         if self.disk.free_bytes()? < 2 * Options::default().reserve_bytes + size / 8 {
             return Err(Error::Full);
         }
-        let (tag, left_out) = match file {
+        let cover = match file {
             Waiting::Log(name) => {
                 // Or the new parity would keep the damage that the old could still undo.
                 self.mend_logs(name.number..name.number + 1);
                 let (gaps, capsules) = survey(&Log::open(&*self.disk, DIR, name)?, size)?;
-                ([0; 32], &gaps | &capsules)
+                Cover { tag: [0; 32], len: size, left_out: &gaps | &capsules }
             }
             Waiting::Body(position) => {
                 let found = Scan::starting_at(position).next_if(self, |it, _| it.position == position)?;
-                (*found.ok_or(Error::Damaged)?.0.item.id.as_bytes(), RangeSet::new())
+                let item = found.ok_or(Error::Damaged)?.0.item;
+                Cover { tag: *item.id.as_bytes(), len: file_bytes(item.size), left_out: RangeSet::new() }
             }
         };
         let name = Temporary::new(self.disk.clone())?;
-        let (draft, cover) =
-            (self.disk.create(name.path())?, Cover { tag, len: file.file_bytes(size), left_out });
+        let draft = self.disk.create(name.path())?;
         Parity::write(&*draft, &cover, &*self.disk.open(&file.path())?)?;
         draft.sync()?;
         Ok(self.disk.rename(name.path(), &file.parity_path())?)

@@ -15,8 +15,8 @@ use crate::statement::VerifiedReceipt;
 
 /// What the store had of ours when this gateway was first known not to follow archives. Earlier builds left no such file.
 const FETCHED_FILE: &str = "may-be-fetched";
-/// The outbox keeps the id of each object that has landed, until it has let go of that. These take about 3 MB.
-const MOST_UNRELEASED: u64 = 1 << 16;
+/// The outbox keeps the id of each object that has landed, until it has let go of that. These take about 1.5 MB.
+const MOST_UNRELEASED: u64 = 1 << 15;
 
 #[derive(Default)]
 pub(super) struct Landed {

@@ -10,6 +10,7 @@ fn protect(outbox: &Outbox) {
 fn waiting() -> (Producer, Vec<ObjectId>) {
     let mut producer = Producer::new();
     let mut ids = producer.save(&[100, 9000, LARGE]).unwrap();
+    let mut producer = producer.restart(2);
     protect(&producer.outbox);
     ids.extend(producer.save(&[300_000, 100]).unwrap());
     protect(&producer.outbox);
