@@ -8,6 +8,6 @@
 
 **Not fixed.** Among five, an announced removal may be on the dark archive and on two whose disks were put back. Among six, it may be on the two dark ones, on one that was put back, and on a liar.
 Each looks just like a restart, and the first is nearly [core6](bug-core6-small-mesh-skips-the-read.md). Data that waits is sent later, and a page that a thief opens cannot be taken back, so the check stays.
-Six could do without the margin for a liar, as five do. We have not tried that. From seven archives up, a third may be dark even if all the others have restarted.
+Six could do without the margin for a liar, as five do. We decided against that: one liar could then hide an announced removal from a restored card, and a wait would have been traded for a leak. From seven archives up, a third may be dark even if all the others have restarted.
 
 **Test.** Its script in `testing/known/bugs`.

@@ -1,5 +1,6 @@
 //! What one part has to tell the others. `engine/routes.rs` says who hears it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_roster::Roster;
@@ -151,6 +152,8 @@ pub(crate) enum News {
     SeekHolders(MachineId),
     /// A producer's run has just been announced, and each of these archives has pledged so much of it.
     Announced(MachineId, Vec<(MachineId, Run)>),
+    /// This archive's book has gained an announcement of these positions, by whatever way.
+    Booked(MachineId, Range<u64>),
     /// This archive has made a certain read since its start, and has stored the result.
     Sure,
     // From queries.

@@ -594,3 +594,24 @@ fn a_gateway_starts_and_sends_to_the_last_of_three_archives_and_two_that_are_on_
     join(&mut ring, all[2], &all[3..]);
     assert!(sends_after_start(&mut ring, false));
 }
+
+#[test]
+fn a_gateway_starts_beside_a_dead_archive_its_replacement_and_spares_that_have_never_run() {
+    let all = spares(7);
+    let mut ring = mesh_of(&all[..3]);
+    ring.stop(all[0]);
+    ring.run_for(60 * SECOND);
+    change(&mut ring, all[2], |roster| admit(roster, ADMIN, &all[3..6]));
+    join(&mut ring, all[2], &all[6..]);
+    assert!(sends_after_start(&mut ring, false));
+}
+
+#[test]
+fn archives_that_have_never_run_do_not_use_up_all_that_a_list_can_spare() {
+    let all = spares(6);
+    let mut ring = mesh_of(&all[..4]);
+    change(&mut ring, all[1], |roster| admit(roster, ADMIN, &all[4..]));
+    ring.stop(all[0]);
+    assert!(write(&mut ring));
+    assert_eq!(read(&mut ring), Some(2));
+}

@@ -93,8 +93,8 @@ impl Checker {
         self.fetcher.ask_for(last, query, useless).await
     }
 
-    /// The positions that most archives had by some time. Two may have been cut off with a batch, which a certain read
-    /// then lacked. With shares no batch is on most, and two must do.
+    /// The positions that most archives had by some time, or had the announcement of. A few may have been cut off with a
+    /// batch, which a certain read then lacked.
     pub async fn held_before(&self, roll: &Roll, producer: MachineId, time_ns: u64) -> RangeSet<u64> {
         let announced = roll.announced.get(&producer).map_or(&[][..], Vec::as_slice);
         let last =
@@ -104,9 +104,6 @@ impl Checker {
             self.store.roster(),
             BTreeSet::from_iter(announced.iter().flat_map(|it| it.holders).chain(best)),
         );
-        if roster.has_had_shares() {
-            return held_by(2, &self.each_held_before(&asked, producer, time_ns).await);
-        }
         asked.extend(&roll.answered);
         let majority =
             |replies: &[_]| held_by((roster.archives().len() / 2 + 1).min(replies.len()).max(2), replies);
@@ -117,7 +114,17 @@ impl Checker {
             let others = &BTreeSet::from_iter(in_reach.map(|(archive, _)| archive)) - &asked;
             replies.extend(self.each_held_before(&others, producer, time_ns).await);
         }
-        majority(&replies)
+        let mut earlier = majority(&replies);
+        // Where two sides of a fork share a position, only those that hold a side know when it came.
+        for side in announced {
+            let rivals = announced.iter().filter(|it| it.run != side.run).map(|it| it.run.positions());
+            let shared = &RangeSet::from_iter(rivals) & &RangeSet::from([side.run.positions()]);
+            if !shared.is_empty() {
+                let held = held_by(2, &self.each_held_before(&side.holders.into(), producer, time_ns).await);
+                shared.iter().flat_map(|it| held.gaps(it)).for_each(|later| earlier.remove(later));
+            }
+        }
+        earlier
     }
 
     async fn each_held_before(

@@ -1,4 +1,5 @@
-//! When each of a producer's positions reached this archive, by its own clock. It lets a reader find a late backlog.
+//! When each of a producer's positions, or its announcement, reached this archive, by its own clock.
+//! It lets a reader find a late backlog.
 //!
 //! Times are only ever rounded up, by as much as an eighth of their age. So an answer may take an object for a later
 //! arrival than it was, and never for an earlier one.
@@ -31,18 +32,24 @@ impl Arrivals {
         }
     }
 
+    /// Gives the time now to those of these positions that have none. Says whether there were any.
+    pub fn fill(&mut self, cx: &Cx, producer: MachineId, positions: &Range<u64>) -> bool {
+        let Some(now_s) = now_s(cx) else { return false };
+        let times = self.by_producer.entry(producer).or_default();
+        let gaps = Vec::from_iter(times.gaps(positions));
+        times.extend(gaps.iter().map(|gap| (gap.clone(), now_s)));
+        !gaps.is_empty()
+    }
+
     /// What is held and was never noted, as after a crash or an upgrade, had arrived by now.
     pub fn load(&mut self, cx: &mut Cx) {
         for (producer, stretches) in cx.load_state::<Saved>(ARRIVALS_FILE) {
             self.by_producer
                 .insert(producer, stretches.into_iter().filter(|(it, _)| !it.is_empty()).collect());
         }
-        let Some(now_s) = now_s(cx) else { return };
         for producer in Vec::from_iter(cx.store.producers()) {
-            let times = self.by_producer.entry(producer).or_default();
             for run in cx.store.runs(Shelf::Listed, producer) {
-                times
-                    .extend(Vec::from_iter(times.gaps(&run.positions()).map(|positions| (positions, now_s))));
+                self.fill(cx, producer, &run.positions());
             }
         }
     }

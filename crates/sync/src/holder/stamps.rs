@@ -7,6 +7,7 @@
 //! each producer's batches as they fetch them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_seal::{BatchId, BatchRef, MachineId, PerPriority, Priority};
@@ -57,6 +58,13 @@ impl Holder {
             || affinity(batch.producer, cx.me()) <= share.saturating_mul(STAMPERS)
         {
             self.stamps.add(cx, batch);
+        }
+    }
+
+    /// With shares, most archives have only this news of a batch.
+    pub fn on_announced(&mut self, cx: &Cx, producer: MachineId, positions: &Range<u64>) {
+        if self.arrivals.fill(cx, producer, positions) {
+            self.stamps.unsaved_since.get_or_insert(cx.now);
         }
     }
 

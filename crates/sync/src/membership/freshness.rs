@@ -21,10 +21,12 @@ pub(crate) struct Freshness {
 
 /// Three archives, or a majority where that is fewer.
 pub(crate) fn rosters_needed(roster: &Roster) -> usize {
-    match roster.archives().count() {
-        0 => 0,
-        archives => COPIES.min(archives / 2 + 1),
-    }
+    rosters_needed_of(roster.archives().count())
+}
+
+/// The same, in a mesh of so many archives.
+pub(crate) fn rosters_needed_of(archives: usize) -> usize {
+    archives.min(COPIES).min(archives / 2 + 1)
 }
 
 impl Freshness {

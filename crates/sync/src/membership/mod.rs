@@ -30,7 +30,7 @@ pub(crate) use self::awaited::reserve_for_awaited;
 pub(crate) use self::challenge::Challenges;
 use self::exchange::Exchanges;
 pub(crate) use self::exchange::Share;
-pub(crate) use self::freshness::{Freshness, rosters_needed};
+pub(crate) use self::freshness::{Freshness, rosters_needed, rosters_needed_of};
 use self::pulls::Pulls;
 use self::storage::Storage;
 

@@ -19,8 +19,8 @@ use super::findings::Findings;
 use super::session::Session;
 use super::witnesses::Answers;
 use crate::cx::Cx;
-use crate::limits::{SENIOR_ADDRESSES, SILENCE, WITNESSES};
-use crate::membership::rosters_needed;
+use crate::limits::{COPIES, SENIOR_ADDRESSES, SILENCE, WITNESSES};
+use crate::membership::{rosters_needed, rosters_needed_of};
 use crate::news::News;
 use crate::statement::key_prefix;
 use crate::wire::Finding;
@@ -314,9 +314,15 @@ impl Clearance {
     /// Whether enough archives have signed, and they are not merely a thief's. Those would be later than the honest ones.
     /// So the signers must be among some number of the earliest archives, of which most have answered. That is more than
     /// half of the seniors among them, or else two thirds of all. Later archives that have never started thus stop nothing.
+    /// The first three need only the two signers that they did as a whole mesh, and the third may then be a later one.
     fn is_vouched_for(&self, cx: &Cx) -> bool {
-        let (needed, mut signers, mut heard, mut heard_seniors) = (rosters_needed(cx.roster), 0, 0, 0);
+        let in_all = rosters_needed(cx.roster);
+        if cx.roster.archives().filter(|it| self.findings.is_certain(cx, it.id)).count() < in_all {
+            return false;
+        }
+        let (mut signers, mut heard, mut heard_seniors) = (0, 0, 0);
         (1..).zip(cx.roster.archives_by_seniority()).any(|(count, archive)| {
+            let needed = in_all.min(rosters_needed_of(COPIES.max(count)));
             let has_signed = self.findings.is_certain(cx, archive);
             signers += usize::from(has_signed);
             heard += usize::from(has_signed || self.heard.contains(&archive));

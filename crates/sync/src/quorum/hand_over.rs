@@ -197,6 +197,14 @@ fn propose(cx: &mut Cx, lists: &mut LiveLists, outlook: &Outlook) {
     );
     let new = Lists::from_iter([lists.members().clone()]);
     let has_quorum = new.is_announced(&heard) && new.is_certain_if_none_lies(&heard);
+    // Newcomers that have yet to start are no reason to give up the last archive that a working list can spare.
+    let live = lists.lists().archives();
+    let can_wait = live.is_subset(lists.members())
+        && !(lists.members() - &live).is_subset(&outlook.in_reach)
+        && lists.lists().is_announced(&heard);
+    if can_wait && new.spare_for_reads(&heard) == Some(0) {
+        return;
+    }
     // A flood of records can keep some out of the heads.
     let is_latest = |ours: Edition| lists.succession().live().all(|list| ours.is_later_than(&list.edition));
     if has_quorum && roster.edition(roster.heads()).is_some_and(is_latest) {

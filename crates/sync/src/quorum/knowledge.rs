@@ -39,6 +39,7 @@ impl Knowledge {
             for announcement in BookFile::load(cx) {
                 self.book.add(announcement, cx.roster, &cx.store);
             }
+            self.book.iter().for_each(|it| cx.tell(News::Booked(it.producer(), it.run().positions())));
             self.doubt_disk(cx);
         }
     }
@@ -69,7 +70,10 @@ impl Knowledge {
         let mut has_all = true;
         for announcement in announcements {
             match self.book.add(announcement.clone(), cx.roster, &cx.store) {
-                Added::New if cx.role == Role::Archive => self.file.note_announcement(cx, announcement),
+                Added::New if cx.role == Role::Archive => {
+                    cx.tell(News::Booked(announcement.producer(), announcement.run().positions()));
+                    self.file.note_announcement(cx, announcement);
+                }
                 Added::New | Added::Known => {}
                 Added::NoRoom => has_all = false,
             }

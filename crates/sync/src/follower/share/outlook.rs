@@ -108,8 +108,10 @@ impl Share {
                 let counting = || stretch.holders.iter().copied().filter(counts);
                 let is_short =
                     counting().count() < target.max(COPIES) || can_be_in_reach && !counting().any(listens);
-                // Copies on dark archives count, but `remove` wants three that are live.
-                let rests_on_the_draining = counting().filter(|&it| claims.counts(it)).count() < COPIES;
+                // Copies on dark archives count, but `remove` wants three that are live. Nor may the last copy
+                // that can be dialled go, even if no other archive with an address has room for it.
+                let rests_on_the_draining = counting().filter(|&it| claims.counts(it)).count() < COPIES
+                    || stretch.holders.iter().copied().any(listens) && !counting().any(listens);
                 short = short.saturating_add(if is_short { objects } else { 0 });
                 for holder in stretch.holders.iter().filter(|_| is_short || rests_on_the_draining) {
                     if let Some(share) = archives.get_mut(holder).filter(|it| is_short || it.draining) {
