@@ -417,6 +417,7 @@ fn host(line: &mut Intruder, archives: &[Signer], heads: &Heads) -> io::Result<B
         has_room: true,
         needs_mending: None,
         gone: None,
+        forgotten: None,
     })?;
     let mut listener = wire::Listener::default();
     loop {

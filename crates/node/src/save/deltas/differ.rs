@@ -6,14 +6,14 @@ use std::sync::Arc;
 
 use blindmesh_pack::delta::{Checker, Map, Matcher, Sketcher, versions_to_rest_on};
 use blindmesh_seal::{
-    Base, Delta, Displaces, Label, MAX_DELTA_BYTES, OwnedItem, Priority, leaving_no_plaintext, saturating_u32,
+    Base, Delta, Displaces, Label, MAX_DELTA_BYTES, OwnedItem, leaving_no_plaintext, saturating_u32,
 };
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::locks::{self, LEAST_WINDOW_BYTES, Picker, Window};
 use super::memo::{Losses, Memo, Prospect, Secrets, Subject, Version};
 use super::{Draft, Memos, hash_name};
-use crate::Meta;
+use crate::{Meta, Saver};
 
 /// How much of an object waits while a memo is sought that it opens.
 const HEAD_BYTES: usize = 256 << 10;
@@ -29,8 +29,11 @@ const SCATTERED_BYTES: u64 = 64 << 10;
 const CHEAP_BYTES: u64 = 1 << 10;
 
 pub(in crate::save) struct Differ {
+    saver: Arc<Saver>,
     memos: Arc<Memos>,
     subject: Subject,
+    /// Whether it is to have its priority whatever its size.
+    is_priority_fixed: bool,
     size: u64,
     stage: Stage,
     /// The bytes that wait for a memo to be opened.
@@ -75,7 +78,9 @@ pub(in crate::save) struct Resting {
 }
 
 impl Differ {
-    pub fn new(memos: Arc<Memos>, meta: &Meta, priority: Priority) -> Self {
+    pub fn new(saver: Arc<Saver>, memos: Arc<Memos>, meta: &Meta) -> Self {
+        let [priority, if_bulky] =
+            [0, u64::MAX].map(|size| saver.priority_of(meta.priority, &meta.name, size));
         let subject = Subject {
             name_hash: leaving_no_plaintext(|| hash_name(&meta.name)),
             offset: meta.part.map_or(0, |part| part.offset),
@@ -86,8 +91,10 @@ impl Differ {
         };
         let (size, waiting, checker, notes, chain, maps, passed_over_bytes, room) = Default::default();
         Self {
+            saver,
             memos,
             subject,
+            is_priority_fixed: priority == if_bulky,
             size,
             stage: Stage::Head,
             waiting,
@@ -206,7 +213,7 @@ impl Differ {
         let pick = |head: &[u8], most| leaving_no_plaintext(|| Picker::after(head, most, &memos.secret));
         let mut picker = pick(&self.waiting, usize::MAX);
         let mut likely = memos.like(&subject, &picker.windows).await;
-        likely.retain(|memo| memos.may_rest_on(memo, &subject));
+        likely.retain(|memo| memos.may_rest_on(memo, &subject, self.is_priority_fixed));
         likely.sort_by_key(|memo| Reverse(memo.overlap_with(&subject, LIKELY_PART_BYTES)));
         let of_its_name = likely.iter().filter(|memo| memo.overlap_with(&subject, LIKELY_PART_BYTES) > 0);
         let of_its_name = Vec::from_iter(of_its_name.take(SOUGHT).cloned());
@@ -259,6 +266,10 @@ impl Differ {
         let count = self.versions_to_rest_on(memo);
         if count == 0 || maps[..count - 1].iter().map(Map::count).sum::<usize>() > MAX_COPIES_IN_CHAIN {
             return;
+        }
+        let bytes = self.memos.bytes_to_secure(&memo.chain[..count]);
+        if bytes > 0 {
+            self.saver.make_way(blindmesh_seal::saturating_usize(bytes)).await;
         }
         if !self.memos.secure(memo.chain[..count].iter().map(|it| it.base.position).collect()).await {
             return;
