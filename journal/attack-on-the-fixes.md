@@ -40,8 +40,6 @@ The same models read the older tests that had been changed. These are weaker tha
 | `upgrade/folders.rs` | The laptop on a full disk lists the files first. Only that of `3246982c` needs to. |
 | About thirty set-ups | They let all archives meet first, or switch the check at a start off. That hides stalls such as `dark5`. |
 
-A script in `testing/known/settled` that is marked as a race is only skipped if it cannot set up. So a change that breaks its set-up ends that test in silence.
-
 ## Leads that nobody has followed
 
 - `watch-delete` seems still to drop equal days, if the logger gives every file one fixed time. That would be the rest of `lead13`.

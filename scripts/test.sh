@@ -45,7 +45,7 @@ steps=(
     "testing.known"
     "unittest testing.recorded.test_run"
     "unittest testing.together.test_oracle testing.together.test_coverage testing.together.test_histories"
-    "unittest testing.recorded.test_judge testing.recorded.test_rows"
+    "unittest testing.recorded.test_judge testing.recorded.test_rows testing.known.test_results"
     "unittest discover --start-directory python/tests"
     "unittest discover --start-directory tools/reader"
     "unittest discover --start-directory testing/drivers"

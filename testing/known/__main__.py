@@ -2,7 +2,6 @@
 
 import argparse
 import os
-import re
 import resource
 import subprocess
 import sys
@@ -13,16 +12,16 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .listing import REPOSITORY, SCRIPTS, SETTLED, mismatches, unused
+from .results import UNREADY, ending, judge
 from .script import Script
 
 HUNG_AFTER_S = 1200
-# A race that hangs is only skipped, so it gets just this much more than three times its usual time.
+# A race that hangs is skipped, or set up again, so it gets just this much more than three times its usual time.
 RACES_SLACK_S = 180
 # No script can then take another's port, or leave a process or a mount behind.
 NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 # libfaketime names files in /dev/shm by process ids, which now repeat.
 PREPARE = ["sh", "-c", 'ip link set lo up && mount -t tmpfs shm /dev/shm && exec "$@"', "sh"]
-FIXED = "fixed: move it to settled/, and delete its id from README.md"
 
 
 def parse_options():
@@ -84,36 +83,19 @@ def last_line(text):
     return text.strip().rpartition("\n")[2]
 
 
-def ending(code, line, errors):
-    if code == 0:
-        return next((word for word in ("SKIPPED", "MISSED") if line.startswith(f"{word}:")), "RIGHT")
-    # Python exits 1 at an exception too. But one in a thread, or in a child, takes nothing from a verdict.
-    has_verdict = "Traceback" not in errors or re.search(r"\b(BUG|FAIL)\b", line)
-    return "BUG" if code == 1 and has_verdict else "SETUP"
-
-
-def judge(end, why, should_be_well, is_race):
-    if end == "SKIPPED":
-        return "skipped", why
-    if end == "SETUP":
-        return ("skipped", f"a race, which could not set up: {why}") if is_race else ("failed", f"cannot set up: {why}")
-    if end == "BUG":
-        return ("failed", why) if should_be_well else ("passed", "fails as expected")
-    if should_be_well:
-        return "passed", "all is well"
-    if is_race or end == "MISSED":
-        return "skipped", f"a race, which did not show this time: {why}"
-    return "failed", FIXED
-
-
-def try_one(script, words, options):
+def try_one(script, words, options, is_last_try=False):
     began = time.monotonic()
     end, why, output = play(script, words, options.program.resolve())
-    result, why = judge(end, why[:300], options.control or script.is_settled, script.is_race)
-    detail = output if options.verbose or result == "failed" else ""
+    result, why = judge(end, why[:300], options.control or script.is_settled, script.is_race, is_last_try)
+    detail = output if options.verbose or result in ("failed", UNREADY) else ""
     name = " ".join([script.module, *words])
     print(f"{result:7} {time.monotonic() - began:4.0f} s  {name}: {why}\n{detail}", end="", flush=True)
     return result
+
+
+def try_twice(script, words, options):
+    result = try_one(script, words, options)
+    return try_one(script, words, options) if result == UNREADY else result
 
 
 def try_all(plays, options):
@@ -123,7 +105,11 @@ def try_all(plays, options):
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with ThreadPoolExecutor(options.jobs) as pool:
-        return list(pool.map(lambda it: try_one(*it, options), plays))
+        results = list(pool.map(lambda it: try_twice(*it, options), plays))
+        # The last try comes when the other scripts no longer load the machine.
+        unready = [it for it, result in zip(plays, results, strict=True) if result == UNREADY]
+        results += pool.map(lambda it: try_one(*it, options, is_last_try=True), unready)
+    return [result for result in results if result != UNREADY]
 
 
 def main():

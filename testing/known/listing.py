@@ -12,7 +12,8 @@ SCRIPTS = sorted(HERE.glob("bugs/[A-Za-z]*.py"))
 SETTLED = sorted(HERE.glob("settled/[A-Za-z]*.py"))
 # The recorded check's lying archive is built from the shared modules too.
 USERS = [*SCRIPTS, *SETTLED, *HERE.glob("props/*.py"), REPOSITORY / "testing/recorded/liar.py"]
-SHARED = [path for path in sorted(HERE.glob("[a-z]*.py")) if path.stem not in ("listing", "script")]
+RUNNERS = "listing", "results", "script", "test_results"
+SHARED = [path for path in sorted(HERE.glob("[a-z]*.py")) if path.stem not in RUNNERS]
 UNTESTED = "Bugs with no test yet"
 
 

@@ -29,7 +29,7 @@ def setup(holds, why):
 def race(is_won, why):
     """A step of the set-up that no amount of waiting can make sure of."""
     if not is_won:
-        _end("MISSED", why)
+        _end("LOST", why)
 
 
 def skip_unless(holds, why):
