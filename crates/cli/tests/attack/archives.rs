@@ -243,7 +243,7 @@ fn its_floods_take_bounded_memory_on_a_gateway() {
     stop_honest_archives(&fleet);
     flood(&fleet, &lair, "gateway-0");
     start_honest_archives(&fleet);
-    assert_unharmed(&fleet);
+    assert_unharmed_though_unsure(&fleet);
 }
 
 #[test]
@@ -257,7 +257,7 @@ fn a_gateway_hangs_up_on_talk_that_only_spends_its_budget() {
         assert!(line.write(&frames(vec![talk; times])).and_then(|()| line.settle()).is_err());
     }
     start_honest_archives(&fleet);
-    assert_unharmed(&fleet);
+    assert_unharmed_though_unsure(&fleet);
 }
 
 #[test]
@@ -453,7 +453,7 @@ fn forged_repeated_and_replayed_receipts_replicate_nothing() {
 
     // It goes on holding the connection, and says no more.
     start_honest_archives(&fleet);
-    assert_unharmed(&fleet);
+    assert_unharmed_though_unsure(&fleet);
     assert_eq!(fleet["analyst-0"].get(saved.id).unwrap(), b"0.98");
 }
 

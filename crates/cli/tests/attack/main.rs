@@ -23,9 +23,17 @@ const BINARY: &str = env!("CARGO_BIN_EXE_blindmesh");
 
 /// An object makes the whole trip, and no process has crashed or outgrown its role.
 fn assert_unharmed(fleet: &Fleet) {
+    assert_trip(fleet, |laptop| drop(laptop.sync().unwrap()));
+}
+
+/// The same, where three archives have restarted beside a seized fourth, and so cannot make a read certain.
+fn assert_unharmed_though_unsure(fleet: &Fleet) {
+    assert_trip(fleet, |laptop| laptop.sync_with_those_in_reach().unwrap());
+}
+
+fn assert_trip(fleet: &Fleet, sync: fn(&Node)) {
     let saved = fleet["gateway-0"].put_replicated("level.csv", b"1.42").unwrap();
-    // Three archives that have restarted beside a seized fourth cannot make a read certain.
-    fleet["analyst-0"].sync_with_those_in_reach().unwrap();
+    sync(&fleet["analyst-0"]);
     assert_eq!(fleet["analyst-0"].get(saved.id).unwrap(), b"1.42");
     assert_within_bounds(fleet);
 }

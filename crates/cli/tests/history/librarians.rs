@@ -122,6 +122,21 @@ fn with_a_librarian_a_listing_an_old_file_and_a_missing_one_cost_no_history() ->
 }
 
 #[test]
+fn repacks_that_are_each_sent_once_cost_a_tenth_of_their_batches() -> Result {
+    let mut fleet = mesh_with_history(1, 8)?;
+    run(&*new_librarian(&mut fleet)?, &["librarian", "update"])?;
+    let (laptop, mirror) = (new_laptop(&mut fleet)?, fleet.root().join("mirror"));
+    run(&laptop, &["ls", "--names"])?;
+    leave_one_archive(&fleet, &laptop)?;
+    let (day, bytes) = cost_of(&laptop, &["get", DAY_TWO])?;
+    assert!(is_day(&day, 2) && bytes < DAY_BYTES / 10, "{bytes}");
+    let (_, bytes) =
+        cost_of(&laptop, &["get", "-r", "gateway-0/2026/01/0[1-7].csv", "-o", mirror.to_str().unwrap()])?;
+    assert!(bytes < DAY_BYTES / 2, "{bytes}");
+    Ok(())
+}
+
+#[test]
 fn a_row_that_is_retracted_after_it_was_repacked_is_left_out() -> Result {
     let mut fleet = mesh_with_history(1, 3)?;
     run(&*new_librarian(&mut fleet)?, &["librarian", "update"])?;

@@ -90,6 +90,15 @@ fn new_laptop(fleet: &mut Fleet) -> Result<Arc<Node>> {
     Ok(laptop)
 }
 
+/// A slow request is asked of another archive too. With one left, each is answered once however busy the host is.
+fn leave_one_archive(fleet: &Fleet, laptop: &Node) -> Result {
+    laptop.sync()?;
+    fleet.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
+    fleet.of(Role::Archive).skip(1).for_each(|archive| _ = archive.stop());
+    laptop.wait_for("one archive to be left", |status| status.holders.live == 1)?;
+    Ok(())
+}
+
 fn run(node: &Node, args: &[&str]) -> Result<String> {
     let Output { status, stdout, stderr } = node.plain_command(args).output()?;
     anyhow::ensure!(status.success(), "{args:?}: {}", String::from_utf8_lossy(&stderr));

@@ -20,6 +20,16 @@ fn a_new_laptops_first_read_costs_one_days_batches_and_leaves_no_scraps_in_its_c
 }
 
 #[test]
+fn a_first_read_whose_requests_are_each_answered_once_costs_under_two_days_batches() -> Result {
+    let mut fleet = mesh_with_history(1, 6)?;
+    let laptop = new_laptop(&mut fleet)?;
+    leave_one_archive(&fleet, &laptop)?;
+    let (rows, bytes) = cost_of(&laptop, &["get", "gateway-0/2026/01/06.csv"])?;
+    assert!(is_day(&rows, 6) && bytes < 2 * DAY_BYTES, "{bytes}");
+    Ok(())
+}
+
+#[test]
 fn the_history_of_an_earlier_card_or_gateway_is_skipped_too() -> Result {
     let mut fleet = mesh_with_history(1, 2)?;
     fleet["gateway-0"].sync()?;
