@@ -29,8 +29,8 @@ class Machine(machine.Machine):
         self._links, self.address = links, links.add(self.label)
         # What is wrong with it now, and the function that cures each.
         self.troubles = {}
-        # Whether its folder, or any image of that, can show a run that did not end cleanly.
-        self.was_killed = False
+        # Whether it has stopped or started since the mesh last settled, and since its node last finished a sync.
+        self.has_restarted = self.is_unchecked = True
         self._story = story
         home.mkdir()
 
@@ -54,6 +54,7 @@ class Machine(machine.Machine):
         reply = Reply(run.returncode, run.stdout, run.stderr.decode(errors="replace").strip())
         if not quietly and arguments[0] not in ("request", "join"):
             self._story.tell(shown + (f"  -> exit {reply.code}" if reply.code else "") + _aside(reply.error), depth=2)
+        self.is_unchecked &= not (arguments[0] == "sync" and self.is_running and reply.code == 0)
         if reply.code not in (0, 1, 3):
             raise Failure("crash", f"`{shown}` ended with {reply.code}: {reply.error}")
         return reply
@@ -93,7 +94,7 @@ class Machine(machine.Machine):
             return
         self.check_alive()
         self._story.tell(f"{self.name} {'is killed' if kill else 'stops'}", depth=2)
-        self.was_killed |= kill
+        self.has_restarted = self.is_unchecked = True
         if not self.halt(signal.SIGKILL if kill else signal.SIGTERM, PATIENCE_S):
             raise Failure("stands still", f"{self.name} does not stop")
 

@@ -70,6 +70,7 @@ class Mesh:
             machine.start()
         for machine in self.analysts + self.gateways:
             self.sync(machine, quietly=True)
+            machine.has_restarted = False
 
     def add_archives(self, names):
         """They come first, among those that may fail."""

@@ -44,6 +44,17 @@ class Station:
         unsure = (write for write in self.all_writes() if not write.is_replicated)
         return self.is_sending and any(not it.file or it.saved_by == inf or it in self.abandoned for it in unsure)
 
+    def lasting_rows(self):
+        """WATCHING.md: a file that grew always stays listed. A gateway saw one grow if two of its states were confirmed."""
+        watched = [write for write in self.all_writes() if write.file]
+        if any(not write.suspect == write.retracted == Known.NO for write in watched):
+            return b""
+        states = {}
+        for write in watched:
+            if write.is_replicated:
+                states.setdefault(write.file, []).append(write.data)
+        return b"".join(data[-1] for data in states.values() if len(data) > 1)
+
     def all_writes(self):
         return [write for writes in self.writes.values() for write in writes]
 

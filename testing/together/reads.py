@@ -111,12 +111,12 @@ class Reads:
         return answers
 
     def rows(self, reader, station, kept=b""):
-        """A new mirror has each row once, and all of `kept`. Gives what was said of it."""
+        """A new mirror has each row once, and all of `kept` and of the logs that grew. Gives what was said of it."""
         folder = self._mesh.scratch("rows")
         reply = _past_guesses(reader.ask("get", "--recursive", f"{station.name}/", "--output", folder), station)
         files = {name: data for name, data in _contents(folder, station).items() if self._is_watched(station, name)}
         if not reply.code:
-            judge_rows(files, reply.error, kept)
+            judge_rows(files, reply.error, kept + station.lasting_rows())
         shutil.rmtree(folder, ignore_errors=True)
         return reply.error
 

@@ -33,6 +33,8 @@ def settle(mesh):
     _learn_what_arrived(mesh)
     mesh.causes.clear()
     mesh.alerts.clear()
+    for gateway in mesh.all_gateways:
+        gateway.has_restarted = False
     for station in mesh.stations:
         station.is_sending = False
 

@@ -24,6 +24,10 @@ class Histories(unittest.TestCase):
         arguments = ["--program", str(PROGRAM), "--seed", "1932", "--features", "watch,s3,restores,busy,clones"]
         self.assertEqual(run(parse_options(arguments)), {})
 
+    def test_rows_stay_listed_that_a_power_cut_or_the_default_watch_delete_takes(self):
+        arguments = ["--program", str(PROGRAM), "--seed", "0", "--features", "put,lost_rows"]
+        self.assertEqual(run(parse_options(arguments)), {})
+
     def test_a_seed_always_draws_the_same_steps(self):
         self.assertEqual(draw(7), draw(7, draw(7).features))
 

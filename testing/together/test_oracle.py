@@ -34,6 +34,15 @@ class Oracle(unittest.TestCase):
         self.disk.confirm_files()
         self.station.is_sending = False
 
+    def test_a_log_that_grew_must_stay_listed_when_its_name_is_taken(self):
+        self.log(b"1\n")
+        self.assertEqual(self.station.lasting_rows(), b"")
+        self.log(b"2\n")
+        self.disk.write_file("a", b"3\n", [0])
+        judge_rows({"a.csv": b"3\n", "a~0.csv": b"1\n2\n"}, "", self.station.lasting_rows())
+        with self.assertRaisesRegex(Failure, "rows lost"):
+            judge_rows({"a.csv": b"3\n"}, "", self.station.lasting_rows())
+
     def verdict(self, data, word="", causes=(), **more):
         """Bytes come with a real doubt only under `--stale`, so that is assumed unless a test says otherwise."""
         more.setdefault("is_stale", bool(real_doubts(word)))

@@ -18,7 +18,6 @@ class Clones(Feature):
         with mesh.stopped(original, kill=True):
             copy_folder(original.folder, clone.folder)
             copy_folder(original.card, clone.card)
-        clone.was_killed = original.was_killed
         clone.disk.find_files(original.disk.files)
         clone.disk.producer.was_copied = clone.station.is_sending = True
         mesh.alerts.add("cloned")

@@ -29,6 +29,7 @@ class Everyday(Feature):
         station = self.mesh.pick_gateway(dice).station
         self.reads.mirror(self.mesh.admin, station)
         self.reads.listing(dice.choice(self.mesh.analysts), station, dice)
+        self.reads.rows(self.mesh.admin, station)
 
     @step(3)
     def wait_for_a_gateway(self, dice):
@@ -58,8 +59,9 @@ class Everyday(Feature):
 
     def _has_cause(self, machine, code):
         mesh = self.mesh
-        if code in ("too_few_answer", "gateway_too_few_answer"):
-            # OPERATIONS.md: after a kill, a gateway waits to hear from more than half of the archives.
-            waiting = mesh.all_gateways if code.startswith("gateway_") else [machine]
-            return PARTED in mesh.causes and any(it.was_killed for it in waiting)
+        # OPERATIONS.md: after a start, a machine sends nothing until it has heard from enough archives.
+        if code == "too_few_answer":
+            return PARTED in mesh.causes and machine not in mesh.archives and machine.is_unchecked
+        if code == "gateway_too_few_answer":  # Word of its end may be beyond the partition.
+            return PARTED in mesh.causes and any(it.has_restarted for it in mesh.all_gateways)
         return code.removeprefix("gateway_").removeprefix("archive_") in mesh.alerts

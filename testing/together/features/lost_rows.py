@@ -21,8 +21,10 @@ class LostRows(Feature):
         """The gateway that deletes has a station to itself, since the model must know when each file goes."""
         mesh, station = self.mesh, Station("sluice")
         self._deleter = mesh.new_gateway(Disk(Producer(station.name, station)))
-        # Its steps need only three archives, which may be too few to confirm a file.
-        self._deleter.settings |= {"watch-delete": True, "watch-delete-unsent": True, "watch-finished-after": "1s"}
+        # A file goes only once its rows have been sent, so those must not wait for company.
+        self._deleter.settings |= {"watch-delete": True, "watch-finished-after": "1s", "watch-gather-for": "0s"}
+        if dice.random() > 0.75:
+            self._deleter.settings["watch-delete-unsent"] = True
         mesh.admit("gateway", [self._deleter])
         mesh.spread_roster(mesh.admin)
         mesh.stations.append(station)
