@@ -14,6 +14,7 @@ SETTLED = sorted(HERE.glob("settled/[A-Za-z]*.py"))
 USERS = [*SCRIPTS, *SETTLED, *HERE.glob("props/*.py"), REPOSITORY / "testing/recorded/liar.py"]
 RUNNERS = "listing", "results", "script", "test_results"
 SHARED = [path for path in sorted(HERE.glob("[a-z]*.py")) if path.stem not in RUNNERS]
+JUDGES = sorted((REPOSITORY / "testing/recorded").rglob("judge*.py"))
 UNTESTED = "Bugs with no test yet"
 
 
@@ -25,6 +26,9 @@ def mismatches():
     yield from (f"{id} is a known issue in README.md, and has no script in bugs/" for id in sorted(listed - shown))
     yield from (f"{id} has a script, and is no known issue in README.md" for id in sorted(shown - listed - untested))
     yield from (f'{id} has a script, and README.md has it under "{UNTESTED}"' for id in sorted(shown & untested))
+    for judge in JUDGES:
+        for id in sorted(set(re.findall(r'\.known\("(\w+)"\)', judge.read_text())) - listed - untested):
+            yield f"{judge.relative_to(REPOSITORY)} passes over {id}, which is no known issue in README.md: delete that"
 
 
 def unused():

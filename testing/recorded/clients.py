@@ -399,10 +399,13 @@ class Clients:
             facts = (
                 {**known["was"], "code": 0, "unchanged": list(asked)[0]}
                 if status == 304
-                else {"code": status, "error": str(error)[:600]}
+                else {"code": status, "error": str(error)}
             )
             if luck <= 0.85:
                 self.got(m, "s3", name, None, id=id and id[:16], absent=status == 404, t0=t0, said="", **facts)
+            else:
+                about = {"way": "s3", "view": "--names", "prefix": f"{station}/", "lines": []}
+                self.record.add("list", who=m.name, t0=t0, said="", **about, **facts)
         except botocore.exceptions.BotoCoreError as error:
             self.got(m, "s3", name, None, t0=t0, code=None, said=str(error)[:200])
 
@@ -420,7 +423,7 @@ class Clients:
             except FileNotFoundError:
                 facts = {"code": 1, "absent": True}
             except blindmesh.Error as error:
-                facts = {"code": 3 if isinstance(error, blindmesh.NotWhole) else 1, "error": str(error)[:600]}
+                facts = {"code": 3 if isinstance(error, blindmesh.NotWhole) else 1, "error": str(error)}
             self.got(m, "python", name, data, t0=t0, said="\n".join(heard.doubts), **facts)
 
     def retract(self, m, dice):

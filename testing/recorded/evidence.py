@@ -36,6 +36,11 @@ def digest(key: str, size: int, first: int | None = None, end: int | None = None
     return sha(body(key, size)[first:end])
 
 
+def could_rot(fault: Event, write: Event) -> bool:
+    """Whether this rot on an archive can have cost it this write, whose keys are as old as its producer's run."""
+    return bool(fault["kind"] == "rot" and fault["t1"] > write.get("run_began", 0))
+
+
 def last_disks(evidence: Evidence) -> list[Event]:
     return [disk for disk in evidence.of["disk"] if disk["occasion"] == "end"]
 

@@ -278,7 +278,7 @@ class Forgeries(Lies):
     def a_later_version_that_was_never_confirmed_is_passed_over(self):
         """a later version survives, and is not read"""
         self.last_folders()
-        self.add("write", who="bucket", name=self.kept["name"], way="put", key="noise 0", size=1, id="0", wait=True)
+        self.add("write", who="bucket", name=self.kept["name"], way="put", key="noise 0", size=1, id="0", wait=True, code=None)
         self.last_disks[0]["held"].append("0")
 
     def the_phrase_gives_other_bytes(self):
@@ -292,6 +292,100 @@ class Forgeries(Lies):
     def an_object_is_not_reported_with_two_archives_left(self):
         """two archives are left, and not every object is reported"""
         self.all("status", occasion="two left")[-1]["objects"]["below_three"] = len(self.last_disks[0]["held"]) - 1
+
+    def ask(self, k, seconds=1, **facts):
+        # It comes after all else, when no fault stands.
+        t0 = self.events[-1]["t1"] + 100
+        self.add(k, **{"t0": t0, "t1": t0 + seconds, "code": 0, "said": "", **facts})
+
+    def log(self, name, rows):
+        self.ask("write", who="logger1", name=f"logger1/{name}", way="watch", key="rows x", size=rows * ROW, id=None)
+
+    def strike(self, who, kind):
+        self.ask("fault", who=who, kind=kind)
+        self.events[-1]["t1"] += 1000
+        self.add("note", t1=self.events[-1]["t0"])
+
+    def a_read_is_refused_while_two_archives_are_paused(self):
+        """a read is refused beside a quorum"""
+        self.strike("a0", "pause")
+        self.strike("a1", "pause")
+        self.ask("list", who="ada", way="s3", view="--names", prefix="x/", lines=[], code=503)
+
+    def a_read_takes_a_minute(self):
+        """a read stands still"""
+        self.ask("read", 60, who="ada", way="get", name="plain/x", code=1, absent=True)
+
+    def a_sync_gives_up_beside_one_dark_archive(self):
+        """a wait is refused beside a quorum"""
+        self.strike("a0", "kill")
+        self.ask("confirm", who="plain", way="sync", code=3, said="too few archives are in reach to announce it")
+
+    def each_sync_times_out_for_a_minute(self):
+        """waits stand still"""
+        self.ask("note")
+        for _ in range(10):
+            self.add("confirm", who="forged", way="sync", code=1, said="timed out after 6s")
+            self.events[-1]["t1"] += 6
+
+    def a_healed_mesh_says_that_a_file_has_not_all_arrived(self):
+        """no answer from a healed mesh"""
+        self.log("forged.csv", 1)
+        self.ask("confirm", who="logger1", way="sync")
+        error = "logger1/forged.csv is a file which has not all arrived"
+        self.ask("read", who="ada", way="s3", name="logger1/forged.csv", code=409, error=error)
+
+    def a_sync_just_after_a_crash_leaves_a_row_behind(self):
+        """not found, though it was replicated"""
+        self.log("forged.csv", 1)
+        self.add("fault", who="logger1", kind="kill")
+        self.add("confirm", who="logger1", way="sync", code=0, said="")
+        self.ask("read", who="ada", way="get", name="logger1/forged.csv", code=1, absent=True)
+
+    def a_short_folder_says_much_of_other_things(self):
+        """not found, though it was replicated"""
+        self.ask("folder", who="ada", way="get -r", prefix="bucket/", files={}, said="! Left out 3 versions.\n" * 999)
+
+    def a_rotated_log_is_listed_under_both_names(self):
+        """rows are listed twice, with no warning"""
+        self.log("forged.csv", 1)
+        self.log("forged-old-1.csv", 2)
+        sizes = {"logger1/forged.csv": ROW, "logger1/forged-old-1.csv": 2 * ROW}
+        files = {name: [size, digest("rows x", size)] for name, size in sizes.items()}
+        self.ask("folder", who="ada", way="get -r", prefix="logger1/forged", files=files)
+
+    def an_empty_archives_sync_makes_a_remark(self):
+        """`sync` succeeds on an archive that lacks what is replicated"""
+        self.ask("refill", who="forged", held=[], said="! One archive is dark.")
+
+    def an_alert_owns_up_to_one_of_two_losses(self):
+        """a saved object rotted, and no alert said so"""
+        for id in "01":
+            self.ask("write", who="late", name="late/x", way="put", key="noise 0", size=1, id=id)
+        self.ask("fault", who="late", kind="card-rot")
+        self.ask("status", who="late", alerts=[{"code": "saved_lost", "message": "up to 1 saved objects rotted"}])
+
+    def an_archive_that_rotted_long_before_lacks_what_it_signed_for(self):
+        """an archive lacks what it signed for"""
+        self.add("fault", who=self.signers()["holders"][0], kind="rot", t0=0, t1=1e-6)
+        self.add("note", t1=self.events[-2]["t1"])
+        self.a_receipt_does_not_outlive_a_power_cut()
+
+    def a_bucket_that_is_down_raises_no_alert(self):
+        """the bucket is down, and no alert says so"""
+        self.strike("a5", "bucket")
+        self.ask("bucket refused")
+        self.ask("status", who="a5", alerts=[])
+
+    def two_copies_take_turns_unnoticed(self):
+        """two copies run, and no alert says so"""
+        self.add("mesh", roles={"twin-copy": "gateway"})
+        self.ask("fault", who="twin", kind="clone")
+        for id, who in enumerate(["twin", "twin-copy"] * 2):
+            self.ask("write", who=who, name="twin/x", way="put", key="noise 0", size=1, id=str(id))
+            self.ask("confirm", who=who, way="sync")
+        for status in self.all("status"):
+            status["alerts"] = [alert for alert in status.get("alerts", []) if alert["code"] != "cloned"]
 
 
 def uncaught_forgeries(events):

@@ -80,6 +80,7 @@ class Handler(BaseHTTPRequestHandler):
             world.record.add("message", taken="hook" not in world.down, message=json.loads(data))
             return self.reply(500 if "hook" in world.down else 200)
         if "bucket" in world.down:
+            world.record.add("bucket refused")
             return self.reply(503)
         if "uploads" in query:
             world.parts[key] = {}
@@ -110,7 +111,7 @@ class Handler(BaseHTTPRequestHandler):
 class Answer:
     def __init__(self, words, t0, t1, code, out, said):
         self.words, self.t0, self.t1, self.code, self.out, self.said = words, t0, t1, code, out, said
-        self.facts = {"t0": t0, "t1": t1, "code": code, "said": said[:6000]}
+        self.facts = {"t0": t0, "t1": t1, "code": code, "said": said}
 
     def lines(self):
         return [json.loads(line) for line in self.out.split(b"\n")[:-1] if line.startswith(b"{")]

@@ -15,11 +15,12 @@ from itertools import product
 from math import inf
 
 from .content import MARK, ROW
-from .evidence import KEY, digest
+from .evidence import KEY, could_rot, digest
 from .judge_ending import ending
 from .judge_events import confirm_writes, receipts
+from .judge_refusals import is_doubt_founded, refusals
 
-SCAN_S = 4  # A watched row counts as saved once its gateway has run undisturbed for this long: twenty scans.
+SCAN_S = 4  # With no `sync`, a watched row is saved once its gateway has run undisturbed for this long: twenty scans.
 NORMAL_BYTES = 64 << 10  # A larger object may be bulky, and so be kept from the link by a budget's reserve.
 MILD = "You still have all that was replicated"
 # None of these says that an answer may be old or short.
@@ -42,9 +43,16 @@ def outlives_card(write):
     return write["who"] == "logger1" and write["way"] == "watch"
 
 
+def objects_lost(alert):
+    """How many losses on its own card an alert owns up to."""
+    count = alert["code"] == "saved_lost" and re.search(r"(\d+) saved object", alert.get("message", ""))
+    return int(count[1]) if count else 0
+
+
 class Judge:
     def __init__(self, events):
         self.of, self.seen, self.breaches = defaultdict(list), Counter(), []
+        self.passed_over = Counter()
         for event in events:
             self.of[event["k"]].append(event)
         self.roles = {name: role for mesh in self.of["mesh"] for name, role in mesh["roles"].items()}
@@ -72,6 +80,7 @@ class Judge:
                 confirms[confirm["who"]].append(confirm)
         for w in self.of["write"]:
             self.writes[w["name"]].append(w)
+        for w in self.of["write"]:
             is_watched = w["way"] == "watch"
             w["end"] = w["t1"] if w["id"] or is_watched else inf  # A save that was not answered may still take effect.
             w["dropped"] = min(
@@ -92,6 +101,7 @@ class Judge:
                 (f["t0"] for f in self.faults[w["who"]] if f["kind"] == "card-rot" and w["t0"] < f["t1"]), default=inf
             )
             starts = [start["t0"] for start in self.starts[w["who"]] if start["t0"] < w["t0"]]
+            w["run_began"] = max(starts, default=0)
             w["after_rot"] = [
                 f["t0"]
                 for f in self.faults[w["who"]]
@@ -120,9 +130,13 @@ class Judge:
         ):  # Until `write-off`, a loss must fail `sync` and `export`.
             if confirm["way"] == "put --wait" or confirm["t1"] > self.phases.get("healed", inf):
                 return False
-        may_wait_for_budget = w["who"] == "budget" and w["size"] > NORMAL_BYTES
+        may_wait_for_budget = w["who"] == "budget" and w["size"] > NORMAL_BYTES and not w["key"].startswith("rows")
+        may_wait_for_budget |= w["who"] == "budget" and w["size"] > 3 * NORMAL_BYTES  # Rows pack to under a third.
         if may_wait_for_budget and confirm["way"] == "put --wait" and w["id"] != confirm.get("id"):
-            return False
+            if "awaiting the budget" in confirm["said"]:
+                return False
+        if w["way"] == "watch" and confirm["way"] == "sync":  # It looks first, and finds all that is still there.
+            return w["t1"] <= confirm["t0"] and confirm["t1"] < min(w["dropped"], self.overwritten(w))
         if w["way"] == "watch":
             return (
                 w["t1"] + SCAN_S < confirm["t0"]
@@ -134,6 +148,11 @@ class Judge:
             or w["t1"] <= confirm["t0"]
             and confirm.get("packed", confirm["t1"]) < w["dropped"]
         )
+
+    def overwritten(self, w):
+        """When the logger emptied or deleted the file that had these rows."""
+        later = (it["t0"] for it in self.writes[w["name"]] if it["t0"] >= w["t1"] and it["key"] != w["key"])
+        return next(later, inf) if "-rewritten" in w["name"] else inf
 
     def struck(self, who, t0, t1, but=HARMLESS):
         return any(f["t0"] <= t1 and t0 <= f["t1"] and f["kind"] not in but for f in self.faults[who])
@@ -151,6 +170,11 @@ class Judge:
                     },
                 )
             )
+
+    def known(self, id):
+        """Passes over a breach that is this known issue. `testing.known --check` fails once that is not open."""
+        self.passed_over[id] += 1
+        return True
 
     # Reads
 
@@ -232,9 +256,7 @@ class Judge:
             or (of := re.search(r"objects? of (\S+) ", line))
             and of[1] != name.split("/")[0]
         )
-        return [line for line in lines if not is_of_another(line) and "different contents" not in line] + ["..."] * (
-            len(read["said"]) >= 6000
-        )
+        return [line for line in lines if not is_of_another(line) and "different contents" not in line]
 
     def answer(self, name, got, read, ids):
         """Judges what one read, listing or folder said of one name. `got` is None if it said that there is no "
@@ -327,8 +349,8 @@ class Judge:
                 others = re.findall(r"objects? of (\S+) ", read["said"])
                 self.check("P35", set(others) <= {name.split("/")[0]}, "refused over another station", read)
             if self.is_calm(read) and any(w["safe"] < inf and self.hidden(w, read) is False for w in self.writes[name]):
-                is_told = "sha" in read or read["code"] in (409, 416) or id and self.by_id[id]["safe"] == inf
-                is_told = is_told or read["code"] == 3 and LASTING.search(read["said"] + read.get("error", ""))
+                is_told = "sha" in read or read["code"] == 416 or id and self.by_id[id]["safe"] == inf
+                is_told = is_told or read["code"] in (3, 409) and is_doubt_founded(self, read)
                 self.check(
                     "P34 P14" if read["t0"] > self.phases.get("two dark", inf) else "P19 P94 B14",
                     is_told,
@@ -345,7 +367,7 @@ class Judge:
                 is_dark = any(int(count) > 2 for count in re.findall(r"(\d+) archives are dark", read["said"]))
                 self.check("P32", not is_dark, "not found, while it says that three archives are dark", read)
         for read in self.of["read"] + self.of["list"]:
-            if "missed" in read and not (read["code"] == 3 and LASTING.search(read["said"])):
+            if "missed" in read and not (read["code"] == 3 and is_doubt_founded(self, read)):
                 has_it = read["code"] == 0 and (
                     any(line[1] == read["missed"] for line in read["lines"])
                     if "lines" in read
@@ -369,6 +391,8 @@ class Judge:
             for name in set(self.names_under(read)) | set(read["files"]):
                 got = read["files"].get(name)
                 self.answer(name, got and {"size": got[0], "sha": got[1]}, strict, ids)
+            if read["code"] == 0:
+                self.rows_once(read)
             if is_rescue and read["damage"]:
                 self.check("P47 P108", read["code"] in (0, 3), "a damaged folder is not read at all", read)
             elif "pinned" in read:
@@ -387,8 +411,19 @@ class Judge:
                     lacks=lacks[:3],
                 )
             elif self.is_calm(read) and not is_rescue:
-                is_told = read["code"] == 3 and LASTING.search(read["said"])
+                is_told = read["code"] == 3 and is_doubt_founded(self, read)
                 self.check(f"{ids} P94", read["code"] == 0 or is_told, "no whole answer from a healed mesh", read)
+
+    def rows_once(self, read):
+        """No logger here copies rows, so two files share some only if they have the same first row."""
+        names = defaultdict(list)
+        for name, (size, hash) in read["files"].items():
+            for w, _ in self.matches(name, {"size": size, "sha": hash}, read)[:1]:
+                if w["way"] == "watch" and size:
+                    names[digest(w["key"], ROW)].append(name)
+        for alike in names.values():
+            unnamed = [name for name in alike if name not in read["said"]]
+            self.check("P58", len(unnamed) < 2, "rows are listed twice, with no warning", read, names=alike)
 
     def listings(self):
         for read in self.of["list"]:
@@ -510,7 +545,7 @@ class Judge:
                     lacks = [w for w in lacks if w["id"] in share]
                 self.check(
                     "P4 B15",
-                    not lacks or event["said"],
+                    not lacks,
                     "`sync` succeeds on an archive that lacks what is replicated",
                     event,
                     count=len(lacks),
@@ -530,6 +565,7 @@ class Judge:
             "courier": "P66",
             "elder": "P105 P107" * ("first-release" in self.of["mesh"][0]["on"]),
         }
+        rotted = Counter()
         for id, w in self.by_id.items():
             copies = sum(id in held["end", disk["who"]] for disk in ends)
             if len(ends) == self.archives and w["safe"] < inf:
@@ -544,10 +580,11 @@ class Judge:
             if len(ends) == self.archives and w["dropped"] == w["rotted"] == inf and w["after_rot"]:
                 self.check("B16 P1 P9 P22", copies, "a save that was confirmed after the card's damage is lost", w)
             elif len(ends) == self.archives and w["dropped"] == inf and w["rotted"] < inf:
+                rotted[w["who"]] += not copies
                 is_told = any(
                     s["who"] == w["who"]
                     and s["t1"] > w["rotted"]
-                    and any(a["code"] == "saved_lost" for a in s.get("alerts", []))
+                    and any(objects_lost(a) >= rotted[w["who"]] for a in s.get("alerts", []))
                     for s in self.of["status"]
                 )
                 self.check("P9 P98", copies or is_told, "a saved object rotted, and no alert said so", w)
@@ -749,8 +786,26 @@ class Judge:
                 disks = [s["who"], *["twin"] * (s["who"] == "twin-copy")]
                 is_worn = any(f["kind"] in WEAR and f["t0"] < s["t1"] for who in disks for f in self.faults[who])
                 self.check("P20", is_worn or "saved_lost" not in codes, "a sound card reports a loss", s)
-        self.seen["P104"] += shown(["twin", "twin-copy"], ["cloned"])
-        self.seen["P28"] += shown(["a5"], ["cold_store_down"])
+        if "twin-copy" in self.roles and "healed" in self.phases:
+            is_told = shown(["twin", "twin-copy"], ["cloned"]) or self.turns_of_twins() < 4 and self.known("K67")
+            self.check("P104", is_told, "two copies run, and no alert says so")
+        for outage in (f for f in self.faults["a5"] if f["kind"] == "bucket"):
+            met = min((e["t0"] for e in self.of["bucket refused"] if e["t0"] > outage["t0"]), default=inf)
+            for s in self.of["status"]:
+                if s["who"] == "a5" and "alerts" in s and met + 5 < s["t0"] and s["t1"] < outage["t1"]:
+                    is_told = any(alert["code"] == "cold_store_down" for alert in s["alerts"])
+                    is_struck = self.struck("a5", met, s["t1"], (*HARMLESS, "bucket"))
+                    self.check("P28", is_told or is_struck, "the bucket is down, and no alert says so", s)
+
+    def turns_of_twins(self):
+        """How often one copy of a gateway had a write confirmed that it began after the other's, with no card lost."""
+        cloned = min((f["t1"] for f in self.faults["twin"] if f["kind"] == "clone"), default=inf)
+        losses = (f["t1"] for who in ("twin", "twin-copy") for f in self.faults[who] if "back_to" in f)
+        turns, last = 0, {"who": None, "safe": max([cloned, *losses])}
+        for w in self.of["write"]:
+            if w["name"].startswith("twin/") and w["who"] != last["who"] and last["safe"] < w["t0"] and w["safe"] < inf:
+                turns, last = turns + 1, w
+        return turns
 
     def convergence(self):
         for calm in self.of["calm"]:
@@ -858,6 +913,7 @@ class Judge:
         ):
             check()
         receipts(self)
+        refusals(self)
         ending(self)
         return self
 
@@ -878,6 +934,7 @@ def report(records, show=1, width=1500, tally=None):
             f"== {path}: {len(judge.of['write'])} writes, "
             f"{len(judge.of['read'] + judge.of['list'] + judge.of['folder'])} reads, {len(judge.of['fault'])} faults, "
             f"{len(judge.breaches)} breaches"
+            + "".join(f"; {count} of the known issue {id}" for id, count in judge.passed_over.items())
             + "; DID NOT FINISH" * ("done" not in judge.phases)
             + f"; {len(judge.of['harness'])} errors of the recorder" * bool(judge.of["harness"])
         )

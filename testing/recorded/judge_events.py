@@ -1,9 +1,8 @@
 """The part of the judge that holds `events` to its word."""
 
 from collections import defaultdict
-from math import inf
 
-from .evidence import Event, Evidence, is_written_in, last_disks, survivors
+from .evidence import Event, Evidence, could_rot, is_written_in, last_disks, survivors
 
 # No fault reaches this logger's own files, and it renames neither of these.
 _STEADY_LOGGER, _STEADY_FILES = "logger1/", ("-grows.csv", "-rewritten.csv")
@@ -42,18 +41,18 @@ def receipts(evidence: Evidence) -> None:
         for holder in holders:
             signed[holder].append(event)
     for disk in evidence.of["disk"]:
-        held, harmed_at = set(disk["held"]), _last_harm(evidence, disk)
+        held = set(disk["held"])
         for event in (event for event in signed[disk["who"]] if event["t1"] < disk["t0"]):
             # The receipt may be as old as the object. The parts of watched files have no time of their own.
-            owed = [id for id in event["ids"] if harmed_at < evidence.by_id.get(id, {"t0": 0})["t0"]]
+            owed = [id for id in event["ids"] if not _was_harmed(evidence, disk, evidence.by_id.get(id, {"t0": 0}))]
             lacks = [id for id in owed if id not in held]
             evidence.check("B2 P5", not lacks, "an archive lacks what it signed for", disk, lacks=lacks[:3])
 
 
-def _last_harm(evidence: Evidence, disk: Event) -> float:
-    """Until when the recorder may have taken objects from this disk, before it was read."""
-    earlier = [fault for fault in evidence.faults[disk["who"]] if fault["t0"] < disk["t1"]]
-    # Rot in a file of keys also costs the objects that come later.
-    if any(fault["kind"] == "rot" for fault in earlier):
-        return inf
-    return max((it["t1"] for it in earlier if "back_to" in it or it["kind"] in ("hollow", "liar")), default=-inf)
+def _was_harmed(evidence: Evidence, disk: Event, write: Event) -> bool:
+    """Whether the recorder may have taken this write from this disk, before that was read."""
+    return any(
+        could_rot(it, write) or (("back_to" in it or it["kind"] in ("hollow", "liar")) and write["t0"] <= it["t1"])
+        for it in evidence.faults[disk["who"]]
+        if it["t0"] < disk["t1"]
+    )

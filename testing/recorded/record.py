@@ -325,7 +325,8 @@ class Run:
             elif (
                 kind == "any-rot"
             ):  # One sector or a few bits, of any one file, under a node that is running or is not.
-                with m.switched_off() if (is_stopped := dice.random() < 0.5) else nullcontext():
+                is_stopped = dice.random() < 0.5
+                with m.switched_off() if is_stopped else nullcontext(), suppress(IndexError):  # It may have no file yet.
                     path = any_file(dice, *m.dir.glob("data/**/*"), *m.dir.glob("monitor/*"))
                     facts |= {"file": str(path.relative_to(m.dir)), "stopped": is_stopped, "zeros": dice.random() < 0.5}
                     facts["where"] = spoil(path, dice, facts["zeros"], is_sector=True)
@@ -553,9 +554,9 @@ class Run:
                 listen=True,
             )
             self.record.add("mesh", roles={"a7": "archive"})
-            with self.fault(ben, "busy"):
+            with self.fault(ben, "busy"), self.fault(new, "unstarted"):
                 self.fleet.enrol(ben, [new])
-            new.start()
+                new.start()
             self.do.sync(ben)
             self.do.refill(new, dice)
             self.client("a7", 1.5, self.do.status)
@@ -665,15 +666,16 @@ class Run:
                 (m, dice.choice(["kill", "pause", "cut"]), 9) for m in trio[1:]
             ]
             striking = [spawn(self.guarded, self.strike, *blow, random.Random(dice.random())) for blow in blows]
+            away = set()
             if dice.random() < 0.6:  # The gateways go out of reach too, so they cannot send anything again.
-                self.fleet.links.cut("ambushed", side - {m.name for m in trio}, None, "reset")
-            time.sleep(0.5)
-            self.fleet.links.mend("ambush")
-            self.record.add("fault", who="mesh", kind="split", side=sorted(side), t0=t0)
-            for thread in striking:
-                thread.join()
-            self.is_split = False
-            self.fleet.links.mend("ambushed")
+                away = side - {m.name for m in trio}
+            with self.split("ambushed", away, "reset") if away else nullcontext():
+                time.sleep(0.5)
+                self.fleet.links.mend("ambush")
+                self.record.add("fault", who="mesh", kind="split", side=sorted(side), t0=t0)
+                for thread in striking:
+                    thread.join()
+                self.is_split = False
 
     @contextmanager
     def split(self, key, side, how):
@@ -883,6 +885,7 @@ class Run:
         self.await_calm([each for each in members if each.name not in ("courier", "late")], 200, "linked")
         self.record.add("links")
         self.fleet.links.mend_all()
+        self.record.add("fault", who="mesh", kind="split", side=["courier", "late"], t0=0)
         self.await_calm(members, 200, "healed")
         if copy := m.get("twin-copy"):  # As the handbook says.
             copy.stop()

@@ -15,15 +15,17 @@ class Falsified(unittest.TestCase):
 
 class Confirming(unittest.TestCase):
     def test_a_put_that_waits_confirms_all_before_it_but_what_a_budget_may_keep_from_the_link(self):
-        def covers(way, id, who, size):
-            write = {"who": who, "size": size, "id": "early", "way": "put", "t1": 1}
+        def covers(way, id, who, size, key="noise 1", said="Held back or awaiting the budget"):
+            write = {"who": who, "size": size, "id": "early", "way": "put", "t1": 1, "key": key}
             write |= {"rotted": inf, "after_rot": [], "dropped": inf}
-            return Judge.covers(None, {"way": way, "id": id, "t0": 2, "t1": 3}, write)
+            return Judge.covers(None, {"way": way, "id": id, "t0": 2, "t1": 3, "said": said}, write)
 
         self.assertFalse(covers("put --wait", "late", "budget", 70_000))
         self.assertTrue(covers("put --wait", "early", "budget", 70_000))
         self.assertTrue(covers("put --wait", "late", "budget", 20_000))
         self.assertTrue(covers("put --wait", "late", "plain", 70_000))
+        self.assertTrue(covers("put --wait", "late", "budget", 70_000, key="rows 1"))
+        self.assertTrue(covers("put --wait", "late", "budget", 70_000, said=""))
         self.assertTrue(covers("sync", None, "budget", 70_000))
 
 

@@ -16,6 +16,7 @@ parser.add_argument("out", type=Path, nargs="?", help="the record; the nodes' lo
 parser.add_argument("--program", type=Path, default=Path("target/release/blindmesh"))
 parser.add_argument("--seconds", type=float, default=90, help="of load and faults")
 parser.add_argument("--copies", type=int, help="have the nine archives keep shares")
+parser.add_argument("--mild", action="store_true", help="no gateway loses its card or has its clock moved")
 options = parser.parse_args()
 options.out = options.out or Path(tempfile.mkdtemp(prefix="recorded-"), f"{options.seed}.jsonl")
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))

@@ -57,6 +57,7 @@ class Station:
         self.rows += 1
         if dice.random() < 0.01:
             (self.folder / "level.csv").rename(self.folder / f"level-{self.rows}.csv")
+            self.record.add("rotation", who=self.name, rows=self.rows)
 
     def commit(self, dice: random.Random) -> None:
         with self.database:

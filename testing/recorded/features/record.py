@@ -1,4 +1,4 @@
-"""Nine archives, four gateways, three laptops and a guest: load under faults, and then scenes on the healed mesh."""
+"""Nine archives, four gateways, four laptops and a guest: load under faults, and then scenes on the healed mesh."""
 
 import json
 import random
@@ -19,6 +19,7 @@ from ...fleet.streams import StreamLinks
 from ..fleet import Fleet, Machine, Record, spawn
 from . import clients
 from .clients import SIZES, Station, ask, note
+from .faults import Faults
 
 WIPED = "hill-2"
 
@@ -46,6 +47,7 @@ class Run:
         self.followed: dict[str, set[str]] = {}
         self.ada, self.bob = (Machine(fleet, name, "analyst") for name in ("ada", "bob"))
         self.cat, self.guest = Machine(fleet, "cat", "analyst", runs=False), Machine(fleet, "guest", "guest")
+        self.thief = Machine(fleet, "thief", "analyst", runs=False)
         self.readers = [self.ada, self.bob, self.cat, self.guest]
         self.archives = [Machine(fleet, f"a{n}", "archive", own_disk=True, listen=True) for n in range(9)]
         self.gateways = [self.gateway(name) for name in ("river-1", "river-2", "hill-1", WIPED)]
@@ -79,24 +81,31 @@ class Run:
             ada.must("copies", self.options.copies, "--yes", "--sync-timeout", "0s")
         for machine in [*self.archives, ada]:
             machine.start()
-        fleet.enrol(ada, [self.bob], "--admin")
+        fleet.enrol(ada, [self.bob, self.thief], "--admin")
         fleet.enrol(ada, [self.cat])
         fleet.enrol(ada, self.gateways)
         fleet.enrol(ada, [self.guest], "--stations", "river-*")
         ada.must("librarian", "appoint", "ada")
-        for machine in [*self.gateways, *self.readers]:
+        for machine in [*self.gateways, *self.readers, self.thief]:
             machine.start()
             machine.must("sync")
 
-    def repeat(self, pause_s: float, work: Callable[[random.Random], object]) -> None:
-        def loop(dice: random.Random) -> None:
+    def meanwhile(self, work: Callable[[], object], after_s: float = 0) -> None:
+        def guarded() -> None:
             try:
-                while not self.calm.wait(dice.uniform(0, 2 * pause_s)):
-                    work(dice)
+                time.sleep(after_s)
+                work()
             except Exception:
                 self.record.add("broken", said=traceback.format_exc())
 
-        self.threads.append(spawn(loop, random.Random(self.dice.random())))
+        self.threads.append(spawn(guarded))
+
+    def repeat(self, pause_s: float, work: Callable[[random.Random], object]) -> None:
+        def loop(dice: random.Random) -> None:
+            while not self.calm.wait(dice.uniform(0, 2 * pause_s)):
+                work(dice)
+
+        self.meanwhile(partial(loop, random.Random(self.dice.random())))
 
     def write(self, station: Station, dice: random.Random) -> None:
         station.put(dice, dice.choice([*SIZES, "table.bin", "table.bin"]), wait=dice.random() < 0.3)
@@ -127,46 +136,25 @@ class Run:
                 t0 = self.record.now()
                 threading.Timer(dice.uniform(2, 10), follower.kill).start()
                 out, said = follower.communicate()
-            new = [json.loads(line)["row"] for line in out.split(b"\n")[:-1]]
-            self.record.add("followed", who=reader.name, rows=new, t0=t0, said=said.decode()[:2000])
+            lines = [json.loads(line) for line in out.split(b"\n")[:-1]]
+            new, places = [line["row"] for line in lines], [f"{line['file']} {line['offset']}" for line in lines]
+            end = {"code": follower.returncode, "said": said.decode()}
+            self.record.add("followed", who=reader.name, rows=new, places=places, t0=t0, **end)
             rows.update(new)
 
-    def fault(self, dice: random.Random) -> None:
-        machine = dice.choice([*self.archives, *self.gateways, *self.gateways, self.ada, self.bob, self.guest])
-        kind, seconds = dice.choice(["kill", "power", "starve", "cut", "slow"]), dice.uniform(0.5, 6)
-        if machine in self.archives[:2] and dice.random() < 0.3:
-            kind = "wipe"
-        self.strike(machine, kind, seconds)
+    def steal(self) -> None:
+        """An admin's laptop is removed, so all keys are rewrapped in the midst of the storm."""
+        with self.ada.trouble:
+            ask("admin", self.ada, "remove", "thief", "--yes")
 
-    def strike(self, machine: Machine, kind: str, seconds: float) -> None:
-        with machine.trouble:
-            t0 = self.record.now()
-            if kind == "starve":
-                machine.starve(seconds)
-            elif kind == "cut":
-                self.fleet.links.cut(machine.name, [machine.name], None, "hang")
-                time.sleep(seconds)
-                self.fleet.links.mend(machine.name)
-            elif kind == "slow":
-                self.fleet.set_slow(machine.name, (32_000, 0.1))
-                time.sleep(seconds)
-                self.fleet.set_slow(machine.name, None)
-            else:
-                with machine.switched_off():
-                    if kind == "power" and machine.disk:
-                        machine.disk.cut_power()
-                    if kind == "wipe":
-                        shutil.rmtree(machine.dir / "data", ignore_errors=True)
-                    time.sleep(seconds)
-            self.record.add("fault", who=machine.name, kind=kind, t0=t0)
-
-    def split(self, dice: random.Random) -> None:
-        side = [m.name for m in dice.sample(self.archives, 3) + dice.sample(self.gateways + self.readers, 2)]
-        t0 = self.record.now()
-        self.fleet.links.cut("split", side, None, dice.choice(["hang", "reset"]))
-        time.sleep(dice.uniform(3, 10))
-        self.fleet.links.mend("split")
-        self.record.add("fault", who=side, kind="split", t0=t0)
+    def grow(self) -> None:
+        """Under shares, this gives stations new keepers while the followers and the librarian are at work."""
+        t0, new = self.record.now(), Machine(self.fleet, f"a{len(self.archives)}", "archive", listen=True)
+        with self.ada.trouble:
+            self.fleet.enrol(self.ada, [new])
+        new.start()
+        self.record.add("fault", who=new.name, kind="unstarted", t0=t0)
+        self.archives.append(new)
 
     def storm(self) -> None:
         for station in self.stations:
@@ -178,14 +166,19 @@ class Run:
             self.repeat(0.2, partial(self.read, reader))
         for admin in (self.ada, self.bob):
             self.repeat(self.options.seconds / 16, partial(self.order, admin))
-        for reader in (self.bob, self.guest):
-            spawn(self.follow, reader, random.Random(self.dice.random()))
+        self.followers = [spawn(self.follow, it, random.Random(self.dice.random())) for it in (self.bob, self.guest)]
         self.repeat(3, self.overstep)
         self.repeat(5, lambda _: ask("librarian", self.ada, "librarian", "update"))
+        faults = Faults(self.fleet, self.archives, self.gateways, self.readers, self.options.mild)
         for _ in range(3):
-            self.repeat(1, self.fault)
-        self.repeat(10, self.split)
-        self.repeat(7, lambda _: self.strike(self.gateways[-1], "wipe", 0))
+            self.repeat(1, faults.any)
+        self.repeat(10, faults.split)
+        self.repeat(1, faults.harm_an_archive)
+        self.repeat(4, faults.move_a_clock)
+        if not self.options.mild:
+            self.repeat(7, faults.lose_a_card)
+        for story in (self.steal, self.grow):
+            self.meanwhile(story, self.dice.uniform(0.2, 0.7) * self.options.seconds)
         time.sleep(self.options.seconds)
         self.calm.set()
         for thread in self.threads:
@@ -209,6 +202,8 @@ class Run:
         written = {"bob": self.stations, "guest": self.stations[:2]}
         within(60, lambda: all(len(self.followed[who]) >= sum(s.rows for s in its) for who, its in written.items()))
         self.followed_enough.set()
+        for follower in self.followers:
+            follower.join()
 
     def read_everything(self, reader: Machine) -> None:
         for station in self.stations:
@@ -252,8 +247,9 @@ class Run:
             lines = [line.split() for line in (self.fleet.root / f"{gateway.name}.received").read_text().splitlines()]
             self.record.add("received", who=gateway.name, files=[[Path(path).name, sha[:16]] for sha, path in lines])
         self.stations[0].put(self.dice, "later.txt", wait=True)
-        answer = self.guest.call("get", "--stale", "river-1/later.txt")
-        note("removed guest", self.guest, answer, size=len(answer.out))
+        for outcast in (self.guest, self.thief):
+            answer = outcast.call("get", "--stale", "river-1/later.txt")
+            note("outcast", outcast, answer, size=len(answer.out))
 
     def radio(self) -> None:
         station = self.stations[0]
@@ -291,8 +287,13 @@ class Run:
         self.record.add("copies", counts=copies(), wanted=wanted)
 
     def ending(self) -> None:
+        def listed(reader: Machine) -> list[str]:
+            return [line["name"] for line in reader.call("ls", "--names", "--json", "river-1/").lines()]
+
+        clients.send(self.thief, self.dice)
         for reader in self.readers:
             self.read_everything(reader)
+            ask("arrived", reader, "ls", "--names", "--arrived-since", "1970-01-01", "river-1/", listed=listed(reader))
             ask("du", reader, "du", listed=[line["size"] for line in reader.call("ls", "--names", "--json").lines()])
         ask("manifests", self.cat, "librarian", "check")
         self.orders()
