@@ -10,7 +10,6 @@ import sys
 import tempfile
 from pathlib import Path
 
-from .judge import report
 from .record import EXTRAS, FAULTS, STORIES, play
 
 
@@ -46,8 +45,7 @@ def main() -> None:
     options = parse_options()
     options.out = options.out or Path(tempfile.mkdtemp(prefix="recorded-"), f"{options.seed}.jsonl")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    play(options)
-    has_failed = report([str(options.out)])
+    has_failed = play(options)
     sys.stdout.flush()
     os._exit(has_failed)  # Clients may still be waiting.
 

@@ -37,7 +37,12 @@ class Record:
         fields.setdefault("t1", self.now())
         fields.setdefault("t0", fields["t1"])
         with self.lock:
-            print(json.dumps({"k": k, **fields}), file=self.file, flush=True)
+            if not self.file.closed:
+                print(json.dumps({"k": k, **fields}), file=self.file, flush=True)
+
+    def close(self):
+        with self.lock:
+            self.file.close()
 
 
 class Outside(ThreadingHTTPServer):
@@ -240,16 +245,32 @@ class Fleet:
             if m.role == "archive":  # A liar needs its id even while its disk is away.
                 shutil.copytree(m.dir / "identity", m.as_enrolled / "identity")
 
-    def close(self):
-        machines = list(self.machines.values())
-        for m in machines:
+    def finish(self, out, report):
+        """Judges the record, and says whether the run failed. If so, every machine's folder is kept with the logs."""
+        self.record.close()  # What the clients meet from now on is the recorder's doing.
+        has_failed = True
+        try:
+            self._stop()
+            has_failed = report(out)
+        finally:
+            patterns = ["*.log", "*.logger", "*/node", "*/logger", "rescue"] if has_failed else ["*.log"]
+            paths = [path.relative_to(self.root) for pattern in patterns for path in self.root.glob(pattern)]
+            archive = out.with_suffix(".folders.tar" if has_failed else ".logs.tgz").absolute()
+            subprocess.run(["tar", "-Scaf", archive, "-C", self.root, *paths], capture_output=True)
+            self._discard()
+        return has_failed
+
+    def _stop(self):
+        for m in list(self.machines.values()):
             if m.disk:
                 m.disk.thaw()
             m.runs = False
             m.bar_users()
             m.stop()
             m.kill_commands()
-        for m in machines:
+
+    def _discard(self):
+        for m in list(self.machines.values()):
             if m.disk:
                 m.disk.discard()
         self.links.close()

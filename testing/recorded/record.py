@@ -26,6 +26,7 @@ from . import REPOSITORY
 from .clients import Clients, alerts_in
 from .content import MARK
 from .fleet import Fleet, Machine, Record, spawn
+from .judge import report
 from .liar import Liar
 
 FAULTS = """kill restart pause cut partition power clock wipe rollback rot hollow catalog bucket hook outage slow full
@@ -1101,7 +1102,7 @@ def miscount_rows(path, dice):
 
 
 def play(options):
-    """Writes the record. If the run does not finish, it says why, and the record has no phase called "done"."""
+    """Writes the record, and says whether the run failed. If it does not finish, the record has no phase called "done"."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     program = options.program.resolve(strict=True)
     os.environ["PATH"] = f"{program.parent}:{os.environ['PATH']}"  # That is where the Python package looks.
@@ -1115,14 +1116,4 @@ def play(options):
         run.read_all()
     except BaseException:
         traceback.print_exc()
-    finally:
-        with suppress(subprocess.CalledProcessError):
-            sh(
-                "tar",
-                "-czf",
-                options.out.with_suffix(".logs.tgz").absolute(),
-                "-C",
-                fleet.root,
-                *(path.name for path in fleet.root.glob("*.log")),
-            )
-        fleet.close()
+    return fleet.finish(options.out, lambda path: report([str(path)]))

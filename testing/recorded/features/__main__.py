@@ -7,7 +7,6 @@ import sys
 import tempfile
 from pathlib import Path
 
-from .judge import report
 from .record import play
 
 parser = argparse.ArgumentParser(prog="python3 -m testing.recorded.features", description=__doc__)
@@ -20,7 +19,6 @@ parser.add_argument("--mild", action="store_true", help="no gateway loses its ca
 options = parser.parse_args()
 options.out = options.out or Path(tempfile.mkdtemp(prefix="recorded-"), f"{options.seed}.jsonl")
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-play(options)
-has_failed = report(options.out)
+has_failed = play(options)
 sys.stdout.flush()
 os._exit(has_failed)  # Clients may still be waiting.

@@ -2,7 +2,6 @@
 
 import json
 import random
-import shutil
 import subprocess
 import tempfile
 import threading
@@ -20,6 +19,7 @@ from ..fleet import Fleet, Machine, Record, spawn
 from . import clients
 from .clients import SIZES, Station, ask, note
 from .faults import Faults
+from .judge import report
 
 WIPED = "hill-2"
 
@@ -316,7 +316,8 @@ class Run:
         self.record.add("finished")
 
 
-def play(options: Namespace) -> None:
+def play(options: Namespace) -> bool:
+    """Says whether the run failed."""
     fleet = Fleet(Path(tempfile.mkdtemp()), Record(options.out), options.program.resolve(), StreamLinks())
     try:
         run = Run(fleet, options)
@@ -324,11 +325,6 @@ def play(options: Namespace) -> None:
         run.storm()
         run.heal()
         run.ending()
-    except Exception:
+    except BaseException:
         fleet.record.add("broken", said=traceback.format_exc())
-    finally:
-        logs = options.out.with_suffix(".logs")
-        logs.mkdir(exist_ok=True)
-        for log in fleet.root.glob("*.log"):
-            shutil.copy(log, logs)
-        fleet.close()
+    return bool(fleet.finish(options.out, report))

@@ -136,7 +136,8 @@ fn a_flood_of_envelopes_takes_an_archive_little_more_memory_than_their_bytes() -
     let flood_bytes = ENVELOPE_BYTES as u64;
     wait_until("the flood", || Ok(disk_bytes(&archive.dir().join("data/keys")) >= flood_bytes))?;
     let grown = peak_bytes(archive).saturating_sub(before);
-    assert!(grown < 3 * flood_bytes, "{grown} bytes");
+    println!("{flood_bytes} bytes of envelopes took {grown}");
+    assert!(grown < 2 * flood_bytes);
     Ok(())
 }
 

@@ -285,9 +285,8 @@ fn a_sync_mends_what_every_archive_lost_and_no_read_passes_over_it_while_it_is_s
     let elsewhere = publish(&mesh["gateway-1"], "level")?;
     gateway.sync()?;
 
-    // One archive has it, and every announcement has gone with the disks. A read by id asks what each holds.
+    // One archive has it, and every announcement has gone with the disks.
     wait_until("a read to tell of it", || {
-        admin.command(["get", &object.saved.id.to_string()]).output()?;
         let read = admin.command(["get", "gateway-0/level"]).output()?;
         Ok(read.status.code() == Some(3) && String::from_utf8_lossy(&read.stderr).contains("recover keys"))
     })?;
