@@ -167,6 +167,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [The simulator](simulation.md) | A seed replays a run; what 100,000 of them found |
 | [Mutants](mutants.md) | Two thousand small changes to `seal`, `roster` and receipts, and which of them no test noticed |
 | [Histories of a gateway](histories.md) | Every read by name against a model, and the wrong answers that it found |
+| [When a refusal is a breach](judging-refusals.md) | The judges work out whom each asker could reach |
 | [One fleet, and one judge](one-fleet-and-one-judge.md) | What four harnesses now share, and where each check of the older judge went |
 | [Runs of the first recorded check](runs-of-the-first-recorded-check.md) | What that older judge saw, and how it was wrong |
 | [The lab's reads and floors](lab-reads-and-floors.md) | What a certain read is, what the archives' lines allow, and two faults of the lab |
@@ -644,6 +645,16 @@ The open ones are in [the known issues](../README.md#known-issues).
 
 | | |
 |---|---|
+| [K73](bug-K73-second-recording.md) | The second recording was not played by the suite, and lacked five kinds of fault |
+| [K78](bug-K78-recorded-judge-excused-too-much.md) | The recorded judges excused what the promises do not |
+| [K79](bug-K79-bounds-on-reads.md) | Three bounds on what a read costs had been raised |
+| [K80](bug-K80-tests-bent-round-one-copy.md) | Two tests had been bent round an object with one copy |
+| [K81](bug-K81-three-tests-failed-once.md) | Three tests each failed once, with no cause shown |
+| [K82](bug-K82-evidence-was-not-kept.md) | Breaches were closed by a cause that only fits |
+| [K83](bug-K83-together-excused-too-much.md) | The test of every feature together excused too much |
+| [K84](bug-K84-margin-for-envelopes.md) | The test of a flood of envelopes allowed three times their bytes |
+| [K85](bug-K85-scripts-deleted-unplayed.md) | Six scripts were deleted without being played |
+| [No id](bug-settled-race-ends-in-silence.md) | A settled race that could not set up was only skipped |
 | [No id](bug-chatter-test-depends-on-phase.md) | A test of chatter depended on when its count began |
 | [No id](bug-claim-overtakes-a-decline.md) | A third receipt came ten seconds late |
 | [client1](bug-client1-old-etag-for-ever.md) | pandas kept reading a log as it was once listed |

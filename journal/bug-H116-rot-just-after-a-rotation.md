@@ -1,6 +1,6 @@
 # H116: rot just after a rotation warns of a file that the logger removed
 
-**The warning no longer exists.** It went with the search for lost rows, when [each file got one key](one-file-one-key.md). This bug's own script was not played on that build.
+**The warning no longer exists.** It went with the search for lost rows, when [each file got one key](one-file-one-key.md). Its script [has been played on the new watcher](bug-K85-scripts-deleted-unplayed.md), and is in `testing/known/settled`.
 
 **How it showed.** `blindmesh-histories --deleting --replay 3267` fails with a false alarm, and a tester of the watcher showed one like it on real processes. Under `--watch-delete`, a logger removed `level.csv.1` in plain view,
 and rotated a log that went on from deleted rows to that name. The card was full, so the new name was not saved yet, and then another object in the outbox rotted. A read of `level.csv.1` warned of the file that the logger had removed. That breaks P20.

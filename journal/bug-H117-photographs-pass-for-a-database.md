@@ -1,6 +1,6 @@
 # H117: photographs that had been growing pass for a database
 
-**The warning no longer exists.** It went with the search for lost rows, when [each file got one key](one-file-one-key.md). This bug's own script was not played on that build.
+**The warning no longer exists.** It went with the search for lost rows, when [each file got one key](one-file-one-key.md). Its script [has been played on the new watcher](bug-K85-scripts-deleted-unplayed.md), and is in `testing/known/settled`.
 
 **How it showed.** A tester who attacked the fix of [W143](bug-W143-deleted-database-is-begun-again.md) found it, with no fault at all. A camera overwrote one name, and nine photographs in a row each came out a little longer.
 `--watch-delete` deleted the last, and the next was a little shorter. Reads gave the right bytes, but warned of lost rows. That breaks P20. So did a file of JSON whose counter had gained a digit eight times, when the next was just as long.

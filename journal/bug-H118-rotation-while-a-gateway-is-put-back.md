@@ -1,6 +1,6 @@
 # H118: a rotation while a gateway is put back from an image passes for lost rows
 
-**The warning no longer exists.** It went with the search for lost rows, when [each file got one key](one-file-one-key.md). This bug's own script was not played on that build.
+**The warning no longer exists.** It went with the search for lost rows, when [each file got one key](one-file-one-key.md). Its script [has been played on the new watcher](bug-K85-scripts-deleted-unplayed.md), and is in `testing/known/settled`.
 
 **How it showed.** A tester who attacked the fix of [W131](bug-W131-gateways-card-from-before-a-rotation.md) put back the gateway's folder alone, from an image that was older than the logger's present file.
 The logger rotated that file while the gateway was off. Every row read under some name, but `level.csv` warned of lost rows. That breaks P20. With no rotation in the stop, or no image, nothing warned.

@@ -1,6 +1,6 @@
 # H121: before Linux 6.8, any mount passes for a new card
 
-**The warning no longer exists.** It went with the search for lost rows, when [each file got one key](one-file-one-key.md). This bug's own script was not played on that build.
+**The warning no longer exists.** It went with the search for lost rows, when [each file got one key](one-file-one-key.md). Its script [has been played on the new watcher](bug-K85-scripts-deleted-unplayed.md), and is in `testing/known/settled`.
 
 **How it showed.** A tester who attacked the last fix of [W71](bug-W71-card-swapped-between-looks.md) found it, on real processes, with a filter that stands in for such a kernel. A logger on a card deleted its file, and made it again six seconds later.
 Something else was mounted in between. `get` gave the right bytes, and warned of a conflict.

@@ -13,4 +13,4 @@
 **Attacked.** With spells of four to six seconds, and files of 70 to 210 kB among small ones, all 429 kB arrived in 13 spells.
 
 **Since 2027-01-08** an archive parks several cut parcels, so one no longer wipes out another. So others may fill the round trip in which the archive is asked. The test checks that the cut one is the next to be offered after that.
-The five-second spells that found this bug have not been played again.
+The five-second spells that found this bug [have been played again](bug-K85-scripts-deleted-unplayed.md), and all arrived.

@@ -24,8 +24,6 @@ The scripts of the known issues were played over 30 times, at `cfcef48` and `9f8
 
 Allowances that the tests make:
 
-- `testing/together` accepts `too_few_answer` in any partition once a gateway has been killed, however long before.
-- The test of T21 allows envelopes three times their bytes in memory. Its first script allowed less, and still fails, though an archive stays well within its 256 MiB.
 - `scripts/repeat-fault-tests.py` does not run many copies of its two hungriest tests at once. Twelve of
   `thousands_who_upload_at_once_take_bounded_memory_and_are_all_served` use up a kernel's memory for TCP, and then all fail.
 

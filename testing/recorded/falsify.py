@@ -354,6 +354,14 @@ class Forgeries(Lies):
         files = {name: [size, digest("rows x", size)] for name, size in sizes.items()}
         self.ask("folder", who="ada", way="get -r", prefix="logger1/forged", files=files)
 
+    def a_listing_repeats_a_name(self):
+        """a name is listed twice"""
+        self.ask("list", who="ada", way="ls", view="--names", prefix="x/", lines=[["x/a", "0", 1, None]] * 2)
+
+    def a_sound_node_is_silent(self):
+        """`status` gives no answer"""
+        self.ask("status", who="a1", code=1)
+
     def an_empty_archives_sync_makes_a_remark(self):
         """`sync` succeeds on an archive that lacks what is replicated"""
         self.ask("refill", who="forged", held=[], said="! One archive is dark.")

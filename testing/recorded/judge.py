@@ -19,6 +19,7 @@ from .evidence import KEY, could_rot, digest
 from .judge_ending import ending
 from .judge_events import confirm_writes, receipts
 from .judge_refusals import is_doubt_founded, refusals
+from .weather import RECOVERY_S
 
 SCAN_S = 4  # With no `sync`, a watched row is saved once its gateway has run undisturbed for this long: twenty scans.
 NORMAL_BYTES = 64 << 10  # A larger object may be bulky, and so be kept from the link by a budget's reserve.
@@ -438,6 +439,7 @@ class Judge:
                     else {"size": size, "id": id}
                     for name, id, size, _ in read["lines"]
                 }
+                self.check("P33", len(lines) == len(read["lines"]), "a name is listed twice", read)
                 for name in set(self.names_under(read)) | set(lines):
                     self.answer(name, lines.get(name), read, "P33" if read["way"] == "ls" else "P50")
                 continue
@@ -719,6 +721,8 @@ class Judge:
                     "an archive whose disk has stalled does not answer `status`",
                     s,
                 )
+            if not self.struck(s["who"], s["t0"] - RECOVERY_S, s["t1"]):
+                self.check("P113", "state" in s, "`status` gives no answer", s)
             if "state" not in s or s["code"] is None:
                 continue
             self.check(

@@ -19,6 +19,11 @@ ARCHIVE_PORT = 7433
 SLOW_LINK = Pace(256 << 10)
 # A gateway with any other trouble may be unable to get what it saves to three archives.
 HARMLESS = {"stopped", "stolen", "cloned"}
+# WATCHING.md: with its node stopped, a gateway sends the rest, and says this.
+NOT_LOOKED = (
+    "error: the watched folder was not looked at, since the node is not running. "
+    "To send what is new there, start the node and sync again"
+)
 
 
 class Mesh:
@@ -136,7 +141,8 @@ class Mesh:
     def sync(self, machine, quietly=False):
         """Gives its status."""
         reply = machine.ask("sync", "--timeout", f"{PATIENCE_S}s", quietly=quietly)
-        if reply.code:
+        is_all_but_a_look = not machine.is_running and (reply.code, reply.error) == (3, NOT_LOOKED)
+        if reply.code and not is_all_but_a_look:
             raise Failure(
                 "stands still", f"sync on {machine.name}: {reply.error}\n  Its log ends: {machine.last_words()}"
             )

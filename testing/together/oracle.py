@@ -212,9 +212,12 @@ class Name:
         return any(lines.issubset(write.data.split(b"\n")) for write in reversed(self.writes) if write.may_show)
 
     def _is_followed_by_suspect(self, write):
-        suspects = (other for other in self.writes if other.is_replicated and other.suspect == Known.YES)
+        suspects = (other for other in self._of_one_name(write) if other.is_replicated and other.suspect == Known.YES)
         later = (other for other in suspects if other.retracted == Known.NO and other.is_later_than(write))
         return any(other.data != write.data for other in later)
+
+    def _of_one_name(self, _write):
+        return self.writes
 
     def _own_causes(self):
         if not self._sure and self.station.abandoned:
@@ -280,3 +283,7 @@ class Aside(Name):
 
     def _writes_and_sure(self):
         return [write for write in self.station.writes.get(name_before_aside(self.name), []) if write.file], []
+
+    def _of_one_name(self, write):
+        """A file that took its name is no later version of it."""
+        return [other for other in self.writes if other.file is write.file]
