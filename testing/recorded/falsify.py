@@ -354,6 +354,12 @@ class Forgeries(Lies):
         files = {name: [size, digest("rows x", size)] for name, size in sizes.items()}
         self.ask("folder", who="ada", way="get -r", prefix="logger1/forged", files=files)
 
+    def a_rescued_piece_is_from_another_place(self):
+        """a rescued piece has other bytes"""
+        self.log("forged.csv", 2)
+        files = {f"logger1/forged.csv@bytes-{ROW}-{2 * ROW - 1}": [ROW, digest("rows x", ROW)]}
+        self.ask("folder", who="a1", way="recover read", prefix="x/", damage="zeros", files=files, code=3)
+
     def a_listing_repeats_a_name(self):
         """a name is listed twice"""
         self.ask("list", who="ada", way="ls", view="--names", prefix="x/", lines=[["x/a", "0", 1, None]] * 2)

@@ -382,6 +382,8 @@ class Judge:
     def folders(self):
         for read in self.of["folder"]:
             is_rescue = read["way"] == "recover read"
+            if is_rescue and read["damage"]:
+                read = {**read, "files": {name: got for name, got in read["files"].items() if not self.piece(name, read)}}
             ids = "P42" if not is_rescue else "P47" if read["damage"] else "P46"
             # From a sound folder all must come back, whatever is said of old scars and of what was never sent.
             strict = (
@@ -414,6 +416,15 @@ class Judge:
             elif self.is_calm(read) and not is_rescue:
                 is_told = read["code"] == 3 and is_doubt_founded(self, read)
                 self.check(f"{ids} P94", read["code"] == 0 or is_told, "no whole answer from a healed mesh", read)
+
+    def piece(self, name, read):
+        """Says whether a rescue wrote this as a stretch of a damaged file. If so, it must be that stretch."""
+        if named := re.fullmatch(r"(.*)@bytes-(\d+)-(\d+)", KEY.sub("", name)):
+            first, end = int(named[2]), int(named[3]) + 1
+            writes = (w for w in self.writes[named[1]] if end <= w["size"])
+            is_true = any(digest(w["key"], w["size"], first, end) == read["files"][name][1] for w in writes)
+            self.check("P47 P30", is_true, "a rescued piece has other bytes", read, name=name)
+        return named
 
     def rows_once(self, read):
         """No logger here copies rows, so two files share some only if they have the same first row."""

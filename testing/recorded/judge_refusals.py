@@ -42,6 +42,8 @@ def _read(evidence: Evidence, weather: Weather, read: Event) -> None:
         is_answered
         or is_doubt_founded(evidence, read)
         or (read.get("id") and evidence.by_id[read["id"]]["announced"] > read["t0"])
+        # The recorder's S3 client does not share its laptop's wrong clock.
+        or ("TimeTooSkewed" in said and any(it["kind"] == "clock" for it in evidence.faults[read["who"]]))
         or (not weather.has_a_holder(read) and "too few for a certain read" not in said)
     )
     evidence.check("P34 P14", has_cause, "a read is refused beside a quorum", read)
