@@ -111,21 +111,22 @@ fn only_the_first_three_holders_tell_of_a_write_in_full_and_yet_every_node_count
     let mut mesh = Mesh::of(16);
     mesh.keep_busy();
     let heard = mesh.tap(|_, _| false);
-    let mut lists = vec![[0usize; 30]; 16];
-    for write in 0..30 {
+    let mut lists = vec![Vec::new(); 16];
+    for _ in 0..30 {
         let before = heard.borrow().len();
         mesh.write(1, 9 * SECOND);
-        for (from, _) in heard.borrow()[before..].iter().filter(|it| matches!(it.1, Message::Have { .. })) {
-            lists[mesh.archives.iter().position(|it| it == from).unwrap()][write] += 1;
+        for (archive, sent) in mesh.archives.iter().zip(&mut lists) {
+            let is_its_list = |it: &&(Who, Message)| it.0 == *archive && matches!(it.1, Message::Have { .. });
+            sent.push(heard.borrow()[before..].iter().filter(is_its_list).count());
         }
         assert!(mesh.statuses().iter().all(|it| it.alerts.is_empty() && it.objects.below_three == 0));
     }
     // Those go to the laptop. In the time of ten writes, each archive may earn one round to all of its followers.
     // A round is paid for afterwards, so one such time alone can hold more.
-    assert!(lists.as_flattened().iter().sum::<usize>() <= 3 * (10 * 3 + 16 * 16));
+    assert!(lists.iter().flatten().sum::<usize>() <= 3 * (10 * 3 + 16 * 16));
     // Nor is there a burst: no archive sends two rounds for one write, or is more than one round in debt.
     for sent in lists {
-        let to_archives = sent.map(|it| it.saturating_sub(1));
+        let to_archives = Vec::from_iter(sent.iter().map(|it| it.saturating_sub(1)));
         assert!(to_archives.iter().all(|&it| it <= 15), "{sent:?}");
         assert!(to_archives.windows(10).all(|it| it.iter().sum::<usize>() <= 2 * 15), "{sent:?}");
     }
