@@ -12,6 +12,7 @@
 
 **A wrong guess.** The switch had been put down to too few archives. With the default back, 3 of the first 7 histories stood still beside five or six archives. The rows were only waiting out `watch-gather-for`, which is longer than the test's patience.
 
-**Two faults of the test** showed beyond the seeds that the suite plays. Seed 27 did not know that `sync` exits 3 on a stopped gateway. Seed 33 took a suspect file for a later version of one that is listed aside.
+**Three faults of the test** showed beyond the seeds that the suite plays. Seed 27 did not know that `sync` exits 3 on a stopped gateway. Seed 33 took a suspect file for a later version of one that is listed aside.
+Seed 87 did not know that the copy of a retracted log follows its rotation.
 
-**The five old seeds.** 990118, 990435, 1001048 and 1002080 passed once each. 990048 still fails: its card is cloned before the watcher has saved a large log, so both copies save it, and the model does not expect their conflict.
+**The five old seeds.** 990118, 990435, 1001048 and 1002080 passed once each. 990048 still failed: its card is cloned before the watcher has saved a large log, so both copies save it, and the model did not expect their conflict. It now allows that warning while such a write may be the latest.

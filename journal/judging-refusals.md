@@ -26,6 +26,8 @@ A fault ends when its node is launched or its link is mended, and machines then 
 Neither had a breach at any of them. With 1 s, one of three records of the second recording had a refused wait. An archive redials within 2 s, and a second dial starts after 2.5, so the allowance is 5 s.
 A rough run says little about refusals. To judge those, play it with `--fault-every 1.5 --without ambush,outage`.
 
-## A wrong guess
+## Wrong guesses
+
+We knew a wait that had run out of time by its words. But a `sync` whose time ends between the receipts and the announcement says that too few archives are in reach, even if only two are not. So the judge goes by how long it took.
 
 We took "a row can come twice after a crash" to mean the follower's crash. The strict judge at once found two rows that came twice after their *gateway* was killed. `rows_to_sqlite.py` documents that, with the same file and offset, and the judge allows just that.

@@ -129,7 +129,7 @@ class Clients:
 
     def sync(self, m, dice=None, seconds=6):
         answer = m.call("sync", "--timeout", f"{seconds}s", limit=seconds + 70)
-        self.record.add("confirm", who=m.name, way="sync", **answer.facts)
+        self.record.add("confirm", who=m.name, way="sync", limit_s=seconds, **answer.facts)
         return answer.code == 0
 
     def refill(self, m, dice):

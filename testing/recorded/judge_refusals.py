@@ -4,7 +4,7 @@ import re
 from math import inf
 
 from .evidence import KEY, Event, Evidence
-from .weather import SLOWEST_BYTES_PER_S, STALL_S, Weather
+from .weather import SLOWEST_BYTES_PER_S, STALL_S, Weather, has_run_out_of_time
 
 _ROTS = "card-rot", "any-rot", "glitch"
 _OTHER_DISKS = {"twin": "twin-copy", "stolen": "heir"}
@@ -20,9 +20,8 @@ def refusals(evidence: Evidence) -> None:
     waits += [it for it in evidence.of["write"] if it.get("wait")]
     waits = [wait for wait in waits if wait["code"] == 0 or not _is_kept_from_sending(evidence, wait)]
     for wait in filter(weather.has_quorum, waits):
-        # The recorder's own time limits are short. Those that run out are judged together, below.
-        is_impatient = wait["code"] is None or "timed out after" in wait["said"]
-        evidence.check("P3 P4 P14", wait["code"] == 0 or is_impatient, "a wait is refused beside a quorum", wait)
+        is_refused = wait["code"] != 0 and not has_run_out_of_time(wait)
+        evidence.check("P3 P4 P14", not is_refused, "a wait is refused beside a quorum", wait)
     for spell in weather.fruitless(waits):
         is_owed = (it for it in evidence.by_id.values() if _may_wait_for(evidence, spell, it))
         evidence.check("P6 P14", _is_prompt(spell, sum(it["size"] for it in is_owed)), "waits stand still", spell)

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
-from math import ceil
+from math import ceil, inf
 
 from .evidence import Event
 
@@ -53,6 +53,11 @@ class Weather:
         if fault["who"] == who:
             return set(fault.get("others") or self._archives)
         return {fault["who"]} & self._archives
+
+
+def has_run_out_of_time(wait: Event) -> bool:
+    """The recorder's own limits are short, so such waits are judged together: see `Weather.fruitless`."""
+    return bool(wait["code"] is None or wait["t1"] - wait["t0"] >= wait.get("limit_s", inf))
 
 
 def _span(first: Event, last: Event) -> Event:

@@ -101,6 +101,8 @@ class Write:
     retracted: Known = Known.NO
     # Whether a removed admin had retracted it, and no admin has decided since.
     is_undecided: bool = False
+    # Whether its disk was copied when the watcher may not have saved it yet, so that each copy may do so by itself.
+    may_be_saved_twice: bool = False
     # Earlier writes of its own disk; and those as well as all that its disk had surely heard of.
     own_past: frozenset = frozenset()
     known_past: frozenset = frozenset()
@@ -187,6 +189,8 @@ class Disk:
         twin = Disk(self.producer)
         twin.own, twin.heard, twin.outbox = set(self.own), set(self.heard), list(self.outbox)
         twin.files, twin.unscanned, twin.is_saving_again = dict(self.files), dict(self.unscanned), self.is_saving_again
+        for write in self.unscanned.values():
+            write.may_be_saved_twice = True
         return twin
 
     def revive(self):

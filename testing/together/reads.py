@@ -85,8 +85,11 @@ class Reads:
         self._reject_strangers(station, copies)
         replaced = {line["name"] for line in reply.lines() if line.get("replaced")}
         names, answers, has_own_cause = self._names(station, reply.error, *copies), {}, False
+        moved = {data for name, data in held.items() if name in names and data != copies.get(name)}
         for name, expected in names.items():
             before, after = held.get(name), _read(folder / name)
+            if before is None and after in moved and f"{name} was left as it is" in reply.error:
+                before = after  # The copy has followed its file to this name.
             held[name], is_named = after, name in reply.error
             if before is not None and any(other != name and data.startswith(before) for other, data in copies.items()):
                 before = before if before == after else None  # The copy has followed its file to another name.

@@ -77,8 +77,9 @@ class Station:
         ids = [line["id"] for line in answer.lines()]
         note("put", self.gateway, answer, name=f"{self.name}/{name}", sha=sha(data), wait=wait, ids=ids)
 
-    def sync(self, timeout: str = "10s") -> Answer:
-        return note("sync", self.gateway, self.gateway.call("sync", "--allow-held-back", "--timeout", timeout))
+    def sync(self, limit_s: int = 10) -> Answer:
+        answer = self.gateway.call("sync", "--allow-held-back", "--timeout", f"{limit_s}s")
+        return note("sync", self.gateway, answer, limit_s=limit_s)
 
     def look_in_inbox(self) -> None:
         with self.gateway.used(), suppress(FileNotFoundError):

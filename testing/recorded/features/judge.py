@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Any
 
-from ..weather import RECOVERY_S, STALL_S, Weather
+from ..weather import RECOVERY_S, STALL_S, Weather, has_run_out_of_time
 
 Entry = dict[str, Any]
 NEVER = float("inf")
@@ -88,9 +88,8 @@ class Judge:
             self.check("P62 a sync that succeeds has looked", sync["code"] or "not looked at" not in sync["said"], sync)
         waits = self.of["sync"] + [put for put in self.of["put"] if put["wait"] and not self.is_held_back(put["name"])]
         for wait in filter(self.weather.has_quorum, waits):
-            # Those that run out of time are judged together, below.
-            is_impatient = wait["code"] is None or "timed out after" in wait["said"]
-            self.check("P3 P4 a wait beside a quorum is not refused", wait["code"] == 0 or is_impatient, wait)
+            is_refused = wait["code"] != 0 and not has_run_out_of_time(wait)
+            self.check("P3 P4 a wait beside a quorum is not refused", not is_refused, wait)
         for spell in self.weather.fruitless(waits):
             self.check("P6 waits beside a quorum do not stand still", spell["t1"] - spell["t0"] < STALL_S, spell)
         for entry in self.of["send"] + self.of["set"] + self.of["librarian"] + self.of["admin"]:

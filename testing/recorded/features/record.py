@@ -187,14 +187,14 @@ class Run:
     def heal(self) -> None:
         """A wiped card's conflicts end once it has synced, and then saved each name again."""
         for station in self.stations:
-            station.sync("80s")
+            station.sync(80)
             station.log(self.dice)
             station.commit(self.dice)
             for name in SIZES:
                 station.put(self.dice, name, wait=False)
         time.sleep(4)
         for station in self.stations:
-            station.sync("80s")
+            station.sync(80)
         for machine in self.archives + self.readers:
             note("catch up", machine, machine.call("sync", "--timeout", "80s"))
         ask("librarian", self.ada, "librarian", "update")
@@ -264,7 +264,7 @@ class Run:
             station.put(self.dice, name, wait=False)
         self.fleet.set_slow(gateway.name, (100_000, 0.05))
         self.fleet.links.mend("backlog")
-        station.sync("80s")
+        station.sync(80)
         self.record.add("backlog", who=gateway.name, t0=t0)
         self.fleet.set_slow(gateway.name, None)
 
