@@ -37,7 +37,12 @@ class Record:
         fields.setdefault("t1", self.now())
         fields.setdefault("t0", fields["t1"])
         with self.lock:
-            print(json.dumps({"k": k, **fields}), file=self.file, flush=True)
+            if not self.file.closed:
+                print(json.dumps({"k": k, **fields}), file=self.file, flush=True)
+
+    def close(self):
+        with self.lock:
+            self.file.close()
 
 
 class Outside(ThreadingHTTPServer):
@@ -80,6 +85,7 @@ class Handler(BaseHTTPRequestHandler):
             world.record.add("message", taken="hook" not in world.down, message=json.loads(data))
             return self.reply(500 if "hook" in world.down else 200)
         if "bucket" in world.down:
+            world.record.add("bucket refused")
             return self.reply(503)
         if "uploads" in query:
             world.parts[key] = {}
@@ -110,7 +116,7 @@ class Handler(BaseHTTPRequestHandler):
 class Answer:
     def __init__(self, words, t0, t1, code, out, said):
         self.words, self.t0, self.t1, self.code, self.out, self.said = words, t0, t1, code, out, said
-        self.facts = {"t0": t0, "t1": t1, "code": code, "said": said[:6000]}
+        self.facts = {"t0": t0, "t1": t1, "code": code, "said": said}
 
     def lines(self):
         return [json.loads(line) for line in self.out.split(b"\n")[:-1] if line.startswith(b"{")]
@@ -239,16 +245,32 @@ class Fleet:
             if m.role == "archive":  # A liar needs its id even while its disk is away.
                 shutil.copytree(m.dir / "identity", m.as_enrolled / "identity")
 
-    def close(self):
-        machines = list(self.machines.values())
-        for m in machines:
+    def finish(self, out, report):
+        """Judges the record, and says whether the run failed. If so, every machine's folder is kept with the logs."""
+        self.record.close()  # What the clients meet from now on is the recorder's doing.
+        has_failed = True
+        try:
+            self._stop()
+            has_failed = report(out)
+        finally:
+            patterns = ["*.log", "*.logger", "*/node", "*/logger", "rescue"] if has_failed else ["*.log"]
+            paths = [path.relative_to(self.root) for pattern in patterns for path in self.root.glob(pattern)]
+            archive = out.with_suffix(".folders.tar" if has_failed else ".logs.tgz").absolute()
+            subprocess.run(["tar", "-Scaf", archive, "-C", self.root, *paths], capture_output=True)
+            self._discard()
+        return has_failed
+
+    def _stop(self):
+        for m in list(self.machines.values()):
             if m.disk:
                 m.disk.thaw()
             m.runs = False
             m.bar_users()
             m.stop()
             m.kill_commands()
-        for m in machines:
+
+    def _discard(self):
+        for m in list(self.machines.values()):
             if m.disk:
                 m.disk.discard()
         self.links.close()
