@@ -8,10 +8,12 @@ use crate::Glob;
 
 /// Matches names, without their station. One with no slash matches the last part of a name, in any folder.
 #[derive(Clone, Debug)]
-pub struct Pattern(
-    /// Each of a list, and whether it has a slash.
-    Vec<(Glob, bool)>,
-);
+pub struct Pattern {
+    /// Each of a list, and then the whole text. With each is whether it has a slash.
+    choices: Vec<(Glob, bool)>,
+    /// Whether it is taken for a list, though its commas may be letters of a name, as in `level*, copy*`.
+    may_be_one: bool,
+}
 
 /// The patterns that are given a priority.
 #[derive(Clone, Debug, Default)]
@@ -28,10 +30,11 @@ impl FromStr for Pattern {
             );
         }
         let mut texts = split_list(text);
+        let may_be_one = texts.windows(2).any(|it| it[0].ends_with(['*', '?']) || !it[1].trim().is_empty() && !it[1].trim().starts_with('*'));
         if texts.len() > 1 {
             texts.push(text);
         }
-        texts.into_iter().map(choice_of).collect::<Result<_, _>>().map(Self)
+        Ok(Self { choices: texts.into_iter().map(choice_of).collect::<Result<_, _>>()?, may_be_one })
     }
 }
 
@@ -60,7 +63,9 @@ fn split_list(text: &str) -> Vec<&str> {
         letter == ',' && depth == 0
     }));
     let is_a_list = parts[1..].iter().all(|it| it.starts_with(' ') || it.contains('*'));
-    if is_a_list && !parts.iter().any(|it| is_only_stars(it.trim())) { parts } else { vec![text] }
+    // Nobody lists other patterns beside one that matches every name.
+    let names_nothing = |part: &&str| part.contains('*') && part.chars().all(|it| "*?./\\ ".contains(it));
+    if is_a_list && !parts.iter().any(names_nothing) { parts } else { vec![text] }
 }
 
 impl Pattern {
@@ -69,17 +74,23 @@ impl Pattern {
         name.match_indices('/').map(|(at, _)| &name[..at]).chain([name]).any(|name| self.matches(name))
     }
 
+    /// Whether it covers this name only as a list, and may not have been meant as one.
+    pub fn may_not_mean(&self, name: &str) -> bool {
+        let as_one = || Self { choices: Vec::from_iter(self.choices.last().cloned()), may_be_one: false };
+        self.may_be_one && !as_one().covers(name)
+    }
+
     /// Case does not matter.
     pub fn matches(&self, name: &str) -> bool {
         let name = name.to_lowercase();
         // Each of a choice such as `{*.mp4,camera/*}` must match as it would alone.
         let own_name = name.rsplit('/').next().unwrap_or(&name);
-        self.0.iter().any(|(glob, has_slash)| glob.is_match(own_name) || *has_slash && glob.is_match(&name))
+        self.choices.iter().any(|(glob, has_slash)| glob.is_match(own_name) || *has_slash && glob.is_match(&name))
     }
 
     /// Whether it was given as several, with commas between them.
     pub(crate) fn is_a_list(&self) -> bool {
-        self.0.len() > 1
+        self.choices.len() > 1
     }
 }
 
@@ -133,7 +144,7 @@ mod tests {
             let pattern: Pattern = text.parse().unwrap();
             assert!(pattern.covers("camera/1.mp4") && !pattern.covers("level.csv"), "{text}");
         }
-        for (text, name) in [("*, copy*", "a, copy"), ("*,*", "a,b"), ("* ", "a "), (" *", " a")] {
+        for (text, name) in [("*, copy*", "a, copy"), ("**/*, copy*", "a/b, copy"), ("*.*, copy*", "a.b, copy"), ("*,*", "a,b"), ("* ", "a "), (" *", " a")] {
             let pattern: Pattern = text.parse().unwrap();
             assert!(pattern.covers(name) && !pattern.covers("level.csv"), "{text}");
         }

@@ -23,6 +23,11 @@ pub fn open_files_hinder_none(_: &Path) -> io::Result<bool> {
     Ok(cfg!(unix))
 }
 
+/// Only Linux is asked.
+pub fn is_in_memory(_: &Path) -> io::Result<bool> {
+    Ok(false)
+}
+
 /// Only a read can tell, and that might wait.
 pub fn read_if_cached(_: &File, _offset: u64, _len: usize) -> Option<Vec<u8>> {
     None

@@ -59,6 +59,12 @@ pub fn open_files_hinder_none(path: &Path) -> io::Result<bool> {
     Ok(!SHARES.contains(&(rustix::fs::statfs(path)?.f_type as u32)))
 }
 
+/// Whether it is on tmpfs or ramfs, where a store through a memory map moves none of a file's times.
+pub fn is_in_memory(path: &Path) -> io::Result<bool> {
+    let kind = i128::from(rustix::fs::statfs(path)?.f_type) & i128::from(u32::MAX);
+    Ok([0x0102_1994, 0x8584_58f6].contains(&kind))
+}
+
 /// Exactly `len` bytes, if they can be had without waiting for the medium.
 pub fn read_if_cached(file: &File, offset: u64, len: usize) -> Option<Vec<u8>> {
     let mut buffer = vec![0; len];

@@ -27,7 +27,9 @@ pub struct Asked {
 impl Asked {
     /// Call it just before a round.
     pub fn take_up(&mut self, looks: &Looks, tracker: &mut Tracker) {
-        self.taken = looks.last_asked();
+        if std::mem::replace(&mut self.taken, looks.last_asked()) < self.taken {
+            tracker.note_asked(Instant::now());
+        }
         if self.taken > self.seen && self.sweeping.is_none() {
             self.sweeping = Some(self.taken);
             tracker.begin_sweep();
@@ -81,5 +83,5 @@ fn is_over(left: &Left, seen_at: Instant, round_began: Instant) -> bool {
     let may_settle = left.may_settle && waited < SETTLING;
     // A round takes only so many snapshots, and only one step of a file that was both moved and changed.
     let is_under_way = left.changing > 0 && left.stillest_saved.is_some_and(|still_for| still_for >= waited);
-    !may_settle && !is_under_way
+    !may_settle && !is_under_way && left.put_off_since.is_none_or(|since| since > seen_at)
 }

@@ -123,6 +123,18 @@ pub fn is_torn(file: &Source, sides: &Sides) -> io::Result<bool> {
     Ok(is_hot()? && !file.with(|file| Ok(is_locked_to_write(file, RESERVED_BYTE)))? && is_hot()?)
 }
 
+/// How long the header says that its database is, which it goes on saying until a commit ends.
+pub fn len_at_last_commit(file: &Source) -> io::Result<u64> {
+    Ok(claimed_len(&file.read(0, HEADER_BYTES)?))
+}
+
+/// The same, as a journal says it, if that is still to be rolled back.
+pub fn len_before_journal(journal: &Source) -> io::Result<Option<u64>> {
+    let header = journal.read(0, JOURNAL_HEADER_BYTES)?;
+    let is_hot = header.len() as u64 == JOURNAL_HEADER_BYTES && header.starts_with(&JOURNAL_MAGIC);
+    Ok(is_hot.then(|| u64::from(word(&header, 16)) * u64::from(word(&header, 24))))
+}
+
 /// Whether a write-ahead log has any commit.
 pub fn has_a_commit(wal: Source) -> io::Result<bool> {
     let Some(mut wal) = Wal::open(wal)? else { return Ok(false) };
@@ -177,6 +189,11 @@ impl Database<'_> {
         Ok(snapshot)
     }
 
+    /// Whether it is whole only with a journal, which no writer is there to use.
+    pub fn is_left_torn(&self) -> io::Result<bool> {
+        Ok(self.file.has_a_writer() != Some(true) && (self.sides.lacks_its_journal || is_torn(self.file, &self.sides)?))
+    }
+
     /// Whether a program has it open under another path, beside which its write-ahead log then is.
     pub fn has_its_log_elsewhere(&self) -> io::Result<bool> {
         // Each connection to such a database keeps this lock.
@@ -219,7 +236,8 @@ impl Database<'_> {
         if uses_a_wal(header) {
             return self.has_its_log_elsewhere();
         }
-        if self.sides.lacks_its_journal || self.sides.is_deleted() && !self.shows_a_new_commit(header)? {
+        let is_parted = self.sides.lacks_its_journal || self.sides.may_lack_its_journal;
+        if is_parted || self.sides.is_deleted() && !self.shows_a_new_commit(header)? {
             return Ok(true);
         }
         let is_locked = |byte| self.file.with(move |file| Ok(is_locked_to_write(file, byte)));

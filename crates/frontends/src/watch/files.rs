@@ -117,6 +117,15 @@ impl Stamp {
         seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds).max(0).try_into().ok()
     }
 
+    /// Whether it has another's time, as far as an archive or a coarser file system keeps that.
+    pub fn has_the_time_of(self, original: Self) -> bool {
+        /// Those of NTFS, of `utimes`, of exFAT, of tar and of FAT.
+        const TICKS_NS: [u64; 6] = [1, 100, 1000, 10_000_000, 1_000_000_000, 2_000_000_000];
+        let is_cut_to = |tick: u64| self.written_ns() == original.written_ns().map(|it| it - it % tick);
+        // An older file may have that time by chance.
+        is_cut_to(1) || original.changed <= self.changed && TICKS_NS.into_iter().any(is_cut_to)
+    }
+
     /// Whether its last write was no later than this time of its file system's.
     pub fn was_written_by(self, time: (i64, i64)) -> bool {
         self.written.is_some_and(|written| written.min(self.changed) <= time)
@@ -141,6 +150,8 @@ pub struct Listed {
     pub has_failed: bool,
     /// The databases that have a write-ahead log.
     pub wals: Vec<String>,
+    /// And those that have a journal.
+    pub journals: Vec<String>,
     /// How many files and folders it [left alone](is_left_alone).
     pub left_alone: usize,
 }
@@ -227,9 +238,16 @@ impl Listing<'_> {
         let name = format!("{folder}{own_name}");
         if matches!(entry, Ok(Entry::File(_))) && database::is_side_file(self.folder, &name) {
             self.listed.wals.extend(name.strip_suffix(database::WAL).map(str::to_owned));
+            self.listed.journals.extend(name.strip_suffix(database::JOURNAL).map(str::to_owned));
             return Ok(());
         }
         if self.folder.policy.ignores(&name) {
+            if self.folder.policy.may_not_mean_to_ignore(&name) {
+                return Err(io::Error::other(
+                    "it is not saved, since a comma in `watch-ignore` may part two patterns. Give each pattern by itself, \
+                     or write `[,]` for a comma in a name",
+                ));
+            }
             return Ok(());
         }
         if let Some(root) = self.folder.roots.iter().find(|root| root.is_named(&name)) {

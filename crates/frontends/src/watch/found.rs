@@ -23,6 +23,7 @@ pub const SETTLING: Duration = Duration::from_secs(3);
 const BACKOFF: u32 = 4;
 /// An overdue file that this many scans have failed to save is an alert.
 const ATTEMPTS: u32 = 3;
+const MAX_LONG_PARTS: usize = 8;
 
 pub struct Found {
     pub stamp: Stamp,
@@ -39,6 +40,8 @@ pub struct Found {
     pub departed: Option<Source>,
     /// Whether the last scan found it in another's place, and put off saying what it is to that one.
     pub was_put_off: bool,
+    /// Whether a `sync` waits for it to be compared whole.
+    pub is_in_doubt: bool,
     /// Since when it has had that stamp. A gateway's clock can jump by years, so only uptime counts.
     since: Instant,
     /// For how long that is, as of this scan.
@@ -60,8 +63,8 @@ pub struct Found {
     pub unended_row: Option<Range<u64>>,
     /// If the last part under its name had no bytes: that part's file, and when it was saved.
     announced: Option<(u64, Instant)>,
-    /// Where the last part began that had any.
-    pub last_part_from: Option<u64>,
+    /// The last part that had any, after a few that were longer than all which followed them. Another file may lie in one.
+    pub long_parts: Vec<Range<u64>>,
 }
 
 #[derive(Clone)]
@@ -153,6 +156,7 @@ impl Found {
             to_save: ToSave::Nothing,
             departed: None,
             was_put_off: before.is_some_and(|before| before.was_put_off),
+            is_in_doubt: before.is_some_and(|before| before.is_in_doubt),
             since,
             still_for,
             compared_at,
@@ -164,7 +168,7 @@ impl Found {
             awaits_ending: false,
             unended_row: None,
             announced: before.and_then(|before| before.announced),
-            last_part_from: before.and_then(|before| before.last_part_from),
+            long_parts: before.map(|before| before.long_parts.clone()).unwrap_or_default(),
         }
     }
 
@@ -200,7 +204,11 @@ impl Found {
     pub fn note_saved(&mut self, piece: &Piece) {
         self.note_progress();
         self.announced = (piece.size() == 0).then_some((piece.number, self.now));
-        self.last_part_from = (piece.size() > 0).then_some(piece.from.len).or(self.last_part_from);
+        if piece.size() > 0 {
+            self.long_parts.retain(|it| it.start > 0 && it.end <= piece.from.len && it.end - it.start > piece.size());
+            self.long_parts.drain(..self.long_parts.len().saturating_sub(MAX_LONG_PARTS));
+            self.long_parts.push(piece.from.len..piece.to.len);
+        }
     }
 
     /// Whether a part with no bytes may be saved now. A file that is rewritten with the same bytes at every scan
@@ -237,6 +245,7 @@ impl Found {
     pub fn is_worth_comparing(&self) -> bool {
         let is_stale = self.last_compared.is_none_or(|at| self.now - at >= self.finished_after);
         self.is_short()
+            || self.is_in_doubt
             || if self.has_rows {
                 self.is_finished() || is_stale
             } else {
@@ -246,6 +255,9 @@ impl Found {
 
     /// Whether it is to be compared, though its stamp is its cursor's.
     pub fn is_due(&self, is_unchecked: bool) -> bool {
+        if self.is_in_doubt && !self.is_database {
+            return true;
+        }
         let Some(last) = self.compared_at else { return is_unchecked && self.is_worth_comparing() };
         let has_passed = |wait: Duration| last < wait && wait <= self.still_for;
         let is_watched_on = self.is_short() && last >= self.finished_after.max(SETTLING);
@@ -257,6 +269,21 @@ impl Found {
 
     pub fn note_compared(&mut self) {
         (self.compared_at, self.last_compared) = (Some(self.still_for), Some(self.now));
+        self.is_in_doubt = false;
+    }
+
+    pub fn was_compared_since(&self, time: Instant) -> bool {
+        self.last_compared >= Some(time)
+    }
+
+    /// Whether it was compared so long after it got its stamp that any later write has changed that.
+    pub fn was_compared_at_rest(&self) -> bool {
+        self.compared_at >= Some(SETTLING)
+    }
+
+    /// See [`Self::is_waiting`].
+    pub fn waiting_since(&self) -> Option<Instant> {
+        self.unsaved_since
     }
 
     fn is_short(&self) -> bool {

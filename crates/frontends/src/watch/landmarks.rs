@@ -19,6 +19,8 @@ const TAIL_BYTES: u64 = 32 << 10;
 const RECORD_BYTES: u64 = 1024;
 /// A row that is longer than this has a time, or several readings.
 const TELLING_BYTES: usize = 12;
+/// So many rows are not in order by chance.
+const COUNTED_ROWS: usize = 8;
 const BLOCK_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -66,6 +68,9 @@ pub struct Rows {
     /// Whether it ends with two rows of one kind, and is not all of one moment, as a table of state is.
     #[cbor(n(9), default)]
     pub is_a_series: bool,
+    /// If its last rows count upwards: how many words of the last it takes to reach that count, and their hash.
+    #[n(10)]
+    count: Option<(u16, u32)>,
 }
 
 /// Some of a file's bytes, which end at `end`.
@@ -162,6 +167,7 @@ impl Landmarks {
             words: count,
             time: RowTime::of(middle.unwrap_or(row)),
             is_a_series: are_of_a_kind && !is_of_one_moment,
+            count: leaving_no_plaintext(|| count_in(&tail)),
         }))
     }
 
@@ -187,7 +193,7 @@ impl Landmarks {
         if let Self::Rows(rows) = self { Some(rows) } else { None }
     }
 
-    /// Whether a file has these so fully that it can only be a later state of theirs, whatever its name and inode.
+    /// Whether a file has the first and last of these rows, or the end of these bytes in the same place.
     pub fn are_all_in(self, new: &Source, len: u64) -> io::Result<bool> {
         match self {
             Self::Rows(rows) if rows.has_a_row && rows.opening.is_in(new)? => {
@@ -221,6 +227,13 @@ impl Rows {
     /// The hash of its last row, by [`hash_words`].
     pub fn last_row(self) -> u32 {
         self.last[0]
+    }
+
+    /// Whether they are numbered, in whatever way, and no row of a new file has the last one's number. A table of state has the
+    /// same numbers each time.
+    pub fn are_numbered_unlike(self, new: &Source, len: u64) -> io::Result<bool> {
+        let Some((words, hash)) = self.count.filter(|_| self.is_a_series) else { return Ok(false) };
+        Ok(!any_line(new, 0..len, |line, _| hash_words(line, words) == hash)?)
     }
 
     /// Whether its last two could be in another log by chance.
@@ -281,6 +294,19 @@ pub fn any_line(
     Ok(false)
 }
 
+/// See [`Rows::count`]. Each row must be above the one before in the first word in which they differ.
+fn count_in(tail: &[u8]) -> Option<(u16, u32)> {
+    let rows = Vec::from_iter(lines(tail).rev().filter(|line| is_row(line)).take(COUNTED_ROWS));
+    let number = |word| str::from_utf8(word).ok()?.parse::<u64>().ok();
+    let mut most = 0;
+    for pair in rows.get(..COUNTED_ROWS)?.windows(2) {
+        let mut both = (1..=u16::MAX).zip(words(pair[0]).zip(words(pair[1])));
+        let (count, (later, earlier)) = both.find(|(_, (later, earlier))| later != earlier)?;
+        most = (number(later)? > number(earlier)?).then_some(most.max(count))?;
+    }
+    Some((most, hash_words(rows[0], most)))
+}
+
 fn lead_of(line: &[u8]) -> &[u8] {
     line.split(is_separator).next().unwrap_or_default()
 }
@@ -290,7 +316,7 @@ pub fn hash_words(line: &[u8], count: u16) -> u32 {
     hash(&Vec::from_iter(words(line).take(count.into())).join(&b' '))
 }
 
-fn hash(bytes: &[u8]) -> u32 {
+pub fn hash(bytes: &[u8]) -> u32 {
     let hash = blake3::hash(bytes);
     u32::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
 }

@@ -13,6 +13,7 @@ mod asked;
 mod cards;
 mod claimed;
 mod closings;
+mod contents;
 mod cursors;
 mod database;
 mod doomed;
@@ -39,6 +40,7 @@ mod round;
 mod sides;
 mod source;
 mod succession;
+mod tables;
 #[cfg(test)]
 mod tests;
 mod tracker;

@@ -126,7 +126,8 @@ impl Outlet for NodeOutlet {
         let given_up = begun.take_if(|begun| !pieces.iter().any(|piece| begun.is_of(piece)));
         restless.extend(given_up.map(|it| it.piece.name));
         let takes_turns = |piece: &Piece| piece.may_be_put_off && piece.size() > SMALL_BYTES;
-        pieces.sort_by_key(|it| (takes_turns(it), !begun.as_ref().is_some_and(|begun| begun.is_of(it))));
+        let is_begun = |piece: &Piece| begun.as_ref().is_some_and(|begun| begun.is_of(piece));
+        pieces.sort_by_key(|it| takes_turns(it).then(|| (!is_begun(it), it.waiting_since)));
         let (turn, mut turn_ends) = (ended_at.map_or(self.turn, |at| self.turn.max(at.elapsed())), None);
         let mut left = Large::default();
         for mut piece in pieces {

@@ -1,6 +1,7 @@
 //! What one scan found new in one file, on its way to becoming an object.
 
 use std::io;
+use std::time::Instant;
 
 use blindmesh_node::Meta;
 use blindmesh_seal::{Anchor, Displaces, Mark, Marks, Part, Priority, Warrant};
@@ -35,6 +36,8 @@ pub struct Piece {
     pub(super) is_on_allowance: bool,
     /// Whether the next scan could find it again at little cost.
     pub(super) may_be_put_off: bool,
+    /// Since when its file has had something to save.
+    pub(super) waiting_since: Option<Instant>,
     /// Once it is saved: how much of it is copied from an earlier object.
     pub(super) copied_bytes: u64,
     pub(super) displaces: Displaces,

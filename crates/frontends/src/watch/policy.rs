@@ -24,6 +24,11 @@ impl Policy {
         self.ignored.iter().any(|pattern| pattern.covers(name))
     }
 
+    /// Whether a name that is ignored may be so only because a comma was taken to part two patterns.
+    pub(super) fn may_not_mean_to_ignore(&self, name: &str) -> bool {
+        self.ignored.iter().all(|pattern| !pattern.covers(name) || pattern.may_not_mean(name))
+    }
+
     pub(super) fn is_overwritten(&self, name: &str) -> bool {
         self.kind_of(name) == Some(Kind::Overwritten)
     }

@@ -86,11 +86,15 @@ impl Shape {
         self.start.iter().any(is_line_end)
     }
 
-    /// Whether it begins with lines, of which at least half are rows.
+    /// Whether it begins with lines, and is no document.
+    pub fn may_have_rows(&self) -> bool {
+        self.has_a_line() && lines(&self.start).next().is_none_or(|it| !opens_a_document(it) || is_row(it))
+    }
+
+    /// The same, if at least half of those are rows.
     pub fn looks_like_rows(&self) -> bool {
-        let is_document = lines(&self.start).next().is_some_and(|it| opens_a_document(it) && !is_row(it));
         let rows = lines(&self.start).filter(|line| is_row(line)).count();
-        self.has_a_line() && !is_document && rows * 2 >= lines(&self.start).count()
+        self.may_have_rows() && rows * 2 >= lines(&self.start).count()
     }
 
     /// Whether it is one line with no ending, which has a time and then more.

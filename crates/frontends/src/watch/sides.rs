@@ -26,6 +26,8 @@ pub struct SideFiles {
     pub wals: HashSet<String>,
     /// Those of them whose log has commits, and has had no database beside it since it was first listed.
     strays: Vec<String>,
+    /// For each journal that is still to be rolled back, and has no database beside it: how long that one says it is.
+    stray_journals: Vec<u64>,
     /// The databases that are kept open, by their inodes.
     seen: HashMap<u64, Seen>,
 }
@@ -47,6 +49,8 @@ pub struct Sides {
     parted_wal: Option<Source>,
     /// Whether it has been parted from a journal that it needs.
     pub lacks_its_journal: bool,
+    /// The same, by what an earlier run saw, or by a journal in the folder that fits it.
+    pub may_lack_its_journal: bool,
 }
 
 impl SideFiles {
@@ -58,12 +62,12 @@ impl SideFiles {
             None => file.with(|it| Ok(present_path(it)))?.map(|path| Place { path, card: file.card() }),
         };
         let Some(seen) = self.moved(listed_as, stamp) else {
-            return Ok(Sides { place, parted_wal: None, lacks_its_journal: false });
+            return Ok(Sides { place, parted_wal: None, lacks_its_journal: false, may_lack_its_journal: false });
         };
         let former = folder.place(&seen.name);
         let lacks_its_journal = seen.is_torn && !stamp.was_written_since(seen.stamp)
             || former.run(Stamp::at).is_err() && database::is_torn(file, &Sides::beside(former))?;
-        Ok(Sides { place, parted_wal: seen.wal_for(stamp), lacks_its_journal })
+        Ok(Sides { place, parted_wal: seen.wal_for(stamp), lacks_its_journal, may_lack_its_journal: false })
     }
 
     /// The stamp of a listed file. If that is a database, it changes with its log too.
@@ -94,6 +98,20 @@ impl SideFiles {
                  one's name with `-wal` added. If its commits are not wanted, delete it",
             );
         }
+    }
+
+    /// Call it after each listing, with the names beside which that found a journal.
+    pub fn find_stray_journals(&mut self, folder: &Folder, names: &[String], trouble: &mut Trouble) {
+        let of_stray = |place: Place| {
+            let is_alone = place.run(Stamp::at).map(|it| it.len).or_else(unless_gone)? == 0;
+            let journal = if is_alone { Sides::beside(place).journal()? } else { None };
+            journal.map_or(Ok(None), |it| database::len_before_journal(&it))
+        };
+        self.stray_journals = names.iter().filter_map(|it| trouble.attempt(it, of_stray(folder.place(it)))).collect();
+    }
+
+    pub fn has_a_stray_journal_for(&self, database: &Source) -> io::Result<bool> {
+        Ok(!self.stray_journals.is_empty() && self.stray_journals.contains(&database::len_at_last_commit(database)?))
     }
 
     /// Whether any database that has no write-ahead log beside it may have been parted from one.
@@ -157,7 +175,7 @@ impl Seen {
 
 impl Sides {
     pub fn beside(place: Place) -> Self {
-        Self { place: Some(place), parted_wal: None, lacks_its_journal: false }
+        Self { place: Some(place), parted_wal: None, lacks_its_journal: false, may_lack_its_journal: false }
     }
 
     /// Whether nothing can show that its journal has gone.

@@ -8,6 +8,7 @@
 //!
 //! These are guesses, so a listing warns of each name under which one has hidden a file. Do not add to them.
 
+use std::cmp::Ordering;
 use std::io;
 
 use blindmesh_node::RowTime;
@@ -20,10 +21,13 @@ use super::files::Stamp;
 use super::landmarks::{Landmarks, Likeness, Rows, any_line, hash_words};
 use super::policy::Kind;
 use super::source::Source;
+use super::tables::{Fate, Tables};
 
 /// The file that takes the name, and what was seen of the change.
 pub struct Successor<'a> {
     pub file: &'a Source,
+    /// What it reads as, if it is a database.
+    pub snapshot: &'a Source,
     pub stamp: Stamp,
     /// What the settings say of the name.
     pub declared: Option<Kind>,
@@ -41,7 +45,7 @@ pub struct Verdict {
     pub likeness: Likeness,
     /// Whether the new file is the same database, with no commit taken back, or the same document.
     pub is_sure: bool,
-    /// Whether it is the same document, which has grown before its closing lines.
+    /// Whether it is the same document, and that has grown.
     pub has_grown: bool,
 }
 
@@ -81,7 +85,12 @@ pub fn judge(old: &Cursor, new: &Successor) -> io::Result<Verdict> {
             has_grown: true,
         });
     }
-    let is_sure = is_the_same_database(old, new)?;
+    if is_in_its_place && likeness == Likeness::HasItsEnd && is_saved_again(old, new)? {
+        let (displaces, has_grown) = (after(old, Displaces::Version), old.has_grown);
+        return Ok(Verdict { displaces, likeness, is_sure: true, has_grown });
+    }
+    let of_databases = of_databases(old, new)?;
+    let is_sure = of_databases == Some(Database::Same);
     let verdict = |displaces| Ok(Verdict { displaces, likeness, is_sure, has_grown: false });
     let displaces = match new.declared {
         Some(Kind::Overwritten) => return verdict(Displaces::Version),
@@ -89,7 +98,8 @@ pub fn judge(old: &Cursor, new: &Successor) -> io::Result<Verdict> {
             return verdict(if old.has_grown { Displaces::Unknown } else { Displaces::Version });
         }
         _ if old.is_gone || old.origin == Origin::Repeat => Displaces::Unknown,
-        _ if is_sure => Displaces::Version,
+        _ if of_databases == Some(Database::Another) => Displaces::Unknown,
+        _ if of_databases.is_some() => Displaces::Version,
         _ => by_what_was_seen(old, new, likeness)?,
     };
     let was_added_to = old.has_grown && !old.inherits_growth && !is_sure;
@@ -106,22 +116,58 @@ pub fn judge(old: &Cursor, new: &Successor) -> io::Result<Verdict> {
     verdict(after(old, displaces))
 }
 
-/// A commit can change any page, so there are no last records to look for. A copy over a database keeps its inode.
-fn is_the_same_database(old: &Cursor, new: &Successor) -> io::Result<bool> {
+/// Whether the new file begins with every row of the old, with other separators, quotes or endings. So it is with
+/// a recording that was given its header and put away.
+fn is_saved_again(old: &Cursor, new: &Successor) -> io::Result<bool> {
+    let rows = old.contents.filter(|it| {
+ if it.are_rows { it.end >= old.stamp.len.max(old.saved.len) } else { old.has_grown && old.is_rotated && !new.is_log }
+});
+    let Some(rows) = rows.filter(|_| new.declared != Some(Kind::Log)) else { return Ok(false) };
+    // A file with the very same bytes is here only if something shows it to be another.
+    Ok(rows.begin(new.file)? && !old.saved.matches_all(new.file)?)
+}
+
+/// What a database is to the one that had its name.
+#[derive(Clone, Copy, PartialEq)]
+enum Database {
+    Same,
+    LikelyTheSame,
+    Another,
+}
+
+/// `None` unless a database has overwritten one. A copy over a database keeps its inode, so their rows must tell.
+fn of_databases(old: &Cursor, new: &Successor) -> io::Result<Option<Database>> {
     let commits = match old.landmarks {
         Some(Landmarks::Database(commits)) => commits,
         None => None,
-        Some(_) => return Ok(false),
+        Some(_) => return Ok(None),
     };
-    let is_itself = new.stamp.is_of_the_same_file(old.stamp) || new.stamp.was_born_with(old.stamp);
-    if new.has_moved_the_old || !is_itself || !is_database(new.file)? {
-        return Ok(false);
+    if new.has_moved_the_old || !is_database(new.file)? {
+        return Ok(None);
     }
-    Ok(match commits.zip(count_of_commits(new.file)?) {
-        Some((before, now)) => before <= now,
-        // One with a write-ahead log keeps no count.
-        None => new.stamp.len >= old.stamp.len - old.stamp.len / 4,
-    })
+    let is_itself = new.stamp.is_of_the_same_file(old.stamp) || new.stamp.was_born_with(old.stamp);
+    let count = count_of_commits(new.snapshot)?.zip(commits).map(|(now, before)| now.cmp(&before));
+    let (has_more_commits, is_open) = (count == Some(Ordering::Greater), new.file.has_a_writer() == Some(true));
+    let is_live = is_itself && (has_more_commits || is_open);
+    let fate = match &old.tables {
+        Some(tables) => Tables::of(new.snapshot, Some(tables))?.map(|(_, fate)| fate),
+        None => None,
+    };
+    let is_a_later_copy = fate == Some(Fate::GoOn) || new.is_in_sight && has_more_commits || old.landmarks.is_none();
+    Ok(Some(match fate {
+        Some(Fate::Kept) => Database::Same,
+        _ if count == Some(Ordering::Less) => Database::Another,
+        Some(Fate::Gone { had_grown }) if had_grown || !is_live => Database::Another,
+        _ if !is_itself && is_a_later_copy && new.stamp.len >= old.saved.len => Database::LikelyTheSame,
+        _ if !is_itself => Database::Another,
+        Some(Fate::GoOn) => Database::Same,
+        Some(Fate::Edited) if is_live => Database::Same,
+        Some(_) if is_open => Database::Same,
+        Some(_) => Database::LikelyTheSame,
+        // An earlier build kept nothing of its rows.
+        None if count.is_some() || new.stamp.len >= old.stamp.len - old.stamp.len / 4 => Database::Same,
+        None => Database::Another,
+    }))
 }
 
 fn by_what_was_seen(old: &Cursor, new: &Successor, likeness: Likeness) -> io::Result<Displaces> {
@@ -136,15 +182,6 @@ fn by_what_was_seen(old: &Cursor, new: &Successor, likeness: Likeness) -> io::Re
         // The logs of one rotation may all end alike.
         let is_trimmed = old.is_log() && (old.is_far_longer_than(new.stamp.len) || lacks_much_of(old, new)?);
         return Ok(if new.is_log || is_trimmed { Displaces::Unknown } else { Displaces::Version });
-    }
-    if matches!(old.landmarks, Some(Landmarks::Database(_)) | None) && is_database(new.file)? {
-        let is_a_later_copy = match old.landmarks {
-            Some(Landmarks::Database(commits)) => {
-                new.is_in_sight && commits.is_some() && count_of_commits(new.file)? > commits
-            }
-            _ => true,
-        };
-        return Ok(if is_a_later_copy && !is_shorter { Displaces::Version } else { Displaces::Unknown });
     }
     // A log of rows that has lost its last ones was cut back, even if it has grown again.
     let may_be_cut_back = old.rows().is_some() && (old.has_grown || !new.is_in_sight);
@@ -167,10 +204,11 @@ fn by_what_was_seen(old: &Cursor, new: &Successor, likeness: Likeness) -> io::Re
     // Another card has other pictures under the same names.
     let is_substantial = old.saved.len >= LONG_BYTES || old.rows().is_some_and(|it| it.is_a_series);
     let may_be_another_cards = !new.is_in_sight && is_substantial && old.displaces() != Displaces::Version;
+    let is_numbered = old.rows().map_or(Ok(false), |it| it.are_numbered_unlike(new.file, new.stamp.len))?;
     Ok(match old.landmarks {
         // An earlier build kept nothing by which to tell a log.
         None if old.saved.len > 0 && !old.is_overwritten => Displaces::Unknown,
-        _ if !(old.is_log() || new.is_log || may_be_another_cards) => Displaces::Version,
+        _ if !(old.is_log() || new.is_log || is_numbered || may_be_another_cards) => Displaces::Version,
         Some(_) => staying(likeness),
         None => Displaces::Unknown,
     })

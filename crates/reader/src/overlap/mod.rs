@@ -6,6 +6,7 @@
 mod outlived;
 mod row_time;
 mod strangers;
+mod table_rows;
 
 use std::ops::Range;
 
@@ -13,6 +14,7 @@ use blindmesh_seal::{Displaces, ObjectId};
 use memchr::memmem;
 
 pub use self::row_time::RowTime;
+pub use self::table_rows::TableRow;
 use crate::catalog::Object;
 use crate::conflict::Conflict;
 use crate::evidence::{Evidence, Question, remembered};

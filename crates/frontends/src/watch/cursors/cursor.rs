@@ -8,11 +8,13 @@ use blindmesh_seal::{Anchor, Displaces, Extent, Lineage, Mark, Priority, Warrant
 use minicbor::{Decode, Encode};
 
 use super::NameHash;
+use crate::watch::contents::Contents;
 use crate::watch::files::Stamp;
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::gathering::Held;
 use crate::watch::landmarks::{Landmarks, Rows, Stretch};
 use crate::watch::source::Source;
+use crate::watch::tables::Tables;
 
 /// A thief could check guesses at fewer bytes than this, and other files may have the same by chance.
 pub const LONG_BYTES: u64 = 4096;
@@ -80,6 +82,27 @@ pub struct Cursor {
     /// Those of what has been saved or offered.
     #[n(29)]
     pub landmarks: Option<Landmarks>,
+    /// The same, of a database's rows. Until it has its own, they are those of the file that it has overwritten.
+    #[n(49)]
+    pub tables: Option<Tables>,
+    /// Those of what has been saved or offered, unless it is a database.
+    #[n(50)]
+    pub contents: Option<Contents>,
+    /// The time that its database had when that was seen to be whole only with its journal.
+    #[n(51)]
+    pub torn_at: Option<u64>,
+    /// Whether a compressed file has been left unsaved as its copy. Any other with the same rows is another file.
+    #[cbor(n(52), default)]
+    pub is_repeated: bool,
+    /// The length of the log that it `repeats`, and its own as they were compared, unless it is to stay listed beside that.
+    #[n(53)]
+    pub repeated_lens: Option<(u64, u64)>,
+    /// Whether its name reads as an earlier file until a part of this one is saved.
+    #[cbor(n(54), default)]
+    pub follows_a_saved_file: bool,
+    /// Whether the file before it had the same time and rows. Its parts then go by the gateway's clock.
+    #[cbor(n(55), default)]
+    pub has_a_stuck_time: bool,
     /// Set while a part is being saved. After a crash, nothing says whether it was.
     #[n(30)]
     pub offered: Option<Offered>,
@@ -286,6 +309,13 @@ impl Cursor {
             is_arriving: true,
             follows_a_log: false,
             landmarks: None,
+            tables: None,
+            contents: None,
+            torn_at: None,
+            is_repeated: false,
+            repeated_lens: None,
+            follows_a_saved_file: false,
+            has_a_stuck_time: false,
             offered: None,
             unended: None,
             ends_open: false,
@@ -326,14 +356,15 @@ impl Cursor {
             return self.clone();
         }
         let saved = if self.saved.len < LONG_BYTES { Fingerprint::blank(self.saved.len) } else { self.saved };
-        Self { saved, held: None, landmarks: None, offered: None, unended: None, ..self.clone() }
+        let (held, landmarks, tables, contents, offered, unended) = Default::default();
+        Self { saved, held, landmarks, tables, contents, offered, unended, ..self.clone() }
     }
 
     /// The same, without the hint that is cheapest to lose. A last line then waits afresh, or the landmarks are hashed again,
     /// or a file with held rows is saved again.
     pub(super) fn with_fewer_hints(&self) -> Option<Self> {
         let mut it = self.clone();
-        (it.unended.take().is_some() || it.landmarks.take().is_some() || it.held.take().is_some())
+        (it.contents.take().is_some() || it.tables.take().is_some() || it.unended.take().is_some() || it.landmarks.take().is_some() || it.held.take().is_some())
             .then_some(it)
     }
 

@@ -4,9 +4,11 @@ use std::fs::File;
 use std::io;
 use std::time::{Duration, Instant};
 
+use blindmesh_node::RowTime;
+
 use super::Scan;
 use crate::watch::cursors::{Cursor, LONG_BYTES, Origin};
-use crate::watch::database::{Database, Snapshot, is_being_made, is_database};
+use crate::watch::database::{Database, Snapshot, count_of_commits, is_being_made, is_database};
 use crate::watch::files::Stamp;
 use crate::watch::found::{Found, ToSave};
 use crate::watch::landmarks::Landmarks;
@@ -65,7 +67,9 @@ impl Scan<'_> {
         // A file that is made again may have the same bytes, and yet be another.
         let may_recur =
             cursor.saved.len < LONG_BYTES || cursor.may_recur() && stamp.was_written_since(cursor.stamp);
-        let is_made_again = cursor.is_gone && may_recur && !stamp.is_surely_of_the_same_file(cursor.stamp);
+        let is_made_again = cursor.is_gone
+            && !stamp.is_surely_of_the_same_file(cursor.stamp)
+            && (may_recur || cursor.may_have_a_stuck_time(&self.open(name, found)?, stamp)?);
         let may_be_another_log = cursor.fits_any_log()
             && stamp.len > cursor.stamp.len
             && !stamp.is_of_the_same_file(cursor.stamp)
@@ -107,7 +111,7 @@ impl Scan<'_> {
         let (mut to_save, mut snapshot_len) = (ToSave::Bytes, None);
         if is_database(&file)? {
             found.is_database = true;
-            let Some(snapshot) = self.snapshot(name, &file, found, &cursor)? else { return Ok(true) };
+            let Some(snapshot) = self.snapshot(number, name, &file, found, &cursor)? else { return Ok(true) };
             (file, snapshot_len) = (snapshot.source.clone(), Some(snapshot.len));
             found.to_save = ToSave::Snapshot(snapshot);
             to_save = found.to_save.clone();
@@ -161,7 +165,10 @@ impl Scan<'_> {
         found: &Found,
         cursor: &Cursor,
     ) -> io::Result<Database<'a>> {
-        let sides = self.sides.of(self.folder, found.departed.is_none().then_some(name), file)?;
+        let mut sides = self.sides.of(self.folder, found.departed.is_none().then_some(name), file)?;
+        sides.may_lack_its_journal = cursor.torn_at.is_some() && cursor.torn_at == Stamp::of(file)?.written_ns()
+            || self.sides.has_a_stray_journal_for(file)?
+                && cursor.saved_commits().is_none_or(|it| count_of_commits(file).is_ok_and(|now| now == Some(it)));
         Ok(Database {
             file,
             sides,
@@ -173,6 +180,7 @@ impl Scan<'_> {
     /// `None` if there is to be none at this scan.
     fn snapshot(
         &mut self,
+        number: u64,
         name: &str,
         file: &Source,
         found: &mut Found,
@@ -189,6 +197,10 @@ impl Scan<'_> {
         let database = self.database(name, file, found, cursor)?;
         let snapshot = database.snapshot(self.scratch)?;
         found.is_refused = snapshot.is_none();
+        // Its journal may be gone by the next start.
+        if found.is_refused && found.holds_still() && database.is_left_torn()? {
+            self.cursors.update(number, |cursor| cursor.torn_at = found.stamp.written_ns());
+        }
         if found.is_refused && found.has_waited() && database.has_its_log_elsewhere()? {
             return Err(io::Error::other(
                 "the database is open under another path, and its last commits are in the `-wal` file there. Watch or \
@@ -199,6 +211,13 @@ impl Scan<'_> {
             return Err(io::Error::other(
                 "the database left the folder in the midst of a commit, so its last commits are not saved. Open it once \
                  with SQLite, beside its journal, and `put` it",
+            ));
+        }
+        if found.is_refused && found.is_overdue() && database.sides.may_lack_its_journal && database.sides.journal()?.is_none() {
+            return Err(io::Error::other(
+                "the database was parted from its `-journal` file in the midst of a commit. Put that beside it, under its \
+                 name with `-journal` added, and open it once with SQLite. To save it as it is, delete that file and \
+                 `touch` this one",
             ));
         }
         if found.is_refused && found.is_overdue() {
@@ -229,6 +248,17 @@ impl Scan<'_> {
 }
 
 impl Cursor {
+    /// Whether a file that was made again with its time may be another day's, of a logger that has no calendar and gives
+    /// each file the same time. No such time has a fraction of a second.
+    pub(super) fn may_have_a_stuck_time(&self, file: &Source, stamp: Stamp) -> io::Result<bool> {
+        let is_round = stamp.written_ns().is_some_and(|it| it % 1_000_000_000 == 0);
+        if !is_round || stamp.was_born_with(self.stamp) || stamp.changed() == self.stamp.changed() {
+            return Ok(false);
+        }
+        let shape = Shape::of(file, stamp.len)?;
+        Ok(shape.is_text() && Landmarks::of_rows(file, shape.used)?.rows().is_some_and(|it| it.time != RowTime::Date))
+    }
+
     /// The count of commits in its database, if that keeps one and is saved.
     pub(super) fn saved_commits(&self) -> Option<u32> {
         match self.landmarks? {

@@ -1,10 +1,10 @@
 //! A log that a rotation has compressed. The log stays listed, so that a pattern finds it, and its copy is not sent.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io::{self, Read};
 
-use blindmesh_seal::leaving_no_plaintext;
+use blindmesh_seal::{Displaces, leaving_no_plaintext};
 
 use super::following::MAX_CANDIDATES;
 use super::{Matcher, Remnant, Scan};
@@ -26,7 +26,11 @@ impl Matcher {
         let is_beside_its_original =
             |name: &&String| Compression::of(name).is_some_and(|it| found.contains_key(it.1));
         let beside_originals = BTreeSet::from_iter(found.keys().filter(is_beside_its_original).cloned());
-        for (name, file) in found.iter_mut() {
+        // A log has one copy, and the one that bears its name comes first.
+        let lost = HashSet::<_>::from_iter(self.unclaimed.iter().filter_map(|&it| scan.cursors.get(it)?.name));
+        let mut files = Vec::from_iter(found.iter_mut());
+        files.sort_by_cached_key(|(name, _)| !Compression::of(name).is_some_and(|it| lost.contains(&hash_name(it.1))));
+        for (name, file) in files {
             let is_declared = scan.options.policy.is_overwritten(name);
             file.number
                 .inspect(|&own| scan.cursors.update(own, |it| it.is_declared_overwritten = is_declared));
@@ -53,6 +57,13 @@ impl Matcher {
             // One that cannot be unpacked is a file like any other.
             let search = |copy| leaving_no_plaintext(|| self.original_of(scan, stem, compression, &copy));
             let Ok(Some((number, unsaved))) = scan.open(name, file).and_then(search) else { continue };
+            if scan.cursors.get(own).is_some_and(|it| it.follows_a_saved_file) {
+                scan.cursors.update(own, |it| it.repeats = Some(number));
+                let len = scan.cursors.get(number).filter(|it| it.has_grown && unsaved.is_none()).map(|it| it.saved.len);
+                scan.cursors.update(own, |it| it.repeated_lens = len.zip(Some(file.stamp.len)));
+                scan.cursors.update(number, |log| log.is_repeated = true);
+                continue;
+            }
             file.to_save = ToSave::Nothing;
             if let Some(remnant) = unsaved {
                 scan.handles.close(number);
@@ -65,15 +76,42 @@ impl Matcher {
         found.extend(remnants);
     }
 
-    /// A log may go only after its copy has been saved. Both then stay listed, and readers are told why.
-    fn note_saved_copy(&self, scan: &mut Scan, name: &str, copy: &Found) -> Option<()> {
+    /// A log may go only after its copy has been saved. If it grew, the copy is then merged into it. Otherwise both stay listed,
+    /// and readers are told why.
+    fn note_saved_copy(&mut self, scan: &mut Scan, name: &str, copy: &mut Found) -> Option<()> {
         let ((compression, stem), own) = Compression::of(name).zip(copy.number)?;
-        scan.cursors.get(own).filter(|it| it.has_parts_of_its_own())?;
+        if scan.cursors.get(own).filter(|it| it.has_parts_of_its_own())?.repeats.is_some() {
+            return self.merge_into_its_log(scan, copy);
+        }
         self.lately_gone(scan, stem)
             .find(|(_, log)| !log.is_gone && log.stamp.changed() <= copy.stamp.changed())?;
         let file = scan.open(name, copy).ok()?;
-        let (log, _) = leaving_no_plaintext(|| self.original_of(scan, stem, compression, &file)).ok()??;
-        scan.cursors.update(log, |log| log.merge = Some(Merge::twin(own)));
+        let (number, unsaved) = leaving_no_plaintext(|| self.original_of(scan, stem, compression, &file)).ok()??;
+        let log = scan.cursors.get(number)?;
+        let is_made_of_it = copy.stamp.written_ns() >= log.stamp.written_ns() || copy.stamp.has_the_time_of(log.stamp);
+        let is_overwritten = scan.cursors.get(own)?.displaces() == Displaces::Version;
+        if !log.has_grown || !is_made_of_it || is_overwritten || unsaved.is_some() {
+            scan.cursors.update(number, |log| log.merge = Some(Merge::twin(own)));
+            return None;
+        }
+        let len = log.saved.len;
+        scan.cursors.update(own, |it| (it.repeats, it.repeated_lens) = (Some(number), Some((len, copy.stamp.len))));
+        scan.cursors.update(number, |log| log.is_repeated = true);
+        self.merge_into_its_log(scan, copy)
+    }
+
+    /// Has a copy that is saved leave the listing once all of its log has arrived. The file then goes on as if it never was saved.
+    fn merge_into_its_log(&mut self, scan: &mut Scan, copy: &mut Found) -> Option<()> {
+        let own = copy.number?;
+        let is_ready = |it: &&Cursor| it.is_announced && !it.has_unsaved() && !it.is_declared_overwritten;
+        let saved = scan.cursors.get(own).filter(is_ready)?.clone();
+        let (len, _) = saved.repeated_lens.filter(|&(_, own)| own == saved.saved.len)?;
+        let merge = Some(Merge::at_start_of(saved.repeats?, len));
+        scan.cursors.update(own, |it| (it.name, it.stamp, it.merge) = (None, it.stamp.of_no_file(), merge));
+        scan.handles.close(own);
+        self.unclaimed.insert(own);
+        copy.number = Some(scan.begin(Cursor { origin: Origin::Repeat, held: None, landmarks: None, ..saved }));
+        copy.to_save = ToSave::Nothing;
         Some(())
     }
 
@@ -88,6 +126,7 @@ impl Matcher {
             is_recent
                 && !it.is_declared_overwritten
                 && it.merge.is_none()
+                && !it.is_repeated
                 && can_be_told
                 && it.has_parts_of_its_own()
         })
@@ -142,7 +181,7 @@ impl Scan<'_> {
     /// The copy takes over the log's place in the outbox. So it is saved after all if that is lost.
     fn note_copy(&mut self, own: u64, log: u64, name: &str, found: &Found) -> io::Result<()> {
         let saved = Fingerprint::EMPTY.extend(&self.open(name, found)?, found.stamp.len)?;
-        let repeats = Some(log);
+        let (number, repeats) = (log, Some(log));
         let (Some(saved), Some(log)) = (saved, self.cursors.get(log).cloned()) else { return Ok(()) };
         self.cursors.update(own, |cursor| {
             let Cursor { name, stamp, .. } = *cursor;
@@ -161,10 +200,14 @@ impl Scan<'_> {
                 merge,
                 snapshot_len,
                 repeats,
+                repeated_lens: Some((log.saved.len, saved.len)),
+                contents: None,
+                tables: None,
                 ..log
             };
             cursor.note_repeat();
         });
+        self.cursors.update(number, |log| log.is_repeated = true);
         self.cursors.sync_soon();
         tracing::info!("a compressed file in the watched folder is not saved, since the log in it is");
         Ok(())

@@ -143,7 +143,7 @@ impl Matcher {
                     continue;
                 }
             };
-            let may_be_merged = scan.is_partial && cursor.rows().is_some_and(|it| it.is_a_series);
+            let may_be_merged = scan.is_partial && cursor.may_be_merged();
             if cursor.name.is_some_and(|name| may_be_merged || scan.may_lack_files || waiting.contains(&name))
             {
                 self.missing.insert(number, since);

@@ -78,10 +78,10 @@ impl Matcher {
         for (number, cursor) in candidates.into_iter().take(MAX_CANDIDATES) {
             let has_changed = !scan.is_in(number, cursor, &file)?;
             // Two like files could otherwise claim each other's cursors at every look.
-            let may_have_left =
-                !self.replaced.contains(&number) || scan.is_surely_at(number, cursor, stranger.found);
+            let may_have_left = !self.replaced.contains(&number)
+                || cursor.has_grown && stranger.former.is_none() || scan.is_surely_at(number, cursor, stranger.found);
             if !has_changed || may_have_left && scan.has_become(number, cursor, stranger, &file)? {
-                if !has_changed && self.may_be_alike_by_chance(scan, number, cursor, stranger.found) {
+                if !has_changed && self.may_be_alike_by_chance(scan, number, cursor, stranger) {
                     self.twins.entry(stranger.name.to_owned()).or_insert(number);
                     continue;
                 }
@@ -93,10 +93,12 @@ impl Matcher {
     }
 
     /// Whether nothing but bytes that may recur says that a deleted file has moved to this one.
-    fn may_be_alike_by_chance(&self, scan: &Scan, number: u64, cursor: &Cursor, found: &Found) -> bool {
+    fn may_be_alike_by_chance(&self, scan: &Scan, number: u64, cursor: &Cursor, Stranger { name, found, .. }: &Stranger) -> bool {
+        // The next day of a log that grows would not have come whole between two looks.
         let has_other_signs = scan.may_be_at(number, cursor, found)
             || self.replaced.contains(&number)
-            || cursor.stamp.written_ns() == found.stamp.written_ns();
+            || found.stamp.has_the_time_of(cursor.stamp) && !cursor.has_a_stuck_time
+            || cursor.has_grown && !cursor.is_gone && scan.presence.is_in_sight(scan.folder, name);
         cursor.may_recur() && !cursor.fits_any_log() && !has_other_signs
     }
 
@@ -136,7 +138,7 @@ impl Matcher {
             // A file that the watcher deleted, or that went long ago, can only have a namesake by now.
             let has_just_gone = !cursor.is_gone || self.missing.contains_key(&number);
             let is_rotation = former.is_none() && (cursor.is_log() || self.replaced.contains(&number));
-            let has_its_time = cursor.stamp.written_ns() == stamp.written_ns();
+            let has_its_time = stamp.has_the_time_of(cursor.stamp);
             let has_room_for_it = (1..=stamp.len).contains(&cursor.known_len());
             has_just_gone && has_room_for_it && (cursor.is_distinct() || is_rotation || has_its_time)
         };
@@ -147,7 +149,7 @@ impl Matcher {
 
     /// A look may come between the copying of a file and its truncation or deletion, so that the copy has a cursor of its own.
     /// If nothing of the copy is saved, the original's cursor takes its place. It is just so if a file is renamed onto one that
-    /// had only its header. Otherwise a file that was truncated is merged into its copy, and one that was deleted stays listed.
+    /// had only its header. Otherwise a file that was truncated, or grew, is merged into its copy. Any other stays listed.
     pub(super) fn follow_into_copies(&mut self, scan: &mut Scan, kept: &mut [(&str, &mut Found)]) {
         let just_lost = self.unclaimed.iter().copied().filter(|number| !self.missing.contains_key(number));
         for number in Vec::from_iter(just_lost.filter(|_| !scan.may_lack_files)) {
@@ -163,9 +165,12 @@ impl Matcher {
                 continue;
             };
             if copy.known_len() > 0 && !scan.may_be_at(number, cursor, found) {
-                let is_rotation = self.replaced.contains(&number);
                 // An older file, or one that stands for an earlier log already, may be another day with the same bytes.
-                let is_made_of_it = !copy.is_rotated && found.stamp.written_ns() >= cursor.stamp.written_ns();
+                let is_no_older = found.stamp.written_ns() >= cursor.stamp.written_ns() || found.stamp.has_the_time_of(cursor.stamp);
+                let is_made_of_it = !copy.is_rotated && is_no_older;
+                let len = scan.handles.get(number).and_then(|it| it.stat().ok()).map_or(cursor.stamp.len, |it| it.len);
+                let is_put_away = cursor.has_grown && is_made_of_it && found.stamp.len == len && !(copy.has_grown && cursor.may_recur());
+                let is_rotation = self.replaced.contains(&number) || is_put_away;
                 if is_rotation && cursor.may_recur() && !is_made_of_it {
                     continue;
                 }
@@ -176,9 +181,19 @@ impl Matcher {
                 continue;
             }
             let is_unsaved = copy.is_arriving && copy.known_len() == 0;
-            let (displaces, lineage) =
-                (if is_unsaved { copy.displaces() } else { Displaces::Unknown }, copy.lineage);
-            scan.cursors.remove(own);
+            // Each grew by itself, so neither is a copy of the other.
+            let is_another_day = copy.has_grown && copy.is_rotated && cursor.has_grown && cursor.may_recur() && !copy.is_arriving;
+            let (displaces, lineage) = match copy.displaces() {
+                own if is_unsaved => (own, copy.lineage),
+                _ if is_another_day => (Displaces::Log, None),
+                _ => (Displaces::Unknown, copy.lineage),
+            };
+            if is_another_day {
+                scan.cursors.update(own, |it| (it.name, it.stamp) = (None, it.stamp.of_no_file()));
+                self.unclaimed.insert(own);
+            } else {
+                scan.cursors.remove(own);
+            }
             scan.handles.close(own);
             scan.has_displaced = true;
             scan.rename(Move { number, has_changed: false }, name, found, displaces);
@@ -255,12 +270,13 @@ impl Scan<'_> {
             return Ok(false);
         }
         if !self.is_surely_at(number, cursor, stranger.found) {
-            // Any two pictures of one size may end alike.
+            // Any two pictures of one size may differ only near their start.
             let grows = cursor.has_grown || stranger.found.stamp.len > cursor.known_len();
             let landmarks = cursor.landmarks.filter(|_| cursor.rows().is_some() || grows);
-            return landmarks.map_or(Ok(false), |it| it.are_all_in(file, stranger.found.stamp.len));
+            return Ok(landmarks.map_or(Ok(false), |it| it.are_all_in(file, stranger.found.stamp.len))?
+                && (cursor.rows().is_some() || cursor.contents.map_or(Ok(false), |it| it.begin(file))?));
         }
-        let verdict = self.judge(number, cursor, stranger.name, file, false)?;
+        let verdict = self.judge(number, cursor, stranger, file, false)?;
         Ok(verdict.displaces != Displaces::Log || verdict.likeness != Likeness::Nothing)
     }
 
@@ -281,13 +297,14 @@ impl Scan<'_> {
         copies.retain(|&at| {
             !self.options.policy.is_overwritten(kept[at].0) || self.may_be_at(number, cursor, kept[at].1)
         });
-        copies.sort_by_key(|&at| Reverse(kept[at].1.stamp.changed()));
+        let begins_alike = |it: &Found| it.number.and_then(|own| opening(self.cursors.get(own)?)) == opening(cursor);
+        copies.sort_by_key(|&at| Reverse((begins_alike(kept[at].1), kept[at].1.stamp.changed())));
         copies.into_iter().take(MAX_CANDIDATES).find(|&at| {
             let (name, found) = (kept[at].0, &*kept[at].1);
             let is_its_copy = |file: Source| {
                 let Some(copy) = found.number.and_then(|own| self.cursors.get(own)) else { return Ok(false) };
-                let may_be_copy =
-                    copy.may_be_a_copy_of(cursor, &file)? || self.may_be_at(number, cursor, found);
+                let may_be_copy = copy.may_be_a_copy_of(cursor, &file)?
+                    || cursor.has_grown && self.is_surely_at(number, cursor, found) || self.may_be_at(number, cursor, found);
                 Ok(may_be_copy && self.is_in(number, cursor, &file)?)
             };
             self.open(name, found).and_then(is_its_copy).unwrap_or(false)

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::ops::Range;
 
-use blindmesh_seal::{merged_name, saturating_usize};
+use blindmesh_node::RowTime;
+use blindmesh_seal::{Displaces, merged_name, saturating_usize};
 
 use super::following::MAX_CANDIDATES;
 use super::{Matcher, Scan};
@@ -28,7 +29,7 @@ impl Matcher {
                 .get(*number)
                 .filter(|it| !it.is_gone && it.merge.is_none() && it.has_parts_of_its_own());
             // That lasts for two looks, since a listing may see the other file just before it grows.
-            cursor.and_then(Cursor::rows).is_some_and(|it| it.is_a_series)
+            cursor.is_some_and(Cursor::may_be_merged)
         };
         let gone = Vec::from_iter(
             self.unclaimed.iter().copied().filter(|_| !scan.may_lack_files).filter(has_just_gone),
@@ -36,15 +37,31 @@ impl Matcher {
         if gone.is_empty() {
             return;
         }
+        let mut places = Vec::new();
         let mut latest_first =
             Vec::from_iter(found.iter().filter_map(|(name, it)| Some((name, it.number?, it))));
         latest_first.retain(|(name, ..)| !scan.options.policy.is_overwritten(name));
         latest_first.sort_by_key(|(.., it)| Reverse(it.stamp.changed()));
-        for (name, into, file) in latest_first.into_iter().take(MAX_CANDIDATES) {
+        for (rank, (name, into, file)) in latest_first.into_iter().enumerate() {
+            let was_added_to = scan.cursors.get(into).is_some_and(|it| it.rows().is_some() && (it.has_grown || it.has_unsaved()));
+            if rank >= MAX_CANDIDATES && !was_added_to {
+                continue;
+            }
             let added = scan.added_to(into, name, file, &gone);
-            for (number, Range { start, end }) in scan.trouble.attempt(name, added) {
-                let merge = Merge { into, start, end, rest: None };
-                scan.cursors.update(number, |cursor| _ = cursor.merge.get_or_insert(merge));
+            places.extend(scan.trouble.attempt(name, added).into_iter().map(|(number, Range { start, end })| {
+                (number, Merge { into, start, end, rest: None })
+            }));
+        }
+        // A stretch stands for one file. If more are alike than were added, nothing shows which those were.
+        let mut taken = Vec::new();
+        for &(number, place) in &places {
+            let files = places.iter().filter(|it| it.1 == place).count();
+            let has_room = files <= places.iter().filter(|it| it.0 == number).count();
+            if !has_room {
+                scan.cursors.update(number, |cursor| _ = cursor.merge.get_or_insert(Merge::twin(place.into)));
+            } else if !taken.contains(&place) && scan.cursors.get(number).is_some_and(|it| it.merge.is_none()) {
+                taken.push(place);
+                scan.cursors.update(number, |cursor| cursor.merge = Some(place));
                 scan.handles.close(number);
             }
         }
@@ -71,6 +88,11 @@ impl Matcher {
 }
 
 impl Cursor {
+    /// Whether its rows would be in no other file by chance.
+    pub(super) fn may_be_merged(&self) -> bool {
+        self.rows().is_some_and(|it| it.is_a_series || it.time == RowTime::Date && self.displaces() != Displaces::Version)
+    }
+
     fn is_merged(&self, number: u64) -> bool {
         self.merge.is_some() && self.name == Some(hash_name(&merged_name(number)))
     }
@@ -107,13 +129,13 @@ impl Scan<'_> {
             return Ok(merged);
         }
         let (file, counts) = (self.open(name, found)?, BTreeSet::from_iter(wanted.keys().map(|it| it.0)));
-        for added in [found.last_part_from.unwrap_or(saved)..saved, saved..found.stamp.len] {
+        for added in found.long_parts.iter().cloned().chain(std::iter::once(saved..found.stamp.len)) {
             let mut ends = Vec::new();
             any_line(&file, added.clone(), |line, end| {
                 let files =
-                    counts.iter().filter_map(|&count| wanted.remove(&(count, hash_words(line, count))));
-                ends.extend(files.flatten().map(|it| (it, end)));
-                wanted.is_empty()
+                    counts.iter().filter_map(|&count| wanted.get(&(count, hash_words(line, count))));
+                ends.extend(files.flatten().map(|&it| (it, end)));
+                ends.len() >= gone.len() * MAX_CANDIDATES
             })?;
             for ((number, cursor), end) in ends {
                 let end = Shape::of(&file, found.stamp.len)?.past_ending(&file, end)?;

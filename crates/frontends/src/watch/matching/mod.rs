@@ -28,7 +28,7 @@ use self::following::Move;
 pub use self::remnants::Remnant;
 use super::Options;
 use super::cards::Folder;
-use super::cursors::{Cursor, Cursors, Forerunner, Merge, NameHash, hash_name};
+use super::cursors::{Cursor, Cursors, Forerunner, Merge, NameHash, Origin, hash_name};
 use super::files::Stamp;
 use super::found::{Found, ToSave};
 use super::handles::Handles;
@@ -186,7 +186,7 @@ impl Matcher {
         let is_known = || inodes.contains(&stamp.inode) || scan.cursors.resting.may_have(stamp);
         let is_a_link = moved.is_none() && file.stat()?.links > 1 && is_known();
         // A log would have each row twice. But a name that has been saved must not go on reading as an earlier file.
-        if is_a_link && stranger.former.is_none() && is_named_for_rows(name) {
+        if is_a_link && stranger.former.is_none() && scan.may_be_a_log(name, &file, stamp)? {
             stranger.found.note_progress();
             return Ok(());
         }
@@ -196,7 +196,7 @@ impl Matcher {
         let is_rotated = mover.is_some_and(|it| it.is_log() || it.displaces() == Displaces::Unknown);
         let displaced = stranger.former.as_ref().filter(|(number, _)| self.unclaimed.contains(number));
         let verdict = match displaced {
-            Some((number, old)) => scan.judge(*number, old, name, &file, is_rotated)?,
+            Some((number, old)) => scan.judge(*number, old, stranger, &file, is_rotated)?,
             None => Verdict {
                 displaces: scan.of_a_free_name(stranger, moved.is_none()),
                 likeness: Likeness::Nothing,
@@ -218,7 +218,10 @@ impl Matcher {
         let number = match moved {
             Some(moved) => scan.rename(moved, name, stranger.found, verdict.displaces),
             None => {
-                let cursor = next_after(stranger, &file, verdict)?;
+                let mut cursor = next_after(stranger, &file, verdict)?;
+                cursor.follows_a_saved_file = displaced.is_some_and(|(_, old)| {
+                    old.origin != Origin::Repeat && (old.known_len() > 0 || old.follows_a_saved_file)
+                });
                 let number = scan.begin(cursor);
                 if let Some(&twin) = self.twins.get(name) {
                     scan.cursors.update(twin, |cursor| _ = cursor.merge.get_or_insert(Merge::twin(number)));
@@ -274,7 +277,7 @@ impl Scan<'_> {
         &self,
         number: u64,
         old: &Cursor,
-        name: &str,
+        Stranger { name, found, .. }: &Stranger,
         file: &Source,
         is_log: bool,
     ) -> io::Result<Verdict> {
@@ -285,6 +288,7 @@ impl Scan<'_> {
         }
         let successor = Successor {
             file,
+            snapshot: if let ToSave::Snapshot(it) = &found.to_save { &it.source } else { file },
             stamp: Stamp::from_stat(new),
             declared: self.options.policy.kind_of(name),
             is_log,
@@ -292,6 +296,16 @@ impl Scan<'_> {
             is_in_sight: self.presence.is_in_sight(self.folder, name),
         };
         judge(&old, &successor)
+    }
+
+    /// Whether a file that has a cursor under another name is a log, or shows nothing else as yet.
+    fn may_be_a_log(&self, name: &str, file: &Source, stamp: Stamp) -> io::Result<bool> {
+        let is_a_log = |it: &Cursor| it.stamp.is_of_the_same_file(stamp) && (it.has_grown || it.rows().is_some());
+        let shape = Shape::of(file, stamp.len)?;
+        let shows_it = stamp.len == 0
+            || shape.is_text() && shape.may_have_rows()
+            || self.cursors.iter().any(|(_, it)| is_a_log(it));
+        Ok(is_named_for_rows(name) || shows_it && !self.options.policy.is_overwritten(name))
     }
 
     /// What a file says that takes a name which no other has.
@@ -345,7 +359,9 @@ impl Cursor {
             && let Some(end) = Shape::of(file, len)?.end_of_lines(file, self.saved.len, len)?
         {
             (self.landmarks, self.has_grown) = (Some(Landmarks::of_rows(file, end)?), true);
+            self.contents = self.contents.map(|it| it.extend(file, len)).transpose()?;
         }
+        self.contents.take_if(|it| it.end < len);
         Ok(())
     }
 }
@@ -366,6 +382,8 @@ fn is_too_soon(old: &Cursor, new: &Found, verdict: Verdict) -> bool {
 fn next_after(stranger: &Stranger, file: &Source, verdict: Verdict) -> io::Result<Cursor> {
     let mut cursor = Cursor::new(hash_name(stranger.name), stranger.found.stamp, verdict.displaces);
     let Some((number, former)) = &stranger.former else { return Ok(cursor) };
+    cursor.has_a_stuck_time = former.is_gone && former.stamp.written_ns() == cursor.stamp.written_ns()
+        && (former.has_a_stuck_time || former.may_have_a_stuck_time(file, cursor.stamp)?);
     if verdict.displaces != Displaces::Version {
         cursor.follows_a_log = former.has_grown;
         if verdict.likeness == Likeness::HasItsEnd && former.stamp.is_of_the_same_file(cursor.stamp) {
@@ -374,6 +392,7 @@ fn next_after(stranger: &Stranger, file: &Source, verdict: Verdict) -> io::Resul
         return Ok(cursor);
     }
     cursor.forerunner = Forerunner::of(*number, former, false);
+    cursor.tables.clone_from(&former.tables);
     cursor.ends_open = former.ends_open || former.unended.is_some() && former.rows().is_some();
     // A recording whose header counts its samples, or one that is filled in, grows by being rewritten.
     let has_more = match former.landmarks {

@@ -241,6 +241,13 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
     (stat.id.inode, stat.len, stat.born) = (far, far, Some((0, 999_999_999)));
     [stat.changed, stat.written] = [(i64::MAX, i64::MAX), (i64::MAX, 999_999_999)];
     let fullest = Cursor {
+        tables: None,
+        contents: Some(crate::watch::contents::Contents::none(false)),
+        torn_at: None,
+        is_repeated: true,
+        repeated_lens: Some((1 << 60, 1 << 60)),
+        follows_a_saved_file: true,
+        has_a_stuck_time: true,
         is_declared_overwritten: true,
         name: real.name,
         is_announced: true,
@@ -280,5 +287,5 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
     };
     let bytes = Slot::Cursor(far, fullest.clone().into()).encode().unwrap();
     let Some(Slot::Cursor(_, kept)) = Slot::decode(&bytes) else { panic!() };
-    assert_eq!(*kept, Cursor { unended: None, landmarks: None, held: None, ..fullest });
+    assert_eq!(*kept, Cursor { contents: None, unended: None, landmarks: None, held: None, ..fullest });
 }

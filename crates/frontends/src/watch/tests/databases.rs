@@ -401,3 +401,60 @@ fn a_log_that_a_start_finds_without_its_database_is_an_alert_and_that_is_neither
         assert_eq!(logger.commits("b.db"), 1);
     }
 }
+
+#[test]
+fn a_databases_rows_show_whether_a_later_file_is_the_same_database() {
+    let day = |day: u32| {
+        format!(
+            "with recursive n(t) as (select 0 union all select t + 1 from n where t < {}) \
+             insert into r select 'weir', {day}000 + t, zeroblob(t * 30) from n",
+            300 + day
+        )
+    };
+    for (mode, keys) in [("wal", ")"), ("delete", ")"), ("delete", ", primary key(site, t)) without rowid")] {
+        let schema = format!(
+            "pragma synchronous=off; pragma journal_mode={mode}; create table r(site, t, note{keys}; \
+             create table queue(a); create table settings(a); insert into settings values (1), (2)"
+        );
+        let mut logger = Logger::new();
+        let mut change = |name: &str, sql: &str, count: usize| {
+            Sqlite::open(logger.path(name)).run(sql);
+            logger.shell("test ! -e next.tmp || (cp next.tmp a.db && rm next.tmp)");
+            logger.restart();
+            logger.rest();
+            let warrant = logger.last_under("a.db").1.warrant;
+            assert!(!matches!(warrant, Some(Warrant::Over(it)) if !it.is_sure), "{mode}: {sql}");
+            assert_eq!(logger.listed().len(), count, "{mode}: {sql}");
+        };
+        change("a.db", &format!("{schema}; {}", day(1)), 1);
+        change("a.db", &format!("{}; insert into queue select t from r, settings", day(2)), 1);
+        change("a.db", "delete from queue; vacuum", 1);
+        change("a.db", "delete from r where t < 2000; vacuum", 1);
+        change("a.db", "update settings set a = a + 2; update settings set a = a - 2", 1);
+        change("next.tmp", &format!("{schema}; {}", day(3)), 2);
+        change("next.tmp", &format!("{schema}; {}; {}", day(4), day(5)), 3);
+    }
+}
+
+#[test]
+fn a_database_that_is_parted_from_its_journal_is_not_saved_torn_after_a_restart() {
+    for (looks, then) in [(5, "rm a.db-journal"), (0, "true")] {
+        let mut logger = Logger::new();
+        let mut sqlite = logger.database(MODES[2]);
+        logger.rest();
+        sqlite.run("pragma cache_size=2; begin; update r set level = level + 7");
+        sqlite.die();
+        logger.shell("mv a.db b.db; cp a.db-journal ..");
+        (0..looks).for_each(|_| _ = logger.round());
+        logger.shell(then);
+        logger.restart();
+        logger.alert();
+        logger.now += HOUR;
+        assert!(logger.alert().contains("parted from its `-journal`"));
+        assert_eq!(logger.commits("b.db"), 0);
+        logger.rename("../a.db-journal", "b.db-journal");
+        Sqlite::open(logger.path("b.db")).run(COMMIT);
+        logger.rest();
+        assert_eq!(logger.commits("b.db"), 1);
+    }
+}

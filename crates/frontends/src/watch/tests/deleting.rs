@@ -194,3 +194,19 @@ fn nothing_stays_of_a_file_that_has_gone_against_which_to_check_a_guess_at_a_few
         assert_eq!(cursor.saved.is_blank(), text.len() < 4096);
     }
 }
+
+#[test]
+fn dry_days_that_all_have_one_time_are_each_saved_with_a_time_of_their_own() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    let day = String::from_iter((0..1440).map(|minute| format!("{:02}:{:02},0.0\n", minute / 60, minute % 60)));
+    for turn in 0..3 {
+        // No two files may be born in one tick of the clock.
+        std::thread::sleep(Duration::from_millis(20));
+        logger.write_at("rain.csv", &day, UNIX_EPOCH + Duration::from_secs(1_780_000_000));
+        let times = Vec::from_iter(logger.scan().iter().map(|it| it.meta(&[7; 32]).written_ns.is_some()));
+        assert_eq!(times, [turn == 0]);
+        logger.pause_until_deleted("rain.csv");
+        logger.restart();
+    }
+    assert_eq!(logger.saved.iter().filter(|it| it.2 == day.as_bytes()).count(), 3);
+}

@@ -131,6 +131,7 @@ fn a_compressed_file_is_saved_if_its_original_stays_or_was_never_saved_or_is_los
     let count = |logger: &Logger| logger.listed().iter().filter(|it| it.0.ends_with(".gz")).count();
     logger.rest();
     assert_eq!(count(&logger), 2);
+    logger.saved.retain(|it| it.0 != "lost.csv");
     logger.outbox.lost += 1;
     logger.rest();
     assert_eq!(count(&logger), 3);
@@ -239,15 +240,17 @@ fn a_compressed_copy_is_not_saved_though_the_gateway_stops_after_the_first_look_
 }
 
 #[test]
-fn a_log_that_is_emptied_after_its_compressed_copy_was_saved_names_that_for_readers_to_warn_of() {
+fn a_log_that_is_emptied_after_its_compressed_copy_was_saved_is_listed_once() {
     let mut logger = Logger::new();
     logger.log("a.csv", &[&readings(0..10), &readings(10..20)]);
     shell(&logger, "gzip -c a.csv > a.csv.1.gz");
     logger.rest();
-    let [log, copy] = ["a.csv", "a.csv.1.gz"].map(|name| logger.last_under(name).1.file);
     logger.write("a.csv", "");
     logger.rest();
-    assert_eq!(logger.last_under(&merged_name(log)).1.warrant, Some(Warrant::Twin(copy)));
+    shell(&logger, "mv a.csv.1.gz a.csv.2.gz");
+    logger.restart();
+    logger.rest();
+    logger.assert_lists(&[("a.csv~", &readings(0..20)), ("a.csv", "")]);
 }
 
 #[test]

@@ -75,16 +75,26 @@ fn a_file_that_is_moved_is_listed_once_however_that_is_done() {
         fs::copy(logger.path("a.csv"), logger.path("done/a.csv")).unwrap();
         logger.remove("a.csv");
     };
+    let copy_slowly = |logger: &mut Logger| {
+        let text = fs::read_to_string(logger.path("a.csv")).unwrap();
+        logger.log("done/a.csv", &[&text[..20], &text[20..]]);
+        logger.remove("a.csv");
+    };
     let by_way_of_another_folder = |logger: &mut Logger| {
         logger.rename("a.csv", "../away");
         logger.rest();
         logger.rename("../away", "done/a.csv");
     };
-    for (way, act) in [rename, link_first, copy, by_way_of_another_folder].into_iter().enumerate() {
+    // A table that never grew may be another gauge's, whose own came later.
+    let ways = [rename, link_first, copy, by_way_of_another_folder].into_iter().flat_map(|it| [(it, 0), (it, 1)]);
+    for (way, (act, at_first)) in ways.chain([(copy_slowly as fn(&mut Logger), 1)]).enumerate() {
         for (count, is_restarted) in [(3, false), (3, true), (500, false), (500, true)] {
             let mut logger = Logger::new();
             fs::create_dir(logger.path("done")).unwrap();
-            logger.log("a.csv", &[&readings(0..count)]);
+            if at_first > 0 {
+                logger.log("a.csv", &[&readings(0..at_first)]);
+            }
+            logger.log("a.csv", &[&readings(at_first..count)]);
             act(&mut logger);
             if is_restarted {
                 logger.restart();

@@ -107,7 +107,6 @@ fn a_rolling_window_and_a_corrected_copy_are_new_versions_only_of_a_file_that_ne
         corrected(0),
         corrected(300),
         corrected(599),
-        all.replace('\n', "\r\n"),
     ];
     for way in WAYS {
         nexts.iter().for_each(|next| assert_is_a_version_unless_it_grew(way, next));
@@ -124,9 +123,11 @@ fn assert_is_a_version_unless_it_grew(way: Way, next: &str) {
     logger.log("a.csv", &[&readings(0..300), &readings(300..600)]);
     logger.supersede(way, "a.csv", next);
     assert_eq!((logger.read("a.csv").as_str(), logger.word_of("a.csv")), (next, Displaces::Unknown));
-    let listed = logger.listed();
-    let rows = std::collections::BTreeSet::from_iter(listed.iter().flat_map(|(_, text)| text.split('\n')));
-    assert!(listed.len() == 2 && all.lines().all(|row| rows.contains(row)));
+    // The rows that a trimmed log has kept are cut out of it, if it can still be read.
+    let can_be_read = matches!(way, Way::ByRenaming | Way::DeletedAtALook);
+    let kept = (1..all.len()).find(|&at| can_be_read && all[..at].ends_with('\n') && next.starts_with(&all[at..]));
+    let expected = [("a.csv".into(), next.into()), ("a.csv~".into(), all[..kept.unwrap_or(all.len())].into())];
+    assert!(BTreeMap::from_iter(logger.listed()) == expected.into());
 }
 
 #[test]
@@ -361,10 +362,10 @@ fn a_day_of_rows_with_no_dates_stays_listed_though_the_next_begins_and_ends_alik
 }
 
 #[test]
-fn a_copy_with_other_separators_or_another_column_is_a_new_version_only_of_a_file_that_never_grew() {
+fn a_copy_with_more_separators_or_another_column_is_a_new_version_only_of_a_file_that_never_grew() {
     let all = readings(0..600);
     let nexts =
-        [all.replace(',', ";"), all.replace(',', ",\t\"").replace('\n', "\"\n"), all.replace('\n', ",OK\n")];
+        [all.replace(',', ",\t\"").replace('\n', "\"\n"), all.replace('\n', ",OK\n")];
     for (way, next) in WAYS.into_iter().flat_map(|way| nexts.iter().map(move |it| (way, it))) {
         assert_is_a_version_unless_it_grew(way, next);
     }
@@ -457,4 +458,39 @@ fn a_log_that_is_written_again_across_a_restart_is_listed_once() {
     file.write_all(readings(0..210).as_bytes()).unwrap();
     logger.rest();
     logger.assert_lists(&[("a.csv", &format!("time,level\n{}", readings(0..210)))]);
+}
+
+#[test]
+fn a_log_that_is_saved_again_with_other_separators_is_a_new_version_only_if_it_has_every_row() {
+    let all = readings(0..600);
+    let forms: [fn(&str) -> String; 3] = [
+        |rows| rows.replace('\n', "\r\n"),
+        |rows| rows.replace(',', ";"),
+        |rows| format!("\u{feff}{}", rows.replace(',', "\t\"").replace('\n', "\"\n")),
+    ];
+    for (way, form) in WAYS.into_iter().flat_map(|way| forms.map(|it| (way, it))) {
+        for (next, count) in [(form(&readings(0..601)), 1), (form(&all.replace(&readings(70..71), "")), 2)] {
+            let mut logger = Logger::new();
+            logger.log("a.csv", &[&readings(0..300), &readings(300..600)]);
+            logger.supersede(way, "a.csv", &next);
+            assert!(logger.listed().len() == count && logger.read("a.csv") == next);
+            logger.supersede(way, "a.csv", readings(900..901));
+            assert_eq!(logger.listed().len(), count + 1);
+        }
+    }
+}
+
+#[test]
+fn a_short_table_of_numbered_rows_stays_listed_unless_the_next_has_its_numbers() {
+    let rows: [(fn(u32, u32) -> String, usize); 3] = [
+        (|day, hour| format!("101,2027,{day},{hour:02}00,7\n"), 3),
+        (|day, hour| format!("{},7\n", day * 24 + hour), 3),
+        (|turn, channel| format!("{channel},{turn}\n"), 1),
+    ];
+    for (row, count) in rows {
+        let mut logger = Logger::new();
+        logger.round();
+        (4..7).for_each(|day| logger.supersede(Way::InPlace, "a.csv", String::from_iter((0..24).map(|it| row(day, it)))));
+        assert_eq!(logger.listed().len(), count);
+    }
 }

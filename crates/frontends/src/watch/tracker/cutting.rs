@@ -8,6 +8,7 @@ use blindmesh_platform::files::{Stat, wait_for_writes};
 use blindmesh_seal::{Displaces, Marks, Warrant, merged_name};
 
 use super::Tracker;
+use crate::watch::contents::Contents;
 use crate::watch::cursors::{Cursor, Offered, Origin, Unended};
 use crate::watch::files::Stamp;
 use crate::watch::fingerprint::Fingerprint;
@@ -18,6 +19,7 @@ use crate::watch::piece::{Bytes, Piece};
 use crate::watch::policy::Kind;
 use crate::watch::records::{SAMPLE_BYTES, Shape, is_line_end, is_named_for_rows};
 use crate::watch::source::Source;
+use crate::watch::tables::Tables;
 
 /// The most of a file of rows that one part takes.
 const MAX_PART_BYTES: u64 = 16 << 20;
@@ -131,11 +133,12 @@ impl Tracker {
 
     /// Has the next scan come at once for these pieces.
     pub(in crate::watch) fn note_put_off(&mut self, pieces: Vec<Piece>) {
+        self.has_backlog |= pieces.iter().any(|it| it.more_follows || self.found.get(&it.name).is_some_and(|it| it.departed.is_some()));
         let noted = pieces.into_iter().filter_map(|Piece { name, number, from, to, .. }| {
             Some((number, PutOff { stamp: self.found.get(&name)?.stamp, from, to }))
         });
         let mut before = std::mem::replace(&mut self.put_off, noted.collect());
-        self.has_backlog |= !self.put_off.is_empty();
+        self.has_turns_to_give = !self.put_off.is_empty();
         // Deleting a file changes its stamp, so its piece is found again only once it holds still.
         for found in self.found.values() {
             let Some((number, it)) = found.number.and_then(|it| before.remove_entry(&it)) else { continue };
@@ -182,6 +185,8 @@ impl Tracker {
             self.allowance.spend(len);
         }
         let landmarks = Landmarks::of_database(&snapshot)?;
+        let tables = Tables::of(&snapshot, cursor.tables.as_ref())?.map(|(tables, _)| tables);
+        self.cursors.update(number, |cursor| cursor.tables = tables);
         let piece = Piece {
             bytes: Bytes::In(snapshot),
             is_on_allowance,
@@ -257,6 +262,8 @@ impl Tracker {
         } else {
             Landmarks::of_bytes(&file, used)
         }?;
+        let so_far = cursor.contents.filter(|it| it.are_rows == is_rows && (it.end <= from.len || known.is_some()));
+        let contents = so_far.unwrap_or(Contents::none(is_rows)).extend(&file, end.min(used))?;
         let now = Stamp::of(&file)?;
         let has_only_grown = only_grows && now.inode == found.stamp.inode && now.len >= len;
         let Some(to) = to.filter(|_| now == found.stamp || has_only_grown) else { return Ok(None) };
@@ -284,6 +291,7 @@ impl Tracker {
             piece.after = Marks::ending(piece.after, is_rows && !ends_a_line);
         }
         self.cursors.update(number, |cursor| {
+            cursor.contents = Some(contents);
             cursor.has_grown |= has_grown;
             cursor.inherits_growth &= !has_grown;
             cursor.ends_open |= is_rows && !ends_a_line && end > 0;
@@ -304,11 +312,12 @@ impl Tracker {
             to,
             before,
             after: cursor.mark,
-            written_ns: found.stamp.written_ns(),
+            written_ns: found.stamp.written_ns().filter(|_| !cursor.has_a_stuck_time),
             more_follows: false,
             is_of_a_stream: false,
             is_on_allowance: false,
             may_be_put_off: false,
+            waiting_since: found.waiting_since(),
             copied_bytes: 0,
             displaces: cursor.displaces(),
             anchor: cursor.anchor_for(from.len),

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 use std::time::Instant;
 
+use blindmesh_platform::files::is_in_memory;
+
 use super::sweep::Sweep;
 use super::{Tracker, is_saved};
 use crate::watch::cursors::resting::{Key, key_of};
@@ -45,7 +47,7 @@ impl Tracker {
         let mut may_stay = if self.has_deferred { self.cursors.many / 16 } else { 0 };
         let doomed: HashSet<_> = self.found.keys().filter(|name| self.is_done_with(name)).cloned().collect();
         self.found.retain(|name, found| {
-            if found.last_part_from > Some(0) && !found.is_finished() && may_stay > 0 {
+            if found.long_parts.last().is_some_and(|it| it.start > 0) && !found.is_finished() && may_stay > 0 {
                 may_stay -= 1;
                 return true;
             }
@@ -85,6 +87,7 @@ impl Tracker {
         // A database may have been listed before its log was found to be new.
         let known = std::mem::replace(&mut self.sides.wals, listed.wals.iter().cloned().collect());
         self.sides.find_strays(&folder, &known, &mut self.trouble);
+        self.sides.find_stray_journals(&folder, &listed.journals, &mut self.trouble);
         for name in listed.wals.drain(..).filter(|name| !known.contains(name) && folder.lists(name)) {
             let Ok(Some(stamp)) = folder.place(&name).run(Stamp::of_plain_file) else { continue };
             intake.queue.retain(|(.., queued), _| *queued != name);
@@ -93,6 +96,9 @@ impl Tracker {
         }
         for ((.., name), stamp) in std::mem::take(&mut intake.queue) {
             self.take_up(name, stamp, None, now);
+        }
+        if !matches!(intake.sweep, Sweep::Over) {
+            self.doubt_stamps();
         }
         self.left_unsaved.clear();
         self.wake_missing(self.has_deferred || listed.has_failed);
@@ -107,6 +113,27 @@ impl Tracker {
     /// Has the files that the next listing finds go ahead of those that come later.
     pub(in crate::watch) fn begin_sweep(&mut self) {
         self.sweep = Sweep::Begun;
+    }
+
+    /// Notes that a `sync` wants whatever was written before the next look, even if no stamp shows it.
+    pub(in crate::watch) fn note_asked(&mut self, now: Instant) {
+        self.asked_at = Some(now);
+    }
+
+    fn doubt_stamps(&mut self) {
+        let unchecked: HashSet<_> = self.cursors.iter().filter(|(_, it)| it.is_unchecked).map(|(_, it)| it.name).collect();
+        let mut all = std::mem::take(&mut self.found);
+        for (name, found) in &mut all {
+            found.is_in_doubt |= self.may_have_changed(name, found, unchecked.contains(&Some(hash_name(name))));
+        }
+        self.found = all;
+    }
+
+    /// Whether a file may have been written to before the last `sync`, in a way that no look has seen.
+    fn may_have_changed(&self, name: &str, found: &Found, is_unchecked: bool) -> bool {
+        self.asked_at.is_some_and(|at| !found.was_compared_since(at))
+            && (is_unchecked && !found.was_compared_at_rest()
+                || self.folder.place(name).run(is_in_memory).unwrap_or(false))
     }
 
     /// Whether each of those has been taken up.
@@ -138,6 +165,7 @@ impl Tracker {
             let recalled = stillness.and_then(|it| it.recall(stamp, now, self.options.finished_after));
             if let Some((_, found)) =
                 stillness.zip(recalled).filter(|(it, found)| !is_awake && it.lasts(found))
+                && !(intake.sweep.has(key) && self.may_have_changed(name, &found, false))
             {
                 if !found.is_finished() || !self.options.delete {
                     return;

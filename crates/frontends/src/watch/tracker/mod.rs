@@ -90,10 +90,14 @@ pub struct Tracker {
     /// Whether the last look left files for the next.
     has_deferred: bool,
     sweep: sweep::Sweep,
+    /// When the last `sync` was taken up.
+    asked_at: Option<Instant>,
     /// How many of the last scan's pieces have not been saved.
     unsaved_pieces: usize,
     /// Those of them that only await their turn, by the numbers of their files.
     put_off: HashMap<u64, PutOff>,
+    /// Whether the last round had no time for one of those.
+    has_turns_to_give: bool,
     /// Whether the last look found a file in the place of another.
     has_displaced: bool,
     rows_saved_at: Option<Instant>,
@@ -139,8 +143,10 @@ impl Tracker {
             has_backlog,
             has_deferred: false,
             sweep: Default::default(),
+            asked_at: None,
             unsaved_pieces: 0,
             put_off: HashMap::new(),
+            has_turns_to_give: false,
             has_displaced,
             rows_saved_at: None,
             stillest_saved: None,
@@ -264,6 +270,7 @@ impl Tracker {
                 is_of_a_stream: true,
                 is_on_allowance: false,
                 may_be_put_off: false,
+                waiting_since: None,
                 copied_bytes: 0,
                 displaces: rows.displaces.unwrap_or(Displaces::Log),
                 anchor: cursor.anchor_for(rows.from.len),
@@ -310,14 +317,14 @@ impl Tracker {
         (self.options.interval, self.options.gather_for) = (timing.interval, timing.gather_for);
     }
 
-    /// Whether the last scan left bytes of the files that it took up, only because it had enough to do.
+    /// Whether the last scan left bytes of the files that it took up, only because it had enough to do. Those that await their turn do not count.
     pub(super) fn has_backlog(&self) -> bool {
         self.has_backlog
     }
 
     /// Whether the last scan left something only because it had enough to do.
     pub(super) fn has_more_to_save(&self) -> bool {
-        self.has_backlog || self.has_deferred && self.room() > 0
+        self.has_backlog || self.has_turns_to_give || self.has_deferred && self.room() > 0
     }
 
     /// How long to wait before the next scan.

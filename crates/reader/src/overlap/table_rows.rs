@@ -1,0 +1,153 @@
+//! The rows of an SQLite database, read from its pages. The format is that of <https://sqlite.org/fileformat2.html>.
+
+use std::io;
+
+use blindmesh_seal::saturating_usize;
+
+const HEADER_BYTES: usize = 100;
+/// A page's first byte has these bits.
+const HAS_ROW_IDS: u8 = 1;
+const IS_A_LEAF: u8 = 8;
+/// SQLite calls a deeper tree corrupt.
+const MAX_DEPTH: usize = 20;
+
+/// One row, without its `rowid`, which a `VACUUM` may change.
+pub struct TableRow<'a> {
+    /// The name of its table.
+    pub table: &'a [u8],
+    /// As much of its record as its own page has.
+    pub start: &'a [u8],
+    /// That of the whole record.
+    pub hash: blake3::Hash,
+}
+
+type Visit<'a> = &'a mut dyn FnMut(&[u8], blake3::Hash);
+
+struct Pages<'a> {
+    read: &'a dyn Fn(u64, u64) -> io::Result<Vec<u8>>,
+    size: u64,
+    usable: usize,
+    /// No page is in two places, so a file that asks for more has a loop.
+    unread: u64,
+    error: Option<io::Error>,
+}
+
+impl TableRow<'_> {
+    /// Shows each table's rows in order, and says false if the file is no sound database. `read` takes an offset and a length.
+    pub fn each(
+        len: u64,
+        read: &dyn Fn(u64, u64) -> io::Result<Vec<u8>>,
+        visit: &mut dyn FnMut(TableRow),
+    ) -> io::Result<bool> {
+        let header = read(0, HEADER_BYTES as u64)?;
+        let Some(&[high, low, _, _, reserved, ..]) = header.strip_prefix(b"SQLite format 3\0") else {
+            return Ok(false);
+        };
+        let size = u64::from(high) << 8 | u64::from(low) << 16;
+        if !size.is_power_of_two() || !(512..=65_536).contains(&size) {
+            return Ok(false);
+        }
+        let usable = saturating_usize(size) - usize::from(reserved);
+        let (mut pages, mut tables) = (Pages { read, size, usable, unread: len / size, error: None }, Vec::new());
+        let is_sound = pages.walk(1, 0, &mut |entry, _| tables.push(table_in(entry))).is_some()
+            && tables.into_iter().all(|table| match table {
+                None => false,
+                Some((_, 0)) => true,
+                Some((ref table, root)) => {
+                    pages.walk(root, 0, &mut |start, hash| visit(TableRow { table, start, hash })).is_some()
+                }
+            });
+        pages.error.map_or(Ok(is_sound), Err)
+    }
+
+    /// The type and bytes of each column that the start of a record has whole.
+    pub fn columns(start: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
+        let header_len = take_varint(&mut &*start).map_or(0, saturating_usize);
+        let (mut types, mut values) = start.split_at_checked(header_len).unwrap_or_default();
+        take_varint(&mut types);
+        std::iter::from_fn(move || {
+            let kind = take_varint(&mut types)?;
+            let len = match kind {
+                0..=4 => kind,
+                5 => 6,
+                6 | 7 => 8,
+                _ => kind.saturating_sub(12) / 2,
+            };
+            Some((kind, values.split_off(..saturating_usize(len))?))
+        })
+    }
+}
+
+impl Pages<'_> {
+    fn page(&mut self, number: u64) -> Option<Vec<u8>> {
+        self.unread = self.unread.checked_sub(1)?;
+        let page = (self.read)(number.checked_sub(1)?.checked_mul(self.size)?, self.usable as u64);
+        page.map_err(|error| self.error = Some(error)).ok().filter(|it| it.len() == self.usable)
+    }
+
+    fn walk(&mut self, root: u64, depth: usize, visit: Visit) -> Option<()> {
+        let page = self.page(root).filter(|_| depth <= MAX_DEPTH)?;
+        let header = &page[if root == 1 { HEADER_BYTES } else { 0 }..];
+        let kind = Some(header[0]).filter(|it| [2, 5, 10, 13].contains(it))?;
+        let (is_a_leaf, has_row_ids) = (kind & IS_A_LEAF != 0, kind & HAS_ROW_IDS != 0);
+        let places = header[if is_a_leaf { 8 } else { 12 }..].get(..saturating_usize(number(&header[3..5])) * 2)?;
+        for place in places.chunks(2) {
+            let mut cell = page.get(saturating_usize(number(place))..)?;
+            if !is_a_leaf {
+                self.walk(number(cell.split_off(..4)?), depth + 1, visit)?;
+            }
+            if is_a_leaf || !has_row_ids {
+                self.record(cell, has_row_ids, visit)?;
+            }
+        }
+        if is_a_leaf { Some(()) } else { self.walk(number(&header[8..12]), depth + 1, visit) }
+    }
+
+    fn record(&mut self, mut cell: &[u8], has_row_id: bool, visit: Visit) -> Option<()> {
+        let len = saturating_usize(take_varint(&mut cell)?);
+        if has_row_id {
+            take_varint(&mut cell)?;
+        }
+        let share = |parts| (self.usable - 12) * parts / 255 - 23;
+        let (least, most) = (share(32), if has_row_id { self.usable - 35 } else { share(64) });
+        let filling = least + len.saturating_sub(least) % (self.usable - 4);
+        let start = cell.split_off(..[len, filling].into_iter().find(|&it| it <= most).unwrap_or(least))?;
+        let (mut hasher, mut left) = (blake3::Hasher::new(), len - start.len());
+        hasher.update(start);
+        let mut next = cell.get(..4).map_or(0, number);
+        while left > 0 {
+            let page = self.page(next)?;
+            let more = &page[4..][..left.min(self.usable - 4)];
+            hasher.update(more);
+            (next, left) = (number(&page[..4]), left - more.len());
+        }
+        visit(start, hasher.finalize());
+        Some(())
+    }
+}
+
+/// The name and first page of what the schema lists. That page is 0 unless it has rows of the logger's.
+fn table_in(entry: &[u8]) -> Option<(Vec<u8>, u64)> {
+    let mut columns = TableRow::columns(entry).map(|(_, bytes)| bytes);
+    // Text may be UTF-16.
+    let mut text = || Some(Vec::from_iter(columns.next()?.iter().copied().filter(|&byte| byte != 0)));
+    let (kind, name) = (text()?, text()?);
+    let has_rows = kind == b"table" && !name.starts_with(b"sqlite_");
+    Some((name, if has_rows { u32::try_from(number(columns.nth(1)?)).ok()?.into() } else { 0 }))
+}
+
+fn number(bytes: &[u8]) -> u64 {
+    bytes.iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte))
+}
+
+fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let mut sum = 0;
+    for _ in 0..8 {
+        let byte = *bytes.split_off_first()?;
+        sum = sum << 7 | u64::from(byte & 0x7f);
+        if byte < 0x80 {
+            return Some(sum);
+        }
+    }
+    Some(sum << 8 | u64::from(*bytes.split_off_first()?))
+}
