@@ -30,7 +30,9 @@ impl FromStr for Pattern {
             );
         }
         let mut texts = split_list(text);
-        let may_be_one = texts.windows(2).any(|it| it[0].ends_with(['*', '?']) || !it[1].trim().is_empty() && !it[1].trim().starts_with('*'));
+        let may_be_one = texts.windows(2).any(|it| {
+            it[0].ends_with(['*', '?']) || !it[1].trim().is_empty() && !it[1].trim().starts_with('*')
+        });
         if texts.len() > 1 {
             texts.push(text);
         }
@@ -85,7 +87,9 @@ impl Pattern {
         let name = name.to_lowercase();
         // Each of a choice such as `{*.mp4,camera/*}` must match as it would alone.
         let own_name = name.rsplit('/').next().unwrap_or(&name);
-        self.choices.iter().any(|(glob, has_slash)| glob.is_match(own_name) || *has_slash && glob.is_match(&name))
+        self.choices
+            .iter()
+            .any(|(glob, has_slash)| glob.is_match(own_name) || *has_slash && glob.is_match(&name))
     }
 
     /// Whether it was given as several, with commas between them.
@@ -144,7 +148,14 @@ mod tests {
             let pattern: Pattern = text.parse().unwrap();
             assert!(pattern.covers("camera/1.mp4") && !pattern.covers("level.csv"), "{text}");
         }
-        for (text, name) in [("*, copy*", "a, copy"), ("**/*, copy*", "a/b, copy"), ("*.*, copy*", "a.b, copy"), ("*,*", "a,b"), ("* ", "a "), (" *", " a")] {
+        for (text, name) in [
+            ("*, copy*", "a, copy"),
+            ("**/*, copy*", "a/b, copy"),
+            ("*.*, copy*", "a.b, copy"),
+            ("*,*", "a,b"),
+            ("* ", "a "),
+            (" *", " a"),
+        ] {
             let pattern: Pattern = text.parse().unwrap();
             assert!(pattern.covers(name) && !pattern.covers("level.csv"), "{text}");
         }

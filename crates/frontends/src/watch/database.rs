@@ -191,7 +191,8 @@ impl Database<'_> {
 
     /// Whether it is whole only with a journal, which no writer is there to use.
     pub fn is_left_torn(&self) -> io::Result<bool> {
-        Ok(self.file.has_a_writer() != Some(true) && (self.sides.lacks_its_journal || is_torn(self.file, &self.sides)?))
+        Ok(self.file.has_a_writer() != Some(true)
+            && (self.sides.lacks_its_journal || is_torn(self.file, &self.sides)?))
     }
 
     /// Whether a program has it open under another path, beside which its write-ahead log then is.

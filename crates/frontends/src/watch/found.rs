@@ -205,7 +205,8 @@ impl Found {
         self.note_progress();
         self.announced = (piece.size() == 0).then_some((piece.number, self.now));
         if piece.size() > 0 {
-            self.long_parts.retain(|it| it.start > 0 && it.end <= piece.from.len && it.end - it.start > piece.size());
+            self.long_parts
+                .retain(|it| it.start > 0 && it.end <= piece.from.len && it.end - it.start > piece.size());
             self.long_parts.drain(..self.long_parts.len().saturating_sub(MAX_LONG_PARTS));
             self.long_parts.push(piece.from.len..piece.to.len);
         }

@@ -62,7 +62,12 @@ impl SideFiles {
             None => file.with(|it| Ok(present_path(it)))?.map(|path| Place { path, card: file.card() }),
         };
         let Some(seen) = self.moved(listed_as, stamp) else {
-            return Ok(Sides { place, parted_wal: None, lacks_its_journal: false, may_lack_its_journal: false });
+            return Ok(Sides {
+                place,
+                parted_wal: None,
+                lacks_its_journal: false,
+                may_lack_its_journal: false,
+            });
         };
         let former = folder.place(&seen.name);
         let lacks_its_journal = seen.is_torn && !stamp.was_written_since(seen.stamp)
@@ -107,11 +112,13 @@ impl SideFiles {
             let journal = if is_alone { Sides::beside(place).journal()? } else { None };
             journal.map_or(Ok(None), |it| database::len_before_journal(&it))
         };
-        self.stray_journals = names.iter().filter_map(|it| trouble.attempt(it, of_stray(folder.place(it)))).collect();
+        self.stray_journals =
+            names.iter().filter_map(|it| trouble.attempt(it, of_stray(folder.place(it)))).collect();
     }
 
     pub fn has_a_stray_journal_for(&self, database: &Source) -> io::Result<bool> {
-        Ok(!self.stray_journals.is_empty() && self.stray_journals.contains(&database::len_at_last_commit(database)?))
+        Ok(!self.stray_journals.is_empty()
+            && self.stray_journals.contains(&database::len_at_last_commit(database)?))
     }
 
     /// Whether any database that has no write-ahead log beside it may have been parted from one.

@@ -120,8 +120,12 @@ pub fn judge(old: &Cursor, new: &Successor) -> io::Result<Verdict> {
 /// a recording that was given its header and put away.
 fn is_saved_again(old: &Cursor, new: &Successor) -> io::Result<bool> {
     let rows = old.contents.filter(|it| {
- if it.are_rows { it.end >= old.stamp.len.max(old.saved.len) } else { old.has_grown && old.is_rotated && !new.is_log }
-});
+        if it.are_rows {
+            it.end >= old.stamp.len.max(old.saved.len)
+        } else {
+            old.has_grown && old.is_rotated && !new.is_log
+        }
+    });
     let Some(rows) = rows.filter(|_| new.declared != Some(Kind::Log)) else { return Ok(false) };
     // A file with the very same bytes is here only if something shows it to be another.
     Ok(rows.begin(new.file)? && !old.saved.matches_all(new.file)?)
@@ -147,13 +151,15 @@ fn of_databases(old: &Cursor, new: &Successor) -> io::Result<Option<Database>> {
     }
     let is_itself = new.stamp.is_of_the_same_file(old.stamp) || new.stamp.was_born_with(old.stamp);
     let count = count_of_commits(new.snapshot)?.zip(commits).map(|(now, before)| now.cmp(&before));
-    let (has_more_commits, is_open) = (count == Some(Ordering::Greater), new.file.has_a_writer() == Some(true));
+    let (has_more_commits, is_open) =
+        (count == Some(Ordering::Greater), new.file.has_a_writer() == Some(true));
     let is_live = is_itself && (has_more_commits || is_open);
     let fate = match &old.tables {
         Some(tables) => Tables::of(new.snapshot, Some(tables))?.map(|(_, fate)| fate),
         None => None,
     };
-    let is_a_later_copy = fate == Some(Fate::GoOn) || new.is_in_sight && has_more_commits || old.landmarks.is_none();
+    let is_a_later_copy =
+        fate == Some(Fate::GoOn) || new.is_in_sight && has_more_commits || old.landmarks.is_none();
     Ok(Some(match fate {
         Some(Fate::Kept) => Database::Same,
         _ if count == Some(Ordering::Less) => Database::Another,

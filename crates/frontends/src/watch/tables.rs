@@ -80,8 +80,9 @@ impl Tables {
     /// Those of a file, and what it makes of the `earlier` ones. `None` unless it is a sound database.
     pub fn of(file: &Source, earlier: Option<&Self>) -> io::Result<Option<(Self, Fate)>> {
         let before = earlier.map_or(&[][..], |it| &it.largest);
-        let mut all =
-            BTreeMap::from_iter(before.iter().map(|&earlier| (earlier.name, Reading { earlier, ..Reading::default() })));
+        let mut all = BTreeMap::from_iter(
+            before.iter().map(|&earlier| (earlier.name, Reading { earlier, ..Reading::default() })),
+        );
         let (len, mut named) = (file.stat()?.len, (Vec::new(), hash(&[])));
         let is_sound = leaving_no_plaintext(|| {
             let is_sound = TableRow::each(len, &|offset, len| file.read(offset, len), &mut |row| {
@@ -109,7 +110,8 @@ fn fate_of(tables: &[&Reading], are_others_kept: bool) -> Fate {
     }
     let (going_on, ended): (Vec<&Reading>, Vec<_>) = tables.iter().partition(|it| it.goes_on());
     // Each of a logger's databases may have the same table of settings.
-    let is_of_readings = |it: &&Reading| it.table.has_grown || it.earlier.is_long && it.table.all != it.earlier.all;
+    let is_of_readings =
+        |it: &&Reading| it.table.has_grown || it.earlier.is_long && it.table.all != it.earlier.all;
     if going_on.iter().any(is_of_readings) {
         return Fate::GoOn;
     }
@@ -117,7 +119,9 @@ fn fate_of(tables: &[&Reading], are_others_kept: bool) -> Fate {
     let rows = |tables: &[&Reading]| tables.iter().map(|it| it.earlier.count).sum::<u64>();
     let has_a_long = |tables: &[&Reading]| tables.iter().any(|it| it.earlier.is_long);
     match has_a_long(&going_on) {
-        false if rows(&gone) > rows(&going_on) => Fate::Gone { had_grown: gone.iter().any(|it| it.was_emptied()) },
+        false if rows(&gone) > rows(&going_on) => {
+            Fate::Gone { had_grown: gone.iter().any(|it| it.was_emptied()) }
+        }
         _ if !gone.is_empty() || has_a_long(&ended) => Fate::Unclear,
         true => Fate::GoOn,
         false => Fate::Edited,
@@ -141,7 +145,8 @@ impl Reading {
         self.bytes += row.start.len() as u64;
         self.begins_with_all |= (table.count, table.all) == (self.earlier.count, self.earlier.all);
         self.has_samples.iter_mut().zip(self.earlier.samples).for_each(|(has, it)| *has |= it == short);
-        self.has_key = self.has_key || self.earlier.count > 1 && key_of(row.start, self.earlier.key.0) == self.earlier.key;
+        self.has_key = self.has_key
+            || self.earlier.count > 1 && key_of(row.start, self.earlier.key.0) == self.earlier.key;
     }
 
     fn finish(&mut self, name: u32) {
@@ -149,8 +154,8 @@ impl Reading {
         let column = columns.position(|(first, last)| first != last).and_then(|it| it.try_into().ok());
         (self.table.name, self.table.key) = (name, key_of(&self.last, column.unwrap_or(0)));
         self.table.is_long = self.table.count > 1 && self.bytes >= LONG_BYTES;
-        self.table.has_grown =
-            self.begins_with_all && self.table.count > self.earlier.count || self.earlier.has_grown && self.goes_on();
+        self.table.has_grown = self.begins_with_all && self.table.count > self.earlier.count
+            || self.earlier.has_grown && self.goes_on();
     }
 
     /// Whether it has the earlier one's last row, or has corrected that beside others which are as they were.

@@ -48,7 +48,8 @@ impl TableRow<'_> {
             return Ok(false);
         }
         let usable = saturating_usize(size) - usize::from(reserved);
-        let (mut pages, mut tables) = (Pages { read, size, usable, unread: len / size, error: None }, Vec::new());
+        let (mut pages, mut tables) =
+            (Pages { read, size, usable, unread: len / size, error: None }, Vec::new());
         let is_sound = pages.walk(1, 0, &mut |entry, _| tables.push(table_in(entry))).is_some()
             && tables.into_iter().all(|table| match table {
                 None => false,
@@ -90,7 +91,8 @@ impl Pages<'_> {
         let header = &page[if root == 1 { HEADER_BYTES } else { 0 }..];
         let kind = Some(header[0]).filter(|it| [2, 5, 10, 13].contains(it))?;
         let (is_a_leaf, has_row_ids) = (kind & IS_A_LEAF != 0, kind & HAS_ROW_IDS != 0);
-        let places = header[if is_a_leaf { 8 } else { 12 }..].get(..saturating_usize(number(&header[3..5])) * 2)?;
+        let places =
+            header[if is_a_leaf { 8 } else { 12 }..].get(..saturating_usize(number(&header[3..5])) * 2)?;
         for place in places.chunks(2) {
             let mut cell = page.get(saturating_usize(number(place))..)?;
             if !is_a_leaf {

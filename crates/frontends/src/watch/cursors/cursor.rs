@@ -92,16 +92,16 @@ pub struct Cursor {
     #[n(51)]
     pub torn_at: Option<u64>,
     /// Whether a compressed file has been left unsaved as its copy. Any other with the same rows is another file.
-    #[cbor(n(52), default)]
+    #[cbor(n(52), default, skip_if = "is_false")]
     pub is_repeated: bool,
     /// The length of the log that it `repeats`, and its own as they were compared, unless it is to stay listed beside that.
     #[n(53)]
     pub repeated_lens: Option<(u64, u64)>,
     /// Whether its name reads as an earlier file until a part of this one is saved.
-    #[cbor(n(54), default)]
+    #[cbor(n(54), default, skip_if = "is_false")]
     pub follows_a_saved_file: bool,
     /// Whether the file before it had the same time and rows. Its parts then go by the gateway's clock.
-    #[cbor(n(55), default)]
+    #[cbor(n(55), default, skip_if = "is_false")]
     pub has_a_stuck_time: bool,
     /// Set while a part is being saved. After a crash, nothing says whether it was.
     #[n(30)]
@@ -230,6 +230,10 @@ pub struct Unended {
     /// Since when, in seconds by the gateway's clock.
     #[n(1)]
     pub since_s: u32,
+}
+
+fn is_false(flag: &bool) -> bool {
+    !flag
 }
 
 impl Merge {
@@ -364,8 +368,18 @@ impl Cursor {
     /// or a file with held rows is saved again.
     pub(super) fn with_fewer_hints(&self) -> Option<Self> {
         let mut it = self.clone();
-        (it.contents.take().is_some() || it.tables.take().is_some() || it.unended.take().is_some() || it.landmarks.take().is_some() || it.held.take().is_some())
-            .then_some(it)
+        let lose_the_rest = |it: &mut Self| {
+            (it.torn_at, it.is_repeated, it.repeated_lens, it.follows_a_saved_file, it.has_a_stuck_time) =
+                Default::default();
+            it != self
+        };
+        (it.contents.take().is_some()
+            || it.tables.take().is_some()
+            || it.unended.take().is_some()
+            || it.landmarks.take().is_some()
+            || it.held.take().is_some()
+            || lose_the_rest(&mut it))
+        .then_some(it)
     }
 
     /// A file that an earlier build saved has displaced whatever it was going to.

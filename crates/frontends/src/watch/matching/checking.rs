@@ -166,9 +166,12 @@ impl Scan<'_> {
         cursor: &Cursor,
     ) -> io::Result<Database<'a>> {
         let mut sides = self.sides.of(self.folder, found.departed.is_none().then_some(name), file)?;
-        sides.may_lack_its_journal = cursor.torn_at.is_some() && cursor.torn_at == Stamp::of(file)?.written_ns()
+        sides.may_lack_its_journal = cursor.torn_at.is_some()
+            && cursor.torn_at == Stamp::of(file)?.written_ns()
             || self.sides.has_a_stray_journal_for(file)?
-                && cursor.saved_commits().is_none_or(|it| count_of_commits(file).is_ok_and(|now| now == Some(it)));
+                && cursor
+                    .saved_commits()
+                    .is_none_or(|it| count_of_commits(file).is_ok_and(|now| now == Some(it)));
         Ok(Database {
             file,
             sides,
@@ -213,7 +216,11 @@ impl Scan<'_> {
                  with SQLite, beside its journal, and `put` it",
             ));
         }
-        if found.is_refused && found.is_overdue() && database.sides.may_lack_its_journal && database.sides.journal()?.is_none() {
+        if found.is_refused
+            && found.is_overdue()
+            && database.sides.may_lack_its_journal
+            && database.sides.journal()?.is_none()
+        {
             return Err(io::Error::other(
                 "the database was parted from its `-journal` file in the midst of a commit. Put that beside it, under its \
                  name with `-journal` added, and open it once with SQLite. To save it as it is, delete that file and \
@@ -256,7 +263,8 @@ impl Cursor {
             return Ok(false);
         }
         let shape = Shape::of(file, stamp.len)?;
-        Ok(shape.is_text() && Landmarks::of_rows(file, shape.used)?.rows().is_some_and(|it| it.time != RowTime::Date))
+        Ok(shape.is_text()
+            && Landmarks::of_rows(file, shape.used)?.rows().is_some_and(|it| it.time != RowTime::Date))
     }
 
     /// The count of commits in its database, if that keeps one and is saved.

@@ -27,9 +27,12 @@ impl Matcher {
             |name: &&String| Compression::of(name).is_some_and(|it| found.contains_key(it.1));
         let beside_originals = BTreeSet::from_iter(found.keys().filter(is_beside_its_original).cloned());
         // A log has one copy, and the one that bears its name comes first.
-        let lost = HashSet::<_>::from_iter(self.unclaimed.iter().filter_map(|&it| scan.cursors.get(it)?.name));
+        let lost =
+            HashSet::<_>::from_iter(self.unclaimed.iter().filter_map(|&it| scan.cursors.get(it)?.name));
         let mut files = Vec::from_iter(found.iter_mut());
-        files.sort_by_cached_key(|(name, _)| !Compression::of(name).is_some_and(|it| lost.contains(&hash_name(it.1))));
+        files.sort_by_cached_key(|(name, _)| {
+            !Compression::of(name).is_some_and(|it| lost.contains(&hash_name(it.1)))
+        });
         for (name, file) in files {
             let is_declared = scan.options.policy.is_overwritten(name);
             file.number
@@ -59,7 +62,11 @@ impl Matcher {
             let Ok(Some((number, unsaved))) = scan.open(name, file).and_then(search) else { continue };
             if scan.cursors.get(own).is_some_and(|it| it.follows_a_saved_file) {
                 scan.cursors.update(own, |it| it.repeats = Some(number));
-                let len = scan.cursors.get(number).filter(|it| it.has_grown && unsaved.is_none()).map(|it| it.saved.len);
+                let len = scan
+                    .cursors
+                    .get(number)
+                    .filter(|it| it.has_grown && unsaved.is_none())
+                    .map(|it| it.saved.len);
                 scan.cursors.update(own, |it| it.repeated_lens = len.zip(Some(file.stamp.len)));
                 scan.cursors.update(number, |log| log.is_repeated = true);
                 continue;
@@ -86,16 +93,19 @@ impl Matcher {
         self.lately_gone(scan, stem)
             .find(|(_, log)| !log.is_gone && log.stamp.changed() <= copy.stamp.changed())?;
         let file = scan.open(name, copy).ok()?;
-        let (number, unsaved) = leaving_no_plaintext(|| self.original_of(scan, stem, compression, &file)).ok()??;
+        let (number, unsaved) =
+            leaving_no_plaintext(|| self.original_of(scan, stem, compression, &file)).ok()??;
         let log = scan.cursors.get(number)?;
-        let is_made_of_it = copy.stamp.written_ns() >= log.stamp.written_ns() || copy.stamp.has_the_time_of(log.stamp);
+        let is_made_of_it =
+            copy.stamp.written_ns() >= log.stamp.written_ns() || copy.stamp.has_the_time_of(log.stamp);
         let is_overwritten = scan.cursors.get(own)?.displaces() == Displaces::Version;
         if !log.has_grown || !is_made_of_it || is_overwritten || unsaved.is_some() {
             scan.cursors.update(number, |log| log.merge = Some(Merge::twin(own)));
             return None;
         }
         let len = log.saved.len;
-        scan.cursors.update(own, |it| (it.repeats, it.repeated_lens) = (Some(number), Some((len, copy.stamp.len))));
+        scan.cursors
+            .update(own, |it| (it.repeats, it.repeated_lens) = (Some(number), Some((len, copy.stamp.len))));
         scan.cursors.update(number, |log| log.is_repeated = true);
         self.merge_into_its_log(scan, copy)
     }
@@ -110,7 +120,8 @@ impl Matcher {
         scan.cursors.update(own, |it| (it.name, it.stamp, it.merge) = (None, it.stamp.of_no_file(), merge));
         scan.handles.close(own);
         self.unclaimed.insert(own);
-        copy.number = Some(scan.begin(Cursor { origin: Origin::Repeat, held: None, landmarks: None, ..saved }));
+        copy.number =
+            Some(scan.begin(Cursor { origin: Origin::Repeat, held: None, landmarks: None, ..saved }));
         copy.to_save = ToSave::Nothing;
         Some(())
     }

@@ -79,7 +79,8 @@ impl Matcher {
             let has_changed = !scan.is_in(number, cursor, &file)?;
             // Two like files could otherwise claim each other's cursors at every look.
             let may_have_left = !self.replaced.contains(&number)
-                || cursor.has_grown && stranger.former.is_none() || scan.is_surely_at(number, cursor, stranger.found);
+                || cursor.has_grown && stranger.former.is_none()
+                || scan.is_surely_at(number, cursor, stranger.found);
             if !has_changed || may_have_left && scan.has_become(number, cursor, stranger, &file)? {
                 if !has_changed && self.may_be_alike_by_chance(scan, number, cursor, stranger) {
                     self.twins.entry(stranger.name.to_owned()).or_insert(number);
@@ -93,7 +94,13 @@ impl Matcher {
     }
 
     /// Whether nothing but bytes that may recur says that a deleted file has moved to this one.
-    fn may_be_alike_by_chance(&self, scan: &Scan, number: u64, cursor: &Cursor, Stranger { name, found, .. }: &Stranger) -> bool {
+    fn may_be_alike_by_chance(
+        &self,
+        scan: &Scan,
+        number: u64,
+        cursor: &Cursor,
+        Stranger { name, found, .. }: &Stranger,
+    ) -> bool {
         // The next day of a log that grows would not have come whole between two looks.
         let has_other_signs = scan.may_be_at(number, cursor, found)
             || self.replaced.contains(&number)
@@ -166,10 +173,18 @@ impl Matcher {
             };
             if copy.known_len() > 0 && !scan.may_be_at(number, cursor, found) {
                 // An older file, or one that stands for an earlier log already, may be another day with the same bytes.
-                let is_no_older = found.stamp.written_ns() >= cursor.stamp.written_ns() || found.stamp.has_the_time_of(cursor.stamp);
+                let is_no_older = found.stamp.written_ns() >= cursor.stamp.written_ns()
+                    || found.stamp.has_the_time_of(cursor.stamp);
                 let is_made_of_it = !copy.is_rotated && is_no_older;
-                let len = scan.handles.get(number).and_then(|it| it.stat().ok()).map_or(cursor.stamp.len, |it| it.len);
-                let is_put_away = cursor.has_grown && is_made_of_it && found.stamp.len == len && !(copy.has_grown && cursor.may_recur());
+                let len = scan
+                    .handles
+                    .get(number)
+                    .and_then(|it| it.stat().ok())
+                    .map_or(cursor.stamp.len, |it| it.len);
+                let is_put_away = cursor.has_grown
+                    && is_made_of_it
+                    && found.stamp.len == len
+                    && !(copy.has_grown && cursor.may_recur());
                 let is_rotation = self.replaced.contains(&number) || is_put_away;
                 if is_rotation && cursor.may_recur() && !is_made_of_it {
                     continue;
@@ -182,7 +197,11 @@ impl Matcher {
             }
             let is_unsaved = copy.is_arriving && copy.known_len() == 0;
             // Each grew by itself, so neither is a copy of the other.
-            let is_another_day = copy.has_grown && copy.is_rotated && cursor.has_grown && cursor.may_recur() && !copy.is_arriving;
+            let is_another_day = copy.has_grown
+                && copy.is_rotated
+                && cursor.has_grown
+                && cursor.may_recur()
+                && !copy.is_arriving;
             let (displaces, lineage) = match copy.displaces() {
                 own if is_unsaved => (own, copy.lineage),
                 _ if is_another_day => (Displaces::Log, None),
@@ -297,14 +316,16 @@ impl Scan<'_> {
         copies.retain(|&at| {
             !self.options.policy.is_overwritten(kept[at].0) || self.may_be_at(number, cursor, kept[at].1)
         });
-        let begins_alike = |it: &Found| it.number.and_then(|own| opening(self.cursors.get(own)?)) == opening(cursor);
+        let begins_alike =
+            |it: &Found| it.number.and_then(|own| opening(self.cursors.get(own)?)) == opening(cursor);
         copies.sort_by_key(|&at| Reverse((begins_alike(kept[at].1), kept[at].1.stamp.changed())));
         copies.into_iter().take(MAX_CANDIDATES).find(|&at| {
             let (name, found) = (kept[at].0, &*kept[at].1);
             let is_its_copy = |file: Source| {
                 let Some(copy) = found.number.and_then(|own| self.cursors.get(own)) else { return Ok(false) };
                 let may_be_copy = copy.may_be_a_copy_of(cursor, &file)?
-                    || cursor.has_grown && self.is_surely_at(number, cursor, found) || self.may_be_at(number, cursor, found);
+                    || cursor.has_grown && self.is_surely_at(number, cursor, found)
+                    || self.may_be_at(number, cursor, found);
                 Ok(may_be_copy && self.is_in(number, cursor, &file)?)
             };
             self.open(name, found).and_then(is_its_copy).unwrap_or(false)

@@ -43,14 +43,20 @@ impl Matcher {
         latest_first.retain(|(name, ..)| !scan.options.policy.is_overwritten(name));
         latest_first.sort_by_key(|(.., it)| Reverse(it.stamp.changed()));
         for (rank, (name, into, file)) in latest_first.into_iter().enumerate() {
-            let was_added_to = scan.cursors.get(into).is_some_and(|it| it.rows().is_some() && (it.has_grown || it.has_unsaved()));
+            let was_added_to = scan
+                .cursors
+                .get(into)
+                .is_some_and(|it| it.rows().is_some() && (it.has_grown || it.has_unsaved()));
             if rank >= MAX_CANDIDATES && !was_added_to {
                 continue;
             }
             let added = scan.added_to(into, name, file, &gone);
-            places.extend(scan.trouble.attempt(name, added).into_iter().map(|(number, Range { start, end })| {
-                (number, Merge { into, start, end, rest: None })
-            }));
+            places.extend(
+                scan.trouble
+                    .attempt(name, added)
+                    .into_iter()
+                    .map(|(number, Range { start, end })| (number, Merge { into, start, end, rest: None })),
+            );
         }
         // A stretch stands for one file. If more are alike than were added, nothing shows which those were.
         let mut taken = Vec::new();
@@ -59,7 +65,8 @@ impl Matcher {
             let has_room = files <= places.iter().filter(|it| it.0 == number).count();
             if !has_room {
                 scan.cursors.update(number, |cursor| _ = cursor.merge.get_or_insert(Merge::twin(place.into)));
-            } else if !taken.contains(&place) && scan.cursors.get(number).is_some_and(|it| it.merge.is_none()) {
+            } else if !taken.contains(&place) && scan.cursors.get(number).is_some_and(|it| it.merge.is_none())
+            {
                 taken.push(place);
                 scan.cursors.update(number, |cursor| cursor.merge = Some(place));
                 scan.handles.close(number);
@@ -90,7 +97,9 @@ impl Matcher {
 impl Cursor {
     /// Whether its rows would be in no other file by chance.
     pub(super) fn may_be_merged(&self) -> bool {
-        self.rows().is_some_and(|it| it.is_a_series || it.time == RowTime::Date && self.displaces() != Displaces::Version)
+        self.rows().is_some_and(|it| {
+            it.is_a_series || it.time == RowTime::Date && self.displaces() != Displaces::Version
+        })
     }
 
     fn is_merged(&self, number: u64) -> bool {
@@ -132,8 +141,7 @@ impl Scan<'_> {
         for added in found.long_parts.iter().cloned().chain(std::iter::once(saved..found.stamp.len)) {
             let mut ends = Vec::new();
             any_line(&file, added.clone(), |line, end| {
-                let files =
-                    counts.iter().filter_map(|&count| wanted.get(&(count, hash_words(line, count))));
+                let files = counts.iter().filter_map(|&count| wanted.get(&(count, hash_words(line, count))));
                 ends.extend(files.flatten().map(|&it| (it, end)));
                 ends.len() >= gone.len() * MAX_CANDIDATES
             })?;

@@ -300,7 +300,8 @@ impl Scan<'_> {
 
     /// Whether a file that has a cursor under another name is a log, or shows nothing else as yet.
     fn may_be_a_log(&self, name: &str, file: &Source, stamp: Stamp) -> io::Result<bool> {
-        let is_a_log = |it: &Cursor| it.stamp.is_of_the_same_file(stamp) && (it.has_grown || it.rows().is_some());
+        let is_a_log =
+            |it: &Cursor| it.stamp.is_of_the_same_file(stamp) && (it.has_grown || it.rows().is_some());
         let shape = Shape::of(file, stamp.len)?;
         let shows_it = stamp.len == 0
             || shape.is_text() && shape.may_have_rows()
@@ -382,7 +383,8 @@ fn is_too_soon(old: &Cursor, new: &Found, verdict: Verdict) -> bool {
 fn next_after(stranger: &Stranger, file: &Source, verdict: Verdict) -> io::Result<Cursor> {
     let mut cursor = Cursor::new(hash_name(stranger.name), stranger.found.stamp, verdict.displaces);
     let Some((number, former)) = &stranger.former else { return Ok(cursor) };
-    cursor.has_a_stuck_time = former.is_gone && former.stamp.written_ns() == cursor.stamp.written_ns()
+    cursor.has_a_stuck_time = former.is_gone
+        && former.stamp.written_ns() == cursor.stamp.written_ns()
         && (former.has_a_stuck_time || former.may_have_a_stuck_time(file, cursor.stamp)?);
     if verdict.displaces != Displaces::Version {
         cursor.follows_a_log = former.has_grown;

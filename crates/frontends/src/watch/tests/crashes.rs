@@ -237,6 +237,14 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
     real.note_saved(&pieces[0], far, &(far..far + 1));
     (real.saved, real.mark, real.origin) = (Fingerprint::blank(far), far, Origin::Unmarked(far));
     (real.earlier.len, real.earlier.mark) = (far, far);
+    let full = Cursor {
+        offered: Some(Offered::of(real.saved)),
+        merge: Some(Merge::at_start_of(far, far)),
+        contents: None,
+        ..*real.clone()
+    };
+    let bytes = Slot::Cursor(far, full.clone().into()).encode().unwrap();
+    assert!(matches!(Slot::decode(&bytes), Some(Slot::Cursor(_, kept)) if *kept == full));
     let mut stat = blindmesh_platform::files::Stat::at(&logger.path("a.csv")).unwrap();
     (stat.id.inode, stat.len, stat.born) = (far, far, Some((0, 999_999_999)));
     [stat.changed, stat.written] = [(i64::MAX, i64::MAX), (i64::MAX, 999_999_999)];
@@ -244,10 +252,10 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
         tables: None,
         contents: Some(crate::watch::contents::Contents::none(false)),
         torn_at: None,
-        is_repeated: true,
-        repeated_lens: Some((1 << 60, 1 << 60)),
-        follows_a_saved_file: true,
-        has_a_stuck_time: true,
+        is_repeated: false,
+        repeated_lens: Some((far, far)),
+        follows_a_saved_file: false,
+        has_a_stuck_time: false,
         is_declared_overwritten: true,
         name: real.name,
         is_announced: true,
@@ -287,5 +295,8 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
     };
     let bytes = Slot::Cursor(far, fullest.clone().into()).encode().unwrap();
     let Some(Slot::Cursor(_, kept)) = Slot::decode(&bytes) else { panic!() };
-    assert_eq!(*kept, Cursor { contents: None, unended: None, landmarks: None, held: None, ..fullest });
+    assert_eq!(
+        *kept,
+        Cursor { contents: None, repeated_lens: None, unended: None, landmarks: None, held: None, ..fullest }
+    );
 }

@@ -432,7 +432,7 @@ fn a_databases_rows_show_whether_a_later_file_is_the_same_database() {
         change("a.db", "delete from r where t < 2000; vacuum", 1);
         change("a.db", "update settings set a = a + 2; update settings set a = a - 2", 1);
         change("next.tmp", &format!("{schema}; {}", day(3)), 2);
-        change("next.tmp", &format!("{schema}; {}; {}", day(4), day(5)), 3);
+        change("next.tmp", &format!("{schema}; begin; {}; {}; commit", day(4), day(5)), 3);
     }
 }
 
@@ -448,7 +448,7 @@ fn a_database_that_is_parted_from_its_journal_is_not_saved_torn_after_a_restart(
         (0..looks).for_each(|_| _ = logger.round());
         logger.shell(then);
         logger.restart();
-        logger.alert();
+        (0..3).for_each(|_| _ = logger.alert());
         logger.now += HOUR;
         assert!(logger.alert().contains("parted from its `-journal`"));
         assert_eq!(logger.commits("b.db"), 0);

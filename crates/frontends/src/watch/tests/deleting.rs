@@ -198,7 +198,8 @@ fn nothing_stays_of_a_file_that_has_gone_against_which_to_check_a_guess_at_a_few
 #[test]
 fn dry_days_that_all_have_one_time_are_each_saved_with_a_time_of_their_own() {
     let mut logger = Logger::with(|options| options.delete = true);
-    let day = String::from_iter((0..1440).map(|minute| format!("{:02}:{:02},0.0\n", minute / 60, minute % 60)));
+    let day =
+        String::from_iter((0..1440).map(|minute| format!("{:02}:{:02},0.0\n", minute / 60, minute % 60)));
     for turn in 0..3 {
         // No two files may be born in one tick of the clock.
         std::thread::sleep(Duration::from_millis(20));

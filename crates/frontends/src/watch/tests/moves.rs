@@ -86,7 +86,8 @@ fn a_file_that_is_moved_is_listed_once_however_that_is_done() {
         logger.rename("../away", "done/a.csv");
     };
     // A table that never grew may be another gauge's, whose own came later.
-    let ways = [rename, link_first, copy, by_way_of_another_folder].into_iter().flat_map(|it| [(it, 0), (it, 1)]);
+    let ways =
+        [rename, link_first, copy, by_way_of_another_folder].into_iter().flat_map(|it| [(it, 0), (it, 1)]);
     for (way, (act, at_first)) in ways.chain([(copy_slowly as fn(&mut Logger), 1)]).enumerate() {
         for (count, is_restarted) in [(3, false), (3, true), (500, false), (500, true)] {
             let mut logger = Logger::new();

@@ -101,13 +101,7 @@ fn a_rolling_window_and_a_corrected_copy_are_new_versions_only_of_a_file_that_ne
     let all = readings(0..600);
     let corrected =
         |row: u64| all.replace(&readings(row..row + 1), &readings(row..row + 1).replace(",1.", ",22."));
-    let nexts = [
-        readings(1..601),
-        readings(100..1200),
-        corrected(0),
-        corrected(300),
-        corrected(599),
-    ];
+    let nexts = [readings(1..601), readings(100..1200), corrected(0), corrected(300), corrected(599)];
     for way in WAYS {
         nexts.iter().for_each(|next| assert_is_a_version_unless_it_grew(way, next));
     }
@@ -125,8 +119,10 @@ fn assert_is_a_version_unless_it_grew(way: Way, next: &str) {
     assert_eq!((logger.read("a.csv").as_str(), logger.word_of("a.csv")), (next, Displaces::Unknown));
     // The rows that a trimmed log has kept are cut out of it, if it can still be read.
     let can_be_read = matches!(way, Way::ByRenaming | Way::DeletedAtALook);
-    let kept = (1..all.len()).find(|&at| can_be_read && all[..at].ends_with('\n') && next.starts_with(&all[at..]));
-    let expected = [("a.csv".into(), next.into()), ("a.csv~".into(), all[..kept.unwrap_or(all.len())].into())];
+    let kept =
+        (1..all.len()).find(|&at| can_be_read && all[..at].ends_with('\n') && next.starts_with(&all[at..]));
+    let expected =
+        [("a.csv".into(), next.into()), ("a.csv~".into(), all[..kept.unwrap_or(all.len())].into())];
     assert!(BTreeMap::from_iter(logger.listed()) == expected.into());
 }
 
@@ -364,8 +360,7 @@ fn a_day_of_rows_with_no_dates_stays_listed_though_the_next_begins_and_ends_alik
 #[test]
 fn a_copy_with_more_separators_or_another_column_is_a_new_version_only_of_a_file_that_never_grew() {
     let all = readings(0..600);
-    let nexts =
-        [all.replace(',', ",\t\"").replace('\n', "\"\n"), all.replace('\n', ",OK\n")];
+    let nexts = [all.replace(',', ",\t\"").replace('\n', "\"\n"), all.replace('\n', ",OK\n")];
     for (way, next) in WAYS.into_iter().flat_map(|way| nexts.iter().map(move |it| (way, it))) {
         assert_is_a_version_unless_it_grew(way, next);
     }
@@ -490,7 +485,9 @@ fn a_short_table_of_numbered_rows_stays_listed_unless_the_next_has_its_numbers()
     for (row, count) in rows {
         let mut logger = Logger::new();
         logger.round();
-        (4..7).for_each(|day| logger.supersede(Way::InPlace, "a.csv", String::from_iter((0..24).map(|it| row(day, it)))));
+        (4..7).for_each(|day| {
+            logger.supersede(Way::InPlace, "a.csv", String::from_iter((0..24).map(|it| row(day, it))))
+        });
         assert_eq!(logger.listed().len(), count);
     }
 }

@@ -133,7 +133,9 @@ impl Tracker {
 
     /// Has the next scan come at once for these pieces.
     pub(in crate::watch) fn note_put_off(&mut self, pieces: Vec<Piece>) {
-        self.has_backlog |= pieces.iter().any(|it| it.more_follows || self.found.get(&it.name).is_some_and(|it| it.departed.is_some()));
+        self.has_backlog |= pieces
+            .iter()
+            .any(|it| it.more_follows || self.found.get(&it.name).is_some_and(|it| it.departed.is_some()));
         let noted = pieces.into_iter().filter_map(|Piece { name, number, from, to, .. }| {
             Some((number, PutOff { stamp: self.found.get(&name)?.stamp, from, to }))
         });
@@ -262,7 +264,8 @@ impl Tracker {
         } else {
             Landmarks::of_bytes(&file, used)
         }?;
-        let so_far = cursor.contents.filter(|it| it.are_rows == is_rows && (it.end <= from.len || known.is_some()));
+        let so_far =
+            cursor.contents.filter(|it| it.are_rows == is_rows && (it.end <= from.len || known.is_some()));
         let contents = so_far.unwrap_or(Contents::none(is_rows)).extend(&file, end.min(used))?;
         let now = Stamp::of(&file)?;
         let has_only_grown = only_grows && now.inode == found.stamp.inode && now.len >= len;

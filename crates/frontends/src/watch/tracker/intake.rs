@@ -47,7 +47,8 @@ impl Tracker {
         let mut may_stay = if self.has_deferred { self.cursors.many / 16 } else { 0 };
         let doomed: HashSet<_> = self.found.keys().filter(|name| self.is_done_with(name)).cloned().collect();
         self.found.retain(|name, found| {
-            if found.long_parts.last().is_some_and(|it| it.start > 0) && !found.is_finished() && may_stay > 0 {
+            if found.long_parts.last().is_some_and(|it| it.start > 0) && !found.is_finished() && may_stay > 0
+            {
                 may_stay -= 1;
                 return true;
             }
@@ -121,10 +122,12 @@ impl Tracker {
     }
 
     fn doubt_stamps(&mut self) {
-        let unchecked: HashSet<_> = self.cursors.iter().filter(|(_, it)| it.is_unchecked).map(|(_, it)| it.name).collect();
+        let unchecked: HashSet<_> =
+            self.cursors.iter().filter(|(_, it)| it.is_unchecked).map(|(_, it)| it.name).collect();
         let mut all = std::mem::take(&mut self.found);
         for (name, found) in &mut all {
-            found.is_in_doubt |= self.may_have_changed(name, found, unchecked.contains(&Some(hash_name(name))));
+            found.is_in_doubt |=
+                self.may_have_changed(name, found, unchecked.contains(&Some(hash_name(name))));
         }
         self.found = all;
     }

@@ -21,9 +21,13 @@ pub struct Left {
 impl Tracker {
     /// Call it straight after a round.
     pub(in crate::watch) fn left(&self) -> Left {
-        let put_off = self.found.values().filter(|it| it.number.is_some_and(|it| self.put_off.contains_key(&it)));
+        let put_off =
+            self.found.values().filter(|it| it.number.is_some_and(|it| self.put_off.contains_key(&it)));
         let mut left = Left {
-            put_off_since: put_off.filter_map(|it| it.waiting_since()).min().filter(|_| self.has_turns_to_give),
+            put_off_since: put_off
+                .filter_map(|it| it.waiting_since())
+                .min()
+                .filter(|_| self.has_turns_to_give),
             unended: self.cursors.resting.unended(),
             stillest_saved: self.stillest_saved,
             ..Left::default()
