@@ -146,6 +146,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Orphans](orphans.md) | Deltas whose base is lost or retracted: how the gateway hears, and who sends the file again |
 | [Safe deltas](safe-deltas.md) | Keeping a delta as safe as the whole file: second copies, and bases that are read back |
 | [Leaving a listing](leaving-a-listing.md) | A word, a proof that has arrived, or a guess that warns |
+| [A file is known by its records](records-not-bytes.md) | Hashes of rows, in place of inodes and counts of commits |
 | [Each row once](each-row-once.md) | Old copies, short and trimmed logs, rows with no dates, merged and compressed files, a last row |
 | [Several folders](several-folders.md) | One tree of names, and what is ignored |
 | [Whole records](whole-records.md) | Where to cut a file, and a snapshot of SQLite that takes no lock |
@@ -644,6 +645,13 @@ The open ones are in [the known issues](../README.md#known-issues).
 
 | | |
 |---|---|
+| [K86](bug-K86-edit-far-back.md) | An edit far back in a long log gives a state that never was |
+| [late2](bug-late2-torn-after-a-restart.md) | A database without its journal was saved torn after a restart |
+| [late3](bug-late3-picture-loses-its-name.md) | A picture that grew lost its name to the next |
+| [late4](bug-late4-comma-in-a-pattern.md) | A comma in `watch-ignore` had every file ignored |
+| [late5](bug-late5-closed-and-copied.md) | A recording that was closed, copied and begun again was listed twice |
+| [late6](bug-late6-time-cut-to-the-second.md) | A copy with a coarser time doubled a log |
+| [loss12](bug-loss12-large-file-starves.md) | A large file starved, and `sync` hung, while others kept coming |
 | [No id](bug-chatter-test-depends-on-phase.md) | A test of chatter depended on when its count began |
 | [No id](bug-claim-overtakes-a-decline.md) | A third receipt came ten seconds late |
 | [client1](bug-client1-old-etag-for-ever.md) | pandas kept reading a log as it was once listed |
@@ -818,13 +826,24 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [ops10](bug-ops10-renamed-log-behind-a-camera.md) | A replaced gateway beside a camera listed a renamed log twice |
 | [ops12](bug-ops12-retract-hides-nothing.md) | `retract` succeeded and hid nothing |
 | [ops13](bug-ops13-verify-skips-files.md) | `verify` skipped several kinds of file |
+| [port3](bug-port3-spooled-rows-twice.md) | Files of one row stayed listed after a merge |
+| [port4](bug-port4-compressed-export-is-stale.md) | A compressed file read as the one before |
+| [port5](bug-port5-compressed-twin-never-saved.md) | One gauge's compressed file passed for another's copy |
+| [port6](bug-port6-merge-hides-equals.md) | One merge hid every equal file |
 | [record1](bug-record1-log-merged-during-a-read.md) | `get -r` dropped a log that was merged during the read |
 | [record3](bug-record3-sync-gives-up-beside-one-dark-archive.md) | With `copies 3`, `sync` said that too few archives were in reach, though seven of eight answered |
 | [record6](bug-record6-head-across-keepers.md) | New keepers stop followers, `--arrived-since` and the librarian |
 | [record7](bug-record7-rows-twice-after-a-merge.md) | After a merge and a `sync`, a day's rows were listed twice |
 | [record8](bug-record8-log-beside-its-gz-after-a-short-run.md) | A log and its `.gz` were both listed after a short run |
+| [rows2](bug-rows2-each-backup-listed.md) | Each backup of a database stayed listed |
+| [rows3](bug-rows3-vacuum-lists-twice.md) | A `VACUUM` listed a database twice |
+| [rows4](bug-rows4-merge-beside-sixteen-logs.md) | A merge beside sixteen live logs was missed |
+| [rows5](bug-rows5-copied-and-deleted.md) | A log that was put away with `cp` and `rm` was served twice |
 | [rows8](bug-rows8-follower-drops-rows-after-a-reboot.md) | A follower dropped the rows of a logger whose clock began again |
+| [rows10](bug-rows10-daily-database-hidden.md) | A day's database hid the last day's |
 | [rows12](bug-rows12-dry-days-vanish.md) | Dry days vanished into an old file |
+| [rows13](bug-rows13-delaycompress-doubles-dry-days.md) | `delaycompress` doubled dry days |
+| [rows14](bug-rows14-hard-link-doubles-a-log.md) | A log with a second hard link was listed twice |
 | [share1](bug-share1-rewrap-ends-unproved.md) | "0 to rewrap" while a station has been rewrapped nowhere |
 | [share2](bug-share2-rescue-takes-a-fork-for-the-tip.md) | `recover read` writes an old version and exits 0 |
 | [share3](bug-share3-run-announced-in-pieces.md) | `sync` exits 3 for ever in a healthy mesh with shares |

@@ -10,3 +10,9 @@
 The short table and the recording look just like a table of state and a picture. Listing every such file was tried: five files that changed 100 times became 500.
 
 **Test.** `a_rolling_window_and_a_corrected_copy_are_new_versions_only_of_a_file_that_never_grew`, and `a_listing_warns_once_of_its_guesses_until_each_name_is_settled_or_declared`.
+
+## Later
+
+**Fix.** The short table stays listed, by the second fix of [wire2](bug-wire2-hourly-table-taken-for-state.md). **The file of one row, and the recording with an index, are still versions that warn.** The first has no fix but a declaration.
+
+**Test.** The case `short_rows_with_no_times` of the script.

@@ -10,4 +10,4 @@
 
 **Test.** `tidying_neither_refuses_a_pattern_nor_makes_it_match_everything`, and the script in `testing/known/settled`.
 
-**Attacked.** Another model found `late4`, which is [open](../README.md#known-issues).
+**Attacked.** Another model found [late4](bug-late4-comma-in-a-pattern.md).

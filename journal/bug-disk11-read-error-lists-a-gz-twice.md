@@ -7,3 +7,9 @@
 **Fix.** The copy's parts name the log, and reads warn while both are listed. Both do stay, since the gateway cannot know that the log will be read again.
 
 **Test.** `a_compressed_copy_that_is_saved_after_a_loss_names_its_log`.
+
+## Later
+
+**Fix.** The copy is saved, and then merged into its log. A merge counts only once all of the log has arrived, so the gateway need not know whether it will.
+
+**Test.** Its script in `testing/known/settled`, which failed before.

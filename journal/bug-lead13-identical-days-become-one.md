@@ -9,3 +9,13 @@
 **Cost.** The days warn that they may share rows.
 
 **Test.** `a_dry_day_is_not_taken_for_the_last_one_that_was_deleted`, and `no_row_that_has_arrived_is_hidden_in_any_order_of_arrival`.
+
+## Later
+
+**Cause.** A logger that gives every file one fixed time still lost its equal days, since an equal time was taken for the same file come back.
+
+**Fix.** A deleted file of undated rows that is made again is a new file, unless its time has a fraction of a second or it has the old one's time of birth. Its parts go by the gateway's clock, or readers would take it for the same.
+
+**Test.** `dry_days_that_all_have_one_time_are_each_saved_with_a_time_of_their_own`.
+
+**Cost.** A script that copies such a file from a FAT card again after each deletion makes one more file each time, with a warning. The two cannot be told apart.

@@ -12,4 +12,4 @@ A model that attacked the fixes found it. A dead logger's database was renamed a
 
 **Test.** `a_log_that_a_start_finds_without_its_database…` in `watch/tests/databases.rs`, and the bug's script.
 
-**Attacked.** Another model found `late2`, which is [open](../README.md#known-issues).
+**Attacked.** Another model found [late2](bug-late2-torn-after-a-restart.md).

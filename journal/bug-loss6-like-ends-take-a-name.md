@@ -10,4 +10,4 @@
 
 **Test.** The script in `testing/known/settled`, which failed before.
 
-**Attacked.** Another model found `late3`, which is [open](../README.md#known-issues).
+**Attacked.** Another model found [late3](bug-late3-picture-loses-its-name.md).

@@ -10,4 +10,4 @@
 
 **Test.** The script in `testing/known/settled`, which failed before.
 
-**Attacked.** Another model found `late5`, which is [open](../README.md#known-issues).
+**Attacked.** Another model found [late5](bug-late5-closed-and-copied.md).

@@ -10,4 +10,4 @@
 
 **Test.** The script in `testing/known/settled`, which failed before.
 
-**Attacked.** Another model found `late6`, which is [open](../README.md#known-issues).
+**Attacked.** Another model found [late6](bug-late6-time-cut-to-the-second.md).

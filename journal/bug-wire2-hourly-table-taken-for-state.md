@@ -7,3 +7,9 @@
 **Fix.** A date alone is no moment, and a date may be written with characters between its numbers. **Campbell's `101,2027,4,0100` still has no time that the gateway knows,** so such a table becomes a version, and its name warns.
 
 **Test.** `a_short_table_whose_rows_begin_with_their_day_is_not_of_one_moment`.
+
+## Later
+
+**Fix.** No form of time is looked for. A table whose last eight rows count upwards stays listed, unless the next file has the last row's number too, as a table of channels has. That also mends the short table of K11.
+
+**Test.** `a_short_table_of_numbered_rows_stays_listed_unless_the_next_has_its_numbers`.

@@ -1,7 +1,7 @@
-"""A row in the middle of a growing log of 7 MB is corrected, and then rows are added. `sync` exits 0, and a read has
-the new rows beside the uncorrected one, which the file never had together. That breaks P59 and P62.
+"""A row in the middle of a growing log of 7 MB is corrected, and then rows are added. Until the next `sync`, a read has
+the new rows beside the uncorrected one, which the file never had together. That breaks P59.
 
-Right: after that `sync`, a read gives the file as it is.
+Right: a read that has the new rows has the correction too.
 """
 
 # Play: 15 s, race
@@ -16,8 +16,9 @@ for part in rows(1, last), rows(last + 1, last + 5), rows(last + 6, last + 10):
     mesh.gauge.settle(1.5)
 overwrite(log, log.read_bytes().index(b"\n", log.stat().st_size // 3) - 4, b"0000")
 append(log, rows(last + 11, last + 15))
-sync, read = mesh.gauge.settle(3), mesh.ada.may("get", "gauge/level.csv")
+until(lambda: mesh.ada.may("get", "gauge/level.csv").out.endswith(rows(last + 15, last + 15)), "no row arrives")
+read = mesh.ada.may("get", "gauge/level.csv")
 verdict(
     is_silent(read) and read.out != log.read_bytes(),
-    f"sync exits 0, stderr {sync.err!r}; the read has the later rows: {read.out.endswith(rows(last + 15, last + 15))}, and the earlier edit: {b',0000' in read.out}",
+    f"the read has the later rows: {read.out.endswith(rows(last + 15, last + 15))}, and the earlier edit: {b',0000' in read.out}",
 )
