@@ -477,7 +477,8 @@ fn a_log_that_is_saved_again_with_other_separators_is_a_new_version_only_if_it_h
 
 #[test]
 fn a_short_table_of_numbered_rows_stays_listed_unless_the_next_has_its_numbers() {
-    let rows: [(fn(u32, u32) -> String, usize); 3] = [
+    type Row = fn(u32, u32) -> String;
+    let rows: [(Row, usize); 3] = [
         (|day, hour| format!("101,2027,{day},{hour:02}00,7\n"), 3),
         (|day, hour| format!("{},7\n", day * 24 + hour), 3),
         (|turn, channel| format!("{channel},{turn}\n"), 1),
