@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_seal::{MachineId, ObjectId};
 use futures_util::future::try_join_all;
 
-use crate::catalog::{Bases, Key, Support};
+use crate::catalog::{Bases, Key, Object, Support};
 use crate::layout::Lookup;
 use crate::object::{Located, Opened};
+use crate::visibility::Visibility;
 use crate::{Error, Reader, Result};
 
 /// As far as the catalog has them. This is the one way from an opened object to its bases.
@@ -32,6 +33,37 @@ pub struct Dependents {
     pub nearest: Vec<ObjectId>,
     /// Those that an admin has spared before, which would keep the retraction from them and from all that rests on them.
     pub spared: Vec<ObjectId>,
+    /// The files that were put under other names, with those. That they went as deltas is chance, so they are always spared.
+    pub copies: BTreeMap<ObjectId, String>,
+}
+
+impl Dependents {
+    /// Each object comes with how many steps lead from it to one that is to be retracted.
+    fn among(objects: &[(Object, usize)], visibility: &Visibility) -> Self {
+        let (named, resting): (Vec<_>, Vec<_>) = objects.iter().partition(|(_, steps)| *steps == 0);
+        let names = BTreeSet::from_iter(named.iter().map(|(it, _)| &it.key.name));
+        let is_copy =
+            |it: &&Object| it.details.part.is_none() && !names.contains(&it.key.name) && visibility.shows(it);
+        let copies = resting.iter().map(|(it, _)| it).filter(is_copy).map(|it| it.key.id).collect::<BTreeSet<_>>();
+        let mut found = Self::default();
+        for (it, steps) in resting {
+            let (id, name) = (it.key.id, &it.key.name);
+            found.nearest.extend((*steps == 1 && !visibility.is_itself_retracted(it)).then_some(id));
+            if it.bases.iter().take(*steps).any(|it| copies.contains(&it.base.id)) {
+                continue;
+            }
+            if copies.contains(&id) {
+                found.copies.insert(id, name.clone());
+                continue;
+            }
+            found.spared.extend(visibility.roster.is_retracted(&id.as_spared()).then_some(id));
+            if visibility.shows(it) {
+                let (count, latest) = found.by_name.entry(name.clone()).or_insert((0, id));
+                (*count, *latest) = (*count + 1, id);
+            }
+        }
+        found
+    }
 }
 
 impl Reader {
@@ -48,7 +80,7 @@ impl Reader {
             self.parts.indexer.update(prefix).await?;
         }
         self.query(move |snapshot, visibility| {
-            let mut found = Dependents::default();
+            let mut resting = Vec::new();
             for prefix in &prefixes {
                 snapshot.scan(&Key::before(prefix), |it| {
                     let is_named = |id: ObjectId, file: Option<u64>| {
@@ -60,23 +92,15 @@ impl Reader {
                     if !it.key.name.starts_with(prefix) {
                         return Ok(false);
                     }
-                    let distance = it.bases.iter().position(|it| is_named(it.base.id, it.base.file));
-                    if distance.is_some() && visibility.roster.is_retracted(&it.key.id.as_spared()) {
-                        found.spared.push(it.key.id);
-                    }
-                    if let Some(distance) = distance
-                        && !is_named(it.key.id, it.key_of_file())
-                        && visibility.shows(&it)
-                    {
-                        let (count, latest) =
-                            found.by_name.entry(it.key.name.clone()).or_insert((0, it.key.id));
-                        (*count, *latest) = (*count + 1, it.key.id);
-                        found.nearest.extend((distance == 0).then_some(it.key.id));
-                    }
+                    let mut chain = [(it.key.id, it.key_of_file())]
+                        .into_iter()
+                        .chain(it.bases.iter().map(|it| (it.base.id, it.base.file)));
+                    let steps = chain.position(|(id, file)| is_named(id, file));
+                    resting.extend(steps.map(|steps| (it.clone(), steps)));
                     Ok(true)
                 })?;
             }
-            Ok(found)
+            Ok(Dependents::among(&resting, visibility))
         })
         .await
     }

@@ -61,6 +61,10 @@ pub enum Error {
     )]
     NotAllPinned { batches: u64 },
     #[error(
+        "this laptop keeps everything, and still lacks {objects} of the mesh's objects. No archive that it can dial has sent them. Run `blindmesh sync` again when more archives answer"
+    )]
+    NotAllHeld { objects: u64 },
+    #[error(
         "some of what is pinned may not be here yet. Run `blindmesh sync` again when more archives answer.\n{0}"
     )]
     PinsInDoubt(Doubts),
@@ -186,6 +190,7 @@ impl Error {
                 | Unreachable(_)
                 | NotHere(_)
                 | NotAllPinned { .. }
+                | NotAllHeld { .. }
                 | PinsInDoubt(_)
                 | PinsStuck(_)
                 | NoKey(_)

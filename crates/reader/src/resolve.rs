@@ -67,13 +67,23 @@ pub(crate) fn resolve<'a>(
 ) -> Result<Resolved<Choice<'a>>> {
     let files = Files { snapshot, visibility };
     match which {
-        Which::Latest => match latest_shown(name, files)? {
-            Resolved::Found(choice) => choice.or_last_finished().map(Resolved::Found),
-            // A thief can save under an aside name too.
-            other => Ok(aside(name, files)?.unwrap_or(other)),
-        },
+        Which::Latest => latest(name, files),
         Which::Version(id) => version(name, id, files),
     }
+}
+
+fn latest<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>> {
+    let resolved = match latest_shown(name, files)? {
+        Resolved::Found(choice) => Resolved::Found(choice.or_last_finished()?),
+        // A thief can save under an aside name too.
+        other => aside(name, files)?.unwrap_or(other),
+    };
+    Ok(match resolved {
+        Resolved::Found(choice) if choice.only_names_retracted_bytes()? => {
+            Resolved::Hidden { is_suspect: choice.flaws.contains(&Flaw::LaterSuspect) }
+        }
+        other => other,
+    })
 }
 
 fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>> {
@@ -197,6 +207,15 @@ impl<'a> Choice<'a> {
             stand_in,
             aside,
         }
+    }
+
+    /// Whether it is an empty part, as a renaming leaves, and an admin has retracted every byte before it.
+    fn only_names_retracted_bytes(&self) -> Result<bool> {
+        let last = &self.parts.last;
+        Ok(last.details.size == 0
+            && last.part_end() > Some(0)
+            && self.parts.stat()?.size == 0
+            && self.parts.flaws() == [Flaw::RetractedParts])
     }
 
     /// A file that is saved again arrives a part at a time, and the rest may never come. The name goes on reading as

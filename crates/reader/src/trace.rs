@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::Object;
 use crate::layout::{Lookup, Parts};
-use crate::naming::{Files, Place, Reach};
+use crate::naming::{Files, Place, Reach, other_files_of};
 use crate::overlap::Finding;
 use crate::resolve::{Which, resolve};
 use crate::{Reader, Result, Stat};
@@ -13,6 +13,8 @@ use crate::{Reader, Result, Stat};
 const MAX_LAID_OUT: usize = 8;
 /// A file is followed through no more heirs than this.
 const MAX_HEIRS: usize = 64;
+/// The rows of a file that an earlier release merged are looked for in so many others.
+const MAX_MERGED_INTO: usize = 64;
 
 /// What has become of a file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +46,11 @@ impl Files<'_> {
             place => place.name(end).map_or(Whereabouts::Unknown, Whereabouts::Listed),
         })
     }
+
+    /// An earlier release's marker names no file. These are the likeliest, and a mirror compares its copies in any case.
+    fn names_written_near(&self, marker: &Object) -> Result<Vec<String>> {
+        self.names_of_files(self.snapshot.files_written_near(marker, MAX_MERGED_INTO)?, marker)
+    }
 }
 
 impl Reader {
@@ -68,7 +75,12 @@ impl Reader {
                 if matches!(place, Place::Overwritten) {
                     (end, place) = files.last_version(end)?;
                 }
-                files.whereabouts_of(&end, &place)
+                match files.whereabouts_of(&end, &place)? {
+                    Whereabouts::Within(_) if other_files_of(&end).is_empty() => {
+                        files.names_written_near(&end).map(Whereabouts::Within)
+                    }
+                    found => Ok(found),
+                }
             })
             .await?;
         let found = reader.past_heirs(found).await?;

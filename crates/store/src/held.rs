@@ -68,6 +68,10 @@ impl EverHeld {
         noted
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.positions.is_empty()
+    }
+
     /// Has the next commit write all of it afresh.
     pub(crate) fn distrust(&mut self) {
         (self.tail, self.is_unsaved) = (None, true);

@@ -17,6 +17,7 @@ use crate::log_set::Extent;
 use crate::outbox::{self, entry};
 use crate::segment::{Contents, Entries, Entry, SEGMENTS, bodies_offset, large_path, open_large};
 pub use crate::store::files::load as file;
+use crate::store::{KEY_TABLES, KeyRow};
 use crate::{Disk, Error, LargeFile, Result};
 
 /// An intact batch. The same one may be found again, with better bodies.
@@ -93,22 +94,40 @@ pub fn batches<E: From<Error>>(
 
 /// How many segments of an archive's store are gone or cut short, by all the evidence that its folder has: segments are
 /// numbered from 0, and its index says how long each was. `index` is a copy of that, which may be missing or damaged.
-pub fn lost_segments(disk: &dyn Disk, index: &Path) -> Result<u64> {
+///
+/// One that the archive has itself found gone, and gone on without, is not counted if `ever_held` can say what was in it.
+pub fn lost_segments(disk: &dyn Disk, index: &Path, ever_held: &EverHeld) -> Result<u64> {
     let sizes = logs(disk, SEGMENTS)?
         .filter(|log| !is_unopenable(log))
         .map(|log| log.map(|(log, size)| (log.name(), size)));
     let sizes = sizes.collect::<Result<BTreeMap<_, _>>>()?;
     let mut sound = BTreeSet::from_iter(sizes.keys().map(|name| name.number));
     let mut last = LogName::list(disk, SEGMENTS)?.iter().map(|name| name.number).max();
+    let mut given_up = 0;
     if let Ok(Some(index)) = Index::open(&IndexLocation::File(index.to_owned())) {
-        for (name, extent) in index.values::<(LogName, Extent)>(Tag::Segment.key(&[])).map_while(Result::ok) {
+        let segments = Vec::from_iter(index.values::<(LogName, Extent)>(Tag::Segment.key(&[])).map_while(Result::ok));
+        let in_use = BTreeSet::from_iter(segments.iter().map(|(name, _)| name.number));
+        if let Some(&newest) = in_use.last().filter(|&&newest| Some(newest) <= last && !ever_held.is_empty()) {
+            given_up = newest + 1 - (&in_use | &sound).range(..=newest).count() as u64;
+        }
+        for (name, extent) in segments {
             if sizes.get(&name).copied().unwrap_or(0) < extent.indexed {
                 sound.remove(&name.number);
                 last = last.max(Some(name.number));
             }
         }
     }
-    Ok(last.map_or(0, |last| last.saturating_add(1) - sound.len() as u64))
+    Ok(last.map_or(0, |last| last.saturating_add(1) - sound.len() as u64 - given_up))
+}
+
+/// How many of the sealed keys that a copy of an archive's index names have rotted. An erased one leaves a sound record.
+pub fn rotten_keys(disk: &dyn Disk, index: &Path) -> Result<u64> {
+    let Ok(Some(index)) = Index::open(&IndexLocation::File(index.to_owned())) else { return Ok(0) };
+    let logs = BTreeMap::from_iter(logs(disk, KEYS)?.flatten().map(|(log, _)| (log.name(), log)));
+    let rows = KEY_TABLES.iter().flat_map(|table| index.values::<KeyRow>(table.key(&[])).map_while(Result::ok));
+    let is_rotten =
+        |row: &KeyRow| logs.get(&row.place.log).is_none_or(|log| log.read(row.place.offset, row.len).is_err());
+    Ok(rows.filter(is_rotten).count() as u64)
 }
 
 /// The batches that an archive has found gone with their segment, by a copy of its index. It may have fetched them again.

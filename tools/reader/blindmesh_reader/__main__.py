@@ -58,6 +58,10 @@ def main():
     except (Refused, Unreadable) as reason:
         sys.exit(f"Nothing can be read: {reason}.")
 
+    for station in sorted(dataset.stations()):
+        if any(it.is_file() for it in (arguments.out / station).rglob("*")):
+            sys.exit(f"{arguments.out} has files of {station} already, so nothing was written. Give --out a new folder.")
+
     arguments.out.mkdir(parents=True, exist_ok=True)
     files = dataset.files()
     folder_names = {str(parent) for name in files for parent in Path(name).parents}

@@ -4,6 +4,8 @@ import time
 from collections import Counter, defaultdict
 from itertools import groupby
 
+from .places import Part, time_of
+
 _START_OF_2020_NS = 1577836800 * 10**9
 _DAY_NS = 86400 * 10**9
 
@@ -72,7 +74,11 @@ class History:
             return []
         others = [other for other in versions if other is not latest]
         same = [other for other in others if _is_same(other, latest)]
-        past = self._past([it.dot for it in [latest, *same, *settled]], True)
+        below = (other for other in others if other.lateness() < latest.lateness())
+        before = max(below, key=lambda it: it.lateness(), default=None)
+        is_repeat = before and _has_same_rows(before, latest) and self.on_the_disk_of(latest)(before)
+        first_save = before if is_repeat else latest
+        past = self._past([it.dot for it in [first_save, *same, *settled]], True)
         own = self._past([it.dot for it in [latest, *settled] if it.dot], False)
         greatest = max(versions, key=lambda it: it.lateness())
 
@@ -163,6 +169,12 @@ def _is_gathered_in(rows, part, era):
 
 def _is_same_file(one, other):
     return one.label.part and other.label.part and one.label.part.file == other.label.part.file
+
+
+def _has_same_rows(one: Part, other: Part) -> bool:
+    if not _is_same_file(one, other) or time_of(one) != time_of(other):
+        return False
+    return max(one.label.part.offset, other.label.part.offset) < one.end() == other.end()
 
 
 def _is_same(one, other):

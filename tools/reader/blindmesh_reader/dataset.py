@@ -144,6 +144,8 @@ class Dataset:
         undecided = (o for o in self.objects if o.suspect and o.label.part and not self._retracted & o.ids())
         suspect_ends = {file_of(o): o.end() for o in sorted(undecided, key=Object.end)}
         for name, (end, latest, doubts) in listed.items():
+            if self._only_names_retracted_bytes(latest):
+                continue
             overlap = (latest.label.part or self.is_aside(name, latest)) and self._places.overlap(end, latest)
             if overlap == "start" and end.label.part and suspect_ends.get(file_of(end), 0) > end.end():
                 overlap = "shared"
@@ -160,6 +162,13 @@ class Dataset:
                 files[name] = latest, doubts
         return files
 
+    def _only_names_retracted_bytes(self, latest: Object) -> bool:
+        part = latest.label.part
+        if not part or not 0 < part.offset == latest.end():
+            return False
+        hidden = [o for o in self._parts[file_of(latest)] if o.hidden]
+        return bool(hidden) and not any(o.undermined for o in hidden) and self._text(latest, False) == b""
+
     def _returns(self) -> dict[bytes, list[bytes]]:
         """The ids of the retracted parts whose rows each later file has, by the id of its last part."""
         found = defaultdict(list)
@@ -175,6 +184,9 @@ class Dataset:
                     for carrier in self._places.carriers(part, has_rows):
                         found[carrier.id].append(part.id)
         return found
+
+    def stations(self) -> set[str]:
+        return set(map(self._station, self.objects))
 
     def guesses(self) -> dict[str, bytes]:
         return self._places.guesses()

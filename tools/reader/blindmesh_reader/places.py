@@ -56,7 +56,7 @@ def _other_keys(it: Part) -> list[int]:
     return [] if not warrant else [warrant.key] if warrant.kind == "twin" else [key for key, _, _ in warrant.extents]
 
 
-def _time_of(it: Part) -> int:
+def time_of(it: Part) -> int:
     return int(it.label.written_ns or it.label.time_ns)
 
 
@@ -103,7 +103,7 @@ class Places:
         if end.label.name != other.label.name:
             return True
         is_aside, shown = self._place(end) not in (None, end.label.name), self.shown_end(end)
-        return bool(is_aside and shown and _time_of(other) <= _time_of(latest) and self.overlap(end, shown) == "start")
+        return bool(is_aside and shown and time_of(other) <= time_of(latest) and self.overlap(end, shown) == "start")
 
     def asides(self) -> dict[str, Part]:
         """The last part of each file that is aside, by its full name."""
@@ -191,7 +191,7 @@ class Places:
         start = self._parts.get(file_of(heir), [heir])[0]
         are_two_keys = file_of(end) and file_of(heir) not in (None, file_of(end))
         has_grown_unseen = not self._is.is_on_disk_of(end, heir) and heir.size() > end.size() and said(start) != "log"
-        if is_near and (has_grown_unseen or not are_two_keys) or _time_of(end) in map(_time_of, (start, heir)):
+        if is_near and (has_grown_unseen or not are_two_keys) or time_of(end) in map(time_of, (start, heir)):
             return False
         if is_binary(text):
             return not self._had_grown(end)
@@ -268,6 +268,8 @@ class Places:
             return "word"
         if not (file_of(end) and file_of(after)):
             return None
+        if not kind and _warrant(self._named[self._is.station(after), after.label.name][-1]) == "declared":
+            return "word"
         if kind not in ("guessed", "sure"):
             earlier = [it for it in self._parts[file_of(end)] if it.label.part.offset < it.end() < end.end()]
             is_one_go = all(it.label.part.more_follows for it in earlier)

@@ -343,6 +343,47 @@ fn clones_are_never_spliced_and_raise_an_alert_once_they_take_turns() -> Result<
 }
 
 #[test]
+fn a_row_that_a_clone_saves_again_after_a_kill_ends_no_conflict() -> Result<()> {
+    let mut station = Station::new()?;
+    let (twin, other) = (station.mesh.add(Role::Gateway), station.mesh.root().join("other"));
+    station.watch(&[])?;
+    station.log("level.csv", "site,row\n")?;
+    station.sync_and_kill()?;
+    Image::of(station.gateway())?.restore(&twin)?;
+    copy_folder(&station.logger, &other)?;
+    station.watch(&[])?;
+    station.log("level.csv", "AAAA,1\n")?;
+    station.sync_and_kill()?;
+
+    // The watcher's notes are put back, as if it had been killed between saving the row and noting that.
+    let (notes, before) = (twin.dir().join("data/watch"), station.mesh.root().join("notes"));
+    copy_folder(&notes, &before)?;
+    fs::File::options().append(true).open(other.join("level.csv"))?.write_all(b"BBBB,1\n")?;
+    watch(&twin, &other, &OFFLINE)?;
+    wait_until("the row to be saved", || Ok(twin.status()?.objects.unreplicated > 0))?;
+    twin.kill();
+    fs::remove_dir_all(&notes)?;
+    copy_folder(&before, &notes)?;
+    twin.set_flags([""; 0]);
+    twin.start()?;
+    let conflict = Read::against("site,row\nBBBB,1\n", &["site,row\nAAAA,1\n"]);
+    wait_until("the conflict", || {
+        attempt(&twin, &["sync"])?;
+        Ok(station.read("level.csv")? == conflict)
+    })?;
+    let objects = || insisting(station.analyst(), &["ls", "--json"]).map(|it| it.stdout.split(|&byte| byte == b'\n').count());
+    let saved = objects()?;
+
+    watch(&twin, &other, &[])?;
+    wait_until("the row to be saved again", || {
+        twin.sync()?;
+        Ok(objects()? > saved)
+    })?;
+    assert_eq!(station.read("level.csv")?, conflict);
+    Ok(())
+}
+
+#[test]
 fn running_clones_that_save_in_step_on_steady_links_raise_an_alert() -> Result<()> {
     let mut mesh = mesh()?;
     let twin = mesh.add(Role::Gateway);

@@ -102,6 +102,7 @@ impl Admin {
         if keeps_later {
             named.extend(dependents.nearest.iter().map(|delta| (delta.as_spared(), None)));
         } else {
+            named.extend(dependents.copies.keys().map(|delta| (delta.as_spared(), None)));
             no_longer_spared.extend(dependents.spared.iter().map(|delta| delta.as_spared()));
         }
         self.sign(self.authority.roster()?, |roster, signer| {

@@ -227,6 +227,18 @@ impl Snapshot<'_> {
         Ok(files.collect::<Result<_, _>>()?)
     }
 
+    /// The keys of the files that its station wrote at about the time of a marker, the nearest first.
+    pub fn files_written_near(&self, marker: &Object, limit: usize) -> Result<Vec<u64>> {
+        let mut select = self.db.prepare_cached(
+            "SELECT file FROM spans WHERE name > ?1 || '/' AND name < ?1 || '0' AND NOT instr(name, '/.merged/')
+            AND (tier, major, minor) = (?2, ?3, ?4) ORDER BY max(first - ?5, ?5 - last, 0) LIMIT ?6",
+        )?;
+        let (station, Rank { tier, major, minor }) = (marker.key.name.split('/').next(), marker.key.rank);
+        let params = params![station, tier, major, minor, marker.ordinal(), limit];
+        let files = select.query_map(params, |row| row.get(0).map(i64::cast_unsigned))?;
+        Ok(files.collect::<Result<_, _>>()?)
+    }
+
     fn spans(&self, query: &str, params: impl Params) -> Result<Vec<Span>> {
         let mut select = self.db.prepare_cached(query)?;
         let spans = select.query_map(params, |row| {

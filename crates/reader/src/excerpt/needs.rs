@@ -186,7 +186,13 @@ impl Knowledge {
             }
         }
         let resolved = || resolve(name, which, files.snapshot, files.visibility).map(|it| it.found());
-        let Some((choice, again)) = resolved()?.zip(resolved()?) else { return Ok(grounds) };
+        let Some((choice, again)) = resolved()?.zip(resolved()?) else {
+            // A read says where the file has gone, and another may have taken that name since.
+            if let Some(last) = files.last_of_each_era(name)?.into_iter().next() {
+                grounds.add_name(&files.follow(last)?.0.key.name, files)?;
+            }
+            return Ok(grounds);
+        };
         let has_heirs = choice.overlap(reach)?.is_some();
         let (answer, last) = (choice.read(&self.holes)?, again.into_last());
         grounds.files.extend(other_files_of(&last));

@@ -31,7 +31,7 @@ impl Files<'_> {
         let mut spans = self.snapshot.spans_of(tag)?;
         if spans.is_empty() {
             for last in self.last_of_each_era(&name)? {
-                spans.extend(self.snapshot.spans_of(branch_tag(tag, last.key.rank))?);
+                spans.extend(self.snapshot.spans_of(branch_tag(tag, last.key.rank.era()))?);
             }
         }
         let mut ends = self.trusted_puts(&name)?;
@@ -91,7 +91,7 @@ impl Files<'_> {
             names.push(aside_name(name, file));
             let has_two_eras = spans.iter().any(|span| span.rank != spans[0].rank);
             for span in spans.iter().filter(|span| has_two_eras && span.name == name) {
-                names.push(aside_name(name, branch_tag(file, span.rank)));
+                names.push(aside_name(name, branch_tag(file, span.rank.era())));
             }
         }
         Ok(names)

@@ -42,8 +42,15 @@ impl Files<'_> {
                     is_meant.then_some(Ground::Guess)
                 }
             }
+            // An earlier release did not say that a name was declared.
+            (Some(_), Some(None)) if self.is_declared(&next.key.name)? => Some(Ground::Word),
             (Some(_), Some(_)) => self.was_saved_in_one_go(end)?.then_some(Ground::Guess),
         })
+    }
+
+    /// Whether a name's latest object says that a person has declared it overwritten.
+    fn is_declared(&self, name: &str) -> Result<bool> {
+        Ok(self.last_of_each_era(name)?.first().and_then(warrant_of) == Some(Warrant::Declared))
     }
 
     /// Whether a file never grew, though it may have been too long for one part.
@@ -63,6 +70,9 @@ impl Files<'_> {
     /// nothing if the last guess is older.
     pub fn guess_under(&self, name: &str, since_ns: Option<u64>) -> Result<Option<Guess>> {
         let Some(last) = self.snapshot.last_guess(name)? else { return Ok(None) };
+        if self.is_declared(name)? {
+            return Ok(None);
+        }
         if let Some(since_ns) = since_ns {
             let span = self.snapshot.spans_of(last)?.into_iter().rfind(|it| it.name == name);
             let part = span.map(|it| self.last_in(&it)).transpose()?.flatten();
@@ -86,9 +96,7 @@ impl Files<'_> {
             Ok(None)
         })?;
         let Some(id) = first_hidden.filter(|&id| !self.visibility.is_settled(id)) else { return Ok(None) };
-        let is_declared =
-            self.last_of_each_era(name)?.first().and_then(warrant_of) == Some(Warrant::Declared);
-        Ok((!is_declared).then(|| Guess { name: name.to_owned(), id }))
+        Ok(Some(Guess { name: name.to_owned(), id }))
     }
 
     /// Whether the part that says that its file was merged counts yet. Until it does, it says nothing.
@@ -120,7 +128,12 @@ impl Files<'_> {
 
     /// The names of the listed files in which a marker says that its file's rows are. Each may have been merged in its turn.
     pub fn names_with_rows_of(&self, marker: &Object) -> Result<Vec<String>> {
-        let (mut names, mut files, mut asked) = (Vec::new(), other_files_of(marker), 0);
+        self.names_of_files(other_files_of(marker), marker)
+    }
+
+    /// The same for the files with these keys, at a marker's station.
+    pub fn names_of_files(&self, mut files: Vec<u64>, marker: &Object) -> Result<Vec<String>> {
+        let (mut names, mut asked) = (Vec::new(), 0);
         while let Some(&file) = files.get(asked) {
             asked += 1;
             let Some(part) = self.ends_beside(file, marker)?.into_iter().find(|it| !is_merged(it)) else {

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use blindmesh_seal::{Displaces, Marks, Part, Takeover, aside_name, merged_name};
+use blindmesh_seal::{Displaces, EraId, Marks, ObjectId, Part, Takeover, aside_name, merged_name};
 
 use super::Files;
 use crate::Result;
@@ -54,7 +54,7 @@ impl Files<'_> {
         if is_old(end) && self.visibility.is_settled(end.key.id) {
             return Ok(Place::Overwritten);
         }
-        let tag = if later.is_empty() { tag_of(end) } else { branch_tag(tag_of(end), end.key.rank) };
+        let tag = if later.is_empty() { tag_of(end) } else { branch_tag(tag_of(end), end.key.rank.era()) };
         Ok(Place::Aside(aside_name(&end.key.name, tag)))
     }
 
@@ -292,12 +292,21 @@ fn matters_only_if_it_grew(part: Part) -> bool {
 
 /// What a file's aside name is made from: its key, or the start of its id if it was put.
 pub(super) fn tag_of(end: &Object) -> u64 {
-    end.key_of_file()
-        .unwrap_or_else(|| u64::from_be_bytes(std::array::from_fn(|at| end.key.id.as_bytes()[at])))
+    plain_tag(end.key.id, end.key_of_file())
+}
+
+fn plain_tag(id: ObjectId, file: Option<u64>) -> u64 {
+    file.unwrap_or_else(|| u64::from_be_bytes(std::array::from_fn(|at| id.as_bytes()[at])))
+}
+
+/// Each tag that an aside name can have, if its file ends with this object.
+pub(crate) fn possible_tags(id: ObjectId, file: Option<u64>, era: Option<EraId>) -> [u64; 2] {
+    let tag = plain_tag(id, file);
+    [tag, branch_tag(tag, era)]
 }
 
 /// Stands for a file's key in the name of the rows that one era added to it, and gives the key back if applied again.
-pub(super) fn branch_tag(file: u64, rank: Rank) -> u64 {
-    let era = rank.era().map_or(0, |era| u64::from(era.number) << 32 | u64::from(era.tag));
+pub(super) fn branch_tag(file: u64, era: Option<EraId>) -> u64 {
+    let era = era.map_or(0, |era| u64::from(era.number) << 32 | u64::from(era.tag));
     file ^ !era
 }

@@ -15,6 +15,7 @@ pub(super) fn number_of(base: ObjectId) -> u64 {
 
 impl Pins {
     /// Has a base kept under its delta's name, whether the walk has passed it over or it is still to arrive.
+    /// Only this walk's own note shows that it is seen to. An earlier walk may have left it half fetched.
     pub(super) async fn keep_base(
         &self,
         scope: &Arc<Scope>,
@@ -22,12 +23,7 @@ impl Pins {
         base: ObjectId,
         name: String,
     ) -> Result<(), Stop> {
-        let wanted = name.clone();
-        let is_seen_to = self.within(scope, move |shelves| {
-            Ok(shelves.has_object(&wanted, base)?
-                || shelves.names_of(producer, number_of(base))?.contains(&wanted))
-        });
-        if is_seen_to.await? {
+        if self.within(scope, move |shelves| shelves.names_of(producer, number_of(base))).await?.contains(&name) {
             return Ok(());
         }
         self.indexer.catch_up().await?;

@@ -18,6 +18,7 @@ use super::locker::{BLOCK_BYTES, Shelves};
 use super::{Pins, Scope, Walk};
 use crate::indexer::describe;
 use crate::layout::Lookup;
+use crate::naming::possible_tags;
 use crate::ranges::Ciphertext;
 use crate::rounds::after_change;
 use crate::seeds::{Effort, Seeds, capsules_of};
@@ -30,7 +31,7 @@ const DELAY: Duration = Duration::from_secs(1);
 /// How often what could not be fetched is tried again, unasked.
 const RETRY: Duration = Duration::from_secs(60);
 
-const ARRIVALS_AT_ONCE: usize = 256;
+pub(super) const ARRIVALS_AT_ONCE: usize = 256;
 const BATCHES_AT_ONCE: usize = 64;
 const BLOCKS_AHEAD: usize = 64;
 
@@ -251,9 +252,10 @@ impl Pins {
             let (name, file) =
                 (arrival.station.name.full_name(&label.name), label.part.map(|part| part.file));
             // A pin may name a file by what it is called since another displaced it.
-            let aside = file
-                .map(|file| aside_name(&name, file))
-                .filter(|it| !scope.has_name(&name) && scope.has_name(it));
+            let aside = possible_tags(item.id, file, batch.era().map(|era| era.id))
+                .into_iter()
+                .map(|tag| aside_name(&name, tag))
+                .find(|it| !scope.has_name(&name) && scope.has_name(it));
             Some(Named {
                 name: aside.unwrap_or(name),
                 file,

@@ -240,11 +240,6 @@ impl Shelves<'_> {
         Ok(insert.execute(params![name, id.as_bytes(), capsule.as_bytes(), cover, size]).map(drop)?)
     }
 
-    pub fn has_object(&self, name: &str, id: ObjectId) -> Result<bool> {
-        let mut select = self.0.prepare_cached("SELECT 1 FROM objects WHERE name = ? AND id = ?")?;
-        Ok(select.exists(params![name, id.as_bytes()])?)
-    }
-
     /// The pinned names that a growing file has had.
     pub fn names_of(&self, producer: MachineId, file: u64) -> Result<Vec<String>> {
         let mut select = self.0.prepare_cached("SELECT name FROM files WHERE producer = ? AND file = ?")?;

@@ -7,6 +7,7 @@
 //! `keeper` follows the store's arrivals and fetches what is to be kept, and `locker` holds it, in a `folder`.
 
 mod bases;
+mod everything;
 mod folder;
 mod keeper;
 mod locker;

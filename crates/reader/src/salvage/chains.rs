@@ -124,6 +124,7 @@ impl Chains {
                 Fate::HeldUp | Fate::Lost if hole.is_told && hole.is_written_off(roster, producer) => {
                     Absence::WrittenOff
                 }
+                Fate::Abandoned if hole.is_written_off(roster, producer) => Absence::WrittenOff,
                 Fate::HeldUp if hole.is_told => Absence::HeldUp,
                 Fate::HeldUp | Fate::Lost => Absence::Lost,
                 Fate::Backlog | Fate::Abandoned => Absence::NotInFolder,

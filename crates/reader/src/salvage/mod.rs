@@ -164,7 +164,7 @@ impl Salvage {
         }
         for (expected, unreadable) in expected.into_iter().zip(unreadable) {
             // Nothing says what lay in a damaged place, so no other folder can make up for it.
-            let places = expected.lost_segments + unreadable;
+            let places = expected.lost_segments + expected.rotten_keys + unreadable;
             let lacks_lost_batch =
                 expected.lost_batches.iter().any(|it| is_wanted(it.producer) && !chains.covers(it));
             let once_held = expected.ever_held.lacking(|producer| with_bodies.layers(producer, &self.shelf));
@@ -192,6 +192,13 @@ impl Salvage {
     /// Whether the folders have no batch at all.
     pub fn is_empty(&self) -> bool {
         self.is_empty
+    }
+
+    /// For each station that could have names under `prefix`, what those start with.
+    pub fn starts_under(&self, prefix: &str) -> BTreeSet<String> {
+        let producers = crate::whole::producers_under(&self.roster, self.roster.recovery_id(), prefix);
+        let stations = producers.into_iter().map(|it| self.roster.station_of(it).name.prefix());
+        stations.map(|station| std::cmp::max_by_key(prefix.to_owned(), station, String::len)).collect()
     }
 
     /// Reads every large object, whether or not a name needs it, and counts those that have rotted.

@@ -22,6 +22,7 @@ pub struct ArchiveFolder {
 pub(super) struct Expected {
     pub ever_held: scan::EverHeld,
     pub lost_segments: u64,
+    pub rotten_keys: u64,
     pub lost_batches: Vec<BatchRef>,
     pub announced: Vec<(MachineId, Run)>,
     /// The losses in an earlier release's file of reports.
@@ -34,9 +35,11 @@ impl ArchiveFolder {
         let (disk, scratch) = (&*self.disk, tempfile::tempdir_in(scratch)?);
         let index = copy_of_index(&self.index, scratch.path());
         let reports = scan::file(disk, EARLIER_REPORTS_FILE).ok().flatten().unwrap_or_default();
+        let ever_held = scan::EverHeld::load(disk);
         Ok(Expected {
-            ever_held: scan::EverHeld::load(disk),
-            lost_segments: scan::lost_segments(disk, &index)?,
+            lost_segments: scan::lost_segments(disk, &index, &ever_held)?,
+            rotten_keys: scan::rotten_keys(disk, &index)?,
+            ever_held,
             lost_batches: scan::lost_batches(&index),
             announced: blindmesh_sync::quorum::announced_in(disk, mesh),
             earlier_losses: blindmesh_sync::earlier_losses(mesh, &reports),

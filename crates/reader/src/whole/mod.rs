@@ -22,7 +22,7 @@ mod unaccounted;
 mod write_off;
 
 use std::cell::LazyCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -74,11 +74,24 @@ pub(crate) struct Followed {
     rebuilds: AtomicU64,
     /// How many batches the store had lost when its check began. A rebuild leaves out the names of any more.
     batches_lost: AtomicU64,
+    /// The producers that it has checked, each with what it was told of their batches that do not open.
+    sealed: Mutex<BTreeMap<MachineId, Doubts>>,
 }
 
 impl Followed {
     pub fn rebuilds(&self) -> u64 {
         self.rebuilds.load(SeqCst)
+    }
+
+    fn note_sealed(&self, producers: &BTreeSet<MachineId>, sealed: &Doubts) {
+        let of = |id| sealed.only(|doubt| matches!(doubt, Doubt::Absent(it) if it.producer() == id));
+        self.sealed.lock().extend(producers.iter().map(|&id| (id, of(id))));
+    }
+
+    /// Those of these doubts that it has not been told.
+    fn untold(&self, sealed: &Doubts) -> Doubts {
+        let told = self.sealed.lock();
+        sealed.only(|doubt| !told.values().flat_map(Doubts::iter).any(|it| it == doubt))
     }
 }
 
@@ -132,6 +145,7 @@ impl Checker {
         Followed {
             rebuilds: self.rebuilds_checked.load(SeqCst).into(),
             batches_lost: self.store.batches_lost().into(),
+            sealed: Mutex::default(),
         }
     }
 
@@ -175,6 +189,7 @@ impl Checker {
             self.await_keys(&producers, demand).await?;
             sealed = self.sealed(&producers).await?;
         }
+        followed.note_sealed(&producers, &sealed);
         doubts.extend(sealed);
         self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
         // A read that hears no archive is warned that anything may be missing.
@@ -206,18 +221,21 @@ impl Checker {
         doubts
     }
 
-    /// Opens what a rebuild has left sealed. It fails if it cannot, or if batches have rotted away meanwhile, since the read
-    /// that it serves has already told of its doubts.
+    /// Opens what a rebuild has left sealed of a read's stations. It fails if it cannot, or if batches have rotted away
+    /// meanwhile, since that read has already told of its doubts.
     pub async fn check_rebuilt(&self, demand: Demand, followed: &Followed) -> Result<()> {
-        let (rebuilds, producers) =
-            (self.indexer.rebuilds(), producers_under(&self.store.roster(), self.store.id(), ""));
+        let rebuilds = self.indexer.rebuilds();
+        let mut producers = BTreeSet::from_iter(followed.sealed.lock().keys().copied());
+        if producers.is_empty() {
+            producers = producers_under(&self.store.roster(), self.store.id(), "");
+        }
         let is_offline = is_offline(&*self.network);
         // That one is warned that anything may be missing.
         let mut sealed =
-            if demand == Demand::AtOnce { Doubts::default() } else { self.sealed(&producers).await? };
+            if demand == Demand::AtOnce { Doubts::default() } else { followed.untold(&self.sealed(&producers).await?) };
         if sealed.any_sealed() && !is_offline {
             self.await_keys(&producers, Demand::Whole).await?;
-            sealed = self.sealed(&producers).await?;
+            sealed = followed.untold(&self.sealed(&producers).await?);
         }
         self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
         if sealed.any_sealed() {

@@ -31,7 +31,7 @@ pub struct CapsuleSummary {
 
 /// Where a key log's record is, and what it is.
 #[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
-pub(super) struct KeyRow {
+pub(crate) struct KeyRow {
     #[n(0)]
     pub place: Place,
     #[cbor(n(1), decode_with = "at_most::<_, _, { MAX_PAYLOAD_BYTES as u64 }>")]
@@ -41,7 +41,7 @@ pub(super) struct KeyRow {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
-pub(super) enum Kind {
+pub(crate) enum Kind {
     #[n(0)]
     Capsule(#[n(0)] CapsuleId, #[n(1)] MachineId, #[n(2)] Option<GenerationId>),
     #[n(1)]

@@ -45,8 +45,10 @@ use commit::{CommitState, Progress};
 pub use handouts::HandoutSlot;
 pub use holdings::Holdings;
 pub use keys::CapsuleSummary;
+pub(crate) use keys::KeyRow;
 pub use put::Bodies;
 pub use read::LargeRead;
+pub(crate) use scrub::KEY_TABLES;
 pub use scrub::{Scrub, ScrubStep};
 pub use spool::{SPOOL, Spool, SpoolSummary};
 

@@ -20,7 +20,7 @@ const LARGE_STEP_BYTES: u64 = 4 * GROUP_BYTES;
 /// So much damage is not stepped over again after a wait, since the disk's answers are not kept for ever.
 const DAMAGE_STEP_BYTES: u64 = 256 << 10;
 /// The tables whose rows name the records of the key logs.
-const KEY_TABLES: [Tag; 4] = [Tag::Capsule, Tag::Seal, Tag::Note, Tag::Handout];
+pub(crate) const KEY_TABLES: [Tag; 4] = [Tag::Capsule, Tag::Seal, Tag::Note, Tag::Handout];
 
 /// How far a pass over the store has come. The default is the start. It can be kept across restarts.
 #[derive(Clone, Debug, Default, Encode, Decode)]

@@ -19,7 +19,7 @@ pub struct Retract {
     /// Bring retracted objects back, or accept those that a removed admin had retracted
     #[arg(long)]
     undo: bool,
-    /// Go on showing the later versions and copies that were sent as changes to these. Without this, they are hidden too
+    /// Go on showing the later versions that were sent as changes to these. Without this, they are hidden too
     #[arg(long, conflicts_with_all = ["undo", "dismiss"])]
     keep_later: bool,
     /// Decide that all which this removed admin retracted, brought back or chose not to trust was a thief's doing, so that reads stop warning of it
@@ -80,6 +80,12 @@ impl Call for Retract {
                     "This hides {} of {name} too, which went as a change to it. Its gateway sends a watched file again. \
                      To show the latest now, run `blindmesh retract --undo {latest}`.",
                     count(versions, "later version")
+                );
+                caller.output.warn(&warning).await?;
+            }
+            for (id, name) in &retraction.dependents.copies {
+                let warning = format!(
+                    "{name} has some of the same bytes, and is still shown. To hide it too, run `blindmesh retract {id}`."
                 );
                 caller.output.warn(&warning).await?;
             }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use blindmesh_node::Role;
 use blindmesh_node::admin::{self, Including, RecoveryKey, Salvage, Salvaged, SalvagedFile};
 use blindmesh_node::{Answer, Doubt, Doubts, Folder};
@@ -21,7 +21,7 @@ pub struct Read {
     /// An archive's --dir, or a copy of it. It is not changed. Give this several times to read several as one
     #[arg(long, value_name = "DIR", required = true)]
     from: Vec<PathBuf>,
-    /// The folder to write the files into
+    /// The folder to write the files into. It must have none of them yet
     #[arg(short, long, value_name = "PATH")]
     output: PathBuf,
     // Rescues what a thief's removals have made suspect; there is no figure for that. Off, since a thief's
@@ -56,6 +56,7 @@ struct Rescue<'a> {
 impl Read {
     /// Writes all that it can, even what may be out of date: this folder may be all that is left.
     pub fn run(&self, recovery: RecoveryKey, json: bool) -> Result<()> {
+        let destination = Destination::new(&self.output);
         let spinner = output::spinner("Listing the archive");
         let including = Including { suspect: self.suspect, retracted: self.retracted };
         let folders = Vec::from_iter(self.from.iter().map(Folder::new));
@@ -64,7 +65,8 @@ impl Read {
             admin::salvage(archives, &self.prefix, recovery, &self.output, including)?;
         drop(spinner);
 
-        let (destination, bar) = (Destination::new(&self.output), output::byte_bar("Reading", None));
+        self.expect_no_earlier_rescue(&salvage, &destination)?;
+        let bar = output::byte_bar("Reading", None);
         let doubts = salvage.check(&self.prefix);
         let (files, bytes, hidden, failed, is_damaged) = Default::default();
         let mut rescue =
@@ -90,16 +92,16 @@ impl Read {
         })?;
         rescue.bar.finish_and_clear();
         let Rescue { files, bytes, hidden, failed, is_damaged, .. } = rescue;
-        if !json {
-            say!("Wrote {} ({}) under {}", count(files, "file"), size(bytes), self.output.display())?;
-            match folders.len() {
-                1 => say!(
-                    "That is all that this one archive has. If it was behind, or has lost its newest data, another may have more."
-                )?,
-                several => say!(
-                    "That is all that these {several} archives have. If they were all behind, another may have more."
-                )?,
-            }
+        let extent = match folders.len() {
+            1 => "That is all that this one archive has. If it was behind, or has lost its newest data, another may have more.".to_owned(),
+            several => format!(
+                "That is all that these {several} archives have. If they were all behind, another may have more."
+            ),
+        };
+        if json {
+            remark(extent)?;
+        } else {
+            say!("Wrote {} ({}) under {}\n{extent}", count(files, "file"), size(bytes), self.output.display())?;
         }
         if earlier > 0 {
             remark(format!("Left out {}: see --versions.", count(earlier, "earlier version")))?;
@@ -115,7 +117,7 @@ impl Read {
         let why_skipped = why_skipped();
         if let Some(why) = &why_skipped {
             remark(format!(
-                "Left out what the archive's bucket did not give. Check the AWS_* variables, and run this again when it is back: {}",
+                "Left out what the archive's bucket did not give. Check the AWS_* variables, and run this again into a new folder when it is back: {}",
                 printable(why)
             ))?;
         }
@@ -151,6 +153,20 @@ impl Read {
             ),
         };
         ensure!(failed == 0 && !is_short, Failure { message, is_lack: is_damaged || is_short });
+        Ok(())
+    }
+
+    /// Nothing shows whether a file that is there already is newer than these archives', or has been retracted since.
+    fn expect_no_earlier_rescue(&self, salvage: &Salvage, destination: &Destination<'_>) -> Result<()> {
+        for start in salvage.starts_under(&self.prefix) {
+            if let Some(name) = destination.names_under(&start).iter().find(|name| name.starts_with(&start)) {
+                bail!(
+                    "{} has {} already, so nothing was written. Give --output a new folder, and give every archive's folder in one run, each with --from",
+                    self.output.display(),
+                    printable(name)
+                );
+            }
+        }
         Ok(())
     }
 
