@@ -12,3 +12,5 @@ A delta that is still held for gathering has its memo only in memory, and one wh
 **Cost.** Two more syncs of the card for each delta.
 
 **Test.** `events_do_not_confirm_a_delta_whose_base_is_retracted`. The power cut is shown only by the bug's script.
+
+**A copy under another name.** Whether a file that is `put` goes as a delta is chance, so it must not decide what is hidden. `retract` now spares such a copy, and names it. One that arrives only after the retraction is refused with a warning, and its gateway does not confirm it.

@@ -4,7 +4,7 @@ breaks P46 and P47.
 Right: damage exits 3, and a rescue from a folder that may be behind says so.
 """
 
-# Play: 5 s, steady, archive_was_behind
+# Play: 5 s, steady
 
 from _known import *
 
