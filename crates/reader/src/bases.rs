@@ -44,7 +44,8 @@ impl Dependents {
         let names = BTreeSet::from_iter(named.iter().map(|(it, _)| &it.key.name));
         let is_copy =
             |it: &&Object| it.details.part.is_none() && !names.contains(&it.key.name) && visibility.shows(it);
-        let copies = resting.iter().map(|(it, _)| it).filter(is_copy).map(|it| it.key.id).collect::<BTreeSet<_>>();
+        let copies =
+            resting.iter().map(|(it, _)| it).filter(is_copy).map(|it| it.key.id).collect::<BTreeSet<_>>();
         let mut found = Self::default();
         for (it, steps) in resting {
             let (id, name) = (it.key.id, &it.key.name);

@@ -105,9 +105,11 @@ pub fn lost_segments(disk: &dyn Disk, index: &Path, ever_held: &EverHeld) -> Res
     let mut last = LogName::list(disk, SEGMENTS)?.iter().map(|name| name.number).max();
     let mut given_up = 0;
     if let Ok(Some(index)) = Index::open(&IndexLocation::File(index.to_owned())) {
-        let segments = Vec::from_iter(index.values::<(LogName, Extent)>(Tag::Segment.key(&[])).map_while(Result::ok));
+        let segments =
+            Vec::from_iter(index.values::<(LogName, Extent)>(Tag::Segment.key(&[])).map_while(Result::ok));
         let in_use = BTreeSet::from_iter(segments.iter().map(|(name, _)| name.number));
-        if let Some(&newest) = in_use.last().filter(|&&newest| Some(newest) <= last && !ever_held.is_empty()) {
+        if let Some(&newest) = in_use.last().filter(|&&newest| Some(newest) <= last && !ever_held.is_empty())
+        {
             given_up = newest + 1 - (&in_use | &sound).range(..=newest).count() as u64;
         }
         for (name, extent) in segments {
@@ -124,9 +126,11 @@ pub fn lost_segments(disk: &dyn Disk, index: &Path, ever_held: &EverHeld) -> Res
 pub fn rotten_keys(disk: &dyn Disk, index: &Path) -> Result<u64> {
     let Ok(Some(index)) = Index::open(&IndexLocation::File(index.to_owned())) else { return Ok(0) };
     let logs = BTreeMap::from_iter(logs(disk, KEYS)?.flatten().map(|(log, _)| (log.name(), log)));
-    let rows = KEY_TABLES.iter().flat_map(|table| index.values::<KeyRow>(table.key(&[])).map_while(Result::ok));
-    let is_rotten =
-        |row: &KeyRow| logs.get(&row.place.log).is_none_or(|log| log.read(row.place.offset, row.len).is_err());
+    let rows =
+        KEY_TABLES.iter().flat_map(|table| index.values::<KeyRow>(table.key(&[])).map_while(Result::ok));
+    let is_rotten = |row: &KeyRow| {
+        logs.get(&row.place.log).is_none_or(|log| log.read(row.place.offset, row.len).is_err())
+    };
     Ok(rows.filter(is_rotten).count() as u64)
 }
 

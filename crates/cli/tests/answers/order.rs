@@ -371,7 +371,10 @@ fn a_row_that_a_clone_saves_again_after_a_kill_ends_no_conflict() -> Result<()> 
         attempt(&twin, &["sync"])?;
         Ok(station.read("level.csv")? == conflict)
     })?;
-    let objects = || insisting(station.analyst(), &["ls", "--json"]).map(|it| it.stdout.split(|&byte| byte == b'\n').count());
+    let objects = || {
+        insisting(station.analyst(), &["ls", "--json"])
+            .map(|it| it.stdout.split(|&byte| byte == b'\n').count())
+    };
     let saved = objects()?;
 
     watch(&twin, &other, &[])?;

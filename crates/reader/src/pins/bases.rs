@@ -23,7 +23,11 @@ impl Pins {
         base: ObjectId,
         name: String,
     ) -> Result<(), Stop> {
-        if self.within(scope, move |shelves| shelves.names_of(producer, number_of(base))).await?.contains(&name) {
+        if self
+            .within(scope, move |shelves| shelves.names_of(producer, number_of(base)))
+            .await?
+            .contains(&name)
+        {
             return Ok(());
         }
         self.indexer.catch_up().await?;

@@ -231,8 +231,11 @@ impl Checker {
         }
         let is_offline = is_offline(&*self.network);
         // That one is warned that anything may be missing.
-        let mut sealed =
-            if demand == Demand::AtOnce { Doubts::default() } else { followed.untold(&self.sealed(&producers).await?) };
+        let mut sealed = if demand == Demand::AtOnce {
+            Doubts::default()
+        } else {
+            followed.untold(&self.sealed(&producers).await?)
+        };
         if sealed.any_sealed() && !is_offline {
             self.await_keys(&producers, Demand::Whole).await?;
             sealed = followed.untold(&self.sealed(&producers).await?);

@@ -101,7 +101,12 @@ impl Read {
         if json {
             remark(extent)?;
         } else {
-            say!("Wrote {} ({}) under {}\n{extent}", count(files, "file"), size(bytes), self.output.display())?;
+            say!(
+                "Wrote {} ({}) under {}\n{extent}",
+                count(files, "file"),
+                size(bytes),
+                self.output.display()
+            )?;
         }
         if earlier > 0 {
             remark(format!("Left out {}: see --versions.", count(earlier, "earlier version")))?;
