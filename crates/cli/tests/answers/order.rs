@@ -351,6 +351,9 @@ fn a_row_that_a_clone_saves_again_after_a_kill_ends_no_conflict() -> Result<()> 
     station.sync_and_kill()?;
     Image::of(station.gateway())?.restore(&twin)?;
     copy_folder(&station.logger, &other)?;
+    watch(&twin, &other, &OFFLINE)?;
+    log(&twin, &other.join("level.csv"), "BBBB,0\n")?;
+    twin.stop();
     station.watch(&[])?;
     station.log("level.csv", "AAAA,1\n")?;
     station.sync_and_kill()?;
@@ -358,15 +361,14 @@ fn a_row_that_a_clone_saves_again_after_a_kill_ends_no_conflict() -> Result<()> 
     // The watcher's notes are put back, as if it had been killed between saving the row and noting that.
     let (notes, before) = (twin.dir().join("data/watch"), station.mesh.root().join("notes"));
     copy_folder(&notes, &before)?;
-    fs::File::options().append(true).open(other.join("level.csv"))?.write_all(b"BBBB,1\n")?;
     watch(&twin, &other, &OFFLINE)?;
-    wait_until("the row to be saved", || Ok(twin.status()?.objects.unreplicated > 0))?;
+    log(&twin, &other.join("level.csv"), "BBBB,1\n")?;
     twin.kill();
     fs::remove_dir_all(&notes)?;
     copy_folder(&before, &notes)?;
     twin.set_flags([""; 0]);
     twin.start()?;
-    let conflict = Read::against("site,row\nBBBB,1\n", &["site,row\nAAAA,1\n"]);
+    let conflict = Read::against("site,row\nBBBB,0\nBBBB,1\n", &["site,row\nAAAA,1\n"]);
     wait_until("the conflict", || {
         attempt(&twin, &["sync"])?;
         Ok(station.read("level.csv")? == conflict)

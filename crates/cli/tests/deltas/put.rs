@@ -99,10 +99,10 @@ fn a_retraction_names_what_rests_on_it_and_can_keep_that() -> Result {
     let site = Site::new()?;
     let (gateway, analyst, file) = (site.gateway(), site.analyst(), noise_bytes(0, 50_000));
     let changed = with_insertion(&file, 49_000);
-    let wrong = gateway.put_replicated("wrong.db", &file)?.id.to_string();
-    gateway.put_replicated("right.db", &file)?;
+    let wrong = gateway.put_replicated("right.db", &file)?.id.to_string();
+    gateway.put_replicated("right.db", &with_insertion(&file, 10))?;
     let latest = gateway.put_replicated("right.db", &changed)?.id;
-    let said = String::from_utf8(analyst.command(["retract", "gateway-0/wrong.db"]).output()?.stderr)?;
+    let said = String::from_utf8(analyst.command(["retract", &wrong]).output()?.stderr)?;
     assert!(
         said.contains("2 later versions of gateway-0/right.db") && said.contains(&latest.to_string()),
         "{said}"
@@ -110,13 +110,32 @@ fn a_retraction_names_what_rests_on_it_and_can_keep_that() -> Result {
 
     site.ask(&["retract", "--undo", &wrong])?;
     site.ask(&["retract", "--keep-later", &wrong])?;
-    assert!(analyst.get("gateway-0/wrong.db").is_err());
+    assert!(analyst.get_with_warnings(&wrong)?.1.contains("has been retracted"));
     assert!(fs::read(site.rescue()?.join("gateway-0/right.db"))? == changed);
     assert!(analyst.get_with_warnings("gateway-0/right.db")? == (changed, String::new()));
 
     site.ask(&["retract", "--undo", &wrong])?;
     site.ask(&["retract", &wrong])?;
     assert!(analyst.get("gateway-0/right.db").is_err(), "it is still spared");
+    Ok(())
+}
+
+#[test]
+fn a_retraction_spares_and_names_a_copy_that_was_put_under_another_name() -> Result {
+    let site = Site::new()?;
+    let (gateway, analyst, file) = (site.gateway(), site.analyst(), noise_bytes(0, 50_000));
+    let changed = with_insertion(&file, 49_000);
+    gateway.put_replicated("wrong.db", &file)?;
+    let copy = gateway.put_replicated("right.db", &file)?.id;
+    gateway.put_replicated("right.db", &changed)?;
+    let said = String::from_utf8(analyst.command(["retract", "gateway-0/wrong.db"]).output()?.stderr)?;
+    assert!(
+        said.contains("right.db has some of the same bytes") && said.contains(&copy.to_string()),
+        "{said}"
+    );
+    assert!(analyst.get("gateway-0/wrong.db").is_err());
+    assert!(fs::read(site.rescue()?.join("gateway-0/right.db"))? == changed);
+    assert!(analyst.get_with_warnings("gateway-0/right.db")? == (changed, String::new()));
     Ok(())
 }
 

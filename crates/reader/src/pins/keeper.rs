@@ -251,19 +251,17 @@ impl Pins {
             );
             let (name, file) =
                 (arrival.station.name.full_name(&label.name), label.part.map(|part| part.file));
-            // A pin may name a file by what it is called since another displaced it.
-            let aside = possible_tags(item.id, file, batch.era().map(|era| era.id))
-                .into_iter()
-                .map(|tag| aside_name(&name, tag))
-                .find(|it| !scope.has_name(&name) && scope.has_name(it));
-            Some(Named {
-                name: aside.unwrap_or(name),
-                file,
-                base: label.delta.map(|it| it.base.id),
-                ciphertext,
-            })
+            // A pin may name a file by what it is called since another displaced it. That pin may outlast one of the name itself.
+            let tags = possible_tags(item.id, file, batch.era().map(|era| era.id));
+            let asides = tags.map(|tag| aside_name(&name, tag)).into_iter();
+            let has_own_pin = |aside: &String| {
+                scope.prefixes.iter().any(|it| aside.starts_with(it) && !name.starts_with(it))
+            };
+            let names = Vec::from_iter(asides.filter(has_own_pin).chain([name.clone()]));
+            let base = label.delta.map(|it| it.base.id);
+            Some(names.into_iter().map(move |name| Named { name, file, base, ciphertext }))
         });
-        let objects = Vec::from_iter(objects);
+        let objects = Vec::from_iter(objects.flatten());
         let pinned = objects.iter().filter(|object| scope.has_name(&object.name));
         for (file, name) in
             BTreeSet::from_iter(pinned.filter_map(|object| Some((object.file?, object.name.clone()))))
