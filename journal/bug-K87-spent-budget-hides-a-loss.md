@@ -4,7 +4,7 @@
 
 **Cause.** An account travels as a batch, and a spent budget stopped all batches.
 
-**Fix.** Accounts go regardless, and a `sync` waits for them (`Publisher::has_loss_to_tell`).
+**Fix.** Accounts go at the next visit regardless, and a `sync` waits for them (`Publisher::has_loss_to_tell`). We first dialled for them too, but beside full archives that would spend without end.
 
 **Cost.** A spent budget is passed by one batch with no bodies for each account, and by the check of the roster that any page needs after a start.
 

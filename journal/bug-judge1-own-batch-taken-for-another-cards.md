@@ -7,6 +7,6 @@
 **Cause.** Objects that were on their way to a slow archive are signed again after a removal, and both batches can land. With several priorities, `Flights::maker_of` knows a released object's batch only if it was the last to carry it.
 So the first counts as another disk's, level with this one. The old era's fork then looks left behind, and files that are held back look abandoned.
 
-**Fix.** None yet. The second judge passes over this warning after a removal, by this id.
+**Fix.** A batch is also this disk's if the store's copy at its last position has the same object (`maker_by_copies`). A gateway that has dropped that copy, or has `--keep all`, can still give the false warning.
 
 **Test.** Its script in `testing/known`.

@@ -44,7 +44,7 @@ pub(crate) struct Duties {
 
 impl Duty {
     const ALL: [Self; 5] =
-        [Self::ScrubUnsent, Self::ScrubSmallFiles, Self::ScrubStore, Self::Library, Self::Parity];
+        [Self::Parity, Self::ScrubUnsent, Self::ScrubSmallFiles, Self::ScrubStore, Self::Library];
 
     fn needs_archives(self) -> bool {
         self == Self::Library
@@ -86,6 +86,9 @@ impl Duties {
             // A clock that has gone back must not put it off.
             let waited_s = now_s.checked_sub(last_s).unwrap_or(pause_s);
             if waited_s >= pause_s {
+                // First, so that one which outlasts a sync's timeout does not fail every later sync too.
+                times.insert(duty as u8, (now_s, pause_s));
+                self.save(&times).await;
                 let mut pause = Duration::ZERO;
                 while pause.is_zero() {
                     pause = self.perform(duty, Duration::from_secs(waited_s)).await;
@@ -95,12 +98,16 @@ impl Duties {
             }
         }
         if times != before {
-            let (disk, bytes) =
-                (self.store.disk().clone(), minicbor::to_vec(times).expect("a Vec takes any write"));
-            // If this fails, the next sync does them again.
-            blocking(move || files::save(&*disk, FILE, &bytes)).await.ok();
+            self.save(&times).await;
         }
         has_worked
+    }
+
+    async fn save(&self, times: &BTreeMap<u8, (u64, u64)>) {
+        let (disk, bytes) =
+            (self.store.disk().clone(), minicbor::to_vec(times).expect("a Vec takes any write"));
+        // If this fails, the next sync does them again.
+        blocking(move || files::save(&*disk, FILE, &bytes)).await.ok();
     }
 
     fn all(&self) -> impl Iterator<Item = Duty> + use<> {

@@ -141,10 +141,7 @@ class Judge:
             "has a conflicting version": has_lost_a_card and read["t0"] < self.healed,
             "may have rows that|was removed, wiped or copied": has_lost_a_card,
         }
-        if any(stands and re.search(words, line) for words, stands in causes.items()):
-            return True
-        is_after_a_removal = any(entry["t0"] < read["t1"] for entry in self.of["admin"])
-        return is_after_a_removal and "was removed, wiped or copied" in line and self.known("judge1")
+        return any(stands and re.search(words, line) for words, stands in causes.items())
 
     def last_confirmed(self, read: Entry, station: str) -> float:
         """When the last save of this name began that a `sync` or a `put --wait` had confirmed before the read."""

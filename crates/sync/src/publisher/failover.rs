@@ -235,7 +235,7 @@ impl Publisher {
 
     /// Hears the witnesses, if only they hold up a page. Says whether a visit should name them.
     fn seek_clearance(&mut self, cx: &mut Cx, has_work: bool) -> bool {
-        let has_work = has_work || self.witnesses.clearance().is_demanded();
+        let has_work = has_work || self.has_loss_to_tell(cx) || self.witnesses.clearance().is_demanded();
         let Some(session) =
             self.session.as_ref().filter(|it| has_work && self.witnesses.clearance().can_use(it))
         else {

@@ -4,22 +4,28 @@
 //! Then its outbox is read. Nothing is signed meanwhile, since the answer may begin an era.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use blindmesh_seal::{Batch, Priority, saturating_usize};
-use blindmesh_store::Shelf;
 use blindmesh_store::outbox::MAX_NEWS;
+use blindmesh_store::{Error, Shelf};
 
 use super::Publisher;
 use super::flights::Flights;
 use super::outbox::ShiftedOutbox;
 use super::task::{self, Finished};
-use crate::Keep;
 use crate::cx::Cx;
 use crate::job::Effort;
+use crate::{Keep, Now};
 
-/// What waits behind a read of an outbox, in the order in which it came. The read is for the first.
+/// How long the store is waited for. After that a batch passes for another disk's, which can only cost a warning.
+const COLD_PATIENCE: Duration = Duration::from_secs(5);
+const COLD_RETRY: Duration = Duration::from_millis(5);
+
+/// What waits behind a read of the disk, in the order in which it came. The read is for the first. If it is the store's, the
+/// second field says when it began.
 #[derive(Default)]
-pub(super) struct Unjudged(VecDeque<Shown>);
+pub(super) struct Unjudged(VecDeque<Shown>, Option<Now>);
 
 pub(super) enum Shown {
     Batch(Batch),
@@ -30,6 +36,8 @@ enum Maker {
     ThisDisk,
     Another,
     Ask(ShiftedOutbox),
+    /// The store has yet to read our copy.
+    Cold,
 }
 
 impl Unjudged {
@@ -52,10 +60,8 @@ impl Flights {
             Maker::ThisDisk
         } else if (outbox.cursor().position..outbox.end()).contains(&(batch.end() - 1)) {
             Maker::Ask(outbox.clone())
-        } else if has_landed_last_of(cx, batch) {
-            Maker::ThisDisk
         } else {
-            Maker::Another
+            maker_by_copies(cx, batch)
         }
     }
 }
@@ -66,12 +72,18 @@ fn has_last_of(outbox: &ShiftedOutbox, batch: &Batch) -> bool {
 }
 
 /// A batch that was signed again has left its first form on some archive. Only a store that follows nobody shows what landed.
-fn has_landed_last_of(cx: &mut Cx, batch: &Batch) -> bool {
+fn maker_by_copies(cx: &mut Cx, batch: &Batch) -> Maker {
     let (position, last) = (batch.end() - 1, batch.items().last().map(|item| item.id));
     let stored = cx.store.at(Shelf::Listed, cx.me(), position).unwrap_or_default();
-    let has_it =
-        |ours: Batch| ours.items().nth(saturating_usize(position - ours.first())).map(|item| item.id) == last;
-    cx.config.keep == Keep::Own && stored.iter().any(|ours| cx.store.holdings().batch(ours).is_ok_and(has_it))
+    for ours in stored.iter().filter(|_| cx.config.keep == Keep::Own) {
+        let index = saturating_usize(position - ours.first);
+        match cx.store.holdings().batch(ours) {
+            Ok(ours) if ours.items().nth(index).map(|item| item.id) == last => return Maker::ThisDisk,
+            Err(Error::Cold) => return Maker::Cold,
+            _ => {}
+        }
+    }
+    Maker::Another
 }
 
 impl Publisher {
@@ -96,6 +108,15 @@ impl Publisher {
         }
     }
 
+    pub(super) fn tick_shown(&mut self, cx: &mut Cx) {
+        if self.flights.unjudged.1.is_some() {
+            self.judge_shown(cx, None);
+            if self.flights.unjudged.is_empty() {
+                self.stir(cx);
+            }
+        }
+    }
+
     /// `found` is whether the outbox has the first, if it has been read.
     pub(super) fn judge_shown(&mut self, cx: &mut Cx, mut found: Option<bool>) {
         while let Some(shown) = self.flights.unjudged.0.pop_front() {
@@ -109,8 +130,14 @@ impl Publisher {
                     continue;
                 }
             };
+            let cold_since = self.flights.unjudged.1.take().unwrap_or(cx.now);
             let is_own = match (found.take(), self.flights.maker_of(cx, &batch)) {
                 (Some(is_own), _) => is_own,
+                (None, Maker::Cold) if cx.now < cold_since + COLD_PATIENCE => {
+                    self.flights.unjudged.0.push_front(Shown::Batch(batch));
+                    self.flights.unjudged.1 = Some(cold_since);
+                    return cx.wake_by(cx.now + COLD_RETRY);
+                }
                 (None, Maker::Ask(outbox)) => {
                     self.flights.unjudged.0.push_front(Shown::Batch(batch.clone()));
                     let log = outbox.priority();

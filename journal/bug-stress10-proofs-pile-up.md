@@ -1,0 +1,13 @@
+# stress10: a gateway's memory grew with the backlog that it drained
+
+**How it showed.** A model that tested under stress drained a million small objects over a fast link. The gateway passed its bound of 32 MiB.
+
+**Cause.** The outbox keeps the id of each replicated object until it has let go of that. Letting go waits for the store's copy to be durable, and reads the log again, and nothing kept the sending from running ahead of it.
+
+**Fix.** No more is cut while 32,768 landed objects wait to be let go (`Landed::is_far_ahead`).
+
+**Measured.** In one run of the script, the release build's peak went from 15 to 37 MiB before the fix. With a bound of 65,536, a debug build's went from 20 to 31. The bound was then halved.
+
+**Cost.** A drain of very many small objects goes no faster than the card can clear them.
+
+**Test.** Its script.
