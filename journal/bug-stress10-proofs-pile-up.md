@@ -6,7 +6,7 @@
 
 **Fix.** No more is cut while 32,768 landed objects wait to be let go (`Landed::is_far_ahead`).
 
-**Measured.** In one run of the script, the release build's peak went from 15 to 37 MiB before the fix. With a bound of 65,536, a debug build's went from 20 to 31. The bound was then halved.
+**Measured.** In one run of the script, the release build's peak went from 15 to 37 MiB before the fix. With a bound of 65,536, a debug build's went from 20 to 31. With 32,768, and other changes merged, it went from 22 to 30.
 
 **Cost.** A drain of very many small objects goes no faster than the card can clear them.
 
