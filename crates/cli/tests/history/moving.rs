@@ -282,7 +282,7 @@ fn whatever_the_order_a_follower_gets_just_the_rows_of_the_files_that_have_had_a
                 at = end;
             }
         }
-        let mut printed = BTreeSet::new();
+        let mut printed = Vec::new();
         while !parts.is_empty() {
             // They are saved as they are to arrive. So each log keeps its order, and no rows are saved before the move that they follow.
             let some = Vec::from_iter((0..parts.len().min(25)).map(|_| {
@@ -299,7 +299,8 @@ fn whatever_the_order_a_follower_gets_just_the_rows_of_the_files_that_have_had_a
             }))?;
             printed.extend(scene.follow()?);
         }
-        assert_eq!(&printed ^ &due, BTreeSet::new(), "round {round}");
+        printed.sort();
+        assert_eq!(printed, Vec::from_iter(due), "round {round}");
     }
     Ok(())
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use blindmesh_seal::{BatchRef, MAX_POSITION, MachineId, ObjectId};
 use minicbor::{Decode, Encode};
@@ -14,6 +15,11 @@ use crate::excerpt::{Source, Tried, batches_at};
 
 /// A bookmark stays short.
 const MOST_OWED: usize = 256;
+/// It knows of so many moves, and of fewer once it is written down. Any other is looked up.
+const MOST_MOVES: usize = 1024;
+const MOST_WRITTEN_MOVES: usize = 64;
+/// A gateway gathers rows for a minute. After this, a part that may be a copy is given all the same.
+const LONGEST_HOLD: Duration = Duration::from_secs(75);
 
 /// Those of a bookmark's debts that wait for something other than an archive's answer.
 #[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
@@ -27,6 +33,17 @@ pub(super) struct Debts {
     /// The one that has had no news for longest comes first.
     #[n(2)]
     pub moves: Vec<Move>,
+    /// Whether any move that may matter has been dropped from those.
+    #[cbor(n(3), default)]
+    pub lacks_moves: bool,
+}
+
+/// An owed object that has the rows of another log. The next news of either file shows whether that was merged into it.
+#[derive(Clone, Debug)]
+pub(super) struct Hold {
+    object: Arrived,
+    log: ObjectId,
+    since: Instant,
 }
 
 /// An object that lacks the part which ends at some offset of its file: a move for its earlier rows, and any other for its first.
@@ -63,6 +80,20 @@ pub(super) enum Turn {
 }
 
 impl Debts {
+    pub fn note_move(&mut self, moved: Move) {
+        if self.moves.len() >= MOST_MOVES {
+            let oldest = self.moves.iter().position(|it| !it.is_undecided).unwrap_or(0);
+            self.lacks_moves |= self.moves.remove(oldest).may_matter();
+        }
+        self.moves.push(moved);
+    }
+
+    pub fn to_write(&self) -> Self {
+        let (mut debts, older) = (self.clone(), self.moves.len().saturating_sub(MOST_WRITTEN_MOVES));
+        debts.lacks_moves |= debts.moves.extract_if(..older, |it| !it.is_undecided).filter(Move::may_matter).count() > 0;
+        debts
+    }
+
     pub fn are_possible(&self) -> bool {
         let withheld = self.withheld.values().flatten().cloned();
         let mut all = self.waits.iter().map(|it| it.batch.positions()).chain(withheld);
@@ -80,6 +111,20 @@ impl Bookmark {
         let has_room = self.owed.len() < MOST_OWED;
         self.owed.extend(has_room.then(|| (arrived.batch(), arrived.id())));
         has_room
+    }
+
+    /// Puts off an object until there is news of its file or of this `log`, or for a short while. False if it cannot.
+    pub(super) fn hold(&mut self, object: &Arrived, log: ObjectId) -> bool {
+        let is_held = self.owed.len() < MOST_OWED / 2 && self.put_off(object);
+        self.holds.extend(is_held.then(|| Hold { object: object.clone(), log, since: Instant::now() }));
+        is_held
+    }
+
+    /// The objects that were held for any of this news.
+    pub(super) fn release(&mut self, news: &[Arrived]) -> Vec<Arrived> {
+        let is_over = |hold: &mut Hold| news.iter().any(|it| [hold.log, hold.object.file].contains(&it.file));
+        let over = self.holds.extract_if(.., is_over).map(|it| Arrived { turn: Turn::Owed, ..it.object });
+        over.filter(|it| self.owed.remove(&(it.batch(), it.id()))).collect()
     }
 
     /// Notes that an object is to be given again once an earlier part can be had. One that is lost never can, so the oldest makes room.
@@ -113,8 +158,9 @@ impl Feed {
     /// The objects that are worth another try, which the bookmark then no longer owes. `None` if it owes none that can be found.
     pub async fn owed(&self, bookmark: &mut Bookmark) -> Option<Vec<Arrived>> {
         let mut found = self.restored(bookmark).await;
+        bookmark.holds.retain(|it| it.since.elapsed() < LONGEST_HOLD);
         for (batch, id) in bookmark.owed.clone() {
-            if let Some(object) = self.find(batch, id).await {
+            if bookmark.holds.iter().all(|it| it.object.id() != id) && let Some(object) = self.find(batch, id).await {
                 found.push(Arrived { turn: Turn::Owed, ..object });
                 bookmark.owed.remove(&(batch, id));
             }

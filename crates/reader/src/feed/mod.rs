@@ -4,13 +4,16 @@
 //! comes late is, and so is the other side of a fork.
 //!
 //! `moves` chooses the news of the files that are followed, `debts` keeps what cannot be given yet, and `neighbours` finds a file's other parts.
-//! `losses` says what a station's logs lack, and `saved_again` and `given` find the news that only repeats earlier rows.
+//! `losses` says what a station's logs lack, and `saved_again` and `taken_up` find the news that only repeats earlier rows.
+//! `recent` is the latter's memory.
 
 mod debts;
 mod losses;
 mod moves;
 mod neighbours;
+mod recent;
 mod saved_again;
+mod taken_up;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -19,13 +22,13 @@ use std::sync::{Arc, Weak};
 
 use blindmesh_pack::delta::MAX_BASES;
 use blindmesh_roster::{Roster, StationName};
-use blindmesh_seal::{Base, BatchId, BatchRef, Delta, MAX_POSITION, MachineId, Mark, ObjectId, Part};
+use blindmesh_seal::{Base, BatchId, BatchRef, Delta, EraId, MAX_POSITION, MachineId, Mark, ObjectId, Part};
 use blindmesh_store::Run;
 use bytes::Bytes;
 use futures_util::FutureExt;
 
 pub use self::debts::MissingPart;
-use self::debts::{Debts, Turn};
+use self::debts::{Debts, Hold, Turn};
 pub use self::moves::Chosen;
 pub use self::saved_again::SavedAgain;
 use crate::excerpt::{
@@ -49,7 +52,7 @@ pub struct Feed {
     stations: BTreeMap<StationName, Vec<MachineId>>,
 }
 
-/// How far a follower has got with one station. It has no name and no row, only hashes and positions.
+/// How far a follower has got with one station. What is written of it has no name and no row, only hashes and positions.
 #[derive(Clone, Debug, Default)]
 pub struct Bookmark {
     runs: BTreeMap<MachineId, Vec<Run>>,
@@ -64,6 +67,9 @@ pub struct Bookmark {
     settled: BTreeMap<MachineId, (Vec<Run>, Vec<BatchId>)>,
     /// What was last gone by in looking for losses. That too only saves work.
     searched: losses::Searched,
+    /// These two only keep rows from coming twice, and are not written down.
+    recent: Arc<recent::Recent>,
+    holds: Vec<Hold>,
 }
 
 /// An object that has reached the archives: a whole file, or some more of one.
@@ -81,6 +87,7 @@ pub struct Arrived {
     pub time_ns: u64,
     /// When it was saved, by the same clock.
     saved_ns: u64,
+    card: (MachineId, Option<EraId>),
     turn: Turn,
     part: Option<Part>,
     object: Located,
@@ -358,6 +365,7 @@ impl Feed {
                 size: it.size,
                 time_ns: object.time_ns,
                 saved_ns: it.label.time_ns,
+                card: (producer, open.batch.era().map(|era| era.id)),
                 turn: Turn::News,
                 part: it.label.part,
                 object,
@@ -428,7 +436,7 @@ impl Bookmark {
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = minicbor::to_vec((&self.runs, &self.owed)).expect("a Vec takes any write");
-        minicbor::encode((&self.debts, self.has_skipped), &mut bytes).expect("a Vec takes any write");
+        minicbor::encode((self.debts.to_write(), self.has_skipped), &mut bytes).expect("a Vec takes any write");
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         f.write_str(&hex::encode(bytes))
     }

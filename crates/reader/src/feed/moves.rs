@@ -4,20 +4,18 @@
 //! is moved away is followed on, since its last rows are often first seen after its rotation. Parts may arrive in any order.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use blindmesh_roster::StationName;
 use blindmesh_seal::ObjectId;
 use minicbor::{Decode, Encode};
 
 use super::debts::{MissingPart, Turn};
-use super::{Arrived, Bookmark, Feed, unfollowed};
+use super::{Arrived, Bookmark, Feed, SavedAgain, unfollowed};
 use crate::Result;
 use crate::excerpt::Tried;
 
-/// A bookmark has no more moves than this.
-const MOST_MOVES: usize = 64;
-
-/// A file's move to a name that is not followed.
+/// A place from which a file's parts may have names that are not followed.
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
 pub(super) struct Move {
     #[n(0)]
@@ -30,6 +28,9 @@ pub(super) struct Move {
     /// Whether the file is known to have had a followed name just before. That is looked up only once it has more rows.
     #[n(3)]
     was_followed: Option<bool>,
+    /// Whether rows have been passed over, although a part that has not arrived may have a followed name.
+    #[cbor(n(4), default)]
+    pub is_undecided: bool,
 }
 
 /// What is to be given.
@@ -39,6 +40,8 @@ pub struct Chosen {
     pub objects: Vec<Arrived>,
     /// The names to which files have been moved whose earlier rows have not all been found.
     pub lacking: Vec<String>,
+    /// What the objects only repeat.
+    pub saved_again: SavedAgain,
 }
 
 struct Chooser<'a> {
@@ -47,19 +50,31 @@ struct Chooser<'a> {
     followed: &'a (dyn Fn(&str) -> bool + Sync),
     /// The bookmark has passed these, and they have yet to be looked at.
     to_come: HashSet<ObjectId>,
+    /// The files that are another card's copies of followed ones.
+    heirs: HashSet<ObjectId>,
     chosen: Chosen,
 }
 
 impl Feed {
     /// Those of the news, or of what was owed, that belong to followed files, with whatever has waited for them.
+    /// `is_a_last_end` says where a file is known to end, with rows that it alone has.
     pub async fn choose(
         &self,
         (station, bookmark): (&StationName, &mut Bookmark),
         news: Vec<Arrived>,
         followed: &(dyn Fn(&str) -> bool + Sync),
+        is_a_last_end: impl Fn(&super::Joint) -> bool,
     ) -> Result<Chosen> {
         let (to_come, follows_all) = (news.iter().map(Arrived::id).collect(), followed(&station.prefix()));
-        let mut chooser = Chooser { feed: self, bookmark, followed, to_come, chosen: Chosen::default() };
+        let mut chosen = Chosen::default();
+        for held in bookmark.release(&news) {
+            let (producer, mut held) = (held.batch().producer, vec![held]);
+            self.keep_trusted(producer, &mut held).map_err(unfollowed)?;
+            chosen.objects.extend(held);
+        }
+        news.iter().filter(|it| it.size == 0).for_each(|it| Arc::make_mut(&mut bookmark.recent).note(it));
+        let heirs = self.heirs((station, bookmark), &news, followed, &mut chosen.saved_again.doubts).await?;
+        let mut chooser = Chooser { feed: self, bookmark, followed, to_come, heirs, chosen };
         for object in news {
             let is_due = if follows_all { Ok(true) } else { chooser.is_due(&object).await };
             chooser.to_come.remove(&object.id());
@@ -73,11 +88,36 @@ impl Feed {
         for retracted in chosen.objects.extract_if(.., |it| self.is_retracted(it)) {
             self.withhold(bookmark, &retracted);
         }
+        let Chosen { objects, saved_again, .. } = &mut chosen;
+        let coming: HashSet<_> = objects.iter().filter_map(|it| Some(it.joints()?.1)).collect();
+        let only_adds = |it: &Arrived| it.joints().is_some_and(|(start, _)| coming.contains(&start) || is_a_last_end(&start));
+        self.find_saved_again((station, bookmark), objects, |it| !only_adds(it), followed, saved_again).await?;
+        self.find_taken_up(bookmark, objects, followed, saved_again).await;
         Ok(chosen)
     }
 }
 
+impl Bookmark {
+    /// Whether a part is given whatever its name, since its file has had a followed one.
+    pub(super) fn follows_on(&self, object: &Arrived) -> bool {
+        self.debts.moves.iter().any(|it| it.was_followed == Some(true) && it.leads_to(object))
+    }
+
+    pub(super) fn follows_file(&self, file: ObjectId) -> bool {
+        let is_it = |it: &Move| self.runs.keys().any(|&producer| ObjectId::of_file(producer, it.file) == file);
+        self.debts.moves.iter().any(|it| it.was_followed == Some(true) && is_it(it))
+    }
+}
+
 impl Move {
+    fn at(object: &Arrived, offset: u64, was_followed: Option<bool>) -> Option<Self> {
+        Some(Self { file: object.part?.file, offset, place: (object.position(), object.saved_ns), was_followed, is_undecided: false })
+    }
+
+    pub fn may_matter(&self) -> bool {
+        self.was_followed != Some(false) || self.is_undecided
+    }
+
     fn leads_to(&self, object: &Arrived) -> bool {
         object.part.is_some_and(|part| part.file == self.file && self.offset <= part.offset)
     }
@@ -94,11 +134,7 @@ impl Chooser<'_> {
             return Ok(true);
         }
         if is_named {
-            let key = object.part.map(|part| (part.file, object.end()));
-            if let Some(index) = self.moves().iter().position(|it| Some((it.file, it.offset)) == key) {
-                let passed = self.passed_since(self.moves()[index], object).await?;
-                self.follow_on(index, passed);
-            }
+            self.follow_from_end_of(object, is_move).await?;
             // Under old labels, a file's first rows under its new name were all that told of its move.
             let has_one_before = || {
                 self.chosen.objects.iter().rev().any(|it| (it.file, it.end()) == (object.file, object.offset))
@@ -111,17 +147,57 @@ impl Chooser<'_> {
         if is_move {
             return self.move_out(object).await.map(|()| false);
         }
-        let mut has_moved = false;
+        if self.heirs.remove(&object.file) && !self.is_followed_on(object) {
+            self.follow_from_end_of(object, true).await?;
+            self.follow_from(object, 0);
+        }
+        if self.bookmark.debts.lacks_moves && object.offset > 0 && !self.moves().iter().any(|it| it.leads_to(object)) {
+            let (was_followed, is_undecided) = self.recall(object).await?;
+            let recalled = Move::at(object, if was_followed { object.offset } else { 0 }, Some(was_followed));
+            recalled.inspect(|&it| self.bookmark.debts.note_move(Move { is_undecided, ..it }));
+        }
+        let mut last_move = None;
         for index in 0..self.moves().len() {
             if self.moves()[index].leads_to(object) {
-                has_moved = true;
+                last_move = Some(index);
                 if self.was_followed(index, object).await? {
                     self.follow_on(index, Vec::new());
                     return Ok(true);
                 }
             }
         }
-        Ok(object.turn == Turn::Owed && !has_moved)
+        last_move.inspect(|&index| self.bookmark.debts.moves[index..].rotate_left(1));
+        Ok(object.turn == Turn::Owed && last_move.is_none())
+    }
+
+    /// Follows the rest of a followed object's file, if that is known to have moved there, and adds what has overtaken it.
+    async fn follow_from_end_of(&mut self, object: &Arrived, has_moved: bool) -> Tried<()> {
+        let Some(end) = Move::at(object, object.end(), None) else { return Ok(()) };
+        let known = self.moves().iter().find(|it| it.file == end.file && (it.offset == end.offset || it.is_undecided));
+        let place = known.filter(|it| it.offset == end.offset && !has_moved).map_or(end.place, |it| it.place);
+        if has_moved || known.is_some() {
+            let passed = self.passed_since(Move { place, ..end }, object).await?;
+            self.chosen.objects.extend(passed);
+            self.follow_from(object, end.offset);
+        }
+        Ok(())
+    }
+
+    /// Notes that all the passed parts of an object's file have been given from this offset on, and that any more are to be.
+    fn follow_from(&mut self, object: &Arrived, offset: u64) {
+        let Some(from) = Move::at(object, offset, Some(true)) else { return };
+        self.bookmark.debts.moves.retain(|it| it.file != from.file || it.offset < offset);
+        self.bookmark.debts.note_move(from);
+    }
+
+    /// Whether an object's file has had a followed name, and if not, whether some of its earlier parts are yet to be seen.
+    async fn recall(&self, object: &Arrived) -> Tried<(bool, bool)> {
+        let (followed, to_come) = (self.followed, &self.to_come);
+        let is_earlier = |it: &Arrived| it.end() <= object.offset && !to_come.contains(&it.id());
+        let mut parts = self.feed.passed_parts(self.bookmark, object, |it| is_earlier(it) && followed(&it.name)).await?;
+        parts.retain(is_earlier);
+        let was_followed = parts.iter().any(|it| followed(&it.name));
+        Ok((was_followed, !was_followed && !Arrived::reach(&parts, object.offset)))
     }
 
     async fn take(&mut self, object: Arrived, is_due: bool) {
@@ -137,8 +213,13 @@ impl Chooser<'_> {
         &self.bookmark.debts.moves
     }
 
+    fn has_passed(&self, object: &Arrived) -> bool {
+        let mut runs = self.bookmark.runs.get(&object.batch().producer).into_iter().flatten();
+        !self.to_come.contains(&object.id()) && runs.any(|run| run.positions().contains(&object.position()))
+    }
+
     fn is_followed_on(&self, object: &Arrived) -> bool {
-        self.moves().iter().any(|it| it.was_followed == Some(true) && it.leads_to(object))
+        self.bookmark.follows_on(object)
     }
 
     /// Adds the parts that lead up to `end` under names which are not followed. The `last` of them may be at hand.
@@ -166,18 +247,20 @@ impl Chooser<'_> {
             parts.push(part);
         }
         parts.retain(|it| !self.is_followed_on(it));
+        if moved.size == 0 && end < moved.offset {
+            parts.retain(|it| self.has_passed(it));
+            self.follow_from(moved, end);
+        }
         self.chosen
             .objects
             .extend(parts.into_iter().rev().map(|it| Arrived { name: moved.name.clone(), ..it }));
     }
 
     async fn move_out(&mut self, moved: &Arrived) -> Tried<()> {
-        let Some(part) = moved.part else { return Ok(()) };
-        let moves = &mut self.bookmark.debts.moves;
-        let known = moves.extract_if(.., |it| (it.file, it.offset) == (part.file, part.offset)).next();
-        moves.drain(..moves.len().saturating_sub(MOST_MOVES - 1));
-        let (index, place) = (moves.len(), (moved.position(), moved.saved_ns));
-        moves.push(known.unwrap_or(Move { file: part.file, offset: part.offset, place, was_followed: None }));
+        let (Some(new), debts) = (Move::at(moved, moved.offset, None), &mut self.bookmark.debts) else { return Ok(()) };
+        let known = debts.moves.extract_if(.., |it| (it.file, it.offset) == (new.file, new.offset)).next();
+        debts.note_move(known.unwrap_or(new));
+        let index = debts.moves.len() - 1;
         let passed = self.passed_since(self.moves()[index], moved).await?;
         if !passed.is_empty() && self.was_followed(index, moved).await? {
             self.follow_on(index, passed);
@@ -197,8 +280,7 @@ impl Chooser<'_> {
         let producer = sibling.batch().producer;
         let runs = self.bookmark.runs.get(&producer).map_or(&[][..], Vec::as_slice);
         let mut parts = self.feed.saved_since((producer, runs), moved.place, was_passed_over).await?;
-        let trusted = self.feed.runs_of(producer)?;
-        parts.retain(|it| trusted.iter().any(|run| run.positions().contains(&it.position())));
+        self.feed.keep_trusted(producer, &mut parts)?;
         parts.sort_by_key(|it| (it.offset, it.id()));
         parts.dedup_by_key(|it| it.id());
         Ok(parts)
@@ -212,12 +294,19 @@ impl Chooser<'_> {
         }
         let is_named = |it: &Arrived| followed(&it.name);
         let found = self.feed.ending_at(later, offset, is_named).await?;
-        Ok(*self.bookmark.debts.moves[index].was_followed.insert(found.iter().any(is_named)))
+        let (was_followed, is_undecided) = match found.iter().any(is_named) {
+            true => (true, false),
+            false if self.bookmark.debts.lacks_moves => self.recall(later).await?,
+            false => (false, found.iter().all(|it| it.size == 0)),
+        };
+        let moved = &mut self.bookmark.debts.moves[index];
+        *moved = Move { was_followed: Some(was_followed), is_undecided, ..*moved };
+        Ok(was_followed)
     }
 
     fn follow_on(&mut self, index: usize, passed: Vec<Arrived>) {
         let moved = self.bookmark.debts.moves.remove(index);
-        self.bookmark.debts.moves.push(Move { was_followed: Some(true), ..moved });
+        self.bookmark.debts.moves.push(Move { was_followed: Some(true), is_undecided: false, ..moved });
         self.chosen.objects.extend(passed);
     }
 }

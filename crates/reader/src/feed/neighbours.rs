@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use blindmesh_seal::{MachineId, Priority};
 use blindmesh_store::Run;
 
-use super::{Arrived, Feed, unfollowed};
+use super::{Arrived, Bookmark, Feed, unfollowed};
 use crate::Result;
 use crate::excerpt::{NoShortcut, Source, Tried, walk_back};
 
@@ -58,8 +58,14 @@ impl Walk {
 }
 
 impl Arrived {
+    /// Whether some parts of one file have all its bytes up to an offset.
+    pub(super) fn reach(parts: &[Self], offset: u64) -> bool {
+        let bytes = rangemap::RangeSet::from_iter(parts.iter().filter(|it| it.size > 0).map(|it| it.offset..it.end()));
+        bytes.gaps(&(0..offset)).next().is_none()
+    }
+
     /// Whether it was saved before the object with this position and time. Only one log's positions can be compared.
-    fn is_before(&self, position: u64, saved_ns: u64) -> bool {
+    pub(super) fn is_before(&self, position: u64, saved_ns: u64) -> bool {
         if Priority::at(self.position()) == Priority::at(position) {
             self.position() < position
         } else {
@@ -127,6 +133,51 @@ impl Feed {
             }
         }
         Ok(walks)
+    }
+
+    /// The trusted parts of a `sibling`'s file that a bookmark has passed, back to its first. It stops at any that `is_enough`.
+    pub(super) async fn passed_parts(
+        &self,
+        bookmark: &Bookmark,
+        sibling: &Arrived,
+        is_enough: impl Fn(&Arrived) -> bool,
+    ) -> Tried<Vec<Arrived>> {
+        let (producer, mut found) = (sibling.batch().producer, Vec::<Arrived>::new());
+        let runs = bookmark.runs.get(&producer).map_or(&[][..], Vec::as_slice);
+        let mut walks = Vec::from_iter(runs.iter().map(|&run| Walk::new(producer, run)));
+        while !walks.is_empty() && !found.iter().any(&is_enough) {
+            let mut oldest = Vec::new();
+            for walk in &mut walks {
+                let objects = walk.step(self).await?;
+                oldest.push(objects.last().cloned());
+                found.extend(objects.into_iter().filter(|it| it.file == sibling.file));
+            }
+            self.keep_trusted(producer, &mut found)?;
+            let (first, mut oldest) = (found.iter().find(|it| it.offset == 0), oldest.into_iter());
+            walks.retain(|walk| {
+                let pair = oldest.next().flatten().zip(first);
+                !walk.is_over() && !pair.is_some_and(|(it, first)| it.is_before(first.position(), first.saved_ns))
+            });
+        }
+        Ok(found)
+    }
+
+    /// About so many of the last trusted objects of each run.
+    pub(super) async fn last_on(&self, producer: MachineId, runs: &[Run], count: u64) -> Tried<Vec<Arrived>> {
+        let mut found = Vec::new();
+        for &run in runs {
+            let mut walk = Walk::new(producer, Run { start: run.start.max(run.end.saturating_sub(count)), ..run });
+            while !walk.is_over() {
+                found.extend(walk.step(self).await?);
+            }
+        }
+        self.keep_trusted(producer, &mut found).map(|()| found)
+    }
+
+    pub(super) fn keep_trusted(&self, producer: MachineId, objects: &mut Vec<Arrived>) -> Tried<()> {
+        let trusted = self.runs_of(producer)?;
+        objects.retain(|it| trusted.iter().any(|run| run.positions().contains(&it.position())));
+        Ok(())
     }
 
     /// Those objects on some runs that are `wanted`, and were saved since the one with this position and time.

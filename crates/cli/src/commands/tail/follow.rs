@@ -256,26 +256,14 @@ impl Follower {
         is_retry: bool,
     ) -> Result<Found, ReadError> {
         let news = if is_retry { feed.owed(bookmark).await } else { feed.news(station, bookmark).await? };
-        let Chosen { objects, lacking } = match news {
+        let is_a_last_end = |joint: &Joint| self.ends.contains_key(joint) && !self.repeating.contains(joint);
+        let Chosen { objects, lacking, saved_again } = match news {
             Some(news) => {
-                feed.choose((station, bookmark), news, &|name| self.selection.has_name(name)).await?
+                feed.choose((station, bookmark), news, &|name| self.selection.has_name(name), is_a_last_end).await?
             }
             None if is_retry => return Ok(Found::NoNews(None)),
             None => return Ok(Found::NoNews(feed.losses(station, bookmark).await?)),
         };
-        let coming: HashSet<_> = objects.iter().filter_map(|it| Some(it.joints()?.1)).collect();
-        let is_a_last_end = |joint: &Joint| self.ends.contains_key(joint) && !self.repeating.contains(joint);
-        let only_adds = |it: &Arrived| {
-            it.joints().is_some_and(|(start, _)| coming.contains(&start) || is_a_last_end(&start))
-        };
-        let saved_again = feed
-            .saved_again(
-                (station, bookmark),
-                &objects,
-                |it| !only_adds(it),
-                |name| self.selection.has_name(name),
-            )
-            .await?;
         let lack = |name| {
             format!(
                 "A file was moved to {name}, and not all its earlier rows were found. They will be printed if they \

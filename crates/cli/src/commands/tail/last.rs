@@ -17,7 +17,7 @@ use crate::selection::Selection;
 
 /// The first guess at a row's length. A file whose rows are longer is asked for again.
 const ROW_BYTES: u64 = 80;
-/// A file is not called binary for fewer of its last bytes than this, which may only be a log's damage.
+/// A file is not called binary for fewer of its last bytes than this, which may only be a log's damage. Zeros do not count.
 const SAMPLE_BYTES: u64 = 8 << 10;
 const STATIONS_AT_ONCE: usize = 32;
 /// The ends of files are read so much at a time. Their rows take several times that.
@@ -244,7 +244,8 @@ async fn ending_of(file: &File, lines: u64, asked_from: u64) -> Result<Ending, R
     let is_from_a_start = from == 0 || asked_from < from;
     let mut cutter = Cutter::at(from, !is_from_a_start);
     let Ok(mut all) = cutter.cut(&bytes) else {
-        return Ok(if is_from_a_start || size - from >= SAMPLE_BYTES {
+        let sampled = bytes.iter().filter(|&&byte| byte != 0).count() as u64;
+        return Ok(if is_from_a_start || sampled >= SAMPLE_BYTES || size - from >= BYTES_AT_ONCE {
             Ending::NotRows
         } else {
             Ending::TooShort

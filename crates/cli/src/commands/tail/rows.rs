@@ -10,6 +10,9 @@ use super::Row;
 /// A line that is as long as this is no row.
 pub const MAX_ROW_BYTES: usize = 128 << 10;
 
+/// Among noise, fewer bytes than this can be text by chance.
+const SCRAP_BYTES: usize = 12;
+
 /// It is a picture, say, or UTF-16.
 #[derive(Debug)]
 pub struct NotRows;
@@ -24,6 +27,9 @@ pub struct Cutter {
     is_in_mid_row: bool,
     /// Once it is, noise costs only the lines that have it.
     is_text: bool,
+    /// How many fields its last row had, and whether noise has come since.
+    last_fields: usize,
+    follows_noise: bool,
 }
 
 #[derive(Clone, Default)]
@@ -34,6 +40,8 @@ pub struct Line {
     ended: bool,
     /// Whether it ended in bytes that are mostly not text, so that it must prove to be.
     is_among_noise: bool,
+    /// Whether it is short, follows noise, and is unlike the last row. Binary records have such lines by chance.
+    is_a_scrap: bool,
 }
 
 impl NotRows {
@@ -90,11 +98,17 @@ impl Cutter {
             self.line.is_among_noise = is_among_noise;
             self.line.bytes.end += piece.len() as u64;
             self.line.text.extend(&text[..text.len().min(MAX_ROW_BYTES - self.line.text.len())]);
+            let fields = self.line.text.split(|byte| b",;\t ".contains(byte)).count();
+            self.line.is_a_scrap = self.follows_noise && self.line.text.len() < SCRAP_BYTES && fields != self.last_fields;
             let is_more_ending =
                 mem::replace(&mut self.follows_a_return, ending == Some(b'\r')) && text.is_empty();
             if ending.is_some() {
                 let next = Self::at(self.line.bytes.end, false).line;
                 let line = Line { ended: true, ..mem::replace(&mut self.line, next) };
+                if !is_more_ending {
+                    self.follows_noise = is_among_noise && !line.is_row();
+                    self.last_fields = if self.follows_noise { self.last_fields } else { fields };
+                }
                 lines.extend((!mem::take(&mut self.is_in_mid_row) && !is_more_ending).then_some(line));
             }
         }
@@ -115,10 +129,12 @@ impl Line {
             self.text.strip_prefix("\u{feff}".as_bytes()).filter(|_| offset == 0).unwrap_or(&self.text);
         let row = str::from_utf8(text)
             .map_or_else(|_| text.iter().copied().map(char::from).collect(), str::to_owned);
-        let is_plain =
-            str::from_utf8(text).is_ok_and(|it| !it.contains(|it: char| it.is_control() && it != '\t'));
-        let is_row = !is_noise(&self.text) && (!self.is_among_noise || is_plain && !text.is_empty());
-        is_row.then(|| Row { name: name.to_owned(), file, offset, row, ended: self.ended })
+        self.is_row().then(|| Row { name: name.to_owned(), file, offset, row, ended: self.ended })
+    }
+
+    fn is_row(&self) -> bool {
+        let is_plain = |it: &str| !it.is_empty() && !it.contains(|it: char| it.is_control() && it != '\t');
+        !is_noise(&self.text) && (!self.is_among_noise || !self.is_a_scrap && str::from_utf8(&self.text).is_ok_and(is_plain))
     }
 }
 
