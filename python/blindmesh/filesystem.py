@@ -10,8 +10,8 @@ from functools import partial
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 from fsspec.utils import glob_translate
 
-from .listings import Listings
-from .program import NotWhole, Program
+from .listings import Listings, with_lasting_names
+from .program import NotWhole, Program, escape
 from .queries import Queries, arrow_handler, first_opened_by
 
 # Each block costs a round trip to the archives, so blocks are large.
@@ -76,7 +76,7 @@ class FileSystem(AbstractFileSystem):
     def versions(self, path):
         """Every version of a name, the latest first. `open` takes the `version` of any."""
         path = self._strip_protocol(path)
-        return [entry for entry in self._list("--versions", _escape(path)) if entry["name"] == path]
+        return [entry for entry in self._list("--versions", escape(path)) if entry["name"] == path]
 
     def find(self, path, maxdepth=None, withdirs=False, detail=False, since=None, until=None, **_):
         """All the files under a folder, in one listing. `since` and `until` are as on the command line."""
@@ -87,19 +87,21 @@ class FileSystem(AbstractFileSystem):
         def is_wanted(name):
             return is_within(name) and (maxdepth is None or name.count("/") < top + maxdepth)
 
-        return self._search(_escape(path), is_wanted, withdirs, detail, since, until)
+        return self._search(escape(path), is_wanted, withdirs, detail, since, until)
 
     def glob(self, path, maxdepth=None, detail=False, since=None, until=None, **_):
         """The node does the searching, so `gauge-*/2027/01/*` reads one month of each gateway, and not all."""
         pattern = self._strip_protocol(path)
-        matches = re.compile(glob_translate(pattern)).match
+        matches = with_lasting_names(re.compile(glob_translate(pattern)).match)
         top = pattern.split("**")[0].count("/")
 
         def is_wanted(name):
             return matches(name) and (maxdepth is None or "**" not in pattern or name.count("/") < top + maxdepth)
 
         files = not str(path).endswith("/")
-        found = self._search(_for_the_program(pattern), is_wanted, True, detail, since, until, files)
+        # DuckDB globs each name that it is given, and that must not replace the listing from which the name came.
+        is_noted = bool(re.search(r"[*?\[]", pattern))
+        found = self._search(_for_the_program(pattern), is_wanted, True, detail, since, until, files, is_noted)
         if _is_url(path):
             self._queries.begin(found)
         return found
@@ -182,7 +184,7 @@ class FileSystem(AbstractFileSystem):
         lines = self._program.lines("ls", view, *flags, "--", pattern)
         return [_folder(line["folder"][:-1]) if "folder" in line else _file(line) for line in lines]
 
-    def _search(self, pattern, is_wanted, withdirs, detail, since, until, withfiles=True):
+    def _search(self, pattern, is_wanted, withdirs, detail, since, until, withfiles=True, is_noted=True):
         period = [f"--{flag}={_moment(when)}" for flag, when in [("since", since), ("until", until)] if when]
         # A station's name alone would take in every station whose name begins with it, and their doubts.
         if pattern and "/" not in pattern and "**" not in pattern:
@@ -191,7 +193,8 @@ class FileSystem(AbstractFileSystem):
         folders = {name[: slash.start()] for name in files for slash in re.finditer("/", name)} if withdirs else ()
         entries = {name: _folder(name) for name in folders} | (files if withfiles else {})
         found = {name: entries[name] for name in sorted(entries) if is_wanted(name)}
-        self._listings.note(found.values(), is_wanted)
+        if is_noted:
+            self._listings.note(found.values(), is_wanted)
         return found if detail else list(found)
 
     def _type(self, path):
@@ -229,6 +232,14 @@ class File(AbstractBufferedFile):
         """Becomes an earlier version, before any of it has been read."""
         self.__init__(self.fs, details, self.blocksize, self.cache.name)
 
+    def withdraw(self, why: str) -> None:
+        """Fails every later read."""
+
+        def refuse(*_: object) -> bytes:
+            raise NotWhole(why)
+
+        self.read = refuse
+
     def __reduce__(self):
         """fsspec's own would open the name afresh in the other process, and so read its latest version."""
         return _reopen, (self.fs, self.details, self.blocksize, self.cache.name, self.loc)
@@ -258,16 +269,12 @@ def _as_folder(path):
     return f"{path}/" if path else ""
 
 
-def _escape(name):
-    return re.sub(r"[*?\[\]{}\\]", r"\\\g<0>", name)
-
-
 def _for_the_program(pattern):
     """A pattern that takes in all that fsspec's does. The two differ on braces and backslashes, and on odd brackets."""
 
     def translate(match):
         if len(match[0]) == 1:
-            return _escape(match[0])
+            return escape(match[0])
         is_plain = re.fullmatch(r"\[!?(\w(-\w)?)+\]", match[0])
         return match[0] if is_plain and all(a <= b for a, b in re.findall(r"(\w)-(\w)", match[0])) else "?"
 

@@ -4,6 +4,7 @@ import functools
 import importlib.metadata
 import json
 import os
+import re
 import shutil
 import time
 import warnings
@@ -46,6 +47,7 @@ class Program:
         # The program runs in another folder.
         if passphrase_file := environment.get("BLINDMESH_PASSPHRASE_FILE"):
             environment["BLINDMESH_PASSPHRASE_FILE"] = os.path.abspath(passphrase_file)
+        self.command = command
         self._setting = (command, frozenset(environment.items()))
         self._stale, self._offline_until = stale, float("-inf")
         self._warned, self._idle_since = {}, time.monotonic()
@@ -74,6 +76,10 @@ class Program:
         if said:
             warnings.warn_explicit(said, Doubt, "blindmesh", 0, registry=self._warned)
         return json.loads(b"[%s]" % b",".join(answer.lines)), b"".join(answer.data)
+
+
+def escape(name: str) -> str:
+    return re.sub(r"[*?\[\]{}\\]", r"\\\g<0>", name)
 
 
 @functools.cache

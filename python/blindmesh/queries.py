@@ -41,6 +41,9 @@ class _Opening:
     is_dated: bool = False
     is_sized: bool = False
     is_of_an_earlier_query: bool = False
+    # The thread that began its query, and whether that has since gone on to another.
+    begun_by: int | None = None
+    is_left: bool = False
 
 
 class Queries:
@@ -50,6 +53,7 @@ class Queries:
         self._openings, self._lock = [], threading.Lock()
         # The version of each name that the latest query has opened, until that opens it again.
         self._sniffed = {}
+        self._begun_by: dict[str, int] = {}
 
     def begin(self, names):
         """Notes that a query is about to open these."""
@@ -58,16 +62,31 @@ class Queries:
             self._sniffed.update(dict.fromkeys(names))
             for opening in self._openings:
                 opening.is_of_an_earlier_query |= opening.details["name"] in names
+                opening.is_left |= opening.details["name"] in names and opening.begun_by == threading.get_ident()
+            self._begun_by.update(dict.fromkeys(names, threading.get_ident()))
+
+    def _withdraw_older(self, latest: dict) -> None:
+        """A result that was left unfinished makes way for its own thread's next query, and fails if it is read again."""
+        name = latest["name"]
+        for opening in list(self._openings):
+            is_older = opening.details["name"] == name and opening.details["fingerprint"] != latest["fingerprint"]
+            if is_older and opening.is_left and opening.is_dated and not getattr(opening.file(), "closed", True):
+                self._openings.remove(opening)
+                if withdraw := getattr(opening.file(), "withdraw", None):
+                    withdraw(f"{name} was saved again, and a later query has read that version: run this one again")
+                _warn(f"{name} was saved again while an unfinished result had it open. Do not read more of that result.")
 
     def open(self, latest, make_file):
         with self._lock:
+            self._withdraw_older(latest)
             details = self._choose(latest, lambda opening: opening.is_dated, is_opening=True)
             # A file that is not dated is read afresh each time, so a query that names it twice can get two versions.
             if any(it["fingerprint"] != details["fingerprint"] for it in self._open_versions(details["name"])):
                 _warn(f"{details['name']} was saved again while a query had it open, which may mix two versions.")
             sniffed = self._sniffed.get(details["name"]) or details
             file = make_file(details, sniffed["fingerprint"] != details["fingerprint"])
-            self._openings.append(_Opening(weakref.ref(file), details, threading.get_ident()))
+            begun_by = self._begun_by.get(details["name"])
+            self._openings.append(_Opening(weakref.ref(file), details, threading.get_ident(), begun_by=begun_by))
             return file
 
     def just_opened(self, name):

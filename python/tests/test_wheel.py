@@ -353,6 +353,19 @@ class Reading(unittest.TestCase):
             self.mesh.glob(url)
             self.assertRaises(sys.modules["blindmesh"].NotWhole, self.mesh.open, url, "rb")
 
+    def test_an_unfinished_result_makes_way_for_its_own_threads_next_query_and_then_fails(self):
+        import duckdb  # noqa: F401
+
+        url, blindmesh = f"blindmesh://{self.put('left', b'older')}", sys.modules["blindmesh"]
+        self.mesh.glob(url)
+        with self.mesh.open(url, "rb") as left:
+            self.mesh.modified(url)
+            self.put("left", b"the newer")
+            self.mesh.glob(url)
+            with self.assertWarnsRegex(blindmesh.Doubt, "unfinished result"), self.mesh.open(url, "rb") as file:
+                self.assertEqual(file.read(), b"the newer")
+            self.assertRaises(blindmesh.NotWhole, left.read)
+
     def test_a_log_that_is_rotated_after_a_glob_is_not_left_out_in_silence(self):
         logger, name = self.temporary / "sluice-logger", "sluice/level.csv"
         logger.mkdir()

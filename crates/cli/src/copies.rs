@@ -1,14 +1,21 @@
-//! Which version each copy in a folder is, where that folder's disk keeps no extended attributes to say so.
+//! Which version each copy in a folder is.
 //!
-//! The notes lie in the machine's own folder, and have no names. One that is lost or wrong only has a file fetched again.
+//! A copy's extended attributes say so, with a checksum of its bytes. A note says that it has not been touched since, so
+//! that it need not be read. The notes lie in the machine's own folder, and have no names. One that is lost or wrong only has
+//! a copy read again, or fetched again where the disk keeps no attributes.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, BufRead, BufReader, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use blindmesh_node::{Fingerprint, Folder};
-use blindmesh_platform::files::Stat;
+use blindmesh_platform::files::{self, Stat};
+
+/// The extended attribute that says which version a copy was, when it was written.
+pub const VERSION_ATTRIBUTE: &str = "user.blindmesh.version";
+/// This one has the start of that, and the CRC-32 that the copy's bytes then had.
+const SUM_ATTRIBUTE: &str = "user.blindmesh.sum";
 
 /// Hashes of the copy's path and of its state just after it was written, and then its version's fingerprint.
 type Note = [[u8; 32]; 3];
@@ -34,8 +41,38 @@ impl Notes {
         Self { file, by_path }
     }
 
+    /// `None` if the copy has been edited, or was not made by `get -r`.
+    pub fn version_of(&mut self, copy: &Path) -> Option<Fingerprint> {
+        let noted = self.fingerprint_of(copy);
+        let Some(version) = files::attribute(copy, VERSION_ATTRIBUTE) else { return noted };
+        // A missing attribute reads as zeros.
+        if version == [0; 32] {
+            return None;
+        }
+        if noted != Some(version) {
+            let sum = sum_from(copy, 0, 0).ok()?;
+            match kept_sum(copy, version) {
+                Some(kept) if kept != sum => return None,
+                Some(_) => {}
+                // An earlier release wrote it.
+                None => _ = keep_sum(copy, version, sum),
+            }
+            _ = self.note(copy, version);
+        }
+        Some(version)
+    }
+
+    /// Notes a copy that has just been written. If it was only added to, this is given the size and version that it had.
+    pub fn note_written(&mut self, copy: &Path, version: Fingerprint, before: Option<(u64, Fingerprint)>) -> io::Result<()> {
+        if files::attribute::<32>(copy, VERSION_ATTRIBUTE).is_some() {
+            let (from, sum) = before.and_then(|(size, version)| Some((size, kept_sum(copy, version)?))).unwrap_or_default();
+            keep_sum(copy, version, sum_from(copy, from, sum)?)?;
+        }
+        self.note(copy, version)
+    }
+
     /// `None` if the copy has been touched since it was noted.
-    pub fn fingerprint_of(&self, copy: &Path) -> Option<Fingerprint> {
+    fn fingerprint_of(&self, copy: &Path) -> Option<Fingerprint> {
         let [_, state, fingerprint] = *self.by_path.get(&hash_of(copy))?;
         (state_of(copy).ok()? == state).then_some(fingerprint)
     }
@@ -46,6 +83,27 @@ impl Notes {
         self.file.parent().map_or(Ok(()), fs::create_dir_all)?;
         File::options().create(true).append(true).open(&self.file)?.write_all(note.as_flattened())
     }
+}
+
+fn kept_sum(copy: &Path, version: Fingerprint) -> Option<u32> {
+    let [start @ .., a, b, c, d]: [u8; 12] = files::attribute(copy, SUM_ATTRIBUTE)?;
+    version.starts_with(&start).then(|| u32::from_le_bytes([a, b, c, d]))
+}
+
+fn keep_sum(copy: &Path, version: Fingerprint, sum: u32) -> io::Result<()> {
+    files::set_attribute(&File::open(copy)?, SUM_ATTRIBUTE, &[&version[..8], &sum.to_le_bytes()].concat())
+}
+
+/// Of all of a copy, given the `sum` of its bytes before some offset.
+fn sum_from(copy: &Path, offset: u64, sum: u32) -> io::Result<u32> {
+    let (mut file, mut hasher) = (BufReader::new(File::open(copy)?), crc32fast::Hasher::new_with_initial(sum));
+    file.seek(SeekFrom::Start(offset))?;
+    while let bytes @ [_, ..] = file.fill_buf()? {
+        let len = bytes.len();
+        hasher.update(bytes);
+        file.consume(len);
+    }
+    Ok(hasher.finalize())
 }
 
 fn hash_of(path: &Path) -> [u8; 32] {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow};
 use blindmesh_node::{
     Doubt, Doubts, Glob, KeptUp, ObjectId, Reader, Stat, StationName, Want, is_time_doubtful,
 };
-use blindmesh_seal::Label;
+use blindmesh_seal::{Label, ending_start, name_before_aside};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -90,13 +90,13 @@ impl Selection {
         }
         let Some((first, rest)) = self.pattern.split_once('/').filter(|(first, _)| first.contains(WILDCARDS))
         else {
-            return vec![literal_start(&self.pattern).to_owned()];
+            return vec![start_of_matches(&self.pattern).to_owned()];
         };
         let Some(folders) = Glob::new(first).ok().filter(|_| !first.contains("**")) else {
             return vec![literal_start(first).to_owned()];
         };
         let matching = reader.folders().into_iter().filter(|folder| folders.is_match(folder.as_str()));
-        let mut prefixes: Vec<_> = matching.map(|folder| folder.full_name(literal_start(rest))).collect();
+        let mut prefixes: Vec<_> = matching.map(|folder| folder.full_name(start_of_matches(rest))).collect();
         prefixes.sort();
         prefixes
     }
@@ -148,7 +148,7 @@ impl Selection {
 
     /// What every name that it selects starts with.
     pub fn start(&self) -> &str {
-        literal_start(&self.pattern)
+        start_of_matches(&self.pattern)
     }
 
     /// Those of these stations that could have names which it selects.
@@ -197,7 +197,17 @@ impl Selection {
 
     /// A glob selects the names that it matches, and all in the folders that it matches. A name that itself has
     /// a wildcard in it is still found by its prefix.
+    ///
+    /// A lasting name has its key before the first dot. It is selected as if that were before any, so that `PM2.5*.csv` has it.
     pub fn has_name(&self, name: &str) -> bool {
+        let has_otherwise = |(first, key): (String, u64)| {
+            let mut dots = first.match_indices('.').filter(|&(at, _)| at > ending_start(&first));
+            dots.any(|(at, _)| self.matches(&format!("{}~{key:016x}{}", &first[..at], &first[at..])))
+        };
+        self.matches(name) || self.pattern.contains('*') && name_before_aside(name).is_some_and(has_otherwise)
+    }
+
+    fn matches(&self, name: &str) -> bool {
         let ends = name.match_indices('/').flat_map(|(at, _)| [at, at + 1]).chain([name.len()]);
         name.starts_with(&self.pattern)
             || self.glob.as_ref().is_some_and(|glob| ends.into_iter().any(|end| glob.is_match(&name[..end])))
@@ -275,6 +285,12 @@ fn stations_among(pattern: &str, stations: impl Iterator<Item = StationName>) ->
                 && first_step.as_ref().is_none_or(|glob| glob.is_match(it.as_str()))
         })
         .collect()
+}
+
+/// If a star follows in a pattern's last step, that ends before the step's first dot, where a lasting name has its key.
+fn start_of_matches(pattern: &str) -> &str {
+    let (start, rest) = pattern.split_at(literal_start(pattern).len());
+    if rest.contains('*') && !rest.contains('/') { &start[..ending_start(start)] } else { start }
 }
 
 fn literal_start(pattern: &str) -> &str {

@@ -90,7 +90,7 @@ def enrol(role, names, *flags, room=None):
 def mesh(gateways=("gauge",), archives=3, room=None):
     """The laptop `ada`, gateways that are stopped, and running archives, whose names it returns."""
     names = [f"a{n + 1}" for n in range(archives)]
-    bm("ada", "init", "--name", "ada")
+    (ROOT / "phrase").write_text(json.loads(bm("ada", "init", "--name", "ada", "--json").stdout)["recovery_phrase"])
     enrol("archive", names, room=room)
     enrol("gateway", gateways)
     for name in names:

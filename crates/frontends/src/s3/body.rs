@@ -15,6 +15,7 @@ use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, TrailingHeaders, s3_error};
 
 use super::checksum::{Algorithm, Checksum, HEADER_PREFIX};
+use super::chunks::TOO_LONG;
 use super::error::to_s3;
 
 /// A client that sends nothing for this long has gone.
@@ -157,6 +158,8 @@ fn broken(error: &str) -> S3Error {
         let mut error = S3Error::with_message(code, "The x-amz-content-sha256 does not match the bytes.");
         error.set_status_code(hyper::StatusCode::BAD_REQUEST);
         error
+    } else if error.contains(TOO_LONG) {
+        s3_error!(EntityTooLarge, "{TOO_LONG}")
     } else if error.contains("SignatureMismatch") {
         s3_error!(SignatureDoesNotMatch)
     } else {

@@ -16,8 +16,10 @@ use super::leases::Leases;
 use super::multipart::Uploads;
 use super::read::target;
 use super::recent::Recent;
+use super::spellings::Spellings;
 use super::spool::Spools;
 use super::turns::Turns;
+use super::unread::Unread;
 
 type Seams = Recent<(Option<u32>, Instant)>;
 
@@ -31,6 +33,7 @@ pub(super) struct Bucket {
     pub leases: Arc<Leases>,
     /// The older listing's marker has no room for its page's seam. So that is kept here, with when it was given.
     pub seams: Arc<Mutex<Seams>>,
+    pub spellings: Arc<Spellings>,
     /// The kinds of doubt for which nothing is refused.
     pub despite: Vec<String>,
 }
@@ -81,11 +84,11 @@ impl S3 for Bucket {
     }
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Answer<ListObjectsOutput> {
-        self.warned(async |warnings| self.list_v1(request.input, &request.headers, warnings).await).await
+        self.warned(async |warnings| self.list_v1(request.input, &request.headers, &Unread::of(&request.extensions), warnings).await).await
     }
 
     async fn list_objects_v2(&self, request: S3Request<ListObjectsV2Input>) -> Answer<ListObjectsV2Output> {
-        self.warned(async |warnings| self.list(request.input, &request.headers, warnings).await).await
+        self.warned(async |warnings| self.list(request.input, &request.headers, &Unread::of(&request.extensions), warnings).await).await
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {

@@ -44,7 +44,9 @@ const MAY_BE_EMPTY: [&str; 11] = [
 ];
 
 /// Refuses, before the signature is even looked at, what `s3s` would let through.
-pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
+///
+/// If our clock `may_be_slow`, as a gateway's is after a power cut, no date is too late. No replay has a late date.
+pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap, may_be_slow: bool) -> S3Result<()> {
     let is_form = |value: &HeaderValue| {
         value.as_bytes().trim_ascii_start().to_ascii_lowercase().starts_with(b"multipart/form-data")
     };
@@ -65,7 +67,7 @@ pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Resul
         });
     }
     check_lifetime(uri)?;
-    check_date(headers)?;
+    check_dates(uri, headers, may_be_slow)?;
     // Whoever holds a presigned URL could otherwise change what it does. The payload's hash is always signed.
     let names = headers.keys().map(|name| name.as_str());
     let meaningful: Vec<_> =
@@ -89,23 +91,33 @@ pub(super) fn copy_date(headers: &mut HeaderMap) {
     }
 }
 
-/// `s3s` checks the date of a version 4 header alone. A version 2 header signs the same text as a presigned URL, with
-/// its date in the place of `Expires`, so any such URL could be turned into a request that never expires.
-fn check_date(headers: &HeaderMap) -> S3Result<()> {
-    if headers.get_all(AUTHORIZATION).iter().all(|value| value.as_bytes().starts_with(b"AWS4-")) {
-        return Ok(());
-    }
-    // Any of them might be the one that is signed. `s3s` refuses a request that has none.
-    for date in headers.get_all(DATE).iter().chain(headers.get_all("x-amz-date")) {
-        let Some(date) = date.to_str().ok().and_then(parse_date) else {
-            return Err(s3_error!(AccessDenied, "The request's date is not valid."));
-        };
+/// A version 2 header signs the same text as a presigned URL, with its date in the place of `Expires`. Without this, any
+/// such URL could be turned into a request that never expires.
+fn check_dates(uri: &Uri, headers: &HeaderMap, may_be_slow: bool) -> S3Result<()> {
+    let check = |date: Option<SystemTime>, earliest: u64| {
+        let date = date.ok_or(s3_error!(AccessDenied, "The request's date is not valid."))?;
         let seconds = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        if seconds.abs_diff(unix_now()) > MAX_SKEW_S {
-            return Err(s3_error!(RequestTimeTooSkewed));
+        let is_timely = earliest <= seconds && (may_be_slow || seconds <= unix_now() + MAX_SKEW_S);
+        if is_timely { Ok(()) } else { Err(s3_error!(RequestTimeTooSkewed)) }
+    };
+    // `s3s` refuses a URL that has expired.
+    let query = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    query.filter(|(key, _)| key == "X-Amz-Date").try_for_each(|(_, date)| check(parse_stamp(&date), 0))?;
+    // Any of them might be the one that is signed. `s3s` refuses a request that has none.
+    for signature in headers.get_all(AUTHORIZATION) {
+        let has_stamps = signature.as_bytes().starts_with(b"AWS4-") && headers.contains_key("x-amz-date");
+        let parse = if has_stamps { parse_stamp } else { parse_date };
+        for date in headers.get_all(DATE).iter().filter(|_| !has_stamps).chain(headers.get_all("x-amz-date")) {
+            check(date.to_str().ok().and_then(parse), unix_now().saturating_sub(MAX_SKEW_S))?;
         }
     }
     Ok(())
+}
+
+/// A date of version 4, such as `20270104T183000Z`.
+fn parse_stamp(text: &str) -> Option<SystemTime> {
+    let [year, month, day_and_hour, minute, second] = [0..4, 4..6, 6..11, 11..13, 13..text.len()].map(|it| text.get(it));
+    humantime::parse_rfc3339(&format!("{}-{}-{}:{}:{}", year?, month?, day_and_hour?, minute?, second?)).ok()
 }
 
 /// An HTTP date, however a client spells its zone.

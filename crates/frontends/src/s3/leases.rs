@@ -4,6 +4,7 @@
 //! each byte once, and does not pause. Any other request fails its precondition, as it would at Amazon.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -24,6 +25,19 @@ struct State {
     by_tag: Recent<Lease>,
     /// From when to when new bytes have been read by their tags, with no long pause.
     busy: Option<Range<Instant>>,
+    /// How many requests for such bytes are being answered. That time is no pause.
+    replies: usize,
+}
+
+/// It lasts until the last byte of a reply has left.
+pub(super) struct Replying(Arc<Leases>);
+
+impl Drop for Replying {
+    fn drop(&mut self) {
+        let State { busy, replies, .. } = &mut *self.0.0.lock();
+        *replies -= 1;
+        busy.iter_mut().for_each(|it| it.end = Instant::now());
+    }
 }
 
 struct Lease {
@@ -37,12 +51,20 @@ impl Leases {
         self.0.lock().by_tag.insert(tag.value(), Lease { given: now, read: RangeSet::new() });
     }
 
+    /// `None` unless a request for new bytes has been admitted since then.
+    pub fn replying(self: &Arc<Self>, since: Instant) -> Option<Replying> {
+        let State { busy, replies, .. } = &mut *self.0.lock();
+        busy.as_ref().filter(|it| since <= it.end)?;
+        *replies += 1;
+        Some(Replying(self.clone()))
+    }
+
     /// Notes a request for some bytes by a tag, and says whether it may have them even if the tag is old.
     pub fn admit(&self, tag: &ETag, bytes: Range<u64>, now: Instant) -> bool {
-        let State { by_tag, busy } = &mut *self.0.lock();
+        let State { by_tag, busy, replies } = &mut *self.0.lock();
         let Some(lease) = by_tag.get_mut(tag.value()) else { return false };
         let (age, is_new) = (now - lease.given, lease.read.gaps(&bytes).next().is_some());
-        let busy_since = busy.as_ref().filter(|it| now - it.end < GRACE).map(|it| it.start);
+        let busy_since = busy.as_ref().filter(|it| *replies > 0 || now - it.end < GRACE).map(|it| it.start);
         let goes_on = is_new && age < LONGEST_QUERY && busy_since.is_some_and(|it| it < lease.given + GRACE);
         let is_admitted = age < GRACE || goes_on;
         if is_admitted && is_new {

@@ -18,6 +18,7 @@ use super::growing::wants_steady_tags;
 use super::key::{key_of, key_of_prefix, name_of, name_of_prefix};
 use super::keyed_page::KeyedPage;
 use super::read::{doubtful_date, modified, signed, signed_count};
+use super::unread::Unread;
 
 const MAX_KEYS: i32 = 1000;
 /// A marker that comes back later than this begins a listing of its own.
@@ -49,6 +50,7 @@ impl Bucket {
         &self,
         input: ListObjectsV2Input,
         headers: &HeaderMap,
+        unread: &Unread,
         warnings: &mut Warnings,
     ) -> Answer<ListObjectsV2Output> {
         let encoding = Encoding::new(input.encoding_type.as_ref());
@@ -69,6 +71,7 @@ impl Bucket {
             self.expect_folder(&prefix, headers, warnings).await?;
         }
         reader.note_listed(&files);
+        unread.note(&files, &name_of_prefix(&prefix), delimiter.as_deref());
         let tags = join_all(files.iter().map(|file| self.tag_of(&reader, file, headers))).await;
         let next = next.filter(|_| limit > 0);
         let folder = |name: String| CommonPrefix { prefix: Some(encoding.apply(key_of_prefix(&name, &own))) };
@@ -183,6 +186,7 @@ impl Bucket {
         &self,
         input: ListObjectsInput,
         headers: &HeaderMap,
+        unread: &Unread,
         warnings: &mut Warnings,
     ) -> Answer<ListObjectsOutput> {
         let ListObjectsInput { bucket, prefix, delimiter, marker, max_keys, encoding_type, .. } = input;
@@ -190,11 +194,12 @@ impl Bucket {
         let plain_prefix = prefix.clone().filter(|prefix| prefix.chars().all(|it| it >= ' ' || it == '\n'));
         let (encoding, start_after) = (Encoding::new(encoding_type.as_ref()), marker);
         let listing = format!("{:?}", (&prefix, &delimiter));
-        let continuation_token = start_after.as_deref().map(name_of).and_then(|last| {
+        let seam_after = |last: &str| {
             let (seam, given) = *self.seams.lock().get_mut(&format!("{listing}{last}"))?;
-            (given.elapsed() < PAGES_APART).then(|| to_token(&last, seam))
-        });
-        let input = ListObjectsV2Input {
+            (given.elapsed() < PAGES_APART).then_some(seam)
+        };
+        let continuation_token = start_after.as_deref().map(name_of).and_then(|last| Some(to_token(&last, seam_after(&last)?)));
+        let mut input = ListObjectsV2Input {
             continuation_token,
             bucket,
             prefix,
@@ -205,8 +210,16 @@ impl Bucket {
             fetch_owner: Some(true),
             ..Default::default()
         };
-        let page = self.list(input, headers, warnings).await?.output;
-        let next = page.next_continuation_token.as_deref().map(from_token).transpose()?;
+        // Another client may still hold this marker from before a move. The page then ends sooner, so that the two are told apart.
+        let (page, next) = loop {
+            let page = self.list(input.clone(), headers, unread, warnings).await?.output;
+            let next = page.next_continuation_token.as_deref().map(from_token).transpose()?;
+            let is_taken = next.as_ref().is_some_and(|(last, seam)| seam_after(last).is_some_and(|it| it != *seam));
+            match page.key_count {
+                Some(count @ 2..) if is_taken => input.max_keys = Some(count - 1),
+                _ => break (page, next),
+            }
+        };
         if let Some((last, seam)) = &next {
             self.seams.lock().insert(&format!("{listing}{last}"), (*seam, Instant::now()));
         }

@@ -6,6 +6,7 @@
 mod body;
 mod bucket;
 mod checksum;
+mod chunks;
 mod conditions;
 mod copy;
 mod credentials;
@@ -25,8 +26,10 @@ mod multipart;
 mod read;
 mod recent;
 mod socket;
+mod spellings;
 mod spool;
 mod turns;
+mod unread;
 mod versions;
 mod write;
 
@@ -96,6 +99,9 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
 
     let mut config = S3Config::default();
     config.xml_max_body_size = MAX_XML_BYTES;
+    // The guard judges the dates.
+    config.presigned_url_max_skew_time_secs = u32::MAX;
+    let may_be_slow = node.role() == Role::Gateway;
     let (turns, read_bytes) = match node.role() {
         Role::Gateway => (Turns::new(GATEWAY_TURNS), GATEWAY_READ_BYTES),
         _ => (Turns::new(MAX_CONNECTIONS), MAX_BUFFER_BYTES),
@@ -108,6 +114,7 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
         steady_tags: Arc::default(),
         leases: Arc::default(),
         seams: Arc::default(),
+        spellings: Arc::default(),
         despite,
     });
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
@@ -115,12 +122,12 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
     service.set_access(guard::Policy { can_read: node.role().reads(), can_write: node.role().writes() });
     let service = service.build();
     accept::spawn(node, listener, MAX_CONNECTIONS, move |socket, queue| {
-        serve(socket::reading_at_most(read_bytes, socket), queue, service.clone())
+        serve(socket::reading_at_most(read_bytes, socket), queue, service.clone(), may_be_slow)
     });
     Ok(address)
 }
 
-async fn serve(socket: Socket, mut queue: Queue, service: S3Service) -> hyper::Result<()> {
+async fn serve(socket: Socket, mut queue: Queue, service: S3Service, may_be_slow: bool) -> hyper::Result<()> {
     let signed = guard::Signed::default();
     let turned_out = async {
         queue.forms().await;
@@ -128,24 +135,27 @@ async fn serve(socket: Socket, mut queue: Queue, service: S3Service) -> hyper::R
     };
     tokio::select! {
         biased;
-        served = converse(socket, service, &signed) => served,
+        served = converse(socket, service, &signed, may_be_slow) => served,
         true = turned_out => Ok(()),
     }
 }
 
-async fn converse(socket: Socket, service: S3Service, signed: &guard::Signed) -> hyper::Result<()> {
-    let client = Client::on(&socket);
+async fn converse(socket: Socket, service: S3Service, signed: &guard::Signed, may_be_slow: bool) -> hyper::Result<()> {
+    let (client, unread) = (Client::on(&socket), unread::Unread::default());
     let answer = |mut request: hyper::Request<hyper::body::Incoming>| async {
         copy_head(&mut request);
         request.extensions_mut().insert(signed.clone());
         request.extensions_mut().insert(client.clone());
+        request.extensions_mut().insert(unread.clone());
         // `hyper` sends no `100 Continue` for an empty body. The AWS CLI would then take this status for its next request's too.
         let must_close = request.headers().contains_key(EXPECT) && request.body().is_end_stream();
         let is_of_a_walk = list::is_of_a_walk(request.uri(), request.headers());
-        let mut response = match guard::screen(request.method(), request.uri(), request.headers()) {
+        let mut response = match guard::screen(request.method(), request.uri(), request.headers(), may_be_slow) {
             Ok(()) => {
                 guard::copy_date(request.headers_mut());
-                service.call(request.map(Into::into)).await
+                let (head, body) = request.into_parts();
+                let body = chunks::bounded(&head.headers, body.into());
+                service.call(hyper::Request::from_parts(head, body)).await
             }
             Err(refusal) => refusal.to_http_response().map_err(|error| s3s::HttpError::new(error.into())),
         };

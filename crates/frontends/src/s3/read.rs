@@ -21,6 +21,8 @@ use super::doubt::Warnings;
 use super::error::to_s3;
 use super::growing::{version_tagged, wants_steady_tags};
 use super::key::name_of;
+use super::leases::Replying;
+use super::unread::Unread;
 use super::list::{DOUBTFUL_TAG, page_size};
 
 /// A file that has been opened, with all that its label says.
@@ -97,16 +99,16 @@ impl Bucket {
         Ok(Opened { tag: tag.unwrap_or(opened.tag), ..opened })
     }
 
-    /// The file as it was when it had the tag that a request for a range expects, if it has only grown since, and that was lately.
-    async fn as_expected(&self, opened: &Opened, asked: &Asked) -> S3Result<Option<Opened>> {
-        let expected = asked.conditions.if_match.as_ref().and_then(ETagCondition::as_etag);
-        let Some((expected, range)) = expected.zip(asked.range) else { return Ok(None) };
+    /// The tag that a request for a range expects, if that was given out lately.
+    fn leased_tag(&self, asked: &Asked, now: Instant) -> Option<ETag> {
+        let expected = asked.conditions.if_match.as_ref()?.as_etag()?;
         // The same request must stand for the same bytes, however the file grows.
-        let is_admitted =
-            range.check(u64::MAX).is_ok_and(|bytes| self.leases.admit(expected, bytes, Instant::now()));
-        if !is_admitted || expected.weak_cmp(&opened.tag) {
-            return Ok(None);
-        }
+        self.leases.admit(expected, asked.range?.check(u64::MAX).ok()?, now).then(|| expected.clone())
+    }
+
+    /// The file as it was when it had this tag, if it has only grown since.
+    async fn as_expected(&self, opened: &Opened, expected: Option<&ETag>) -> S3Result<Option<Opened>> {
+        let Some(expected) = expected.filter(|it| !it.weak_cmp(&opened.tag)) else { return Ok(None) };
         let Some(id) = version_tagged(&opened.file, expected).await? else { return Ok(None) };
         let reader = self.reader()?;
         match reader.open(&Target::Version(opened.file.stat().name.clone(), id)).await {
@@ -174,6 +176,9 @@ impl Bucket {
     ) -> Answer<GetObjectOutput> {
         let target = target(&request.input.key, request.input.version_id.as_deref())?;
         let (mut asked, if_range) = (asked!(self, request), request.headers.get(IF_RANGE));
+        let now = Instant::now();
+        let expected = self.leased_tag(&asked, now);
+        let replying = expected.as_ref().and_then(|_| self.leases.replying(now));
         // The bytes are fetched while the archives are asked, unless it takes the label to tell which are wanted.
         let is_plain = !asked.conditions.may_be_known() && if_range.is_none() && asked.part.is_none();
         let choose = |file: &File| {
@@ -190,11 +195,14 @@ impl Bucket {
         if let Some(refusal) = opened.doubt(&target, warnings) {
             return Err(refusal);
         }
+        if asked.conditions.if_match.is_none() && matches!(target, Target::Name(_)) {
+            Unread::of(&request.extensions).check(&reader, opened.file.stat()).await?;
+        }
         if asked.conditions.if_match.is_none() && matches!(target, Target::Name(_)) && !asked.wants_steady_tag
         {
             self.leases.give(&opened.tag, Instant::now());
         }
-        if let Some(earlier) = self.as_expected(&opened, &asked).await? {
+        if let Some(earlier) = self.as_expected(&opened, expected.as_ref()).await? {
             (opened, contents) = (earlier, None);
         }
         if !may_resume(&opened.tag, if_range) {
@@ -202,7 +210,7 @@ impl Bucket {
         }
         let Description { bytes, content_range, headers } = opened.describe(asked, warnings).await?;
         let contents = contents.map_or_else(|| opened.file.read(bytes), Ok).map_err(to_s3)?;
-        let (version_id, body) = (Some(opened.file.stat().id.to_string()), Some(body(contents).await?));
+        let (version_id, body) = (Some(opened.file.stat().id.to_string()), Some(body(contents, replying).await?));
         Ok(S3Response::with_headers(
             GetObjectOutput { content_range, version_id, body, ..Default::default() },
             headers,
@@ -314,21 +322,22 @@ impl Opened {
     }
 
     /// rclone keeps a copy that has the size and the time, which it takes from this header if there is one. So a version that
-    /// shares its second with another, as under a clock that is stuck, gets microseconds from its id. So does one of several that was
+    /// shares its second with another, as under a clock that is stuck, gets less than a millisecond more from its id. So does one of several that was
     /// uploaded with a time, unless rclone may be comparing it with the file from which it came.
     async fn time_of_its_own(&self, is_own: bool) -> S3Result<Option<String>> {
         let (stat, kept) = (self.file.stat(), self.details.headers.to_reply());
         let start_ns = stat.time_ns - stat.time_ns % SECOND_NS;
-        let (seconds, times_ns) = match kept.get("x-amz-meta-mtime").and_then(|it| it.to_str().ok()) {
+        let (time, times_ns) = match kept.get("x-amz-meta-mtime").and_then(|it| it.to_str().ok()) {
             Some(_) if is_own => return Ok(None),
-            Some(time) => (time.split('.').next().unwrap_or_default().to_owned(), 0..u64::MAX),
+            Some(time) => (time.to_owned(), 0..u64::MAX),
             None => ((start_ns / SECOND_NS).to_string(), start_ns..start_ns.saturating_add(SECOND_NS)),
         };
         if !self.file.has_other_dated(times_ns).await.map_err(to_s3)? {
             return Ok(None);
         }
         let [a, b, c, d, ..] = *stat.id.as_bytes();
-        Ok(Some(format!("{seconds}.{:06}", 1 + u32::from_le_bytes([a, b, c, d]) % 999_999)))
+        let (seconds, fraction) = time.split_once('.').unwrap_or((&time, ""));
+        Ok(Some(format!("{seconds}.{fraction:0<3.3}{:06}", 1 + u32::from_le_bytes([a, b, c, d]) % 999_999)))
     }
 
     /// Those that were saved with the file, but for any that the URL replaces.
@@ -445,11 +454,14 @@ fn wanted_range(range: Option<Range>, stat: &Stat) -> S3Result<Option<std::ops::
 
 /// Waits for the first bytes, so that most failures are still in time to be a proper error. After that,
 /// a failure can only cut the connection short of the length that was promised.
-async fn body(mut contents: Contents) -> S3Result<StreamingBlob> {
+async fn body(mut contents: Contents, replying: Option<Replying>) -> S3Result<StreamingBlob> {
     let first = contents.next().await.map_err(to_s3)?;
     // Never locked: `s3s` asks for a stream that is `Sync`.
     let mut rest = Mutex::new(contents.into_stream());
-    let rest = stream::poll_fn(move |context| rest.get_mut().poll_next_unpin(context));
+    let rest = stream::poll_fn(move |context| {
+        let _until_the_end = &replying;
+        rest.get_mut().poll_next_unpin(context)
+    });
     Ok(StreamingBlob::wrap(stream::iter(first.map(Ok)).chain(rest)))
 }
 

@@ -70,6 +70,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use self::asked::Asked;
+pub use self::unpacking::Compression;
 pub use self::claimed::{NameIsWatched, WatchedNames};
 use self::outlet::NodeOutlet;
 pub use self::policy::Policy;

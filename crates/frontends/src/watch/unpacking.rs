@@ -14,7 +14,9 @@ const WINDOW_LOG: u32 = 23;
 /// That window, and the decoder's own tables.
 const XZ_KIB: u32 = (1 << (WINDOW_LOG - 10)) + 256;
 
+/// A way in which a rotation compresses a log.
 #[derive(Clone, Copy)]
+#[allow(missing_docs, reason = "each is named for its program")]
 pub enum Compression {
     Gzip,
     Bzip2,
@@ -40,8 +42,12 @@ impl Compression {
     }
 
     /// A compressor that is given several files packs each as a *member*. Unless `goes_on`, only the first is read.
-    pub fn unpack(self, file: &Source, goes_on: bool) -> io::Result<Box<dyn Read + '_>> {
-        let packed = BufReader::new(Stream(file, 0));
+    pub(super) fn unpack(self, file: &Source, goes_on: bool) -> io::Result<Box<dyn Read + '_>> {
+        self.unpack_from(BufReader::new(Stream(file, 0)), goes_on)
+    }
+
+    /// The same, of any bytes.
+    pub fn unpack_from<'a>(self, packed: impl BufRead + 'a, goes_on: bool) -> io::Result<Box<dyn Read + 'a>> {
         Ok(match self {
             Self::Gzip if goes_on => Box::new(MultiGzDecoder::new(packed)),
             Self::Gzip => Box::new(GzDecoder::new(packed)),

@@ -42,6 +42,8 @@ pub struct SavedAgain {
     repeated: HashMap<ObjectId, RangeSet<u64>>,
     /// The files of which later news may repeat rows too.
     unfinished: HashSet<ObjectId>,
+    /// See [`Self::was_made_unseen`].
+    unseen: HashSet<ObjectId>,
     /// About the files that may repeat more rows than those.
     pub doubts: Doubts,
 }
@@ -80,6 +82,11 @@ impl SavedAgain {
     /// Whether an object only repeats all these bytes of its file.
     pub fn has(&self, object: &Arrived, bytes: Range<u64>) -> bool {
         self.repeated.get(&object.id()).is_some_and(|repeated| repeated.gaps(&bytes).next().is_none())
+    }
+
+    /// Whether it is all of a file that was made while its gateway was off, and that no earlier card can have seen.
+    pub fn was_made_unseen(&self, object: &Arrived) -> bool {
+        self.unseen.contains(&object.id())
     }
 
     /// Whether the part that follows this object may repeat rows too.
@@ -121,7 +128,11 @@ impl Feed {
         found: &mut SavedAgain,
     ) -> Result<()> {
         let doubted = Vec::from_iter(news.iter().filter(|it| asked(it) && it.may_be_a_copy()));
-        let Some(kin) = self.kin((station, bookmark), &doubted).await? else { return Ok(()) };
+        let kin = self.kin((station, bookmark), &doubted).await?;
+        let whole = doubted.iter().filter(|it| it.part.is_some_and(|it| it.offset == 0 && !it.more_follows && it.warrant.is_none()));
+        found.unseen.extend(whole.filter(|it| kin.is_none() || !it.is_among_the_first()).map(|it| it.id()));
+        let Some(kin) = kin else { return Ok(()) };
+        eprintln!("DBG news {:?} pairs {:?}", Vec::from_iter(news.iter().map(|it| (it.size, it.position()))), Vec::from_iter(kin.pairs.iter().map(|it| (kin.files[&it.names[0]].stat.size, kin.files[&it.names[1]].stat.size, it.doubt.is_some()))));
         let (files, mut copies) = (BTreeSet::from_iter(doubted.iter().map(|it| it.file)), Vec::new());
         for (name, copy) in kin.files.iter().filter(|it| it.1.stat.file.is_some_and(|it| files.contains(&it))) {
             let mut originals = Vec::new();

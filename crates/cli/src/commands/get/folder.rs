@@ -42,7 +42,8 @@ pub enum Reply {
     /// That was all, under these prefixes. The command answers with some copies that are not current, as [`Wanted`].
     Listed(Vec<String>),
     /// Those of them whose files have left their names. The command answers with more, until it has none.
-    Traced(Vec<(String, Whereabouts)>),
+    /// The second list has those whose versions are not known, each with where the last file of its name has gone.
+    Traced(Vec<(String, Whereabouts)>, Vec<(String, String)>),
     /// The command answers with some files that it lacks. It is asked again after those, until it has none.
     Ready,
     /// A stream of bytes follows. One stream can fail, and the rest go on.
@@ -123,7 +124,11 @@ impl Mirror {
                     pass.find_untraced(&prefixes);
                     pass.ask_whereabouts(&mut wants, last.as_ref())?;
                 }
-                Reply::Traced(moved) => {
+                Reply::Traced(moved, strays) => {
+                    for (name, now) in strays {
+                        let why = format!("the logger has moved that name's rows to {now}. Delete it, if it is a copy");
+                        pass.note_outdated(name, &why, last.as_ref())?;
+                    }
                     pass.moved.extend(moved);
                     pass.ask_whereabouts(&mut wants, last.as_ref())?;
                 }
@@ -193,7 +198,7 @@ impl<'a> Pass<'a> {
         let names: BTreeSet<_> =
             found.filter(|name| !self.current.contains(name)).chain(self.offers.keys().cloned()).collect();
         let copy = |name: String| {
-            let stamp = self.destination.stamp_of(&name).filter(|it| it.fingerprint.is_some())?;
+            let stamp = self.destination.stamp_of(&name).filter(|it| it.fingerprint.is_some() || !self.offers.contains_key(&name))?;
             Some(Wanted { name, stamp: Some(stamp) })
         };
         self.untraced = names.into_iter().filter_map(copy).collect();

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use blindmesh_node::{
-    Answer, Browse, Doubt, Doubts, Entry, File, Node, ReadError, Reader, Stat, Step, Want, Warn, Whereabouts,
+    Answer, Browse, Doubt, Doubts, Entry, File, Hint, Node, ReadError, Reader, Stat, Step, Target, Want, Warn, Whereabouts,
 };
-use blindmesh_seal::ObjectId;
+use blindmesh_seal::{ObjectId, name_before_aside};
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
 
@@ -150,7 +150,7 @@ impl Source {
         self.warnings.say(&mut caller.output).await?;
         let mut question = Reply::Listed(self.selection.prefixes(&self.reader));
         while let Some(copies) = ask(&question, caller).await? {
-            question = Reply::Traced(self.trace(copies).await?);
+            question = self.trace(copies).await?;
         }
         while let Some(wanted) = ask(&Reply::Ready, caller).await? {
             self.send_files(wanted, doubts, &mut caller.output).await?;
@@ -159,10 +159,17 @@ impl Source {
     }
 
     /// Says which of these copies are of files that have left their names.
-    async fn trace(&self, copies: Vec<Wanted>) -> Result<Vec<(String, Whereabouts)>> {
-        let mut moved = Vec::new();
+    async fn trace(&self, copies: Vec<Wanted>) -> Result<Reply> {
+        let (mut moved, mut strays) = (Vec::new(), Vec::new());
         for Wanted { name, stamp } in copies {
-            let Some(copy) = stamp.filter(|_| self.selection.has_name(&name)) else { continue };
+            // A run that was interrupted may have left a copy aside.
+            let first_name = name_before_aside(&name).map(|(name, _)| name);
+            let is_selected = first_name.iter().chain([&name]).any(|it| self.selection.has_name(it));
+            let Some(copy) = stamp.filter(|_| is_selected) else { continue };
+            if copy.fingerprint.is_none() {
+                strays.extend(self.new_name_of(&name).await?.map(|now| (name, now)));
+                continue;
+            }
             // Another laptop gives a copy's time other last digits.
             let is_it =
                 move |file: &Stat| (copy.fingerprint, copy.size) == (Some(file.fingerprint), file.size);
@@ -172,7 +179,18 @@ impl Source {
                 found => moved.push((name, found)),
             }
         }
-        Ok(moved)
+        Ok(Reply::Traced(moved, strays))
+    }
+
+    /// Where the last file of a name that is not listed has gone, if the name has had any.
+    async fn new_name_of(&self, name: &str) -> Result<Option<String>> {
+        if self.reader.next_name(name, None).await?.as_deref() != Some(name) {
+            return Ok(None);
+        }
+        Ok(match self.reader.open(&Target::Name(name.to_owned())).await {
+            Err(ReadError::NotFound { hint: Hint::Moved(now), .. }) => Some(now),
+            _ => None,
+        })
     }
 
     /// A name of another date is offered too: the folder may have a copy from when its date was different.

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::{Component, Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use blindmesh_node::is_key_file;
@@ -166,10 +166,13 @@ impl Feed<'_, '_> {
     fn tar(&mut self, stream: impl Read) -> Result<()> {
         let stream = BufReader::with_capacity(CHUNK_BYTES, Live { stream, sender: self.sender });
         let mut archive = tar::Archive::new(Ending { stream, has_ended: false });
-        let (mut names, mut recent, mut first_link) = (Vec::new(), Some(HashSet::new()), None);
+        let (mut names, mut recent, mut first_link) = (Vec::new(), HashSet::new(), None);
+        let began = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let (mut has_a_folder, mut has_versions) = (false, false);
         for entry in archive.entries()? {
             let mut entry = entry?;
             let kind = entry.header().entry_type();
+            has_a_folder |= kind.is_dir();
             if kind.is_file() || kind.is_gnu_sparse() || kind.is_contiguous() {
                 let (name, size) = (object_name(&entry.path()?)?, entry.size());
                 if is_key_file(&name) {
@@ -189,15 +192,23 @@ impl Feed<'_, '_> {
                     );
                     names.push(name.clone());
                 }
-                if recent.take_if(|recent| is_repeated(&name, recent)).is_some() {
-                    let said = format!(
-                        "The tar stream has {name:?} more than once. Each later file of a name is saved as its next version, which a read gives in place of the earlier."
-                    );
-                    self.progress.suspend(|| crate::output::remark(said))?;
-                }
                 // Programs that make tar streams give 0 for no time at all.
                 let written =
                     entry.header().mtime().ok().filter(|&seconds| seconds > 0).map(Duration::from_secs);
+                if is_repeated(&name, &mut recent) {
+                    // A program may feed it each version as that is made. What lay on a disk beside the first is another file.
+                    ensure!(
+                        !has_a_folder && written.is_none_or(|it| it.as_secs() >= began),
+                        "{name:?} would hide the earlier file of that name, so it and the files after it are not saved. \
+                         Give one of the two another name, or put each version in a stream of its own"
+                    );
+                    if !std::mem::replace(&mut has_versions, true) {
+                        let said = format!(
+                            "The tar stream has {name:?} more than once. Each later file of a name is saved as its next version, which a read gives in place of the earlier."
+                        );
+                        self.progress.suspend(|| crate::output::remark(said))?;
+                    }
+                }
                 self.object(&name, written, entry, Some(size))?;
             } else if kind.is_hard_link() {
                 // A file that was named twice to `tar` is a link to itself.
