@@ -63,9 +63,15 @@ impl Notes {
     }
 
     /// Notes a copy that has just been written. If it was only added to, this is given the size and version that it had.
-    pub fn note_written(&mut self, copy: &Path, version: Fingerprint, before: Option<(u64, Fingerprint)>) -> io::Result<()> {
+    pub fn note_written(
+        &mut self,
+        copy: &Path,
+        version: Fingerprint,
+        before: Option<(u64, Fingerprint)>,
+    ) -> io::Result<()> {
         if files::attribute::<32>(copy, VERSION_ATTRIBUTE).is_some() {
-            let (from, sum) = before.and_then(|(size, version)| Some((size, kept_sum(copy, version)?))).unwrap_or_default();
+            let (from, sum) =
+                before.and_then(|(size, version)| Some((size, kept_sum(copy, version)?))).unwrap_or_default();
             keep_sum(copy, version, sum_from(copy, from, sum)?)?;
         }
         self.note(copy, version)
@@ -96,7 +102,8 @@ fn keep_sum(copy: &Path, version: Fingerprint, sum: u32) -> io::Result<()> {
 
 /// Of all of a copy, given the `sum` of its bytes before some offset.
 fn sum_from(copy: &Path, offset: u64, sum: u32) -> io::Result<u32> {
-    let (mut file, mut hasher) = (BufReader::new(File::open(copy)?), crc32fast::Hasher::new_with_initial(sum));
+    let (mut file, mut hasher) =
+        (BufReader::new(File::open(copy)?), crc32fast::Hasher::new_with_initial(sum));
     file.seek(SeekFrom::Start(offset))?;
     while let bytes @ [_, ..] = file.fill_buf()? {
         let len = bytes.len();

@@ -6,17 +6,22 @@ mesh:blindmesh` does. Both get a 200, and both are saved as gauge/level.csv. rcl
 of the same folder keeps them apart.
 
 It breaks P50 (and P16's rule). Right: each reads under a name of its own, or one upload is refused. With --control the
-folder has another name.
+folder has another name. The second upload is now refused, unless the gateway restarts between the two (--restart).
 """
 
-# Play: 5 s, race
+# Play: 5 s, race, --restart
 
-from _mesh import FAULT, bm, mesh, mirrored_rows, serve_s3, verdict
+import sys
+
+from _mesh import FAULT, bm, mesh, mirrored_rows, serve_s3, stop, verdict
 
 mesh()
 s3 = serve_s3("gauge")
 confirmed = set()
 for key, row in ("level.csv", "1,upstream"), (f"{'gauge' if FAULT else 'weir'}/level.csv", "1,downstream"):
+    if confirmed and "--restart" in sys.argv:
+        stop("gauge")
+        s3 = serve_s3("gauge")
     try:
         s3.put_object(Bucket="blindmesh", Key=key, Body=row + "\n")
         confirmed.add(row)

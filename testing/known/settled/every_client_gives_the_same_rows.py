@@ -27,8 +27,8 @@ from _mesh import PROGRAM, ROOT, bm, csv, mesh, serve_s3, stop, verdict, within
 
 import blindmesh
 
-SEEDS = [int(it) for it in sys.argv[1:] if it.isdigit()] or [1, 2, 3, 4]
-STEPS, PATIENCE_SECONDS = 24, 45
+SEEDS = [int(it) for it in sys.argv[1:] if it.isdigit()] or [1, 2, 3, 4, 5, 6]
+STEPS, PATIENCE_SECONDS = 12, 45
 
 
 class Differs(Exception):

@@ -318,5 +318,10 @@ fn a_log_stays_listed_though_a_wiped_gateway_takes_its_copy_for_a_file_that_is_o
     fs::rename(station.logger.join(".next"), station.logger.join("level.csv"))?;
     // The one warning is of the guess that hid the copy.
     assert_eq!(station.wait_to_list(&[("level.csv", "3,new\n"), ("level.csv~", "1,old\n2,old\n")])?, 1);
+    let said = String::from_utf8(attempt(station.analyst(), &["ls", "gateway-0/"])?.stderr)?;
+    assert!(said.contains("gateway-0/level.csv") && said.contains("watch-overwritten"), "{said}");
+    let id = said.split("settle ").nth(1).and_then(|rest| rest.get(..64)).expect("it says what to settle");
+    assert!(attempt(station.analyst(), &["settle", id])?.status.success());
+    assert_eq!(station.wait_to_list(&[("level.csv", "3,new\n"), ("level.csv~", "1,old\n2,old\n")])?, 0);
     Ok(())
 }

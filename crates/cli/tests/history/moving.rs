@@ -237,6 +237,42 @@ fn each_version_is_printed_though_it_equals_the_one_before() -> Result {
 }
 
 #[test]
+fn a_version_that_goes_on_from_the_last_gives_only_its_new_rows_unless_the_old_could_be_new_too() -> Result {
+    let mut scene = Scene::new()?;
+    for (name, minutes, due) in [
+        ("in/day", "12", "12"),
+        ("in/day", "123", "3"),
+        ("in/day", "234", "4"),
+        ("in/day", "234", "234"),
+        ("in/day", "2356", "2356"),
+        ("in/another", "23567", "23567"),
+        ("in/stuck", "00", "00"),
+        ("in/stuck", "000", "000"),
+    ] {
+        let rows =
+            |minutes: &str| Vec::from_iter(minutes.chars().map(|it| format!("2026-01-01 00:0{it},0.2")));
+        scene.fleet["gateway-0"].put_replicated(name, (rows(minutes).join("\n") + "\n").as_bytes())?;
+        assert_eq!(scene.follow()?, rows(due));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_file_is_followed_though_its_bookmark_has_dropped_its_move() -> Result {
+    let mut scene = Scene::new()?;
+    let mut after = |folders: [&str; 2], bytes: Range<usize>| {
+        let names = Vec::from_iter((0..200).map(|number| format!("{}/{number}", folders[number % 2])));
+        scene.after(&Vec::from_iter((0..).zip(&names).map(|(file, name)| (file, &**name, bytes.clone()))))
+    };
+    assert_eq!(after(["in", "out"], 0..4)?, ["one"; 100].join(" "));
+    for (folder, at, row) in [("old", 4, "two"), ("older", 8, "six")] {
+        assert_eq!(after([folder; 2], at..at)?, "");
+        assert_eq!(after([folder; 2], at..at + 4)?, [row; 100].join(" "));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_lapsed_cut_off_of_one_station_stops_no_other() -> Result {
     let mut fleet = Fleet::running(BINARY, 2, 3, 1)?;
     let second = fleet.add(Role::Analyst);

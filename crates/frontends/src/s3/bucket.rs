@@ -84,11 +84,17 @@ impl S3 for Bucket {
     }
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Answer<ListObjectsOutput> {
-        self.warned(async |warnings| self.list_v1(request.input, &request.headers, &Unread::of(&request.extensions), warnings).await).await
+        self.warned(async |warnings| {
+            self.list_v1(request.input, &request.headers, &Unread::of(&request.extensions), warnings).await
+        })
+        .await
     }
 
     async fn list_objects_v2(&self, request: S3Request<ListObjectsV2Input>) -> Answer<ListObjectsV2Output> {
-        self.warned(async |warnings| self.list(request.input, &request.headers, &Unread::of(&request.extensions), warnings).await).await
+        self.warned(async |warnings| {
+            self.list(request.input, &request.headers, &Unread::of(&request.extensions), warnings).await
+        })
+        .await
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {

@@ -47,7 +47,9 @@ impl Cutter {
         while !bytes.is_empty() {
             let len = match self.place {
                 Place::InLine => bytes.iter().position(|&it| it == b'\n').map_or(bytes.len(), |at| at + 1),
-                Place::Passing(left) | Place::Cutting(left) => bytes.len().min(blindmesh_seal::saturating_usize(left)),
+                Place::Passing(left) | Place::Cutting(left) => {
+                    bytes.len().min(blindmesh_seal::saturating_usize(left))
+                }
             };
             let piece;
             (piece, bytes) = bytes.split_at(len);
@@ -76,7 +78,11 @@ impl Cutter {
     fn take_line(&mut self, piece: &[u8], out: &mut Vec<u8>) -> Result<Place, StdError> {
         self.line.extend(piece);
         if !self.line.ends_with(b"\n") {
-            return if self.line.len() < MAX_LINE_BYTES { Ok(Place::InLine) } else { Err("a chunk has no length".into()) };
+            return if self.line.len() < MAX_LINE_BYTES {
+                Ok(Place::InLine)
+            } else {
+                Err("a chunk has no length".into())
+            };
         }
         let line = String::from_utf8(std::mem::take(&mut self.line))?;
         let len = u64::from_str_radix(line.split([';', '\r']).next().unwrap_or_default(), 16)?;
@@ -103,7 +109,10 @@ mod tests {
 
     #[test]
     fn only_unsigned_chunks_are_cut_and_long_signed_ones_are_refused() {
-        assert_eq!(in_pieces("5\r\nab\nde\r\n0\r\nx:y\r\n\r\n", 5).unwrap(), "2\r\nab\r\n3\r\n\nde\r\n0\r\nx:y\r\n\r\n");
+        assert_eq!(
+            in_pieces("5\r\nab\nde\r\n0\r\nx:y\r\n\r\n", 5).unwrap(),
+            "2\r\nab\r\n3\r\n\nde\r\n0\r\nx:y\r\n\r\n"
+        );
         let signed = "3;chunk-signature=1\r\na\nc\r\n0;chunk-signature=2\r\n\r\n";
         (1..signed.len()).for_each(|len| assert_eq!(in_pieces(signed, len).unwrap(), signed));
         assert_eq!(in_pieces("800001;chunk-signature=1\r\n", 9).unwrap_err().to_string(), TOO_LONG);

@@ -107,7 +107,8 @@ fn check_dates(uri: &Uri, headers: &HeaderMap, may_be_slow: bool) -> S3Result<()
     for signature in headers.get_all(AUTHORIZATION) {
         let has_stamps = signature.as_bytes().starts_with(b"AWS4-") && headers.contains_key("x-amz-date");
         let parse = if has_stamps { parse_stamp } else { parse_date };
-        for date in headers.get_all(DATE).iter().filter(|_| !has_stamps).chain(headers.get_all("x-amz-date")) {
+        for date in headers.get_all(DATE).iter().filter(|_| !has_stamps).chain(headers.get_all("x-amz-date"))
+        {
             check(date.to_str().ok().and_then(parse), unix_now().saturating_sub(MAX_SKEW_S))?;
         }
     }
@@ -116,7 +117,8 @@ fn check_dates(uri: &Uri, headers: &HeaderMap, may_be_slow: bool) -> S3Result<()
 
 /// A date of version 4, such as `20270104T183000Z`.
 fn parse_stamp(text: &str) -> Option<SystemTime> {
-    let [year, month, day_and_hour, minute, second] = [0..4, 4..6, 6..11, 11..13, 13..text.len()].map(|it| text.get(it));
+    let [year, month, day_and_hour, minute, second] =
+        [0..4, 4..6, 6..11, 11..13, 13..text.len()].map(|it| text.get(it));
     humantime::parse_rfc3339(&format!("{}-{}-{}:{}:{}", year?, month?, day_and_hour?, minute?, second?)).ok()
 }
 

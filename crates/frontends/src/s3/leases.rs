@@ -30,11 +30,20 @@ struct State {
 }
 
 /// It lasts until the last byte of a reply has left.
-pub(super) struct Replying(Arc<Leases>);
+pub(super) struct Replying {
+    leases: Arc<Leases>,
+    tag: ETag,
+    bytes: Range<u64>,
+    /// If it never is, a client that has timed out may ask for the same bytes again.
+    pub is_whole: bool,
+}
 
 impl Drop for Replying {
     fn drop(&mut self) {
-        let State { busy, replies, .. } = &mut *self.0.0.lock();
+        let State { by_tag, busy, replies } = &mut *self.leases.0.lock();
+        if let Some(lease) = by_tag.get_mut(self.tag.value()).filter(|_| !self.is_whole) {
+            lease.read.remove(self.bytes.clone());
+        }
         *replies -= 1;
         busy.iter_mut().for_each(|it| it.end = Instant::now());
     }
@@ -51,18 +60,17 @@ impl Leases {
         self.0.lock().by_tag.insert(tag.value(), Lease { given: now, read: RangeSet::new() });
     }
 
-    /// `None` unless a request for new bytes has been admitted since then.
-    pub fn replying(self: &Arc<Self>, since: Instant) -> Option<Replying> {
-        let State { busy, replies, .. } = &mut *self.0.lock();
-        busy.as_ref().filter(|it| since <= it.end)?;
-        *replies += 1;
-        Some(Replying(self.clone()))
+    /// `None` if the request may not have these bytes by an old tag. Otherwise, what its reply must keep, if anything.
+    pub fn begin(self: &Arc<Self>, tag: &ETag, bytes: Range<u64>) -> Option<Option<Replying>> {
+        let is_new = self.admit(tag, bytes.clone(), Instant::now())?;
+        self.0.lock().replies += usize::from(is_new);
+        Some(is_new.then(|| Replying { leases: self.clone(), tag: tag.clone(), bytes, is_whole: false }))
     }
 
-    /// Notes a request for some bytes by a tag, and says whether it may have them even if the tag is old.
-    pub fn admit(&self, tag: &ETag, bytes: Range<u64>, now: Instant) -> bool {
+    /// Notes a request for some bytes by a tag, if it may have them even by an old one. Says whether any are new.
+    fn admit(&self, tag: &ETag, bytes: Range<u64>, now: Instant) -> Option<bool> {
         let State { by_tag, busy, replies } = &mut *self.0.lock();
-        let Some(lease) = by_tag.get_mut(tag.value()) else { return false };
+        let lease = by_tag.get_mut(tag.value())?;
         let (age, is_new) = (now - lease.given, lease.read.gaps(&bytes).next().is_some());
         let busy_since = busy.as_ref().filter(|it| *replies > 0 || now - it.end < GRACE).map(|it| it.start);
         let goes_on = is_new && age < LONGEST_QUERY && busy_since.is_some_and(|it| it < lease.given + GRACE);
@@ -71,7 +79,7 @@ impl Leases {
             lease.read.insert(bytes);
             *busy = Some(busy_since.unwrap_or(now)..now);
         }
-        is_admitted
+        is_admitted.then_some(is_new)
     }
 }
 
@@ -83,8 +91,9 @@ mod tests {
     fn a_tag_outlives_its_grace_only_for_new_bytes_of_a_query_that_has_not_paused() {
         let (leases, start) = (Leases::default(), Instant::now());
         let tag = |number: u64| ETag::Strong(number.to_string());
-        let admit =
-            |number, bytes, second| leases.admit(&tag(number), bytes, start + Duration::from_secs(second));
+        let admit = |number, bytes, second| {
+            leases.admit(&tag(number), bytes, start + Duration::from_secs(second)).is_some()
+        };
         (0..200).for_each(|number| leases.give(&tag(number), start));
         assert!(admit(0, 0..9, 1) && admit(0, 0..9, 2) && !admit(200, 0..9, 2));
         for number in 1..120 {

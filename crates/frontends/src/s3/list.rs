@@ -198,7 +198,8 @@ impl Bucket {
             let (seam, given) = *self.seams.lock().get_mut(&format!("{listing}{last}"))?;
             (given.elapsed() < PAGES_APART).then_some(seam)
         };
-        let continuation_token = start_after.as_deref().map(name_of).and_then(|last| Some(to_token(&last, seam_after(&last)?)));
+        let continuation_token =
+            start_after.as_deref().map(name_of).and_then(|last| Some(to_token(&last, seam_after(&last)?)));
         let mut input = ListObjectsV2Input {
             continuation_token,
             bucket,
@@ -214,7 +215,8 @@ impl Bucket {
         let (page, next) = loop {
             let page = self.list(input.clone(), headers, unread, warnings).await?.output;
             let next = page.next_continuation_token.as_deref().map(from_token).transpose()?;
-            let is_taken = next.as_ref().is_some_and(|(last, seam)| seam_after(last).is_some_and(|it| it != *seam));
+            let is_taken =
+                next.as_ref().is_some_and(|(last, seam)| seam_after(last).is_some_and(|it| it != *seam));
             match page.key_count {
                 Some(count @ 2..) if is_taken => input.max_keys = Some(count - 1),
                 _ => break (page, next),

@@ -140,7 +140,12 @@ async fn serve(socket: Socket, mut queue: Queue, service: S3Service, may_be_slow
     }
 }
 
-async fn converse(socket: Socket, service: S3Service, signed: &guard::Signed, may_be_slow: bool) -> hyper::Result<()> {
+async fn converse(
+    socket: Socket,
+    service: S3Service,
+    signed: &guard::Signed,
+    may_be_slow: bool,
+) -> hyper::Result<()> {
     let (client, unread) = (Client::on(&socket), unread::Unread::default());
     let answer = |mut request: hyper::Request<hyper::body::Incoming>| async {
         copy_head(&mut request);
@@ -150,15 +155,16 @@ async fn converse(socket: Socket, service: S3Service, signed: &guard::Signed, ma
         // `hyper` sends no `100 Continue` for an empty body. The AWS CLI would then take this status for its next request's too.
         let must_close = request.headers().contains_key(EXPECT) && request.body().is_end_stream();
         let is_of_a_walk = list::is_of_a_walk(request.uri(), request.headers());
-        let mut response = match guard::screen(request.method(), request.uri(), request.headers(), may_be_slow) {
-            Ok(()) => {
-                guard::copy_date(request.headers_mut());
-                let (head, body) = request.into_parts();
-                let body = chunks::bounded(&head.headers, body.into());
-                service.call(hyper::Request::from_parts(head, body)).await
-            }
-            Err(refusal) => refusal.to_http_response().map_err(|error| s3s::HttpError::new(error.into())),
-        };
+        let mut response =
+            match guard::screen(request.method(), request.uri(), request.headers(), may_be_slow) {
+                Ok(()) => {
+                    guard::copy_date(request.headers_mut());
+                    let (head, body) = request.into_parts();
+                    let body = chunks::bounded(&head.headers, body.into());
+                    service.call(hyper::Request::from_parts(head, body)).await
+                }
+                Err(refusal) => refusal.to_http_response().map_err(|error| s3s::HttpError::new(error.into())),
+            };
         if must_close && let Ok(response) = &mut response {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }

@@ -22,8 +22,8 @@ use super::error::to_s3;
 use super::growing::{version_tagged, wants_steady_tags};
 use super::key::name_of;
 use super::leases::Replying;
-use super::unread::Unread;
 use super::list::{DOUBTFUL_TAG, page_size};
+use super::unread::Unread;
 
 /// A file that has been opened, with all that its label says.
 pub(super) struct Opened {
@@ -100,10 +100,10 @@ impl Bucket {
     }
 
     /// The tag that a request for a range expects, if that was given out lately.
-    fn leased_tag(&self, asked: &Asked, now: Instant) -> Option<ETag> {
+    fn leased_tag(&self, asked: &Asked) -> Option<(ETag, Option<Replying>)> {
         let expected = asked.conditions.if_match.as_ref()?.as_etag()?;
         // The same request must stand for the same bytes, however the file grows.
-        self.leases.admit(expected, asked.range?.check(u64::MAX).ok()?, now).then(|| expected.clone())
+        Some((expected.clone(), self.leases.begin(expected, asked.range?.check(u64::MAX).ok()?)?))
     }
 
     /// The file as it was when it had this tag, if it has only grown since.
@@ -176,9 +176,7 @@ impl Bucket {
     ) -> Answer<GetObjectOutput> {
         let target = target(&request.input.key, request.input.version_id.as_deref())?;
         let (mut asked, if_range) = (asked!(self, request), request.headers.get(IF_RANGE));
-        let now = Instant::now();
-        let expected = self.leased_tag(&asked, now);
-        let replying = expected.as_ref().and_then(|_| self.leases.replying(now));
+        let (expected, replying) = self.leased_tag(&asked).unzip();
         // The bytes are fetched while the archives are asked, unless it takes the label to tell which are wanted.
         let is_plain = !asked.conditions.may_be_known() && if_range.is_none() && asked.part.is_none();
         let choose = |file: &File| {
@@ -209,8 +207,10 @@ impl Bucket {
             asked.range = None;
         }
         let Description { bytes, content_range, headers } = opened.describe(asked, warnings).await?;
+        let len = bytes.end - bytes.start;
         let contents = contents.map_or_else(|| opened.file.read(bytes), Ok).map_err(to_s3)?;
-        let (version_id, body) = (Some(opened.file.stat().id.to_string()), Some(body(contents, replying).await?));
+        let (version_id, body) =
+            (Some(opened.file.stat().id.to_string()), Some(body(contents, len, replying.flatten()).await?));
         Ok(S3Response::with_headers(
             GetObjectOutput { content_range, version_id, body, ..Default::default() },
             headers,
@@ -454,15 +454,19 @@ fn wanted_range(range: Option<Range>, stat: &Stat) -> S3Result<Option<std::ops::
 
 /// Waits for the first bytes, so that most failures are still in time to be a proper error. After that,
 /// a failure can only cut the connection short of the length that was promised.
-async fn body(mut contents: Contents, replying: Option<Replying>) -> S3Result<StreamingBlob> {
+async fn body(
+    mut contents: Contents,
+    mut len: u64,
+    mut replying: Option<Replying>,
+) -> S3Result<StreamingBlob> {
     let first = contents.next().await.map_err(to_s3)?;
     // Never locked: `s3s` asks for a stream that is `Sync`.
     let mut rest = Mutex::new(contents.into_stream());
-    let rest = stream::poll_fn(move |context| {
-        let _until_the_end = &replying;
-        rest.get_mut().poll_next_unpin(context)
-    });
-    Ok(StreamingBlob::wrap(stream::iter(first.map(Ok)).chain(rest)))
+    let rest = stream::poll_fn(move |context| rest.get_mut().poll_next_unpin(context));
+    Ok(StreamingBlob::wrap(stream::iter(first.map(Ok)).chain(rest).inspect(move |bytes| {
+        len = len.saturating_sub(bytes.as_ref().map_or(0, |it| it.len() as u64));
+        replying.iter_mut().for_each(|it| it.is_whole = len == 0);
+    })))
 }
 
 /// In whole seconds, as HTTP has it, so that a listing and a `HEAD` agree.

@@ -38,7 +38,11 @@ impl Unread {
             unread.clear();
         }
         for file in files.iter().filter(|it| it.file.is_some()) {
-            let listed = Listed { file: file.clone(), prefix: prefix.to_owned(), delimiter: delimiter.map(str::to_owned) };
+            let listed = Listed {
+                file: file.clone(),
+                prefix: prefix.to_owned(),
+                delimiter: delimiter.map(str::to_owned),
+            };
             unread.insert(file.name.clone(), listed);
         }
     }
@@ -47,16 +51,23 @@ impl Unread {
     pub async fn check(&self, reader: &Reader, opened: &Stat) -> S3Result<()> {
         let name = &opened.name;
         let listed = self.0.lock().remove(name).filter(|it| it.file.file != opened.file);
-        let Some(Listed { file: Stat { file, size, time_ns, .. }, prefix, delimiter }) = listed else { return Ok(()) };
+        let Some(Listed { file: Stat { file, size, time_ns, .. }, prefix, delimiter }) = listed else {
+            return Ok(());
+        };
         let want = Want::Listing { prefix: name.clone(), since_ns: None };
         let (reader, _) = reader.check_for(name, &[want]).await.map_err(to_s3)?;
-        let found = reader.whereabouts(name, (size, time_ns), move |it| it.file == file).await.map_err(to_s3)?;
+        let found =
+            reader.whereabouts(name, (size, time_ns), move |it| it.file == file).await.map_err(to_s3)?;
         let is_missed = |now: &&String| {
-            *now != name && now.strip_prefix(&prefix).is_some_and(|rest| delimiter.as_ref().is_none_or(|it| !rest.contains(it)))
+            *now != name
+                && now
+                    .strip_prefix(&prefix)
+                    .is_some_and(|rest| delimiter.as_ref().is_none_or(|it| !rest.contains(it)))
         };
         let Some(now) = found.names().iter().find(is_missed) else { return Ok(()) };
         // Clients would try a 503 again by themselves.
-        let message = format!("The rows of {name} have moved to {now} since it was listed. List the files again.");
+        let message =
+            format!("The rows of {name} have moved to {now} since it was listed. List the files again.");
         let mut error = S3Error::with_message(S3ErrorCode::Custom("MovedSinceListed".into()), message);
         error.set_status_code(StatusCode::CONFLICT);
         Err(error)

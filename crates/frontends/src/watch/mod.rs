@@ -70,7 +70,6 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use self::asked::Asked;
-pub use self::unpacking::Compression;
 pub use self::claimed::{NameIsWatched, WatchedNames};
 use self::outlet::NodeOutlet;
 pub use self::policy::Policy;
@@ -78,6 +77,7 @@ use self::pulse::Pulse;
 use self::round::{gather, round};
 use self::tracker::{CURSORS, Surroundings, Tracker};
 use self::trouble::Trouble;
+pub use self::unpacking::Compression;
 
 const STATE_DIR: &str = "watch";
 /// Beside the cursors: the paths of the folders that they are of, with a zero between each two.

@@ -34,7 +34,7 @@ pub use self::needs::Want;
 pub(crate) use self::outline::{Outline, goes_on_from, joined};
 pub(crate) use self::remote::{Fetched, Remote};
 pub(crate) use self::source::{
-    Labelled, NoShortcut, OpenBatch, Source, Tried, batches_at, run_of, take_first, walk_back,
+    Labelled, NoShortcut, OpenBatch, Source, Tried, batches_at, head_at, run_of, take_first, walk_back,
 };
 pub(crate) use self::station::{Pace, Producer, excerpt_station};
 pub(crate) use self::unfold::{Placed, parts_back, parts_of};

@@ -90,7 +90,8 @@ impl Debts {
 
     pub fn to_write(&self) -> Self {
         let (mut debts, older) = (self.clone(), self.moves.len().saturating_sub(MOST_WRITTEN_MOVES));
-        debts.lacks_moves |= debts.moves.extract_if(..older, |it| !it.is_undecided).filter(Move::may_matter).count() > 0;
+        debts.lacks_moves |=
+            debts.moves.extract_if(..older, |it| !it.is_undecided).filter(Move::may_matter).count() > 0;
         debts
     }
 
@@ -160,7 +161,9 @@ impl Feed {
         let mut found = self.restored(bookmark).await;
         bookmark.holds.retain(|it| it.since.elapsed() < LONGEST_HOLD);
         for (batch, id) in bookmark.owed.clone() {
-            if bookmark.holds.iter().all(|it| it.object.id() != id) && let Some(object) = self.find(batch, id).await {
+            if bookmark.holds.iter().all(|it| it.object.id() != id)
+                && let Some(object) = self.find(batch, id).await
+            {
                 found.push(Arrived { turn: Turn::Owed, ..object });
                 bookmark.owed.remove(&(batch, id));
             }
@@ -190,7 +193,7 @@ impl Feed {
         found
     }
 
-    async fn find(&self, batch: BatchRef, id: ObjectId) -> Option<Arrived> {
+    pub(super) async fn find(&self, batch: BatchRef, id: ObjectId) -> Option<Arrived> {
         let runs = self.runs_of(batch.producer).ok()?;
         let run = runs.iter().find(|run| run.positions().contains(&(batch.end() - 1)))?;
         let open = self.remote.open(vec![self.remote.batch(&batch).await.ok()?]).await.ok()?;

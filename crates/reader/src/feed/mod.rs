@@ -436,7 +436,8 @@ impl Bookmark {
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = minicbor::to_vec((&self.runs, &self.owed)).expect("a Vec takes any write");
-        minicbor::encode((self.debts.to_write(), self.has_skipped), &mut bytes).expect("a Vec takes any write");
+        minicbor::encode((self.debts.to_write(), self.has_skipped), &mut bytes)
+            .expect("a Vec takes any write");
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         f.write_str(&hex::encode(bytes))
     }

@@ -90,8 +90,11 @@ impl Feed {
         }
         let Chosen { objects, saved_again, .. } = &mut chosen;
         let coming: HashSet<_> = objects.iter().filter_map(|it| Some(it.joints()?.1)).collect();
-        let only_adds = |it: &Arrived| it.joints().is_some_and(|(start, _)| coming.contains(&start) || is_a_last_end(&start));
-        self.find_saved_again((station, bookmark), objects, |it| !only_adds(it), followed, saved_again).await?;
+        let only_adds = |it: &Arrived| {
+            it.joints().is_some_and(|(start, _)| coming.contains(&start) || is_a_last_end(&start))
+        };
+        self.find_saved_again((station, bookmark), objects, |it| !only_adds(it), followed, saved_again)
+            .await?;
         self.find_taken_up(bookmark, objects, followed, saved_again).await;
         Ok(chosen)
     }
@@ -104,14 +107,21 @@ impl Bookmark {
     }
 
     pub(super) fn follows_file(&self, file: ObjectId) -> bool {
-        let is_it = |it: &Move| self.runs.keys().any(|&producer| ObjectId::of_file(producer, it.file) == file);
+        let is_it =
+            |it: &Move| self.runs.keys().any(|&producer| ObjectId::of_file(producer, it.file) == file);
         self.debts.moves.iter().any(|it| it.was_followed == Some(true) && is_it(it))
     }
 }
 
 impl Move {
     fn at(object: &Arrived, offset: u64, was_followed: Option<bool>) -> Option<Self> {
-        Some(Self { file: object.part?.file, offset, place: (object.position(), object.saved_ns), was_followed, is_undecided: false })
+        Some(Self {
+            file: object.part?.file,
+            offset,
+            place: (object.position(), object.saved_ns),
+            was_followed,
+            is_undecided: false,
+        })
     }
 
     pub fn may_matter(&self) -> bool {
@@ -151,7 +161,10 @@ impl Chooser<'_> {
             self.follow_from_end_of(object, true).await?;
             self.follow_from(object, 0);
         }
-        if self.bookmark.debts.lacks_moves && object.offset > 0 && !self.moves().iter().any(|it| it.leads_to(object)) {
+        if self.bookmark.debts.lacks_moves
+            && object.offset > 0
+            && !self.moves().iter().any(|it| it.leads_to(object))
+        {
             let (was_followed, is_undecided) = self.recall(object).await?;
             let recalled = Move::at(object, if was_followed { object.offset } else { 0 }, Some(was_followed));
             recalled.inspect(|&it| self.bookmark.debts.note_move(Move { is_undecided, ..it }));
@@ -173,7 +186,10 @@ impl Chooser<'_> {
     /// Follows the rest of a followed object's file, if that is known to have moved there, and adds what has overtaken it.
     async fn follow_from_end_of(&mut self, object: &Arrived, has_moved: bool) -> Tried<()> {
         let Some(end) = Move::at(object, object.end(), None) else { return Ok(()) };
-        let known = self.moves().iter().find(|it| it.file == end.file && (it.offset == end.offset || it.is_undecided));
+        let known = self
+            .moves()
+            .iter()
+            .find(|it| it.file == end.file && (it.offset == end.offset || it.is_undecided));
         let place = known.filter(|it| it.offset == end.offset && !has_moved).map_or(end.place, |it| it.place);
         if has_moved || known.is_some() {
             let passed = self.passed_since(Move { place, ..end }, object).await?;
@@ -194,7 +210,8 @@ impl Chooser<'_> {
     async fn recall(&self, object: &Arrived) -> Tried<(bool, bool)> {
         let (followed, to_come) = (self.followed, &self.to_come);
         let is_earlier = |it: &Arrived| it.end() <= object.offset && !to_come.contains(&it.id());
-        let mut parts = self.feed.passed_parts(self.bookmark, object, |it| is_earlier(it) && followed(&it.name)).await?;
+        let mut parts =
+            self.feed.passed_parts(self.bookmark, object, |it| is_earlier(it) && followed(&it.name)).await?;
         parts.retain(is_earlier);
         let was_followed = parts.iter().any(|it| followed(&it.name));
         Ok((was_followed, !was_followed && !Arrived::reach(&parts, object.offset)))
@@ -257,7 +274,9 @@ impl Chooser<'_> {
     }
 
     async fn move_out(&mut self, moved: &Arrived) -> Tried<()> {
-        let (Some(new), debts) = (Move::at(moved, moved.offset, None), &mut self.bookmark.debts) else { return Ok(()) };
+        let (Some(new), debts) = (Move::at(moved, moved.offset, None), &mut self.bookmark.debts) else {
+            return Ok(());
+        };
         let known = debts.moves.extract_if(.., |it| (it.file, it.offset) == (new.file, new.offset)).next();
         debts.note_move(known.unwrap_or(new));
         let index = debts.moves.len() - 1;

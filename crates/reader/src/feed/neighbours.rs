@@ -60,7 +60,9 @@ impl Walk {
 impl Arrived {
     /// Whether some parts of one file have all its bytes up to an offset.
     pub(super) fn reach(parts: &[Self], offset: u64) -> bool {
-        let bytes = rangemap::RangeSet::from_iter(parts.iter().filter(|it| it.size > 0).map(|it| it.offset..it.end()));
+        let bytes = rangemap::RangeSet::from_iter(
+            parts.iter().filter(|it| it.size > 0).map(|it| it.offset..it.end()),
+        );
         bytes.gaps(&(0..offset)).next().is_none()
     }
 
@@ -156,7 +158,8 @@ impl Feed {
             let (first, mut oldest) = (found.iter().find(|it| it.offset == 0), oldest.into_iter());
             walks.retain(|walk| {
                 let pair = oldest.next().flatten().zip(first);
-                !walk.is_over() && !pair.is_some_and(|(it, first)| it.is_before(first.position(), first.saved_ns))
+                !walk.is_over()
+                    && !pair.is_some_and(|(it, first)| it.is_before(first.position(), first.saved_ns))
             });
         }
         Ok(found)
@@ -166,7 +169,8 @@ impl Feed {
     pub(super) async fn last_on(&self, producer: MachineId, runs: &[Run], count: u64) -> Tried<Vec<Arrived>> {
         let mut found = Vec::new();
         for &run in runs {
-            let mut walk = Walk::new(producer, Run { start: run.start.max(run.end.saturating_sub(count)), ..run });
+            let mut walk =
+                Walk::new(producer, Run { start: run.start.max(run.end.saturating_sub(count)), ..run });
             while !walk.is_over() {
                 found.extend(walk.step(self).await?);
             }

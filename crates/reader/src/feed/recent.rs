@@ -75,15 +75,22 @@ impl Feed {
         if bookmark.recent.has_looked_back {
             return;
         }
-        let due: HashSet<_> = news.iter().map(Arrived::id).chain(bookmark.owed.iter().map(|it| it.1)).collect();
+        let due: HashSet<_> =
+            news.iter().map(Arrived::id).chain(bookmark.owed.iter().map(|it| it.1)).collect();
         let mut passed = Vec::new();
         for (&producer, runs) in &bookmark.runs {
-            passed.extend(self.last_on(producer, runs, POSITIONS_BACK + news.len() as u64).await.unwrap_or_default());
+            passed.extend(
+                self.last_on(producer, runs, POSITIONS_BACK + news.len() as u64).await.unwrap_or_default(),
+            );
         }
         passed.retain(|it| !due.contains(&it.id()) && (it.size == 0 || followed(&it.name)));
         passed.sort_by_key(|it| (it.saved_ns, it.position()));
         let (mut recent, since) = (Recent { has_looked_back: true, ..Recent::default() }, &bookmark.recent);
-        passed.iter().chain(since.ends.iter().map(|it| &it.part)).chain(&since.markers).for_each(|it| recent.note(it));
+        passed
+            .iter()
+            .chain(since.ends.iter().map(|it| &it.part))
+            .chain(&since.markers)
+            .for_each(|it| recent.note(it));
         bookmark.recent = Arc::new(recent);
     }
 }

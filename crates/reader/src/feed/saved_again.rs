@@ -17,7 +17,7 @@ use super::debts::Turn;
 use super::{Arrived, Bookmark, Feed, unfollowed};
 use crate::catalog::displacement;
 use crate::evidence::Evidence;
-use crate::excerpt::{Outline, batches_at, walk_back};
+use crate::excerpt::{Outline, batches_at, head_at};
 use crate::layout::{Layout, Lookup, Parts};
 use crate::list::common_start;
 use crate::naming::{Files, Reach};
@@ -105,11 +105,14 @@ impl Feed {
         doubts: &mut Doubts,
     ) -> Result<HashSet<ObjectId>> {
         let mut heirs = HashSet::new();
-        let strangers = Vec::from_iter(news.iter().filter(|it| it.offset == 0 && it.size > 0 && !followed(&it.name) && it.may_be_a_copy()));
+        let strangers = Vec::from_iter(
+            news.iter()
+                .filter(|it| it.offset == 0 && it.size > 0 && !followed(&it.name) && it.may_be_a_copy()),
+        );
         let Some(kin) = self.kin((station, bookmark), &strangers).await? else { return Ok(heirs) };
         for Pair { names: [older, heir], doubt } in &kin.pairs {
             let heir = kin.files[heir].stat.file.filter(|&file| strangers.iter().any(|it| it.file == file));
-            if heir.is_some() && is_given(&kin.files[older], bookmark, &followed) {
+            if heir.is_some() && self.is_given(&kin, &kin.files[older], bookmark, &followed).await? {
                 heirs.extend(heir.filter(|_| doubt.is_none()));
                 doubts.extend(doubt.clone());
             }
@@ -129,14 +132,19 @@ impl Feed {
     ) -> Result<()> {
         let doubted = Vec::from_iter(news.iter().filter(|it| asked(it) && it.may_be_a_copy()));
         let kin = self.kin((station, bookmark), &doubted).await?;
-        let whole = doubted.iter().filter(|it| it.part.is_some_and(|it| it.offset == 0 && !it.more_follows && it.warrant.is_none()));
+        let whole = doubted.iter().filter(|it| {
+            it.part.is_some_and(|it| it.offset == 0 && !it.more_follows && it.warrant.is_none())
+        });
         found.unseen.extend(whole.filter(|it| kin.is_none() || !it.is_among_the_first()).map(|it| it.id()));
         let Some(kin) = kin else { return Ok(()) };
-        eprintln!("DBG news {:?} pairs {:?}", Vec::from_iter(news.iter().map(|it| (it.size, it.position()))), Vec::from_iter(kin.pairs.iter().map(|it| (kin.files[&it.names[0]].stat.size, kin.files[&it.names[1]].stat.size, it.doubt.is_some()))));
         let (files, mut copies) = (BTreeSet::from_iter(doubted.iter().map(|it| it.file)), Vec::new());
-        for (name, copy) in kin.files.iter().filter(|it| it.1.stat.file.is_some_and(|it| files.contains(&it))) {
+        for (name, copy) in kin.files.iter().filter(|it| it.1.stat.file.is_some_and(|it| files.contains(&it)))
+        {
             let mut originals = Vec::new();
-            for (other, doubt) in kin.of(name).into_iter().filter(|it| is_given(it.0, bookmark, &followed)) {
+            for (other, doubt) in kin.of(name) {
+                if !self.is_given(&kin, other, bookmark, &followed).await? {
+                    continue;
+                }
                 found.doubts.extend(doubt.cloned());
                 // Two gauges can have the same rows under two names.
                 let is_a_copy = doubt.is_none() || labelled(&copy.stat) == labelled(&other.stat);
@@ -148,13 +156,16 @@ impl Feed {
         let put_off: HashSet<_> = news.iter().filter(|it| it.turn == Turn::Owed).map(Arrived::id).collect();
         for some in copies.chunks(FILES_AT_ONCE) {
             let compared =
-                join_all(Vec::from_iter(some.iter().map(|it| kin.reader.compare_all(it.0, &it.1, &passed)))).await;
+                join_all(Vec::from_iter(some.iter().map(|it| kin.reader.compare_all(it.0, &it.1, &passed))))
+                    .await;
             for ((copy, originals), repeated) in some.iter().zip(compared) {
                 let repeated = repeated?;
                 let agrees_to_its_end = repeated.last().is_some_and(|it| it.end == copy.stat.size);
                 let is_shorter = originals.iter().any(|it| copy.stat.size < it.stat.size);
                 found.unfinished.extend(copy.stat.file.filter(|_| agrees_to_its_end && is_shorter));
-                for (part, _) in kin.reader.parts_of(copy).await?.iter().filter(|it| !put_off.contains(&it.0.id)) {
+                for (part, _) in
+                    kin.reader.parts_of(copy).await?.iter().filter(|it| !put_off.contains(&it.0.id))
+                {
                     found.note(part.id, repeated.iter().cloned());
                 }
             }
@@ -162,8 +173,30 @@ impl Feed {
         Ok(())
     }
 
+    /// Whether a file has a followed name, or is known to have had one.
+    async fn is_given(
+        &self,
+        kin: &Kin,
+        file: &Layout,
+        bookmark: &Bookmark,
+        followed: impl Fn(&str) -> bool,
+    ) -> Result<bool> {
+        if followed(&labelled(&file.stat)) || file.stat.file.is_some_and(|it| bookmark.follows_file(it)) {
+            return Ok(true);
+        }
+        let parts = kin.reader.parts_of(file).await?;
+        let Some((batch, id)) = parts.first().and_then(|(it, _)| Some((it.places.first()?.0, it.id))) else {
+            return Ok(false);
+        };
+        Ok(self.find(batch, id).await.is_some_and(|it| followed(&it.name)))
+    }
+
     /// Of the files that these objects' may be copies of. `None` if there can be none.
-    async fn kin(&self, (station, bookmark): (&StationName, &Bookmark), objects: &[&Arrived]) -> Result<Option<Kin>> {
+    async fn kin(
+        &self,
+        (station, bookmark): (&StationName, &Bookmark),
+        objects: &[&Arrived],
+    ) -> Result<Option<Kin>> {
         let Some(prefix) = prefix_of(station, objects) else { return Ok(None) };
         if !self.has_begun_again(bookmark).await {
             return Ok(None);
@@ -172,9 +205,11 @@ impl Feed {
         let (reader, doubts) = self.reader.for_another_read().check_for(&prefix, &[want]).await?;
         reader.demand().accept(doubts.only(Doubt::is_cut_off))?;
         let (reader, mut files) = (reader.at(&prefix), BTreeMap::new());
-        let mut pairs = reader.pairs_under(&prefix).await?;
+        let mut pairs = reader.pairs_under(&prefix, &mut files).await?;
         for name in BTreeSet::from_iter(pairs.iter().flat_map(|it| it.names.clone())) {
-            files.extend(reader.as_written(name.clone()).await?.map(|it| (name, it)));
+            if !files.contains_key(&name) {
+                files.extend(reader.as_written(name.clone()).await?.map(|it| (name, it)));
+            }
         }
         pairs.retain(|it| it.names.iter().all(|name| files.contains_key(name)));
         Ok(Some(Kin { reader, pairs, files }))
@@ -192,8 +227,10 @@ impl Feed {
         let mut cards = BTreeSet::new();
         for (&producer, runs) in &bookmark.runs {
             for &run in runs {
-                let last = walk_back(&*self.remote, producer, run, run.end - 1).await.unwrap_or_default();
-                cards.insert((producer, last.first().and_then(|it| it.era()).map(|era| era.id)));
+                for position in [run.start, run.end - 1] {
+                    let head = head_at(&*self.remote, producer, run, position).await.ok();
+                    cards.insert((producer, head.and_then(|it| Some(it.era()?.id))));
+                }
             }
         }
         cards.len() > 1
@@ -225,17 +262,19 @@ impl Feed {
     }
 }
 
-fn is_given(file: &Layout, bookmark: &Bookmark, followed: impl Fn(&str) -> bool) -> bool {
-    followed(&labelled(&file.stat)) || file.stat.file.is_some_and(|it| bookmark.follows_file(it))
-}
-
 impl Kin {
     /// The files that one is paired with, each with any doubt of that. A copy of a copy is one too.
     fn of(&self, name: &str) -> Vec<(&Layout, Option<&Doubt>)> {
         let (mut found, mut met, mut unsearched) = (Vec::new(), BTreeSet::from([name]), vec![name]);
         while let Some(next) = unsearched.pop() {
             for Pair { names: [one, other], doubt } in &self.pairs {
-                let other = if one == next { other } else if other == next { one } else { continue };
+                let other = if one == next {
+                    other
+                } else if other == next {
+                    one
+                } else {
+                    continue;
+                };
                 if doubt.is_none() && met.insert(other) {
                     unsearched.push(other);
                     found.push((&self.files[other], None));
@@ -251,7 +290,8 @@ impl Kin {
 
 impl Reader {
     /// The files that a listing of this prefix would leave out, or warn of, each with the other file.
-    async fn pairs_under(&self, prefix: &str) -> Result<Vec<Pair>> {
+    /// One that has since been merged has no name, so it is added to `unlisted` by its id.
+    async fn pairs_under(&self, prefix: &str, unlisted: &mut BTreeMap<String, Layout>) -> Result<Vec<Pair>> {
         let (mut pairs, mut after) = (Vec::new(), None::<String>);
         loop {
             let prefix = prefix.to_owned();
@@ -275,7 +315,15 @@ impl Reader {
                         Finding::Shared(conflict) => {
                             (conflict.other_name.clone(), Some(Doubt::Conflict(conflict)))
                         }
-                        Finding::Repeated(_) | Finding::Apart => continue,
+                        Finding::Repeated(found) => {
+                            for copy in overlap.copies(&found, self).await {
+                                let id = copy.stat.id.to_string();
+                                pairs.push(Pair { names: [overlap.name.clone(), id.clone()], doubt: None });
+                                unlisted.insert(id, copy);
+                            }
+                            continue;
+                        }
+                        Finding::Apart => continue,
                     };
                     pairs.push(Pair { names: [overlap.name.clone(), other], doubt });
                 }
@@ -305,10 +353,16 @@ impl Reader {
     }
 
     /// The bytes of a copy that any of these files has given before it.
-    async fn compare_all(&self, copy: &Layout, originals: &[&Layout], passed: &Passed) -> Result<RangeSet<u64>> {
+    async fn compare_all(
+        &self,
+        copy: &Layout,
+        originals: &[&Layout],
+        passed: &Passed,
+    ) -> Result<RangeSet<u64>> {
         let (own, mut repeated) = (self.parts_of(copy).await?, RangeSet::new());
         let turn = own.iter().filter_map(|it| passed.turns.get(&it.0.id).copied()).min().unwrap_or(0);
-        let bytes_of = |parts: &[(Located, Range<u64>)]| RangeSet::from_iter(parts.iter().map(|it| it.1.clone()));
+        let bytes_of =
+            |parts: &[(Located, Range<u64>)]| RangeSet::from_iter(parts.iter().map(|it| it.1.clone()));
         for original in originals {
             let mut parts = self.parts_of(original).await?;
             let in_both = &bytes_of(&own) & &bytes_of(&parts);

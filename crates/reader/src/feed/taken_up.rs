@@ -45,14 +45,17 @@ impl Feed {
             lasts.insert(object.file, object);
         }
         for some in pairs.chunks(AT_ONCE) {
-            let repeats = some.iter().map(|(object, beside)| self.taken_up_by(object, beside.as_ref(), bookmark, followed));
+            let repeats = some
+                .iter()
+                .map(|(object, beside)| self.taken_up_by(object, beside.as_ref(), bookmark, followed));
             for ((object, _), bytes) in some.iter().zip(join_all(Vec::from_iter(repeats)).await) {
                 found.note(object.id(), bytes);
             }
         }
         let lasts = Vec::from_iter(lasts.into_values().filter(|it| it.turn == Turn::News).cloned());
         for some in lasts.chunks(AT_ONCE) {
-            let logs = join_all(Vec::from_iter(some.iter().map(|it| self.log_within(it, &bookmark.recent)))).await;
+            let logs =
+                join_all(Vec::from_iter(some.iter().map(|it| self.log_within(it, &bookmark.recent)))).await;
             for (object, log) in some.iter().zip(logs) {
                 if log.is_some_and(|log| bookmark.hold(object, log)) {
                     objects.retain(|it| it.id() != object.id());
@@ -70,7 +73,7 @@ impl Feed {
     ) -> Vec<Range<u64>> {
         let mut repeated = Vec::new();
         match beside {
-            Some(old) if old.is_before(object.position(), object.saved_ns) => {
+            Some(old) if old.is_older_than(object) => {
                 repeated.extend(self.carried_over(old, object).await.map(|[_, in_new]| 0..in_new.end));
             }
             Some(new) => {
@@ -95,7 +98,9 @@ impl Feed {
     ) -> Option<Range<u64>> {
         let Warrant::Within(first, second) = marker.part?.warrant? else { return None };
         let has_it = |it: &Extent| {
-            ObjectId::of_file(marker.batch().producer, it.file) == object.file && it.start < object.end() && object.offset < it.end
+            ObjectId::of_file(marker.batch().producer, it.file) == object.file
+                && it.start < object.end()
+                && object.offset < it.end
         };
         let (extent, saved) = match second.filter(has_it) {
             Some(second) => (second, marker.offset.checked_sub(first.end.checked_sub(first.start)?)?),
@@ -128,7 +133,8 @@ impl Feed {
     ///
     /// They must be of more than one moment. For those to be new readings, the logger's clock would have had to go back.
     async fn carried_over(&self, old: &Arrived, new: &Arrived) -> Option<[Range<u64>; 2]> {
-        let stretch = async |it: &Arrived, from: u64, len: u64| self.read(it, from..it.size.min(from + len)).await.ok();
+        let stretch =
+            async |it: &Arrived, from: u64, len: u64| self.read(it, from..it.size.min(from + len)).await.ok();
         let head = stretch(new, 0, 2 * HEADER_BYTES).await.filter(|it| !it.contains(&0))?;
         let lines = || head.split_inclusive(is_line_end);
         let header: usize = lines().take_while(|it| RowTime::of(it) != RowTime::Date).map(<[u8]>::len).sum();
@@ -136,7 +142,8 @@ impl Feed {
         let old_head = stretch(old, 0, STRETCH_BYTES).await.filter(|it| it.starts_with(&head[..header]))?;
         let begins_a_line = |&at: &usize| old_head[..at].last().is_none_or(is_line_end);
         let start = memmem::find_iter(&old_head, first).find(begins_a_line)?;
-        let rows = old_head[start..].split_inclusive(is_line_end).filter(|it| it.last().is_some_and(is_line_end));
+        let rows =
+            old_head[start..].split_inclusive(is_line_end).filter(|it| it.last().is_some_and(is_line_end));
         let is_a_series = is_a_series(rows);
         let (header, start) = (header as u64, start as u64);
         let len = old.size - start;
@@ -157,18 +164,37 @@ impl Feed {
         let may_be_within = |End { part: last, .. }: &&End| {
             let fits = last.size < object.size && last.end() <= object.size + HEADER_BYTES;
             let is_replaced = object.offset == 0 && last.name == object.name;
-            last.file != object.file && last.offset > 0 && (fits || is_replaced) && last.card == object.card && !recent.is_merged(last.file)
+            last.file != object.file
+                && last.offset > 0
+                && (fits || is_replaced)
+                && last.card == object.card
+                && !recent.is_merged(last.file)
         };
         let logs = Vec::from_iter(recent.latest_first().filter(may_be_within).take(MOST_SUSPECTS));
         logs.first()?;
-        let ending = self.read(object, object.size.saturating_sub(2 * HEADER_BYTES)..object.size).await.ok()?;
+        let ending =
+            self.read(object, object.size.saturating_sub(2 * HEADER_BYTES)..object.size).await.ok()?;
         for log in logs {
-            let last = log.last_bytes(self).await.filter(|it| it.len() >= TELLING_BYTES || RowTime::of(it) == RowTime::Date);
+            let last = log
+                .last_bytes(self)
+                .await
+                .filter(|it| it.len() >= TELLING_BYTES || RowTime::of(it) == RowTime::Date);
             if last.is_some_and(|it| memmem::find(&ending, it).is_some()) {
                 return Some(log.part.file);
             }
         }
         None
+    }
+}
+
+impl Arrived {
+    /// Each card's positions have a start of their own.
+    fn is_older_than(&self, other: &Self) -> bool {
+        if self.card == other.card {
+            self.is_before(other.position(), other.saved_ns)
+        } else {
+            self.saved_ns < other.saved_ns
+        }
     }
 }
 
@@ -180,10 +206,14 @@ impl Recent {
             return None;
         }
         let namesakes = self.latest_first().map(|it| &it.part).filter(|it| it.name == object.name);
-        let beside = namesakes.reduce(|one, it| if one.is_before(it.position(), it.saved_ns) { it } else { one })?;
-        let new = if beside.is_before(object.position(), object.saved_ns) { object } else { beside };
+        let beside = namesakes.reduce(|one, it| if one.is_older_than(it) { it } else { one })?;
+        let new = if beside.is_older_than(object) { object } else { beside };
         let overwrites = new.part.is_none_or(|it| it.displaces == Some(Displaces::Version));
-        (overwrites && beside.offset == 0 && beside.file != object.file && beside.part.is_some() == object.part.is_some()).then_some(beside)
+        (overwrites
+            && beside.offset == 0
+            && beside.file != object.file
+            && beside.part.is_some() == object.part.is_some())
+        .then_some(beside)
     }
 }
 
@@ -193,7 +223,9 @@ fn is_line_end(byte: &u8) -> bool {
 
 /// Whether two rows in turn are alike in form, and have different dates or times.
 fn is_a_series<'a>(rows: impl Iterator<Item = &'a [u8]>) -> bool {
-    let moment = |row: &'a [u8]| Vec::from_iter(fields_of(row).map(|it| Some(it).filter(|it| RowTime::of(it) != RowTime::None)));
+    let moment = |row: &'a [u8]| {
+        Vec::from_iter(fields_of(row).map(|it| Some(it).filter(|it| RowTime::of(it) != RowTime::None)))
+    };
     let mut moments = rows.filter(|it| RowTime::of(it) == RowTime::Date).map(moment).peekable();
     while let Some((one, next)) = moments.next().zip(moments.peek()) {
         if one != *next && one.iter().map(Option::is_some).eq(next.iter().map(Option::is_some)) {

@@ -3,6 +3,7 @@
 //! A file that is the start of an heir is not listed, unless its logger may have written the same bytes twice. Any other
 //! stays, and warns if it may have a row that an heir has too.
 
+mod copy;
 mod outlived;
 mod row_time;
 mod strangers;

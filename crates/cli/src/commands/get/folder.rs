@@ -41,15 +41,25 @@ pub enum Reply {
     Page(Vec<(String, Offer)>),
     /// That was all, under these prefixes. The command answers with some copies that are not current, as [`Wanted`].
     Listed(Vec<String>),
-    /// Those of them whose files have left their names. The command answers with more, until it has none.
-    /// The second list has those whose versions are not known, each with where the last file of its name has gone.
-    Traced(Vec<(String, Whereabouts)>, Vec<(String, String)>),
+    /// The command answers with more, until it has none.
+    Traced(Traced),
     /// The command answers with some files that it lacks. It is asked again after those, until it has none.
     Ready,
     /// A stream of bytes follows. One stream can fail, and the rest go on.
     File(Heading),
     /// A pass through all the files has ended.
     Passed,
+}
+
+/// What has become of the files of some copies.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Traced {
+    /// Those that have left their names.
+    pub moved: Vec<(String, Whereabouts)>,
+    /// The copies whose versions are not known, each with where the last file of its name has gone.
+    pub strays: Vec<(String, String)>,
+    /// Those that were rotated out of the pattern, and have grown since.
+    pub behind: Vec<String>,
 }
 
 /// What a current copy of a name is like.
@@ -124,9 +134,12 @@ impl Mirror {
                     pass.find_untraced(&prefixes);
                     pass.ask_whereabouts(&mut wants, last.as_ref())?;
                 }
-                Reply::Traced(moved, strays) => {
+                Reply::Traced(Traced { moved, strays, behind }) => {
+                    pass.offers.extend(behind.into_iter().map(|name| (name, Offer::Doubtful)));
                     for (name, now) in strays {
-                        let why = format!("the logger has moved that name's rows to {now}. Delete it, if it is a copy");
+                        let why = format!(
+                            "the logger has moved that name's rows to {now}. Delete it, if it is a copy"
+                        );
                         pass.note_outdated(name, &why, last.as_ref())?;
                     }
                     pass.moved.extend(moved);
@@ -194,11 +207,16 @@ impl<'a> Pass<'a> {
 
     /// Finds the copies that are not current, whether or not their names are still listed.
     fn find_untraced(&mut self, prefixes: &[String]) {
-        let found = prefixes.iter().flat_map(|prefix| self.destination.names_under(prefix));
+        let found = prefixes
+            .iter()
+            .flat_map(|prefix| self.destination.names_under(&prefix[..blindmesh_seal::ending_start(prefix)]));
         let names: BTreeSet<_> =
             found.filter(|name| !self.current.contains(name)).chain(self.offers.keys().cloned()).collect();
         let copy = |name: String| {
-            let stamp = self.destination.stamp_of(&name).filter(|it| it.fingerprint.is_some() || !self.offers.contains_key(&name))?;
+            let stamp = self
+                .destination
+                .stamp_of(&name)
+                .filter(|it| it.fingerprint.is_some() || !self.offers.contains_key(&name))?;
             Some(Wanted { name, stamp: Some(stamp) })
         };
         self.untraced = names.into_iter().filter_map(copy).collect();

@@ -7,13 +7,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use blindmesh_node::{
-    Answer, Browse, Doubt, Doubts, Entry, File, Hint, Node, ReadError, Reader, Stat, Step, Target, Want, Warn, Whereabouts,
+    Answer, Browse, Doubt, Doubts, Entry, File, Hint, Node, ReadError, Reader, Stat, Step, Want, Warn,
+    Whereabouts,
 };
 use blindmesh_seal::{ObjectId, name_before_aside};
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
 
-use super::folder::{Heading, Mirror, Offer, PAGE_FILES, Reply, Wanted};
+use super::folder::{Heading, Mirror, Offer, PAGE_FILES, Reply, Traced, Wanted};
 use super::{length, ranges_to_read};
 use crate::destination::{Stamp, Stamper};
 use crate::local::{Call, Caller, Output};
@@ -150,7 +151,7 @@ impl Source {
         self.warnings.say(&mut caller.output).await?;
         let mut question = Reply::Listed(self.selection.prefixes(&self.reader));
         while let Some(copies) = ask(&question, caller).await? {
-            question = self.trace(copies).await?;
+            question = Reply::Traced(self.trace(copies, doubts).await?);
         }
         while let Some(wanted) = ask(&Reply::Ready, caller).await? {
             self.send_files(wanted, doubts, &mut caller.output).await?;
@@ -158,39 +159,44 @@ impl Source {
         Ok(selected)
     }
 
-    /// Says which of these copies are of files that have left their names.
-    async fn trace(&self, copies: Vec<Wanted>) -> Result<Reply> {
-        let (mut moved, mut strays) = (Vec::new(), Vec::new());
-        for Wanted { name, stamp } in copies {
-            // A run that was interrupted may have left a copy aside.
-            let first_name = name_before_aside(&name).map(|(name, _)| name);
-            let is_selected = first_name.iter().chain([&name]).any(|it| self.selection.has_name(it));
-            let Some(copy) = stamp.filter(|_| is_selected) else { continue };
-            if copy.fingerprint.is_none() {
-                strays.extend(self.new_name_of(&name).await?.map(|now| (name, now)));
+    async fn trace(&self, copies: Vec<Wanted>, known: &Doubts) -> Result<Traced> {
+        let mut traced = Traced::default();
+        for (name, copy) in copies.into_iter().filter_map(|it| Some((it.name, it.stamp?))) {
+            let is_selected = self.selection.has_name(&name);
+            // A copy follows its file out of the pattern, and a run that is interrupted may leave one aside.
+            let is_aside = name_before_aside(&name).is_some_and(|(first, _)| self.selection.has_name(&first));
+            let is_rotated =
+                name.rsplit_once(['.', '-']).is_some_and(|(first, _)| self.selection.has_name(first));
+            if !(is_selected || is_aside || is_rotated) {
                 continue;
             }
             // Another laptop gives a copy's time other last digits.
             let is_it =
                 move |file: &Stat| (copy.fingerprint, copy.size) == (Some(file.fingerprint), file.size);
             match self.reader.whereabouts(&name, (copy.size, copy.time_ns), is_it).await? {
-                Whereabouts::Unknown => {}
-                Whereabouts::Listed(listed) if listed == name => {}
-                found => moved.push((name, found)),
+                Whereabouts::Unknown => {
+                    if let Some(Err(ReadError::NotFound { hint: Hint::Moved(now), .. })) =
+                        self.open(&name, known).await
+                    {
+                        traced.strays.push((name, now));
+                    }
+                }
+                Whereabouts::Listed(listed) if listed == name => {
+                    if !is_selected
+                        && let Some(Ok(file)) = self.open(&name, known).await
+                        && !is_it(file.despite_doubts().stat())
+                    {
+                        traced.behind.push(name);
+                    }
+                }
+                found => traced.moved.extend((is_selected || is_aside).then_some((name, found))),
             }
         }
-        Ok(Reply::Traced(moved, strays))
+        Ok(traced)
     }
 
-    /// Where the last file of a name that is not listed has gone, if the name has had any.
-    async fn new_name_of(&self, name: &str) -> Result<Option<String>> {
-        if self.reader.next_name(name, None).await?.as_deref() != Some(name) {
-            return Ok(None);
-        }
-        Ok(match self.reader.open(&Target::Name(name.to_owned())).await {
-            Err(ReadError::NotFound { hint: Hint::Moved(now), .. }) => Some(now),
-            _ => None,
-        })
+    async fn open(&self, name: &str, known: &Doubts) -> Option<Result<Answer<File>, ReadError>> {
+        self.reader.open_some(vec![name.to_owned()], known).await.pop()
     }
 
     /// A name of another date is offered too: the folder may have a copy from when its date was different.

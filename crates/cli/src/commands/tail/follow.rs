@@ -261,7 +261,8 @@ impl Follower {
         let is_a_last_end = |joint: &Joint| self.ends.contains_key(joint) && !self.repeating.contains(joint);
         let Chosen { objects, lacking, saved_again } = match news {
             Some(news) => {
-                feed.choose((station, bookmark), news, &|name| self.selection.has_name(name), is_a_last_end).await?
+                feed.choose((station, bookmark), news, &|name| self.selection.has_name(name), is_a_last_end)
+                    .await?
             }
             None if is_retry => return Ok(Found::NoNews(None)),
             None => return Ok(Found::NoNews(feed.losses(station, bookmark).await?)),
@@ -375,7 +376,13 @@ impl Follower {
         Ok(lack)
     }
 
-    async fn send_packed_rows(&mut self, feed: &Feed, object: &Arrived, how: Compression, output: &mut Output) -> Result<()> {
+    async fn send_packed_rows(
+        &mut self,
+        feed: &Feed,
+        object: &Arrived,
+        how: Compression,
+        output: &mut Output,
+    ) -> Result<()> {
         let mut chunks = unpack(how, feed.read(object, 0..object.size).await?.into(), CHUNK_BYTES);
         let (mut cutter, mut has_more) = (Cutter::at(0, false), true);
         while has_more {

@@ -18,7 +18,9 @@ pub fn unpack(how: Compression, packed: Vec<u8>, chunk_bytes: u64) -> mpsc::Rece
             let mut log = how.unpack_from(&packed[..], true)?;
             for _ in 0..MAX_UNPACKED_BYTES / chunk_bytes {
                 let mut chunk = Vec::new();
-                if log.by_ref().take(chunk_bytes).read_to_end(&mut chunk)? == 0 || sender.blocking_send(Ok(chunk)).is_err() {
+                if log.by_ref().take(chunk_bytes).read_to_end(&mut chunk)? == 0
+                    || sender.blocking_send(Ok(chunk)).is_err()
+                {
                     return Ok(());
                 }
             }

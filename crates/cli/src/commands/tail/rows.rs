@@ -99,7 +99,8 @@ impl Cutter {
             self.line.bytes.end += piece.len() as u64;
             self.line.text.extend(&text[..text.len().min(MAX_ROW_BYTES - self.line.text.len())]);
             let fields = self.line.text.split(|byte| b",;\t ".contains(byte)).count();
-            self.line.is_a_scrap = self.follows_noise && self.line.text.len() < SCRAP_BYTES && fields != self.last_fields;
+            self.line.is_a_scrap =
+                self.follows_noise && self.line.text.len() < SCRAP_BYTES && fields != self.last_fields;
             let is_more_ending =
                 mem::replace(&mut self.follows_a_return, ending == Some(b'\r')) && text.is_empty();
             if ending.is_some() {
@@ -134,7 +135,8 @@ impl Line {
 
     fn is_row(&self) -> bool {
         let is_plain = |it: &str| !it.is_empty() && !it.contains(|it: char| it.is_control() && it != '\t');
-        !is_noise(&self.text) && (!self.is_among_noise || !self.is_a_scrap && str::from_utf8(&self.text).is_ok_and(is_plain))
+        !is_noise(&self.text)
+            && (!self.is_among_noise || !self.is_a_scrap && str::from_utf8(&self.text).is_ok_and(is_plain))
     }
 }
 
