@@ -87,6 +87,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Lost, or only out of reach](lost-or-out-of-reach.md) | A read calls an object lost only once every archive has given its own list |
 | [Listing ten thousand stations](listing-ten-thousand.md) | With shares, a listing waited for capsules four at a time |
 | [What a bookmark owes](what-a-bookmark-owes.md) | Following files through moves, halves of rows and retractions, in any order |
+| [Rows that are carried over](carried-rows.md) | When a follower may leave a row out, and the test that holds every client to the same rows |
 | [Clients that believe](clients-that-believe.md) | Old ETags, seams between pages, and refusals that s3fs cannot pass over |
 | [Following rows](following-rows.md) | `tail --follow` goes by the log, and archives note when things arrived |
 | [Audits](audits.md) | Checking claims, scrubbing, and salvaging what rotted everywhere |
@@ -688,8 +689,16 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [desk2](bug-desk2-binary-records-as-rows.md) | A follower prints binary records as rows |
 | [desk3](bug-desk3-old-pattern-stops-a-start.md) | An old settings file stopped an upgraded gateway |
 | [desk4](bug-desk4-narrow-pattern-ignores-all.md) | A narrow pattern ignored every file |
+| [desk5](bug-desk5-many-rotations.md) | A follower lost rows when over 64 files rotated |
 | [desk6](bug-desk6-cancelled-order-revived.md) | A cancelled order was carried out after `readmit` |
+| [desk7](bug-desk7-rotation-across-a-wipe.md) | A follower lost the rows of a log that was rotated across a wipe |
+| [desk8](bug-desk8-wedged-connection.md) | An unfinished result wedged a DuckDB connection |
+| [desk10](bug-desk10-two-clients-one-marker.md) | A second client let a paged `ListObjects` miss a file |
 | [desk11](bug-desk11-s3fs-does-not-raise-file-expired.md) | s3fs did not raise `FileExpired` |
+| [desk12](bug-desk12-two-moves-and-a-clock.md) | A follower lost rows after two moves and a clock that went back |
+| [desk13](bug-desk13-moved-in-twice.md) | A follower repeated a file that was moved in twice |
+| [desk15](bug-desk15-cluster-of-zeros.md) | `tail` left out a log that ended in a cluster of zeros |
+| [desk16](bug-desk16-rclone-update.md) | `rclone --update` kept an older upload of the same second |
 | [disk1](bug-disk1-full-gateway-does-not-start.md) | A full gateway did not start again |
 | [disk3](bug-disk3-refused-save-comes-back.md) | A refused save came back as another disk's version |
 | [disk4](bug-disk4-saves-after-a-failed-fsync.md) | Saves were confirmed after a failed fsync |
@@ -723,6 +732,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [hub2](bug-hub2-last-archive-with-an-address.md) | `remove` took the only archive that could be dialled |
 | [hub3](bug-hub3-put-wait-beside-a-loss.md) | `put --wait` succeeded while `saved_lost` stood |
 | [hub4](bug-hub4-small-file-never-mended.md) | A small file that had rotted in both copies was never mended |
+| [hub5](bug-hub5-log-packed-unseen.md) | A follower missed a log that was compressed while its gateway was off |
 | [K1](bug-K1-delta-on-a-lost-base.md) | Deltas on a lost base were confirmed |
 | [K2](bug-K2-deleted-before-it-was-sent.md) | `watch-delete` deleted files that no archive had |
 | [K4](bug-K4-forced-removal-drops-a-write.md) | A forced removal or a restatement dropped a write in silence |
@@ -730,6 +740,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [K11](bug-K11-log-taken-for-state.md) | A log that is taken for a file of state leaves the listing |
 | [K12](bug-K12-sync-exits-0-with-rows-unsent.md) | `sync` exited 0 with rows unsent |
 | [K15](bug-K15-later-version-is-a-start.md) | A later version that was only the start of another card's file read as the older |
+| [K16](bug-K16-copied-and-truncated.md) | A follower repeated a log that was copied and truncated |
 | [K17](bug-K17-write-off-accepts-suspect-data-unshown.md) | `write-off` accepted suspect data that its plan did not show |
 | [K18](bug-K18-laptop-has-not-caught-up.md) | A laptop's `sync` exited 0 without catching up |
 | [K22](bug-K22-object-on-one-archive.md) | An object that only one archive had was left out in silence |
@@ -818,11 +829,18 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [ops10](bug-ops10-renamed-log-behind-a-camera.md) | A replaced gateway beside a camera listed a renamed log twice |
 | [ops12](bug-ops12-retract-hides-nothing.md) | `retract` succeeded and hid nothing |
 | [ops13](bug-ops13-verify-skips-files.md) | `verify` skipped several kinds of file |
+| [port1](bug-port1-glob-then-pandas.md) | pandas and DuckDB missed a log that was rotated after a `glob` |
+| [port2](bug-port2-merged-between-two-reads.md) | Python gave a day twice if it was merged between two reads |
+| [port8](bug-port8-moved-mirror.md) | A mirror that was moved kept a renamed log twice |
+| [port9](bug-port9-slow-reply-ends-a-lease.md) | An S3 query failed if one file took over ten seconds |
+| [port14](bug-port14-short-rotated-copy.md) | A rotated copy stayed short if its last rows came late |
+| [port15](bug-port15-copy-with-a-gap.md) | A copy with a gap stayed beside the renamed log |
 | [record1](bug-record1-log-merged-during-a-read.md) | `get -r` dropped a log that was merged during the read |
 | [record3](bug-record3-sync-gives-up-beside-one-dark-archive.md) | With `copies 3`, `sync` said that too few archives were in reach, though seven of eight answered |
 | [record6](bug-record6-head-across-keepers.md) | New keepers stop followers, `--arrived-since` and the librarian |
 | [record7](bug-record7-rows-twice-after-a-merge.md) | After a merge and a `sync`, a day's rows were listed twice |
 | [record8](bug-record8-log-beside-its-gz-after-a-short-run.md) | A log and its `.gz` were both listed after a short run |
+| [rows7](bug-rows7-interrupted-mirror.md) | An interrupted `get -r` kept a merged log twice |
 | [rows8](bug-rows8-follower-drops-rows-after-a-reboot.md) | A follower dropped the rows of a logger whose clock began again |
 | [rows12](bug-rows12-dry-days-vanish.md) | Dry days vanished into an old file |
 | [share1](bug-share1-rewrap-ends-unproved.md) | "0 to rewrap" while a station has been rewrapped nowhere |
@@ -841,6 +859,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [spec3](bug-spec3-several-logs-in-one-gzip.md) | Several logs in one gzip were spliced |
 | [spec4](bug-spec4-bind-mounted-database.md) | A bind-mounted database was saved without its log |
 | [spec5](bug-spec5-old-log-spoils-the-next.md) | An old `-wal` spoilt the next database |
+| [spec6](bug-spec6-one-long-chunk.md) | An upload in one chunk was held whole in memory |
+| [spec7](bug-spec7-slow-clock-refuses-uploads.md) | A gateway with a slow clock refused every upload |
 | [spec9](bug-spec9-saved-in-mid-commit.md) | A database that left with its journal was saved in mid-commit |
 | [spec10](bug-spec10-packed-archive-never-saved.md) | The packed archive of an overwritten name was never saved |
 | [spec11](bug-spec11-service-needed-the-roster-file.md) | The service did not start without `identity/roster` |
@@ -881,6 +901,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [wire1](bug-wire1-days-that-share-a-row.md) | Days that shared their midnight row hid each other |
 | [wire2](bug-wire2-hourly-table-taken-for-state.md) | An hourly table was taken for state, if its times had no colon |
 | [wire3](bug-wire3-header-in-another-alphabet.md) | A header in another alphabet was taken for a row |
+| [wire4](bug-wire4-two-keys-one-name.md) | S3 gave two keys one name |
 | [wire5](bug-wire5-tar-drops-hard-links.md) | `put --tar` dropped hard links and exited with 0 |
 | [wire6](bug-wire6-case-beyond-ascii.md) | Case mattered in patterns beyond ASCII |
 | [wire7](bug-wire7-exact-name-hides-a-station.md) | `tail '*/level'` left out a station |
@@ -894,10 +915,13 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [wire15](bug-wire15-upload-under-a-stuck-clock.md) | rclone kept an old upload under a stuck clock |
 | [wire16](bug-wire16-broken-uploads-stop-all.md) | 256 broken uploads stopped all others for a day |
 | [wire17](bug-wire17-resumed-upload.md) | A resumed upload replaced a file with its end |
+| [wire18](bug-wire18-dot-in-a-name.md) | The pattern for a rotating log missed one with a dot in its name |
 | [wire19](bug-wire19-last-row-of-a-file-that-leaves.md) | A last row with no ending was lost when its file left |
 | [wire20](bug-wire20-all-rows-in-memory.md) | `tail` held every file's rows in memory at once |
 | [wire21](bug-wire21-long-put-hides-a-log.md) | A long `put` hid a watched log |
+| [wire22](bug-wire22-edit-that-keeps-the-time.md) | `get -r` kept a copy that was edited with its time kept |
 | [wire23](bug-wire23-put-of-a-dot.md) | `put card/.` named files unlike `cp` |
+| [wire24](bug-wire24-merged-rows-repeated.md) | A follower repeated a day's rows when they were merged |
 | [wire25](bug-wire25-utf16-merge.md) | A UTF-16 log that was added to another was listed twice |
 | [wire26](bug-wire26-copy-and-truncate-of-named-rows.md) | A rotation by copying doubled a log whose rows begin with a word |
 | [wire27](bug-wire27-database-moved-out-while-off.md) | A database that was moved out while the gateway was off was hidden |

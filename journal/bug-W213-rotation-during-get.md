@@ -21,4 +21,5 @@ That showed another fault. After a wiped card has saved its files again, `ls` to
 Python remembers the version that it listed, and raises if that one's rows are by its opening under another name of the same listing.
 The tests are `a_page_fails_if_a_file_has_moved_onto_the_one_before_and_for_no_other_news`, `a_rotation_fails_the_page_that_would_miss_it_and_hides_no_version` and `test_a_log_that_is_rotated_after_a_glob_is_not_left_out_in_silence`.
 
-**Still open.** An S3 client that lists, and then sends a `GET` with no `If-Match`, cannot be told from one that reads afresh.
+**S3.** A `GET` with no `If-Match` names no listing. But on the connection that listed the key, and has not read it since, it is that client's. It gets a 409, once, if the rows have moved to a key that the listing would have had. Clients retry a 503 by themselves, and would then miss the log.
+On another connection the request is byte for byte a fresh read, whose right answer is the new file. Nothing can be done there but to refuse fresh reads after every rotation.

@@ -6,6 +6,10 @@
 
 **Cause.** Since [client3](bug-client3-zero-byte-drops-rows.md), a file that began as text stayed so, and only a zero made a line noise.
 
-**Fix.** In part. Among bytes that are mostly not text, a line must be UTF-8 with no control character.
+**Fix.** Among bytes that are mostly not text, a line must be UTF-8 with no control character.
 
-**Still open.** A short stretch can pass that by chance. The same table still gives one such row.
+One short stretch still passed that by chance. So a line of under 12 bytes that follows noise must also have as many fields as the last row.
+
+**Test.** The script.
+
+**Cost.** A true row of that kind is left out too, with the warning.

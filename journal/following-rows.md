@@ -49,7 +49,7 @@ I also took the logs of one card to start near each other, and told cards apart 
 
 ### Copies of copies
 
-This is W212, which [is still open](bug-W212-copies-of-copies.md). A script of 45 random wipes, restores and rotations printed 5,165 rows, of which 2,073 were distinct. Each jump came when the follower restarted after two or more wipes.
+This is W212, which [has since been fixed](bug-W212-copies-of-copies.md). A script of 45 random wipes, restores and rotations printed 5,165 rows, of which 2,073 were distinct. Each jump came when the follower restarted after two or more wipes.
 A fault of the gateway had put those cards' copies in one log, and is mended. But a card that is put back again and again still shows it: twelve restores print 97 rows for 16. Two causes are known.
 
 | Cause | Cure, in `experiments/copies-of-copies.patch` | Rows then printed |

@@ -2,11 +2,12 @@
 name.
 
 The station `gauge` uploads a folder with level.csv and gauge/level.csv, as S3.md's `rclone move readings
-mesh:blindmesh` does. Both get a 200, and both are saved as gauge/level.csv. rclone then deletes both originals. `put`
-of the same folder keeps them apart.
+mesh:blindmesh` does. Both get a 200, and both are saved as gauge/level.csv. rclone then deletes both originals.
+`put` of the same folder keeps them apart.
 
-It breaks P50 (and P16's rule). Right: each reads under a name of its own, or one upload is refused. With --control the
-folder has another name. The second upload is now refused, unless the gateway restarts between the two (--restart).
+It breaks P50 (and P16's rule). Right: each reads under a name of its own, or one upload is refused. With --control
+the folder has another name. The second upload is now refused, unless the gateway restarts between the two
+(--restart).
 """
 
 # Play: 5 s, race, --restart

@@ -1,9 +1,9 @@
 """Every way of reading gives each row that a logger wrote, once, whatever the logger and its gateway go through.
 
-A random history grows, rotates, copies, merges and begins again some logs, and saves a table again and again. The gateway
-is stopped, killed and wiped meanwhile. After each step, a kept mirror and the running followers must have every row once.
-At the end, so must `get -r`, a follower that has slept, one that begins then, S3, Python, `recover read` and the Python
-reader. Give other seeds as numbers.
+A random history grows, rotates, copies, merges and begins again some logs, and saves a table again and again. The
+gateway is stopped, killed and wiped meanwhile. After each step, a kept mirror and the running followers must have
+every row once. At the end, so must `get -r`, a follower that has slept, one that begins then, S3, Python, `recover
+read` and the Python reader. Give other seeds as numbers.
 """
 
 # Play: 70 s, steady
@@ -178,7 +178,7 @@ class History:
             deed()
             self.sync()
             self.expect_of_a_mirror("kept mirror")
-            for follower, sleeper in zip(awake, sleepy):
+            for follower, sleeper in zip(awake, sleepy, strict=True):
                 self.expect_of("a follower", follower)
                 if self.draw.random() < 0.3:
                     follower.stop().start()

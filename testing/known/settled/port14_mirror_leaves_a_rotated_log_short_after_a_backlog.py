@@ -1,12 +1,13 @@
-"""`get -r '*/level.csv'` leaves the rotated log short for good, and never says so, if its last rows arrive after the rotation.
+"""`get -r '*/level.csv'` leaves the rotated log short for good, and never says so, if its last rows arrive after the
+rotation.
 
-A logger empties level.csv each month. The month's last rows are bulky, so the new file's first row overtakes them on the
-radio. A run in that time renames its copy to level~KEY.csv, with no warning. The rows then arrive, but that name is outside
-the pattern, so no later run completes the copy or names it. This is client9 again, behind a backlog.
+A logger empties level.csv each month. The month's last rows are bulky, so the new file's first row overtakes them on
+the radio. A run in that time renames its copy to level~KEY.csv, with no warning. The rows then arrive, but that name
+is outside the pattern, so no later run completes the copy or names it. This is client9 again, behind a backlog.
 
-It breaks P42 and Q186. The cause is in cli/src/commands/get. `Pass::move_copy` offers the new name for one pass only, and
-`Source::trace` passes over each copy whose name the pattern does not match.
-Right: a later run completes the copy that it made, or names it. With --control no run falls within the backlog.
+It breaks P42 and Q186. The cause is in cli/src/commands/get. `Pass::move_copy` offers the new name for one pass
+only, and `Source::trace` passes over each copy whose name the pattern does not match. Right: a later run completes
+the copy that it made, or names it. With --control no run falls within the backlog.
 """
 
 # Play: 20 s, race

@@ -1,13 +1,15 @@
-"""A copy that `get -r --stale` made without its gap stays in the mirror for good, unnamed, once the logger renames that file.
+"""A copy that `get -r --stale` made without its gap stays in the mirror for good, unnamed, once the logger renames that
+file.
 
-During a backlog, an analyst takes today.csv as it is, as the refusal advises. The missing rows arrive, and the logger renames
-the file to 04.csv. The next plain `get -r` fetches that, exits 0 and says nothing. But today.csv is still there, so
-its rows are in the folder twice. With --folder the same befalls a copy that lies under `NAME~folder`.
+During a backlog, an analyst takes today.csv as it is, as the refusal advises. The missing rows arrive, and the
+logger renames the file to 04.csv. The next plain `get -r` fetches that, exits 0 and says nothing. But today.csv is
+still there, so its rows are in the folder twice. With --folder the same befalls a copy that lies under
+`NAME~folder`.
 
-It breaks P42 and Q186. The cause is `Source::trace` in cli/src/commands/get/serve.rs. It knows a copy by its fingerprint, its
-size and its path, but this one has the whole file's fingerprint and a smaller size, or a path that is no name. The answer is
-`Whereabouts::Unknown`, of which nothing is said. Right: the copy is renamed, deleted or named.
-With --control the first run comes after the backlog.
+It breaks P42 and Q186. The cause is `Source::trace` in cli/src/commands/get/serve.rs. It knows a copy by its
+fingerprint, its size and its path, but this one has the whole file's fingerprint and a smaller size, or a path that
+is no name. The answer is `Whereabouts::Unknown`, of which nothing is said. Right: the copy is renamed, deleted or
+named. With --control the first run comes after the backlog.
 """
 
 # Play: 20 s, race

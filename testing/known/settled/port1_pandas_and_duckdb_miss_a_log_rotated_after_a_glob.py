@@ -1,13 +1,14 @@
 """A log that is rotated after `mesh.glob` is left out in silence, if its names are then read by pandas or DuckDB.
 
-A script lists 'gauge/level*.csv*', and reads each name as PYTHON.md shows, with `pandas.read_csv("blindmesh://...")`.
-The logger rotates level.csv in between. The script gets 2 of 102 confirmed rows, with no error or warning.
-With --duckdb the list of URLs goes to `duckdb.read_csv`, to the same effect.
+A script lists 'gauge/level*.csv*', and reads each name as PYTHON.md shows, with
+`pandas.read_csv("blindmesh://...")`. The logger rotates level.csv in between. The script gets 2 of 102 confirmed
+rows, with no error or warning. With --duckdb the list of URLs goes to `duckdb.read_csv`, to the same effect.
 
-It breaks P56, and PYTHON.md ("If a log is rotated between a `glob`, `find` or `ls` and its opening ... `open` raises").
-The cause is in python/blindmesh. `FileSystem.__init__` gives each instance its own `Listings`, and pandas makes a new
-instance for each URL. DuckDB shares the instance, but globs each URL again, and `Listings.note` then overwrites what the
-first listing had noted. Right: `NotWhole`, or every row. With --control, pandas is given `mesh.open(name)`.
+It breaks P56, and PYTHON.md ("If a log is rotated between a `glob`, `find` or `ls` and its opening ... `open`
+raises"). The cause is in python/blindmesh. `FileSystem.__init__` gives each instance its own `Listings`, and pandas
+makes a new instance for each URL. DuckDB shares the instance, but globs each URL again, and `Listings.note` then
+overwrites what the first listing had noted. Right: `NotWhole`, or every row. With --control, pandas is given
+`mesh.open(name)`.
 """
 
 # Play: 10 s, steady

@@ -1,13 +1,13 @@
 """After a mirror is moved with `rsync -a`, `cp -r` or tar, `get -r` leaves a renamed log there twice, and says nothing.
 
-An analyst moves the folder to a larger disk, or puts it back from a backup. None of those tools keeps extended attributes by
-default. The logger renames today.csv to 04.csv before the next run. That fetches 04.csv, exits 0, and leaves today.csv
-beside it for good, so a query of the folder counts the day twice.
+An analyst moves the folder to a larger disk, or puts it back from a backup. None of those tools keeps extended
+attributes by default. The logger renames today.csv to 04.csv before the next run. That fetches 04.csv, exits 0, and
+leaves today.csv beside it for good, so a query of the folder counts the day twice.
 
 It breaks P42 and Q186 (it names each copy that it has left alone though that is no longer current). The cause is
-`Pass::find_untraced` in cli/src/commands/get/folder.rs, which passes over each copy that has no fingerprint, although the mesh
-knows that name as one that a file has left. Right: the copy is renamed, deleted or named.
-With --control the folder is moved with `cp -a`, which keeps the attributes.
+`Pass::find_untraced` in cli/src/commands/get/folder.rs, which passes over each copy that has no fingerprint,
+although the mesh knows that name as one that a file has left. Right: the copy is renamed, deleted or named. With
+--control the folder is moved with `cp -a`, which keeps the attributes.
 """
 
 # Play: 8 s, race

@@ -1,12 +1,13 @@
 """An S3 query that never pauses fails with 412, if one file takes over ten seconds to fetch and the next gains a row.
 
-A laptop on a link of 1 Mbit/s lists two files with s3fs, and reads each once, one straight after the other. The first has
-2 MB. Meanwhile the logger adds a row to the second, and s3fs raises `FileExpired`. With a live log, each new try fails so too.
+A laptop on a link of 1 Mbit/s lists two files with s3fs, and reads each once, one straight after the other. The
+first has 2 MB. Meanwhile the logger adds a row to the second, and s3fs raises `FileExpired`. With a live log, each
+new try fails so too.
 
-It breaks S3.md ("A query does not fail when its files grow meanwhile", and the old ETag passes "for a query that never pauses
-that long"). The cause is `Leases::admit` in frontends/src/s3/leases.rs. It notes only when each request begins, so the time in
-which the server itself is answering counts as the client's pause. Right: a pause begins when a reply has ended.
-With --control the link is fast.
+It breaks S3.md ("A query does not fail when its files grow meanwhile", and the old ETag passes "for a query that
+never pauses that long"). The cause is `Leases::admit` in frontends/src/s3/leases.rs. It notes only when each request
+begins, so the time in which the server itself is answering counts as the client's pause. Right: a pause begins when
+a reply has ended. With --control the link is fast.
 """
 
 # Play: 30 s, race
