@@ -1,4 +1,4 @@
-"""Remembers what a listing gave, so that a log which is rotated or merged meanwhile is neither missed nor read twice."""
+"""Remembers what a listing gave, so that a log which is rotated or merged is neither missed nor read twice."""
 
 import os
 import re
@@ -93,7 +93,7 @@ class Listings:
         gain = opened["size"] - (listed["size"] if name in names else 0)
         for other in self._changed([it for it in others if it["size"] <= gain + HEADER_BYTES]):
             if name in self._trace(other):
-                raise NotWhole(f"the rows of {other['name']} have moved to {name} since it was read: list the files again")
+                raise NotWhole(f"the rows of {other['name']} have moved to {name} since it was read: list them again")
 
     def _trace(self, file: Details) -> list[str]:
         return list(self._program.lines("trace", "--", file["name"], file["version"]))

@@ -13,9 +13,9 @@ pub fn request(method: &[u8], uri: &[u8], headers: &[(&[u8], &[u8])], body: &[u8
     let Ok(request) = request.body(()) else { return false };
     is_addressed_to_this_machine(&request);
     _ = request.uri().query().map(list::from_token);
-    let checked = Digests::claimed_in(request.headers(), false).and_then(|mut digests| {
+    let checked = Digests::claimed_in(request.headers()).and_then(|mut digests| {
         digests.update(body);
         digests.check(request.headers())
     });
-    guard::screen(request.method(), request.uri(), request.headers()).and(checked).is_ok()
+    guard::screen(request.method(), request.uri(), request.headers(), false).and(checked).is_ok()
 }
