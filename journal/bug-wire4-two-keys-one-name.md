@@ -6,8 +6,9 @@
 
 **Cause.** A gateway's key may leave out the station's name.
 
-**Fix.** In part. The gateway remembers how each of at least 28,000 names was spelt, and refuses the other spelling. **A restart forgets that, so the bug is open.** A table on the card would end it, but would let a thief check guesses at uploaded names, and cost a write for each upload.
+**What was tried.** The gateway remembered how each recent name was spelt, and refused the other spelling. The script passed, and two older tests
+failed. `boto3_writes_on_a_gateway_and_reads_on_an_analyst` sends just the script's two requests, and means the second as a new version, as the
+manual has always allowed. So it was taken out, and **the bug is open**. Its code is `s3/spellings.rs`, in the history.
 
-**Test.** The script, which still fails with `--restart`.
-
-**Cost.** About 1 MB of memory at most.
+**What is left.** The two histories are the same requests, so any refusal breaks a documented use. One could refuse only rclone, which never
+means two spellings as one file. A restart would forget that too, unless hashes of names were kept on the card. The first upload is still there, as a version.

@@ -20,5 +20,8 @@
 
 ## What is left
 
-A plain `GET` after a listing looks like a fresh read. The older `ListObjects` has no room for the hash in its marker, so the node keeps it, and two clients that page alike share it.
+A plain `GET` after a listing looks like a fresh read, unless it comes on that listing's connection. The older `ListObjects` has no room for the hash in its marker, so the node keeps it.
 `ListObjectVersions`, and a listing that has odd keys, have no such check between two requests.
+
+s3fs sends only the start of a pattern, up to its first wildcard. Beside a doubt about `weir`, `g*/level.csv` and `ga/**` were tried, and both work.
+`*-7/level.csv` would send the same request as `*/level.csv`, which must be refused.

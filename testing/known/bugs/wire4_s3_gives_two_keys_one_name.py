@@ -2,27 +2,21 @@
 name.
 
 The station `gauge` uploads a folder with level.csv and gauge/level.csv, as S3.md's `rclone move readings
-mesh:blindmesh` does. Both get a 200, and both are saved as gauge/level.csv. rclone then deletes both originals.
-`put` of the same folder keeps them apart.
+mesh:blindmesh` does. Both get a 200, and both are saved as gauge/level.csv. rclone then deletes both originals. `put`
+of the same folder keeps them apart.
 
-It breaks P50 (and P16's rule). Right: each reads under a name of its own, or one upload is refused. With --control
-the folder has another name. The second upload is now refused, unless the gateway restarts between the two
-(--restart).
+It breaks P50 (and P16's rule). Right: each reads under a name of its own, or one upload is refused. With --control the
+folder has another name.
 """
 
-# Play: 5 s, race, --restart
+# Play: 5 s, race
 
-import sys
-
-from _mesh import FAULT, bm, mesh, mirrored_rows, serve_s3, stop, verdict
+from _mesh import FAULT, bm, mesh, mirrored_rows, serve_s3, verdict
 
 mesh()
 s3 = serve_s3("gauge")
 confirmed = set()
 for key, row in ("level.csv", "1,upstream"), (f"{'gauge' if FAULT else 'weir'}/level.csv", "1,downstream"):
-    if confirmed and "--restart" in sys.argv:
-        stop("gauge")
-        s3 = serve_s3("gauge")
     try:
         s3.put_object(Bucket="blindmesh", Key=key, Body=row + "\n")
         confirmed.add(row)

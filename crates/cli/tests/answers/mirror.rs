@@ -171,23 +171,40 @@ fn a_copy_that_was_moved_goes_on_growing_and_its_old_name_says_where_it_is() -> 
 
 #[test]
 fn a_copy_leaves_a_name_that_its_file_left_while_the_gateway_was_wiped() -> Result<()> {
-    let station = Station::new()?;
-    let folder = station.mesh.root().join("copy");
-    station.watch(&[])?;
-    station.log("level.csv", "2027-01-01,1.42\n")?;
-    station.wait_to_read("level.csv", "2027-01-01,1.42\n")?;
-    update(&station, &folder)?;
-    station.sync_and_kill()?;
-    station.gateway().wipe()?;
-    fs::write(station.logger.join("level.csv"), "2027-01-01,1.42\n2027-01-02,1.43\n")?;
-    fs::rename(station.logger.join("level.csv"), station.logger.join("january.csv"))?;
-    station.watch(&[])?;
-    station.wait_to_read("january.csv", "2027-01-01,1.42\n2027-01-02,1.43\n")?;
+    let (station, folder) = rotated_across_a_wipe("2027-01-01,1.42\n", "2027-01-02,1.43\n")?;
     assert_eq!(
         Vec::from_iter(update(&station, &folder)?.1.into_values().map(|it| it.0)),
         [Path::new("january.csv")]
     );
     Ok(())
+}
+
+#[test]
+fn a_copy_whose_rows_could_come_again_stays_and_is_named_beside_the_file_that_begins_with_them() -> Result<()>
+{
+    let (station, folder) = rotated_across_a_wipe("1,1.42\n", "2,1.43\n")?;
+    let (_, warned) = mirror(station.analyst(), &folder, &[])?;
+    assert!(warned.lines().count() == 1 && has_line(&warned, "level.csv", "january.csv"), "{warned}");
+    assert_eq!(fs::read_to_string(folder.join("gateway-0/level.csv"))?, "1,1.42\n");
+    assert_eq!(fs::read_to_string(folder.join("gateway-0/january.csv"))?, "1,1.42\n2,1.43\n");
+    Ok(())
+}
+
+/// A station, and a folder with a copy of its log from before that gained its `last` rows and was renamed.
+fn rotated_across_a_wipe(first: &str, last: &str) -> Result<(Station, std::path::PathBuf)> {
+    let (station, all) = (Station::new()?, [first, last].concat());
+    let folder = station.mesh.root().join("copy");
+    station.watch(&[])?;
+    station.log("level.csv", first)?;
+    station.wait_to_read("level.csv", first)?;
+    update(&station, &folder)?;
+    station.sync_and_kill()?;
+    station.gateway().wipe()?;
+    fs::write(station.logger.join("level.csv"), &all)?;
+    fs::rename(station.logger.join("level.csv"), station.logger.join("january.csv"))?;
+    station.watch(&[])?;
+    station.wait_to_read("january.csv", &all)?;
+    Ok((station, folder))
 }
 
 #[test]
@@ -318,7 +335,8 @@ fn a_log_stays_listed_though_a_wiped_gateway_takes_its_copy_for_a_file_that_is_o
     fs::rename(station.logger.join(".next"), station.logger.join("level.csv"))?;
     // The one warning is of the guess that hid the copy.
     assert_eq!(station.wait_to_list(&[("level.csv", "3,new\n"), ("level.csv~", "1,old\n2,old\n")])?, 1);
-    let said = String::from_utf8(attempt(station.analyst(), &["ls", "gateway-0/"])?.stderr)?;
+    let said =
+        String::from_utf8_lossy(&attempt(station.analyst(), &["ls", "gateway-0/"])?.stderr).into_owned();
     assert!(said.contains("gateway-0/level.csv") && said.contains("watch-overwritten"), "{said}");
     let id = said.split("settle ").nth(1).and_then(|rest| rest.get(..64)).expect("it says what to settle");
     assert!(attempt(station.analyst(), &["settle", id])?.status.success());

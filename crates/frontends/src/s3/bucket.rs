@@ -16,7 +16,6 @@ use super::leases::Leases;
 use super::multipart::Uploads;
 use super::read::target;
 use super::recent::Recent;
-use super::spellings::Spellings;
 use super::spool::Spools;
 use super::turns::Turns;
 use super::unread::Unread;
@@ -33,7 +32,6 @@ pub(super) struct Bucket {
     pub leases: Arc<Leases>,
     /// The older listing's marker has no room for its page's seam. So that is kept here, with when it was given.
     pub seams: Arc<Mutex<Seams>>,
-    pub spellings: Arc<Spellings>,
     /// The kinds of doubt for which nothing is refused.
     pub despite: Vec<String>,
 }

@@ -89,7 +89,7 @@ impl Cutter {
         let place = match len {
             0 => Place::Passing(u64::MAX),
             _ if !line.contains(';') => return Ok(Place::Cutting(len)),
-            ..=MAX_SIGNED_BYTES => Place::Passing(len + 2),
+            1..=MAX_SIGNED_BYTES => Place::Passing(len + 2),
             _ => return Err(TOO_LONG.into()),
         };
         out.extend(line.bytes());

@@ -26,7 +26,6 @@ mod multipart;
 mod read;
 mod recent;
 mod socket;
-mod spellings;
 mod spool;
 mod turns;
 mod unread;
@@ -114,7 +113,6 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
         steady_tags: Arc::default(),
         leases: Arc::default(),
         seams: Arc::default(),
-        spellings: Arc::default(),
         despite,
     });
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));

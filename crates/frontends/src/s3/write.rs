@@ -66,13 +66,6 @@ impl Bucket {
             None => return Err(s3_error!(AccessDenied, "This machine can write only under `{own}/`.")),
         };
         let name = key::name_to_save(own_key, &own)?;
-        if self.node.role() == Role::Gateway && !self.spellings.note(&name, own_key != key) {
-            return Err(s3_error!(
-                InvalidArgument,
-                "`{own_key}` and `{own}/{own_key}` are one name here, so this would hide the other upload. Begin every key \
-                 with `{own}/`, and then the file's own path."
-            ));
-        }
         let media_type = media_type.filter(|text| !text.is_empty());
         let label = Label { media_type, headers: headers.as_slice().to_vec(), ..Label::new(name, 0) };
         label.validate().map_err(to_s3)?;
