@@ -85,8 +85,11 @@ class Reads:
         self._reject_strangers(station, copies)
         replaced = {line["name"] for line in reply.lines() if line.get("replaced")}
         names, answers, has_own_cause = self._names(station, reply.error, *copies), {}, False
+        moved = {data for name, data in held.items() if name in names and data != copies.get(name)}
         for name, expected in names.items():
             before, after = held.get(name), _read(folder / name)
+            if before is None and after in moved and f"{name} was left as it is" in reply.error:
+                before = after  # The copy has followed its file to this name.
             held[name], is_named = after, name in reply.error
             if before is not None and any(other != name and data.startswith(before) for other, data in copies.items()):
                 before = before if before == after else None  # The copy has followed its file to another name.
@@ -111,12 +114,12 @@ class Reads:
         return answers
 
     def rows(self, reader, station, kept=b""):
-        """A new mirror has each row once, and all of `kept`. Gives what was said of it."""
+        """A new mirror has each row once, and all of `kept` and of the logs that grew. Gives what was said of it."""
         folder = self._mesh.scratch("rows")
         reply = _past_guesses(reader.ask("get", "--recursive", f"{station.name}/", "--output", folder), station)
         files = {name: data for name, data in _contents(folder, station).items() if self._is_watched(station, name)}
         if not reply.code:
-            judge_rows(files, reply.error, kept)
+            judge_rows(files, reply.error, kept + station.lasting_rows())
         shutil.rmtree(folder, ignore_errors=True)
         return reply.error
 
