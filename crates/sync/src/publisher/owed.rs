@@ -54,6 +54,8 @@ struct Ledger {
     #[cbor(n(8), default)] announced: Vec<Range<u64>>,
     /// What the last archive that could tell has called forgotten.
     #[cbor(n(9), default)] forgotten: Vec<Range<u64>>,
+    /// What had vanished or was forgotten, and is asked about no longer. It is lost all the same.
+    #[cbor(n(10), default)] written_off: Vec<Range<u64>>,
 }
 
 /// What is known of the chains in a producer's logs.
@@ -191,7 +193,10 @@ impl Owed {
     pub fn write_off(&mut self) -> u64 {
         let mut count = self.now.write_off_announced();
         let lost = [&mut self.now.vanished, &mut self.now.forgotten].map(std::mem::take);
-        for gone in RangeSet::from_iter(lost.into_iter().flatten()) {
+        let lost = RangeSet::from_iter(lost.into_iter().flatten());
+        let all = self.now.written_off.drain(..).chain(lost.iter().cloned());
+        self.now.written_off = crate::follower::one_for_each_log(all.filter(|it| !it.is_empty()).collect());
+        for gone in lost {
             self.now.runs.retain_mut(|(run, _)| {
                 if run.start < gone.end && gone.start < run.end {
                     count += run.end.min(gone.end) - run.start.max(gone.start);
@@ -230,9 +235,12 @@ impl Owed {
             lacks.extend(outbox.spans_set_aside().into_iter().map(|positions| (positions, Lack::Unsent)));
             lacks.extend(outbox.gone().map(|positions| (positions, Lack::Lost)));
             rotted.extend(outbox.rotted_positions());
-            for (stretches, lack) in
-                [(mending, Lack::Unsent), (&self.now.gone, Lack::Lost), (&self.now.forgotten, Lack::Lost)]
-            {
+            for (stretches, lack) in [
+                (mending, Lack::Unsent),
+                (&self.now.gone, Lack::Lost),
+                (&self.now.forgotten, Lack::Lost),
+                (&self.now.written_off, Lack::Lost),
+            ] {
                 let own = stretches.iter().filter(|it| Priority::at(it.start) == log);
                 lacks.extend(own.map(|it| (shifted.to_outbox(it.start)..shifted.to_outbox(it.end), lack)));
             }
@@ -275,6 +283,7 @@ impl Ledger {
         };
         chains(self) == chains(other)
             && self.deltas == other.deltas
+            && self.written_off == other.written_off
             && (&self.gone, &self.announced, &self.forgotten)
                 == (&other.gone, &other.announced, &other.forgotten)
             && (self.is_denied, &self.vanished) == (other.is_denied, &other.vanished)
