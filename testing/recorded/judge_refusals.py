@@ -67,6 +67,10 @@ def _has_cause(evidence: Evidence, line: str, name: str, read: Event) -> bool:
         "suspect": is_suspect or any(evidence.hidings.get(write["id"]) for write in writes),
         r"(is|are) (lost|held up)(?!: three archives)": is_worn,
     }
+    if read["code"] == 409:  # S3.md: its clients cannot show a warning, so it refuses more.
+        is_rotated = len({write["key"] for write in writes if write["way"] == "watch"}) > 1
+        causes["and written off|was removed, wiped or copied|may have rows that"] = has_two_disks or is_suspect
+        causes["MovedSinceListed"] = is_rotated
     return any(stands and re.search(words, line) for words, stands in causes.items())
 
 

@@ -311,7 +311,7 @@ class Run:
             self.count_copies()
         newcomer = Machine(self.fleet, "dan", "analyst", runs=False)
         self.fleet.enrol(self.ada, [newcomer])
-        with dark(self.dice.sample(self.archives, 3)):
+        with dark(self.dice.sample(self.archives, 2 if self.options.copies == 3 else 3)):
             self.read_everything(newcomer)
         self.record.add("finished")
 
