@@ -10,4 +10,4 @@
 
 **Test.** The script, and `every_client_gives_the_same_rows`.
 
-**Cost.** Each merge costs a walk through the merged file's labels.
+**Cost.** The merged file is read again.

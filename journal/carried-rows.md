@@ -9,7 +9,7 @@ new one, so that no listing has both. Each row is therefore printed at least as 
 
 | How it made way | What else is asked |
 |---|---|
-| Its gateway says that it was merged into these bytes | Every part of it has been passed. Only as much is left out as had been saved of it. |
+| Its gateway says that it was merged into these bytes | The bytes are those of its passed parts. My first form took the gateway's word, but a card that is put back can give the same offsets to other rows. |
 | It was overwritten | The new version begins with all its last rows and goes on. Those are of two moments, so a stuck clock cannot have made them again. |
 | A listing takes it for the start of another card's file | Its parts have had their turn. This case was there before. |
 

@@ -273,6 +273,16 @@ fn a_file_is_followed_though_its_bookmark_has_dropped_its_move() -> Result {
 }
 
 #[test]
+fn last_rows_that_are_too_long_to_hold_are_all_given() -> Result {
+    let scene = Scene::new()?;
+    let rows = Vec::from_iter((0..20_000).map(|number| format!("{number:01000}\n")));
+    scene.fleet["gateway-0"].put_replicated("wide", rows.concat().as_bytes())?;
+    let printed = run(scene.laptop(), &["tail", "-n", "19000", "gateway-0/wide"])?;
+    assert!(printed.replace("gateway-0/wide  ", "") == rows[1000..].concat());
+    Ok(())
+}
+
+#[test]
 fn a_lapsed_cut_off_of_one_station_stops_no_other() -> Result {
     let mut fleet = Fleet::running(BINARY, 2, 3, 1)?;
     let second = fleet.add(Role::Analyst);

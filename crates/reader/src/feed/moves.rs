@@ -209,7 +209,10 @@ impl Chooser<'_> {
     /// Whether an object's file has had a followed name, and if not, whether some of its earlier parts are yet to be seen.
     async fn recall(&self, object: &Arrived) -> Tried<(bool, bool)> {
         let (followed, to_come) = (self.followed, &self.to_come);
-        let is_earlier = |it: &Arrived| it.end() <= object.offset && !to_come.contains(&it.id());
+        // One that is owed may have been brought by a later move.
+        let is_earlier = |it: &Arrived| {
+            (it.end() <= object.offset || object.turn == Turn::Owed) && !to_come.contains(&it.id())
+        };
         let mut parts =
             self.feed.passed_parts(self.bookmark, object, |it| is_earlier(it) && followed(&it.name)).await?;
         parts.retain(is_earlier);

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use blindmesh_seal::{Displaces, Extent, ObjectId, Warrant};
 use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use memchr::memmem;
 
 use super::debts::Turn;
@@ -20,6 +21,7 @@ use crate::overlap::{RowTime, fields_of};
 const HEADER_BYTES: u64 = 4096;
 const STRETCH_BYTES: u64 = 128 << 10;
 const AT_ONCE: usize = 16;
+const PARTS_AT_ONCE: usize = 64;
 /// A part is compared with no more logs than this, before any label ties it to one.
 const MOST_SUSPECTS: usize = 16;
 /// Fewer bytes than this, with no date, are common to many logs.
@@ -88,7 +90,8 @@ impl Feed {
         repeated
     }
 
-    /// The bytes of an object's file that are those of the `marker`'s, if all of that has been given.
+    /// The bytes of an object's file that have been given as the `marker`'s. They are compared, since a card that is put back
+    /// can give the same offsets to other rows.
     async fn merged_into(
         &self,
         object: &Arrived,
@@ -102,31 +105,66 @@ impl Feed {
                 && it.start < object.end()
                 && object.offset < it.end
         };
-        let (extent, saved) = match second.filter(has_it) {
-            Some(second) => (second, marker.offset.checked_sub(first.end.checked_sub(first.start)?)?),
-            None => (Some(first).filter(has_it)?, marker.offset),
+        let (extent, base) = match second.filter(has_it) {
+            Some(second) => (second, first.end.checked_sub(first.start).filter(|&it| it < marker.offset)?),
+            None => (Some(first).filter(has_it)?, 0),
         };
-        let mut parts = self.passed_parts(bookmark, marker, |_| false).await.ok()?;
-        parts.retain(|it| followed(&it.name) || bookmark.follows_on(it));
-        if !Arrived::reach(&parts, marker.offset) {
-            return None;
+        let mut given = self.passed_parts(bookmark, marker, |_| false).await.ok()?;
+        given.retain(|it| followed(&it.name) || bookmark.follows_on(it));
+        given.sort_by_key(|it| it.offset);
+        let (own, start, end) =
+            (std::slice::from_ref(object), extent.start.max(object.offset), extent.end.min(object.end()));
+        // A header was dropped or added, so the rows lie only near to where the extent would put them.
+        let near = base + start - extent.start;
+        let earliest = if extent == first { near } else { near.saturating_sub(HEADER_BYTES).max(base) };
+        let around = earliest..near + 2 * HEADER_BYTES;
+        let (head, theirs) = tokio::join!(
+            self.bytes_in(own, start..end.min(start + 2 * HEADER_BYTES)),
+            self.bytes_in(&given, around.clone())
+        );
+        let mut at = start;
+        let found = head.split_inclusive(is_line_end).find_map(|line| {
+            let found = memmem::find(&theirs, line).filter(|_| line.len() > 1);
+            at += if found.is_none() { line.len() as u64 } else { 0 };
+            found
+        })?;
+        Some(at..at + self.agreement((own, at..end), (&given, around.start + found as u64)).await)
+    }
+
+    /// For how long some bytes of one file are those of another from some offset. Each is given by its parts, in order.
+    async fn agreement(
+        &self,
+        (one, bytes): (&[Arrived], Range<u64>),
+        (other, start): (&[Arrived], u64),
+    ) -> u64 {
+        let mut agreed = 0;
+        loop {
+            let len = STRETCH_BYTES.min(bytes.end - bytes.start - agreed);
+            let next = |parts, start: u64| self.bytes_in(parts, start + agreed..start + agreed + len);
+            let (ours, theirs) = tokio::join!(next(one, bytes.start), next(other, start));
+            let same = ours.iter().zip(&theirs).take_while(|(a, b)| a == b).count() as u64;
+            agreed += same;
+            if same < STRETCH_BYTES {
+                return agreed;
+            }
         }
-        let unheaded_end = extent.start.saturating_add(saved);
-        if extent == first && first.start == 0 {
-            return Some(0..unheaded_end.min(extent.end));
+    }
+
+    /// Some bytes of a file, up to the first that these parts lack, or that cannot be read.
+    async fn bytes_in(&self, parts: &[Arrived], mut rest: Range<u64>) -> Vec<u8> {
+        let (mut reads, mut bytes) = (Vec::new(), Vec::new());
+        for part in parts {
+            if !rest.is_empty() && (part.offset..part.end()).contains(&rest.start) {
+                let end = rest.end.min(part.end());
+                reads.push(self.read(part, rest.start - part.offset..end - part.offset));
+                rest.start = end;
+            }
         }
-        // A header was dropped or added, and the extent may go on with rows that were never saved in the first file.
-        // The first place that ends as that file did is no later than the true one.
-        let last = parts.iter().find(|it| it.size > 0 && it.end() == marker.offset)?;
-        let ending = self.read(last, last.size.saturating_sub(HEADER_BYTES)..last.size).await.ok()?;
-        let row = &ending[ending.trim_ascii_end().iter().rposition(is_line_end).map_or(0, |at| at + 1)..];
-        let from = unheaded_end.saturating_sub(HEADER_BYTES + row.len() as u64).max(extent.start);
-        let upto = unheaded_end.saturating_add(HEADER_BYTES).min(extent.end).min(object.end());
-        if !(object.offset..upto).contains(&from) {
-            return Some(extent.start..from.min(extent.end));
+        let mut reads = stream::iter(reads).buffered(PARTS_AT_ONCE);
+        while let Some(Ok(more)) = reads.next().await {
+            bytes.extend_from_slice(&more);
         }
-        let near = self.read(object, from - object.offset..upto - object.offset).await.ok()?;
-        Some(extent.start..from + memmem::find(&near, row).map_or(0, |at| at + row.len()) as u64)
+        bytes
     }
 
     /// Where each version has the rows with which the old ends, and the new begins and then goes on.
@@ -150,13 +188,9 @@ impl Feed {
         if !is_a_series || new.size <= header + len {
             return None;
         }
-        for at in (0..len).step_by(blindmesh_seal::saturating_usize(STRETCH_BYTES)) {
-            let size = STRETCH_BYTES.min(len - at);
-            if stretch(old, start + at, size).await? != stretch(new, header + at, size).await? {
-                return None;
-            }
-        }
-        Some([start..old.size, header..header + len])
+        let [old_file, new_file] = [old, new].map(std::slice::from_ref);
+        let agreed = self.agreement((old_file, start..old.size), (new_file, header)).await;
+        (agreed == len).then_some([start..old.size, header..header + len])
     }
 
     /// Another log that an object may have all the rows of, and that is not yet said to be merged.

@@ -1,6 +1,6 @@
 //! The last rows of every file that matches.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 
 use anyhow::{Result, anyhow};
@@ -8,7 +8,7 @@ use blindmesh_node::{Browse, Doubt, Doubts, File, Flaw, ObjectId, ReadError, Rea
 use futures_util::future::join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 
-use super::rows::{Cutter, NotRows};
+use super::rows::{Cutter, Line, NotRows};
 use super::{Reply, Row, Tail};
 use crate::local::{Failure, Output};
 use crate::moves::Moves;
@@ -40,14 +40,20 @@ enum Ending {
 }
 
 struct LastRows {
-    rows: Vec<Row>,
-    bytes: Range<u64>,
-    /// Where the first line among them begins that is not text.
-    noise: Option<u64>,
+    file: Box<File>,
+    /// Where they begin.
+    start: u64,
+    /// `None` if they are too long to hold, and must be read again.
+    lines: Option<Vec<Line>>,
     /// The gap for which they are too few.
     gap: Option<Range<u64>>,
-    /// Whether another file that is listed may have the same id.
-    is_branch: bool,
+}
+
+/// Cuts the rest of a file into lines, a stretch at a time.
+struct Stretches<'a> {
+    file: &'a File,
+    from: u64,
+    cutter: Cutter,
 }
 
 struct Sender<'a> {
@@ -207,16 +213,27 @@ impl Sender<'_> {
 
     async fn send_ending(&mut self, name: &str, file: ObjectId, ending: Ending) -> Result<()> {
         self.found += 1;
-        let Ending::Rows(LastRows { mut rows, bytes, noise, gap, is_branch }) = ending else {
+        let Ending::Rows(LastRows { file: opened, start, lines, gap }) = ending else {
             return self.output.warn(&NotRows::words(name)).await;
         };
-        self.forked.extend(is_branch.then_some(file));
+        self.forked.extend(opened.is_branch().then_some(file));
+        let size = opened.stat().size;
         // One that has moved may have been met under its other name, and one that has taken up another's rows before it had them.
-        if let Some(sent) = self.bytes.insert(file, bytes).filter(|_| !self.forked.contains(&file)) {
-            rows.retain(|row| sent.end <= row.offset);
-        }
-        for row in rows {
-            self.output.message(&Reply::Row(row)).await?;
+        let sent = self.bytes.insert(file, opened.written_at(start)..opened.written_at(size));
+        let sent_until = sent.filter(|_| !self.forked.contains(&file)).map_or(0, |it| it.end);
+        let mut rest = Stretches::new(&opened, if lines.is_some() { size } else { start }, false);
+        let (mut next, mut noise) = (Some(Ok(lines.unwrap_or_default())), None);
+        while let Some(lines) = next {
+            let Ok(lines) = lines else { return self.output.warn(&NotRows::words(name)).await };
+            for line in lines {
+                let offset = opened.written_at(line.bytes.start);
+                match line.to_row(&opened.stat().name, file) {
+                    Some(_) if offset < sent_until => {}
+                    Some(row) => self.output.message(&Reply::Row(Row { offset, ..row })).await?,
+                    None => noise = noise.or(Some(line.bytes.start)),
+                }
+            }
+            next = rest.next().await?;
         }
         if let Some(offset) = noise {
             self.output.warn(&NotRows::words_of_lines(name, offset)).await?;
@@ -239,31 +256,52 @@ fn id_of(file: &File) -> ObjectId {
 async fn ending_of(file: &File, lines: u64, asked_from: u64) -> Result<Ending, ReadError> {
     let (first, size) = (file.gaps().last().map_or(0, |gap| gap.end), file.stat().size);
     let from = asked_from.max(first);
-    let bytes = file.read(from..size)?.into_stream().try_collect::<Vec<_>>().await?.concat();
     // A gap that ends just where the read began may only be what was not fetched.
     let is_from_a_start = from == 0 || asked_from < from;
-    let mut cutter = Cutter::at(from, !is_from_a_start);
-    let Ok(mut all) = cutter.cut(&bytes) else {
-        let sampled = bytes.iter().filter(|&&byte| byte != 0).count() as u64;
-        return Ok(if is_from_a_start || sampled >= SAMPLE_BYTES || size - from >= BYTES_AT_ONCE {
-            Ending::NotRows
-        } else {
-            Ending::TooShort
-        });
-    };
-    all.extend(cutter.unended());
-    let is_short = (all.len() as u64) < lines;
+    let (mut rest, most) =
+        (Stretches::new(file, from, !is_from_a_start), blindmesh_seal::saturating_usize(lines));
+    let (mut starts, mut last) = (VecDeque::new(), Vec::new());
+    while let Some(cut) = rest.next().await? {
+        last = match cut {
+            Ok(lines) => lines,
+            Err(sampled) if is_from_a_start || sampled >= SAMPLE_BYTES || size - from >= BYTES_AT_ONCE => {
+                return Ok(Ending::NotRows);
+            }
+            Err(_) => return Ok(Ending::TooShort),
+        };
+        last.drain(..last.len().saturating_sub(most));
+        starts.extend(last.iter().map(|it| it.bytes.start));
+        starts.drain(..starts.len().saturating_sub(most));
+    }
+    let is_short = starts.len() < most;
     if is_short && !is_from_a_start {
         return Ok(Ending::TooShort);
     }
-    let (mut rows, mut noise) = (Vec::new(), None);
-    for line in &all[all.len().saturating_sub(blindmesh_seal::saturating_usize(lines))..] {
-        match line.to_row(&file.stat().name, id_of(file)) {
-            Some(row) => rows.push(Row { offset: file.written_at(row.offset), ..row }),
-            None => noise = noise.or(Some(line.bytes.start)),
-        }
+    let (start, gap) = (starts.front().copied().unwrap_or(size), file.gaps().last().filter(|_| is_short));
+    let lines = (last.len() == starts.len()).then_some(last);
+    Ok(Ending::Rows(LastRows { file: Box::new(file.clone()), start, lines, gap }))
+}
+
+impl<'a> Stretches<'a> {
+    fn new(file: &'a File, from: u64, is_in_mid_row: bool) -> Self {
+        Self { file, from, cutter: Cutter::at(from, is_in_mid_row) }
     }
-    let (end, gap) = (file.written_at(size), file.gaps().last().filter(|_| is_short));
-    let bytes = rows.first().map_or(end, |row| row.offset)..end;
-    Ok(Ending::Rows(LastRows { rows, bytes, noise, gap, is_branch: file.is_branch() }))
+
+    /// The next stretch's lines. If it is not text, how many of its bytes are not zeros.
+    async fn next(&mut self) -> Result<Option<Result<Vec<Line>, u64>>, ReadError> {
+        let size = self.file.stat().size;
+        let stretch = self.from..size.min(self.from + BYTES_AT_ONCE);
+        if stretch.is_empty() {
+            return Ok(None);
+        }
+        self.from = stretch.end;
+        let bytes = self.file.read(stretch)?.into_stream().try_collect::<Vec<_>>().await?.concat();
+        Ok(Some(match self.cutter.cut(&bytes) {
+            Ok(mut lines) => {
+                lines.extend(self.cutter.unended().filter(|_| self.from == size));
+                Ok(lines)
+            }
+            Err(NotRows) => Err(bytes.iter().filter(|&&byte| byte != 0).count() as u64),
+        }))
+    }
 }
