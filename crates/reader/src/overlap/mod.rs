@@ -7,6 +7,7 @@ mod copy;
 mod outlived;
 mod row_time;
 mod strangers;
+mod table_rows;
 
 use std::ops::Range;
 
@@ -14,6 +15,7 @@ use blindmesh_seal::{Displaces, ObjectId};
 use memchr::memmem;
 
 pub use self::row_time::RowTime;
+pub use self::table_rows::TableRow;
 use crate::catalog::Object;
 use crate::conflict::Conflict;
 use crate::evidence::{Evidence, Question, remembered};
