@@ -14,3 +14,5 @@ A delta that is still held for gathering has its memo only in memory, and one wh
 **Test.** `events_do_not_confirm_a_delta_whose_base_is_retracted`. The power cut is shown only by the bug's script.
 
 **A copy under another name.** Whether a file that is `put` goes as a delta is chance, so it must not decide what is hidden. `retract` now spares such a copy, and names it. One that arrives only after the retraction is refused with a warning, and its gateway does not confirm it.
+
+**Later.** `Node::confirmed` itself now calls such a delta orphaned, and every `sync` fails for it until it is put again or written off. See [tide2](bug-tide2-delta-beside-dark-holders.md).

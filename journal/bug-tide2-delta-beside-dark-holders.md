@@ -8,6 +8,6 @@
 `Node::confirmed` now calls a delta on a retracted base orphaned too, so commands and `watch-delete` go by one answer.
 
 **Not fixed.** The delta is still made, and is unreadable until a holder returns or the file is put again. Resting only on bases whose seal is in memory would send nearly every daily file whole under shares, and would still fail after a restart between the save and the sync.
-The cure is for capsules to be on more archives than their batches are.
+The cure is for capsules to be on more archives than their batches are, and for `Fetcher::offer_of` to let an archive that is no keeper take an awaited base.
 
 **Tests.** `settled/orphan1_*.py`. Its own script is expected to fail.
