@@ -3,7 +3,7 @@
 Right: it exits 3 until the damage is mended.
 """
 
-# Play: 5 s, steady, handout
+# Play: 15 s, steady
 
 from _known import *
 
