@@ -126,6 +126,10 @@ pub enum Error {
         "too few archives answer to show that this machine has forgotten no removal, so nothing was exported: try again later, or add --offline if its disk has never been put back"
     )]
     UncheckedStart,
+    #[error(
+        "this machine is out of the mesh, so it cannot learn whether a laptop has been removed since, and nothing was exported: `import` a fresh courier's file from a member first, and then add --offline"
+    )]
+    UncheckedSinceOut,
 
     #[error("this needs the node's peers: start it with `blindmesh run`")]
     Offline,

@@ -78,6 +78,7 @@ mod text;
 mod theft;
 mod ticket;
 mod trust;
+mod notice;
 mod unheard;
 mod view;
 

@@ -11,6 +11,7 @@ use minicbor::{Decode, Decoder, Encode};
 
 use crate::limits::{MAX_RECORD_BYTES, MAX_RESTATEMENT_BYTES};
 use crate::list::Source;
+use crate::notice::Notice;
 use crate::{Error, Invitation, Objects, Offer, Role, Text, Tips, Unheard};
 
 /// The layout's version, which every release can read. A [`Sequel`] makes a record one of version 2.
@@ -305,6 +306,8 @@ struct Sequel {
     leaves_theft_open: Option<bool>,
     #[cbor(n(3), decode_with = "value_or_ignored")]
     unheard: Option<Box<Unheard>>,
+    #[cbor(n(4), decode_with = "value_or_ignored")]
+    notice: Option<Box<Notice>>,
 }
 
 /// Earlier versions took a record whatever it had in this place.
@@ -418,6 +421,12 @@ impl Record {
         Self::of(signer, Body { author: signer.id(), parents, deed: NOTHING, sequel })
     }
 
+    /// Signs a record that only says which archives are about to be removed.
+    pub(crate) fn sign_notice(signer: &Signer, parents: Heads, notice: Notice) -> Result<Self, Error> {
+        let sequel = Some(Sequel { notice: Some(notice.into()), ..Sequel::default() });
+        Self::of(signer, Body { author: signer.id(), parents, deed: NOTHING, sequel })
+    }
+
     /// Signs a record in which the first release sees no deed.
     pub fn sign_hidden(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
         let sequel = Some(Sequel { deed: Some(deed.into()), ..Sequel::default() });
@@ -495,6 +504,10 @@ impl Record {
     /// Whether it was signed [so](Self::sign_open).
     pub(crate) fn leaves_theft_open(&self) -> bool {
         self.0.body.sequel.as_ref().is_some_and(|sequel| sequel.leaves_theft_open.is_some())
+    }
+
+    pub(crate) fn notice(&self) -> Option<&Notice> {
+        self.0.body.sequel.as_ref()?.notice.as_deref()
     }
 
     pub(crate) fn unheard(&self) -> Option<&Unheard> {

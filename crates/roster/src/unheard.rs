@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use blindmesh_seal::{Heads, MachineId, ObjectId, RecordId, Signer};
+use blindmesh_seal::{MachineId, ObjectId, RecordId, Signer};
 use minicbor::{Decode, Encode};
 
 use crate::account::Machines;
@@ -87,11 +87,6 @@ impl Roster {
             !came_later && !had_left && !self.is_retracted(&loss.write_off_id(producer))
         };
         self.notes().losses.iter().filter(bears).map(|it| it.1)
-    }
-
-    /// Whether whoever had these heads knew of a possible loss. `None` if they are not all here.
-    pub fn knew_of(&self, heads: &Heads, loss: &PossibleLoss) -> Option<bool> {
-        Some(self.graph().closure_of(heads.iter()).ok()?.contains(self.graph().index(&loss.note)?))
     }
 
     /// The archives that a restatement has left out with no knowledge of them, and that no operator has been shown since.

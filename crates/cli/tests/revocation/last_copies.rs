@@ -21,7 +21,7 @@ fn filled(gateways: usize, archives: usize) -> Result<Mesh> {
 }
 
 #[test]
-fn three_unheard_archives_take_force_and_leave_a_doubt_until_each_log_is_accounted_for() -> Result<()> {
+fn three_unheard_archives_take_force_and_leave_a_doubt_until_each_log_is_written_off() -> Result<()> {
     let mut mesh = filled(2, 9)?;
     FEW.iter().for_each(|name| mesh[name].kill());
     let admin = &mesh["analyst-0"];
@@ -38,16 +38,20 @@ fn three_unheard_archives_take_force_and_leave_a_doubt_until_each_log_is_account
 
     let newcomer = mesh.admit_and_start("analyst-0", Role::Gateway)?;
     let admin = &mesh["analyst-0"];
-    for gateway in [&mesh["gateway-0"], &newcomer] {
+    // A card that has been put back would send the same, so what a station sends later ends no doubt.
+    for (gateway, is_in_doubt) in [(&mesh["gateway-0"], true), (&newcomer, false)] {
         wait_until("it to hear of the removals", || {
             Ok(gateway.sync().is_ok_and(|it| it.roster.removed == 3))
         })?;
         publish(gateway, "later")?;
-        assert_eq!(read(admin, &format!("{}/later", gateway.name())), (Some(0), false));
+        assert_eq!(read(admin, &format!("{}/later", gateway.name())), (Some(0), is_in_doubt));
     }
     assert_eq!(read(admin, "gateway-1/level"), (Some(0), true));
     admin.output(admin.command(["write-off", "gateway-1", "--yes"]))?;
     assert_eq!(read(admin, "gateway-1/level"), (Some(0), false));
+    assert_eq!(read(admin, "gateway-0/later"), (Some(0), true));
+    admin.output(admin.command(["write-off", "--yes"]))?;
+    assert_eq!(read(admin, "gateway-0/later"), (Some(0), false));
     Ok(())
 }
 

@@ -17,7 +17,7 @@ use super::{Admin, AdminError, LOOK, names_of};
 use crate::Result;
 
 /// Archives that are in reach have this long to answer a roll call, however short the command's timeout.
-const LEAST_WAIT: Duration = Duration::from_secs(10);
+pub(super) const LEAST_WAIT: Duration = Duration::from_secs(10);
 /// A removal that is forced waits this long for the copies of new objects, before it notes that they may be lost.
 const ON_THEIR_WAY: Duration = Duration::from_secs(1);
 
@@ -94,7 +94,7 @@ impl Admin {
         self.check_last_copies(&roll, void, timeout).await
     }
 
-    async fn read_all(&self, timeout: Duration) -> Roll {
+    pub(super) async fn read_all(&self, timeout: Duration) -> Roll {
         self.driver.call_roll(Purpose::Read, Scope::All, Some(timeout.max(LEAST_WAIT))).await
     }
 

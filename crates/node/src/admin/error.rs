@@ -62,6 +62,14 @@ pub enum AdminError {
     )]
     UncountedCopies,
     #[error(
+        "too few archives answer to warn other admins of this removal, so nothing was removed: reach more of them first, or add --force"
+    )]
+    NoticeUnheard,
+    #[error(
+        "{admin} is removing {archive}, so nothing was removed here: try again once that has ended. If that command was cut short, `blindmesh drain {archive} --undo` calls it off"
+    )]
+    OtherRemoval { admin: MachineName, archive: MachineName },
+    #[error(
         "these archives do not answer, so their copies cannot be counted: {}. Three such, with any that were forced out before, may hold a write that no other knows of. Bring some back first, or add --force",
         .0.join(", ")
     )]
@@ -79,7 +87,7 @@ pub enum AdminError {
     )]
     Unsent { name: String, objects: u64 },
     #[error(
-        "too few archives would be left answering to hand the list over, since these do not: {}. Bring them back, or remove them all with --force",
+        "too few archives would be left answering to hand the list over, since these do not, or cannot write to their disks: {}. Bring them back, or remove them all with --force",
         .0.join(", ")
     )]
     NoQuorum(Vec<String>),

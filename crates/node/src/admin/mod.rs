@@ -19,6 +19,7 @@ mod restate;
 mod retract;
 mod shares;
 mod trust;
+mod turns;
 mod unheard;
 mod unread;
 
@@ -27,7 +28,7 @@ use std::sync::Arc;
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{MachineId, Signer};
 use serde::{Deserialize, Serialize};
-use tokio::sync::RwLock;
+use tokio::sync::{Mutex, RwLock};
 
 pub use admit::{Admission, Admitted};
 pub(crate) use authority::Authority;
@@ -77,12 +78,14 @@ pub struct Admin {
     cx: Arc<Context>,
     /// Shared by the changes that have begun.
     under_way: Arc<RwLock<()>>,
+    /// Held by the removal of archives whose turn it is.
+    removing: Arc<Mutex<()>>,
 }
 
 impl Admin {
     pub(crate) fn new(reader: Arc<LazyReader>, store: LocalStore, driver: Arc<Driver>) -> Self {
         let (authority, cx) = (Authority::new(driver.clone()), driver.cx().clone());
-        Self { reader, store, authority, cx, driver, under_way: Arc::default() }
+        Self { reader, store, authority, cx, driver, under_way: Arc::default(), removing: Arc::default() }
     }
 
     /// Waits for the changes that earlier commands had begun to write, even if those commands have gone.

@@ -225,7 +225,16 @@ impl Admin {
     }
 
     /// Checks the plan again, signs it, and mints the generation that comes with it.
-    pub async fn remove(&self, mut plan: RemovalPlan) -> Result<Removed> {
+    pub async fn remove(&self, plan: RemovalPlan) -> Result<Removed> {
+        let mut archives = plan.leaving();
+        archives.retain(|&id| plan.roster.archives().any(|it| it.id == id));
+        match plan.checks_within.filter(|_| !archives.is_empty()) {
+            Some(timeout) => self.in_turn(archives, timeout, Box::pin(self.check_and_sign(plan))).await,
+            None => self.check_and_sign(plan).await,
+        }
+    }
+
+    async fn check_and_sign(&self, mut plan: RemovalPlan) -> Result<Removed> {
         let leaving = plan.leaving();
         let removed = names_of(&plan.roster, leaving.clone());
         if let Some(timeout) = plan.checks_within {

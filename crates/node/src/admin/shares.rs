@@ -54,6 +54,9 @@ impl Admin {
         if is_draining && left < COPIES {
             return Err(AdminError::TooFewToDrainTo(left).into());
         }
+        if !is_draining {
+            self.sign(roster.clone(), |roster, signer| roster.end_notices_of(signer, archive)).await?;
+        }
         // So the command can be repeated, to see how far the drain has come.
         if roster.is_draining(archive) != is_draining {
             self.sign(roster, |roster, signer| roster.drain(signer, archive, is_draining)).await?;

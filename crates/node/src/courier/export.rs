@@ -73,9 +73,10 @@ impl Courier {
         if is_needed {
             going_online.await?;
         } else {
-            return Ok(
-                self.driver.with_engine(|engine, now| engine.start_check(now, since)) == StartCheck::Passed
-            );
+            return match self.driver.with_engine(|engine, now| engine.start_check(now, since)) {
+                StartCheck::Out => Err(Error::UncheckedSinceOut.into()),
+                check => Ok(check == StartCheck::Passed),
+            };
         }
         let (began, mut has_link) = (tokio::time::Instant::now(), false);
         while began.elapsed() < TO_CHECK {
@@ -83,6 +84,7 @@ impl Courier {
                 StartCheck::Passed => return Ok(true),
                 StartCheck::NoData => return Ok(false),
                 StartCheck::TooFewAnswer => break,
+StartCheck::Out => return Err(Error::UncheckedSinceOut.into()),
                 StartCheck::Asking => has_link = true,
                 StartCheck::NoLink if !has_link => return Ok(true),
                 StartCheck::Dialling if !has_link && began.elapsed() > TO_CONNECT => return Ok(true),

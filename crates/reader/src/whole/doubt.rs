@@ -592,7 +592,7 @@ impl Display for Doubt {
             ),
             Self::Unaccounted { station, is_unannounced } => write!(
                 f,
-                "Some of {station}'s {} may be lost, since archives were put out that may have had the only copies. Its files may be missing, short, or an old version. This ends once it sends more and shows that nothing is missing, or an admin runs `blindmesh write-off`.",
+                "Some of {station}'s {} may be lost, since archives were put out that may have had the only copies. Its files may be missing, short, or an old version. This ends once an admin runs `blindmesh write-off`.",
                 if *is_unannounced { "unconfirmed writes" } else { "writes" }
             ),
             Self::Damaged(places) => write!(

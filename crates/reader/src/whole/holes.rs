@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use blindmesh_roster::{PossibleLoss, Roster};
+use blindmesh_roster::Roster;
 use blindmesh_seal::{Account, Batch, BatchId, Capsule, CapsuleId, EraId, Life, MachineId};
 use blindmesh_store::Run;
 use blindmesh_sync::Vanished;
@@ -18,7 +18,6 @@ use rangemap::RangeSet;
 
 use super::accounts::{Accounts, Named, Told};
 use super::outboxes::{Outboxes, Overtaken};
-use super::unaccounted::is_accounted_for;
 use super::write_off::{EarlierWriteOffs, Loss, are_written_off, ids_of};
 use super::{Absence, Absent, Doubt, Doubts};
 use crate::{KeyStore, Logs, Store};
@@ -389,11 +388,8 @@ impl Losses {
         for run in runs.iter().filter(|run| run.is_of_losses() && run.is_last_among(&runs)) {
             losses.push(loss(0, Absence::Lost, vec![run.write_off_id(producer)]));
         }
-        let open = self.possible_losses(producer);
         for it in roster.possible_losses(producer) {
-            // To write off one that is accounted for only lets reads skip history again.
-            let why = if open.contains(&it) { Absence::Unaccounted } else { Absence::Lost };
-            losses.push(loss(0, why, vec![it.write_off_id(producer)]));
+            losses.push(loss(0, Absence::Unaccounted, vec![it.write_off_id(producer)]));
         }
         losses.retain(|loss| !are_written_off(&roster, &loss.ids));
         losses
@@ -401,14 +397,9 @@ impl Losses {
 
     /// The doubt that archives which were put out unheard leave about a producer's log.
     pub fn unaccounted(&self, producer: MachineId) -> Option<Doubt> {
-        let is_unannounced = self.possible_losses(producer).iter().map(|it| it.is_unannounced).min()?;
-        Some(Doubt::Unaccounted { station: self.logs.roster().station_of(producer).name, is_unannounced })
-    }
-
-    fn possible_losses(&self, producer: MachineId) -> Vec<PossibleLoss> {
-        let (roster, log) = (self.logs.roster(), Listed(self, producer));
-        let is_open = |it: &_| !is_accounted_for(&log, &roster, &self.logs.trusted_runs(producer), it);
-        roster.possible_losses(producer).filter(is_open).collect()
+        let roster = self.logs.roster();
+let is_unannounced = roster.possible_losses(producer).map(|it| it.is_unannounced).min()?;
+        Some(Doubt::Unaccounted { station: roster.station_of(producer).name, is_unannounced })
     }
 
     /// The objects that the archives lost before this node had listed them.

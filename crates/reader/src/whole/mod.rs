@@ -18,7 +18,6 @@ mod lazy;
 mod missed;
 mod outboxes;
 mod roll_call;
-mod unaccounted;
 mod write_off;
 
 use std::cell::LazyCell;

@@ -40,6 +40,11 @@ impl Store {
         used
     }
 
+    /// Counts what has just been stored, until the quota is next set.
+    pub fn use_quota(&mut self, bytes: u64) {
+        self.quota_left = self.quota_left.map(|left| left.saturating_sub(bytes));
+    }
+
     /// Whether the quota has more than this left. The store refuses nothing for it, so its owner must ask.
     pub fn is_within_quota(&self, bytes: u64) -> bool {
         self.quota_left.is_none_or(|left| bytes < left)

@@ -229,7 +229,7 @@ impl Engine {
         &mut self,
         CheckedParcel { batch, capsule, cover, bodies }: CheckedParcel,
     ) -> Result<bool, Error> {
-        let Some(cost) = self.admit(&batch) else { return Ok(false) };
+        let Some(cost) = self.admit(&batch, true) else { return Ok(false) };
         if capsule.iter().chain(&cover).any(|it| self.take_capsule(it, Vec::new(), true).is_err()) {
             return Ok(false);
         }

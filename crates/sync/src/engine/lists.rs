@@ -46,7 +46,9 @@ impl Engine {
     pub fn obstacle_to_removing(&mut self, now: Now, leaving: &[MachineId]) -> Option<Obstacle> {
         self.now = now;
         let leaving = BTreeSet::from_iter(leaving.iter().copied());
-        let (up, lists) = (&self.archives_in_reach() - &leaving, &self.roll_calls.knowledge.lists);
+        let (mut up, lists) = (&self.archives_in_reach() - &leaving, &self.roll_calls.knowledge.lists);
+        // A hand-over counts only those that have stored it.
+        up.retain(|&id| self.follower.claims().get(id).is_none_or(|it| it.can_write()));
         let staying = lists.members() - &leaving;
         if !lists.would_keep_most(&staying) && !lists.is_awaited() {
             return Some(Obstacle::HalfWouldGo);

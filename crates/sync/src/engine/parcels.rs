@@ -56,7 +56,7 @@ impl Engine {
 
     pub(super) fn on_verified_parcel(&mut self, verified: VerifiedParcel) -> Handled {
         let mut parcel = self.transfer.on_verified(cx!(self), verified)?;
-        let Some(cost) = self.admit(parcel.batch()) else {
+        let Some(cost) = self.admit(parcel.batch(), false) else {
             self.transfer.decline(cx!(self), parcel);
             return Ok(());
         };
@@ -100,11 +100,13 @@ impl Engine {
     }
 
     /// `None` if we will not store this batch.
-    pub(super) fn admit(&mut self, batch: &Batch) -> Option<Cost> {
+    pub(super) fn admit(&mut self, batch: &Batch, is_carried: bool) -> Option<Cost> {
         if !cx!(self).is_writer(batch.producer()) || !cx!(self).has_room() {
             return None;
         }
-        self.follower.admit(cx!(self), batch)
+        let book = &self.roll_calls.knowledge.book;
+        let is_announced = || book.positions(batch.producer()).contains(&(batch.end() - 1));
+        self.follower.admit(cx!(self), batch, is_carried, is_announced)
     }
 
     pub(super) fn on_stored(&mut self, stored: Stored) {

@@ -215,7 +215,7 @@ impl Engine {
             return Ok(());
         }
         // A disk with no room is left to say so itself.
-        let cost = self.admit(batch);
+        let cost = self.admit(batch, false);
         if cost.is_none() && cx!(self).has_room() {
             return Err(Unlisted::Declined);
         }

@@ -6,9 +6,8 @@ use blindmesh_store::Shelf;
 
 use super::Follower;
 use super::WRITES;
-use super::allowance::most_at_once;
 use super::forks::is_proved_trusted;
-use super::suspect::counts_as_suspect;
+use super::suspect::{counts_as_suspect, is_fork};
 use crate::cx::Cx;
 use crate::wire::Lane;
 
@@ -22,7 +21,7 @@ pub(crate) struct Cost {
 
 impl Follower {
     /// `None` if the batch is beyond what its producer may make us keep.
-    pub fn admit(&mut self, cx: &Cx, batch: &Batch) -> Option<Cost> {
+    pub fn admit(&mut self, cx: &Cx, batch: &Batch, is_carried: bool, is_announced: impl Fn() -> bool) -> Option<Cost> {
         let is_trusted = is_proved_trusted(cx, batch);
         if !is_trusted && self.fork_limits.forks_endlessly(cx, batch) {
             return None;
@@ -49,8 +48,10 @@ impl Follower {
         if self.claims.is_history(cx, batch) || (is_repair || !self.is_caught_up) && was_replicated() {
             return Some(cost);
         }
-        let fits = self.allowances.fits(cx, batch.producer(), size);
-        if !fits && !was_replicated() {
+        let fits = self.allowances.fits(cx, batch.producer(), size)
+            || is_carried && self.allowances.fits_if_carried(cx, batch.producer(), size);
+        // An announcement outlasts the claims of holders that have lost their disks.
+        if !(fits || was_replicated() || is_announced() && !is_fork(cx, batch)) {
             // A machine that is out keeps nothing for later, so its cap bounds it instead.
             let is_out = cx.roster.member(batch.producer()).is_none();
             if is_trusted || is_out && !self.suspects.is_capped(cx, batch.producer()) {
@@ -83,7 +84,7 @@ impl Follower {
         id: ObjectId,
         size: u64,
     ) -> bool {
-        let may_be_repair = lane == Lane::Bulk && size <= most_at_once(cx, producer);
+        let may_be_repair = lane == Lane::Bulk && size <= self.allowances.most_at_once(cx, producer);
         if !may_be_repair && !self.allowances.has_room_for(cx, producer, size) {
             return false;
         }

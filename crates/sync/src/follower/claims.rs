@@ -164,6 +164,11 @@ impl Claimant {
         self.faults.contains(Fault::ColdStoreDown) || self.faults.contains(Fault::DiskFailed)
     }
 
+    /// False if it says itself that its disk takes no write at all.
+    pub fn can_write(&self) -> bool {
+        self.free_bytes != Some(0) && !self.faults.contains(Fault::DiskFailed)
+    }
+
     /// Since when we have been waiting for a heartbeat, over however many connections.
     pub fn unheard_since(&self) -> Now {
         self.heard_at.unwrap_or(self.known_since)

@@ -6,7 +6,7 @@ use crate::cx::Cx;
 impl Publisher {
     /// Whether the check has yet to let any page out.
     pub fn needs_clearance_to_export(&self, cx: &Cx) -> bool {
-        !self.witnesses.clearance().is_granted() && cx.roster.member(cx.me()).is_some()
+        !self.witnesses.clearance().is_granted() || cx.roster.member(cx.me()).is_none()
     }
 
     /// Whether anything that is saved by now could go in a file. What seems lost may yet be read.

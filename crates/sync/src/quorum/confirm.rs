@@ -16,7 +16,7 @@ use rangemap::RangeSet;
 use super::ancestry::Ancestry;
 use super::book::runs_as_bytes;
 use super::pledge::{Pledging, Wish};
-use super::sweep::wish_for;
+use super::sweep::wishes_for;
 use super::{Book, CallId, Certainty, Knowledge, Roll, View};
 use crate::cx::Cx;
 use crate::limits::{ANNOUNCING, AWAITED_RUNS, CALLS_PER_CONN, COPIES, FIRST_WORD, NAMED_PRODUCERS, REDIAL};
@@ -132,7 +132,7 @@ impl Confirmations {
         &mut self,
         cx: &mut Cx,
         view: View,
-        pledging: &mut Pledging,
+        (book, pledging): (&Book, &mut Pledging),
         asker: Peer,
         producer: MachineId,
         runs: Vec<Run>,
@@ -142,7 +142,7 @@ impl Confirmations {
         self.begin_check(cx, asker, Some(whose), producer, runs.clone())?;
         if cx.is_writer(producer) {
             if !pledging.is_busy_with(producer) {
-                wish_all(cx, view, pledging, producer, &runs);
+                wish_all(cx, view, book, pledging, producer, &runs);
             }
             pledging.hurry(producer);
         }
@@ -247,7 +247,7 @@ impl Confirmations {
                 if check.wait.is_some() && !pledging.is_busy_with(check.producer) {
                     // Its holders may not have told us of it yet.
                     cx.tell(News::SeekHolders(check.producer));
-                    wish_all(cx, view, pledging, check.producer, &check.runs);
+                    wish_all(cx, view, book, pledging, check.producer, &check.runs);
                 }
                 check.next_search = cx.now + PAUSE.max((cx.now - check.since) / 16).min(REDIAL);
                 check.quorum_at = cx.now;
@@ -400,8 +400,8 @@ impl Wait {
 }
 
 /// For runs that went through another archive, or whose announcement failed. Those that are announced cost nothing.
-fn wish_all(cx: &mut Cx, view: View, pledging: &mut Pledging, producer: MachineId, runs: &[Run]) {
-    let wishes: Vec<Wish> = runs.iter().filter_map(|run| wish_for(cx, view, producer, run)).collect();
+fn wish_all(cx: &mut Cx, view: View, book: &Book, pledging: &mut Pledging, producer: MachineId, runs: &[Run]) {
+    let wishes: Vec<Wish> = runs.iter().flat_map(|run| wishes_for(cx, view, book, producer, run)).collect();
     wishes.into_iter().for_each(|wish| pledging.wish(cx, producer, wish));
     pledging.hurry(producer);
 }

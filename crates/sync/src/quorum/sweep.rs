@@ -6,16 +6,18 @@
 //! so that one of them is first, and the others then find nothing to do.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Shelf};
 
+use super::book::Book;
 use super::pledge::{Pledging, SHORT_GAP, Wish};
 use super::{Knowledge, View};
 use crate::Now;
 use crate::cx::Cx;
-use crate::limits::{ANNOUNCEMENT_GAP, ANNOUNCEMENT_GRACE, COPIES};
+use crate::limits::{ANNOUNCEMENT_GAP, ANNOUNCEMENT_GRACE, COPIES, RUNS_PER_PRODUCER};
 use crate::peers::affinity;
 
 /// How long a run is left to its first archive.
@@ -124,7 +126,7 @@ impl Sweep {
                 self.stored.remove(&producer);
             }
             let wishes =
-                Vec::from_iter(unannounced.iter().filter_map(|run| wish_for(cx, view, producer, run)));
+                Vec::from_iter(unannounced.iter().flat_map(|run| wishes_for(cx, view, &knowledge.book, producer, run)));
             let turns = wishes.iter().map(|wish| holders_ahead(cx, producer, wish)).min().unwrap_or(0);
             if turns > 0 && !look.has_waited_its_turn {
                 self.looks
@@ -161,14 +163,32 @@ fn holders_ahead(cx: &Cx, producer: MachineId, wish: &Wish) -> u32 {
     blindmesh_seal::saturating_u32(ahead.take(TURNS).count())
 }
 
-/// As much of a run of ours as two other live archives claim too, up to the latest batch that they share.
-pub(super) fn wish_for(cx: &Cx, view: View, producer: MachineId, run: &Run) -> Option<Wish> {
+/// The last stretch of a run of ours that two other archives in reach claim too, and the earlier ones that nobody has announced.
+///
+/// Their other holders may have no connection to each other, and then only we can announce them.
+pub(super) fn wishes_for(cx: &Cx, view: View, book: &Book, producer: MachineId, run: &Run) -> Vec<Wish> {
+    let (announced, mut before, mut wishes) = (book.positions(producer), run.end, Vec::new());
+    for _ in 0..RUNS_PER_PRODUCER {
+        let Some((Range { start, end }, holders)) = last_shared(cx, view, producer, run, before) else { break };
+        let tips = cx.store.chain(Shelf::Held, producer, run, end - 1..end, true, 1).unwrap_or_default();
+        if let Some((last, _)) = tips.first().filter(|(last, _)| start < last.end()) {
+            wishes.push(Wish { run: Run { start, end: last.end(), base: None, tip: last.id }, holders });
+        }
+        let earlier = run.start..start.min(end);
+        let Some(unannounced) = announced.gaps(&earlier).last() else { break };
+        before = unannounced.end;
+    }
+    wishes
+}
+
+/// Where the two claims that come nearest to `before` overlap, which may be nowhere, and the archives whose claims are as good.
+fn last_shared(cx: &Cx, view: View, producer: MachineId, run: &Run, before: u64) -> Option<(Range<u64>, Vec<MachineId>)> {
     let mut claimed = Vec::new();
     for (archive, runs) in view.follower.claims().live_runs(producer) {
-        let overlapping = runs.iter().filter(|it| it.start < run.end && run.start < it.end);
+        let overlapping = runs.iter().filter(|it| it.start < before && run.start < it.end);
         // A run with our very tip is surely on our side of any fork.
         let best =
-            overlapping.map(|it| (it.end.min(run.end), it.tip == run.tip, it.start.max(run.start))).max();
+            overlapping.map(|it| (it.end.min(before), it.tip == run.tip, it.start.max(run.start))).max();
         let is_in_reach = cx.conns.to_archive(archive).is_some();
         claimed.extend(
             best.filter(|_| is_in_reach)
@@ -178,9 +198,6 @@ pub(super) fn wish_for(cx: &Cx, view: View, producer: MachineId, run: &Run) -> O
     claimed.sort_unstable_by(|a, b| b.cmp(a));
     let &(end, is_same, from, _) = claimed.get(COPIES - 2)?;
     let start = from.0.max(claimed[0].2.0);
-    let last = cx.store.chain(Shelf::Held, producer, run, end - 1..end, true, 1).ok()?.first()?.0;
     let is_as_good = |it: &&(u64, bool, _, MachineId)| (it.0, it.1, it.2) >= (end, is_same, from);
-    let holders = claimed.iter().filter(is_as_good).map(|it| it.3).collect();
-    (start < last.end())
-        .then_some(Wish { run: Run { start, end: last.end(), base: None, tip: last.id }, holders })
+    Some((start..end, claimed.iter().filter(is_as_good).map(|it| it.3).collect()))
 }

@@ -239,7 +239,13 @@ impl Transfer {
         let cleared =
             if offset == 0 { cx.store.writable(WRITES).discard_spool(producer, id) } else { Ok(()) };
         let freed_bytes = if sender.is_archive() || offset > 0 { 0 } else { self.make_way(cx, size) };
+        let is_crowded_out = !sender.is_archive()
+            && offset == 0
+            && !cx.store.is_within_quota(size.saturating_add(self.promised_bytes(cx, id)));
         let spool = cleared.and_then(|()| {
+            if is_crowded_out {
+                return Err(Error::Full);
+            }
             self.spooler.open(cx.store.writable(WRITES), sender.id, producer, (id, size), freed_bytes)
         });
         self.staging.forget_discarded(&cx.store);
@@ -263,6 +269,16 @@ impl Transfer {
                 sender.is_archive().then_some(Place::Nowhere)
             }
         }
+    }
+
+    /// The whole size of the other large objects that publishers are uploading. An archive's offer could be made up.
+    fn promised_bytes(&self, cx: &Cx, but: ObjectId) -> u64 {
+        let arriving = self.inbound.keys().flat_map(|&conn| self.arriving(conn));
+        let sizes = arriving.filter_map(|it| match (&it.place, it.contents) {
+            (Place::Spool(_), Contents::Large { id, size }) if id != but && cx.is_writer(it.sender) => Some(size),
+            _ => None,
+        });
+        sizes.fold(0, u64::saturating_add)
     }
 
     /// A spool has one writer. Its producer can take it from anyone; an archive, from one that has stalled.

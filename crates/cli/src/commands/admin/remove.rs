@@ -224,7 +224,7 @@ pub fn show_risks(
         writeln!(
             out,
             "WRITES MAY BE LOST: three or more archives will have gone with no proof that the others have all that they held. \
-             Reads of each station say so, until it sends more and shows that nothing is missing, or you run `blindmesh write-off`."
+             Reads of each station say so, until you run `blindmesh write-off`."
         )?;
     }
     if !last_to_open.is_empty() {

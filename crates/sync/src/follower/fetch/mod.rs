@@ -203,13 +203,13 @@ impl Fetcher {
         self.consider_offer(cx, claims, open.peer);
     }
 
-    pub fn needs_mending_by(&self, cx: &mut Cx, claims: &Claims, producer: MachineId) -> bool {
+    pub fn needs_mending_by(&self, cx: &mut Cx, claims: &Claims, share: &Share, producer: MachineId) -> bool {
         self.pending.get(&producer).is_some_and(|pending| pending.fruitless.is_empty())
-            && self.offer_of(cx, claims, producer).is_some()
+            && self.offer_of(cx, claims, share.wanted(cx, producer), producer).is_some()
     }
 
     fn consider_offer(&mut self, cx: &mut Cx, claims: &Claims, producer: MachineId) {
-        if self.offer_of(cx, claims, producer).is_some() {
+        if self.offer_of(cx, claims, None, producer).is_some() {
             self.pending(producer, cx.now);
             self.fetch_soon(cx);
         }

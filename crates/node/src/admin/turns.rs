@@ -1,0 +1,60 @@
+//! Removals of archives take turns, since each counts on the archives that another may remove.
+
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+use blindmesh_sync::quorum::Certainty;
+use tokio::time::{Instant, sleep};
+
+use super::copies::LEAST_WAIT;
+use super::{Admin, AdminError, LOOK};
+use crate::Result;
+
+impl Admin {
+    /// Runs a removal of these archives, from its last checks to its signing, while no other admin's runs.
+    pub(super) async fn in_turn<T>(
+        &self,
+        archives: Vec<MachineId>,
+        timeout: Duration,
+        removal: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let _alone_on_this_laptop = self.removing.lock().await;
+        self.finish_earlier_changes().await;
+        self.give_notice(archives.clone()).await?;
+        let outcome = match self.wait_for_turn(&archives, timeout).await {
+            Ok(()) => removal.await,
+            Err(why) => Err(why.into()),
+        };
+        if outcome.is_err()
+            && let Err(error) = self.give_notice(Vec::new()).await
+        {
+            tracing::debug!(%error, "the notice of a removal could not be ended");
+        }
+        outcome
+    }
+
+    async fn give_notice(&self, archives: Vec<MachineId>) -> Result<()> {
+        self.sign(self.authority.roster()?, |roster, signer| roster.give_notice(signer, archives)).await?;
+        let is_announced = self.announce_roster(LEAST_WAIT).await;
+        if is_announced { Ok(()) } else { Err(AdminError::NoticeUnheard.into()) }
+    }
+
+    /// Of two admins who find each other's notice, the one with the greater id gives way.
+    async fn wait_for_turn(&self, archives: &[MachineId], timeout: Duration) -> Result<(), AdminError> {
+        if self.read_all(timeout).await.certainty == Certainty::Uncertain {
+            return Err(AdminError::UncountedCopies);
+        }
+        let deadline = Instant::now() + timeout;
+        loop {
+            let roster = self.driver.roster();
+            let is_rival = |(admin, archive): &_| *admin != self.id() && !archives.contains(archive);
+            let Some((admin, archive)) = roster.removals_under_way().into_iter().find(is_rival) else {
+                return Ok(());
+            };
+            if admin < self.id() || Instant::now() >= deadline {
+                return Err(AdminError::OtherRemoval { admin: roster.name_of(admin), archive: roster.name_of(archive) });
+            }
+            sleep(LOOK).await;
+        }
+    }
+}
