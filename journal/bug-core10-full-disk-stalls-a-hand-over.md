@@ -6,8 +6,8 @@
 
 **Cause.** The hand-over of a small list needs every archive that stays to store its book, which a full disk cannot. The alert named only dark archives, and so said nothing if there were none.
 
-**Fix.** In part. Archives raise the alert for any hand-over that has taken a minute, and it says to look for a full disk. The hand-over still waits until there is room, since the book has none in reserve.
+**Fix.** `remove` no longer counts on an archive which says that its disk has failed or has no byte free, and so refuses. A disk that is only down to its reserve can still store a book, and counts. Archives raise the alert for any hand-over that has taken a minute, and it says to look for a full disk. If a disk fills after the removal, the hand-over waits until there is room, since the book has none in reserve.
 
 **Cost.** None.
 
-**Test.** `a_hand_over_that_waits_for_an_archive_which_cannot_store_is_an_alert`.
+**Test.** Its script in `testing/known/settled`, and `a_hand_over_that_waits_for_an_archive_which_cannot_store_is_an_alert`.

@@ -21,9 +21,8 @@ With no link all are unheard, so such a note counts towards any two that die lat
 | It always warns. | A script would take an old version for a confirmed write, with exit 0. |
 | It warns if the others made a certain read, and refuses otherwise. | Chosen. |
 
-A producer needs no new message to end the doubt. Each batch counts all that its disk had saved, and each capsule names the roster that it had.
-So a run that begins before the note, ends after it and has no gap beside it is the proof. A card that was wiped meanwhile cannot give it, and nor can a laptop that never writes. Those take `write-off`.
-The proof needs the station's whole list, so a laptop skips no history of it until the write-off.
+Only `write-off` ends the doubt. At first a producer's run ended it too, if it began before the note, ended after it and had no gap beside it.
+That was a wrong guess, since [a card that is put back](bug-tide7-old-card-ends-a-doubt.md) gives the same run.
 
 `recover read` and the Python reader ignore the note. They speak only for the folders that they are given.
 

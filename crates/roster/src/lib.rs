@@ -65,6 +65,7 @@ mod membership;
 mod merge;
 mod name;
 mod names;
+mod notice;
 mod open_thefts;
 mod past;
 mod places;
@@ -78,7 +79,6 @@ mod text;
 mod theft;
 mod ticket;
 mod trust;
-mod notice;
 mod unheard;
 mod view;
 

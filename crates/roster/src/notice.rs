@@ -43,7 +43,9 @@ impl Roster {
         if notice.archives.is_empty() && notice.ends.is_empty() {
             return Ok(());
         }
-        unless_full(self.sign_as(signer, NOTHING, |signer, parents, _| Record::sign_notice(signer, parents, notice)))
+        unless_full(
+            self.sign_as(signer, NOTHING, |signer, parents, _| Record::sign_notice(signer, parents, notice)),
+        )
     }
 
     /// The notices that stand, each with those of its archives that are still members.
@@ -53,7 +55,10 @@ impl Roster {
         all()
             .filter(move |(record, _)| !ended.contains(&record.id()) && self.is_admin(record.author()))
             .map(|(record, notice)| {
-                (record, Vec::from_iter(notice.archives.iter().copied().filter(|&it| self.member(it).is_some())))
+                (
+                    record,
+                    Vec::from_iter(notice.archives.iter().copied().filter(|&it| self.member(it).is_some())),
+                )
             })
             .filter(|it| !it.1.is_empty())
     }

@@ -189,6 +189,8 @@ pub const ASKED_PRODUCERS: usize = 1_024;
 pub const PARTS_PER_LIST: usize = 4_096;
 /// Runs of one producer in a have-list. More are left unclaimed, and further forks are refused.
 pub const RUNS_PER_PRODUCER: usize = 2_048;
+/// No outbox numbers this many objects.
+pub const SAME_OUTBOX: u64 = 1 << 32;
 /// Runs of one producer at one position. Each clone of it makes one more, and so can a removal.
 pub const RUNS_SIDE_BY_SIDE: usize = 32;
 /// How many pairs of runs one archive tells apart: of one producer, and in all.

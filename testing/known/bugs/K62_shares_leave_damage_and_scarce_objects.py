@@ -4,7 +4,7 @@ while its third holder, which declared --sleeps, is gone. That breaks P19 and P2
 Right: both are repaired without help.
 """
 
-# Play: 55 s, race, full_archives_own_damage
+# Play: 95 s, race, below_three_beside_a_sleeper
 
 from _known import *
 

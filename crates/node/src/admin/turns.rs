@@ -52,7 +52,10 @@ impl Admin {
                 return Ok(());
             };
             if admin < self.id() || Instant::now() >= deadline {
-                return Err(AdminError::OtherRemoval { admin: roster.name_of(admin), archive: roster.name_of(archive) });
+                return Err(AdminError::OtherRemoval {
+                    admin: roster.name_of(admin),
+                    archive: roster.name_of(archive),
+                });
             }
             sleep(LOOK).await;
         }

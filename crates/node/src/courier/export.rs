@@ -84,7 +84,7 @@ impl Courier {
                 StartCheck::Passed => return Ok(true),
                 StartCheck::NoData => return Ok(false),
                 StartCheck::TooFewAnswer => break,
-StartCheck::Out => return Err(Error::UncheckedSinceOut.into()),
+                StartCheck::Out => return Err(Error::UncheckedSinceOut.into()),
                 StartCheck::Asking => has_link = true,
                 StartCheck::NoLink if !has_link => return Ok(true),
                 StartCheck::Dialling if !has_link && began.elapsed() > TO_CONNECT => return Ok(true),

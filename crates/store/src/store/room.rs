@@ -4,6 +4,7 @@ use blindmesh_seal::{Batch, BatchRef};
 
 use super::Store;
 use super::commit::CommitState;
+use crate::index::rows::Condition;
 use crate::large::file_bytes;
 use crate::log::LogName;
 use crate::segment::{large_path, remove_unless_bad, uncommitted_path};
@@ -40,9 +41,11 @@ impl Store {
         used
     }
 
-    /// Counts what has just been stored, until the quota is next set.
-    pub fn use_quota(&mut self, bytes: u64) {
-        self.quota_left = self.quota_left.map(|left| left.saturating_sub(bytes));
+    /// Whether a large object of this size would only replace the batch's file, which the quota has counted already.
+    pub fn has_room_to_mend(&self, batch: &BatchRef, object_bytes: u64) -> bool {
+        let filed = self.ledger.row(batch).ok().flatten().map(|row| row.filed);
+        filed.is_some_and(|it| it.large && it.bodies != Condition::Absent && it.body_bytes == object_bytes)
+            && self.has_room(file_bytes(object_bytes))
     }
 
     /// Whether the quota has more than this left. The store refuses nothing for it, so its owner must ask.

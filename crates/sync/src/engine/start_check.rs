@@ -24,7 +24,8 @@ pub enum StartCheck {
 impl Engine {
     /// Sets about the check, and says whether any is needed. With `is_only_checking`, no data is sent until a sync is asked for.
     pub fn begin_start_check(&mut self, now: Now, is_only_checking: bool) -> bool {
-        let is_needed = !matches!(self.start_check(now, now), StartCheck::Passed | StartCheck::NoData | StartCheck::Out);
+        let is_needed =
+            !matches!(self.start_check(now, now), StartCheck::Passed | StartCheck::NoData | StartCheck::Out);
         if is_needed {
             self.begin_activity(now);
             self.dialler.redial_now(cx!(self));
@@ -43,8 +44,8 @@ impl Engine {
             return StartCheck::NoData;
         }
         if self.roster.member(self.me()).is_none() {
- return StartCheck::Out;
- }
+            return StartCheck::Out;
+        }
         let mut dialled =
             self.roster.addresses().iter().filter(|it| self.roster.member(it.archive).is_some());
         if !self.conns.archives().any(|(_, open)| open.heard_at >= since) {

@@ -21,7 +21,13 @@ pub(crate) struct Cost {
 
 impl Follower {
     /// `None` if the batch is beyond what its producer may make us keep.
-    pub fn admit(&mut self, cx: &Cx, batch: &Batch, is_carried: bool, is_announced: impl Fn() -> bool) -> Option<Cost> {
+    pub fn admit(
+        &mut self,
+        cx: &Cx,
+        batch: &Batch,
+        is_carried: bool,
+        is_announced: impl Fn() -> bool,
+    ) -> Option<Cost> {
         let is_trusted = is_proved_trusted(cx, batch);
         if !is_trusted && self.fork_limits.forks_endlessly(cx, batch) {
             return None;

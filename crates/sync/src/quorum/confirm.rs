@@ -400,7 +400,14 @@ impl Wait {
 }
 
 /// For runs that went through another archive, or whose announcement failed. Those that are announced cost nothing.
-fn wish_all(cx: &mut Cx, view: View, book: &Book, pledging: &mut Pledging, producer: MachineId, runs: &[Run]) {
+fn wish_all(
+    cx: &mut Cx,
+    view: View,
+    book: &Book,
+    pledging: &mut Pledging,
+    producer: MachineId,
+    runs: &[Run],
+) {
     let wishes: Vec<Wish> = runs.iter().flat_map(|run| wishes_for(cx, view, book, producer, run)).collect();
     wishes.into_iter().for_each(|wish| pledging.wish(cx, producer, wish));
     pledging.hurry(producer);

@@ -452,7 +452,14 @@ impl RollCalls {
         producer: MachineId,
         runs: Vec<Run>,
     ) -> Handled {
-        self.confirmations.on_await(cx, view, (&self.knowledge.book, &mut self.pledging), asker, producer, runs)
+        self.confirmations.on_await(
+            cx,
+            view,
+            (&self.knowledge.book, &mut self.pledging),
+            asker,
+            producer,
+            runs,
+        )
     }
 
     pub fn on_ancestry_reply(

@@ -125,8 +125,9 @@ impl Sweep {
             if unannounced.is_empty() && cx.store.runs(Shelf::Held, producer).iter().all(was_looked_at) {
                 self.stored.remove(&producer);
             }
-            let wishes =
-                Vec::from_iter(unannounced.iter().flat_map(|run| wishes_for(cx, view, &knowledge.book, producer, run)));
+            let wishes = Vec::from_iter(
+                unannounced.iter().flat_map(|run| wishes_for(cx, view, &knowledge.book, producer, run)),
+            );
             let turns = wishes.iter().map(|wish| holders_ahead(cx, producer, wish)).min().unwrap_or(0);
             if turns > 0 && !look.has_waited_its_turn {
                 self.looks
@@ -169,7 +170,9 @@ fn holders_ahead(cx: &Cx, producer: MachineId, wish: &Wish) -> u32 {
 pub(super) fn wishes_for(cx: &Cx, view: View, book: &Book, producer: MachineId, run: &Run) -> Vec<Wish> {
     let (announced, mut before, mut wishes) = (book.positions(producer), run.end, Vec::new());
     for _ in 0..RUNS_PER_PRODUCER {
-        let Some((Range { start, end }, holders)) = last_shared(cx, view, producer, run, before) else { break };
+        let Some((Range { start, end }, holders)) = last_shared(cx, view, producer, run, before) else {
+            break;
+        };
         let tips = cx.store.chain(Shelf::Held, producer, run, end - 1..end, true, 1).unwrap_or_default();
         if let Some((last, _)) = tips.first().filter(|(last, _)| start < last.end()) {
             wishes.push(Wish { run: Run { start, end: last.end(), base: None, tip: last.id }, holders });
@@ -182,7 +185,13 @@ pub(super) fn wishes_for(cx: &Cx, view: View, book: &Book, producer: MachineId, 
 }
 
 /// Where the two claims that come nearest to `before` overlap, which may be nowhere, and the archives whose claims are as good.
-fn last_shared(cx: &Cx, view: View, producer: MachineId, run: &Run, before: u64) -> Option<(Range<u64>, Vec<MachineId>)> {
+fn last_shared(
+    cx: &Cx,
+    view: View,
+    producer: MachineId,
+    run: &Run,
+    before: u64,
+) -> Option<(Range<u64>, Vec<MachineId>)> {
     let mut claimed = Vec::new();
     for (archive, runs) in view.follower.claims().live_runs(producer) {
         let overlapping = runs.iter().filter(|it| it.start < before && run.start < it.end);

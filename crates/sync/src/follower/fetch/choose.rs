@@ -293,7 +293,9 @@ impl Fetcher {
 
     /// The last resort: the producer's own radio, for what no live archive has.
     fn choose_offer(&mut self, cx: &mut Cx, view: &View, producer: MachineId) -> Option<Choice> {
-        let Some((conn, run, need)) = self.offer_of(cx, view.claims, view.share.wanted(cx, producer), producer) else {
+        let Some((conn, run, need)) =
+            self.offer_of(cx, view.claims, view.share.wanted(cx, producer), producer)
+        else {
             if self.pending.get(&producer)?.claimers.is_empty() {
                 self.pending.remove(&producer);
             }
@@ -313,7 +315,7 @@ impl Fetcher {
         &self,
         cx: &mut Cx,
         claims: &Claims,
- wanted: Option<&RangeSet<u64>>,
+        wanted: Option<&RangeSet<u64>>,
         producer: MachineId,
     ) -> Option<(ConnId, Run, Need)> {
         if is_partial(cx) && !cx.shares.is_keeper(producer, cx.me()) {

@@ -16,7 +16,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{MAX_POSITION, MachineId, saturating_u32};
+use blindmesh_seal::{MAX_POSITION, MachineId, Priority, saturating_u32};
 use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
@@ -27,7 +27,7 @@ use self::stretches::{Claim, Stretch};
 use super::need::Ours;
 use super::{Claims, producers};
 use crate::cx::Cx;
-use crate::limits::COPIES;
+use crate::limits::{COPIES, RUNS_PER_PRODUCER, SAME_OUTBOX};
 use crate::news::News;
 use crate::shares::Archive;
 use crate::wire::Fullness;
@@ -49,6 +49,8 @@ pub(crate) struct Share {
     pub(super) reports: Reports,
     /// For each producer that this archive keeps, what other archives had when it began to. All else is new.
     old: BTreeMap<MachineId, Vec<Range<u64>>>,
+    /// The ends of the logs of a visitor's other disks, which we need in order to show it those.
+    to_show: BTreeMap<MachineId, Vec<Range<u64>>>,
     /// Only for the producers that are short of copies.
     repairs: BTreeMap<MachineId, Repair>,
     wanted: BTreeMap<MachineId, RangeSet<u64>>,
@@ -75,6 +77,23 @@ impl Share {
     /// The positions of a producer that this node wants. `None` stands for all. Nothing else decides what is fetched.
     pub fn wanted(&self, cx: &Cx, producer: MachineId) -> Option<&RangeSet<u64>> {
         is_partial(cx).then(|| self.wanted.get(&producer).unwrap_or(&NOTHING))
+    }
+
+    /// A producer that has copies of these runs has come to us. Its keepers may be out of its reach, and unless somebody
+    /// shows it where its other disks' logs end, nothing that it saves is proved later than those.
+    pub fn on_visit(&mut self, cx: &Cx, claims: &Claims, producer: MachineId, its_own: &[Run]) {
+        if !is_partial(cx) || cx.shares.is_keeper(producer, cx.me()) {
+            return;
+        }
+        let is_another_disks = |log: &Range<u64>| {
+            let mut beside = its_own.iter().filter(|run| Priority::at(run.start) == Priority::at(log.start));
+            !its_own.is_empty() && beside.all(|run| run.end.abs_diff(log.end) > SAME_OUTBOX)
+        };
+        let logs = replicated_logs(&stretches::of(claims, producer)).into_iter().filter(is_another_disks);
+        let ends = Vec::from_iter(logs.take(RUNS_PER_PRODUCER).map(|log| log.end - 1..log.end));
+        if !ends.is_empty() {
+            self.to_show.insert(producer, ends);
+        }
     }
 
     /// The producers of which anything is wanted.
@@ -210,6 +229,7 @@ impl Share {
             self.repairs.insert(producer, repair);
         }
 
+        wanted.extend(self.to_show.get(&producer).into_iter().flatten().cloned());
         wanted.extend(cx.store.runs(Shelf::Listed, producer).iter().map(Run::positions));
         wanted.extend(cx.store.no_longer_held_of(producer).bands().map(|band| band.positions()));
         wanted
@@ -220,9 +240,15 @@ impl Share {
 ///
 /// The end of each log is left out. A keeper must be able to show that to a gateway whose card was wiped.
 fn old_positions(stretches: &[Stretch]) -> Vec<Range<u64>> {
-    let replicated = stretches.iter().filter(|stretch| stretch.holders.len() >= COPIES);
-    let logs = RangeSet::from_iter(replicated.map(|stretch| stretch.positions.clone()));
-    logs.into_iter().map(|log| log.start..log.end - 1).filter(|old| !old.is_empty()).collect()
+    replicated_logs(stretches)
+        .into_iter()
+        .map(|log| log.start..log.end - 1)
+        .filter(|old| !old.is_empty())
+        .collect()
+}
+
+fn replicated_logs(stretches: &[Stretch]) -> RangeSet<u64> {
+    stretches.iter().filter(|it| it.holders.len() >= COPIES).map(|it| it.positions.clone()).collect()
 }
 
 fn all_but(old: &[Range<u64>]) -> RangeSet<u64> {

@@ -1,0 +1,20 @@
+# Removals of archives take turns
+
+`remove` proved that the other archives had every copy, and then signed. Commands that ran at once each passed by counting on the others' archives,
+[on one laptop](bug-tide1-removes-at-once.md) and [on two](bug-tide11-two-admins-retire-archives.md). Only the last option was built.
+
+| Option | Outcome |
+|---|---|
+| A lock on the laptop. | It is needed, and does nothing for two admins. |
+| Check again after signing. | A removal cannot be taken back. |
+| Sign a drain first, and count every draining archive as gone. | It needs no new record. But it sets repairs going, and an operator who had drained half of a list could no longer remove them one at a time. |
+| A lease from the archives. | It needs new messages and a clock, and a paused laptop would sign after its lease had ended. |
+| A notice in the roster. | Chosen. |
+
+An admin announces its notice, and then makes a certain read. A certain read finds all that was announced before it began, so of two admins at least one finds the other's notice.
+If both do, the one with the greater id ends its notice and fails, and the other goes on. Whoever goes second checks on a roster that has the first removal.
+
+A notice has no time limit, for the same reason that there is no lease. It ends with its archives' removal, with its author's removal or next notice, or with `drain NAME --undo`.
+So a command that is killed in that second holds up other admins' plain removals until somebody runs that, which their error names. `--force` never waits.
+
+Earlier programs pass a notice on unread, and give none. A roster that is too full for anything but removals takes none either, and then only the lock holds.
