@@ -17,5 +17,5 @@ pub fn request(method: &[u8], uri: &[u8], headers: &[(&[u8], &[u8])], body: &[u8
         digests.update(body);
         digests.check(request.headers())
     });
-    guard::screen(request.method(), request.uri(), request.headers()).and(checked).is_ok()
+    guard::screen(request.method(), request.uri(), request.headers(), false).and(checked).is_ok()
 }

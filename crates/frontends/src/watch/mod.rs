@@ -13,6 +13,7 @@ mod asked;
 mod cards;
 mod claimed;
 mod closings;
+mod contents;
 mod cursors;
 mod database;
 mod doomed;
@@ -39,6 +40,7 @@ mod round;
 mod sides;
 mod source;
 mod succession;
+mod tables;
 #[cfg(test)]
 mod tests;
 mod tracker;
@@ -77,6 +79,7 @@ use self::pulse::Pulse;
 use self::round::{gather, round};
 use self::tracker::{CURSORS, Surroundings, Tracker};
 use self::trouble::Trouble;
+pub use self::unpacking::Compression;
 
 const STATE_DIR: &str = "watch";
 /// Beside the cursors: the paths of the folders that they are of, with a zero between each two.

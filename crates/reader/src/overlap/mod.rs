@@ -3,9 +3,11 @@
 //! A file that is the start of an heir is not listed, unless its logger may have written the same bytes twice. Any other
 //! stays, and warns if it may have a row that an heir has too.
 
+mod copy;
 mod outlived;
 mod row_time;
 mod strangers;
+mod table_rows;
 
 use std::ops::Range;
 
@@ -13,6 +15,7 @@ use blindmesh_seal::{Displaces, ObjectId};
 use memchr::memmem;
 
 pub use self::row_time::RowTime;
+pub use self::table_rows::TableRow;
 use crate::catalog::Object;
 use crate::conflict::Conflict;
 use crate::evidence::{Evidence, Question, remembered};
