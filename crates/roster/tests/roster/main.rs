@@ -11,6 +11,7 @@ mod input;
 mod lapsed;
 mod model;
 mod names;
+mod notices;
 mod order;
 mod rules;
 mod shares;
