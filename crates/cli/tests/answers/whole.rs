@@ -1314,6 +1314,8 @@ fn an_emptied_signer_takes_back_what_two_others_claim_whatever_the_allowance() -
     answer(&mesh["analyst-0"], &["allow", "100kB", "gateway-0"])?;
     holders.iter().chain([&emptied]).for_each(|archive| _ = archive.stop());
     fs::remove_dir_all(emptied.data_dir())?;
+    // An announcement would be proof enough, with no second claim.
+    holders.iter().try_for_each(|archive| fs::remove_dir_all(archive.data_dir().join("announced")))?;
     absent.iter().chain([&emptied]).try_for_each(|archive| archive.start())?;
     wait_until("it to hear the three", || Ok(emptied.status()?.holders.live == 4))?;
     holders[0].start()?;

@@ -231,7 +231,7 @@ fn what_a_replaced_gateway_saved_after_its_replacement_did_is_a_conflict_until_t
     // It was only out of reach, and a courier brings what it has.
     let (found, file) = (&mesh["gateway-0"], mesh.root().join("courier").to_string_lossy().into_owned());
     found.put("level", b"the last write")?;
-    found.output(found.command(["export", &file]))?;
+    found.output(found.command(["export", "--offline", &file]))?;
     new.output(new.command(["import", &file]))?;
     mesh["analyst-0"].wait_for("the late object", |status| status.objects.suspect == 1)?;
     mesh["analyst-0"].json::<Value>(&["vouch", "gateway-0"])?;
@@ -285,7 +285,7 @@ fn what_a_replaced_gateway_saved_late_is_a_conflict_though_its_clock_is_behind()
     found.stop();
     set_clock(found, "-30d");
     found.put("level", b"the last write")?;
-    found.output(found.command(["export", &file]))?;
+    found.output(found.command(["export", "--offline", &file]))?;
     new.output(new.command(["import", &file]))?;
     mesh["analyst-0"].wait_for("the late object", |status| status.objects.suspect == 1)?;
     mesh["analyst-0"].json::<Value>(&["vouch", "gateway-0"])?;

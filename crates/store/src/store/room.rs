@@ -4,7 +4,6 @@ use blindmesh_seal::{Batch, BatchRef};
 
 use super::Store;
 use super::commit::CommitState;
-use crate::index::rows::Condition;
 use crate::large::file_bytes;
 use crate::log::LogName;
 use crate::segment::{large_path, remove_unless_bad, uncommitted_path};
@@ -41,11 +40,14 @@ impl Store {
         used
     }
 
-    /// Whether a large object of this size would only replace the batch's file, which the quota has counted already.
+    /// Whether a batch's large object would only replace its rotten file, which the quota has counted already.
     pub fn has_room_to_mend(&self, batch: &BatchRef, object_bytes: u64) -> bool {
-        let filed = self.ledger.row(batch).ok().flatten().map(|row| row.filed);
-        filed.is_some_and(|it| it.large && it.bodies != Condition::Absent && it.body_bytes == object_bytes)
-            && self.has_room(file_bytes(object_bytes))
+        self.rotten_files.contains(batch.id) && self.has_room(file_bytes(object_bytes))
+    }
+
+    /// Whether an object of this size may be such a one. An offer names no batch, so this goes by those that were turned away.
+    pub fn may_mend(&self, object_bytes: u64) -> bool {
+        self.unfit.iter().any(|(batch, &bytes)| bytes == object_bytes && self.has_room_to_mend(batch, bytes))
     }
 
     /// Whether the quota has more than this left. The store refuses nothing for it, so its owner must ask.
@@ -77,7 +79,7 @@ impl Store {
         self.unfit
             .iter()
             .map(|(&batch, &bytes)| (batch, bytes))
-            .filter(|&(_, bytes)| !self.has_room_for(bytes))
+            .filter(|&(batch, bytes)| !self.has_room_for(bytes) && !self.has_room_to_mend(&batch, bytes))
     }
 
     /// Drops the oldest spare copies, and says whether there were any. The room is there once the queue has been

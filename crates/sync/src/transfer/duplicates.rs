@@ -32,7 +32,7 @@ const HEAD_START: Duration = Duration::from_secs(10);
 /// An object that an archive has proposed, and that we have yet to store.
 #[derive(Clone, Copy)]
 pub(super) struct Proposed {
-    pub batch: BatchRef,
+    batch: BatchRef,
     /// When it first did.
     since: Now,
     has_had_producers_spool: bool,
@@ -56,7 +56,7 @@ impl Transfer {
             Some(owner) => {
                 let (contents, offset) = (Contents::Large { id, size }, self.staging.idle_bytes(owner, id));
                 // Of an object that exceeds our room we ask only for the batch, which proves its size.
-                let fits = cx.store.is_within_quota(size) || cx.store.has_room_to_mend(&batch, size);
+                let fits = cx.store.is_within_quota(size) || cx.store.may_mend(size);
                 let offset = if offset == 0 && !fits { size } else { offset };
                 cx.send(sender.conn, &Message::Resume { contents, offset, owner: Some(owner) });
             }

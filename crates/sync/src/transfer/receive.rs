@@ -238,16 +238,7 @@ impl Transfer {
         // Any archive may have forwarded what is there, and could spoil every new attempt in the same way.
         let cleared =
             if offset == 0 { cx.store.writable(WRITES).discard_spool(producer, id) } else { Ok(()) };
-        let proposed = self.inbound.get(&sender.conn).and_then(|it| it.proposed.get(&id));
-        let freed_bytes = if !cx.store.is_within_quota(size)
-            && proposed.is_some_and(|it| cx.store.has_room_to_mend(&it.batch, size))
-        {
-            size
-        } else if sender.is_archive() || offset > 0 {
-            0
-        } else {
-            self.make_way(cx, size)
-        };
+        let freed_bytes = if sender.is_archive() || offset > 0 { 0 } else { self.make_way(cx, size) };
         let is_crowded_out = !sender.is_archive()
             && offset == 0
             && !cx.store.is_within_quota(size.saturating_add(self.promised_bytes(cx, id)));
