@@ -65,6 +65,7 @@ mod membership;
 mod merge;
 mod name;
 mod names;
+mod notice;
 mod open_thefts;
 mod past;
 mod places;
