@@ -10,4 +10,4 @@
 
 **Cost.** A drain of very many small objects goes no faster than the card can clear them.
 
-**Test.** Its script.
+**Test.** Its script. That is marked heavy, so CI does not play it: the bound is for a release, and a debug build begins 5 to 7 MiB nearer to it.

@@ -8,7 +8,7 @@ That breaks P111 (a gateway stays within 32 MiB) and P113 (every queue has a bou
 show.
 """
 
-# Play: 45 s, race
+# Play: 45 s, race, heavy
 
 from _stress import *
 
