@@ -761,6 +761,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [K12](bug-K12-sync-exits-0-with-rows-unsent.md) | `sync` exited 0 with rows unsent |
 | [K15](bug-K15-later-version-is-a-start.md) | A later version that was only the start of another card's file read as the older |
 | [K16](bug-K16-copied-and-truncated.md) | A follower repeated a log that was copied and truncated |
+| [K25](bug-K25-old-copy-of-the-same-size.md) | Some S3 clients keep an old copy of the same size |
+| [K89](bug-K89-suspect-copy-stays.md) | `get -r` leaves a thief's data in a copy that it refuses |
 | [K17](bug-K17-write-off-accepts-suspect-data-unshown.md) | `write-off` accepted suspect data that its plan did not show |
 | [K18](bug-K18-laptop-has-not-caught-up.md) | A laptop's `sync` exited 0 without catching up |
 | [K22](bug-K22-object-on-one-archive.md) | An object that only one archive had was left out in silence |

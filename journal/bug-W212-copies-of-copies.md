@@ -11,3 +11,5 @@
 **Test.** The script, which printed 42 rows for 12 with the first two cures, and 12 with all three.
 
 **Cost.** One more question for each run, when a part may be a copy.
+
+In the recording of the newer features, seed 309 with shares, no follower then printed a row from two places within one of its lives.
