@@ -859,6 +859,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [port2](bug-port2-merged-between-two-reads.md) | Python gave a day twice if it was merged between two reads |
 | [port8](bug-port8-moved-mirror.md) | A mirror that was moved kept a renamed log twice |
 | [port9](bug-port9-slow-reply-ends-a-lease.md) | An S3 query failed if one file took over ten seconds |
+| [port11](bug-port11-old-wal-after-an-upload.md) | An old `-wal` spoils a database that was uploaded soon after it |
 | [port14](bug-port14-short-rotated-copy.md) | A rotated copy stayed short if its last rows came late |
 | [port15](bug-port15-copy-with-a-gap.md) | A copy with a gap stayed beside the renamed log |
 | [record1](bug-record1-log-merged-during-a-read.md) | `get -r` dropped a log that was merged during the read |
