@@ -6,8 +6,8 @@
 
 **Cause.** It unpacked nothing.
 
-**Fix.** It unpacks a compressed file that the gateway found after a stop. To unpack every one would print each nightly backup again, and after a wipe every old rotation. So those are still left out, with the warning.
+**What was tried.** The follower unpacked each compressed file that the gateway had found after a stop. The script passed. A model that attacked the fix
+then showed that it printed every row again, in silence, for each `gzip -c log > backup.gz`, `gzip -k` or `tar czf` of such a time (mill1).
+The old fault at least warns that the file was left out. So the fix was taken out, and **the bug is open**. Its code is `tail/packed.rs`, in the history.
 
-**Test.** The script.
-
-**Cost.** If the gateway cannot match a compressed file with its log, as when that has one row, the rows come twice.
+**What is left.** The unpacked bytes must be compared with the logs that have been given, as [merged rows](carried-rows.md) are, and no tar file may be unpacked.

@@ -42,8 +42,6 @@ pub struct SavedAgain {
     repeated: HashMap<ObjectId, RangeSet<u64>>,
     /// The files of which later news may repeat rows too.
     unfinished: HashSet<ObjectId>,
-    /// See [`Self::was_made_unseen`].
-    unseen: HashSet<ObjectId>,
     /// About the files that may repeat more rows than those.
     pub doubts: Doubts,
 }
@@ -82,11 +80,6 @@ impl SavedAgain {
     /// Whether an object only repeats all these bytes of its file.
     pub fn has(&self, object: &Arrived, bytes: Range<u64>) -> bool {
         self.repeated.get(&object.id()).is_some_and(|repeated| repeated.gaps(&bytes).next().is_none())
-    }
-
-    /// Whether it is all of a file that was made while its gateway was off, and that no earlier card can have seen.
-    pub fn was_made_unseen(&self, object: &Arrived) -> bool {
-        self.unseen.contains(&object.id())
     }
 
     /// Whether the part that follows this object may repeat rows too.
@@ -131,12 +124,7 @@ impl Feed {
         found: &mut SavedAgain,
     ) -> Result<()> {
         let doubted = Vec::from_iter(news.iter().filter(|it| asked(it) && it.may_be_a_copy()));
-        let kin = self.kin((station, bookmark), &doubted).await?;
-        let whole = doubted.iter().filter(|it| {
-            it.part.is_some_and(|it| it.offset == 0 && !it.more_follows && it.warrant.is_none())
-        });
-        found.unseen.extend(whole.filter(|it| kin.is_none() || !it.is_among_the_first()).map(|it| it.id()));
-        let Some(kin) = kin else { return Ok(()) };
+        let Some(kin) = self.kin((station, bookmark), &doubted).await? else { return Ok(()) };
         let (files, mut copies) = (BTreeSet::from_iter(doubted.iter().map(|it| it.file)), Vec::new());
         for (name, copy) in kin.files.iter().filter(|it| it.1.stat.file.is_some_and(|it| files.contains(&it)))
         {

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use blindmesh_frontends::watch::Compression;
 use blindmesh_node::{
     Arrived, Bookmark, Chosen, Doubts, Feed, Joint, MissingPart, ObjectId, ReadError, Reader, SavedAgain,
     StationName,
@@ -16,7 +15,6 @@ use futures_util::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
 
 use super::last::send_last_rows;
-use super::packed::{MAX_PACKED_BYTES, unpack};
 use super::rows::{Cutter, MAX_ROW_BYTES, NotRows, is_ending};
 use super::{Place, Reply, Tail};
 use crate::local::{Caller, Output};
@@ -321,12 +319,6 @@ impl Follower {
         lead: Option<Lead>,
         output: &mut Output,
     ) -> Result<Option<MissingPart>> {
-        if let Some((how, _)) = Compression::of(&object.name)
-            && saved_again.was_made_unseen(object)
-            && object.size <= MAX_PACKED_BYTES
-        {
-            return self.send_packed_rows(feed, object, how, output).await.map(|()| None);
-        }
         let known = object.joints().and_then(|(start, _)| self.ends.get(&start)).cloned();
         let lead = match known.map(Ok).or(lead) {
             Some(lead) => lead,
@@ -374,33 +366,6 @@ impl Follower {
             self.repeating.extend(saved_again.may_go_on(object).then_some(end));
         }
         Ok(lack)
-    }
-
-    async fn send_packed_rows(
-        &mut self,
-        feed: &Feed,
-        object: &Arrived,
-        how: Compression,
-        output: &mut Output,
-    ) -> Result<()> {
-        let mut chunks = unpack(how, feed.read(object, 0..object.size).await?.into(), CHUNK_BYTES);
-        let (mut cutter, mut has_more) = (Cutter::at(0, false), true);
-        while has_more {
-            let chunk = chunks.recv().await;
-            has_more = chunk.is_some();
-            let lines = match chunk {
-                Some(chunk) => chunk.ok().and_then(|it| cutter.cut(&it).ok()),
-                None => Some(Vec::from_iter(cutter.unended())),
-            };
-            let Some(lines) = lines else { return self.warn(NotRows::words(&object.name), output).await };
-            for line in lines {
-                match line.to_row(&object.name, object.file) {
-                    Some(row) => output.message(&Reply::Row(row)).await?,
-                    None => self.warn(NotRows::words(&format!("Some of {}", object.name)), output).await?,
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Says each loss once.

@@ -1,12 +1,11 @@
 //! `tail`: the last rows of every file that matches, and each new row as it arrives.
 //!
 //! This is the command's side, and `bookmarks` is its memory. On the node's, `last` gives the last rows and `follow` the
-//! new ones. `rows` cuts bytes into rows, and `packed` unpacks a log.
+//! new ones. `rows` cuts bytes into rows.
 
 mod bookmarks;
 mod follow;
 mod last;
-mod packed;
 mod rows;
 
 use std::io::{self, Write};
