@@ -23,3 +23,6 @@ The tests are `a_page_fails_if_a_file_has_moved_onto_the_one_before_and_for_no_o
 
 **S3.** A `GET` with no `If-Match` names no listing. But on the connection that listed the key, and has not read it since, it is that client's. It gets a 409, once, if the rows have moved to a key that the listing would have had. Clients retry a 503 by themselves, and would then miss the log.
 On another connection the request is byte for byte a fresh read, whose right answer is the new file. Nothing can be done there but to refuse fresh reads after every rotation.
+
+A model that attacked this found mill2: a client with a pool of connections was refused though it had listed again, on another. So a name whose last listing, on any
+connection, had its present file is not refused. The cost is that a second client's listing ends the first one's protection. The script of mill2 tests it.

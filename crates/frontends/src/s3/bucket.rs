@@ -18,7 +18,7 @@ use super::read::target;
 use super::recent::Recent;
 use super::spool::Spools;
 use super::turns::Turns;
-use super::unread::Unread;
+use super::unread::{LastListed, Unread};
 
 type Seams = Recent<(Option<u32>, Instant)>;
 
@@ -32,6 +32,7 @@ pub(super) struct Bucket {
     pub leases: Arc<Leases>,
     /// The older listing's marker has no room for its page's seam. So that is kept here, with when it was given.
     pub seams: Arc<Mutex<Seams>>,
+    pub last_listed: Arc<LastListed>,
     /// The kinds of doubt for which nothing is refused.
     pub despite: Vec<String>,
 }

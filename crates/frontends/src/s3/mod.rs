@@ -113,6 +113,7 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
         steady_tags: Arc::default(),
         leases: Arc::default(),
         seams: Arc::default(),
+        last_listed: Arc::default(),
         despite,
     });
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));

@@ -194,7 +194,7 @@ impl Bucket {
             return Err(refusal);
         }
         if asked.conditions.if_match.is_none() && matches!(target, Target::Name(_)) {
-            Unread::of(&request.extensions).check(&reader, opened.file.stat()).await?;
+            Unread::of(&request.extensions).check(&self.last_listed, &reader, opened.file.stat()).await?;
         }
         if asked.conditions.if_match.is_none() && matches!(target, Target::Name(_)) && !asked.wants_steady_tag
         {

@@ -6,19 +6,23 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use blindmesh_node::{Reader, Stat, Want};
+use blindmesh_node::{ObjectId, Reader, Stat, Want};
 use hyper::StatusCode;
 use hyper::http::Extensions;
 use parking_lot::Mutex;
 use s3s::{S3Error, S3ErrorCode, S3Result};
 
 use super::error::to_s3;
+use super::recent::Recent;
 
 /// A connection's notes are dropped when there are so many.
 const MOST_FILES: usize = 1 << 14;
 
 #[derive(Clone, Default)]
 pub(super) struct Unread(Arc<Mutex<HashMap<String, Listed>>>);
+
+/// The file that each name was last listed with, on any connection. A client with several may have listed again on another.
+pub(super) type LastListed = Mutex<Recent<Option<ObjectId>>>;
 
 struct Listed {
     file: Stat,
@@ -32,7 +36,7 @@ impl Unread {
         request.get::<Self>().cloned().unwrap_or_default()
     }
 
-    pub fn note(&self, files: &[Stat], prefix: &str, delimiter: Option<&str>) {
+    pub fn note(&self, last: &LastListed, files: &[Stat], prefix: &str, delimiter: Option<&str>) {
         let mut unread = self.0.lock();
         if unread.len() >= MOST_FILES {
             unread.clear();
@@ -43,14 +47,16 @@ impl Unread {
                 prefix: prefix.to_owned(),
                 delimiter: delimiter.map(str::to_owned),
             };
+            last.lock().insert(&file.name, file.file);
             unread.insert(file.name.clone(), listed);
         }
     }
 
     /// Fails, once, if the rows that a name was listed with are now under another that the listing would have had.
-    pub async fn check(&self, reader: &Reader, opened: &Stat) -> S3Result<()> {
+    pub async fn check(&self, last: &LastListed, reader: &Reader, opened: &Stat) -> S3Result<()> {
         let name = &opened.name;
-        let listed = self.0.lock().remove(name).filter(|it| it.file.file != opened.file);
+        let is_as_listed = last.lock().get_mut(name).is_some_and(|it| *it == opened.file);
+        let listed = self.0.lock().remove(name).filter(|it| !is_as_listed && it.file.file != opened.file);
         let Some(Listed { file: Stat { file, size, time_ns, .. }, prefix, delimiter }) = listed else {
             return Ok(());
         };
