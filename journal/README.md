@@ -762,6 +762,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [K12](bug-K12-sync-exits-0-with-rows-unsent.md) | `sync` exited 0 with rows unsent |
 | [K15](bug-K15-later-version-is-a-start.md) | A later version that was only the start of another card's file read as the older |
 | [K16](bug-K16-copied-and-truncated.md) | A follower repeated a log that was copied and truncated |
+| [K25](bug-K25-old-copy-of-the-same-size.md) | Some S3 clients keep an old copy of the same size |
+| [K89](bug-K89-suspect-copy-stays.md) | `get -r` leaves a thief's data in a copy that it refuses |
 | [K17](bug-K17-write-off-accepts-suspect-data-unshown.md) | `write-off` accepted suspect data that its plan did not show |
 | [K18](bug-K18-laptop-has-not-caught-up.md) | A laptop's `sync` exited 0 without catching up |
 | [K22](bug-K22-object-on-one-archive.md) | An object that only one archive had was left out in silence |
@@ -858,6 +860,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [port2](bug-port2-merged-between-two-reads.md) | Python gave a day twice if it was merged between two reads |
 | [port8](bug-port8-moved-mirror.md) | A mirror that was moved kept a renamed log twice |
 | [port9](bug-port9-slow-reply-ends-a-lease.md) | An S3 query failed if one file took over ten seconds |
+| [port11](bug-port11-old-wal-after-an-upload.md) | An old `-wal` spoils a database that was uploaded soon after it |
 | [port14](bug-port14-short-rotated-copy.md) | A rotated copy stayed short if its last rows came late |
 | [port15](bug-port15-copy-with-a-gap.md) | A copy with a gap stayed beside the renamed log |
 | [record1](bug-record1-log-merged-during-a-read.md) | `get -r` dropped a log that was merged during the read |
