@@ -20,11 +20,12 @@ impl Admin {
     ) -> Result<T> {
         let _alone_on_this_laptop = self.removing.lock().await;
         self.finish_earlier_changes().await;
-        self.give_notice(archives.clone()).await?;
-        let outcome = match self.wait_for_turn(&archives, timeout).await {
-            Ok(()) => removal.await,
-            Err(why) => Err(why.into()),
+        let attempt = async {
+            self.give_notice(archives.clone()).await?;
+            self.wait_for_turn(&archives, timeout).await?;
+            removal.await
         };
+        let outcome = attempt.await;
         if outcome.is_err()
             && let Err(error) = self.give_notice(Vec::new()).await
         {
