@@ -648,6 +648,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | | |
 |---|---|
 | [judge1](bug-judge1-own-batch-taken-for-another-cards.md) | A gateway takes its own batch for another card's |
+| [judge2](bug-judge2-failed-and-exits-0.md) | `get -r` says that a file has failed, and exits 0 |
 | [K73](bug-K73-second-recording.md) | The second recording was not played by the suite, and lacked five kinds of fault |
 | [K78](bug-K78-recorded-judge-excused-too-much.md) | The recorded judges excused what the promises do not |
 | [K79](bug-K79-bounds-on-reads.md) | Three bounds on what a read costs had been raised |

@@ -20,7 +20,7 @@
 | Whatever an archive lacks, if it had ever rotted | The rot must be later than the start of the writer's run, whose keys it may have hit. |
 | P104, and the alert of P28, which were only counted | Both can fail. |
 | In the second recording, an old read with any warning | Every read that exits 0 is fresh, and every warning has a cause. |
-| A follower's repeats, and an old database before the healing | A row comes again only at the same place after a crash, or as `W212`. A database has each commit from before a `sync`. |
+| A follower's repeats, and an old database before the healing | A row comes again only at the same place after a crash, or after a lost card. A database has each commit from before a `sync`. |
 
 **What stays.** Under shares, an archive's `sync` is judged only in a calm mesh, since its share depends on who is dark. Nothing checks that rot cost *only* the damaged records. Reads go by what is announced, as the promises do.
 That checker also had eleven styles of rotation, `get -r --follow` and `--bookmarks -`, which neither recording has.

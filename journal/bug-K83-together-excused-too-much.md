@@ -15,4 +15,6 @@
 **Three faults of the test** showed beyond the seeds that the suite plays. Seed 27 did not know that `sync` exits 3 on a stopped gateway. Seed 33 took a suspect file for a later version of one that is listed aside.
 Seed 87 did not know that the copy of a retracted log follows its rotation.
 
+On an overloaded host, seed 5 then met `quorum_at_risk` in a partition, which is true. That alert is now expected wherever a mesh of more than five has dark archives.
+
 **The five old seeds.** 990118, 990435, 1001048 and 1002080 passed once each. 990048 still failed: its card is cloned before the watcher has saved a large log, so both copies save it, and the model did not expect their conflict. It now allows that warning while such a write may be the latest.

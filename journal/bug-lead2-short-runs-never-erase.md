@@ -9,3 +9,10 @@
 **Cost.** Some sixty more small writes in the first hours after a start, while a period runs.
 
 **Test.** `short_runs_add_up_to_a_grace_period`.
+
+## Each start still lost a part of a second
+
+The script then failed three times of three on an overloaded host. The time served was stored in whole seconds, so a run of 1.2 s counted for 1 s, or for nothing if its start took a fifth of a second. One such play was credited with 87 s of 144.
+The file now has the milliseconds too, under a key that earlier releases ignore. Rounding to the nearest second could have made a period shorter. The script is unchanged, and still needs each start to take under 0.4 s.
+
+**Test.** `no_start_loses_a_part_of_a_second_of_a_grace_period`.

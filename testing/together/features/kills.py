@@ -26,6 +26,8 @@ def darken(mesh):
     """Only the first two archives ever fail, since the promises cover two losses and no more."""
     if len(mesh.archives) <= 5:  # In a larger mesh a read is silent about them.
         mesh.causes.add(DARK)
+    else:  # None of these meshes has many to spare.
+        mesh.alerts.add("quorum_at_risk")
     mesh.alerts |= {"holders_dark", "below_three", "not_replicating"}
 
 

@@ -125,6 +125,21 @@ fn short_runs_add_up_to_a_grace_period() {
 }
 
 #[test]
+fn no_start_loses_a_part_of_a_second_of_a_grace_period() {
+    let (mut kit, mut keys, capsule) = after_a_removal();
+    kit.config.retire_after = std::time::Duration::from_secs(190);
+    let due = kit.now + kit.config.retire_after;
+    keys.access(&mut kit.cx(), &Claims::default());
+    push_rewrap(&mut kit, &mut keys, ADMIN, capsule).unwrap();
+    for _ in 1..=101 {
+        serve(&mut kit, &mut keys, 0.01);
+        assert!(kit.now >= due || has_old_seal(&kit, capsule));
+        keys = restart(&mut kit);
+    }
+    assert!(!has_old_seal(&kit, capsule));
+}
+
+#[test]
 fn a_rewrap_by_the_removed_laptop_counts_for_nothing() {
     let (mut kit, mut keys, capsule) = after_a_removal();
     keys.access(&mut kit.cx(), &Claims::default());

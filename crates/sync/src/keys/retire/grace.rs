@@ -21,7 +21,8 @@ const SAVES_PER_PERIOD: u32 = 64;
 const SAVES_PER_RUN: u32 = 8;
 const LEAST_BETWEEN_SAVES: Duration = Duration::from_secs(1);
 
-/// The seconds served so far, by the start of each rewrap's id.
+/// The seconds served so far, by the start of each rewrap's id. The complement of that has the further milliseconds, so
+/// that no start loses a part of a second.
 type Served = BTreeMap<u64, u64>;
 
 #[derive(Default)]
@@ -43,7 +44,9 @@ impl Grace {
 
     /// `None` if this rewrap had begun no period.
     pub fn served_by(&self, rewrap: &Note) -> Option<Duration> {
-        self.before.get(&key(rewrap.id())).copied().map(Duration::from_secs)
+        let key = key(rewrap.id());
+        let rest = Duration::from_millis(self.before.get(&!key).map_or(0, |millis| millis % 1_000));
+        Some(Duration::from_secs(*self.before.get(&key)?).saturating_add(rest))
     }
 }
 
@@ -75,8 +78,11 @@ impl Keys {
         let super::Retirement { grace, rewrapped, outdated, .. } = &mut self.retirement;
         let periods = outdated.iter().map(|(&(_, note), &erase_at)| (note, erase_at));
         let periods = periods.chain(rewrapped.values().map(|it| (it.note, it.erase_at)));
-        let served = |erase_at: Now| period.saturating_sub(erase_at.saturating_sub(now)).as_secs();
-        let served: Served = periods.map(|(note, erase_at)| (key(note), served(erase_at))).collect();
+        let entries = |(note, erase_at): (NoteId, Now)| {
+            let served = period.saturating_sub(erase_at.saturating_sub(now));
+            [(key(note), served.as_secs()), (!key(note), served.subsec_millis().into())]
+        };
+        let served: Served = periods.flat_map(entries).collect();
         (grace.before, grace.saved_at) = (Served::new(), now);
         cx.save_state_if_changed(GRACE_FILE, &served);
     }
