@@ -40,6 +40,16 @@ impl Store {
         used
     }
 
+    /// Whether a batch's large object would only replace its rotten file, which the quota has counted already.
+    pub fn has_room_to_mend(&self, batch: &BatchRef, object_bytes: u64) -> bool {
+        self.rotten_files.contains(batch.id) && self.has_room(file_bytes(object_bytes))
+    }
+
+    /// Whether an object of this size may be such a one. An offer names no batch, so this goes by those that were turned away.
+    pub fn may_mend(&self, object_bytes: u64) -> bool {
+        self.unfit.iter().any(|(batch, &bytes)| bytes == object_bytes && self.has_room_to_mend(batch, bytes))
+    }
+
     /// Whether the quota has more than this left. The store refuses nothing for it, so its owner must ask.
     pub fn is_within_quota(&self, bytes: u64) -> bool {
         self.quota_left.is_none_or(|left| bytes < left)
@@ -69,7 +79,7 @@ impl Store {
         self.unfit
             .iter()
             .map(|(&batch, &bytes)| (batch, bytes))
-            .filter(|&(_, bytes)| !self.has_room_for(bytes))
+            .filter(|&(batch, bytes)| !self.has_room_for(bytes) && !self.has_room_to_mend(&batch, bytes))
     }
 
     /// Drops the oldest spare copies, and says whether there were any. The room is there once the queue has been
