@@ -34,6 +34,8 @@ pub enum Flaw {
     SaidMerged(ObjectId),
     /// This file has its bytes too, and may be its copy, or its original. The id ends the warning.
     Twin(String, ObjectId),
+    /// Its last line has no ending, and is shorter than its rows are. The id ends the warning.
+    HalfRow(ObjectId),
     /// Its producer had more of it, which has not arrived.
     Unfinished,
     /// This later version has not all arrived, so the one before it was read.
@@ -69,6 +71,7 @@ impl Flaw {
             Self::Joined(..) => "joined",
             Self::SaidMerged(_) => "conflict",
             Self::Twin(..) => "twin",
+            Self::HalfRow(_) => "torn",
             Self::Hidden { .. } => "hidden",
             Self::OnePart(_) => "part",
             Self::StaleSideFile => "leftover",
@@ -133,6 +136,11 @@ impl Flaw {
                 f,
                 "{name} may have rows that {other} has too: their gateway found all of one in the other, so one may be a copy. \
                  Both are listed. An admin can end this warning with `blindmesh settle {id}`."
+            ),
+            Self::HalfRow(id) => write!(
+                f,
+                "{name} may end in half a row: its logger left the last line unended, and shorter than those before it. \
+                 An admin can end this warning with `blindmesh settle {id}`."
             ),
             Self::Unfinished => {
                 write!(

@@ -90,7 +90,17 @@ impl Layout {
                 return Ok(None);
             }
             // Its logger may have cut the file back. A clock proves no order, but it is reason enough for doubt.
-            let seems_later = theirs.details.time_ns > ours.details.time_ns;
+            let mut seems_later = theirs.details.time_ns > ours.details.time_ns;
+            // But no logger then adds the same rows again, bit by bit. So it is the clock that has gone back.
+            if let Some(part) = theirs.details.part.filter(|_| seems_later && theirs.details.size > 0) {
+                snapshot.parts_before((theirs.producer(), part.file), part.offset, |it| {
+                    let is_before = it.details.size > 0 && it.part_end() == Some(part.offset);
+                    seems_later &= !(is_before
+                        && ours.details.time_ns < it.details.time_ns
+                        && it.details.time_ns < theirs.details.time_ns);
+                    Ok(!is_before)
+                })?;
+            }
             let (end, place) = files.follow(theirs)?;
             match place.name(&end) {
                 _ if end.key.name != name => Ok(Some(None)),

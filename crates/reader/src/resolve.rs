@@ -401,6 +401,9 @@ impl<'a> Choice<'a> {
         }
         let unfinished = last.is_unfinished().then_some(Flaw::Unfinished);
         let flaws = self.flaws.iter().cloned().chain(unfinished).chain(self.parts.flaws());
+        let is_torn = last.details.part.and_then(|it| it.marks).is_some_and(|it| it.ends_in_half_a_row());
+        let flaws = flaws
+            .chain((is_torn && !visibility.is_settled(last.key.id)).then_some(Flaw::HalfRow(last.key.id)));
         let flaws = flaws.chain(visibility.overridden_cutoff(last));
         doubts.extend(flaws.map(|flaw| Doubt::Flaw(last.key.name.clone(), flaw)));
         Ok(doubts)

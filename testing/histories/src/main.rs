@@ -71,6 +71,9 @@ struct Args {
     /// The watcher always deletes, and the logger pauses often
     #[arg(long)]
     deleting: bool,
+    /// It deletes a file only once that is confirmed, as `watch-delete` does
+    #[arg(long, requires = "deleting")]
+    once_confirmed: bool,
     /// Loggers as in the field, and all that is listed must have each row once
     #[arg(long)]
     rows: bool,
@@ -98,6 +101,7 @@ fn main() -> ExitCode {
     let play = || {
         while let Some(seed) = take_seed() {
             let mut record = Record::new(seed, !args.without_clocks, gather_for, args.replay.is_some());
+            record.awaits_confirmation = args.once_confirmed;
             (record.many_cursors, record.is_deleting) = (args.many_cursors, args.deleting);
             record.has_real_loggers = args.rows;
             record.is_read_lazily = args.lazy;

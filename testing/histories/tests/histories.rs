@@ -123,6 +123,15 @@ fn no_deleted_log_drops_out_of_the_reads_in_silence() {
 }
 
 #[test]
+fn a_watcher_that_deletes_what_is_confirmed_deletes_nothing_unpublished_and_hides_no_row() {
+    for loggers in [None, Some("--rows")] {
+        let flags = ["--seeds=200", "--fail-fast", "--deleting", "--once-confirmed"];
+        let played = Command::new(HISTORIES).args(flags).args(loggers).output().unwrap();
+        assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+    }
+}
+
+#[test]
 fn a_write_that_adds_no_row_is_not_gathered_into_rows_that_another_disk_has_gone_on_from() {
     let flags = ["--deleting", "--many-cursors=1", "--from=3680", "--seeds=1"];
     let played = Command::new(HISTORIES).args(flags).output().unwrap();

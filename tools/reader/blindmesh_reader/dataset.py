@@ -228,6 +228,8 @@ class Dataset:
             least = 0 if latest.bases is None else gap_end or latest.size() + 1
             if is_version and earlier.size() >= least and self._is_whole(earlier):
                 latest = earlier
+        if _ends_in_half_a_row(latest) and not self._is_id_settled(latest.id):
+            doubts.append(f"may end in half a row: {latest.id.hex()}")
         if latest.label.part and any(o.hidden for o in self._parts[latest.producer, latest.label.part.file]):
             doubts.append("has retracted parts, which were left out")
         if _is_joined(latest) and not self._is_join_settled(latest):
@@ -568,6 +570,10 @@ def _has_marks(part):
 
 def _is_joined(last):
     return bool(last.label.part and not last.label.part.displaces and _has_marks(last) and last.label.part.after >> 40 == 0xFFFFFF)
+
+
+def _ends_in_half_a_row(last):
+    return bool(last.label.part and _has_marks(last) and last.label.part.after % 2**39 == 2**39 - 1)
 
 
 def _is_unfinished(last):

@@ -7,7 +7,8 @@ from functools import cache
 from typing import Any
 
 from .conventions import derive
-from .rows import first_row, is_binary, is_dated, shares_rows
+from .databases import has_its_rows_in
+from .rows import first_row, has_readings_that_vary, is_binary, is_dated, shares_rows
 
 # An object of `dataset`, which imports this module.
 Part = Any
@@ -103,7 +104,12 @@ class Places:
         if end.label.name != other.label.name:
             return True
         is_aside, shown = self._place(end) not in (None, end.label.name), self.shown_end(end)
-        return bool(is_aside and shown and _time_of(other) <= _time_of(latest) and self.overlap(end, shown) == "start")
+        before = (it for it in self._parts[file_of(other)] if it.label.part.offset < it.end() == other.label.part.offset)
+        has_grown_since = other.label.part.offset < other.end() and any(
+            _time_of(latest) < _time_of(it) < _time_of(other) for it in before
+        )
+        seems_later = _time_of(other) > _time_of(latest) and not has_grown_since
+        return bool(is_aside and shown and not seems_later and self.overlap(end, shown) == "start")
 
     def asides(self) -> dict[str, Part]:
         """The last part of each file that is aside, by its full name."""
@@ -125,7 +131,7 @@ class Places:
     def unsettled_merges(self, end: Part) -> list[bytes]:
         """The id of each warning that another file may have this one's rows, as its gateway said."""
         markers = (it for it in self._ends.get(file_of(end), {}).values() if _is_merged(it) or _warrant(it) == "twin")
-        markers = (it for it in markers if _is_merged(it) or it is end)
+        markers = (it for it in markers if it is end or _is_merged(it) and _warrant(end) != "twin")
         bearing = (it for it in markers if not it.label.warrant or self._has_rows_listed(it))
         ids = (it.id if it.label.warrant else derive("blindmesh/4 bare merges", it.producer) for it in bearing)
         return [id for id in ids if not self._is.is_settled(id)]
@@ -171,7 +177,10 @@ class Places:
         if not heirs:
             return None
         # A file with a gap cannot be read here, and so is named as one that was not written.
-        ours = self._read(shown)
+        ours, (after, word) = self._read(shown), self._successor(end)
+        is_another_disks = word == "unknown" and not (file_of(end) and file_of(after) and self._is.is_on_disk_of(end, after))
+        if is_another_disks and not after.hidden and has_its_rows_in(ours, self._read(after)):
+            return "start"
         starts = tuple(it for it in (ours, self._is.text(shown, True)) if it is not None)
         is_named = self._place(end) == end.label.name
         may_go = not is_named or bool(ours and (is_binary(ours) or first_row(ours)))
@@ -196,7 +205,7 @@ class Places:
         if is_binary(text):
             return not self._had_grown(end)
         row = first_row(text)
-        return row is not None and not is_dated(row)
+        return row is not None and not is_dated(row) and not has_readings_that_vary(text)
 
     def _read(self, last: Part) -> bytes | None:
         self._by_id[last.producer, last.id] = last

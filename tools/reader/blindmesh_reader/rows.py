@@ -1,10 +1,13 @@
 """What the bytes of a logger's file show of its rows."""
 
 import re
+from itertools import pairwise
 
 _NUMBER = re.compile(rb"(?<!\w)\d+(?!\w)")
 _WORD = re.compile(rb"[A-Za-z]{2,}")
 _MAX_HEADINGS = 8
+_MAX_HEADER_LINES = 64
+_VARIED_STEPS = 32
 _RUN_BYTES = 1 << 20
 _HEAD_BYTES = 64 << 10
 _DATE = re.compile(
@@ -21,6 +24,12 @@ def is_binary(text: bytes) -> bool:
     return min(text[:512], default=9) < 9
 
 
+def has_readings_that_vary(text: bytes) -> bool:
+    rows = ([int(it[-64:]) for it in re.findall(rb"\d+", line)] for line in text[:_HEAD_BYTES].split(b"\n"))
+    steps = {tuple((now - before) % 2**64 for before, now in zip(*pair, strict=False)) for pair in pairwise(rows)}
+    return len(steps) >= _VARIED_STEPS
+
+
 def first_row(text: bytes) -> bytes | None:
     lines = [line for line in text[:_HEAD_BYTES].split(b"\n")[:-1] if line.strip() and not line.startswith(b"#")]
     about_logger = 4 if text.startswith(b'"TOA5"') else 0
@@ -28,7 +37,10 @@ def first_row(text: bytes) -> bytes | None:
     wordier = {at for at in range(len(words) - 1) if words[at] >= words[at + 1] + 2}
     numbered = list(enumerate(lines))[about_logger:]
     rows = (line for at, line in numbered if at >= _MAX_HEADINGS or _NUMBER.search(line) and at not in wordier)
-    dated = (line for at, line in numbered if all(map(is_dated, lines[at : at + 2])) and at not in wordier)
+    header = list(enumerate(pairwise(lines[:_MAX_HEADER_LINES])))
+    columns = [at for at, (line, below) in header if not _NUMBER.search(line) and is_dated(below)]
+    headings = wordier | {at for end in columns for at in range(end) if words[end + 1] < words[at]}
+    dated = (line for at, line in numbered if all(map(is_dated, lines[at : at + 2])) and at not in headings)
     return next(dated, None) or next(rows, None)
 
 

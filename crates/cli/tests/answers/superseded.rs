@@ -252,27 +252,26 @@ fn deleted_rows_stay_listed_whatever_the_logger_does() -> Result<()> {
 #[test]
 fn a_gateway_that_has_lost_its_cursors_hides_no_deleted_rows_and_repeats_none_that_it_still_has() -> Result<()>
 {
-    let station = Station::having_deleted("level.csv.1", &["1\n"])?;
-    let _open =
-        [station.held_open("level.csv", "2027-01-02\n")?, station.held_open("rain.csv", "2027-01-07\n")?];
-    station.assert_lists(&[
-        ("level.csv.1", "1\n"),
-        ("level.csv", "2027-01-02\n"),
-        ("rain.csv", "2027-01-07\n"),
-    ]);
-    station.gateway().stop();
-    fs::remove_dir_all(station.gateway().data_dir().join("watch"))?;
-    station.write("level.csv", "2027-01-02\n3\n")?;
-    station.write("rain.csv", "2027-01-07\n8\n")?;
-    station.watch(&DELETING)?;
-    station.wait_to_read("level.csv", "2027-01-02\n3\n")?;
-    station.rename("level.csv", "level.csv.1")?;
-    station.assert_lists(&[
-        ("level.csv.1~", "1\n"),
-        ("level.csv.1", "2027-01-02\n3\n"),
-        ("rain.csv", "2027-01-07\n8\n"),
-    ]);
+    for (level, rain) in rows_that_cannot_recur(2).into_iter().zip(rows_that_cannot_recur(7)) {
+        let station = Station::having_deleted("level.csv.1", &["1\n"])?;
+        let _open = [station.held_open("level.csv", &level)?, station.held_open("rain.csv", &rain)?];
+        station.assert_lists(&[("level.csv.1", "1\n"), ("level.csv", &level), ("rain.csv", &rain)]);
+        station.gateway().stop();
+        fs::remove_dir_all(station.gateway().data_dir().join("watch"))?;
+        let (level, rain) = (level + "3\n", rain + "8\n");
+        station.write("level.csv", &level)?;
+        station.write("rain.csv", &rain)?;
+        station.watch(&DELETING)?;
+        station.wait_to_read("level.csv", &level)?;
+        station.rename("level.csv", "level.csv.1")?;
+        station.assert_lists(&[("level.csv.1~", "1\n"), ("level.csv.1", &level), ("rain.csv", &rain)]);
+    }
     Ok(())
+}
+
+/// Some with a date, and some with only their readings to show that.
+fn rows_that_cannot_recur(day: u32) -> [String; 2] {
+    [format!("2027-01-0{day}\n"), (0..50).map(|row| format!("{row},{}\n", row * row * day + day)).collect()]
 }
 
 #[test]
@@ -331,10 +330,12 @@ fn a_file_that_was_deleted_in_each_of_its_loggers_pauses_is_as_many_files_and_no
 
 #[test]
 fn a_longer_copy_of_a_short_deleted_file_repeats_no_row_though_it_comes_over_several_looks() -> Result<()> {
-    let station = Station::having_deleted("level.csv", &["2027-01-01,1\n", "b,1\n"])?;
-    let _open = station.held_open("level.csv", "")?;
-    ["2027-01-01,1\n", "b,1\n", "c,1\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
-    station.assert_lists(&[("level.csv", "2027-01-01,1\nb,1\nc,1\n")]);
+    for first in rows_that_cannot_recur(1) {
+        let station = Station::having_deleted("level.csv", &[&first, "b,1\n"])?;
+        let _open = station.held_open("level.csv", "")?;
+        [&first, "b,1\n", "c,1\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+        station.assert_lists(&[("level.csv", &format!("{first}b,1\nc,1\n"))]);
+    }
     Ok(())
 }
 

@@ -920,7 +920,9 @@ print(db.execute('select * from r').fetchall())";
         ("station.db-shm", ""),
     ];
     // The one warning is of that build's versions of the database.
-    assert_eq!(station.wait_to_list(&files)?, 1);
+    let said = station.warnings_once_it_lists(&files)?;
+    assert!(said.lines().count() == 1 && said.contains("guessed"), "{said}");
+    assert!(files.iter().all(|(name, _)| said.contains(name) == (*name == "station.db")), "{said}");
     Ok(())
 }
 

@@ -118,6 +118,10 @@ impl Stretch {
         leaving_no_plaintext(|| starts.any(|start| lens.iter().any(|&len| opens(start, len))))
     }
 
+    pub fn is_all_zeros(self) -> bool {
+        hash(&vec![0; self.len.into()]) == self.hash
+    }
+
     pub fn is_in(self, file: &Source) -> io::Result<bool> {
         Ok(self.len > 0 && Self::of(file, self.end, self.len.into())? == self)
     }

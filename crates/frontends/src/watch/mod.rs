@@ -28,6 +28,7 @@ mod handles;
 mod landmarks;
 mod losses;
 mod matching;
+mod missed;
 mod outlet;
 mod overtaking;
 mod piece;

@@ -12,6 +12,9 @@ use super::files;
 use super::fingerprint::{DigestKey, Fingerprint, Walk};
 use super::source::{Scrap, Source};
 
+/// The most of a file of rows that one part takes.
+pub const MAX_PART_BYTES: u64 = 16 << 20;
+
 /// The bytes of a file between two fingerprints. There are none if only its name is new.
 #[derive(Clone)]
 pub struct Piece {

@@ -22,6 +22,8 @@ pub const SAMPLE_BYTES: u64 = 4096;
 const LEAST_SAMPLE_BYTES: usize = 64;
 /// So many characters with no end of a line among them are more likely to be small numbers.
 const LONG_LINE: usize = 256;
+/// So many rows of one form show what the next would have.
+const LIKE_ROWS: usize = 8;
 
 /// What a file's bytes show.
 pub struct Shape {
@@ -65,7 +67,10 @@ impl Shape {
         let last = &tail[tail.len().saturating_sub(LEAST_SAMPLE_BYTES)..];
         // Campbell's binary tables have a header of text, which may be most of the file.
         let is_a_table = matches!(start[..], [b'"', b'T', b'O', b'B', b'1'..=b'3', b'"', ..]);
-        let is_text = !is_a_table && ![&start, &tail, last].into_iter().any(is_binary);
+        // So have a tar and a picture of Netpbm's, and the rest of those may pass for text.
+        let is_a_bundle = start.get(257..262) == Some(b"ustar") && start[..100].contains(&0)
+            || matches!(start[..], [b'P', b'4'..=b'6', b'\n', b'0'..=b'9' | b'#', ..]);
+        let is_text = !is_a_table && !is_a_bundle && ![&start, &tail, last].into_iter().any(is_binary);
         let mut shape = Self { used, encoding: is_text.then_some(encoding), start, has_long_lines: false };
         shape.has_long_lines = is_text
             && !shape.has_a_line()
@@ -132,6 +137,30 @@ impl Shape {
         let (encoding, end) = (self.encoding.unwrap_or(BYTES), self.aligned(ending + 1));
         let width = encoding.width as u64;
         Ok(if encoding.narrow(&file.read(end - width, 2 * width)?) == b"\r\n" { end + width } else { end })
+    }
+
+    /// Whether its last line, which has no ending, is the start of a row like each of the few before it. It then has fewer
+    /// fields than they all have, or a shorter last one.
+    pub fn ends_in_half_a_row(&self, file: &Source) -> io::Result<bool> {
+        let from = self.used.saturating_sub(SEARCH_BYTES).next_multiple_of(4);
+        let tail = self.encoding.unwrap_or(BYTES).narrow(&file.read(from, self.used - from)?);
+        let form = |line: &[u8]| {
+            let fields = || line.split(|it| is_separator(it) || *it == b' ').filter(|it| !it.is_empty());
+            (fields().count(), fields().next_back().map(<[u8]>::len))
+        };
+        let forms = Vec::from_iter(
+            lines(&tail)
+                .rev()
+                .take(LIKE_ROWS + 1)
+                .take_while(|it| it.iter().any(u8::is_ascii_digit))
+                .map(form),
+        );
+        let Some((last, rows)) = forms.split_first().filter(|(_, rows)| rows.len() == LIKE_ROWS) else {
+            return Ok(false);
+        };
+        let is_alike =
+            |row: &(usize, Option<usize>)| if last.0 < row.0 { row.0 == rows[0].0 } else { *row == rows[0] };
+        Ok(*last < rows[0] && rows.iter().all(is_alike))
     }
 
     /// Whether what follows its last line is the end of a document, such as `}` or `</log>`, and so no part of a row.

@@ -146,7 +146,9 @@ impl Files<'_> {
         let (name, mut doubts) = (&last.key.name, Vec::new());
         let mut markers = last.key_of_file().map_or(Ok(Vec::new()), |file| self.markers_of(file))?;
         // A compressed copy says so in its own parts.
-        markers.extend(matches!(warrant_of(last), Some(Warrant::Twin(_))).then(|| last.clone()));
+        if matches!(warrant_of(last), Some(Warrant::Twin(_))) {
+            markers = vec![last.clone()];
+        }
         for marker in markers {
             let (id, of_all) = (marker.key.id, ObjectId::of_bare_merges(marker.producer()));
             let Some(warrant) = warrant_of(&marker) else {

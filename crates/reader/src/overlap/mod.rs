@@ -3,11 +3,13 @@
 //! A file that is the start of an heir is not listed, unless its logger may have written the same bytes twice. Any other
 //! stays, and warns if it may have a row that an heir has too.
 
+mod databases;
 mod outlived;
 mod row_time;
 mod strangers;
 mod table_rows;
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use blindmesh_seal::{Displaces, ObjectId};
@@ -34,6 +36,10 @@ const HEAD_BYTES: u64 = 64 << 10;
 const HEADER_BYTES: u64 = 4096;
 /// A line after this many, comments aside, is a row whatever it looks like.
 const MAX_HEADINGS: usize = 8;
+/// The names of the columns are looked for among so many lines.
+const MAX_HEADER_LINES: usize = 64;
+/// A clock or a count steps from row to row in far fewer ways than this.
+const VARIED_STEPS: usize = 32;
 /// In a file that is not text, so many bytes stand for its last records,
 const RECORDS_BYTES: u64 = 256;
 /// and these for its first.
@@ -48,6 +54,8 @@ pub(crate) struct Overlap {
     end: Object,
     older: Side,
     heirs: Heirs,
+    /// The first part that another disk saved next under its name.
+    next: Option<Side>,
     /// See [`Files::strangers`].
     strangers: Vec<u64>,
     reach: Reach,
@@ -96,7 +104,13 @@ impl Overlap {
         // To settle an old part's own id would take its file out of the listing.
         let id = shown.last.key.id;
         let warning_id = if is_old(end) { id.as_join() } else { id };
+        let has_another_disks = is_aside && heirs.first().is_some_and(|it| it.kind == Kinship::OfAnotherDisk);
+        let next = if has_another_disks { files.successor(end)? } else { None };
+        let next = next.filter(|(it, _)| files.visibility.shows(it));
         Ok(Some(Self {
+            next: next
+                .map(|(it, _)| Side::of(&Parts::new(it, files.snapshot, files.visibility)))
+                .transpose()?,
             warning_id,
             name,
             older: Side::of(shown)?,
@@ -118,6 +132,12 @@ impl Overlap {
 
     /// What cannot be compared now stays listed, and warns.
     pub async fn judge(&self, evidence: &impl Evidence) -> Finding {
+        if let Some((next, (.., heir))) = self.next.as_ref().zip(self.heirs.first())
+            && !self.is_undecided
+            && self.older.has_its_rows_in(next, evidence).await
+        {
+            return Finding::Repeated(heir.whereabouts.clone());
+        }
         let (mut unsure, mut heirs) = (None, self.heirs.clone());
         match self.heirs_among_strangers(evidence).await {
             Ok(more) => heirs.extend(more),
@@ -161,8 +181,12 @@ impl Overlap {
             return false;
         }
         let search = async {
-            Some(match first_row(&self.older.layout(evidence).await?, evidence).await? {
-                Row::Text(row) => !is_dated(&row),
+            let layout = self.older.layout(evidence).await?;
+            let head = after_gaps(&layout)..self.older.size.min(after_gaps(&layout) + HEAD_BYTES);
+            Some(match first_row(&layout, evidence).await? {
+                Row::Text(row) => {
+                    !is_dated(&row) && !has_readings_that_vary(&evidence.bytes_of(&layout, head).await?)
+                }
                 Row::Binary => !self.has_grown,
                 Row::None => false,
             })
@@ -457,7 +481,7 @@ async fn first_row(file: &Layout, evidence: &impl Evidence) -> Option<Row> {
         if !has_text && head.iter().any(|&byte| byte < b'\t') {
             return Some(Row::Binary);
         }
-        let is_sure = |row: &&[u8]| is_dated(row) || head.len() as u64 >= HEADER_BYTES;
+        let is_sure = |row: &&[u8]| is_dated(row) && words_in(row) == 0 || head.len() as u64 >= HEADER_BYTES;
         if first_row_in(&head).as_ref().is_some_and(is_sure) {
             break;
         }
@@ -472,6 +496,21 @@ pub(crate) fn fields_of(row: &[u8]) -> impl Iterator<Item = &[u8]> {
 
 pub(crate) fn is_dated(row: &[u8]) -> bool {
     RowTime::of(row) == RowTime::Date
+}
+
+/// Whether its numbers step from row to row in so many ways that no other day would have the same.
+fn has_readings_that_vary(text: &[u8]) -> bool {
+    let value = |digits: &[u8]| {
+        digits.iter().fold(0_u64, |sum, it| sum.wrapping_mul(10).wrapping_add((it - b'0').into()))
+    };
+    let numbers = |line: &[u8]| {
+        Vec::from_iter(line.split(|it| !it.is_ascii_digit()).filter(|it| !it.is_empty()).map(value))
+    };
+    let rows = Vec::from_iter(text.split(|&byte| byte == b'\n').map(numbers));
+    let steps = rows
+        .windows(2)
+        .map(|it| Vec::from_iter(it[1].iter().zip(&it[0]).map(|(now, &before)| now.wrapping_sub(before))));
+    HashSet::<_>::from_iter(steps).len() >= VARIED_STEPS
 }
 
 /// Where a file's last bytes are, before any zeros that are yet to be filled in.
@@ -497,8 +536,18 @@ pub(crate) fn first_row_in(head: &[u8]) -> Option<&[u8]> {
     let lines = Vec::from_iter(lines);
     let is_wordier =
         |index: usize| lines.get(index + 1).is_some_and(|next| words_in(lines[index]) >= words_in(next) + 2);
-    let begins_dates =
-        |&index: &usize| lines[index..].iter().take(2).all(|it| is_dated(it)) && !is_wordier(index);
+    // Such as when the logger was launched.
+    let is_above_the_columns = |index: usize| {
+        lines[..lines.len().min(MAX_HEADER_LINES)]
+            .windows(2)
+            .skip(index + 1)
+            .any(|it| !has_number(it[0]) && is_dated(it[1]) && words_in(it[1]) < words_in(lines[index]))
+    };
+    let begins_dates = |&index: &usize| {
+        lines[index..].iter().take(2).all(|it| is_dated(it))
+            && !is_wordier(index)
+            && !is_above_the_columns(index)
+    };
     let is_row = |&index: &usize| index >= MAX_HEADINGS || has_number(lines[index]) && !is_wordier(index);
     let indices = about_logger..lines.len();
     indices.clone().find(begins_dates).or_else(|| indices.clone().find(is_row)).map(|index| lines[index])
@@ -540,6 +589,7 @@ mod tests {
             ("{\"station\":\"a\",\"level\":7}\n", Some("{\"station\":\"a\",\"level\":7}\n")),
             ("20481234,HOBO U20 water level\n17,1.5\n", Some("17,1.5\n")),
             ("Serial_number:\n2054321\nDate,LEVEL\n2027-01-04,1\n2027-01-05,2\n", Some("2027-01-04,1\n")),
+            ("Launched,2026-01-05\nTested,2026-01-04\nday,mm\n2027-01-04,1\n", Some("2027-01-04,1\n")),
             (toa5, Some("\"2027-01-04\",1\r\n")),
             ("a\nb\nc\nd\ne\nf\ng\nh\ni\n", Some("i\n")),
             ("time,level\n17,1", None),

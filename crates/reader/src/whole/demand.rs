@@ -116,6 +116,8 @@ impl Flaw {
             Self::Hidden { is_suspect: false } | Self::OnePart(_) => Weight::Note,
             // Its logger had both files at once, and a copy that stays is listed beside its original too.
             Self::Twin(..) => Weight::Note,
+            // The logger's own file ends so too.
+            Self::HalfRow(_) => Weight::Note,
             Self::RetractedParts | Self::Retracted | Self::SaidMerged(_) | Self::StaleSideFile => {
                 Weight::Accepted
             }

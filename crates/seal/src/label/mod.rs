@@ -187,6 +187,8 @@ const TURN: Mark = 1 << 39;
 
 /// These bits are all set in a mark whose bytes end in the middle of a row.
 const IN_MID_ROW: Mark = 0xffff;
+/// And these, if that row is not like those before it.
+const IN_HALF_A_ROW: Mark = TURN - 1;
 
 /// What ties a part to the bytes before it, so that two histories of one file can never be mixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -219,6 +221,16 @@ impl Marks {
             IN_MID_ROW => random ^ 1,
             _ => random,
         }
+    }
+
+    /// A new mark for bytes whose last row seems to have been cut short.
+    pub fn of_half_a_row(random: u64) -> Mark {
+        random | IN_HALF_A_ROW
+    }
+
+    /// Whether its part is said to end so.
+    pub fn ends_in_half_a_row(self) -> bool {
+        self.after & IN_HALF_A_ROW == IN_HALF_A_ROW
     }
 
     /// Whether its part is said to begin with the rest of a row.

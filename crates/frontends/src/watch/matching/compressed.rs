@@ -57,9 +57,16 @@ impl Matcher {
                 file.to_save = ToSave::Nothing;
                 continue;
             }
-            // One that cannot be unpacked is a file like any other.
             let search = |copy| leaving_no_plaintext(|| self.original_of(scan, stem, compression, &copy));
-            let Ok(Some((number, unsaved))) = scan.open(name, file).and_then(search) else { continue };
+            let Ok(original) = scan.open(name, file).and_then(search) else {
+                // One that is too much to unpack is saved, and readers are told of the log whose name it bears.
+                let names = [stem, unrotated(stem)].map(|name| Some(hash_name(name)));
+                let log =
+                    self.lately_gone(scan, stem).find(|(_, it)| names.contains(&it.name)).map(|it| it.0);
+                scan.cursors.update(own, |it| it.repeats = log);
+                continue;
+            };
+            let Some((number, unsaved)) = original else { continue };
             if scan.cursors.get(own).is_some_and(|it| it.follows_a_saved_file) {
                 scan.cursors.update(own, |it| it.repeats = Some(number));
                 let len = scan
@@ -167,12 +174,25 @@ impl Matcher {
             if more == 0 {
                 return Ok(Some((number, None)));
             }
-            if more < MAX_UNSAVED_BYTES
-                && !has_another_log(scan, number, &unsaved)
+            if more == MAX_UNSAVED_BYTES {
+                return Err(io::ErrorKind::OutOfMemory.into());
+            }
+            if !has_another_log(scan, number, &unsaved)
                 && let Some(to) = Fingerprint::of_stream(compression.unpack(copy, false)?, from.len + more)?
             {
                 let (name, copy) = (unrotated(stem).to_owned(), Scrap::of(unsaved)?);
-                return Ok(Some((number, Some(Remnant { name, from, to, copy, is_whole: true }))));
+                return Ok(Some((
+                    number,
+                    Some(Remnant {
+                        name,
+                        from,
+                        to,
+                        copy,
+                        is_whole: true,
+                        has_each_word: true,
+                        is_closed: true,
+                    }),
+                )));
             }
         }
         Ok(None)

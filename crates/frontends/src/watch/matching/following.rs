@@ -106,7 +106,9 @@ impl Matcher {
             || self.replaced.contains(&number)
             || found.stamp.has_the_time_of(cursor.stamp) && !cursor.has_a_stuck_time
             || cursor.has_grown && !cursor.is_gone && scan.presence.is_in_sight(scan.folder, name);
-        cursor.may_recur() && !cursor.fits_any_log() && !has_other_signs
+        // Two gauges' tables can have the same dated rows, and nothing is copied from a file that has gone.
+        let was_seen_gone = cursor.is_gone && cursor.name.is_some() && !cursor.has_grown;
+        (cursor.may_recur() || was_seen_gone) && !cursor.fits_any_log() && !has_other_signs
     }
 
     /// The move to make now. If that is of the file's forerunner, the next look finds the file's own.

@@ -27,8 +27,11 @@ impl Matcher {
             let cursor = scan
                 .cursors
                 .get(*number)
-                .filter(|it| !it.is_gone && it.merge.is_none() && it.has_parts_of_its_own());
-            // That lasts for two looks, since a listing may see the other file just before it grows.
+                .filter(|it| {
+                    !it.is_gone || it.has_grown && !it.is_repeated && self.missing.contains_key(number)
+                })
+                .filter(|it| it.merge.is_none() && it.has_parts_of_its_own());
+            // That lasts for two looks, since a listing may see the other file just before it grows. A log may be put aside for longer.
             cursor.is_some_and(Cursor::may_be_merged)
         };
         let gone = Vec::from_iter(
@@ -128,8 +131,11 @@ impl Scan<'_> {
         let (saved, mut merged) = (self.cursors.get(into).map_or(0, |it| it.saved.len), Vec::new());
         let mut wanted = HashMap::<_, Vec<_>>::new();
         for (number, cursor) in gone.iter().filter_map(|&number| Some((number, self.cursors.get(number)?))) {
-            let may_have_it =
-                cursor.stamp.changed() <= found.stamp.changed() && cursor.saved.len < found.stamp.len;
+            let may_have_it = cursor.stamp.changed() <= found.stamp.changed()
+                && cursor.saved.len < found.stamp.len
+                && (!cursor.is_gone
+                    || (1..found.stamp.len).contains(&saved)
+                        && cursor.saved.len <= found.stamp.len - saved + SAMPLE_BYTES);
             if let Some(rows) = cursor.rows().filter(|_| may_have_it) {
                 wanted.entry((rows.words, rows.last_row())).or_default().push((number, cursor));
             }
@@ -163,17 +169,18 @@ impl Scan<'_> {
         other: &Source,
         range: Range<u64>,
     ) -> io::Result<Option<Range<u64>>> {
-        let start = other.read(0, SAMPLE_BYTES)?;
-        let headings = start.split_inclusive(is_line_end).take_while(|line| !is_row(line));
         let len = self.handles.get(number).map_or(Ok(0), |own| own.stat().map(|it| it.len))?;
         let end = range.end + len.saturating_sub(cursor.saved.len);
-        let header = Shape::of(other, range.end)?.aligned(headings.map(|line| line.len() as u64).sum());
-        for header in BTreeSet::from([0, header]) {
+        let own_header = self.handles.get(number).map(|own| header_of(own, len)).transpose()?;
+        for headings in
+            BTreeSet::from([Vec::new(), header_of(other, range.end)?, own_header.unwrap_or_default()])
+        {
+            let header = headings.len() as u64;
             let from = (range.end + header).checked_sub(cursor.saved.len);
             // A file that begins with another is its copy or its twin, which `following` tells apart.
             let Some(from) = from.filter(|&from| from > header && range.contains(&from)) else { continue };
             let mut copy = Copy::begin(self.scratch)?;
-            copy.add(other.read(0, header)?)?;
+            copy.add(headings)?;
             for offset in (from..end).step_by(saturating_usize(BLOCK_BYTES)) {
                 copy.add(other.read(offset, BLOCK_BYTES.min(end - offset))?)?;
             }
@@ -183,4 +190,10 @@ impl Scan<'_> {
         }
         Ok(None)
     }
+}
+
+fn header_of(file: &Source, len: u64) -> io::Result<Vec<u8>> {
+    let start = file.read(0, SAMPLE_BYTES)?;
+    let headings = start.split_inclusive(is_line_end).take_while(|line| !is_row(line));
+    file.read(0, Shape::of(file, len)?.aligned(headings.map(|line| line.len() as u64).sum()))
 }

@@ -33,6 +33,8 @@ use super::files::Stamp;
 use super::found::{Found, ToSave};
 use super::handles::Handles;
 use super::landmarks::{Landmarks, Likeness};
+use super::missed::Missed;
+use super::piece::MAX_PART_BYTES;
 use super::policy::Kind;
 use super::presence::Presence;
 use super::records::{Shape, is_named_for_rows};
@@ -56,6 +58,8 @@ pub struct Matcher {
     /// For each file that may be only the last rows of a log: that log, which is still open.
     trims: BTreeMap<u64, (u64, Source)>,
     remnants: BTreeMap<u64, Remnant>,
+    /// The logs that this look has found begun again, though their last parts may say that more follows. Each has its name.
+    cut_short: Vec<(u64, String)>,
 }
 
 /// What one scan works on.
@@ -69,6 +73,7 @@ pub struct Scan<'a> {
     pub cursors: &'a mut Cursors,
     pub handles: &'a mut Handles,
     pub trouble: &'a mut Trouble,
+    pub missed: &'a mut Missed,
     pub entropy: &'a mut dyn Entropy,
     pub now: Instant,
     pub has_allowance: bool,
@@ -109,6 +114,7 @@ impl Matcher {
         self.split_trimmed(scan, found);
         self.announce_merges(scan, found);
         self.save_remnants(scan, found);
+        self.end_cut_short(scan, found);
         self.empty_side_files(scan, found);
         self.retire(scan, found);
     }
@@ -209,7 +215,14 @@ impl Matcher {
             stranger.found.was_put_off = true;
             return Ok(());
         }
-        if let Some(&(number, _)) = displaced {
+        if let Some(&(number, ref old)) = displaced {
+            if verdict.displaces != Displaces::Version
+                && old.rows().is_some()
+                && old.has_unsaved()
+                && old.saved.len >= MAX_PART_BYTES / 2
+            {
+                self.cut_short.push((number, name.to_owned()));
+            }
             if verdict.displaces == Displaces::Version || verdict.likeness == Likeness::HasItsEnd {
                 self.remnants.remove(&number);
             }

@@ -9,7 +9,8 @@ use blindmesh_seal::aside_name;
 use super::{Matcher, Scan};
 use crate::watch::cursors::{Cursor, Origin, hash_name};
 use crate::watch::fingerprint::Fingerprint;
-use crate::watch::found::{Found, ToSave};
+use crate::watch::found::{Found, SETTLING, ToSave};
+use crate::watch::missed::Missed;
 use crate::watch::piece::Bytes;
 use crate::watch::records::{SAMPLE_BYTES, lines, words};
 use crate::watch::source::{Scrap, Source};
@@ -26,6 +27,8 @@ pub struct Remnant {
     pub(super) copy: Scrap,
     /// Otherwise they may be half a row, and are taken for whole only if their logger has put the file away.
     pub(super) is_whole: bool,
+    pub(super) has_each_word: bool,
+    pub(super) is_closed: bool,
 }
 
 impl Remnant {
@@ -47,15 +50,23 @@ impl Remnant {
         let last_len = |line| words(line).last().map(<[u8]>::len);
         let is_closed = file.has_a_writer() != Some(true);
         let signs = [last_len(&bytes) >= last_len(line), is_closed, was_whole];
-        let is_whole =
-            words(&bytes).count() >= words(line).count() && signs.into_iter().filter(|&it| it).count() >= 2;
-        if !is_whole && !is_closed {
+        let has_each_word = words(&bytes).count() >= words(line).count();
+        let is_whole = has_each_word && signs.into_iter().filter(|&it| it).count() >= 2;
+        if !has_each_word && !is_closed {
             return Ok(None);
         }
         let ends = saved.extend(file, row.start)?.zip(saved.extend(file, row.end)?);
         let is_unchanged = file.read(row.start, row.end - row.start + 1)? == bytes;
         let Some((from, to)) = ends.filter(|_| is_unchanged) else { return Ok(None) };
-        Ok(Some(Self { name: name.to_owned(), from, to, copy: Scrap::of(bytes)?, is_whole }))
+        Ok(Some(Self {
+            name: name.to_owned(),
+            from,
+            to,
+            copy: Scrap::of(bytes)?,
+            is_whole,
+            has_each_word,
+            is_closed,
+        }))
     }
 }
 
@@ -81,8 +92,15 @@ impl Matcher {
             let Some(cursor) = scan.cursors.get(number).filter(|it| it.merge.is_none()) else { continue };
             let aside = hash_name(&aside_name(&remnant.name, number));
             if cursor.name.is_none_or(|name| name == aside) {
-                found.extend(remnant.is_whole.then(|| self.save_remnant(scan, number, remnant)).flatten());
-            } else if cursor.name == Some(hash_name(&remnant.name))
+                let may_turn_up = self.awaited.contains(&number)
+                    || self.missing.get(&number).is_none_or(|&since| scan.now - since < SETTLING);
+                if remnant.is_whole {
+                    found.extend(self.save_remnant(scan, number, remnant));
+                } else if remnant.has_each_word && !may_turn_up {
+                    scan.missed.note(&remnant.name, Missed::LAST_ROW, scan.now);
+                    self.remnants.remove(&number);
+                }
+            } else if (remnant.is_whole || remnant.is_closed) && cursor.name == Some(hash_name(&remnant.name))
                 && cursor.stamp.len == remnant.to.len
                 && self.missing.contains_key(&number)
                 // A card that has dropped out may bring the file back.
@@ -94,6 +112,25 @@ impl Matcher {
                 file.to_save = ToSave::Remnant(Bytes::Only(remnant.copy), remnant.to);
                 found.insert(remnant.name, file);
             }
+        }
+    }
+
+    /// Gives a last part to each log whose rest will never come, or readers would wait for that for ever.
+    pub(super) fn end_cut_short(&mut self, scan: &mut Scan, found: &mut BTreeMap<String, Found>) {
+        for (number, name) in std::mem::take(&mut self.cut_short) {
+            let is_past_reading = self.unclaimed.contains(&number) && scan.handles.get(number).is_none();
+            let Some(log) = scan
+                .cursors
+                .get(number)
+                .filter(|it| is_past_reading && it.merge.is_none() && it.has_parts_of_its_own())
+            else {
+                continue;
+            };
+            if log.stamp.len - log.saved.len > SAMPLE_BYTES {
+                scan.missed.note(&name, Missed::ROWS, scan.now);
+            }
+            let name = aside_name(&name, number);
+            found.extend(self.save_as(scan, number, &name, ToSave::OnlyItsName).map(|it| (name, it)));
         }
     }
 

@@ -495,7 +495,13 @@ fn a_last_row_with_no_ending_is_saved_though_it_is_truncated_away_and_half_a_row
         let _writer = is_kept_open.then(|| File::create(logger.path("a.csv")).unwrap());
         logger.log("a.csv", &[&text[..seen], &text[seen..]]);
         logger.write("a.csv", &next);
-        logger.rest();
+        let alerts = Vec::from_iter((0..6).map(|_| logger.alert()));
+        assert_eq!(
+            alerts[5].contains("may have been half a row"),
+            saved != text && text != half,
+            "{alerts:?}"
+        );
+        assert!(alerts.iter().all(|it| it.is_empty() || it.contains("may have been half a row")));
         logger.assert_lists(&[("a.csv~", saved), ("a.csv", &next)]);
     }
 }

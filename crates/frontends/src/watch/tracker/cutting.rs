@@ -13,16 +13,15 @@ use crate::watch::cursors::{Cursor, Offered, Origin, Unended};
 use crate::watch::files::Stamp;
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
-use crate::watch::landmarks::{Landmarks, Stretch};
+use crate::watch::landmarks::{Landmarks, Likeness, Stretch};
 use crate::watch::matching::{Remnant, random};
-use crate::watch::piece::{Bytes, Piece};
+use crate::watch::missed::Missed;
+use crate::watch::piece::{Bytes, MAX_PART_BYTES, Piece};
 use crate::watch::policy::Kind;
 use crate::watch::records::{SAMPLE_BYTES, Shape, is_line_end, is_named_for_rows};
 use crate::watch::source::Source;
 use crate::watch::tables::Tables;
 
-/// The most of a file of rows that one part takes.
-const MAX_PART_BYTES: u64 = 16 << 20;
 /// The most files that one scan saves parts of.
 const MAX_PIECES: usize = 16_384;
 
@@ -59,6 +58,8 @@ enum Tail {
     None,
     Unchanged,
     Grown,
+    /// They were zeros.
+    Filled,
     Overwritten,
 }
 
@@ -152,6 +153,27 @@ impl Tracker {
         }
     }
 
+    /// Notes the logs that have been begun again while their rows awaited a turn.
+    pub(super) fn note_missed_turns(&mut self, now: Instant) {
+        self.missed.forget_old(now);
+        for (number, handle) in self.handles.iter() {
+            let (Some(put_off), Some(cursor)) = (self.put_off.get(&number), self.cursors.get(number)) else {
+                continue;
+            };
+            let is_a_log = cursor.rows().is_some() && cursor.displaces() != Displaces::Version
+                || cursor.has_grown && !cursor.inherits_growth;
+            let lacks_its_end = || -> io::Result<bool> {
+                let len = handle.file.stat()?.len;
+                Ok(!put_off.to.matches_end(&handle.file)?
+                    && cursor.landmarks.map(|it| it.compare(&handle.file, len, true)).transpose()?
+                        != Some(Likeness::HasItsEnd))
+            };
+            if is_a_log && lacks_its_end().unwrap_or(false) {
+                self.missed.note(&handle.name, Missed::ROWS, now);
+            }
+        }
+    }
+
     /// This file, if it has been deleted while it awaited its turn. Rows are not lost to the next file, so they need not go first.
     pub(super) fn deleted_in_waiting(&self, found: &Found) -> Option<(Source, Stamp)> {
         let number = found.number.filter(|_| !found.has_rows)?;
@@ -212,14 +234,15 @@ impl Tracker {
         }
         let file = self.bytes_of(name, number).open()?;
         let waited_s = cursor.unended.map_or(0, |it| now_s.saturating_sub(it.since_s));
+        let shape = Shape::of(&file, len)?;
         let uncut = Uncut {
             name,
             found,
             cursor,
             file: &file,
-            shape: Shape::of(&file, len)?,
             start: from.len,
-            tail: Tail::of(cursor, &file, len)?,
+            tail: Tail::of(cursor, &file, if shape.is_text() { shape.used } else { len })?,
+            shape,
             declared: self.options.policy.kind_of(name),
             // Both ends of that were rounded down.
             has_waited: Duration::from_secs(waited_s.saturating_sub(1).into())
@@ -236,8 +259,16 @@ impl Tracker {
             _ => now_s,
         };
         let left = len - end.unwrap_or(from.len);
-        let unended = (left > 0).then(|| Stretch::of(&file, len, left.min(SAMPLE_BYTES))).transpose()?;
-        let (used, ends_open) = (shape.used, is_rows && *tail == Tail::Overwritten && shape.used == len);
+        let zeros = Some(len - shape.used).filter(|&zeros| shape.is_text() && zeros < left).unwrap_or(0);
+        let unended = (left > 0)
+            .then(|| Stretch::of(&file, len - zeros, (left - zeros).min(SAMPLE_BYTES)))
+            .transpose()?;
+        let (used, ends_open) = (shape.used, is_rows && *tail == Tail::Overwritten);
+        let is_torn = is_rows
+            && !ends_a_line
+            && end == Some(len)
+            && !uncut.is_written_whole()
+            && shape.ends_in_half_a_row(&file)?;
         let is_unended = is_rows && left > 0 && uncut.must_be_finished_from(len - left)?;
         self.cursors.update(number, |cursor| {
             cursor.unended = unended.map(|tail| Unended { tail, since_s });
@@ -292,6 +323,9 @@ impl Tracker {
         let mut piece = self.offer(piece, landmarks);
         if piece.to != cursor.saved {
             piece.after = Marks::ending(piece.after, is_rows && !ends_a_line);
+            if is_torn {
+                piece.after = Marks::of_half_a_row(piece.after);
+            }
         }
         self.cursors.update(number, |cursor| {
             cursor.contents = Some(contents);
@@ -364,7 +398,13 @@ impl Tail {
     fn of(cursor: &Cursor, file: &Source, len: u64) -> io::Result<Self> {
         Ok(match cursor.unended {
             None => Self::None,
-            Some(it) if !it.tail.is_in(file)? => Self::Overwritten,
+            Some(it) if !it.tail.is_in(file)? => {
+                if it.tail.is_all_zeros() {
+                    Self::Filled
+                } else {
+                    Self::Overwritten
+                }
+            }
             Some(it) if it.tail.end < len => Self::Grown,
             Some(_) => Self::Unchanged,
         })
@@ -413,7 +453,7 @@ impl Uncut<'_> {
         let (used, last) = (self.shape.used, self.shape.used.saturating_sub(1));
         let is_unended = || self.shape.end_of_lines(self.file, last, used).is_ok_and(|end| end.is_none());
         let is_new = self.start == 0
-            && self.tail != Tail::Overwritten
+            && !matches!(self.tail, Tail::Overwritten | Tail::Filled)
             && self.cursor.displaces() != Displaces::Version;
         is_new
             && may_be_rows
@@ -437,8 +477,7 @@ impl Uncut<'_> {
     /// Whether its logger writes it whole each time, so that its last line needs no ending.
     fn is_written_whole(&self) -> bool {
         let cursor = self.cursor;
-        let is_overwritten =
-            cursor.ends_open || self.tail == Tail::Overwritten && self.shape.used == self.found.stamp.len;
+        let is_overwritten = cursor.ends_open || self.tail == Tail::Overwritten;
         self.declared == Some(Kind::Overwritten)
             || is_overwritten && !cursor.has_grown && !cursor.follows_a_log
     }

@@ -28,6 +28,7 @@ use super::files::Listed;
 use super::found::{Found, ToSave};
 use super::handles::Handles;
 use super::matching::{Allowance, Matcher, Scan};
+use super::missed::Missed;
 use super::piece::{Bytes, Piece};
 use super::presence::Presence;
 use super::roots::Root;
@@ -76,6 +77,7 @@ pub struct Tracker {
     clock: WallClock,
     left_alone: usize,
     matcher: Matcher,
+    missed: Missed,
     entropy: Box<dyn Entropy>,
     found: BTreeMap<String, Found>,
     /// The names under which the held rows were saved, as far as this process has seen them. Cursors have only hashes.
@@ -134,6 +136,7 @@ impl Tracker {
             clock: WallClock::default(),
             left_alone: 0,
             matcher: Matcher::default(),
+            missed: Missed::default(),
             entropy,
             found,
             held_names: HashMap::new(),
@@ -223,6 +226,7 @@ impl Tracker {
                 self.trouble.note(name, "it is rewritten each time before it can be read");
             }
         }
+        self.missed.report(&mut self.trouble);
         self.has_backlog &= !saved.is_empty();
         self.note_held_names();
         self.commit();
@@ -377,6 +381,7 @@ impl Tracker {
             );
             self.left_alone = left_alone;
         }
+        self.note_missed_turns(now);
         self.allowance.refill(now, self.options.finished_after);
         let mut scan = Scan {
             folder: &self.folder,
@@ -387,6 +392,7 @@ impl Tracker {
             cursors: &mut self.cursors,
             handles: &mut self.handles,
             trouble: &mut self.trouble,
+            missed: &mut self.missed,
             entropy: &mut *self.entropy,
             now,
             has_allowance: self.allowance.is_left(),
