@@ -44,6 +44,17 @@ class Station:
         unsure = (write for write in self.all_writes() if not write.is_replicated)
         return self.is_sending and any(not it.file or it.saved_by == inf or it in self.abandoned for it in unsure)
 
+    def lasting_rows(self):
+        """WATCHING.md: a file that grew always stays listed. A gateway saw one grow if two of its states were confirmed."""
+        watched = [write for write in self.all_writes() if write.file]
+        if any(not write.suspect == write.retracted == Known.NO for write in watched):
+            return b""
+        states = {}
+        for write in watched:
+            if write.is_replicated:
+                states.setdefault(write.file, []).append(write.data)
+        return b"".join(data[-1] for data in states.values() if len(data) > 1)
+
     def all_writes(self):
         return [write for writes in self.writes.values() for write in writes]
 
@@ -90,6 +101,8 @@ class Write:
     retracted: Known = Known.NO
     # Whether a removed admin had retracted it, and no admin has decided since.
     is_undecided: bool = False
+    # Whether its disk was copied when the watcher may not have saved it yet, so that each copy may do so by itself.
+    may_be_saved_twice: bool = False
     # Earlier writes of its own disk; and those as well as all that its disk had surely heard of.
     own_past: frozenset = frozenset()
     known_past: frozenset = frozenset()
@@ -176,6 +189,8 @@ class Disk:
         twin = Disk(self.producer)
         twin.own, twin.heard, twin.outbox = set(self.own), set(self.heard), list(self.outbox)
         twin.files, twin.unscanned, twin.is_saving_again = dict(self.files), dict(self.unscanned), self.is_saving_again
+        for write in self.unscanned.values():
+            write.may_be_saved_twice = True
         return twin
 
     def revive(self):

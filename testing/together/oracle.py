@@ -128,6 +128,7 @@ class Name:
     def grounds(self):
         """What a warning may truly tell of. That is more than `causes`, and the rest excuses no answer."""
         grounds = self.causes | ({LEFT_OUT} if self.may_be_hidden else set())
+        grounds |= {UNORDERED for write in self.latest if write.may_be_saved_twice}
         if PARTED in self.causes:
             # The write that ends a warning may be beyond the partition.
             grounds |= {SUSPECT for write in self.writes if write.suspect != Known.NO}
@@ -212,9 +213,12 @@ class Name:
         return any(lines.issubset(write.data.split(b"\n")) for write in reversed(self.writes) if write.may_show)
 
     def _is_followed_by_suspect(self, write):
-        suspects = (other for other in self.writes if other.is_replicated and other.suspect == Known.YES)
+        suspects = (other for other in self._of_one_name(write) if other.is_replicated and other.suspect == Known.YES)
         later = (other for other in suspects if other.retracted == Known.NO and other.is_later_than(write))
         return any(other.data != write.data for other in later)
+
+    def _of_one_name(self, _write):
+        return self.writes
 
     def _own_causes(self):
         if not self._sure and self.station.abandoned:
@@ -280,3 +284,7 @@ class Aside(Name):
 
     def _writes_and_sure(self):
         return [write for write in self.station.writes.get(name_before_aside(self.name), []) if write.file], []
+
+    def _of_one_name(self, write):
+        """A file that took its name is no later version of it."""
+        return [other for other in self.writes if other.file is write.file]
