@@ -647,6 +647,10 @@ The open ones are in [the known issues](../README.md#known-issues).
 | | |
 |---|---|
 | [judge1](bug-judge1-own-batch-taken-for-another-cards.md) | A gateway takes its own batch for another card's |
+| [K6](bug-K6-rows-that-no-look-saw.md) | Rows that no look saw are lost in silence |
+| [K7](bug-K7-last-row-at-a-truncation.md) | A whole last row was dropped at a truncation, in silence |
+| [K13](bug-K13-rows-twice-in-silence.md) | Rows were listed twice in silence |
+| [K14](bug-K14-half-a-row.md) | Half a row read as whole |
 | [K73](bug-K73-second-recording.md) | The second recording was not played by the suite, and lacked five kinds of fault |
 | [K78](bug-K78-recorded-judge-excused-too-much.md) | The recorded judges excused what the promises do not |
 | [K79](bug-K79-bounds-on-reads.md) | Three bounds on what a read costs had been raised |
@@ -842,6 +846,12 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [port4](bug-port4-compressed-export-is-stale.md) | A compressed file read as the one before |
 | [port5](bug-port5-compressed-twin-never-saved.md) | One gauge's compressed file passed for another's copy |
 | [port6](bug-port6-merge-hides-equals.md) | One merge hid every equal file |
+| [port7](bug-port7-ways-to-merge.md) | Common ways of merging listed a day twice |
+| [port10](bug-port10-later-equal-takes-a-name.md) | A deleted table was taken to have moved to a later equal |
+| [port12](bug-port12-tar-cut-short.md) | A tar of text was cut at its last line |
+| [port13](bug-port13-padded-state-never-saved.md) | A file of state that was padded with zeros was never saved |
+| [port17](bug-port17-rows-lost-in-waiting.md) | A table was lost in silence while it awaited its turn |
+| [port18](bug-port18-unfinished-for-good.md) | A log that was emptied between two large parts was refused for good |
 | [record1](bug-record1-log-merged-during-a-read.md) | `get -r` dropped a log that was merged during the read |
 | [record3](bug-record3-sync-gives-up-beside-one-dark-archive.md) | With `copies 3`, `sync` said that too few archives were in reach, though seven of eight answered |
 | [record6](bug-record6-head-across-keepers.md) | New keepers stop followers, `--arrived-since` and the librarian |
@@ -851,11 +861,15 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [rows3](bug-rows3-vacuum-lists-twice.md) | A `VACUUM` listed a database twice |
 | [rows4](bug-rows4-merge-beside-sixteen-logs.md) | A merge beside sixteen live logs was missed |
 | [rows5](bug-rows5-copied-and-deleted.md) | A log that was put away with `cp` and `rm` was served twice |
+| [rows6](bug-rows6-restored-card-doubles-a-database.md) | A restored card listed a database twice |
 | [rows8](bug-rows8-follower-drops-rows-after-a-reboot.md) | A follower dropped the rows of a logger whose clock began again |
 | [rows10](bug-rows10-daily-database-hidden.md) | A day's database hid the last day's |
+| [rows11](bug-rows11-clock-gone-back.md) | A log that only grew was a conflict after its clock went back |
 | [rows12](bug-rows12-dry-days-vanish.md) | Dry days vanished into an old file |
 | [rows13](bug-rows13-delaycompress-doubles-dry-days.md) | `delaycompress` doubled dry days |
 | [rows14](bug-rows14-hard-link-doubles-a-log.md) | A log with a second hard link was listed twice |
+| [rows15](bug-rows15-dated-header.md) | A header with two dates passed for a shared row |
+| [rows17](bug-rows17-undated-log-between-cards.md) | An undated log that was rotated between two cards was served twice |
 | [share1](bug-share1-rewrap-ends-unproved.md) | "0 to rewrap" while a station has been rewrapped nowhere |
 | [share2](bug-share2-rescue-takes-a-fork-for-the-tip.md) | `recover read` writes an old version and exits 0 |
 | [share3](bug-share3-run-announced-in-pieces.md) | `sync` exits 3 for ever in a healthy mesh with shares |
@@ -880,6 +894,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [stress1](bug-stress1-wait-outlives-a-removal.md) | `sync` hung if its gateway was removed before the announcement |
 | [stress2](bug-stress2-storm-ends-the-wait.md) | In a storm, `sync` said that too few archives were in reach |
 | [stress3](bug-stress3-no-file-descriptors.md) | A moment without file descriptors stopped a node for good |
+| [stress4](bug-stress4-large-folder.md) | Memory grows with the watched folder |
 | [stress5](bug-stress5-blind-after-a-restart.md) | Live logs went unwatched after a restart |
 | [stress6](bug-stress6-honest-retractions-flood-the-roster.md) | Two honest retractions flooded the roster |
 | [stress7](bug-stress7-one-broken-link.md) | `sync` exited with 3 beside one broken link between archives |

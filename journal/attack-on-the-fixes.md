@@ -29,17 +29,13 @@ The same models read the older tests that had been changed. These are weaker tha
 
 | Where | What it no longer checks |
 |---|---|
-| `histories/src/gateway.rs` and the watcher's unit `Logger` | They use `watch-delete-unsent`, so neither plays the default `watch-delete`. |
-| `answers/station.rs`, and one test each in `answers/watching.rs` and `answers/mirror.rs` | They accept any warning of a guess, or count warnings without reading them. |
-| `answers/mirror.rs`, `answers/superseded.rs` and the Python reader's `test_watched.py` | Rows were given dates, which drops the case of `rows17`. |
-| `watch/tests/moves.rs` | It drops the slow copy, which is `rows5`. |
-| `watch/tests/succession.rs` and `histories/src/rows.rs` | They accept rows that come twice with a warning. |
+| `watch/tests/succession.rs` and `histories/src/rows.rs` | They accept that a log which grew and was corrected stays listed, with a warning, as [the rule of leaving](leaving-a-listing.md) has it. |
 | `upgrade/folders.rs` | The laptop on a full disk lists the files first. Only that of `3246982c` needs to. |
 | About thirty set-ups | They let all archives meet first, or switch the check at a start off. That hides stalls such as `dark5`. |
 
 ## Leads that nobody has followed
 
-- `watch-delete` seems still to drop equal days, if the logger gives every file one fixed time. That would be the rest of `lead13`.
+- `blindmesh-histories --rows --many-cursors 2` lists rows twice in about one history of seven. In the one that was read, a restart took up a log and its copy in different rounds. A folder of over 1,024 files might do the same.
 - A frozen archive uses up half of the 10 s after which `export` goes ahead unchecked. Over a slow radio it might use all.
 - `put` saves another machine's key file, and `send` accepts the admin's own.
 - A doubt about one station fails an s3fs read of others by a pattern.

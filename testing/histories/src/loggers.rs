@@ -47,6 +47,8 @@ pub struct Ledger {
     pub may_lose_its_card: bool,
     /// Whether a crash may have hidden from the gateway what it had saved last.
     pub has_crashed: bool,
+    /// The rows that the folder had when it did.
+    pub crashed_on: BTreeSet<Row>,
     /// Whether something has happened after which no gateway could know whether two files share rows.
     pub is_past_unknown: bool,
 }

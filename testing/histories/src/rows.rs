@@ -75,7 +75,7 @@ impl Station {
         self.gateway.now += after;
         self.gateway.watch(self.record.one_in(4), &mut self.record);
         if self.gateway.process.is_none() {
-            self.record.ledger.has_crashed = true;
+            self.note_crash();
             self.note_stop();
         }
     }
@@ -151,12 +151,20 @@ impl Station {
         self.record.tell(format_args!("{fault}"));
         self.gateway.process = None;
         if fault == "a power cut" {
-            self.record.ledger.has_crashed = true;
+            self.note_crash();
             self.gateway.disk.crash(self.record.dice.u64(..));
             self.gateway.lose_unsynced_cursors()?;
         }
         self.note_stop();
         Ok(())
+    }
+
+    fn note_crash(&mut self) {
+        self.record.ledger.has_crashed = true;
+        self.record
+            .ledger
+            .crashed_on
+            .extend(self.gateway.logger.files.values().flat_map(|it| rows_of(&it.bytes)));
     }
 
     /// The files that it had open are closed.
@@ -238,7 +246,7 @@ impl Station {
             let said = format!("{names:?} have the row {:?}", String::from_utf8_lossy(row));
             ensure!(names.iter().any(|name| files[*name].1), "twice: with no warning, {said}");
             ensure!(
-                ledger.is_past_unknown || ledger.has_crashed || ledger.rewritten.contains(*row),
+                ledger.is_past_unknown || ledger.crashed_on.contains(*row) || ledger.rewritten.contains(*row),
                 "twice: though the gateway could know, {said}"
             );
         }

@@ -11,7 +11,7 @@ a remnant or one that has left, and only for two looks after the day went out of
 Right: each row once, or a warning. With --control both files have the same header.
 """
 
-# Play: 15 s, steady
+# Play: 15 s, steady, --packed
 
 import gzip
 import sys

@@ -129,8 +129,8 @@ class Watched(unittest.TestCase):
         self.take_image()
         self.start_archives()
         with self.watching():
-            self.write(b"2027-01-01\n")
-            self.write(b"2027-01-02\n")
+            self.write(readings := b"".join(b"%d,%d\n" % (row, row * row) for row in range(50)))
+            self.write(b"2\n")
             self.send()
         with open(self.log, "ab") as file:
             file.write(b"3\n")
@@ -139,7 +139,7 @@ class Watched(unittest.TestCase):
         self.send()
         with self.watching():
             self.write(b"4\n")
-        self.assert_both_read(b"4\n", [b"2027-01-01\n2027-01-02\n3\n"])
+        self.assert_both_read(b"4\n", [readings + b"2\n3\n"])
 
     def test_a_log_that_a_wiped_card_saves_again_and_merges_is_listed_once(self):
         self.take_image()

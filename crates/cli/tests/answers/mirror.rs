@@ -171,18 +171,23 @@ fn a_copy_that_was_moved_goes_on_growing_and_its_old_name_says_where_it_is() -> 
 
 #[test]
 fn a_copy_leaves_a_name_that_its_file_left_while_the_gateway_was_wiped() -> Result<()> {
+    crate::superseded::rows_that_cannot_recur(1).iter().try_for_each(|rows| move_while_wiped(rows))
+}
+
+fn move_while_wiped(rows: &str) -> Result<()> {
+    let longer = format!("{rows}2,1.43\n");
     let station = Station::new()?;
     let folder = station.mesh.root().join("copy");
     station.watch(&[])?;
-    station.log("level.csv", "2027-01-01,1.42\n")?;
-    station.wait_to_read("level.csv", "2027-01-01,1.42\n")?;
+    station.log("level.csv", rows)?;
+    station.wait_to_read("level.csv", rows)?;
     update(&station, &folder)?;
     station.sync_and_kill()?;
     station.gateway().wipe()?;
-    fs::write(station.logger.join("level.csv"), "2027-01-01,1.42\n2027-01-02,1.43\n")?;
+    fs::write(station.logger.join("level.csv"), &longer)?;
     fs::rename(station.logger.join("level.csv"), station.logger.join("january.csv"))?;
     station.watch(&[])?;
-    station.wait_to_read("january.csv", "2027-01-01,1.42\n2027-01-02,1.43\n")?;
+    station.wait_to_read("january.csv", &longer)?;
     assert_eq!(
         Vec::from_iter(update(&station, &folder)?.1.into_values().map(|it| it.0)),
         [Path::new("january.csv")]

@@ -270,7 +270,7 @@ fn a_gateway_that_has_lost_its_cursors_hides_no_deleted_rows_and_repeats_none_th
 }
 
 /// Some with a date, and some with only their readings to show that.
-fn rows_that_cannot_recur(day: u32) -> [String; 2] {
+pub fn rows_that_cannot_recur(day: u32) -> [String; 2] {
     [format!("2027-01-0{day}\n"), (0..50).map(|row| format!("{row},{}\n", row * row * day + day)).collect()]
 }
 

@@ -126,6 +126,10 @@ impl Stamp {
         is_cut_to(1) || original.changed <= self.changed && TICKS_NS.into_iter().any(is_cut_to)
     }
 
+    pub fn is_no_older_than(self, other: Self) -> bool {
+        self.written_ns() >= other.written_ns() || self.has_the_time_of(other)
+    }
+
     /// Whether its last write was no later than this time of its file system's.
     pub fn was_written_by(self, time: (i64, i64)) -> bool {
         self.written.is_some_and(|written| written.min(self.changed) <= time)

@@ -16,6 +16,8 @@ use super::{Error, LEAST_PAUSE, pulse};
 
 /// A piece up to this long is saved at once. Larger ones follow, for one turn in each round.
 const SMALL_BYTES: u64 = 256 << 10;
+/// So is the newest piece of rows up to this long, since its file may soon be begun again.
+const TABLE_BYTES: u64 = 1 << 20;
 /// A turn lasts an interval, but no longer than this, unless looks are so slow that they would take most of the time.
 const LONGEST_TURN: Duration = Duration::from_secs(5);
 
@@ -127,6 +129,15 @@ impl Outlet for NodeOutlet {
         restless.extend(given_up.map(|it| it.piece.name));
         let takes_turns = |piece: &Piece| piece.may_be_put_off && piece.size() > SMALL_BYTES;
         let is_begun = |piece: &Piece| begun.as_ref().is_some_and(|begun| begun.is_of(piece));
+        let is_a_table = |it: &&mut Piece| {
+            takes_turns(it) && it.is_of_a_stream && it.size() <= TABLE_BYTES && !is_begun(it)
+        };
+        pieces
+            .iter_mut()
+            .filter(is_a_table)
+            .max_by_key(|it| it.waiting_since)
+            .into_iter()
+            .for_each(|it| it.may_be_put_off = false);
         pieces.sort_by_key(|it| takes_turns(it).then(|| (!is_begun(it), it.waiting_since)));
         let (turn, mut turn_ends) = (ended_at.map_or(self.turn, |at| self.turn.max(at.elapsed())), None);
         let mut left = Large::default();

@@ -13,6 +13,7 @@ use super::source::Source;
 const WINDOW_LOG: u32 = 23;
 /// That window, and the decoder's own tables.
 const XZ_KIB: u32 = (1 << (WINDOW_LOG - 10)) + 256;
+const MOST_IN_A_WIDE_WINDOW: u64 = (1 << WINDOW_LOG) - (64 << 10);
 
 #[derive(Clone, Copy)]
 pub enum Compression {
@@ -24,6 +25,9 @@ pub enum Compression {
 
 /// Reads a file from its start.
 struct Stream<'a>(&'a Source, u64);
+
+/// Fails at its limit, which must not pass for the end.
+struct Short<R>(io::Take<R>);
 
 struct ZstdDecoder<R> {
     packed: R,
@@ -47,7 +51,13 @@ impl Compression {
             Self::Gzip => Box::new(GzDecoder::new(packed)),
             Self::Bzip2 if goes_on => Box::new(MultiBzDecoder::new(packed)),
             Self::Bzip2 => Box::new(BzDecoder::new(packed)),
-            Self::Xz => Box::new(XzReader::new_mem_limit(packed, goes_on, XZ_KIB)),
+            Self::Xz if XzReader::new_mem_limit(Stream(file, 0), false, XZ_KIB).read(&mut [0]).is_ok() => {
+                Box::new(XzReader::new_mem_limit(packed, goes_on, XZ_KIB))
+            }
+            // A window takes memory only as it is filled.
+            Self::Xz => Box::new(Short(
+                XzReader::new_mem_limit(packed, goes_on, XZ_KIB * 8).take(MOST_IN_A_WIDE_WINDOW),
+            )),
             Self::Zstd => {
                 let mut context = DCtx::try_create().ok_or(io::ErrorKind::OutOfMemory)?;
                 context.set_parameter(DParameter::WindowLogMax(WINDOW_LOG)).map_err(zstd_error)?;
@@ -75,6 +85,12 @@ impl<R: BufRead> Read for ZstdDecoder<R> {
             }
         }
         Ok(output.pos())
+    }
+}
+
+impl<R: Read> Read for Short<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.0.limit() == 0 { Err(io::ErrorKind::OutOfMemory.into()) } else { self.0.read(buffer) }
     }
 }
 

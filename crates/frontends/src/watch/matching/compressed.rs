@@ -103,8 +103,7 @@ impl Matcher {
         let (number, unsaved) =
             leaving_no_plaintext(|| self.original_of(scan, stem, compression, &file)).ok()??;
         let log = scan.cursors.get(number)?;
-        let is_made_of_it =
-            copy.stamp.written_ns() >= log.stamp.written_ns() || copy.stamp.has_the_time_of(log.stamp);
+        let is_made_of_it = scan.cursors.get(own)?.was_made_from(log, copy);
         let is_overwritten = scan.cursors.get(own)?.displaces() == Displaces::Version;
         if !log.has_grown || !is_made_of_it || is_overwritten || unsaved.is_some() {
             scan.cursors.update(number, |log| log.merge = Some(Merge::twin(own)));

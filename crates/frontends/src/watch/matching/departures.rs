@@ -17,7 +17,7 @@ use crate::watch::landmarks::{Landmarks, Likeness};
 use crate::watch::source::Source;
 
 /// For so long after a file has gone, a copy of it may still turn up.
-const COPYING: Duration = Duration::from_secs(600);
+pub(super) const COPYING: Duration = Duration::from_secs(600);
 
 impl Matcher {
     /// Those that are still open and have changed, each under the name to save it by. That is its last, unless another

@@ -7,6 +7,7 @@ use std::io;
 use blindmesh_node::RowTime;
 use blindmesh_seal::Displaces;
 
+use super::departures::COPYING;
 use super::{Matcher, Scan, Stranger};
 use crate::watch::cursors::{Cursor, LONG_BYTES, Merge, Origin, hash_name};
 use crate::watch::files::Stamp;
@@ -46,6 +47,13 @@ impl Cursor {
             Some(_) => !self.has_grown,
             None => true,
         }
+    }
+
+    /// Whether a file with a log's bytes was made from that, and is no later day of its logger's. If those bytes may recur, a
+    /// look must just have seen it come.
+    pub(super) fn was_made_from(&self, log: &Self, found: &Found) -> bool {
+        let has_just_come = self.displaces() == Displaces::Log && found.still_for() < COPYING;
+        found.stamp.is_no_older_than(log.stamp) && (has_just_come || !log.may_recur())
     }
 
     /// Two logs that grew side by side can have the same rows, as two gauges do on a dry day.
@@ -175,9 +183,7 @@ impl Matcher {
             };
             if copy.known_len() > 0 && !scan.may_be_at(number, cursor, found) {
                 // An older file, or one that stands for an earlier log already, may be another day with the same bytes.
-                let is_no_older = found.stamp.written_ns() >= cursor.stamp.written_ns()
-                    || found.stamp.has_the_time_of(cursor.stamp);
-                let is_made_of_it = !copy.is_rotated && is_no_older;
+                let is_made_of_it = !copy.is_rotated && found.stamp.is_no_older_than(cursor.stamp);
                 let len = scan
                     .handles
                     .get(number)
@@ -185,6 +191,7 @@ impl Matcher {
                     .map_or(cursor.stamp.len, |it| it.len);
                 let is_put_away = cursor.has_grown
                     && is_made_of_it
+                    && copy.was_made_from(cursor, found)
                     && found.stamp.len == len
                     && !(copy.has_grown && cursor.may_recur());
                 let is_rotation = self.replaced.contains(&number) || is_put_away;

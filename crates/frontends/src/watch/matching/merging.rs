@@ -20,6 +20,7 @@ use crate::watch::records::{SAMPLE_BYTES, Shape, is_line_end, is_row};
 use crate::watch::source::{Copy, Source};
 
 const BLOCK_BYTES: u64 = 64 << 10;
+const MAX_TAKEN: usize = 256;
 
 impl Matcher {
     pub(super) fn find_merges(&mut self, scan: &mut Scan, found: &BTreeMap<String, Found>) {
@@ -62,18 +63,22 @@ impl Matcher {
             );
         }
         // A stretch stands for one file. If more are alike than were added, nothing shows which those were.
-        let mut taken = Vec::new();
-        for &(number, place) in &places {
-            let files = places.iter().filter(|it| it.1 == place).count();
-            let has_room = files <= places.iter().filter(|it| it.0 == number).count();
-            if !has_room {
-                scan.cursors.update(number, |cursor| _ = cursor.merge.get_or_insert(Merge::twin(place.into)));
-            } else if !taken.contains(&place) && scan.cursors.get(number).is_some_and(|it| it.merge.is_none())
-            {
-                taken.push(place);
+        let free = Vec::from_iter(
+            places.iter().filter(|it| self.taken.iter().all(|old| old.1 != it.1 || old.0 == it.0)),
+        );
+        for &&(number, place) in &free {
+            let has_room = free.iter().filter(|it| it.1 == place).count()
+                <= free.iter().filter(|it| it.0 == number).count();
+            let is_free = self.taken.iter().all(|it| it.1 != place || it.0 == number);
+            if has_room && is_free && scan.cursors.get(number).is_some_and(|it| it.merge.is_none()) {
+                self.taken.push_front((number, place));
                 scan.cursors.update(number, |cursor| cursor.merge = Some(place));
                 scan.handles.close(number);
             }
+        }
+        self.taken.truncate(MAX_TAKEN);
+        for (number, place) in places {
+            scan.cursors.update(number, |cursor| _ = cursor.merge.get_or_insert(Merge::twin(place.into)));
         }
     }
 
@@ -145,10 +150,16 @@ impl Scan<'_> {
         }
         let (file, counts) = (self.open(name, found)?, BTreeSet::from_iter(wanted.keys().map(|it| it.0)));
         for added in found.long_parts.iter().cloned().chain(std::iter::once(saved..found.stamp.len)) {
+            // An earlier part may be an earlier day with the same rows, and a file that went before has been sought there.
+            let may_be_here =
+                |it: &Cursor| added.start == saved || !it.is_gone && (added.end == saved || !it.may_recur());
+            if !wanted.values().flatten().any(|(_, it)| may_be_here(it)) {
+                continue;
+            }
             let mut ends = Vec::new();
             any_line(&file, added.clone(), |line, end| {
                 let files = counts.iter().filter_map(|&count| wanted.get(&(count, hash_words(line, count))));
-                ends.extend(files.flatten().map(|&it| (it, end)));
+                ends.extend(files.flatten().filter(|(_, it)| may_be_here(it)).map(|&it| (it, end)));
                 ends.len() >= gone.len() * MAX_CANDIDATES
             })?;
             for ((number, cursor), end) in ends {

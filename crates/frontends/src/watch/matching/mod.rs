@@ -16,7 +16,7 @@ mod merging;
 mod remnants;
 mod trimming;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::io;
 use std::path::Path;
 use std::time::Instant;
@@ -58,6 +58,8 @@ pub struct Matcher {
     /// For each file that may be only the last rows of a log: that log, which is still open.
     trims: BTreeMap<u64, (u64, Source)>,
     remnants: BTreeMap<u64, Remnant>,
+    /// The last stretches into which files were merged, each with its file.
+    taken: VecDeque<(u64, Merge)>,
     /// The logs that this look has found begun again, though their last parts may say that more follows. Each has its name.
     cut_short: Vec<(u64, String)>,
 }
@@ -317,7 +319,8 @@ impl Scan<'_> {
             |it: &Cursor| it.stamp.is_of_the_same_file(stamp) && (it.has_grown || it.rows().is_some());
         let shape = Shape::of(file, stamp.len)?;
         let shows_it = stamp.len == 0
-            || shape.is_text() && shape.may_have_rows()
+            || shape.is_text()
+                && (shape.looks_like_rows() || shape.may_have_rows() && file.has_a_writer() == Some(true))
             || self.cursors.iter().any(|(_, it)| is_a_log(it));
         Ok(is_named_for_rows(name) || shows_it && !self.options.policy.is_overwritten(name))
     }

@@ -211,3 +211,19 @@ fn dry_days_that_all_have_one_time_are_each_saved_with_a_time_of_their_own() {
     }
     assert_eq!(logger.saved.iter().filter(|it| it.2 == day.as_bytes()).count(), 3);
 }
+
+#[test]
+fn by_default_a_file_is_deleted_only_once_it_is_confirmed() {
+    let mut logger = Logger::with(|options| (options.delete, options.delete_unsent) = (true, false));
+    logger.log("a.csv", &["1\n", "2\n"]);
+    let unannounced = serde_json::json!([[{ "start": 1, "end": 2 }, "Unannounced"]]);
+    let none = serde_json::json!([]);
+    for (released, lacks, stays) in
+        [(0, &none, true), (1, &none, true), (2, &unannounced, true), (2, &none, false)]
+    {
+        let confirmed = serde_json::json!({ "released": [released], "lacks": lacks });
+        logger.tracker.note_confirmed(serde_json::from_value(confirmed).unwrap());
+        logger.now += HOUR;
+        assert_eq!((logger.rest(), logger.path("a.csv").exists()), (0, stays));
+    }
+}

@@ -280,3 +280,27 @@ fn a_compressed_copy_that_is_saved_after_a_loss_names_its_log() {
         Some(Warrant::Twin(logger.last_under("a.csv").1.file))
     );
 }
+
+#[test]
+fn a_stretch_that_stands_for_one_gauges_day_does_not_hide_anothers_that_is_deleted_later() {
+    let mut logger = Logger::new();
+    logger.log("year.csv", &[&readings(0..10)]);
+    ["north.csv", "south.csv"].iter().for_each(|name| logger.log(name, &[&readings(10..20)]));
+    shell(&logger, "cat north.csv >> year.csv && rm north.csv");
+    logger.rest();
+    logger.remove("south.csv");
+    logger.rest();
+    assert_eq!(logger.listed().iter().filter(|it| it.1.contains(&readings(10..20))).count(), 2);
+}
+
+#[test]
+fn an_old_dry_day_that_is_deleted_is_not_merged_into_one_that_passed_while_the_gateway_was_off() {
+    let mut logger = Logger::new();
+    logger.log("monday.csv", &["00:00,0.0\n", "12:00,0.0\n"]);
+    logger.write("tuesday.csv", "00:00,0.0\n12:00,0.0\n");
+    logger.restart();
+    logger.rest();
+    logger.remove("monday.csv");
+    logger.rest();
+    assert_eq!(logger.listed().len(), 2);
+}
