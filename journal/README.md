@@ -924,6 +924,9 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [user22](bug-user22-remove-of-a-replaced-station.md) | `remove STATION` removed a long-dead gateway again, and left the thief in |
 | [user23](bug-user23-sync-interval-of-zero.md) | `sync-interval = 0` synced without a pause |
 | [W212](bug-W212-copies-of-copies.md) | A follower repeated the rows of restored cards |
+| [weir1](bug-weir1-one-reading-hidden.md) | A file of one reading was taken to be merged into another gauge's log |
+| [weir2](bug-weir2-like-table-hides-a-day.md) | One like table hid a day's database |
+| [weir3](bug-weir3-state-database-floods.md) | A database of latest values was listed at each commit |
 | [wire1](bug-wire1-days-that-share-a-row.md) | Days that shared their midnight row hid each other |
 | [wire2](bug-wire2-hourly-table-taken-for-state.md) | An hourly table was taken for state, if its times had no colon |
 | [wire3](bug-wire3-header-in-another-alphabet.md) | A header in another alphabet was taken for a row |

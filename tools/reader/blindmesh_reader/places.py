@@ -104,10 +104,9 @@ class Places:
         if end.label.name != other.label.name:
             return True
         is_aside, shown = self._place(end) not in (None, end.label.name), self.shown_end(end)
-        before = (it for it in self._parts[file_of(other)] if it.label.part.offset < it.end() == other.label.part.offset)
-        has_grown_since = other.label.part.offset < other.end() and any(
-            time_of(latest) < time_of(it) < time_of(other) for it in before
-        )
+        start = other.label.part.offset
+        before = (it for it in self._parts[file_of(other)] if it.label.part.offset < it.end() == start)
+        has_grown_since = start < other.end() and any(time_of(latest) < time_of(it) < time_of(other) for it in before)
         seems_later = time_of(other) > time_of(latest) and not has_grown_since
         return bool(is_aside and shown and not seems_later and self.overlap(end, shown) == "start")
 
@@ -178,8 +177,8 @@ class Places:
             return None
         # A file with a gap cannot be read here, and so is named as one that was not written.
         ours, (after, word) = self._read(shown), self._successor(end)
-        is_another_disks = word == "unknown" and not (file_of(end) and file_of(after) and self._is.is_on_disk_of(end, after))
-        if is_another_disks and not after.hidden and has_its_rows_in(ours, self._read(after)):
+        is_its_disks = after and file_of(end) and file_of(after) and self._is.is_on_disk_of(end, after)
+        if word == "unknown" and not (is_its_disks or after.hidden) and has_its_rows_in(ours, self._read(after)):
             return "start"
         starts = tuple(it for it in (ours, self._is.text(shown, True)) if it is not None)
         is_named = self._place(end) == end.label.name

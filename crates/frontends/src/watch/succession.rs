@@ -159,7 +159,7 @@ fn of_databases(old: &Cursor, new: &Successor) -> io::Result<Option<Database>> {
         None => None,
     };
     let is_a_later_copy =
-        fate == Some(Fate::GoOn) || new.is_in_sight && has_more_commits || old.landmarks.is_none();
+        has_more_commits && (new.is_in_sight || fate == Some(Fate::GoOn)) || old.landmarks.is_none();
     Ok(Some(match fate {
         Some(Fate::Kept) => Database::Same,
         _ if count == Some(Ordering::Less) => Database::Another,
@@ -167,6 +167,8 @@ fn of_databases(old: &Cursor, new: &Successor) -> io::Result<Option<Database>> {
         _ if !is_itself && is_a_later_copy && new.stamp.len >= old.saved.len => Database::LikelyTheSame,
         _ if !is_itself => Database::Another,
         Some(Fate::GoOn) => Database::Same,
+        // A logger that keeps its lock counts only its first commit.
+        Some(_) if count == Some(Ordering::Equal) && !is_open => Database::Another,
         Some(Fate::Edited) if is_live => Database::Same,
         Some(_) if is_open => Database::Same,
         Some(_) => Database::LikelyTheSame,

@@ -45,6 +45,9 @@ struct Table {
     /// Whether it has been seen to gain rows, and to keep all that it had.
     #[n(6)]
     has_grown: bool,
+    /// A hash of all that is in each of its first columns, in any order. It is zero if the first and last rows agree there.
+    #[n(7)]
+    columns: [u16; 3],
 }
 
 /// What has become of a database's rows in a later file.
@@ -54,7 +57,7 @@ pub enum Fate {
     Kept,
     /// Its readings go on, though some rows were changed or deleted.
     GoOn,
-    /// Only short tables have changed, and they have their keys still.
+    /// Its tables have their keys still, and nothing shows more.
     Edited,
     /// A table's last rows have gone, beside more that are as they were.
     Unclear,
@@ -109,22 +112,25 @@ fn fate_of(tables: &[&Reading], are_others_kept: bool) -> Fate {
         return Fate::Kept;
     }
     let (going_on, ended): (Vec<&Reading>, Vec<_>) = tables.iter().partition(|it| it.goes_on());
-    // Each of a logger's databases may have the same table of settings.
-    let is_of_readings =
-        |it: &&Reading| it.table.has_grown || it.earlier.is_long && it.table.all != it.earlier.all;
-    if going_on.iter().any(is_of_readings) {
-        return Fate::GoOn;
-    }
-    let gone = Vec::from_iter(ended.iter().copied().filter(|it| it.earlier.count > 1 && !it.has_key));
+    let gone = Vec::from_iter(
+        ended.iter().copied().filter(|it| it.earlier.count > 1 && !it.has_key && !it.is_of_state()),
+    );
     let rows = |tables: &[&Reading]| tables.iter().map(|it| it.earlier.count).sum::<u64>();
     let has_a_long = |tables: &[&Reading]| tables.iter().any(|it| it.earlier.is_long);
-    match has_a_long(&going_on) {
-        false if rows(&gone) > rows(&going_on) => {
-            Fate::Gone { had_grown: gone.iter().any(|it| it.was_emptied()) }
-        }
-        _ if !gone.is_empty() || has_a_long(&ended) => Fate::Unclear,
-        true => Fate::GoOn,
-        false => Fate::Edited,
+    // Each of a logger's databases may have the same table of settings, and each day may end with the same row.
+    let is_of_readings =
+        |it: &&Reading| it.table.has_grown || it.earlier.is_long && it.table.count != it.earlier.count;
+    let is_as_it_was = |it: &&Reading| it.earlier.is_long && it.begins_with_all;
+    if !has_a_long(&going_on) && rows(&gone) > rows(&going_on) {
+        Fate::Gone { had_grown: gone.iter().any(|it| it.was_emptied()) }
+    } else if going_on.iter().any(|it| is_of_readings(it) || it.earlier.is_long && it.has_rolled_on()) {
+        Fate::GoOn
+    } else if !gone.is_empty() || has_a_long(&ended) {
+        Fate::Unclear
+    } else if going_on.iter().any(is_as_it_was) {
+        Fate::GoOn
+    } else {
+        Fate::Edited
     }
 }
 
@@ -141,6 +147,11 @@ impl Reading {
             table.samples[1] = std::mem::replace(&mut self.next_middle, short);
         }
         table.samples[2] = short;
+        if self.bytes < LONG_BYTES {
+            for (sum, column) in table.columns.iter_mut().zip(0..) {
+                *sum = sum.wrapping_add((key_of(row.start, column).1 % 0xffff) as u16);
+            }
+        }
         row.start.clone_into(&mut self.last);
         self.bytes += row.start.len() as u64;
         self.begins_with_all |= (table.count, table.all) == (self.earlier.count, self.earlier.all);
@@ -153,6 +164,9 @@ impl Reading {
         let mut columns = TableRow::columns(&self.first).zip(TableRow::columns(&self.last));
         let column = columns.position(|(first, last)| first != last).and_then(|it| it.try_into().ok());
         (self.table.name, self.table.key) = (name, key_of(&self.last, column.unwrap_or(0)));
+        for (sum, column) in self.table.columns.iter_mut().zip(0..) {
+            *sum *= u16::from(key_of(&self.first, column) != key_of(&self.last, column));
+        }
         self.table.is_long = self.table.count > 1 && self.bytes >= LONG_BYTES;
         self.table.has_grown = self.begins_with_all && self.table.count > self.earlier.count
             || self.earlier.has_grown && self.goes_on();
@@ -161,6 +175,20 @@ impl Reading {
     /// Whether it has the earlier one's last row, or has corrected that beside others which are as they were.
     fn goes_on(&self) -> bool {
         self.has_samples[2] || self.has_key && self.has_samples.contains(&true)
+    }
+
+    /// Whether rows follow the earlier one's last, as in a rolling window.
+    fn has_rolled_on(&self) -> bool {
+        self.has_samples[2] && self.table.samples[2] != self.earlier.samples[2]
+    }
+
+    /// Whether it is short, and has the same names or numbers as before in some column.
+    fn is_of_state(&self) -> bool {
+        let mut columns = self.table.columns.iter().zip(self.earlier.columns);
+        !self.earlier.is_long
+            && !self.earlier.has_grown
+            && self.table.count == self.earlier.count
+            && columns.any(|(&now, before)| now != 0 && now == before)
     }
 
     /// Whether the earlier one grew, and nothing of it is found.

@@ -67,6 +67,12 @@ impl Matcher {
             places.iter().filter(|it| self.taken.iter().all(|old| old.1 != it.1 || old.0 == it.0)),
         );
         for &&(number, place) in &free {
+            // Another gauge's log may well have one reading. So that must have been added just as its file went.
+            let is_a_series =
+                scan.cursors.get(number).and_then(Cursor::rows).is_some_and(|it| it.is_a_series);
+            if !is_a_series && scan.cursors.get(place.into).is_none_or(|it| place.start < it.saved.len) {
+                continue;
+            }
             let has_room = free.iter().filter(|it| it.1 == place).count()
                 <= free.iter().filter(|it| it.0 == number).count();
             let is_free = self.taken.iter().all(|it| it.1 != place || it.0 == number);
