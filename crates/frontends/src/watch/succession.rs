@@ -166,9 +166,10 @@ fn of_databases(old: &Cursor, new: &Successor) -> io::Result<Option<Database>> {
         Some(Fate::Gone { had_grown }) if had_grown || !is_live => Database::Another,
         _ if !is_itself && is_a_later_copy && new.stamp.len >= old.saved.len => Database::LikelyTheSame,
         _ if !is_itself => Database::Another,
-        Some(Fate::GoOn) => Database::Same,
         // A logger that keeps its lock counts only its first commit.
+        Some(Fate::GoOn) if count == Some(Ordering::Equal) && !is_open => Database::LikelyTheSame,
         Some(_) if count == Some(Ordering::Equal) && !is_open => Database::Another,
+        Some(Fate::GoOn) => Database::Same,
         Some(Fate::Edited) if is_live => Database::Same,
         Some(_) if is_open => Database::Same,
         Some(_) => Database::LikelyTheSame,

@@ -92,9 +92,24 @@ impl Tables {
                 if named.0 != row.table {
                     named = (row.table.to_vec(), hash(row.table));
                 }
-                all.entry(named.1).or_default().add(&row);
+                let renamed = || {
+                    before.iter().copied().find(|it| it.samples[0] == hashes_of(&row).1).unwrap_or_default()
+                };
+                all.entry(named.1)
+                    .or_insert_with(|| Reading { earlier: renamed(), ..Reading::default() })
+                    .add(&row);
             });
-            all.iter_mut().for_each(|(&name, it)| it.finish(name));
+            let moved = Vec::from_iter(
+                all.iter()
+                    .filter(|(name, it)| it.begins_with_all && it.earlier.name != **name)
+                    .map(|(_, it)| it.earlier.name),
+            );
+            for (&name, it) in &mut all {
+                if !it.begins_with_all && (it.earlier.name != name || moved.contains(&name)) {
+                    it.earlier = Table::default();
+                }
+                it.finish(name);
+            }
             is_sound
         })?;
         let others = sum(all.values().filter(|it| it.earlier.count == 0).map(|it| &it.table));
@@ -136,8 +151,7 @@ fn fate_of(tables: &[&Reading], are_others_kept: bool) -> Fate {
 
 impl Reading {
     fn add(&mut self, row: &TableRow) {
-        let long = u64::from_le_bytes(std::array::from_fn(|index| row.hash.as_bytes()[index]));
-        let (table, short) = (&mut self.table, (long >> 32) as u32);
+        let (table, (long, short)) = (&mut self.table, hashes_of(row));
         table.count += 1;
         table.all = (table.all.rotate_left(29) ^ long).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         if table.count == 1 {
@@ -195,6 +209,11 @@ impl Reading {
     fn was_emptied(&self) -> bool {
         self.earlier.has_grown && !self.has_samples.contains(&true)
     }
+}
+
+fn hashes_of(row: &TableRow) -> (u64, u32) {
+    let long = u64::from_le_bytes(std::array::from_fn(|index| row.hash.as_bytes()[index]));
+    (long, (long >> 32) as u32)
 }
 
 fn key_of(record: &[u8], column: u16) -> (u16, u32) {
