@@ -23,12 +23,14 @@ gauge.watch(mesh.logger)
 gauge.settle()
 for name in "audio000.raw", "audio001.raw", "audio002.raw", "survey.raw":
     record(name)
-sync, count = spawn(gauge.command("sync", "--timeout", "50s"), stdout=sp.DEVNULL, stderr=sp.PIPE), 3
-while sync.poll() is None:
+sync, count = spawn(gauge.command("sync", "--timeout", "1h"), stdout=sp.DEVNULL, stderr=sp.PIPE), 3
+# It is given up by a count of files, and not by the time that they take.
+while sync.poll() is None and count < 11:
     if FAULT and gauge.count("held") > count - 3:
         record(f"audio{count:03}.raw")
         count += 1
     time.sleep(0.1)
+sync.kill(), sync.wait()
 names = [it["name"] for it in mesh.ada.j("ls", "gauge/", ok=False)]
 verdict(
     sync.returncode or "gauge/survey.raw" not in names,

@@ -47,7 +47,13 @@ impl Compression {
 
     /// A compressor that is given several files packs each as a *member*. Unless `goes_on`, only the first is read.
     pub(super) fn unpack(self, file: &Source, goes_on: bool) -> io::Result<Box<dyn Read + '_>> {
-        self.unpack_from(BufReader::new(Stream(file, 0)), goes_on)
+        let packed = || BufReader::new(Stream(file, 0));
+        if matches!(self, Self::Xz) && self.unpack_from(packed(), false)?.read(&mut [0]).is_err() {
+            // A window takes memory only as it is filled.
+            let wide = XzReader::new_mem_limit(packed(), goes_on, XZ_KIB * 8);
+            return Ok(Box::new(Short(wide.take(MOST_IN_A_WIDE_WINDOW))));
+        }
+        self.unpack_from(packed(), goes_on)
     }
 
     /// The same, of any bytes.
@@ -57,13 +63,7 @@ impl Compression {
             Self::Gzip => Box::new(GzDecoder::new(packed)),
             Self::Bzip2 if goes_on => Box::new(MultiBzDecoder::new(packed)),
             Self::Bzip2 => Box::new(BzDecoder::new(packed)),
-            Self::Xz if XzReader::new_mem_limit(Stream(file, 0), false, XZ_KIB).read(&mut [0]).is_ok() => {
-                Box::new(XzReader::new_mem_limit(packed, goes_on, XZ_KIB))
-            }
-            // A window takes memory only as it is filled.
-            Self::Xz => Box::new(Short(
-                XzReader::new_mem_limit(packed, goes_on, XZ_KIB * 8).take(MOST_IN_A_WIDE_WINDOW),
-            )),
+            Self::Xz => Box::new(XzReader::new_mem_limit(packed, goes_on, XZ_KIB)),
             Self::Zstd => {
                 let mut context = DCtx::try_create().ok_or(io::ErrorKind::OutOfMemory)?;
                 context.set_parameter(DParameter::WindowLogMax(WINDOW_LOG)).map_err(zstd_error)?;
