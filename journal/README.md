@@ -949,6 +949,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [weir3](bug-weir3-state-database-floods.md) | A database of latest values was listed at each commit |
 | [weir4](bug-weir4-linked-report-never-saved.md) | A second link to a text file was never saved |
 | [weir5](bug-weir5-renamed-table.md) | A renamed table listed its database twice |
+| [weir7](bug-weir7-compressed-twice.md) | A log that was compressed a second time was listed twice |
+| [weir8](bug-weir8-log-vanishes-into-a-twin.md) | A deleted log vanished into another gauge's equal table |
 | [wire1](bug-wire1-days-that-share-a-row.md) | Days that shared their midnight row hid each other |
 | [wire2](bug-wire2-hourly-table-taken-for-state.md) | An hourly table was taken for state, if its times had no colon |
 | [wire3](bug-wire3-header-in-another-alphabet.md) | A header in another alphabet was taken for a row |

@@ -177,10 +177,19 @@ impl Files<'_> {
             {
                 continue;
             }
+            // A log that grew, and went once all of it had come whole under another name, was most likely put away.
+            let mut was_put_away = is_merged(&marker) && self.had_grown(last)?;
+            for file in other_files_of(&marker) {
+                for end in self.ends_beside(file, &marker)? {
+                    was_put_away &= !self.had_grown(&end)?;
+                }
+            }
             let other = self.names_with_rows_of(&marker)?.into_iter().find(|it| it != name);
             doubts.extend(other.filter(|_| !self.visibility.is_settled(id)).map(
                 |other_name| match warrant {
-                    Warrant::Twin(_) => Doubt::Flaw(name.clone(), Flaw::Twin(other_name, id)),
+                    Warrant::Twin(_) if !was_put_away => {
+                        Doubt::Flaw(name.clone(), Flaw::Twin(other_name, id))
+                    }
                     _ => Doubt::Conflict(Conflict {
                         name: name.clone(),
                         other_name,

@@ -150,6 +150,7 @@ impl Scan<'_> {
             if cursor.known_len() == 0 && cursor.has_grown && cursor.stamp != stamp && !has_grown {
                 cursor.lineage.iter_mut().for_each(|lineage| lineage.is_sure = false);
             }
+            cursor.is_repeated = false;
             cursor.is_announced &= !(is_rewritten || has_shrunk || cursor.is_gone);
             (cursor.is_gone, cursor.landmarks, cursor.snapshot_len) = (false, landmarks, snapshot_len);
             (cursor.stamp, cursor.is_unchecked) = (stamp, !(is_whole && found.is_settled()));

@@ -67,6 +67,10 @@ impl Matcher {
                 continue;
             };
             let Some((number, unsaved)) = original else { continue };
+            if scan.cursors.get(number).is_some_and(|it| it.is_repeated) {
+                scan.cursors.update(own, |it| it.repeats = Some(number));
+                continue;
+            }
             if scan.cursors.get(own).is_some_and(|it| it.follows_a_saved_file) {
                 scan.cursors.update(own, |it| it.repeats = Some(number));
                 let len = scan
@@ -102,7 +106,7 @@ impl Matcher {
         let file = scan.open(name, copy).ok()?;
         let (number, unsaved) =
             leaving_no_plaintext(|| self.original_of(scan, stem, compression, &file)).ok()??;
-        let log = scan.cursors.get(number)?;
+        let log = scan.cursors.get(number).filter(|it| !it.is_repeated)?;
         let is_made_of_it = scan.cursors.get(own)?.was_made_from(log, copy);
         let is_overwritten = scan.cursors.get(own)?.displaces() == Displaces::Version;
         if !log.has_grown || !is_made_of_it || is_overwritten || unsaved.is_some() {
@@ -143,7 +147,6 @@ impl Matcher {
             is_recent
                 && !it.is_declared_overwritten
                 && it.merge.is_none()
-                && !it.is_repeated
                 && can_be_told
                 && it.has_parts_of_its_own()
         })
@@ -163,7 +166,7 @@ impl Matcher {
         let mut logs = Vec::from_iter(self.lately_gone(scan, stem).filter(|(_, it)| {
             it.landmarks.and_then(Landmarks::opening).is_none_or(|it| it.opens(&start, &mut hashes))
         }));
-        logs.sort_by_key(|(_, it)| Reverse(it.saved.len));
+        logs.sort_by_key(|(_, it)| (it.is_repeated, Reverse(it.saved.len)));
         for (number, &Cursor { saved: from, .. }) in logs.into_iter().take(MAX_CANDIDATES) {
             let (mut stream, mut unsaved) = (unpacked()?, Vec::new());
             if Fingerprint::of_stream(&mut stream, from.len)? != Some(from) {

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::io;
 
 use blindmesh_node::RowTime;
-use blindmesh_seal::Displaces;
+use blindmesh_seal::{Displaces, ending_start};
 
 use super::departures::COPYING;
 use super::{Matcher, Scan, Stranger};
@@ -13,7 +13,7 @@ use crate::watch::cursors::{Cursor, LONG_BYTES, Merge, Origin, hash_name};
 use crate::watch::files::Stamp;
 use crate::watch::found::Found;
 use crate::watch::landmarks::{Landmarks, Likeness};
-use crate::watch::records::SAMPLE_BYTES;
+use crate::watch::records::{SAMPLE_BYTES, unrotated};
 use crate::watch::source::Source;
 
 /// How many files one is compared with.
@@ -182,6 +182,11 @@ impl Matcher {
                 continue;
             };
             if copy.known_len() > 0 && !scan.may_be_at(number, cursor, found) {
+                if cursor.origin == Origin::Repeat && copy.repeats.is_none() {
+                    let repeats = cursor.repeats;
+                    scan.cursors.update(own, |copy| (copy.repeats, copy.is_announced) = (repeats, false));
+                    continue;
+                }
                 // An older file, or one that stands for an earlier log already, may be another day with the same bytes.
                 let is_made_of_it = !copy.is_rotated && found.stamp.is_no_older_than(cursor.stamp);
                 let len = scan
@@ -189,7 +194,10 @@ impl Matcher {
                     .get(number)
                     .and_then(|it| it.stat().ok())
                     .map_or(cursor.stamp.len, |it| it.len);
+                // Another gauge's table may have the same rows, but not the log's name or time.
                 let is_put_away = cursor.has_grown
+                    && (scan.is_named_after(name, number, cursor)
+                        || found.stamp.has_the_time_of(cursor.stamp))
                     && is_made_of_it
                     && copy.was_made_from(cursor, found)
                     && found.stamp.len == len
@@ -266,6 +274,16 @@ impl Scan<'_> {
         Ok(opening.map_or(Ok(true), |it| it.is_in(file))?
             && cursor.is_start_of(file, true)?
             && !self.leaves_rows_behind(number, cursor, file)?)
+    }
+
+    /// Whether this name is the cursor's own in a further folder, or with more added to it.
+    fn is_named_after(&self, name: &str, number: u64, cursor: &Cursor) -> bool {
+        let own_name = name.rsplit('/').next().unwrap_or(name);
+        let is_extended = self.handles.iter().any(|(own, it)| {
+            let stem = &it.name[..ending_start(&it.name)];
+            own == number && name.strip_prefix(stem).is_some_and(|rest| rest.starts_with(['-', '_', '.']))
+        });
+        is_extended || [own_name, unrotated(name)].into_iter().any(|it| cursor.name == Some(hash_name(it)))
     }
 
     /// Whether a file has the cursor's inode. An empty one has no bytes to confirm that by.
