@@ -141,10 +141,7 @@ class Judge:
             "has a conflicting version": has_lost_a_card and read["t0"] < self.healed,
             "may have rows that|was removed, wiped or copied": has_lost_a_card,
         }
-        if any(stands and re.search(words, line) for words, stands in causes.items()):
-            return True
-        is_after_a_removal = any(entry["t0"] < read["t1"] for entry in self.of["admin"])
-        return is_after_a_removal and "was removed, wiped or copied" in line and self.known("judge1")
+        return any(stands and re.search(words, line) for words, stands in causes.items())
 
     def last_confirmed(self, read: Entry, station: str) -> float:
         """When the last save of this name began that a `sync` or a `put --wait` had confirmed before the read."""
@@ -235,7 +232,8 @@ class Judge:
         crashes = (it for it in self.by("fault", station) if it["kind"] in ("kill", "power"))
         if len(set(places)) == 1 and any(written < crash["t1"] and crash["t0"] < life["t1"] for crash in crashes):
             return True
-        return bool(self.lost_cards(station, life["t1"])) and self.known("W212")
+        # KNOWN-LIMITS.md allows it after a card is wiped or restored.
+        return bool(self.lost_cards(station, life["t1"]))
 
     def guests(self) -> None:
         for entry in self.of["guest lists"]:
