@@ -131,9 +131,11 @@ fn a_compressed_file_is_saved_if_its_original_stays_or_was_never_saved_or_is_los
     let count = |logger: &Logger| logger.listed().iter().filter(|it| it.0.ends_with(".gz")).count();
     logger.rest();
     assert_eq!(count(&logger), 2);
-    logger.saved.retain(|it| it.0 != "lost.csv");
     logger.outbox.lost += 1;
     logger.rest();
+    assert!(logger.saved.iter().any(|it| it.0 == "lost.csv.gz"));
+    assert_eq!(count(&logger), 2, "the log has arrived after all");
+    logger.saved.retain(|it| it.0 != "lost.csv");
     assert_eq!(count(&logger), 3);
 }
 
