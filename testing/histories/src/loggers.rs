@@ -254,6 +254,10 @@ impl Loggers<'_> {
         let mut rows = rows_of(&self.bytes_of(WINDOW).unwrap_or_default());
         rows.push(self.rows(1, ""));
         let kept = rows.split_off(rows.len().saturating_sub(WINDOW_ROWS));
+        // It grows until it is full, and a file that grew stays listed.
+        if rows.is_empty() {
+            self.record.ledger.rewritten.extend(kept.iter().cloned());
+        }
         self.record.ledger.withdraw(rows);
         self.folder.rewrite(WINDOW, [HEADER, &kept.concat()].concat(), self.record)
     }
