@@ -47,6 +47,8 @@ pub struct Ledger {
     pub may_lose_its_card: bool,
     /// Whether a crash may have hidden from the gateway what it had saved last.
     pub has_crashed: bool,
+    /// The rows that the folder had when it did.
+    pub crashed_on: BTreeSet<Row>,
     /// Whether something has happened after which no gateway could know whether two files share rows.
     pub is_past_unknown: bool,
 }
@@ -252,6 +254,10 @@ impl Loggers<'_> {
         let mut rows = rows_of(&self.bytes_of(WINDOW).unwrap_or_default());
         rows.push(self.rows(1, ""));
         let kept = rows.split_off(rows.len().saturating_sub(WINDOW_ROWS));
+        // It grows until it is full, and a file that grew stays listed.
+        if rows.is_empty() {
+            self.record.ledger.rewritten.extend(kept.iter().cloned());
+        }
         self.record.ledger.withdraw(rows);
         self.folder.rewrite(WINDOW, [HEADER, &kept.concat()].concat(), self.record)
     }

@@ -171,7 +171,11 @@ fn a_copy_that_was_moved_goes_on_growing_and_its_old_name_says_where_it_is() -> 
 
 #[test]
 fn a_copy_leaves_a_name_that_its_file_left_while_the_gateway_was_wiped() -> Result<()> {
-    let (station, folder) = rotated_across_a_wipe("2027-01-01,1.42\n", "2027-01-02,1.43\n")?;
+    crate::superseded::rows_that_cannot_recur(1).iter().try_for_each(|rows| move_while_wiped(rows))
+}
+
+fn move_while_wiped(rows: &str) -> Result<()> {
+    let (station, folder) = rotated_across_a_wipe(rows, "2027-01-02,1.43\n")?;
     assert_eq!(
         Vec::from_iter(update(&station, &folder)?.1.into_values().map(|it| it.0)),
         [Path::new("january.csv")]
@@ -334,7 +338,12 @@ fn a_log_stays_listed_though_a_wiped_gateway_takes_its_copy_for_a_file_that_is_o
     fs::write(station.logger.join(".next"), "3,new\n")?;
     fs::rename(station.logger.join(".next"), station.logger.join("level.csv"))?;
     // The one warning is of the guess that hid the copy.
-    assert_eq!(station.wait_to_list(&[("level.csv", "3,new\n"), ("level.csv~", "1,old\n2,old\n")])?, 1);
+    let said =
+        station.warnings_once_it_lists(&[("level.csv", "3,new\n"), ("level.csv~", "1,old\n2,old\n")])?;
+    assert!(
+        said.lines().count() == 1 && said.contains("guessed") && said.contains("gateway-0/level.csv"),
+        "{said}"
+    );
     let said =
         String::from_utf8_lossy(&attempt(station.analyst(), &["ls", "gateway-0/"])?.stderr).into_owned();
     assert!(said.contains("gateway-0/level.csv") && said.contains("watch-overwritten"), "{said}");

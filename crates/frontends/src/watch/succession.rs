@@ -159,13 +159,16 @@ fn of_databases(old: &Cursor, new: &Successor) -> io::Result<Option<Database>> {
         None => None,
     };
     let is_a_later_copy =
-        fate == Some(Fate::GoOn) || new.is_in_sight && has_more_commits || old.landmarks.is_none();
+        has_more_commits && (new.is_in_sight || fate == Some(Fate::GoOn)) || old.landmarks.is_none();
     Ok(Some(match fate {
         Some(Fate::Kept) => Database::Same,
         _ if count == Some(Ordering::Less) => Database::Another,
         Some(Fate::Gone { had_grown }) if had_grown || !is_live => Database::Another,
         _ if !is_itself && is_a_later_copy && new.stamp.len >= old.saved.len => Database::LikelyTheSame,
         _ if !is_itself => Database::Another,
+        // A logger that keeps its lock counts only its first commit.
+        Some(Fate::GoOn) if count == Some(Ordering::Equal) && !is_open => Database::LikelyTheSame,
+        Some(_) if count == Some(Ordering::Equal) && !is_open => Database::Another,
         Some(Fate::GoOn) => Database::Same,
         Some(Fate::Edited) if is_live => Database::Same,
         Some(_) if is_open => Database::Same,

@@ -45,6 +45,9 @@ struct Table {
     /// Whether it has been seen to gain rows, and to keep all that it had.
     #[n(6)]
     has_grown: bool,
+    /// A hash of all that is in each of its first columns, in any order. It is zero if the first and last rows agree there.
+    #[n(7)]
+    columns: [u16; 3],
 }
 
 /// What has become of a database's rows in a later file.
@@ -54,7 +57,7 @@ pub enum Fate {
     Kept,
     /// Its readings go on, though some rows were changed or deleted.
     GoOn,
-    /// Only short tables have changed, and they have their keys still.
+    /// Its tables have their keys still, and nothing shows more.
     Edited,
     /// A table's last rows have gone, beside more that are as they were.
     Unclear,
@@ -89,9 +92,24 @@ impl Tables {
                 if named.0 != row.table {
                     named = (row.table.to_vec(), hash(row.table));
                 }
-                all.entry(named.1).or_default().add(&row);
+                let renamed = || {
+                    before.iter().copied().find(|it| it.samples[0] == hashes_of(&row).1).unwrap_or_default()
+                };
+                all.entry(named.1)
+                    .or_insert_with(|| Reading { earlier: renamed(), ..Reading::default() })
+                    .add(&row);
             });
-            all.iter_mut().for_each(|(&name, it)| it.finish(name));
+            let moved = Vec::from_iter(
+                all.iter()
+                    .filter(|(name, it)| it.begins_with_all && it.earlier.name != **name)
+                    .map(|(_, it)| it.earlier.name),
+            );
+            for (&name, it) in &mut all {
+                if !it.begins_with_all && (it.earlier.name != name || moved.contains(&name)) {
+                    it.earlier = Table::default();
+                }
+                it.finish(name);
+            }
             is_sound
         })?;
         let others = sum(all.values().filter(|it| it.earlier.count == 0).map(|it| &it.table));
@@ -109,29 +127,31 @@ fn fate_of(tables: &[&Reading], are_others_kept: bool) -> Fate {
         return Fate::Kept;
     }
     let (going_on, ended): (Vec<&Reading>, Vec<_>) = tables.iter().partition(|it| it.goes_on());
-    // Each of a logger's databases may have the same table of settings.
-    let is_of_readings =
-        |it: &&Reading| it.table.has_grown || it.earlier.is_long && it.table.all != it.earlier.all;
-    if going_on.iter().any(is_of_readings) {
-        return Fate::GoOn;
-    }
-    let gone = Vec::from_iter(ended.iter().copied().filter(|it| it.earlier.count > 1 && !it.has_key));
+    let gone = Vec::from_iter(
+        ended.iter().copied().filter(|it| it.earlier.count > 1 && !it.has_key && !it.is_of_state()),
+    );
     let rows = |tables: &[&Reading]| tables.iter().map(|it| it.earlier.count).sum::<u64>();
     let has_a_long = |tables: &[&Reading]| tables.iter().any(|it| it.earlier.is_long);
-    match has_a_long(&going_on) {
-        false if rows(&gone) > rows(&going_on) => {
-            Fate::Gone { had_grown: gone.iter().any(|it| it.was_emptied()) }
-        }
-        _ if !gone.is_empty() || has_a_long(&ended) => Fate::Unclear,
-        true => Fate::GoOn,
-        false => Fate::Edited,
+    // Each of a logger's databases may have the same table of settings, and each day may end with the same row.
+    let is_of_readings =
+        |it: &&Reading| it.table.has_grown || it.earlier.is_long && it.table.count != it.earlier.count;
+    let is_as_it_was = |it: &&Reading| it.earlier.is_long && it.begins_with_all;
+    if !has_a_long(&going_on) && rows(&gone) > rows(&going_on) {
+        Fate::Gone { had_grown: gone.iter().any(|it| it.was_emptied()) }
+    } else if going_on.iter().any(|it| is_of_readings(it) || it.earlier.is_long && it.has_rolled_on()) {
+        Fate::GoOn
+    } else if !gone.is_empty() || has_a_long(&ended) {
+        Fate::Unclear
+    } else if going_on.iter().any(is_as_it_was) {
+        Fate::GoOn
+    } else {
+        Fate::Edited
     }
 }
 
 impl Reading {
     fn add(&mut self, row: &TableRow) {
-        let long = u64::from_le_bytes(std::array::from_fn(|index| row.hash.as_bytes()[index]));
-        let (table, short) = (&mut self.table, (long >> 32) as u32);
+        let (table, (long, short)) = (&mut self.table, hashes_of(row));
         table.count += 1;
         table.all = (table.all.rotate_left(29) ^ long).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         if table.count == 1 {
@@ -141,6 +161,11 @@ impl Reading {
             table.samples[1] = std::mem::replace(&mut self.next_middle, short);
         }
         table.samples[2] = short;
+        if self.bytes < LONG_BYTES {
+            for (sum, column) in table.columns.iter_mut().zip(0..) {
+                *sum = sum.wrapping_add((key_of(row.start, column).1 % 0xffff) as u16);
+            }
+        }
         row.start.clone_into(&mut self.last);
         self.bytes += row.start.len() as u64;
         self.begins_with_all |= (table.count, table.all) == (self.earlier.count, self.earlier.all);
@@ -153,6 +178,9 @@ impl Reading {
         let mut columns = TableRow::columns(&self.first).zip(TableRow::columns(&self.last));
         let column = columns.position(|(first, last)| first != last).and_then(|it| it.try_into().ok());
         (self.table.name, self.table.key) = (name, key_of(&self.last, column.unwrap_or(0)));
+        for (sum, column) in self.table.columns.iter_mut().zip(0..) {
+            *sum *= u16::from(key_of(&self.first, column) != key_of(&self.last, column));
+        }
         self.table.is_long = self.table.count > 1 && self.bytes >= LONG_BYTES;
         self.table.has_grown = self.begins_with_all && self.table.count > self.earlier.count
             || self.earlier.has_grown && self.goes_on();
@@ -163,10 +191,29 @@ impl Reading {
         self.has_samples[2] || self.has_key && self.has_samples.contains(&true)
     }
 
+    /// Whether rows follow the earlier one's last, as in a rolling window.
+    fn has_rolled_on(&self) -> bool {
+        self.has_samples[2] && self.table.samples[2] != self.earlier.samples[2]
+    }
+
+    /// Whether it is short, and has the same names or numbers as before in some column.
+    fn is_of_state(&self) -> bool {
+        let mut columns = self.table.columns.iter().zip(self.earlier.columns);
+        !self.earlier.is_long
+            && !self.earlier.has_grown
+            && self.table.count == self.earlier.count
+            && columns.any(|(&now, before)| now != 0 && now == before)
+    }
+
     /// Whether the earlier one grew, and nothing of it is found.
     fn was_emptied(&self) -> bool {
         self.earlier.has_grown && !self.has_samples.contains(&true)
     }
+}
+
+fn hashes_of(row: &TableRow) -> (u64, u32) {
+    let long = u64::from_le_bytes(std::array::from_fn(|index| row.hash.as_bytes()[index]));
+    (long, (long >> 32) as u32)
 }
 
 fn key_of(record: &[u8], column: u16) -> (u16, u32) {

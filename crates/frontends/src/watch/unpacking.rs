@@ -13,6 +13,7 @@ use super::source::Source;
 const WINDOW_LOG: u32 = 23;
 /// That window, and the decoder's own tables.
 const XZ_KIB: u32 = (1 << (WINDOW_LOG - 10)) + 256;
+const MOST_IN_A_WIDE_WINDOW: u64 = (1 << WINDOW_LOG) - (64 << 10);
 
 /// A way in which a rotation compresses a log.
 #[derive(Clone, Copy)]
@@ -26,6 +27,9 @@ pub enum Compression {
 
 /// Reads a file from its start.
 struct Stream<'a>(&'a Source, u64);
+
+/// Fails at its limit, which must not pass for the end.
+struct Short<R>(io::Take<R>);
 
 struct ZstdDecoder<R> {
     packed: R,
@@ -43,7 +47,13 @@ impl Compression {
 
     /// A compressor that is given several files packs each as a *member*. Unless `goes_on`, only the first is read.
     pub(super) fn unpack(self, file: &Source, goes_on: bool) -> io::Result<Box<dyn Read + '_>> {
-        self.unpack_from(BufReader::new(Stream(file, 0)), goes_on)
+        let packed = || BufReader::new(Stream(file, 0));
+        if matches!(self, Self::Xz) && self.unpack_from(packed(), false)?.read(&mut [0]).is_err() {
+            // A window takes memory only as it is filled.
+            let wide = XzReader::new_mem_limit(packed(), goes_on, XZ_KIB * 8);
+            return Ok(Box::new(Short(wide.take(MOST_IN_A_WIDE_WINDOW))));
+        }
+        self.unpack_from(packed(), goes_on)
     }
 
     /// The same, of any bytes.
@@ -81,6 +91,12 @@ impl<R: BufRead> Read for ZstdDecoder<R> {
             }
         }
         Ok(output.pos())
+    }
+}
+
+impl<R: Read> Read for Short<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.0.limit() == 0 { Err(io::ErrorKind::OutOfMemory.into()) } else { self.0.read(buffer) }
     }
 }
 

@@ -57,9 +57,20 @@ impl Matcher {
                 file.to_save = ToSave::Nothing;
                 continue;
             }
-            // One that cannot be unpacked is a file like any other.
             let search = |copy| leaving_no_plaintext(|| self.original_of(scan, stem, compression, &copy));
-            let Ok(Some((number, unsaved))) = scan.open(name, file).and_then(search) else { continue };
+            let Ok(original) = scan.open(name, file).and_then(search) else {
+                // One that is too much to unpack is saved, and readers are told of the log whose name it bears.
+                let names = [stem, unrotated(stem)].map(|name| Some(hash_name(name)));
+                let log =
+                    self.lately_gone(scan, stem).find(|(_, it)| names.contains(&it.name)).map(|it| it.0);
+                scan.cursors.update(own, |it| it.repeats = log);
+                continue;
+            };
+            let Some((number, unsaved)) = original else { continue };
+            if scan.cursors.get(number).is_some_and(|it| it.is_repeated) {
+                scan.cursors.update(own, |it| it.repeats = Some(number));
+                continue;
+            }
             if scan.cursors.get(own).is_some_and(|it| it.follows_a_saved_file) {
                 scan.cursors.update(own, |it| it.repeats = Some(number));
                 let len = scan
@@ -95,9 +106,8 @@ impl Matcher {
         let file = scan.open(name, copy).ok()?;
         let (number, unsaved) =
             leaving_no_plaintext(|| self.original_of(scan, stem, compression, &file)).ok()??;
-        let log = scan.cursors.get(number)?;
-        let is_made_of_it =
-            copy.stamp.written_ns() >= log.stamp.written_ns() || copy.stamp.has_the_time_of(log.stamp);
+        let log = scan.cursors.get(number).filter(|it| !it.is_repeated)?;
+        let is_made_of_it = scan.cursors.get(own)?.was_made_from(log, copy);
         let is_overwritten = scan.cursors.get(own)?.displaces() == Displaces::Version;
         if !log.has_grown || !is_made_of_it || is_overwritten || unsaved.is_some() {
             scan.cursors.update(number, |log| log.merge = Some(Merge::twin(own)));
@@ -137,7 +147,6 @@ impl Matcher {
             is_recent
                 && !it.is_declared_overwritten
                 && it.merge.is_none()
-                && !it.is_repeated
                 && can_be_told
                 && it.has_parts_of_its_own()
         })
@@ -157,7 +166,7 @@ impl Matcher {
         let mut logs = Vec::from_iter(self.lately_gone(scan, stem).filter(|(_, it)| {
             it.landmarks.and_then(Landmarks::opening).is_none_or(|it| it.opens(&start, &mut hashes))
         }));
-        logs.sort_by_key(|(_, it)| Reverse(it.saved.len));
+        logs.sort_by_key(|(_, it)| (it.is_repeated, Reverse(it.saved.len)));
         for (number, &Cursor { saved: from, .. }) in logs.into_iter().take(MAX_CANDIDATES) {
             let (mut stream, mut unsaved) = (unpacked()?, Vec::new());
             if Fingerprint::of_stream(&mut stream, from.len)? != Some(from) {
@@ -167,12 +176,25 @@ impl Matcher {
             if more == 0 {
                 return Ok(Some((number, None)));
             }
-            if more < MAX_UNSAVED_BYTES
-                && !has_another_log(scan, number, &unsaved)
+            if more == MAX_UNSAVED_BYTES {
+                return Err(io::ErrorKind::OutOfMemory.into());
+            }
+            if !has_another_log(scan, number, &unsaved)
                 && let Some(to) = Fingerprint::of_stream(compression.unpack(copy, false)?, from.len + more)?
             {
                 let (name, copy) = (unrotated(stem).to_owned(), Scrap::of(unsaved)?);
-                return Ok(Some((number, Some(Remnant { name, from, to, copy, is_whole: true }))));
+                return Ok(Some((
+                    number,
+                    Some(Remnant {
+                        name,
+                        from,
+                        to,
+                        copy,
+                        is_whole: true,
+                        has_each_word: true,
+                        is_closed: true,
+                    }),
+                )));
             }
         }
         Ok(None)

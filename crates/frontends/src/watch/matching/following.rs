@@ -5,14 +5,15 @@ use std::collections::HashMap;
 use std::io;
 
 use blindmesh_node::RowTime;
-use blindmesh_seal::Displaces;
+use blindmesh_seal::{Displaces, ending_start};
 
+use super::departures::COPYING;
 use super::{Matcher, Scan, Stranger};
 use crate::watch::cursors::{Cursor, LONG_BYTES, Merge, Origin, hash_name};
 use crate::watch::files::Stamp;
 use crate::watch::found::Found;
 use crate::watch::landmarks::{Landmarks, Likeness};
-use crate::watch::records::SAMPLE_BYTES;
+use crate::watch::records::{SAMPLE_BYTES, unrotated};
 use crate::watch::source::Source;
 
 /// How many files one is compared with.
@@ -46,6 +47,13 @@ impl Cursor {
             Some(_) => !self.has_grown,
             None => true,
         }
+    }
+
+    /// Whether a file with a log's bytes was made from that, and is no later day of its logger's. If those bytes may recur, a
+    /// look must just have seen it come.
+    pub(super) fn was_made_from(&self, log: &Self, found: &Found) -> bool {
+        let has_just_come = self.displaces() == Displaces::Log && found.still_for() < COPYING;
+        found.stamp.is_no_older_than(log.stamp) && (has_just_come || !log.may_recur())
     }
 
     /// Two logs that grew side by side can have the same rows, as two gauges do on a dry day.
@@ -106,7 +114,9 @@ impl Matcher {
             || self.replaced.contains(&number)
             || found.stamp.has_the_time_of(cursor.stamp) && !cursor.has_a_stuck_time
             || cursor.has_grown && !cursor.is_gone && scan.presence.is_in_sight(scan.folder, name);
-        cursor.may_recur() && !cursor.fits_any_log() && !has_other_signs
+        // Two gauges' tables can have the same dated rows, and nothing is copied from a file that has gone.
+        let was_seen_gone = cursor.is_gone && cursor.name.is_some() && !cursor.has_grown;
+        (cursor.may_recur() || was_seen_gone) && !cursor.fits_any_log() && !has_other_signs
     }
 
     /// The move to make now. If that is of the file's forerunner, the next look finds the file's own.
@@ -172,17 +182,24 @@ impl Matcher {
                 continue;
             };
             if copy.known_len() > 0 && !scan.may_be_at(number, cursor, found) {
+                if cursor.origin == Origin::Repeat && copy.repeats.is_none() {
+                    let repeats = cursor.repeats;
+                    scan.cursors.update(own, |copy| (copy.repeats, copy.is_announced) = (repeats, false));
+                    continue;
+                }
                 // An older file, or one that stands for an earlier log already, may be another day with the same bytes.
-                let is_no_older = found.stamp.written_ns() >= cursor.stamp.written_ns()
-                    || found.stamp.has_the_time_of(cursor.stamp);
-                let is_made_of_it = !copy.is_rotated && is_no_older;
+                let is_made_of_it = !copy.is_rotated && found.stamp.is_no_older_than(cursor.stamp);
                 let len = scan
                     .handles
                     .get(number)
                     .and_then(|it| it.stat().ok())
                     .map_or(cursor.stamp.len, |it| it.len);
+                // Another gauge's table may have the same rows, but not the log's name or time.
                 let is_put_away = cursor.has_grown
+                    && (scan.is_named_after(name, number, cursor)
+                        || found.stamp.has_the_time_of(cursor.stamp))
                     && is_made_of_it
+                    && copy.was_made_from(cursor, found)
                     && found.stamp.len == len
                     && !(copy.has_grown && cursor.may_recur());
                 let is_rotation = self.replaced.contains(&number) || is_put_away;
@@ -257,6 +274,16 @@ impl Scan<'_> {
         Ok(opening.map_or(Ok(true), |it| it.is_in(file))?
             && cursor.is_start_of(file, true)?
             && !self.leaves_rows_behind(number, cursor, file)?)
+    }
+
+    /// Whether this name is the cursor's own in a further folder, or with more added to it.
+    fn is_named_after(&self, name: &str, number: u64, cursor: &Cursor) -> bool {
+        let own_name = name.rsplit('/').next().unwrap_or(name);
+        let is_extended = self.handles.iter().any(|(own, it)| {
+            let stem = &it.name[..ending_start(&it.name)];
+            own == number && name.strip_prefix(stem).is_some_and(|rest| rest.starts_with(['-', '_', '.']))
+        });
+        is_extended || [own_name, unrotated(name)].into_iter().any(|it| cursor.name == Some(hash_name(it)))
     }
 
     /// Whether a file has the cursor's inode. An empty one has no bytes to confirm that by.

@@ -20,6 +20,7 @@ use crate::watch::records::{SAMPLE_BYTES, Shape, is_line_end, is_row};
 use crate::watch::source::{Copy, Source};
 
 const BLOCK_BYTES: u64 = 64 << 10;
+const MAX_TAKEN: usize = 256;
 
 impl Matcher {
     pub(super) fn find_merges(&mut self, scan: &mut Scan, found: &BTreeMap<String, Found>) {
@@ -27,8 +28,11 @@ impl Matcher {
             let cursor = scan
                 .cursors
                 .get(*number)
-                .filter(|it| !it.is_gone && it.merge.is_none() && it.has_parts_of_its_own());
-            // That lasts for two looks, since a listing may see the other file just before it grows.
+                .filter(|it| {
+                    !it.is_gone || it.has_grown && !it.is_repeated && self.missing.contains_key(number)
+                })
+                .filter(|it| it.merge.is_none() && it.has_parts_of_its_own());
+            // That lasts for two looks, since a listing may see the other file just before it grows. A log may be put aside for longer.
             cursor.is_some_and(Cursor::may_be_merged)
         };
         let gone = Vec::from_iter(
@@ -59,18 +63,28 @@ impl Matcher {
             );
         }
         // A stretch stands for one file. If more are alike than were added, nothing shows which those were.
-        let mut taken = Vec::new();
-        for &(number, place) in &places {
-            let files = places.iter().filter(|it| it.1 == place).count();
-            let has_room = files <= places.iter().filter(|it| it.0 == number).count();
-            if !has_room {
-                scan.cursors.update(number, |cursor| _ = cursor.merge.get_or_insert(Merge::twin(place.into)));
-            } else if !taken.contains(&place) && scan.cursors.get(number).is_some_and(|it| it.merge.is_none())
-            {
-                taken.push(place);
+        let free = Vec::from_iter(
+            places.iter().filter(|it| self.taken.iter().all(|old| old.1 != it.1 || old.0 == it.0)),
+        );
+        for &&(number, place) in &free {
+            // Another gauge's log may well have one reading. So that must have been added just as its file went.
+            let is_a_series =
+                scan.cursors.get(number).and_then(Cursor::rows).is_some_and(|it| it.is_a_series);
+            if !is_a_series && scan.cursors.get(place.into).is_none_or(|it| place.start < it.saved.len) {
+                continue;
+            }
+            let has_room = free.iter().filter(|it| it.1 == place).count()
+                <= free.iter().filter(|it| it.0 == number).count();
+            let is_free = self.taken.iter().all(|it| it.1 != place || it.0 == number);
+            if has_room && is_free && scan.cursors.get(number).is_some_and(|it| it.merge.is_none()) {
+                self.taken.push_front((number, place));
                 scan.cursors.update(number, |cursor| cursor.merge = Some(place));
                 scan.handles.close(number);
             }
+        }
+        self.taken.truncate(MAX_TAKEN);
+        for (number, place) in places {
+            scan.cursors.update(number, |cursor| _ = cursor.merge.get_or_insert(Merge::twin(place.into)));
         }
     }
 
@@ -128,8 +142,11 @@ impl Scan<'_> {
         let (saved, mut merged) = (self.cursors.get(into).map_or(0, |it| it.saved.len), Vec::new());
         let mut wanted = HashMap::<_, Vec<_>>::new();
         for (number, cursor) in gone.iter().filter_map(|&number| Some((number, self.cursors.get(number)?))) {
-            let may_have_it =
-                cursor.stamp.changed() <= found.stamp.changed() && cursor.saved.len < found.stamp.len;
+            let may_have_it = cursor.stamp.changed() <= found.stamp.changed()
+                && cursor.saved.len < found.stamp.len
+                && (!cursor.is_gone
+                    || (1..found.stamp.len).contains(&saved)
+                        && cursor.saved.len <= found.stamp.len - saved + SAMPLE_BYTES);
             if let Some(rows) = cursor.rows().filter(|_| may_have_it) {
                 wanted.entry((rows.words, rows.last_row())).or_default().push((number, cursor));
             }
@@ -139,10 +156,16 @@ impl Scan<'_> {
         }
         let (file, counts) = (self.open(name, found)?, BTreeSet::from_iter(wanted.keys().map(|it| it.0)));
         for added in found.long_parts.iter().cloned().chain(std::iter::once(saved..found.stamp.len)) {
+            // An earlier part may be an earlier day with the same rows, and a file that went before has been sought there.
+            let may_be_here =
+                |it: &Cursor| added.start == saved || !it.is_gone && (added.end == saved || !it.may_recur());
+            if !wanted.values().flatten().any(|(_, it)| may_be_here(it)) {
+                continue;
+            }
             let mut ends = Vec::new();
             any_line(&file, added.clone(), |line, end| {
                 let files = counts.iter().filter_map(|&count| wanted.get(&(count, hash_words(line, count))));
-                ends.extend(files.flatten().map(|&it| (it, end)));
+                ends.extend(files.flatten().filter(|(_, it)| may_be_here(it)).map(|&it| (it, end)));
                 ends.len() >= gone.len() * MAX_CANDIDATES
             })?;
             for ((number, cursor), end) in ends {
@@ -163,17 +186,18 @@ impl Scan<'_> {
         other: &Source,
         range: Range<u64>,
     ) -> io::Result<Option<Range<u64>>> {
-        let start = other.read(0, SAMPLE_BYTES)?;
-        let headings = start.split_inclusive(is_line_end).take_while(|line| !is_row(line));
         let len = self.handles.get(number).map_or(Ok(0), |own| own.stat().map(|it| it.len))?;
         let end = range.end + len.saturating_sub(cursor.saved.len);
-        let header = Shape::of(other, range.end)?.aligned(headings.map(|line| line.len() as u64).sum());
-        for header in BTreeSet::from([0, header]) {
+        let own_header = self.handles.get(number).map(|own| header_of(own, len)).transpose()?;
+        for headings in
+            BTreeSet::from([Vec::new(), header_of(other, range.end)?, own_header.unwrap_or_default()])
+        {
+            let header = headings.len() as u64;
             let from = (range.end + header).checked_sub(cursor.saved.len);
             // A file that begins with another is its copy or its twin, which `following` tells apart.
             let Some(from) = from.filter(|&from| from > header && range.contains(&from)) else { continue };
             let mut copy = Copy::begin(self.scratch)?;
-            copy.add(other.read(0, header)?)?;
+            copy.add(headings)?;
             for offset in (from..end).step_by(saturating_usize(BLOCK_BYTES)) {
                 copy.add(other.read(offset, BLOCK_BYTES.min(end - offset))?)?;
             }
@@ -183,4 +207,10 @@ impl Scan<'_> {
         }
         Ok(None)
     }
+}
+
+fn header_of(file: &Source, len: u64) -> io::Result<Vec<u8>> {
+    let start = file.read(0, SAMPLE_BYTES)?;
+    let headings = start.split_inclusive(is_line_end).take_while(|line| !is_row(line));
+    file.read(0, Shape::of(file, len)?.aligned(headings.map(|line| line.len() as u64).sum()))
 }
