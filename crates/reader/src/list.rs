@@ -16,7 +16,7 @@ use crate::resolve::{Resolved, Which, resolve};
 use crate::returns::{Returns, station_of};
 use crate::visibility::Visibility;
 use crate::whole::{contest_over, producers_under};
-use crate::{Answer, Doubt, Doubts, Error, Guess, Reader, Result, Stat};
+use crate::{Answer, Doubt, Doubts, Error, Flaw, Guess, Reader, Result, Stat};
 
 const OBJECTS_PER_PAGE: usize = 4096;
 const CONFIRMED_AT_ONCE: usize = 16;
@@ -192,8 +192,37 @@ impl Reader {
         for some in doubted.chunks_mut(CONFIRMED_AT_ONCE) {
             join_all(some.iter_mut().map(|it| self.confirm_conflicts(&it.name, &mut it.answer.doubts))).await;
         }
+        for entries in by_station(&mut page.files) {
+            self.note_gaps(entries).await?;
+        }
         doubts.extend(self.parts.indexer.rotten_under(&prefix));
         Ok(Answer { value: page, doubts: self.demand().accept(doubts)? })
+    }
+
+    /// Says which of one station's files have gaps. Their parts are gone through only if its logs may have a hole.
+    async fn note_gaps(&self, entries: &mut [Entry]) -> Result<()> {
+        let station = station_of(&entries[0].name);
+        let reader = self.at(station);
+        let has_parts = |it: &&Entry| it.answer.value.as_ref().is_some_and(|stat| stat.file.is_some());
+        let names = Vec::from_iter(entries.iter().filter(has_parts).map(|it| it.name.clone()));
+        if names.is_empty() || reader.view().is_none() && !self.parts.checker.has_holes_under(station) {
+            return Ok(());
+        }
+        let gaps = reader.query(move |snapshot, visibility| {
+            let mut gaps = BTreeMap::new();
+            for name in &names {
+                if let Some(choice) = resolve(name, Which::Latest, snapshot, visibility)?.found() {
+                    gaps.insert(name.clone(), choice.gaps()?);
+                }
+            }
+            Ok(gaps)
+        });
+        let mut gaps = gaps.await?;
+        for Entry { name, answer } in entries {
+            let own = gaps.remove(name).unwrap_or_default();
+            answer.doubts.extend(own.into_iter().map(|gap| Doubt::Flaw(name.clone(), Flaw::Gap(gap))));
+        }
+        Ok(())
     }
 
     /// Fills a page from one station after another, since some are in an excerpt and some may not be.
@@ -352,9 +381,7 @@ impl Browse {
                 }
                 Some(Finding::Apart) | None => true,
             });
-            for entries in Vec::from_iter(
-                page.files.chunk_by_mut(|one, next| station_of(&one.name) == station_of(&next.name)),
-            ) {
+            for entries in by_station(&mut page.files) {
                 let returns = Returns::at(station_of(&entries[0].name), evidence).await?;
                 entries.iter_mut().for_each(|it| it.answer.doubts.extend(returns.doubts_of(&it.name)));
             }
@@ -434,6 +461,10 @@ impl Browse {
         let at = name[self.prefix.len()..].find(delimiter)?;
         Some(&name[..self.prefix.len() + at + delimiter.len()])
     }
+}
+
+fn by_station(entries: &mut [Entry]) -> Vec<&mut [Entry]> {
+    entries.chunk_by_mut(|one, next| station_of(&one.name) == station_of(&next.name)).collect()
 }
 
 /// The first string that sorts after this one.

@@ -1,9 +1,10 @@
 //! What one scan found new in one file, on its way to becoming an object.
 
 use std::io;
+use std::time::Instant;
 
 use blindmesh_node::Meta;
-use blindmesh_seal::{Anchor, Displaces, Mark, Marks, Part, Priority, Warrant};
+use blindmesh_seal::{Anchor, Displaces, Mark, Marks, Part, Priority, Warrant, key_of_twin_note, merged_name};
 
 use super::cards::Place;
 use super::cursors::{Earlier, Origin};
@@ -35,6 +36,8 @@ pub struct Piece {
     pub(super) is_on_allowance: bool,
     /// Whether the next scan could find it again at little cost.
     pub(super) may_be_put_off: bool,
+    /// Since when its file has had something to save.
+    pub(super) waiting_since: Option<Instant>,
     /// Once it is saved: how much of it is copied from an earlier object.
     pub(super) copied_bytes: u64,
     pub(super) displaces: Displaces,
@@ -79,6 +82,9 @@ impl Piece {
 
     /// What to say of its object.
     pub fn meta(&self, key: &DigestKey) -> Meta {
+        if matches!(self.warrant, Some(Warrant::Twin(_))) && self.name == merged_name(self.number) {
+            return self.note_of_a_twin();
+        }
         let offset = self.earlier.len + self.from.len;
         let follows_unmarked = self.earlier.is_unmarked_up_to(self.from.len, self.origin);
         let marks = Some(Marks { before: self.before, after: self.after, follows_unmarked });
@@ -102,6 +108,14 @@ impl Piece {
             priority: self.log,
             ..Meta::named(&self.name)
         }
+    }
+
+    /// That is an empty file of its own.
+    fn note_of_a_twin(&self) -> Meta {
+        let (file, marks) = (key_of_twin_note(self.number), Marks { before: 0, after: 0, follows_unmarked: false });
+        let (marks, displaces, warrant) = (Some(marks), Some(self.displaces), self.warrant);
+        let part = Some(Part { file, marks, displaces, warrant, ..Part::default() });
+        Meta { part, written_ns: self.written_ns, priority: self.log, ..Meta::named(&merged_name(file)) }
     }
 
     /// Starts to read it.

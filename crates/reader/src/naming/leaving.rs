@@ -3,7 +3,7 @@
 //! A file leaves in silence only on a person's word, or on proof that has arrived. A guess hides only a file that never grew,
 //! behind a later one of its own name, and the listing then warns of that name.
 
-use blindmesh_seal::{Extent, ObjectId, Warrant};
+use blindmesh_seal::{Extent, ObjectId, Warrant, key_of_twin_note};
 
 use super::place::is_merged;
 use super::{Files, Place};
@@ -149,7 +149,8 @@ impl Files<'_> {
 
     /// The parts that say that this file's rows are in another, whether or not they count.
     pub fn markers_of(&self, file: u64) -> Result<Vec<Object>> {
-        let spans = self.snapshot.spans_of(file)?.into_iter().filter(|it| it.name.contains("/.merged/"));
+        let spans = [self.snapshot.spans_of(file)?, self.snapshot.spans_of(key_of_twin_note(file))?];
+        let spans = spans.into_iter().flatten().filter(|it| it.name.contains("/.merged/"));
         let lasts = spans.filter_map(|span| self.last_in(&span).transpose()).collect::<Result<Vec<_>>>()?;
         Ok(lasts.into_iter().filter(is_merged).collect())
     }

@@ -6,7 +6,7 @@ use blindmesh_store::Run;
 use super::holes::Log;
 use super::outboxes::Outboxes;
 
-/// Whether one disk has sent both before and after it knew of the loss, and all that it saved between is here.
+/// Whether its only disk has sent both before and after it knew of the loss, and all that it saved between is here.
 ///
 /// Each batch counts all that its disk had saved. A disk that began later knows nothing of what an earlier one sent.
 pub(super) fn is_accounted_for(log: &impl Log, roster: &Roster, runs: &[Run], loss: &PossibleLoss) -> bool {
@@ -16,8 +16,6 @@ pub(super) fn is_accounted_for(log: &impl Log, roster: &Roster, runs: &[Run], lo
         capsules
             .any(|id| log.capsule(id).is_some_and(|it| roster.knew_of(it.heads(), loss) == Some(had_heard)))
     };
-    runs.iter().any(|run| knew(run.start, false) && knew(run.end - 1, true)) && {
-        let outboxes = Outboxes::of(log, &runs);
-        outboxes.gaps().next().is_none() && outboxes.overtaken().is_empty()
-    }
+    let is_one_disk = runs.windows(2).all(|pair| log.last_era(&pair[0]) == log.last_era(&pair[1]));
+    is_one_disk && runs.iter().any(|run| knew(run.start, false) && knew(run.end - 1, true)) && Outboxes::of(log, &runs).are_whole()
 }
