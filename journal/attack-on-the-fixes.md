@@ -30,11 +30,9 @@ The same models read the older tests that had been changed. These are weaker tha
 | Where | What it no longer checks |
 |---|---|
 | `histories/src/gateway.rs` and the watcher's unit `Logger` | They use `watch-delete-unsent`, so neither plays the default `watch-delete`. |
-| `answers/station.rs`, and one test each in `answers/watching.rs` and `answers/mirror.rs` | They accept any warning of a guess, or count warnings without reading them. |
 | `answers/mirror.rs`, `answers/superseded.rs` and the Python reader's `test_watched.py` | Rows were given dates, which drops the case of `rows17`. |
 | `watch/tests/moves.rs` | It drops the slow copy, which is `rows5`. |
 | `watch/tests/succession.rs` and `histories/src/rows.rs` | They accept rows that come twice with a warning. |
-| `upgrade/folders.rs` | The laptop on a full disk lists the files first. Only that of `3246982c` needs to. |
 | About thirty set-ups | They let all archives meet first, or switch the check at a start off. That hides stalls such as `dark5`. |
 
 ## Leads that nobody has followed

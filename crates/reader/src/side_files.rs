@@ -43,6 +43,10 @@ fn outlives(database: &Object, version_before: Option<&Object>, side: &Object) -
     {
         return true;
     }
+    // An upload has no time of its own, so nothing shows that the side file is not that of the version before.
+    if !has_own_time && version_before.is_some() {
+        return true;
+    }
     let apart_ns = |it: &Object| it.details.saved_ns().abs_diff(side_saved_ns);
     own.time_ns > side.details.time_ns
         && apart_ns(database) > version_before.map_or(u64::MAX, apart_ns).min(ONE_COPY_NS)

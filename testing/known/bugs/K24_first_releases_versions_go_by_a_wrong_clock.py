@@ -1,5 +1,5 @@
 """A gateway of the first release saves a name, and again on a new card that has synced, but whose clock is a day
-behind. After the upgrade, a read gives the older version with no warning, though the log's positions show the order.
+behind. After the upgrade, a read gives the older version with no warning.
 That breaks P29 and P31.
 
 Right: the later version, or a warning.

@@ -4,7 +4,7 @@ and leaves a thief's data in a copy that it refuses. That breaks P33 and P42.
 Right: the listing warns, `get -r` deletes nothing, and no copy keeps data that has become suspect.
 """
 
-# Play: 30 s, race, gap_in_a_listing
+# Play: 30 s, race, thiefs_data_stays
 
 from _known import *
 

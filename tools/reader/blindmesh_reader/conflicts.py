@@ -71,8 +71,7 @@ class History:
         `settled` are the versions that an admin has settled.
         """
         if not latest.era:
-            placed = [it for it in versions if not it.label.part and it.position not in self._overlapped]
-            return [it for it in placed if latest in placed and 0 < it.position - latest.position < 2**32]
+            return []
         others = [other for other in versions if other is not latest]
         same = [other for other in others if _is_same(other, latest)]
         below = (other for other in others if other.lateness() < latest.lateness())

@@ -19,6 +19,8 @@ def is_stale(name: str, side: Any, named: Mapping[str, Sequence[Any]]) -> bool:
     own, saved = versions[0].label, side.label.time_ns
     if own.time_ns + _ONE_COPY_NS < saved or saved < _written(own) < own.time_ns:
         return True
+    if _written(own) == own.time_ns and len(versions) > 1:
+        return True
     apart = [abs(found.label.time_ns - saved) for found in versions[:2]]
     return _written(own) > _written(side.label) and apart[0] > min([_ONE_COPY_NS, *apart[1:]])
 

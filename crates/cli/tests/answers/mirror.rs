@@ -317,6 +317,9 @@ fn a_log_stays_listed_though_a_wiped_gateway_takes_its_copy_for_a_file_that_is_o
     fs::write(station.logger.join(".next"), "3,new\n")?;
     fs::rename(station.logger.join(".next"), station.logger.join("level.csv"))?;
     // The one warning is of the guess that hid the copy.
-    assert_eq!(station.wait_to_list(&[("level.csv", "3,new\n"), ("level.csv~", "1,old\n2,old\n")])?, 1);
+    station.wait_to_list_with_a_guess(
+        &[("level.csv", "3,new\n"), ("level.csv~", "1,old\n2,old\n")],
+        "level.csv",
+    )?;
     Ok(())
 }

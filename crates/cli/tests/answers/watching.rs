@@ -920,7 +920,7 @@ print(db.execute('select * from r').fetchall())";
         ("station.db-shm", ""),
     ];
     // The one warning is of that build's versions of the database.
-    assert_eq!(station.wait_to_list(&files)?, 1);
+    station.wait_to_list_with_a_guess(&files, "station.db")?;
     Ok(())
 }
 

@@ -152,7 +152,9 @@ fn a_laptop_that_is_upgraded_on_a_full_disk_reads() -> Result<()> {
         let analyst = &fleet["analyst-0"];
         analyst.sync()?;
         // A laptop that 3246982c made holds only the batches that it has read.
-        analyst.ls()?;
+        if name == "at-3246982c.tar.gz" {
+            analyst.ls()?;
+        }
         let catalog = analyst.data_dir().join("catalog");
         fs::remove_dir_all(&catalog)?;
         fs::rename(old["analyst-0"].data_dir().join("catalog"), catalog)?;

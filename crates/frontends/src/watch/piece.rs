@@ -4,7 +4,9 @@ use std::io;
 use std::time::Instant;
 
 use blindmesh_node::Meta;
-use blindmesh_seal::{Anchor, Displaces, Mark, Marks, Part, Priority, Warrant, key_of_twin_note, merged_name};
+use blindmesh_seal::{
+    Anchor, Displaces, Mark, Marks, Part, Priority, Warrant, key_of_twin_note, merged_name,
+};
 
 use super::cards::Place;
 use super::cursors::{Earlier, Origin};
@@ -112,7 +114,8 @@ impl Piece {
 
     /// That is an empty file of its own.
     fn note_of_a_twin(&self) -> Meta {
-        let (file, marks) = (key_of_twin_note(self.number), Marks { before: 0, after: 0, follows_unmarked: false });
+        let (file, marks) =
+            (key_of_twin_note(self.number), Marks { before: 0, after: 0, follows_unmarked: false });
         let (marks, displaces, warrant) = (Some(marks), Some(self.displaces), self.warrant);
         let part = Some(Part { file, marks, displaces, warrant, ..Part::default() });
         Meta { part, written_ns: self.written_ns, priority: self.log, ..Meta::named(&merged_name(file)) }

@@ -318,7 +318,9 @@ impl Checker {
 
     /// Whether a listed log under this prefix has a hole, so that a file may have a gap.
     pub fn has_holes_under(&self, prefix: &str) -> bool {
-        producers_under(&self.store.roster(), self.store.id(), prefix).into_iter().any(|it| self.losses.lacks_any(it))
+        producers_under(&self.store.roster(), self.store.id(), prefix)
+            .into_iter()
+            .any(|it| self.losses.lacks_any(it))
     }
 
     /// What an admin could write off under this prefix.

@@ -17,5 +17,7 @@ pub(super) fn is_accounted_for(log: &impl Log, roster: &Roster, runs: &[Run], lo
             .any(|id| log.capsule(id).is_some_and(|it| roster.knew_of(it.heads(), loss) == Some(had_heard)))
     };
     let is_one_disk = runs.windows(2).all(|pair| log.last_era(&pair[0]) == log.last_era(&pair[1]));
-    is_one_disk && runs.iter().any(|run| knew(run.start, false) && knew(run.end - 1, true)) && Outboxes::of(log, &runs).are_whole()
+    is_one_disk
+        && runs.iter().any(|run| knew(run.start, false) && knew(run.end - 1, true))
+        && Outboxes::of(log, &runs).are_whole()
 }

@@ -13,7 +13,8 @@ pub use cipher::LabelCipher;
 pub use delta::{Base, Delta, MAX_DELTA_BYTES};
 pub use filing::Filing;
 pub use name::{
-    MAX_NAME_BYTES, aside_name, ending_start, escape_name, key_of_twin_note, merged_name, name_before_aside, unescape_name,
+    MAX_NAME_BYTES, aside_name, ending_start, escape_name, key_of_twin_note, merged_name, name_before_aside,
+    unescape_name,
 };
 pub use warrant::{Extent, Lineage, Warrant};
 

@@ -225,7 +225,7 @@ fn a_file_that_is_copied_slowly_and_then_deleted_names_its_copy_for_readers_to_w
     logger.remove("a.csv");
     assert_eq!(logger.rest(), 0);
     let [original, copy] = ["a.csv", "b.csv"].map(|name| logger.last_under(name).1.file);
-    assert_eq!(logger.last_under(&merged_name(original)).1.warrant, Some(Warrant::Twin(copy)));
+    assert_eq!(logger.last_under(&merged_name(!original)).1.warrant, Some(Warrant::Twin(copy)));
 }
 
 #[test]

@@ -207,7 +207,6 @@ impl Logger {
                 Some(Warrant::Within(first, rest)) if !(is_saved(first) && rest.is_none_or(is_saved)) => {
                     continue;
                 }
-                Some(Warrant::Twin(_)) if *name == merged_name(part.file) => continue,
                 _ => {}
             }
             let other = names.iter().find(|it| *it.0 != part.file && it.1 == name);
