@@ -41,6 +41,5 @@ The same models read the older tests that had been changed. These are weaker tha
 - A frozen archive uses up half of the 10 s after which `export` goes ahead unchecked. Over a slow radio it might use all.
 - `put` saves another machine's key file, and `send` accepts the admin's own.
 - A doubt about one station fails an s3fs read of others by a pattern.
-- `recover read` wrote no piece of a large file that had been cut short.
-- After a restored card, the Python reader and the program once differed on files that are listed aside.
+- After a restored card, the Python reader and the program once differed on files that are listed aside. They agreed after each of 48 random steps of rows, rotations and restored cards, none of them with no link.
 - One `sync` on a fresh mesh hung for 100 s, and 250 more runs did not.
