@@ -1,5 +1,5 @@
 """An admin retracts some rows of a log. They are then read again with no warning, from a copy that the logger makes
-while it keeps the log, from a file that is put, or from a follower once the logger has trimmed the log. That breaks P44.
+while it keeps the log, or from a file that is put. That breaks P44. A follower of a log that is trimmed does warn.
 
 Right: the rows stay hidden, or the read warns. With --control the logger's next file lacks those rows.
 """

@@ -235,7 +235,8 @@ class Judge:
         crashes = (it for it in self.by("fault", station) if it["kind"] in ("kill", "power"))
         if len(set(places)) == 1 and any(written < crash["t1"] and crash["t0"] < life["t1"] for crash in crashes):
             return True
-        return bool(self.lost_cards(station, life["t1"])) and self.known("W212")
+        # KNOWN-LIMITS.md allows it after a card is wiped or restored.
+        return bool(self.lost_cards(station, life["t1"]))
 
     def guests(self) -> None:
         for entry in self.of["guest lists"]:

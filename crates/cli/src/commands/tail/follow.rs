@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
+use blindmesh_frontends::watch::Compression;
 use blindmesh_node::{
     Arrived, Bookmark, Chosen, Doubts, Feed, Joint, MissingPart, ObjectId, ReadError, Reader, SavedAgain,
     StationName,
@@ -15,6 +16,7 @@ use futures_util::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
 
 use super::last::send_last_rows;
+use super::packed::{MAX_PACKED_BYTES, unpack};
 use super::rows::{Cutter, MAX_ROW_BYTES, NotRows, is_ending};
 use super::{Place, Reply, Tail};
 use crate::local::{Caller, Output};
@@ -256,34 +258,30 @@ impl Follower {
         is_retry: bool,
     ) -> Result<Found, ReadError> {
         let news = if is_retry { feed.owed(bookmark).await } else { feed.news(station, bookmark).await? };
-        let Chosen { objects, lacking } = match news {
+        let is_a_last_end = |joint: &Joint| self.ends.contains_key(joint) && !self.repeating.contains(joint);
+        let Chosen { objects, lacking, saved_again } = match news {
             Some(news) => {
-                feed.choose((station, bookmark), news, &|name| self.selection.has_name(name)).await?
+                feed.choose((station, bookmark), news, &|name| self.selection.has_name(name), is_a_last_end)
+                    .await?
             }
             None if is_retry => return Ok(Found::NoNews(None)),
             None => return Ok(Found::NoNews(feed.losses(station, bookmark).await?)),
         };
-        let coming: HashSet<_> = objects.iter().filter_map(|it| Some(it.joints()?.1)).collect();
-        let is_a_last_end = |joint: &Joint| self.ends.contains_key(joint) && !self.repeating.contains(joint);
-        let only_adds = |it: &Arrived| {
-            it.joints().is_some_and(|(start, _)| coming.contains(&start) || is_a_last_end(&start))
-        };
-        let saved_again = feed
-            .saved_again(
-                (station, bookmark),
-                &objects,
-                |it| !only_adds(it),
-                |name| self.selection.has_name(name),
-            )
-            .await?;
         let lack = |name| {
             format!(
                 "A file was moved to {name}, and not all its earlier rows were found. They will be printed if they \
                  arrive. `get` reads any that came long ago."
             )
         };
-        let warnings =
-            lacking.iter().map(lack).chain(saved_again.doubts.iter().map(ToString::to_string)).collect();
+        let mut warnings = Vec::from_iter(
+            lacking.iter().map(lack).chain(saved_again.doubts.iter().map(ToString::to_string)),
+        );
+        match feed.returns_among(station, &objects).await {
+            Ok(returns) => warnings.extend(returns.iter().map(ToString::to_string)),
+            Err(error) => {
+                warnings.push(format!("A new file of {station} was not searched for retracted rows: {error}"))
+            }
+        }
         Ok(Found::News(objects, saved_again, warnings))
     }
 
@@ -330,6 +328,12 @@ impl Follower {
         lead: Option<Lead>,
         output: &mut Output,
     ) -> Result<Option<MissingPart>> {
+        if let Some((how, _)) = Compression::of(&object.name)
+            && saved_again.was_made_unseen(object)
+            && object.size <= MAX_PACKED_BYTES
+        {
+            return self.send_packed_rows(feed, object, how, output).await.map(|()| None);
+        }
         let known = object.joints().and_then(|(start, _)| self.ends.get(&start)).cloned();
         let lead = match known.map(Ok).or(lead) {
             Some(lead) => lead,
@@ -377,6 +381,33 @@ impl Follower {
             self.repeating.extend(saved_again.may_go_on(object).then_some(end));
         }
         Ok(lack)
+    }
+
+    async fn send_packed_rows(
+        &mut self,
+        feed: &Feed,
+        object: &Arrived,
+        how: Compression,
+        output: &mut Output,
+    ) -> Result<()> {
+        let mut chunks = unpack(how, feed.read(object, 0..object.size).await?.into(), CHUNK_BYTES);
+        let (mut cutter, mut has_more) = (Cutter::at(0, false), true);
+        while has_more {
+            let chunk = chunks.recv().await;
+            has_more = chunk.is_some();
+            let lines = match chunk {
+                Some(chunk) => chunk.ok().and_then(|it| cutter.cut(&it).ok()),
+                None => Some(Vec::from_iter(cutter.unended())),
+            };
+            let Some(lines) = lines else { return self.warn(NotRows::words(&object.name), output).await };
+            for line in lines {
+                match line.to_row(&object.name, object.file) {
+                    Some(row) => output.message(&Reply::Row(row)).await?,
+                    None => self.warn(NotRows::words(&format!("Some of {}", object.name)), output).await?,
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Says each loss once.

@@ -1,0 +1,7 @@
+# K23: a lazy read omits a warning of unproved order
+
+**Found by** the model that wrote lazy reads, and reproduced on real processes. The bug is open.
+
+**Cause, from reading the code.** `is_before` in `excerpt/needs.rs` takes all of an era with lesser ordinals for earlier. The whole catalog asks for a chain of lives, which a rotten note in the outbox breaks within one era.
+
+**What could be done.** To see the break, a lazy read would have to fetch every life that it skips. It is cheaper for the gateway to begin a new era when it has lost that note, since a lazy read already asks for proof between eras.
