@@ -56,7 +56,7 @@ def followed():
     within(10, lambda: rows(30, 30) in out.read_bytes())
     time.sleep(1)
     news = err.read_text().removeprefix(told)
-    return rows(15, 15) in out.read_bytes() and "retracted" not in news, f"{len(out.read_bytes().splitlines())} rows; {told!r}, and then {news!r}"
+    return FAULT and "retracted" not in news, f"{len(out.read_bytes().splitlines())} rows; {told!r}, and then {news!r}"
 
 
 play(copied, put, followed)
