@@ -30,7 +30,6 @@ The same models read the older tests that had been changed. These are weaker tha
 | Where | What it no longer checks |
 |---|---|
 | `watch/tests/succession.rs` and `histories/src/rows.rs` | They accept that a log which grew and was corrected stays listed, with a warning, as [the rule of leaving](leaving-a-listing.md) has it. |
-| `upgrade/folders.rs` | The laptop on a full disk lists the files first. Only that of `3246982c` needs to. |
 | About thirty set-ups | They let all archives meet first, or switch the check at a start off. That hides stalls such as `dark5`. |
 
 ## Leads that nobody has followed
@@ -39,6 +38,5 @@ The same models read the older tests that had been changed. These are weaker tha
 - A frozen archive uses up half of the 10 s after which `export` goes ahead unchecked. Over a slow radio it might use all.
 - `put` saves another machine's key file, and `send` accepts the admin's own.
 - A doubt about one station fails an s3fs read of others by a pattern.
-- `recover read` wrote no piece of a large file that had been cut short.
-- After a restored card, the Python reader and the program once differed on files that are listed aside.
+- After a restored card, the Python reader and the program once differed on files that are listed aside. They agreed after each of 48 random steps of rows, rotations and restored cards, none of them with no link.
 - One `sync` on a fresh mesh hung for 100 s, and 250 more runs did not.

@@ -4,6 +4,7 @@
 //! returns can be turned only into an [`Answer`], so the bytes never travel without their doubts.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use blindmesh_seal::{Displaces, Dot, ONE_OUTBOX, ObjectId, Priority, name_before_aside};
 
@@ -308,11 +309,15 @@ impl<'a> Choice<'a> {
 
     /// For a listing, which has the doubts of its own check beside these.
     ///
-    /// A year's file can have half a million parts, so they are gone through only if some could be hidden. A gap
-    /// is then not told of by name. But it is a hole in its producer's log, which the check does tell of.
+    /// A year's file can have half a million parts, so they are gone through only if some could be hidden. A
+    /// listing asks for its [`gaps`](Self::gaps) where there may be any.
     pub fn list(self) -> Result<Answer<Stat>> {
         let stat = self.parts.stat()?;
         Ok(Answer { value: stat, doubts: self.doubts()? })
+    }
+
+    pub fn gaps(&self) -> Result<Vec<Range<u64>>> {
+        Ok(self.parts.layout()?.gaps().collect())
     }
 
     /// Nothing that is absent can replace a version that was asked for by its id. But a node that hears no

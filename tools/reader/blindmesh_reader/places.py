@@ -129,8 +129,8 @@ class Places:
 
     def unsettled_merges(self, end: Part) -> list[bytes]:
         """The id of each warning that another file may have this one's rows, as its gateway said."""
-        markers = (it for it in self._ends.get(file_of(end), {}).values() if _is_merged(it) or _warrant(it) == "twin")
-        markers = (it for it in markers if it is end or _is_merged(it) and _warrant(end) != "twin")
+        markers = self._markers(end) + [end] * (_warrant(end) == "twin" and not _is_merged(end))
+        markers = [it for it in markers if it is end or _warrant(end) != "twin"]
         bearing = (it for it in markers if not it.label.warrant or self._has_rows_listed(it))
         ids = (it.id if it.label.warrant else derive("blindmesh/4 bare merges", it.producer) for it in bearing)
         return [id for id in ids if not self._is.is_settled(id)]
@@ -146,8 +146,12 @@ class Places:
                     found.append(shown)
         return found
 
+    def _markers(self, end: Part) -> list[Part]:
+        keys = [end.label.part.file, 2**64 - 1 - end.label.part.file] if end.label.part else []
+        return [it for key in keys for it in self._ends.get((end.producer, key), {}).values() if _is_merged(it)]
+
     def _sequels(self, end: Part) -> list[Part]:
-        keys = (key for it in self._ends[file_of(end)].values() if _is_merged(it) for key in _other_keys(it))
+        keys = (key for it in self._markers(end) for key in _other_keys(it))
         merges = [it for key in keys for it in self._ends.get((end.producer, key), {}).values()]
         heirs = [it for it, *_ in self._heirs(end)]
         return [it for it in [self._successor(end)[0], *heirs, *merges] if it and file_of(it)]

@@ -106,14 +106,21 @@ impl Station {
     }
 
     /// Syncs the gateway until a new mirror of the station has just these files. A file that is aside has `~` after
-    /// the name that it had. Returns how many are warned of, as having rows that another may have too.
+    /// the name that it had. Returns how many warnings there are of rows that two files may share. It allows no other.
     pub fn wait_to_list(&self, expected: &[(&str, &str)]) -> Result<usize> {
         let said = self.warnings_once_it_lists(expected)?;
         assert!(said.lines().all(|line| line.contains("may have rows that")), "{said}");
         Ok(said.lines().count())
     }
 
-    /// The same, but returns all that the mirror says.
+    /// The same, but the one warning must be of a guess under just this name.
+    pub fn wait_to_list_with_a_guess(&self, expected: &[(&str, &str)], name: &str) -> Result<()> {
+        let said = self.warnings_once_it_lists(expected)?;
+        let warning = format!("not listed under gateway-0/{name}, because the gateway guessed");
+        assert!(said.lines().count() == 1 && said.contains(&warning), "{said}");
+        Ok(())
+    }
+
     pub fn warnings_once_it_lists(&self, expected: &[(&str, &str)]) -> Result<String> {
         let mut expected =
             Vec::from_iter(expected.iter().map(|&(name, text)| (name.to_owned(), text.to_owned())));

@@ -4,7 +4,9 @@ use std::io;
 use std::time::Instant;
 
 use blindmesh_node::Meta;
-use blindmesh_seal::{Anchor, Displaces, Mark, Marks, Part, Priority, Warrant};
+use blindmesh_seal::{
+    Anchor, Displaces, Mark, Marks, Part, Priority, Warrant, key_of_twin_note, merged_name,
+};
 
 use super::cards::Place;
 use super::cursors::{Earlier, Origin};
@@ -85,6 +87,9 @@ impl Piece {
 
     /// What to say of its object.
     pub fn meta(&self, key: &DigestKey) -> Meta {
+        if matches!(self.warrant, Some(Warrant::Twin(_))) && self.name == merged_name(self.number) {
+            return self.note_of_a_twin();
+        }
         let offset = self.earlier.len + self.from.len;
         let follows_unmarked = self.earlier.is_unmarked_up_to(self.from.len, self.origin);
         let marks = Some(Marks { before: self.before, after: self.after, follows_unmarked });
@@ -108,6 +113,15 @@ impl Piece {
             priority: self.log,
             ..Meta::named(&self.name)
         }
+    }
+
+    /// That is an empty file of its own.
+    fn note_of_a_twin(&self) -> Meta {
+        let (file, marks) =
+            (key_of_twin_note(self.number), Marks { before: 0, after: 0, follows_unmarked: false });
+        let (marks, displaces, warrant) = (Some(marks), Some(self.displaces), self.warrant);
+        let part = Some(Part { file, marks, displaces, warrant, ..Part::default() });
+        Meta { part, written_ns: self.written_ns, priority: self.log, ..Meta::named(&merged_name(file)) }
     }
 
     /// Starts to read it.

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindmesh_seal::{EraId, MachineId, ObjectId, name_before_aside};
+use blindmesh_seal::{EraId, MachineId, ObjectId, key_of_twin_note, name_before_aside};
 use rangemap::RangeSet;
 
 use super::log::{LIFE_POSITIONS, Log, Unread};
@@ -196,6 +196,7 @@ impl Knowledge {
         let has_heirs = choice.overlap(reach)?.is_some();
         let (answer, last) = (choice.read(&self.holes)?, again.into_last());
         grounds.files.extend(other_files_of(&last));
+        grounds.files.extend(last.key_of_file().map(key_of_twin_note));
         has_no_horizon |= !other_files_of(&last).is_empty();
         let may_be_cleared = |doubt: &Doubt| {
             matches!(doubt, Doubt::Conflict(_) | Doubt::Absent(_) | Doubt::Flaw(_, Flaw::Twin(..)))

@@ -12,6 +12,7 @@ mod losses;
 mod moves;
 mod neighbours;
 mod recent;
+mod returns;
 mod saved_again;
 mod taken_up;
 

@@ -357,6 +357,13 @@ impl Losses {
         doubts
     }
 
+    /// Whether anything that a producer saved before its last batch has yet to come, or never will.
+    pub fn lacks_any(&self, producer: MachineId) -> bool {
+        let mut runs = self.logs.trusted_runs(producer);
+        runs.retain(|run| !run.is_of_losses());
+        !Outboxes::of(&Listed(self, producer), &runs).are_whole()
+    }
+
     /// A producer's runs, and their holes.
     fn log_of(&self, producer: MachineId) -> (Vec<Run>, Vec<Hole>) {
         let (runs, unsent) = (self.logs.trusted_runs(producer), [self.logs.unsent_account(producer)]);

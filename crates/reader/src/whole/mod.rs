@@ -315,6 +315,13 @@ impl Checker {
         self.store.roster().archives().map(|archive| archive.id).collect()
     }
 
+    /// Whether a listed log under this prefix has a hole, so that a file may have a gap.
+    pub fn has_holes_under(&self, prefix: &str) -> bool {
+        producers_under(&self.store.roster(), self.store.id(), prefix)
+            .into_iter()
+            .any(|it| self.losses.lacks_any(it))
+    }
+
     /// What an admin could write off under this prefix.
     pub async fn losses(&self, prefix: &str) -> Result<Vec<Loss>> {
         let producers = producers_under(&self.store.roster(), self.store.id(), prefix);

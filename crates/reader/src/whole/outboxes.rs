@@ -113,6 +113,11 @@ impl Outboxes {
         Self { present: present.map(|(_, index)| index), all, gaps }
     }
 
+    /// Whether all has come that was saved before their last batches.
+    pub fn are_whole(&self) -> bool {
+        self.gaps.is_empty() && self.overtaken().is_empty()
+    }
+
     pub fn gaps(&self) -> impl Iterator<Item = (Range<u64>, Run)> {
         self.gaps.iter().cloned()
     }

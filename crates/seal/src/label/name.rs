@@ -76,6 +76,12 @@ pub fn merged_name(file: u64) -> String {
     format!(".merged/{file:016x}")
 }
 
+/// The key under which a gateway notes that a file has a twin. An earlier reader would take any marker with the file's own
+/// key for a merge, and leave the file out.
+pub fn key_of_twin_note(file: u64) -> u64 {
+    !file
+}
+
 /// The name and key that [`aside_name`] gives this name for, if there are any.
 pub fn name_before_aside(aside: &str) -> Option<(String, u64)> {
     let (stem, ending) = aside.split_at(ending_start(aside));

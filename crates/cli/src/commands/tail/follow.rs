@@ -271,8 +271,15 @@ impl Follower {
                  arrive. `get` reads any that came long ago."
             )
         };
-        let warnings =
-            lacking.iter().map(lack).chain(saved_again.doubts.iter().map(ToString::to_string)).collect();
+        let mut warnings = Vec::from_iter(
+            lacking.iter().map(lack).chain(saved_again.doubts.iter().map(ToString::to_string)),
+        );
+        match feed.returns_among(station, &objects).await {
+            Ok(returns) => warnings.extend(returns.iter().map(ToString::to_string)),
+            Err(error) => {
+                warnings.push(format!("A new file of {station} was not searched for retracted rows: {error}"))
+            }
+        }
         Ok(Found::News(objects, saved_again, warnings))
     }
 
