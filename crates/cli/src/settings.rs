@@ -31,7 +31,7 @@ pub struct Settings {
     // hides the line from the kernel, which costs a gateway its window and an archive its pacing. Set it only
     // where a direct dial cannot get out. See journal/transport.md and journal/one-budget.md.
     /// Dial everything through this proxy
-    #[arg(long, value_name = "socks5://ADDR", value_parser = proxy)]
+    #[arg(long, value_name = "socks5://ADDR", value_parser = ProxyParser)]
     proxy: Option<String>,
     // Spares the two to four seconds of measuring at each start, and cut `home-servers`' p99 wait from 17.9 s
     // to 17.3. Off, since measuring needs no operator and does nearly as well. Set it where a provider lets
@@ -379,9 +379,32 @@ fn address_or_port(text: &str, ip: Ipv4Addr) -> Result<SocketAddr> {
     }
 }
 
-fn proxy(text: &str) -> Result<String> {
-    let address = text.strip_prefix("socks5://").or(text.strip_prefix("socks5h://"));
-    Ok(address.context("expected socks5://HOST:PORT")?.trim_end_matches('/').to_owned())
+/// A plain function's error would quote the value, which may have a password in it.
+#[derive(Clone)]
+struct ProxyParser;
+
+impl clap::builder::TypedValueParser for ProxyParser {
+    type Value = String;
+
+    fn parse_ref(
+        &self,
+        _: &clap::Command,
+        _: Option<&clap::Arg>,
+        value: &std::ffi::OsStr,
+    ) -> Result<String, clap::Error> {
+        let text = value.to_string_lossy();
+        let address = text.strip_prefix("socks5://").or(text.strip_prefix("socks5h://"));
+        let is_host_and_port = |address: &&str| {
+            let (host, port) = address.rsplit_once(':').unwrap_or_default();
+            !host.is_empty() && !host.contains(['@', '/']) && port.parse::<u16>().is_ok()
+        };
+        address.map(|it| it.trim_end_matches('/')).filter(is_host_and_port).map(str::to_owned).ok_or_else(
+            || {
+                let why = "invalid value for '--proxy': expected socks5://HOST:PORT, with no login\n";
+                clap::Error::raw(clap::error::ErrorKind::ValueValidation, why)
+            },
+        )
+    }
 }
 
 fn keep(text: String) -> Keep {

@@ -235,6 +235,14 @@ impl Roster {
         Ok(())
     }
 
+    /// Whether only these admins, or former ones, have put a gateway in another's place.
+    pub fn is_replacement_by(&self, gateway: MachineId, admins: &[MachineId]) -> bool {
+        let view = self.view();
+        let mut admitters = view.valid_grants_to(gateway).map(|grant| self.graph().admitter(grant));
+        self.station_of(gateway).place > 0
+            && admitters.all(|it| admins.contains(&it) || !view.has_authority(it))
+    }
+
     /// Notes what an admission by these admins does, beyond adding a machine with a name of its own.
     fn account_for_admission(
         &self,

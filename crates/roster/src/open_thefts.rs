@@ -2,20 +2,31 @@
 //!
 //! A revocation must not wait for that answer. But a plain removal trusts all that had arrived, a thief's data too. So
 //! its record says that the question is open, until an admin in office cuts the machine off, or denies the theft.
+//! It is as open if no admin in office has spoken at all: a restatement does not ask, and a former admin may be the thief.
 
 use blindmesh_seal::{MachineId, Signer};
 
+use crate::account::Machines;
 use crate::past::Index;
-use crate::trust::statements;
+use crate::theft::unless_full;
+use crate::trust::{Decisions, statements};
+use crate::view::View;
 use crate::{Deed, Error, Record, Roster, Trust};
 
 impl Roster {
     /// The machines that are out, of which something is trusted, and of which that question stands.
     pub fn open_thefts(&self) -> Vec<MachineId> {
-        let (graph, view) = (self.graph(), self.view());
-        let answers = Vec::from_iter(
-            statements(&view, &self.state().decisions.heeded).filter(|(_, record)| is_answer(record)),
-        );
+        self.thefts_open_by(&self.view(), &self.state().decisions)
+    }
+
+    fn thefts_open_by(&self, view: &View<'_>, decisions: &Decisions) -> Vec<MachineId> {
+        let (graph, mut answers, mut judged) = (self.graph(), Vec::new(), Machines::new());
+        for (index, record) in statements(view, &decisions.heeded) {
+            if is_answer(record) {
+                answers.push((index, record));
+            }
+            judged.extend(self.judged_in(record));
+        }
         let is_answered = |machine: MachineId, removal: Index| {
             answers.iter().any(|&(answer, record)| {
                 // One that the removal had seen is about an earlier time at which the machine was out.
@@ -25,10 +36,40 @@ impl Roster {
         let is_open = |&machine: &MachineId| {
             let mut asking =
                 view.standing_removals(machine).filter(|&it| graph.record(it).leaves_theft_open());
-            asking.any(|removal| !is_answered(machine, removal))
-                && self.trusted(machine).is_some_and(|runs| !runs.is_empty())
+            (!judged.contains(&machine) || asking.any(|removal| !is_answered(machine, removal)))
+                && decisions.said(graph, machine).next().is_some()
         };
-        graph.removals.keys().copied().filter(is_open).collect()
+        self.machines().map(|it| it.id).filter(|&it| self.member(it).is_none()).filter(is_open).collect()
+    }
+
+    /// The machines of which an operator has said in this record what is trusted. The recovery key's plain vouchings
+    /// only carry trust forward.
+    fn judged_in<'a>(&self, record: &'a Record) -> impl Iterator<Item = MachineId> + use<'a> {
+        let is_judgement = match record.deed() {
+            Deed::Remove { .. } => true,
+            Deed::Vouch { .. } => record.is_wary() || record.author() != self.recovery_id(),
+            // The first release asked nobody.
+            Deed::Restate { .. } => record.is_version_1(),
+            _ => false,
+        };
+        record.deed().runs().iter().filter(move |_| is_judgement).map(|it| it.machine)
+    }
+
+    /// The machines that these admins have judged, and of which no question stands while they are heeded.
+    pub fn thefts_answered_by(&self, admins: &[MachineId]) -> Vec<MachineId> {
+        let (view, admins) = (self.view(), Machines::from_iter(admins.iter().copied()));
+        let with = Decisions::heeding(&view, |admin| view.has_authority(admin) || admins.contains(&admin));
+        let open = self.thefts_open_by(&view, &with);
+        let judged: Machines = statements(&view, &admins).flat_map(|(_, it)| self.judged_in(it)).collect();
+        judged.into_iter().filter(|it| !open.contains(it)).collect()
+    }
+
+    /// Gives again, once those admins are out, the answers that [have ended with them](Self::thefts_answered_by).
+    pub fn keep_answers(&mut self, signer: &Signer, answered: &[MachineId]) -> Result<(), Error> {
+        let mut lapsed = self.open_thefts();
+        // A denial vouches for a run, which must not overrule a cut-off.
+        lapsed.retain(|&it| answered.contains(&it) && self.overridden_cutoffs(it).next().is_none());
+        unless_full(self.deny_theft(signer, &lapsed))
     }
 
     /// Says that these machines, which are out, were not stolen. That trusts nothing new, and needs no new generation.

@@ -79,6 +79,10 @@ pub enum AdminError {
     )]
     Unsent { name: String, objects: u64 },
     #[error(
+        "a laptop that removes itself cannot say what stays trusted, so all that {0} wrote would become suspect. Run this on another admin's laptop. Or add --force, and have that admin run `blindmesh vouch {0}`"
+    )]
+    RetiringItself(String),
+    #[error(
         "too few archives would be left answering to hand the list over, since these do not: {}. Bring them back, or remove them all with --force",
         .0.join(", ")
     )]

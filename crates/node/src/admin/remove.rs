@@ -72,6 +72,8 @@ pub struct Risks {
     pub last_to_open: Vec<String>,
     /// The gateways that go, and last said that they had so many objects which have not arrived.
     pub unsent: BTreeMap<String, u64>,
+    /// All the gateways that go. Only its own card can show that one has saved nothing since it last spoke.
+    pub may_have_unsent: Vec<String>,
 }
 
 /// A removal that is ready to be signed.
@@ -84,6 +86,8 @@ pub struct RemovalPlan {
     trusted: Vec<Trust>,
     kept_deeds: Option<Deeds>,
     not_stolen: Vec<MachineId>,
+    /// The machines for whose theft only the admins that go have answered, if their word is to stand.
+    kept_answers: Vec<MachineId>,
     unheard: Option<Unheard>,
     /// How long its checks may wait. A removal that is forced has none.
     checks_within: Option<Duration>,
@@ -142,7 +146,8 @@ impl Admin {
         }
         let archives = Vec::from_iter(roster.archives().map(|it| it.id).filter(|it| leaving.contains(it)));
         let unheard = if removal.force { self.note_for(&archives, removal.timeout).await } else { None };
-        let mut risks = Risks { may_lose_writes: false, last_to_open, unsent };
+        let may_have_unsent = names_of(&roster, gateways_among(&roster, &leaving));
+        let mut risks = Risks { may_lose_writes: false, last_to_open, unsent, may_have_unsent };
         if let Some(unheard) = unheard.clone() {
             let (mut after, nothing) = (roster.clone(), |&machine| Trust { machine, tips: [].into() });
             after.note_unheard(&self.cx.signer, unheard)?;
@@ -171,7 +176,15 @@ impl Admin {
                 }
                 tips => tips?,
             };
-            tallies.push(self.tally(machine, &tips).await);
+            let mut tally = self.tally(machine, &tips).await;
+            // A record that removes its own author says nothing of what is trusted.
+            if leaving.contains(&self.id()) && roster.member(machine).is_some() && tally.trusted > 0 {
+                if needs_proof {
+                    return Err(AdminError::RetiringItself(tally.name).into());
+                }
+                tally = self.tally(machine, &[]).await;
+            }
+            tallies.push(tally);
             trusted.push(Trust { machine, tips: tips.into() });
         }
         let adopted =
@@ -187,6 +200,9 @@ impl Admin {
             describe(&roster, whom.staying.clone()).into_iter().map(|it| (it.role, it.name)).collect();
         let machines = describe(&roster, [&leaving[..], &whom.staying].concat());
 
+        let is_believed = (removal.keep_deeds || removal.not_stolen) && !leaving.contains(&self.id());
+        let believed = if removal.keep_deeds { &admins } else { &named };
+        let kept_answers = if is_believed { roster.thefts_answered_by(believed) } else { Vec::new() };
         let kept_deeds = removal.keep_deeds.then(|| deeds.clone());
         let ended = roster.deeds_ended_by(&admins, &[]);
         let deeds = self.outline_deeds(&roster, (&deeds, &ended), removal.keep_deeds).await?;
@@ -205,16 +221,24 @@ impl Admin {
             ),
         };
         let checks_within = (!removal.force).then_some(removal.timeout);
-        Ok(RemovalPlan { outline, roster, whom, trusted, kept_deeds, not_stolen, unheard, checks_within })
+        Ok(RemovalPlan {
+            outline,
+            roster,
+            whom,
+            trusted,
+            kept_deeds,
+            not_stolen,
+            kept_answers,
+            unheard,
+            checks_within,
+        })
     }
 
-    /// How many objects each of these gateways has waiting, as far as its last report has reached this laptop.
+    /// How many objects each of these gateways has waiting, as far as its last report or letter has reached this laptop.
     pub(super) fn unsent_of(&self, roster: &Roster, leaving: &[MachineId]) -> BTreeMap<String, u64> {
-        let contacts = self.driver.with_engine(|engine, now| engine.contacts(now)).into_iter();
-        let reports = contacts
-            .filter(|it| leaving.contains(&it.id))
-            .filter_map(|it| Some((it.id, it.report?.waiting_objects)));
-        reports.filter(|it| it.1 > 0).map(|(id, objects)| (roster.name_of(id).to_string(), objects)).collect()
+        let unsent =
+            |id| (roster.name_of(id).to_string(), self.driver.with_engine(|it, now| it.unsent_of(id, now)));
+        gateways_among(roster, leaving).into_iter().map(unsent).filter(|it| it.1 > 0).collect()
     }
 
     /// Who chose to trust fewer than so many of a machine's objects, and how many.
@@ -239,8 +263,17 @@ impl Admin {
             }
         }
         self.run(move |this| {
-            let RemovalPlan { mut roster, whom, trusted, kept_deeds, not_stolen, outline, unheard, .. } =
-                plan;
+            let RemovalPlan {
+                mut roster,
+                whom,
+                trusted,
+                kept_deeds,
+                not_stolen,
+                kept_answers,
+                outline,
+                unheard,
+                ..
+            } = plan;
             let only_answers = trusted.is_empty() && kept_deeds.is_none() && !not_stolen.is_empty();
             roster.deny_theft(&this.cx.signer, &not_stolen)?;
             if let Some(unheard) = unheard {
@@ -252,6 +285,7 @@ impl Admin {
             if let Some(deeds) = kept_deeds {
                 roster.adopt(&this.cx.signer, &deeds)?;
             }
+            roster.keep_answers(&this.cx.signer, &kept_answers)?;
             roster.absorb(&this.driver.roster())?;
             // Both records travel together, so that no gateway is left without a generation in between.
             let generation = if roster.is_admin(this.id()) && !only_answers {
@@ -286,6 +320,14 @@ impl Admin {
         };
         Ok((archives.len() >= COPIES).then(|| archives[..COPIES - 1].to_vec()))
     }
+}
+
+pub(super) fn gateways_among(roster: &Roster, machines: &[MachineId]) -> Vec<MachineId> {
+    machines
+        .iter()
+        .copied()
+        .filter(|&id| roster.member(id).is_some_and(|it| it.role == Role::Gateway))
+        .collect()
 }
 
 impl RemovalPlan {

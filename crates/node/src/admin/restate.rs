@@ -7,9 +7,9 @@ use blindmesh_seal::{GenerationId, MachineId};
 use blindmesh_unseal::RecoveryKey;
 use serde::{Deserialize, Serialize};
 
-use super::remove::A_GLANCE;
+use super::remove::{A_GLANCE, gateways_among};
 use super::unheard::may_lose_writes;
-use super::{Admin, AdminError, DeedsOutline, Described, Risks, describe, find_all, names_of};
+use super::{Admin, AdminError, DeedsOutline, Described, Risks, Tally, describe, find_all, names_of};
 use crate::Result;
 
 /// What an operator asks for.
@@ -41,6 +41,9 @@ pub struct RestatementOutline {
     pub staying_out: Vec<(Role, String)>,
     /// Machines with more trusted runs than it can carry forward. The shortest become suspect.
     pub losing_trust: Vec<(Role, String)>,
+    /// What it trusts of the members that it leaves out, and of the removed machines that it cuts off.
+    #[serde(default)]
+    pub tallies: Vec<Tally>,
     /// Every machine in those lists, with its id and who admitted it.
     pub machines: Vec<Described>,
     /// What else the admins that it leaves out have signed.
@@ -59,7 +62,10 @@ pub struct RestatementPlan {
     roster: Roster,
     whom: blindmesh_roster::RestatementPlan,
     trusted: Vec<Trust>,
+    /// The gateways that were named, and that the thief may have put in others' places and removed again.
+    cut_off: Vec<Trust>,
     kept_deeds: Option<Deeds>,
+    kept_answers: Vec<MachineId>,
     unheard: Option<Unheard>,
 }
 
@@ -70,6 +76,9 @@ pub struct Restated {
     pub members: usize,
     /// The generation that came with it.
     pub generation: GenerationId,
+    /// The machines of which an admin has yet to say whether they were stolen.
+    #[serde(default)]
+    pub theft_unanswered: Vec<String>,
 }
 
 impl Admin {
@@ -105,38 +114,81 @@ impl Admin {
         let last_to_open =
             names_of(&roster, self.last_to_open(&roster, &leaving, asked.timeout.min(A_GLANCE)).await);
         let unsent = self.unsent_of(&roster, &leaving);
+        let may_have_unsent = names_of(&roster, gateways_among(&roster, &leaving));
+        let planted =
+            deeds.removed.iter().filter(|it| without.contains(it) && roster.is_replacement_by(**it, &admins));
+        let cut_off = Vec::from_iter(planted.map(|&machine| Trust { machine, tips: [].into() }));
+        let mut tallies = Vec::from_iter(cut_off.iter().map(|it| self.count(it.machine, &[])));
+        for Trust { machine, .. } in &cut_off {
+            deeds.removed.remove(machine);
+            deeds.trust.remove(machine);
+        }
         let mut trusted = Vec::new();
         for machine in leaving {
             let tips =
                 self.tips(machine, &self.usual_cutoff(&roster, &deeds, machine), &[], &announced).await?;
+            tallies.push(self.count(machine, &tips));
             trusted.push(Trust { machine, tips: tips.into() });
         }
         let mut after = roster.clone();
         after.restate(&recovery.signer(), stay, trusted.clone())?;
         unheard.iter().try_for_each(|it| after.note_unheard(&recovery.signer(), it.clone()))?;
         let outline = RestatementOutline {
-            risks: Risks { may_lose_writes: may_lose_writes(&roster, &after), last_to_open, unsent },
+            risks: Risks {
+                may_lose_writes: may_lose_writes(&roster, &after),
+                last_to_open,
+                unsent,
+                may_have_unsent,
+            },
+            tallies,
             losing_trust: losing_trust(&roster, &after, &trusted, &deeds),
             deeds: self.outline_deeds(&roster, (&deeds, &ended), asked.keep_deeds).await?,
             ..outline(&roster, stay)
         };
         self.add_landmarks(&mut trusted).await;
         let kept_deeds = asked.keep_deeds.then_some(deeds);
-        Ok(RestatementPlan { outline, recovery, roster, whom, trusted, kept_deeds, unheard })
+        let kept_answers = if asked.keep_deeds { roster.thefts_answered_by(&admins) } else { Vec::new() };
+        Ok(RestatementPlan {
+            outline,
+            recovery,
+            roster,
+            whom,
+            trusted,
+            cut_off,
+            kept_deeds,
+            kept_answers,
+            unheard,
+        })
     }
 
     /// Signs the restatement, makes this machine an admin, and mints a generation.
     pub async fn restate(&self, plan: RestatementPlan) -> Result<Restated> {
         self.run(move |this| {
-            let RestatementPlan { recovery, mut roster, whom, trusted, kept_deeds, unheard, .. } = plan;
+            let RestatementPlan {
+                recovery,
+                mut roster,
+                whom,
+                trusted,
+                cut_off,
+                kept_deeds,
+                kept_answers,
+                unheard,
+                ..
+            } = plan;
             let signer = recovery.signer();
             unheard.into_iter().try_for_each(|it| roster.note_unheard(&signer, it))?;
             roster.restate_as_planned(&signer, &whom, trusted)?;
             if let Some(deeds) = kept_deeds {
                 roster.adopt(&signer, &deeds)?;
             }
+            if !cut_off.is_empty() {
+                roster.cut_off(&signer, cut_off)?;
+            }
+            roster.keep_answers(&signer, &kept_answers)?;
             let generation = this.authority.mint_on(&roster, &signer)?;
-            Ok(Restated { members: this.driver.roster().members().count(), generation })
+            let theft_unanswered =
+                roster.open_thefts().into_iter().map(|it| roster.unambiguous_name(it)).collect();
+            Ok(Restated { members: this.driver.roster().members().count(), generation, theft_unanswered })
         })
         .await
     }

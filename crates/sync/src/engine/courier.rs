@@ -60,12 +60,16 @@ impl Engine {
         Ok(())
     }
 
-    /// Takes a letter's alarms: its author's, and this machine's.
+    /// Takes a letter's alarms, its author's and this machine's, and notes what its author has waiting.
     pub fn take_alarms(&mut self, now: Now, letter: &Letter) {
         self.begin_activity(now);
         self.side.with_publisher(|it| {
             it.on_carried_alarms(cx!(self), letter.alarms.as_deref().unwrap_or_default())
         });
+        let is_from_gateway = self.roster.member(letter.author).is_some_and(|it| it.role == Role::Gateway);
+        if self.role != Role::Gateway && is_from_gateway && letter.is_signed() {
+            self.reports.on_letter(cx!(self), letter.author, letter.all_waiting().cloned().collect());
+        }
         let Some(alarm) = letter.alarm() else { return };
         if let Side::Gateway { publisher } = &mut self.side {
             publisher.carry_alarm(cx!(self), letter.author, alarm);

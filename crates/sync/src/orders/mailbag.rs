@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindmesh_roster::{Role, Roster};
+use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::MachineId;
 
 use super::{Attachment, Description, Mail, Order, OrderId, Paper};
@@ -76,9 +76,11 @@ impl Slot {
         match self {
             Self::Description(machine) => roster.member(machine).is_some(),
             Self::Transcript(id) => roster.is_admin(id.author),
+            // A void gateway may be readmitted, and a cancellation must be able to get there first.
             Self::Order(gateway, id) => {
                 roster.is_admin(id.author)
-                    && roster.member(gateway).is_some_and(|it| it.role == Role::Gateway)
+                    && matches!(roster.standing(gateway), Standing::Member | Standing::Void)
+                    && roster.machine(gateway).is_some_and(|it| it.role == Role::Gateway)
             }
         }
     }

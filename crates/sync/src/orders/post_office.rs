@@ -37,6 +37,7 @@ pub(crate) struct PostOffice {
     bag: Mailbag,
     drawer: Drawer,
     /// On a laptop: the orders and transcripts of admins who are out, and the orders to gateways that are. None is passed on.
+    /// On an archive too: what says that an order to such a gateway has ended.
     lapsed: Vec<Mail>,
     /// How many of those have been cancelled since the start.
     lapsed_cancellations: u64,
@@ -90,6 +91,10 @@ pub struct PostalState {
     pub progress: [u64; 4],
 }
 
+fn is_cancellation(mail: &Mail) -> bool {
+    mail.order().is_some_and(|order| order.stage == Stage::Cancelled)
+}
+
 /// What the node asks.
 impl PostOffice {
     /// Blocks.
@@ -130,7 +135,7 @@ impl PostOffice {
     }
 
     pub fn lapsed(&self) -> impl Iterator<Item = &Mail> {
-        self.lapsed.iter()
+        self.lapsed.iter().filter(|mail| mail.description().is_none())
     }
 
     pub fn drawer(&self) -> impl Iterator<Item = &Mail> {
@@ -171,11 +176,7 @@ impl PostOffice {
 
     /// Takes what this machine has signed: all of it, or none.
     pub fn post(&mut self, cx: &mut Cx, mail: &[Mail]) -> Result<(), NoRoom> {
-        let cancels_lapsed = |it: &Mail| {
-            it.order().is_some_and(|order| {
-                order.stage == Stage::Cancelled && cx.roster.member(order.gateway).is_none()
-            })
-        };
+        let cancels_lapsed = |it: &Mail| is_cancellation(it) && !Slot::of(it).is_allowed_by(cx.roster);
         let (aside, mail): (Vec<_>, Vec<_>) = mail.iter().cloned().partition(cancels_lapsed);
         let mut bag = self.bag.clone();
         if mail.iter().any(|it| bag.add(cx.roster, it, || true) == Verdict::Unfit) {
@@ -420,24 +421,27 @@ impl PostOffice {
 
     fn drop_lapsed(&mut self, cx: &Cx) {
         let dropped = self.bag.drop_lapsed(cx.roster);
-        if cx.role == Role::Analyst {
-            self.lapsed.extend(dropped.into_iter().filter(|mail| mail.description().is_none()));
-            // Their author or their gateway may be back.
-            for mail in std::mem::take(&mut self.lapsed) {
-                if !Slot::of(&mail).is_allowed_by(cx.roster)
-                    || self.bag.add(cx.roster, &mail, || true) == Verdict::Unfit
-                {
-                    self.lapsed.push(mail);
-                } else if mail.author() == cx.me() {
-                    self.drawer.account_for(&self.bag, &mail);
-                }
+        let is_kept = |mail: &Mail| {
+            // A laptop that was shut all the while would bring the order back with its gateway.
+            let tells_of_an_end = is_cancellation(mail) && cx.roster.is_admin(mail.author())
+                || mail.description().is_some_and(|it| it.docket.ended_count() > 0);
+            // Only its author would know if an order were cancelled while its gateway is removed.
+            let is_listed = mail.author() == cx.me() || !cx.roster.is_admin(mail.author());
+            tells_of_an_end || cx.role == Role::Analyst && mail.description().is_none() && is_listed
+        };
+        // Their author or their gateway may be back.
+        for mail in std::mem::take(&mut self.lapsed).into_iter().chain(dropped) {
+            if !Slot::of(&mail).is_allowed_by(cx.roster)
+                || self.bag.add(cx.roster, &mail, || true) == Verdict::Unfit
+            {
+                self.lapsed.extend(Some(mail).filter(is_kept));
+            } else if mail.author() == cx.me() {
+                self.drawer.account_for(&self.bag, &mail);
             }
-            // Only its author would know if an order were cancelled while its gateway is out.
-            self.lapsed.retain(|mail| mail.author() == cx.me() || !cx.roster.is_admin(mail.author()));
-            self.lapsed.drain(..self.lapsed.len().saturating_sub(LAPSED));
-            let own = self.lapsed.iter().filter(|mail| mail.author() == cx.me());
-            self.own_lapsed_files = own.filter_map(|mail| mail.order()?.attachment).collect();
         }
+        self.lapsed.drain(..self.lapsed.len().saturating_sub(LAPSED));
+        let own = self.lapsed.iter().filter(|mail| mail.author() == cx.me());
+        self.own_lapsed_files = own.filter_map(|mail| mail.order()?.attachment).collect();
     }
 
     pub fn on_finished(&mut self, cx: &mut Cx, finished: Finished) {

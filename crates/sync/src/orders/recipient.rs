@@ -11,7 +11,7 @@ use super::{Attachment, Mail, Slot};
 use crate::cx::Cx;
 use crate::limits::ORDERS_AT_ONCE;
 use crate::wire::Post;
-use crate::{ConnId, Event, Now, Refusal};
+use crate::{ConnId, Embargo, Event, Now, Refusal};
 
 /// How long an archive may take to answer a description, beyond three round trips.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -181,8 +181,10 @@ impl Recipient {
     /// Whether a `sync` has more to wait for.
     pub fn is_busy(&self, cx: &Cx) -> bool {
         let is_member = cx.roster.member(cx.me()).is_some();
+        // A removal that is on its way to the card holds the orders up for a moment only.
+        let can_go_on = matches!(cx.embargo, None | Some(Embargo::Storing));
         self.files.is_using_disk()
-            || is_member && cx.embargo.is_none() && (self.dial_at.is_some() || self.needs_link(cx))
+            || is_member && can_go_on && (self.dial_at.is_some() || self.needs_link(cx))
     }
 
     fn needs_link(&self, cx: &Cx) -> bool {

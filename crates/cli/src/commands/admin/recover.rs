@@ -171,7 +171,7 @@ impl Restate {
     fn run(&self, context: &Context) -> Result<()> {
         let RestateFlags { consent, syncing, .. } = self.flags;
         let Some(report) = consent.obtain(context, syncing, self, show)? else { return Ok(()) };
-        report.print(context, |Restated { members, generation }| {
+        report.print(context, |Restated { members, generation, .. }| {
             let members = count(*members as u64, "member");
             say!(
                 "{} the roster: {members}, and the new key {}.",
@@ -183,7 +183,8 @@ impl Restate {
                 "If reads say that no key opens some files, run {}",
                 paint(COMMAND, "blindmesh recover keys")
             )
-        })
+        })?;
+        Ok(report.what.theft_unanswered.iter().try_for_each(|name| super::remove::remark_on_theft(name))?)
     }
 }
 
@@ -226,6 +227,8 @@ fn show(out: &mut dyn Write, outline: &RestatementOutline) -> io::Result<()> {
         "The trusted data of these machines is in too many pieces to list, so some becomes SUSPECT until you run `blindmesh vouch`:",
         &pick(&outline.machines, &outline.losing_trust),
     )?;
+    let heading = "What is counted as trusted here is read as usual, even if a thief sent it:";
+    super::remove::show_tallies(out, heading, &outline.tallies, &outline.machines)?;
     show_deeds(out, &outline.deeds)?;
     super::remove::show_risks(out, &outline.risks)?;
     writeln!(out, "Any machine that this laptop has not heard of is left out too.")

@@ -97,10 +97,7 @@ impl Remove {
             let answer = if self.consent.asks() { self.ask_about_theft(name)? } else { None };
             match answer {
                 Some(answer) => answer.run(context)?,
-                None => remark(format!(
-                    "All that had arrived from {name} stays trusted, even if a thief sent it. The alert `theft_unanswered` stands \
-                     until an admin runs `blindmesh remove {name}` with --trust-before TIME or --not-stolen."
-                ))?,
+                None => remark_on_theft(name)?,
             }
         }
         if !report.other_version.is_empty() && !report.what.removed.is_empty() {
@@ -136,6 +133,13 @@ impl Remove {
             }
         }
     }
+}
+
+pub fn remark_on_theft(name: &str) -> io::Result<()> {
+    remark(format!(
+        "All that had arrived from {name} stays trusted, even if a thief sent it. The alert `theft_unanswered` stands \
+         until an admin runs `blindmesh remove {name}` with --trust-before TIME or --not-stolen."
+    ))
 }
 
 impl Call for Remove {
@@ -211,13 +215,20 @@ fn show(out: &mut dyn Write, outline: &RemovalOutline, cutoff: &CutoffFlags) -> 
 
 pub fn show_risks(
     out: &mut dyn Write,
-    Risks { may_lose_writes, last_to_open, unsent }: &Risks,
+    Risks { may_lose_writes, last_to_open, unsent, may_have_unsent }: &Risks,
 ) -> io::Result<()> {
     for (name, &objects) in unsent {
         writeln!(
             out,
             "{name} has the only copy of {}. To rescue that, run `blindmesh export` there, and `import` and `vouch` here.",
             count(objects, "unsent object")
+        )?;
+    }
+    if !may_have_unsent.is_empty() {
+        writeln!(
+            out,
+            "This laptop cannot tell what unsent files were saved on {} since the last report. Wipe no card until `blindmesh status` there shows none.",
+            may_have_unsent.join(", ")
         )?;
     }
     if *may_lose_writes {
@@ -237,7 +248,12 @@ pub fn show_risks(
     Ok(())
 }
 
-fn show_tallies(out: &mut dyn Write, heading: &str, tallies: &[Tally], all: &[Described]) -> io::Result<()> {
+pub fn show_tallies(
+    out: &mut dyn Write,
+    heading: &str,
+    tallies: &[Tally],
+    all: &[Described],
+) -> io::Result<()> {
     if !tallies.is_empty() {
         writeln!(out, "{heading}")?;
     }

@@ -1,13 +1,14 @@
 //! Each producer's health and latest figures, as archives and analysts keep them.
 //!
 //! Health is a register that only its producer can write: the signed alarm with the greatest serial stands, however it
-//! came. Figures are hearsay, and no rule rests on them. Those of the youngest visit stand.
+//! came. Figures are hearsay, and can only hold up a retirement. Those of the youngest visit stand.
 
 mod earlier;
 mod exchange;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
@@ -30,6 +31,7 @@ type RunsOf<'a> = dyn Fn(MachineId) -> Vec<Run> + 'a;
 
 const FILE: &str = "gateway-health";
 const CARRIED_FILE: &str = "carried-alarms";
+const LETTERS_FILE: &str = "carried-backlogs";
 /// Figures are gathered for this long before they are passed on, and alarms before they are saved.
 const GATHER_FOR: Duration = Duration::from_secs(2);
 const PER_MESSAGE: usize = 1024;
@@ -60,9 +62,11 @@ pub(crate) struct Reports {
     gateways: BTreeMap<MachineId, Known>,
     /// Those whose alarm a courier has brought to this laptop, and no archive has been heard to have.
     carried: BTreeSet<MachineId>,
+    /// The positions that each gateway had waiting, by the last of its letters that was imported here.
+    lettered: BTreeMap<MachineId, Vec<Range<u64>>>,
     unrelayed: BTreeSet<MachineId>,
     next_relay: Now,
-    /// When an alarm first differed from that in the file.
+    /// When an alarm or a backlog first differed from that in the file.
     unsaved_since: Option<Now>,
     exchange: Exchange,
 }
@@ -106,6 +110,16 @@ impl Known {
         self.reported.iter().chain(&self.silent)
     }
 
+    /// What waited at its latest visit.
+    fn backlogs(&self, now: Now) -> Vec<Backlog> {
+        let latest = self.visits().max_by_key(|visit| visit.rank(now)).and_then(|visit| visit.report);
+        latest.iter().flat_map(Report::backlogs).collect()
+    }
+
+    fn held_back(&self) -> Option<Range<u64>> {
+        Some(self.reported?.report?.held_back?.positions())
+    }
+
     fn saved_ago_s(&self, now: Now) -> Option<u64> {
         let visit = self.reported?;
         Some((visit.age_ms(now)? / 1_000).saturating_add(visit.report?.saved_ago_s?.into()))
@@ -121,6 +135,12 @@ impl Known {
         if self.visits().all(|known| known.rank(now) <= visit.rank(now)) {
             self.is_our_visitor = false;
         }
+    }
+
+    /// A restart loses count. Of two visits with no age the silent one is the later, so it stays only if it was.
+    fn forget_ages(&mut self, now: Now) {
+        self.silent.take_if(|silent| self.reported.is_some_and(|it| it.rank(now) > silent.rank(now)));
+        self.reported.iter_mut().chain(&mut self.silent).for_each(|visit| visit.age_ms = None);
     }
 
     fn relayed(&self, gateway: MachineId, now: Now) -> impl Iterator<Item = RelayedReport> {
@@ -144,14 +164,16 @@ impl Reports {
         if saved.is_empty() {
             saved = cx.load_state(EARLIER_REPORTS_FILE);
         }
-        for RelayedReport { gateway, report, alarm, .. } in saved {
+        for RelayedReport { gateway, report, alarm, age_ms } in saved {
             let known = self.gateways.entry(gateway).or_default();
             match alarm {
                 Some(alarm) => known.alarm = Some(alarm),
-                None => known.take_visit(cx.now, report, None),
+                None => known.take_visit(cx.now, report, age_ms),
             }
         }
+        self.gateways.values_mut().for_each(|known| known.forget_ages(cx.now));
         self.carried = cx.load_state(CARRIED_FILE);
+        self.lettered = cx.load_state(LETTERS_FILE);
     }
 
     /// A producer has checked in. If its alarm has changed, that is saved at once, and this says so.
@@ -168,6 +190,9 @@ impl Reports {
         }
         if let Some(report) = &mut report {
             report.saved_ago_s = report.saved_ago_s.or_else(|| known.saved_ago_s(cx.now)?.try_into().ok());
+        }
+        if !known.backlogs(cx.now).is_empty() || report.is_some_and(|it| it.backlogs().next().is_some()) {
+            self.unsaved_since.get_or_insert(cx.now);
         }
         known.take_visit(cx.now, report, Some(0));
         known.is_our_visitor = true;
@@ -190,6 +215,23 @@ impl Reports {
         self.save(cx);
     }
 
+    /// A courier has brought a gateway's signed word on what it has waiting, which may be more than the courier carries.
+    pub fn on_letter(&mut self, cx: &mut Cx, gateway: MachineId, waiting: Vec<Range<u64>>) {
+        self.lettered.insert(gateway, waiting);
+        self.lettered.retain(|&gateway, _| is_recorded(cx.roster, gateway));
+        cx.save_state_if_changed(LETTERS_FILE, &self.lettered);
+    }
+
+    /// How many objects a gateway has said that it has waiting, at a visit or in a letter, that are not `listed`.
+    pub fn unsent(&self, gateway: MachineId, listed: &[Run], now: Now) -> u64 {
+        let reported = self.gateways.get(&gateway).into_iter().flat_map(|known| known.backlogs(now));
+        let lettered = self.lettered.get(&gateway).into_iter().flatten().cloned();
+        let mut waiting: RangeSet<_> =
+            reported.map(|it| it.positions()).chain(lettered).filter(|it| !it.is_empty()).collect();
+        listed.iter().for_each(|run| waiting.remove(run.positions()));
+        waiting.iter().map(|it| it.end - it.start).sum()
+    }
+
     /// Tells an archive what couriers have brought to this laptop.
     pub fn hand_over(&self, cx: &mut Cx, conn: ConnId) {
         send(cx, &[conn], &Vec::from_iter(self.alarms().filter(|it| self.carried.contains(&it.gateway))));
@@ -206,7 +248,12 @@ impl Reports {
             let Some(alarm) = alarm else {
                 if is_from_archive {
                     let known = self.gateways.entry(gateway).or_default();
+                    let held_back = known.held_back();
                     known.take_visit(cx.now, report, age_ms);
+                    // Other backlogs change at each visit, so only the archive that was visited saves for those.
+                    if known.held_back() != held_back {
+                        self.unsaved_since.get_or_insert(cx.now);
+                    }
                     // A gateway's alarm comes ahead of its visits. Only an archive that has it can have the gateway end it.
                     if let Some(ours) =
                         known.alarm.filter(|it| !it.faults.is_empty() && last_alarmed != Some(gateway))
@@ -348,8 +395,9 @@ impl Reports {
         let known = self.gateways.get(&gateway)?;
         let latest = known.visits().max_by_key(|visit| visit.rank(now));
         let figures = known.reported.and_then(|visit| visit.report).unwrap_or_default();
-        let backlogs = latest.and_then(|visit| visit.report).into_iter().flat_map(|report| report.backlogs());
-        let (waiting_objects, waiting_bytes) = backlogs
+        let (waiting_objects, waiting_bytes) = known
+            .backlogs(now)
+            .into_iter()
             .map(|it| unlisted(it, &runs(gateway)))
             .fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
         Some(GatewayReport {
