@@ -12,4 +12,4 @@
 
 **Test.** Its script in `testing/known/settled`.
 
-**Attacked.** Another model found `late1`, which is [open](../README.md#known-issues).
+**Attacked.** Another model found [late1](bug-late1-shut-laptop-revives-an-order.md).
