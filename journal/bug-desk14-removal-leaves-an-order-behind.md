@@ -10,4 +10,4 @@
 
 **Cost.** That one write.
 
-**Test.** `desk14` in `testing/known/settled`, which tries 30 times.
+**Test.** `desk14` in `testing/known/settled`, which tries 30 times. Without the fix, 9 of those left the order behind.

@@ -115,14 +115,14 @@ impl Admin {
             names_of(&roster, self.last_to_open(&roster, &leaving, asked.timeout.min(A_GLANCE)).await);
         let unsent = self.unsent_of(&roster, &leaving);
         let may_have_unsent = names_of(&roster, gateways_among(&roster, &leaving));
+        let (planted, others): (Vec<_>, Vec<_>) = admins
+            .iter()
+            .partition(|&&it| roster.member(it).is_none() && roster.is_replacement_by(it, &admins));
+        let removed_by_them = roster.deeds_of(&others).removed;
         let planted =
-            deeds.removed.iter().filter(|it| without.contains(it) && roster.is_replacement_by(**it, &admins));
+            planted.iter().filter(|&&it| removed_by_them.contains(&it) || roster.rests_on_former_admins(it));
         let cut_off = Vec::from_iter(planted.map(|&machine| Trust { machine, tips: [].into() }));
         let mut tallies = Vec::from_iter(cut_off.iter().map(|it| self.count(it.machine, &[])));
-        for Trust { machine, .. } in &cut_off {
-            deeds.removed.remove(machine);
-            deeds.trust.remove(machine);
-        }
         let mut trusted = Vec::new();
         for machine in leaving {
             let tips =

@@ -122,3 +122,19 @@ fn a_thiefs_second_key_is_not_accounted_for_by_admitting_an_honest_admin_again()
         assert_eq!(honest.and(&thiefs).removes("b", "a").unaccounted(id("cara")), [id("second")]);
     }
 }
+
+#[test]
+fn the_question_of_a_theft_stands_unless_an_admin_in_office_has_answered() {
+    let enrolled = founded().enrols("b", Role::Gateway, "gauge");
+    let retired = enrolled.then(|it| it.remove(&signer("b"), trust("gauge", &[5])));
+    assert_eq!(retired.open_thefts(), []);
+    let (answered, lapsed) = (retired.thefts_answered_by(&[id("b")]), retired.removes("a", "b"));
+    assert_eq!(lapsed.open_thefts(), [id("gauge")]);
+    assert_eq!(lapsed.restates("a").open_thefts(), [id("gauge")]);
+    let kept = lapsed.then(|it| it.keep_answers(&signer("a"), &answered));
+    assert_eq!((kept.open_thefts(), kept.trusted(id("gauge"))), (vec![], retired.trusted(id("gauge"))));
+    assert_eq!(kept.restates("a").open_thefts(), []);
+
+    let unanswered = enrolled.then(|it| it.remove_with_theft_open(&signer("b"), trust("gauge", &[5])));
+    assert_eq!(unanswered.thefts_answered_by(&[id("b")]), []);
+}

@@ -6,7 +6,9 @@
 use std::ops::Range;
 
 use blindmesh_roster::{Record, Roster};
-use blindmesh_seal::{Domain, MachineId, MeshId, Note, PerPriority, Priority, Signature, Signer, Subject};
+use blindmesh_seal::{
+    Domain, Heads, MachineId, MeshId, Note, PerPriority, Priority, Signature, Signer, Subject,
+};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
@@ -76,6 +78,10 @@ impl Letter {
     /// Whether its author says that it has lost an object, or cannot read one.
     pub fn tells_of_loss(&self) -> bool {
         self.alarm().is_some_and(|alarm| alarm.faults.contains(Fault::SavedLost))
+    }
+
+    pub(crate) fn heads(&self) -> Option<Heads> {
+        Some(Roster::from_bytes(self.mesh, &self.roster).ok()?.heads().clone())
     }
 
     pub(crate) fn alarm(&self) -> Option<Alarm> {

@@ -10,6 +10,7 @@ use crate::alerts::EarlierReport;
 use crate::courier::{Announcement, CheckedParcel, Letter, Parcel, Rejection, Underway, check_receipts};
 use crate::keys::has_sure_keys;
 use crate::limits::EARLY_ENVELOPE_BYTES;
+use crate::wire::Sighting;
 use crate::{Now, Receipt};
 
 impl Engine {
@@ -60,7 +61,7 @@ impl Engine {
         Ok(())
     }
 
-    /// Takes a letter's alarms, its author's and this machine's, and notes what its author has waiting.
+    /// Takes a letter's alarms, its author's and this machine's, and notes what its author has waiting and has heard of.
     pub fn take_alarms(&mut self, now: Now, letter: &Letter) {
         self.begin_activity(now);
         self.side.with_publisher(|it| {
@@ -69,6 +70,8 @@ impl Engine {
         let is_from_gateway = self.roster.member(letter.author).is_some_and(|it| it.role == Role::Gateway);
         if self.role != Role::Gateway && is_from_gateway && letter.is_signed() {
             self.reports.on_letter(cx!(self), letter.author, letter.all_waiting().cloned().collect());
+            let shown = letter.heads().map(|heads| Sighting { machine: letter.author, age_s: 0, heads });
+            self.sightings.awareness.on_carried(cx!(self), Vec::from_iter(shown));
         }
         let Some(alarm) = letter.alarm() else { return };
         if let Side::Gateway { publisher } = &mut self.side {

@@ -1,5 +1,6 @@
 //! Who is connected, and who is alive.
 
+mod awareness;
 mod callers;
 mod conn;
 mod crowd;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Heads, MachineId};
 
+use super::awareness::Awareness;
 use crate::cx::Cx;
 use crate::wire::{self, Message};
 use crate::{ConnId, Now};
@@ -17,14 +18,16 @@ const REPORT_AGAIN: Duration = Duration::from_secs(300);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 /// The 25 syncs within which a gateway hears of a removal, at the usual one an hour.
 const HEARS_WITHIN: Duration = Duration::from_secs(25 * 3600);
-const PER_MESSAGE: usize = 1024;
-const HEADS: usize = 16;
+pub(super) const PER_MESSAGE: usize = 1024;
+pub(super) const HEADS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Sightings {
     seen: BTreeMap<MachineId, Sighting>,
     unreported: BTreeSet<MachineId>,
     next_report: Now,
+    started_at: Now,
+    pub awareness: Awareness,
 }
 
 struct Sighting {
@@ -48,13 +51,19 @@ impl Sightings {
         self.seen.get(&machine).map(|sighting| (sighting.age(now), &sighting.heads))
     }
 
-    /// Those that lacked a removal when they were last seen, and should have been seen since.
+    pub fn start(&mut self, cx: &mut Cx) {
+        self.started_at = cx.now;
+        self.awareness.start(cx);
+    }
+
+    /// Those that have not shown that they know of every removal, and should have been seen by now.
     pub fn unaware_gateways(&self, roster: &Roster, now: Now) -> impl Iterator<Item = MachineId> {
-        self.seen.iter().filter_map(move |(&machine, sighting)| {
-            let is_overdue =
-                roster.member(machine)?.role == Role::Gateway && sighting.age(now) > HEARS_WITHIN;
-            (is_overdue && roster.knows(&sighting.heads) && !roster.is_up_to_date(&sighting.heads))
-                .then_some(machine)
+        let gateways = roster.members().filter(|it| it.role == Role::Gateway).map(|it| it.id);
+        gateways.filter(move |&gateway| {
+            let (age, heads) = self.of(gateway, now).unzip();
+            age.unwrap_or(now.saturating_sub(self.started_at)) > HEARS_WITHIN
+                && heads.is_none_or(|it| roster.knows(it) && !roster.is_up_to_date(it))
+                && !self.awareness.is_aware(roster, gateway)
         })
     }
 
@@ -63,6 +72,7 @@ impl Sightings {
         if heads.len() > HEADS {
             return;
         }
+        self.awareness.note(cx.roster, machine, &heads, false);
         let known = self.seen.get(&machine).filter(|old| old.heads == heads);
         let mut reported_at = known.and_then(|old| old.reported_at).filter(|&at| cx.now < at + REPORT_AGAIN);
         if reported_at.is_none() && member.role != Role::Archive {
@@ -75,6 +85,7 @@ impl Sightings {
 
     /// A gateway has called on us as its witness. It calls dozens, so only the archive that it visits reports it.
     pub fn glimpse(&mut self, cx: &Cx, machine: MachineId, heads: Heads) {
+        self.awareness.note(cx.roster, machine, &heads, false);
         match self.seen.get_mut(&machine).filter(|old| old.heads == heads) {
             Some(old) => (old.learned_at, old.age_then) = (cx.now, Duration::ZERO),
             None if heads.len() > HEADS => {}
@@ -88,6 +99,7 @@ impl Sightings {
 
     pub fn on_sightings(&mut self, cx: &Cx, sightings: Vec<wire::Sighting>) {
         for wire::Sighting { machine, age_s, heads } in sightings {
+            self.awareness.note(cx.roster, machine, &heads, false);
             let age_then = Duration::from_secs(age_s.into());
             let is_news = self.of(machine, cx.now).is_none_or(|(age, old)| {
                 age_then < age || !cx.roster.is_up_to_date(old) && cx.roster.is_up_to_date(&heads)
@@ -100,6 +112,7 @@ impl Sightings {
     }
 
     pub fn tick(&mut self, cx: &mut Cx, followers: &[ConnId]) {
+        self.awareness.tick(cx);
         if cx.role == Role::Archive && !self.unreported.is_empty() && cx.now >= self.next_report {
             self.next_report = cx.now + REPORT_EVERY;
             let machines: Vec<_> = std::mem::take(&mut self.unreported).into_iter().collect();
@@ -109,6 +122,7 @@ impl Sightings {
 
     /// Tells a new follower of all that we saw ourselves.
     pub fn share(&self, cx: &mut Cx, conn: ConnId) {
+        self.awareness.tell(cx, &[conn]);
         let ours = self.seen.iter().filter(|(_, sighting)| sighting.reported_at.is_some());
         self.send(cx, &[conn], &ours.map(|(&machine, _)| machine).collect::<Vec<_>>());
     }
