@@ -18,6 +18,8 @@ use crate::{Role, Saver, blocking, librarian, scrub};
 const FILE: &str = "duties";
 /// Nothing waits longer than this at first, for a machine that is never on for long.
 const FIRST_PAUSE: Duration = Duration::from_secs(60);
+/// A log that still grows has its parity written anew this often.
+const PARITY_PAUSE: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Duty {
@@ -25,6 +27,7 @@ pub(crate) enum Duty {
     ScrubSmallFiles,
     ScrubStore,
     Library,
+    Parity,
 }
 
 #[derive(Clone)]
@@ -40,7 +43,8 @@ pub(crate) struct Duties {
 }
 
 impl Duty {
-    const ALL: [Self; 4] = [Self::ScrubUnsent, Self::ScrubSmallFiles, Self::ScrubStore, Self::Library];
+    const ALL: [Self; 5] =
+        [Self::Parity, Self::ScrubUnsent, Self::ScrubSmallFiles, Self::ScrubStore, Self::Library];
 
     fn needs_archives(self) -> bool {
         self == Self::Library
@@ -82,6 +86,9 @@ impl Duties {
             // A clock that has gone back must not put it off.
             let waited_s = now_s.checked_sub(last_s).unwrap_or(pause_s);
             if waited_s >= pause_s {
+                // First, so that one which outlasts a sync's timeout does not fail every later sync too.
+                times.insert(duty as u8, (now_s, pause_s));
+                self.save(&times).await;
                 let mut pause = Duration::ZERO;
                 while pause.is_zero() {
                     pause = self.perform(duty, Duration::from_secs(waited_s)).await;
@@ -91,12 +98,16 @@ impl Duties {
             }
         }
         if times != before {
-            let (disk, bytes) =
-                (self.store.disk().clone(), minicbor::to_vec(times).expect("a Vec takes any write"));
-            // If this fails, the next sync does them again.
-            blocking(move || files::save(&*disk, FILE, &bytes)).await.ok();
+            self.save(&times).await;
         }
         has_worked
+    }
+
+    async fn save(&self, times: &BTreeMap<u8, (u64, u64)>) {
+        let (disk, bytes) =
+            (self.store.disk().clone(), minicbor::to_vec(times).expect("a Vec takes any write"));
+        // If this fails, the next sync does them again.
+        blocking(move || files::save(&*disk, FILE, &bytes)).await.ok();
     }
 
     fn all(&self) -> impl Iterator<Item = Duty> + use<> {
@@ -108,7 +119,7 @@ impl Duties {
         match duty {
             Duty::ScrubUnsent | Duty::ScrubStore => scrub::pause(self.scrub_interval).min(FIRST_PAUSE),
             Duty::ScrubSmallFiles => self.scrub_interval.max(scrub::pause(self.scrub_interval)),
-            Duty::Library => FIRST_PAUSE,
+            Duty::Library | Duty::Parity => FIRST_PAUSE,
         }
     }
 
@@ -128,6 +139,20 @@ impl Duties {
                     .await
                     .ok();
                 return self.first_pause(duty);
+            }
+            Duty::Parity => {
+                for outbox in Vec::from_iter(store.outboxes().into_iter().flat_map(|all| all.iter()).cloned())
+                {
+                    let mut last = None;
+                    loop {
+                        let outbox = outbox.clone();
+                        last = driver.cx().tasks.long_job(move || outbox.protect_next(last)).await;
+                        if last.is_none() {
+                            break;
+                        }
+                    }
+                }
+                return PARITY_PAUSE;
             }
             Duty::Library => {
                 let Some((reader, saver)) = self.reader.if_laptop().ok().flatten().zip(self.saver.as_ref())
