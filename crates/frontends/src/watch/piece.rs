@@ -121,7 +121,7 @@ impl Piece {
             (key_of_twin_note(self.number), Marks { before: 0, after: 0, follows_unmarked: false });
         let (marks, displaces, warrant) = (Some(marks), Some(self.displaces), self.warrant);
         let part = Some(Part { file, marks, displaces, warrant, ..Part::default() });
-        Meta { part, written_ns: self.written_ns, priority: self.log, ..Meta::named(&merged_name(file)) }
+        Meta { part, written_ns: self.written_ns, priority: self.log, ..Meta::named(merged_name(file)) }
     }
 
     /// Starts to read it.
