@@ -9,3 +9,5 @@ A model that attacked the fixes found it. Of 8 recordings that were deleted, and
 **Cost.** The new file is not opened while it waits, just as before there were turns. A waiting file that is moved out, and whose name is declared overwritten, still gives way to the next.
 
 **Test.** `a_file_that_awaits_its_turn_is_saved_before…` in `watch/tests/leaving.rs`, and the bug's script.
+
+Its script gave `sync` 80 seconds to pack the recordings, and once took that timeout for a loss on an overloaded host. It now waits for the `sync` to end.

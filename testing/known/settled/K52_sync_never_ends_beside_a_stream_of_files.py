@@ -1,4 +1,4 @@
-"""Files arrive in a watched folder faster than a look takes them up. `sync` runs into its timeout, though the gateway
+"""Files arrive in a watched folder faster than a look takes them up. `sync` does not end, though the gateway
 has replicated more files than were there when it began. That breaks P62 and P113.
 
 Right: it waits only for the earlier files, and those go first.
@@ -12,13 +12,15 @@ mesh = Mesh()
 sp.run(["mount", "-t", "tmpfs", "-o", "size=1200m", "card", mesh.logger], check=True)
 MOUNTS.append(mesh.logger)
 mesh.gauge.watch(mesh.logger)
-made, is_over = [0], threading.Event()
+made, saved, is_over = [0], [0], threading.Event()
+# The camera stays so many files ahead of the gateway. That is several rounds' worth, however slow this host is.
+AHEAD = 3000
 
 
 def camera():
-    began = time.monotonic()
+    began, rate = time.monotonic(), 2000 if FAULT else 20
     while not is_over.wait(0.01):
-        while not is_over.is_set() and made[0] < (time.monotonic() - began) * (2000 if FAULT else 20):
+        while not is_over.is_set() and made[0] < min((time.monotonic() - began) * rate, saved[0] + AHEAD):
             (mesh.logger / f"{made[0]:07}.jpg").write_bytes(b"\xff\xd8\0" + os.urandom(40))
             made[0] += 1
 
@@ -31,19 +33,31 @@ def slow_board():
         process.send_signal(signal.SIGCONT)
 
 
+def count_saved():
+    while not is_over.wait(0.2):
+        saved[0] = mesh.A[0].count("known") + mesh.gauge.count("unreplicated")
+
+
 process = mesh.gauge.p
 background(slow_board)
+background(count_saved)
 background(camera)
 time.sleep(1)
 before, began = made[0], time.monotonic()
-sync = mesh.gauge.may("sync", "--timeout", "30s")
-took = time.monotonic() - began
+sync = spawn(mesh.gauge.command("sync"), stdout=sp.DEVNULL, stderr=sp.PIPE)
+# It has 30 s, or on a slow host as long as the gateway takes to save far more than can have been there.
+until(
+    lambda: sync.poll() is not None or time.monotonic() - began > 30 and saved[0] > 3 * AHEAD,
+    "the gateway stands still",
+    seconds=240,
+)
+code, took = sync.poll(), time.monotonic() - began
 is_over.set()
 mesh.gauge.stop(9)
 listed = mesh.ada.j("ls", "--names", "gauge/", ok=False)
 arrived = sum(int(it["name"][6:13]) < before for it in listed)
-assert sync.rc == 0 or len(listed) > 1.5 * before, f"this host is too slow: it has sent only {len(listed)} files"
+ending = "has not ended" if code is None else f"exits {code}, stderr {sync.stderr.read()[:150]!r},"
 verdict(
-    sync.rc,
-    f"sync exits {sync.rc} after {took:.0f} s, stderr {sync.err[:150]!r}; {arrived} of the {before} earlier files had arrived, and {len(listed) - arrived} later ones",
+    code != 0,
+    f"sync {ending} after {took:.0f} s; {arrived} of the {before} earlier files had arrived, and {len(listed) - arrived} later ones",
 )

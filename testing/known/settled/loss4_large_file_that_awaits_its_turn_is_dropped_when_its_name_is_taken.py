@@ -4,7 +4,7 @@ That breaks P98, "`ls --versions` shows every picture" and "the gateway keeps re
 
 Right: they are saved through their handles, as they are if no file takes their names (--control).
 """
-# Play: 30 s, race
+# Play: 50 s, race
 from _known import *
 
 mesh = Mesh()
@@ -20,6 +20,7 @@ until(lambda: gauge.status()["link"]["sent"] > before + 5000, "the first is not 
 for file in list(folder.iterdir()):
     file.unlink()
     FAULT and file.write_bytes(b"\0\1 the next recording of " + file.name.encode())
-sync = time.sleep(3) or gauge.may("sync", "--timeout", "80s")
+# Packing them takes as long as this host needs, and only what is saved in the end is judged.
+sync = time.sleep(3) or gauge.may("sync", limit=None)
 saved = {it["size"] for it in mesh.ada.j("ls", "--versions", "gauge/") if it["size"] > 1000}
 verdict(len(saved) < 8, f"{len(saved)} of 8 recordings were saved; sync exits {sync.rc}; alerts {gauge.alerts()}")

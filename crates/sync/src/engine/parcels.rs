@@ -1,12 +1,14 @@
 //! The engine's routes for a parcel: from `transfer`, past the parts that have a say, to the holder.
 
+use std::collections::BTreeMap;
+
 use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, Capsule};
 use bytes::Bytes;
 
 use super::Side;
 use crate::cx::Cx;
-use crate::follower::Cost;
+use crate::follower::{Cost, Forgotten};
 use crate::holder::{Challenge, Known};
 use crate::keys::take_bare_capsule;
 use crate::limits::RUNS_PER_PRODUCER;
@@ -146,16 +148,22 @@ impl Engine {
             let summary = self.follower.summary_for_visitors(cx!(self));
             let over_allowance = self.follower.over_allowance(cx!(self));
             let book = &self.roll_calls.knowledge.book;
-            let visitors = self.side.with_holder(|it| it.unwelcomed(cx!(self))).into_iter();
-            let forgotten = visitors
-                .map(|it| (it, self.follower.forgotten_of(cx!(self), it, || book.positions(it))))
-                .collect();
+            let (mut vanished, mut forgotten) = (BTreeMap::new(), BTreeMap::new());
+            for (visitor, had_receipts) in self.side.with_holder(|it| it.unwelcomed(cx!(self))) {
+                let announced = || book.positions(visitor);
+                let answer = match self.follower.vanished_of(cx!(self), visitor, &had_receipts, announced) {
+                    Some(positions) => {
+                        vanished.insert(visitor, positions);
+                        self.follower.forgotten_of(cx!(self), visitor, announced)
+                    }
+                    None => Forgotten::Asking,
+                };
+                forgotten.insert(visitor, answer);
+            }
             let needs_mending_by = |cx: &mut Cx, visitor| self.follower.needs_mending_by(cx, visitor);
-            let gone_of = |cx: &Cx, visitor, had_receipts: &[_]| {
+            let gone_of = |cx: &Cx, visitor| {
                 let mut once_held = book.positions(visitor);
-                // What a dark archive last claimed may be from before it signed.
-                let are_all_live = self.follower.claims().iter().all(|(_, it)| it.is_live);
-                once_held.extend(had_receipts.iter().filter(|_| are_all_live).cloned());
+                once_held.extend(vanished.get(&visitor).into_iter().flat_map(|it| it.iter().cloned()));
                 self.follower.gone_of(cx, visitor, once_held)
             };
             self.side.with_holder(|it| {

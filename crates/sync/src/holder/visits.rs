@@ -186,9 +186,13 @@ impl Holder {
         !self.visits.unwelcomed.is_empty() && cx.is_due(self.visits.next_welcome)
     }
 
-    /// The machines that wait for a welcome.
-    pub fn unwelcomed(&self, cx: &Cx) -> Vec<MachineId> {
-        self.visits.unwelcomed.keys().filter_map(|&conn| Some(cx.conns.get(conn)?.peer)).collect()
+    /// The machines that wait for a welcome, each with what it has had receipts for, and could not have announced.
+    pub fn unwelcomed(&self, cx: &Cx) -> Vec<(MachineId, Vec<std::ops::Range<u64>>)> {
+        let named = |conn| self.visits.visitors.get(conn).map(|it| it.had_receipts.clone());
+        let waiting = self.visits.unwelcomed.keys();
+        waiting
+            .filter_map(|conn| Some((cx.conns.get(*conn)?.peer, named(conn).unwrap_or_default())))
+            .collect()
     }
 
     /// A summary takes time in proportion to the producers, so in a crowd one serves all who are waiting.
@@ -198,7 +202,7 @@ impl Holder {
         summary: Summary,
         over_allowance: &[MachineId],
         needs_mending_by: impl Fn(&mut Cx, MachineId) -> bool,
-        gone_of: impl Fn(&Cx, MachineId, &[std::ops::Range<u64>]) -> Vec<std::ops::Range<u64>>,
+        gone_of: impl Fn(&Cx, MachineId) -> Vec<std::ops::Range<u64>>,
         forgotten: &BTreeMap<MachineId, Forgotten>,
     ) {
         self.visits.next_welcome =
@@ -215,8 +219,7 @@ impl Holder {
             };
             let has_room = cx.has_room() && !over_allowance.contains(&visitor);
             let needs_mending = (has_room && needs_mending_by(cx, visitor)).then_some(true);
-            let had_receipts = self.visits.visitors.get(&conn).map_or(&[][..], |it| &it.had_receipts);
-            let gone = Some(gone_of(cx, visitor, had_receipts)).filter(|gone| !gone.is_empty());
+            let gone = Some(gone_of(cx, visitor)).filter(|gone| !gone.is_empty());
             let welcome = Message::Welcome { summary, has_room, needs_mending, gone, forgotten };
             (0..visits).for_each(|_| cx.send(conn, &welcome));
         }

@@ -8,6 +8,7 @@ use blindmesh_seal::MachineId;
 
 use super::announcement::{Announcement, Verified};
 use super::book::Parts;
+use super::hand_over::is_upgrading;
 use super::knowledge::Mark;
 use super::line::{Learnt, Line, Ours, Subject};
 use super::roll::Aim;
@@ -31,6 +32,8 @@ const TO_CONNECT: Duration = Duration::from_secs(10);
 const ROUND_TRIPS: u32 = 4;
 /// How long a call that is not certain waits for a change of the lists that is under way.
 const HANDING_OVER: Duration = Duration::from_secs(5);
+/// The same for the first list after an upgrade, while every archive answers. Each has first to announce all that it holds.
+const UPGRADING: Duration = Duration::from_secs(30);
 
 pub(super) struct Call {
     id: CallId,
@@ -206,7 +209,10 @@ impl Call {
     fn awaits_hand_over(&self, cx: &mut Cx, lists: &LiveLists) -> bool {
         let is_for_a_user = matches!(self.caller, Caller::Driver | Caller::Check);
         let is_changing = is_for_a_user && (lists.is_awaited() || lists.is_changing(cx));
-        is_changing && self.first_answer_took.is_some_and(|took| !cx.is_due(self.began + took + HANDING_OVER))
+        let have_all_answered =
+            || lists.members().iter().all(|&it| self.rounds.answered().any(|(id, _)| id == it));
+        let patience = if is_upgrading(cx, lists) && have_all_answered() { UPGRADING } else { HANDING_OVER };
+        is_changing && self.first_answer_took.is_some_and(|took| !cx.is_due(self.began + took + patience))
     }
 
     /// False while our own disk is worth waiting for.

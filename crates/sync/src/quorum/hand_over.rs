@@ -180,7 +180,7 @@ impl HandOver {
     }
 }
 
-fn is_upgrading(cx: &Cx, lists: &LiveLists) -> bool {
+pub(super) fn is_upgrading(cx: &Cx, lists: &LiveLists) -> bool {
     lists.is_awaited() && cx.roster.first_list() == FirstList::ByArchives
 }
 
