@@ -58,6 +58,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Handing the list of archives over](lists.md) | Who may vote, what a removed admin can do, and the first list |
 | [Shares](shares.md) | Who keeps what, who repairs it, and what a thief or a liar can do about that |
 | [A proof for one list](proof-for-one-list.md) | When an archive stays sure, and how a mesh keeps to one first list |
+| [An alert that needs no cause](backstop.md) | Telling that work stands still, whatever stops it |
+| [Every deadline](deadlines.md) | Whether each limit can cut a transfer short |
 | [One check after every start](one-start-check.md) | Why a clean stop no longer counts, and whose findings are believed |
 | [The roster at a start](start-check.md) | Three findings, and why the dials stay |
 | [Couriers](couriers.md) | A stick in place of the first hop |
@@ -652,6 +654,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [judge2](bug-judge2-failed-and-exits-0.md) | `get -r` says that a file has failed, and exits 0 |
 | [K6](bug-K6-rows-that-no-look-saw.md) | Rows that no look saw are lost in silence |
 | [K7](bug-K7-last-row-at-a-truncation.md) | A whole last row was dropped at a truncation, in silence |
+| [K8](bug-K8-resent-without-keys.md) | A batch that is sent again has no keys |
+| [K9](bug-K9-write-that-all-forgot.md) | Nobody missed a write that every archive had lost |
 | [K13](bug-K13-rows-twice-in-silence.md) | Rows were listed twice in silence |
 | [K14](bug-K14-half-a-row.md) | Half a row read as whole |
 | [K73](bug-K73-second-recording.md) | The second recording was not played by the suite, and lacked five kinds of fault |
@@ -665,12 +669,19 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [K85](bug-K85-scripts-deleted-unplayed.md) | Six scripts were deleted without being played |
 | [No id](bug-settled-race-ends-in-silence.md) | A settled race that could not set up was only skipped |
 | [K86](bug-K86-edit-far-back.md) | An edit far back in a long log gives a state that never was |
+| [K87](bug-K87-spent-budget-hides-a-loss.md) | A spent budget kept a loss from readers |
+| [K88](bug-K88-renamed-away-and-back.md) | A file that is renamed away and back reads as another card's |
+| [late1](bug-late1-shut-laptop-revives-an-order.md) | A laptop that was shut brought back a cancelled order |
 | [late2](bug-late2-torn-after-a-restart.md) | A database without its journal was saved torn after a restart |
 | [late3](bug-late3-picture-loses-its-name.md) | A picture that grew lost its name to the next |
 | [late4](bug-late4-comma-in-a-pattern.md) | A comma in `watch-ignore` had every file ignored |
 | [late5](bug-late5-closed-and-copied.md) | A recording that was closed, copied and begun again was listed twice |
 | [late6](bug-late6-time-cut-to-the-second.md) | A copy with a coarser time doubled a log |
 | [loss12](bug-loss12-large-file-starves.md) | A large file starved, and `sync` hung, while others kept coming |
+| [loss13](bug-loss13-descriptors-in-a-commit.md) | A moment without file descriptors stopped a node for good |
+| [loss14](bug-loss14-keep-later-comes-too-late.md) | `--keep-later` did nothing after a plain retraction |
+| [loss15](bug-loss15-retracted-picture-reads-as-empty.md) | A retracted picture that was renamed read as empty |
+| [mill3](bug-mill3-log-packed-between-two-looks.md) | A follower misses a log that is packed between two looks |
 | [No id](bug-chatter-test-depends-on-phase.md) | A test of chatter depended on when its count began |
 | [No id](bug-claim-overtakes-a-decline.md) | A third receipt came ten seconds late |
 | [client1](bug-client1-old-etag-for-ever.md) | pandas kept reading a log as it was once listed |
@@ -706,11 +717,16 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [core9](bug-core9-first-list-elected-again.md) | Newcomers to an upgraded mesh elected a first list again |
 | [core10](bug-core10-full-disk-stalls-a-hand-over.md) | One full disk stalled a hand-over, with no alert for that |
 | [core11](bug-core11-released-by-an-order.md) | `sync` did not announce what an order released during it |
+| [dark1](bug-dark1-whole-copy-that-holds-nothing.md) | `sync` of a whole copy exited 0 with a station missing |
 | [dark2](bug-dark2-homes-count-as-dark.md) | `remove` took every archive that only dials for dark |
 | [dark3](bug-dark3-outage-taken-for-rot.md) | An outage of a bucket's data disk was taken for rot, for good |
 | [dark4](bug-dark4-export-beside-full-archives.md) | `export` hung and failed beside full archives |
 | [dark5](bug-dark5-no-drain-among-six.md) | With two of six archives dark, one restart stops the drain |
+| [dark6](bug-dark6-spares-that-never-ran.md) | Spares that had never run stopped the drain |
+| [dark7](bug-dark7-list-with-nothing-to-spare.md) | An admission just after a death stopped reads and the drain |
 | [dark8](bug-dark8-export-beside-a-put.md) | `export` beside a `put` skipped the check after a start |
+| [dark9](bug-dark9-wiped-gateway-at-another-archive.md) | A wiped gateway stayed in conflict at another archive |
+| [dark10](bug-dark10-last-addressed-copy.md) | A drain let the last copy that can be dialled go |
 | [desk1](bug-desk1-follower-drops-new-readings.md) | A follower dropped new readings that looked dated |
 | [desk2](bug-desk2-binary-records-as-rows.md) | A follower prints binary records as rows |
 | [desk3](bug-desk3-old-pattern-stops-a-start.md) | An old settings file stopped an upgraded gateway |
@@ -719,13 +735,16 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [desk6](bug-desk6-cancelled-order-revived.md) | A cancelled order was carried out after `readmit` |
 | [desk7](bug-desk7-rotation-across-a-wipe.md) | A follower lost the rows of a log that was rotated across a wipe |
 | [desk8](bug-desk8-wedged-connection.md) | An unfinished result wedged a DuckDB connection |
+| [desk9](bug-desk9-order-twice-after-readmit.md) | An order was carried out twice after `readmit` and a wipe |
 | [desk10](bug-desk10-two-clients-one-marker.md) | A second client let a paged `ListObjects` miss a file |
 | [desk11](bug-desk11-s3fs-does-not-raise-file-expired.md) | s3fs did not raise `FileExpired` |
 | [desk12](bug-desk12-two-moves-and-a-clock.md) | A follower lost rows after two moves and a clock that went back |
 | [desk13](bug-desk13-moved-in-twice.md) | A follower repeated a file that was moved in twice |
+| [desk14](bug-desk14-removal-leaves-an-order-behind.md) | A sync that brought a removal left an order behind |
 | [desk15](bug-desk15-cluster-of-zeros.md) | `tail` left out a log that ended in a cluster of zeros |
 | [desk16](bug-desk16-rclone-update.md) | `rclone --update` kept an older upload of the same second |
 | [disk1](bug-disk1-full-gateway-does-not-start.md) | A full gateway did not start again |
+| [disk2](bug-disk2-unread-while-waiting.md) | One failed read of a waiting file stopped its station's reads |
 | [disk3](bug-disk3-refused-save-comes-back.md) | A refused save came back as another disk's version |
 | [disk4](bug-disk4-saves-after-a-failed-fsync.md) | Saves were confirmed after a failed fsync |
 | [disk5](bug-disk5-scrub-skips-the-outbox.md) | Rot in a held-back file was silent until its original had gone |
@@ -761,6 +780,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [hub5](bug-hub5-log-packed-unseen.md) | A follower missed a log that was compressed while its gateway was off |
 | [K1](bug-K1-delta-on-a-lost-base.md) | Deltas on a lost base were confirmed |
 | [K2](bug-K2-deleted-before-it-was-sent.md) | `watch-delete` deleted files that no archive had |
+| [K3](bug-K3-one-copy-on-the-card.md) | One flipped bit loses a saved file that is not sent |
 | [K4](bug-K4-forced-removal-drops-a-write.md) | A forced removal or a restatement dropped a write in silence |
 | [K5](bug-K5-retraction-hides-later-deltas.md) | A retraction hides later deltas (partly fixed) |
 | [K11](bug-K11-log-taken-for-state.md) | A log that is taken for a file of state leaves the listing |
@@ -769,17 +789,26 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [K16](bug-K16-copied-and-truncated.md) | A follower repeated a log that was copied and truncated |
 | [K25](bug-K25-old-copy-of-the-same-size.md) | Some S3 clients keep an old copy of the same size |
 | [K89](bug-K89-suspect-copy-stays.md) | `get -r` leaves a thief's data in a copy that it refuses |
+| [K89](bug-K89-gap-in-a-listing.md) | `ls` listed a file with a gap as whole |
 | [K17](bug-K17-write-off-accepts-suspect-data-unshown.md) | `write-off` accepted suspect data that its plan did not show |
 | [K18](bug-K18-laptop-has-not-caught-up.md) | A laptop's `sync` exited 0 without catching up |
+| [K20](bug-K20-verify-passes-damage.md) | `verify` exited with 0 on a damaged key log |
+| [K21](bug-K21-rescue-from-an-old-or-damaged-folder.md) | `recover read` was silent about an old or damaged folder |
 | [K22](bug-K22-object-on-one-archive.md) | An object that only one archive had was left out in silence |
+| [K23](bug-K23-lazy-read-omits-a-warning.md) | A lazy read omits a warning of unproved order |
+| [K24](bug-K24-first-releases-clock.md) | The first release's versions go by its clock |
 | [K26](bug-K26-late-file-after-256-names.md) | A very late file overwrote a later one |
 | [K28](bug-K28-many-starts.md) | Many starts with no link made a false conflict |
 | [K29](bug-K29-export-skips-the-check.md) | A restored card exported to a removed laptop |
 | [K32](bug-K32-removal-during-an-upgrade.md) | A removal during an upgrade missed the older archives, and `remove` said that all was well |
 | [K41](bug-K41-metadata-service-asked-unbidden.md) | The program asks the host's metadata service, unasked |
+| [K51](bug-K51-ls-waits-for-a-bucket.md) | `ls` hangs while the cold store is down |
 | [K52](bug-K52-sync-beside-a-stream.md) | `sync` never ended beside a stream of files |
 | [K55](bug-K55-commits-left-behind.md) | Some commits of a database were never saved |
+| [K56](bug-K56-repair-waits-for-the-allowance.md) | Repair waited for the allowance |
 | [K59](bug-K59-order-for-a-while.md) | An order for a while ended late or early |
+| [K62](bug-K62-full-archive-and-sleeper.md) | Repair waits for room, or for an archive that sleeps |
+| [K63](bug-K63-rebuild-stops-other-stations.md) | A rebuilt catalog stopped reads of sound stations |
 | [K64](bug-K64-card-drops-out.md) | A card that dropped out raised no alert |
 | [K68](bug-K68-put-wait-and-earlier-files.md) | `put --wait` said nothing of earlier files that were held back |
 | [K71](bug-K71-second-admins-first-archives.md) | If a second admin admits the first archives, nothing is announced |
@@ -799,10 +828,13 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [known2](bug-known2-edit-lost-when-the-log-leaves.md) | An edit far back was lost when the log left the folder |
 | [known3](bug-known3-orphan-whose-file-has-left.md) | `sync` confirmed an orphan whose file had left the folder |
 | [known4](bug-known4-one-bit-twenty-files.md) | One rotten bit lost many unsent files |
+| [lazy1](bug-lazy1-pin-without-a-base.md) | A pin succeeded without a delta's base |
 | [lazy2](bug-lazy2-undo-by-name-goes-by-old-names.md) | `retract --undo NAME` restored only the versions that the laptop had listed |
 | [lazy3](bug-lazy3-verdict-beside-a-gap.md) | One listing during a backlog hid a file from that laptop for good |
 | [lazy4](bug-lazy4-shared-rows-forgotten.md) | One listing during a backlog ended the warning of shared rows |
 | [lazy6](bug-lazy6-log-hidden-behind-a-backlog.md) | A log was taken for overwritten while its true successor was backlog |
+| [lazy7](bug-lazy7-old-name-points-to-another-file.md) | With a librarian, an old name pointed to another file |
+| [lazy8](bug-lazy8-pin-of-a-branch.md) | A pin of an old card's file kept nothing |
 | [lazy9](bug-lazy9-rolling-log-not-found.md) | A trimmed log was "not found", and its copy was deleted |
 | [lazy10](bug-lazy10-merge-brings-back-retracted-rows.md) | A trim or a merge brought retracted rows back |
 | [lazy11](bug-lazy11-copy-and-truncate-behind-a-backlog.md) | A rotation by copying hid the last rotation behind a backlog |
@@ -824,6 +856,31 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [lead16](bug-lead16-another-laptops-mirror.md) | Another laptop's mirror kept a rotated log twice |
 | [lead17](bug-lead17-removal-beside-a-restatement.md) | A removal beside a restatement made a whole history suspect |
 | [lead18](bug-lead18-sure-on-an-outcasts-word.md) | An archive stayed sure on the word of one that was forced out |
+| [left1](bug-left1-last-row-only-alerts.md) | A last row with no ending is lost at a truncation |
+| [left2](bug-left2-large-table-lost-in-waiting.md) | A table of over 1 MiB is lost while it waits |
+| [left3](bug-left3-rescue-from-a-folder-that-is-behind.md) | A rescue from a folder that is behind exits 0 |
+| [left4](bug-left4-rotation-between-two-connections.md) | An S3 client with several connections misses a rotated log |
+| [left5](bug-left5-page-of-one-key.md) | A page of one key lets another client miss a file |
+| [left6](bug-left6-dot-in-a-name-through-s3.md) | An S3 client's pattern misses a log with a dot in its name |
+| [left7](bug-left7-python-reader-ignores-a-write-off.md) | The Python reader ignores the write-off of an abandoned backlog |
+| [left8](bug-left8-fork-waits-for-the-allowance.md) | The repair of a fork's second side waits for the allowance |
+| [left9](bug-left9-logger-with-a-slow-clock.md) | A logger with a slow clock has every upload refused |
+| [left10](bug-left10-tar-of-files-that-are-being-written.md) | `put --tar` gives two new files one name |
+| [left12](bug-left12-copied-and-deleted-under-another-name.md) | A log that is copied and deleted is listed twice |
+| [left13](bug-left13-whole-copy-and-go-betweens.md) | A whole copy fetches nothing through a go-between |
+| [left14](bug-left14-retired-beside-a-new-file.md) | A gateway is retired beside a file that was saved since its last visit |
+| [left15](bug-left15-history-sent-to-a-restarted-keeper.md) | A keeper that restarts has a gateway send its history again |
+| [left16](bug-left16-wiped-gateway-that-keeps-all.md) | A wiped gateway with `--keep all` stays in conflict |
+| [left17](bug-left17-forced-removal-takes-no-turn.md) | A plain removal counts on an archive that is being forced out |
+| [left18](bug-left18-sector-of-zeros-in-the-keys.md) | `verify` passes a sector of zeros after a lost index |
+| [left19](bug-left19-wal-deleted-before-a-restart.md) | A restart takes commits from a database whose log has gone |
+| [left20](bug-left20-follower-repeats-without-proof.md) | A follower repeats rows that the listing has once |
+| [left21](bug-left21-base-kept-once-on-a-full-card.md) | Damage to a base on a full card costs its deltas |
+| [left22](bug-left22-courier-confirms-no-delta.md) | A courier never confirms a delta whose base went earlier |
+| [left23](bug-left23-one-archives-word-on-a-base.md) | A delta is confirmed on one archive's word |
+| [left24](bug-left24-database-with-more-commits.md) | A database with more commits hides the one that it is copied over |
+| [left25](bug-left25-restored-founder-makes-a-second-mesh.md) | A restored founder makes a second mesh |
+| [left26](bug-left26-lost-log-is-not-saved-again.md) | A watched log that every archive lost is not saved again |
 | [loss1](bug-loss1-held-orphan.md) | `--watch-delete` deleted an orphan that had been held |
 | [loss2](bug-loss2-orphan-left-before-the-sync.md) | `sync` exited 0 beside an orphan that had left before it began |
 | [loss3](bug-loss3-database-parted-from-its-wal.md) | A restart took commits from a database that had left its `-wal` |
@@ -832,6 +889,9 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [loss6](bug-loss6-like-ends-take-a-name.md) | A later file with the same end took a confirmed file's name away |
 | [loss7](bug-loss7-like-ends-renamed-for-ever.md) | Two files with like ends were renamed for ever |
 | [loss8](bug-loss8-file-named-like-a-side-file.md) | A plain file that was named like a side file was never saved |
+| [loss9](bug-loss9-no-room-for-a-second-copy.md) | A small change to a large unsent file was refused |
+| [loss10](bug-loss10-deleted-though-lost.md) | `watch-delete` deleted the last copy of a file known to be lost |
+| [loss11](bug-loss11-live-logs-saved-again.md) | Unrelated rot had `watch-delete` save live logs again |
 | [oper1](bug-oper1-receipts-of-a-retired-archive.md) | A courier's visits stopped once an archive was retired |
 | [oper2](bug-oper2-slow-clock-ended-no-data.md) | A boot with a slow clock ended `no_data` |
 | [oper3](bug-oper3-restatement-keeps-the-thief.md) | `recover restate --without STATION` kept the stolen replacement |
@@ -840,6 +900,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [oper6](bug-oper6-last-archive-with-an-address.md) | `remove` took the last archive with an address |
 | [oper7](bug-oper7-budget-on-an-archive.md) | An archive's monthly budget bounded nothing |
 | [oper8](bug-oper8-sync-within-on-receive.md) | A `sync` within `on-receive` blocked every sync |
+| [oper9](bug-oper9-second-rescue-spoils-the-first.md) | A second rescue spoilt the first |
 | [oper10](bug-oper10-other-version-not-passed-on.md) | A laptop never heard of `other_version` |
 | [oper11](bug-oper11-list-in-one-string.md) | A list of patterns in one string matched nothing |
 | [oper12](bug-oper12-phrase-saved-on-windows.md) | A phrase or a ticket that Windows had saved was called wrong |
@@ -853,6 +914,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [ops5](bug-ops5-python-reader-misses-announced-data.md) | The Python reader exits 0 without announced data |
 | [ops6](bug-ops6-log-begun-again-during-an-upgrade.md) | A log that was begun again during an upgrade lost or repeated rows |
 | [ops7](bug-ops7-python-reader-and-a-merged-heir.md) | The Python reader wrote a merged log twice |
+| [ops8](bug-ops8-healed-archive-called-damaged.md) | `recover read` called a healed archive damaged |
 | [ops9](bug-ops9-dry-days-vanish.md) | Twelve dry days vanished when a gateway was replaced |
 | [ops10](bug-ops10-renamed-log-behind-a-camera.md) | A replaced gateway beside a camera listed a renamed log twice |
 | [ops12](bug-ops12-retract-hides-nothing.md) | `retract` succeeded and hid nothing |
@@ -863,22 +925,25 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [port6](bug-port6-merge-hides-equals.md) | One merge hid every equal file |
 | [port7](bug-port7-ways-to-merge.md) | Common ways of merging listed a day twice |
 | [port10](bug-port10-later-equal-takes-a-name.md) | A deleted table was taken to have moved to a later equal |
+| [port11](bug-port11-uploaded-wal-spoils-the-database.md) | An uploaded `-wal` spoilt the next database |
 | [port12](bug-port12-tar-cut-short.md) | A tar of text was cut at its last line |
 | [port13](bug-port13-padded-state-never-saved.md) | A file of state that was padded with zeros was never saved |
 | [port17](bug-port17-rows-lost-in-waiting.md) | A table was lost in silence while it awaited its turn |
 | [port18](bug-port18-unfinished-for-good.md) | A log that was emptied between two large parts was refused for good |
+| [port19](bug-port19-merged-while-it-waits.md) | A table that is merged while it waits is listed twice |
 | [port1](bug-port1-glob-then-pandas.md) | pandas and DuckDB missed a log that was rotated after a `glob` |
 | [port2](bug-port2-merged-between-two-reads.md) | Python gave a day twice if it was merged between two reads |
 | [port8](bug-port8-moved-mirror.md) | A mirror that was moved kept a renamed log twice |
 | [port9](bug-port9-slow-reply-ends-a-lease.md) | An S3 query failed if one file took over ten seconds |
-| [port11](bug-port11-old-wal-after-an-upload.md) | An old `-wal` spoils a database that was uploaded soon after it |
 | [port14](bug-port14-short-rotated-copy.md) | A rotated copy stayed short if its last rows came late |
 | [port15](bug-port15-copy-with-a-gap.md) | A copy with a gap stayed beside the renamed log |
+| [port16](bug-port16-unpin-erases-another-pin.md) | `unpin` of a live log erased an earlier file that had its own pin |
 | [record1](bug-record1-log-merged-during-a-read.md) | `get -r` dropped a log that was merged during the read |
 | [record3](bug-record3-sync-gives-up-beside-one-dark-archive.md) | With `copies 3`, `sync` said that too few archives were in reach, though seven of eight answered |
 | [record6](bug-record6-head-across-keepers.md) | New keepers stop followers, `--arrived-since` and the librarian |
 | [record7](bug-record7-rows-twice-after-a-merge.md) | After a merge and a `sync`, a day's rows were listed twice |
 | [record8](bug-record8-log-beside-its-gz-after-a-short-run.md) | A log and its `.gz` were both listed after a short run |
+| [rows1](bug-rows1-declared-name-lists-old-versions.md) | An upgrade listed each version of a declared name |
 | [rows2](bug-rows2-each-backup-listed.md) | Each backup of a database stayed listed |
 | [rows3](bug-rows3-vacuum-lists-twice.md) | A `VACUUM` listed a database twice |
 | [rows4](bug-rows4-merge-beside-sixteen-logs.md) | A merge beside sixteen live logs was missed |
@@ -886,12 +951,14 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [rows6](bug-rows6-restored-card-doubles-a-database.md) | A restored card listed a database twice |
 | [rows7](bug-rows7-interrupted-mirror.md) | An interrupted `get -r` kept a merged log twice |
 | [rows8](bug-rows8-follower-drops-rows-after-a-reboot.md) | A follower dropped the rows of a logger whose clock began again |
+| [rows9](bug-rows9-mirror-keeps-merged-days.md) | A mirror kept the days that an earlier release had merged |
 | [rows10](bug-rows10-daily-database-hidden.md) | A day's database hid the last day's |
 | [rows11](bug-rows11-clock-gone-back.md) | A log that only grew was a conflict after its clock went back |
 | [rows12](bug-rows12-dry-days-vanish.md) | Dry days vanished into an old file |
 | [rows13](bug-rows13-delaycompress-doubles-dry-days.md) | `delaycompress` doubled dry days |
 | [rows14](bug-rows14-hard-link-doubles-a-log.md) | A log with a second hard link was listed twice |
 | [rows15](bug-rows15-dated-header.md) | A header with two dates passed for a shared row |
+| [rows16](bug-rows16-earlier-laptop-loses-pictures.md) | An earlier laptop left out an upgraded gateway's pictures |
 | [rows17](bug-rows17-undated-log-between-cards.md) | An undated log that was rotated between two cards was served twice |
 | [share1](bug-share1-rewrap-ends-unproved.md) | "0 to rewrap" while a station has been rewrapped nowhere |
 | [share2](bug-share2-rescue-takes-a-fork-for-the-tip.md) | `recover read` writes an old version and exits 0 |
@@ -901,6 +968,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [share6](bug-share6-home-never-catches-up.md) | A new home server never catches up |
 | [share7](bug-share7-sleeping-home-keeps-seals.md) | A home server that slept through a rewrap keeps its old seals |
 | [share8](bug-share8-offline-remove-after-copies-all.md) | After `copies all`, an offline removal trusted nothing |
+| [share9](bug-share9-stand-in-and-the-allowance.md) | A file within its allowance waited for a dark keeper |
+| [share10](bug-share10-import-and-the-allowance.md) | An archive that was no keeper refused a courier's file |
 | [share11](bug-share11-welcome-waits-in-vain.md) | A gateway with a new card sends nothing for minutes |
 | [share12](bug-share12-recover-keys-misses-homes.md) | `recover keys` misses what only home servers hold |
 | [share13](bug-share13-no-orders-from-a-full-archive.md) | An idle gateway takes no order from a full archive |
@@ -925,6 +994,20 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [stress7](bug-stress7-one-broken-link.md) | `sync` exited with 3 beside one broken link between archives |
 | [stress8](bug-stress8-key-and-its-spare.md) | One bad bit in a key stopped every start, though its spare was intact |
 | [stress9](bug-stress9-homes-count-for-nothing.md) | After a power cut, no gateway drained with a third of the archives dark |
+| [stress10](bug-stress10-proofs-pile-up.md) | A gateway's memory grew with the backlog that it drained |
+| [tide1](bug-tide1-removes-at-once.md) | Removals that ran at once took every copy |
+| [tide2](bug-tide2-delta-beside-dark-holders.md) | Under shares, a delta is given up while its base's holders are dark |
+| [tide3](bug-tide3-base-on-the-wrong-side.md) | A fork's other side passed for a delta's base |
+| [tide4](bug-tide4-pattern-follows-its-base.md) | A file listed in `priority-normal` waited behind its last version |
+| [tide5](bug-tide5-import-confirms-too-soon.md) | `import` succeeded before its objects were announced |
+| [tide6](bug-tide6-split-passes-for-a-loss.md) | A split passed for a loss, and its cure confirmed the write |
+| [tide7](bug-tide7-old-card-ends-a-doubt.md) | An old card ended the doubt of a forced removal |
+| [tide8](bug-tide8-laptop-keeps-the-last-copy.md) | A laptop never sent its own file again |
+| [tide9](bug-tide9-history-sent-again.md) | An outage had a gateway send its history again |
+| [tide10](bug-tide10-uploads-pass-the-room.md) | Uploads at once took an archive past its room |
+| [tide11](bug-tide11-two-admins-retire-archives.md) | Two admins each counted on the archive that the other removed |
+| [tide12](bug-tide12-retired-beside-unsent-files.md) | A gateway was retired beside unsent files |
+| [tide13](bug-tide13-stretch-on-two-homes.md) | Writes on two home servers were never announced |
 | [user1](bug-user1-trust-before-drops-a-zone.md) | `--trust-before` dropped a time zone |
 | [user2](bug-user2-second-remove-hits-the-replacement.md) | The advice to run `remove NAME` again removed the replacement |
 | [user3](bug-user3-put-saves-the-keys.md) | `put` of a home folder published the machine's keys |
@@ -949,11 +1032,14 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [user22](bug-user22-remove-of-a-replaced-station.md) | `remove STATION` removed a long-dead gateway again, and left the thief in |
 | [user23](bug-user23-sync-interval-of-zero.md) | `sync-interval = 0` synced without a pause |
 | [W212](bug-W212-copies-of-copies.md) | A follower repeated the rows of restored cards |
+| [back1](bug-back1-retracted-rows-in-a-copy.md) | Retracted rows come back in a copy |
+| [back2](bug-back2-large-file-cut-short.md) | A rescue writes nothing of a large file that is cut short |
 | [weir1](bug-weir1-one-reading-hidden.md) | A file of one reading was taken to be merged into another gauge's log |
 | [weir2](bug-weir2-like-table-hides-a-day.md) | One like table hid a day's database |
 | [weir3](bug-weir3-state-database-floods.md) | A database of latest values was listed at each commit |
 | [weir4](bug-weir4-linked-report-never-saved.md) | A second link to a text file was never saved |
 | [weir5](bug-weir5-renamed-table.md) | A renamed table listed its database twice |
+| [weir6](bug-weir6-write-off-lets-a-lost-log-go.md) | A `write-off` let `watch-delete` delete the only copy of a log |
 | [weir7](bug-weir7-compressed-twice.md) | A log that was compressed a second time was listed twice |
 | [weir8](bug-weir8-log-vanishes-into-a-twin.md) | A deleted log vanished into another gauge's equal table |
 | [wire1](bug-wire1-days-that-share-a-row.md) | Days that shared their midnight row hid each other |
@@ -984,3 +1070,14 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [wire26](bug-wire26-copy-and-truncate-of-named-rows.md) | A rotation by copying doubled a log whose rows begin with a word |
 | [wire27](bug-wire27-database-moved-out-while-off.md) | A database that was moved out while the gateway was off was hidden |
 | [wire28](bug-wire28-utf16-log-cut-in-mid-character.md) | A trimmed UTF-16 log was cut in mid-character |
+| [yard1](bug-yard1-thief-removes-its-own-gateway.md) | A gateway that a thief admitted and removed again stayed trusted |
+| [yard2](bug-yard2-restatement-trusts-in-silence.md) | A restatement trusted a stolen gateway in silence |
+| [yard3](bug-yard3-couriers-backlog-stranded.md) | Retiring a courier's gateway stranded its backlog |
+| [yard4](bug-yard4-leaving-admin-makes-conflicts.md) | An admin who left put a replaced station in conflict |
+| [yard5](bug-yard5-laptop-retires-itself.md) | A laptop that retired itself made its files suspect |
+| [yard6](bug-yard6-rescue-after-a-write-off.md) | `recover read` called every archive incomplete after a write-off |
+| [yard7](bug-yard7-retired-gateway-exports-unchecked.md) | A retired gateway exported to a removed laptop |
+| [yard8](bug-yard8-removal-unheard.md) | `removal_unheard` ignored couriers and restarts |
+| [yard9](bug-yard9-export-with-the-node-stopped.md) | `export` leaves new rows behind if the node has stopped |
+| [yard10](bug-yard10-proxy-with-a-login.md) | A proxy with a login was accepted, and its password logged |
+| [yard11](bug-yard11-restart-forgets-a-backlog.md) | Restarted archives let a gateway retire with held-back files |

@@ -1,0 +1,11 @@
+# left1: a last row with no ending is lost at a truncation
+
+**Who found it.** A model that compared the known issues with what each fix had left. It is the rest of [K7](bug-K7-last-row-at-a-truncation.md).
+
+**How it showed.** The logger kept the file open. The row was in no object, and the gateway raised `watch_unsaved`.
+
+**Cause.** A line with no ending is saved only if it seems whole and the file is closed, since it could end in half a number.
+
+**Not fixed.** It could be saved as a part that reads warn of, as a line that outlasts `watch-finished-after` is.
+
+**Test.** Its script in `testing/known/bugs`, which is expected to fail.

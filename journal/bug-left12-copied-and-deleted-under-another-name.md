@@ -1,0 +1,11 @@
+# left12: a log that is copied and deleted is listed twice
+
+**Who found it.** A model that compared the known issues with what each fix had left. It is the rest of [rows5](bug-rows5-copied-and-deleted.md).
+
+**How it showed.** `get -r` gave 576 rows for 288, with a warning.
+
+**Cause.** A copy with another name and another time looks just like [another gauge's equal table](bug-weir8-log-vanishes-into-a-twin.md).
+
+**Not fixed.** Merging them hid a log before. The warning and S3's refusal are safe, but last until an admin runs `settle`.
+
+**Test.** Its script in `testing/known/bugs`, which is expected to fail.

@@ -1,0 +1,11 @@
+# left13: a whole copy fetches nothing through a go-between
+
+**Who found it.** A model that compared the known issues with what each fix had left. It is the rest of [dark1](bug-dark1-whole-copy-that-holds-nothing.md).
+
+**How it showed.** `sync` exited 3 with none of three objects held, though `get` on another laptop read them.
+
+**Cause.** The follower takes bodies only from archives that it dials.
+
+**Not fixed.** It needs the reader's way of asking through a go-between.
+
+**Test.** Its script in `testing/known/bugs`, which is expected to fail.
