@@ -11,7 +11,8 @@
 | A lease from the archives. | It needs new messages and a clock, and a paused laptop would sign after its lease had ended. |
 | A notice in the roster. | Chosen. |
 
-An admin announces its notice, and then makes a certain read. A certain read finds all that was announced before it began, so of two admins at least one finds the other's notice.
+An admin has more than half of the archives store its notice, and then reads from more than half. Any two such sets share an archive, so of two admins at least one finds the other's notice.
+At first the notice had to be announced, which [a list of three with one dead can never do](bug-dead-archive-could-not-be-removed.md).
 If both do, the one with the greater id ends its notice and fails, and the other goes on. Whoever goes second checks on a roster that has the first removal.
 
 A notice has no time limit, for the same reason that there is no lease. It ends with its archives' removal, with its author's removal or next notice, or with `drain NAME --undo`.

@@ -1,6 +1,6 @@
 //! Notices that archives are about to be removed, so that two admins never each count on those that the other removes.
 //!
-//! An admin announces a notice, and then makes a certain read. Of any two who do so, at least one finds the other's.
+//! An admin has most of the archives store a notice, and then reads from most of them. Of any two who do so, at least one finds the other's.
 
 use std::collections::BTreeSet;
 

@@ -24,6 +24,11 @@ const ON_THEIR_WAY: Duration = Duration::from_secs(1);
 impl Admin {
     /// Whether a quorum of the archives has this laptop's roster on their disks, so that every certain read will find it.
     pub async fn announce_roster(&self, timeout: Duration) -> bool {
+        self.give_roster(timeout).await.certainty == Certainty::Certain
+    }
+
+    /// Tries to announce this laptop's roster. Each archive that has answered has it on its disk.
+    pub(super) async fn give_roster(&self, timeout: Duration) -> Roll {
         let deadline = Instant::now() + timeout;
         loop {
             let patience = deadline.saturating_duration_since(Instant::now());
@@ -34,7 +39,7 @@ impl Admin {
             // The old list may be too few by now, and the archives be about to finish handing it over.
             let may_change = self.driver.with_engine(|engine, now| engine.is_handing_over(now));
             if roll.certainty == Certainty::Certain || !may_change || Instant::now() >= deadline {
-                return roll.certainty == Certainty::Certain;
+                return roll;
             }
             sleep(LOOK).await;
         }

@@ -64,6 +64,14 @@ impl Engine {
             .then(|| Obstacle::Dark(Vec::from_iter(&staying - &up)))
     }
 
+    /// Whether the archives that were heard are enough to order a removal among others: any two such sets share an archive.
+    /// It asks no more than the hand-over will, so a list that can announce nothing can still be rid of its dead.
+    pub fn can_order_removals(&self, heard: &BTreeSet<MachineId>, leaving: &[MachineId]) -> bool {
+        let lists = &self.roll_calls.knowledge.lists;
+        let staying = lists.members() - &leaving.iter().copied().collect();
+        lists.would_keep_most(heard) && lists.lists().speak_for_each(heard, &staying)
+    }
+
     /// Whether a read or an announcement must still pass in a list that has this archive.
     pub fn is_on_a_live_list(&self, archive: MachineId) -> bool {
         self.roll_calls.knowledge.lists.lists().contains(archive)

@@ -62,6 +62,10 @@ pub fn quorum_of(archives: usize) -> usize {
     if is_small(archives) { archives.min(COPIES) } else { archives.div_ceil(2) + 1 }
 }
 
+fn is_most_of(list: &BTreeSet<MachineId>, some: &BTreeSet<MachineId>) -> bool {
+    2 * list.intersection(some).count() > list.len()
+}
+
 /// The live lists of archives. A read or an announcement must pass in every one of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Lists(BTreeSet<BTreeSet<MachineId>>);
@@ -119,7 +123,13 @@ impl Lists {
 
     /// Whether more than half of each list is among these.
     pub fn keep_most(&self, staying: &BTreeSet<MachineId>) -> bool {
-        self.iter().all(|list| 2 * list.intersection(staying).count() > list.len())
+        self.iter().all(|list| is_most_of(list, staying))
+    }
+
+    /// Whether these are more than half of each list, or else all that would be left of it.
+    pub fn speak_for_each(&self, heard: &BTreeSet<MachineId>, staying: &BTreeSet<MachineId>) -> bool {
+        self.iter()
+            .all(|list| is_most_of(list, heard) || list.intersection(staying).all(|it| heard.contains(it)))
     }
 
     /// How many more of these archives, whichever they are, could go dark with reads still certain.
