@@ -1,6 +1,6 @@
 # The dead one of three archives could not be removed without force
 
-**Who found it.** The full test run, after [removals began to take turns](removals-take-turns.md). It was a regression of that fix.
+**Who found it.** The full test run, and a model that tested the newest fixes (reef2), after [removals began to take turns](removals-take-turns.md). It was a regression of that fix.
 
 **How it showed.** One of three archives died, and a fourth was admitted and started, as the handbook says. A plain `remove` of the dead one exited with 1:
 too few archives answered to warn other admins.
@@ -13,4 +13,4 @@ The read became stricter by this: one sure archive of three used to do.
 
 **Cost.** While no quorum can be had, the order of two removals has no margin for an archive that lies, or that loses its disk in those seconds. The hand-over of such a list has none either.
 
-**Test.** `replacement_signs_while_the_dead_archive_is_in` in `testing/known/settled`, unchanged. The scripts of tide1 and tide11 still pass.
+**Test.** `replacement_signs_while_the_dead_archive_is_in` in `testing/known/settled`, unchanged, and `reef2`. The scripts of tide1 and tide11 still pass.
