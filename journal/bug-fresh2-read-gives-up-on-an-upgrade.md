@@ -9,3 +9,5 @@
 **Fix.** While every archive answers, that is "not yet", so the read waits up to 30 seconds. With any archive silent it gives up as before.
 
 **Cost.** While large archives take longer than that, each read is refused 25 seconds later than it was.
+
+**Test.** Its script, which holds up one archive's disk for ten seconds, and failed without the fix.
