@@ -754,6 +754,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [disk9](bug-disk9-bad-inode-of-the-cursors.md) | A bad inode of `data/watch` stopped all saving |
 | [disk10](bug-disk10-rot-in-the-spending.md) | One bit in the count of spending silenced a gateway |
 | [disk11](bug-disk11-read-error-lists-a-gz-twice.md) | A passing read error listed a log beside its `.gz`, in silence |
+| [fresh1](bug-fresh1-fresh-write-called-gone.md) | A write that had only just landed was called gone |
+| [fresh2](bug-fresh2-read-gives-up-on-an-upgrade.md) | A read gave up while an upgraded mesh made its first list |
 | [gate1](bug-gate1-deleted-file-vanishes-into-its-copy.md) | A deleted file vanished if the folder had a copy of it |
 | [gate2](bug-gate2-merge-overtakes-its-rows.md) | A merged log was hidden before its rows had arrived in the other file |
 | [gate3](bug-gate3-second-hard-link.md) | A file's second hard link was never saved |
@@ -792,6 +794,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [K89](bug-K89-gap-in-a-listing.md) | `ls` listed a file with a gap as whole |
 | [K17](bug-K17-write-off-accepts-suspect-data-unshown.md) | `write-off` accepted suspect data that its plan did not show |
 | [K18](bug-K18-laptop-has-not-caught-up.md) | A laptop's `sync` exited 0 without catching up |
+| [K19](bug-K19-librarian-hides-a-version.md) | A librarian can leave a version out |
 | [K20](bug-K20-verify-passes-damage.md) | `verify` exited with 0 on a damaged key log |
 | [K21](bug-K21-rescue-from-an-old-or-damaged-folder.md) | `recover read` was silent about an old or damaged folder |
 | [K22](bug-K22-object-on-one-archive.md) | An object that only one archive had was left out in silence |
@@ -801,16 +804,26 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [K28](bug-K28-many-starts.md) | Many starts with no link made a false conflict |
 | [K29](bug-K29-export-skips-the-check.md) | A restored card exported to a removed laptop |
 | [K32](bug-K32-removal-during-an-upgrade.md) | A removal during an upgrade missed the older archives, and `remove` said that all was well |
+| [K37](bug-K37-card-confirms-a-guess.md) | A stolen card confirms a guess at a file |
+| [K38](bug-K38-catalog-in-the-clear.md) | A passphrase leaves the catalog open |
 | [K41](bug-K41-metadata-service-asked-unbidden.md) | The program asks the host's metadata service, unasked |
+| [K43](bug-K43-overloaded-archives.md) | Overloaded archives stood still, or closed each other's connections |
+| [K44](bug-K44-rewrap-lists-in-memory.md) | The lists of a rewrap are in memory |
+| [K45](bug-K45-cold-store-and-memory.md) | An archive with a cold store passed 256 MiB |
+| [K46](bug-K46-reads-share-no-budget.md) | A laptop's memory has no bound |
+| [K48](bug-K48-archive-that-drips.md) | An archive that drips holds up some reads |
 | [K51](bug-K51-ls-waits-for-a-bucket.md) | `ls` hangs while the cold store is down |
 | [K52](bug-K52-sync-beside-a-stream.md) | `sync` never ended beside a stream of files |
+| [K53](bug-K53-stranger-at-the-same-address.md) | A stranger crowds out an S3 client at its own address |
 | [K55](bug-K55-commits-left-behind.md) | Some commits of a database were never saved |
 | [K56](bug-K56-repair-waits-for-the-allowance.md) | Repair waited for the allowance |
 | [K59](bug-K59-order-for-a-while.md) | An order for a while ended late or early |
 | [K62](bug-K62-full-archive-and-sleeper.md) | Repair waits for room, or for an archive that sleeps |
 | [K63](bug-K63-rebuild-stops-other-stations.md) | A rebuilt catalog stopped reads of sound stations |
 | [K64](bug-K64-card-drops-out.md) | A card that dropped out raised no alert |
+| [K67](bug-K67-copies-that-take-no-turns.md) | Two running copies raise no alert until they take turns |
 | [K68](bug-K68-put-wait-and-earlier-files.md) | `put --wait` said nothing of earlier files that were held back |
+| [K69](bug-K69-older-protocol-sends-nothing.md) | A gateway with an older protocol sends nothing |
 | [K71](bug-K71-second-admins-first-archives.md) | If a second admin admits the first archives, nothing is announced |
 | [keys1](bug-keys1-removals-put-off-the-erasure.md) | Each later removal began `retire-after` again |
 | [keys2](bug-keys2-held-back-file-keeps-a-capsule-open.md) | A held-back file keeps open all that was replicated under its capsule |
@@ -881,6 +894,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [left24](bug-left24-database-with-more-commits.md) | A database with more commits hides the one that it is copied over |
 | [left25](bug-left25-restored-founder-makes-a-second-mesh.md) | A restored founder makes a second mesh |
 | [left26](bug-left26-lost-log-is-not-saved-again.md) | A watched log that every archive lost is not saved again |
+| [left27](bug-left27-corrected-log-is-listed-twice.md) | A log with one corrected row is listed twice |
 | [loss1](bug-loss1-held-orphan.md) | `--watch-delete` deleted an orphan that had been held |
 | [loss2](bug-loss2-orphan-left-before-the-sync.md) | `sync` exited 0 beside an orphan that had left before it began |
 | [loss3](bug-loss3-database-parted-from-its-wal.md) | A restart took commits from a database that had left its `-wal` |

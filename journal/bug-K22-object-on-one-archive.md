@@ -12,3 +12,5 @@ It goes by the have-lists that the laptop has, so one that has only just started
 **Cost.** One more round trip, only while some archive has more than any other.
 
 **Test.** `a_pin_only_warns_of_an_object_whose_one_copy_is_gone` uses a default laptop again. It had been changed to one that keeps the catalog.
+
+**Still open.** With the laptop's node stopped, and the one holder half a second further away than the others, five reads of five gave the older version in silence. The script in `testing/known/bugs` shows that.

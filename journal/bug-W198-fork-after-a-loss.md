@@ -26,3 +26,5 @@ What an allowance keeps out ([W105](bug-W105-whole-without-what-was-declined.md)
 
 **Attacked.** A tester got no false `damaged`, lack or warning in 51 runs of random forks and 4 under load, with kills, couriers, removals, lost segments, deleted indexes, upgrades and downgrades. Six more, which had archives of the first release, did not finish; the one that was traced was waiting in the harness.
 The build before W197 skips the new record. A full disk and cold stores were not tried.
+
+**The script.** The one in `testing/known/bugs` shows the alert ending after 260 later lives. It is heavy, so CI does not play it.

@@ -86,3 +86,5 @@ Nor can such archives stop signing when they do hear of the others. The true one
 With one of the six dead, nothing was replicated, as the cost says, and `holders_dark` stood. If the first three had data, writes were replicated beside the dead one.
 
 **Later.** Since the lists, this is fixed but for archives that are forced out while they run. See [lists.md](lists.md). Its script is now an ordinary test, in `testing/known/settled/`.
+
+**What is open now.** The script in `testing/known/bugs` cuts off two of four archives with a laptop, and restates the roster without them. That laptop reads the old version, exits 0, and says that it has all that was replicated.

@@ -10,4 +10,4 @@
 
 **Cost.** A drain of very many small objects goes no faster than the card can clear them.
 
-**Test.** Its script. That is marked heavy, so CI does not play it: the bound is for a release, and a debug build begins 5 to 7 MiB nearer to it.
+**Test.** Its script. The bound is for a release, so a debug build, which begins 5 to 7 MiB higher, is allowed 36 MiB. With the bug it took 42.

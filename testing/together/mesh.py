@@ -141,8 +141,13 @@ class Mesh:
     def sync(self, machine, quietly=False):
         """Gives its status."""
         reply = machine.ask("sync", "--timeout", f"{PATIENCE_S}s", quietly=quietly)
-        is_all_but_a_look = not machine.is_running and (reply.code, reply.error) == (3, NOT_LOOKED)
-        if reply.code and not is_all_but_a_look:
+        if "watch" in machine.settings and not machine.is_running:
+            if not reply.code:
+                raise Failure("false success", f"sync on {machine.name} exits 0, though its node is stopped")
+            is_done = (reply.code, reply.error) == (3, NOT_LOOKED)
+        else:
+            is_done = not reply.code
+        if not is_done:
             raise Failure(
                 "stands still", f"sync on {machine.name}: {reply.error}\n  Its log ends: {machine.last_words()}"
             )

@@ -128,7 +128,7 @@ class Name:
     def grounds(self):
         """What a warning may truly tell of. That is more than `causes`, and the rest excuses no answer."""
         grounds = self.causes | ({LEFT_OUT} if self.may_be_hidden else set())
-        grounds |= {UNORDERED for write in self.latest if write.may_be_saved_twice}
+        grounds |= {UNORDERED for write in self.latest if write.may_be_saved_twice and write.disk.producer.was_copied}
         if PARTED in self.causes:
             # The write that ends a warning may be beyond the partition.
             grounds |= {SUSPECT for write in self.writes if write.suspect != Known.NO}

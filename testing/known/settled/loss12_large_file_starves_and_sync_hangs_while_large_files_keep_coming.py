@@ -23,8 +23,8 @@ gauge.watch(mesh.logger)
 gauge.settle()
 for name in "audio000.raw", "audio001.raw", "audio002.raw", "survey.raw":
     record(name)
-sync, count = spawn(gauge.command("sync", "--timeout", "1h"), stdout=sp.DEVNULL, stderr=sp.PIPE), 3
-# It is given up by a count of files, and not by the time that they take.
+sync, count = spawn(gauge.command("sync", "--timeout", "300s"), stdout=sp.DEVNULL, stderr=sp.PIPE), 3
+# It is given up by a count of files. The timeout makes a hang a verdict, where the runner would only try again.
 while sync.poll() is None and count < 11:
     if FAULT and gauge.count("held") > count - 3:
         record(f"audio{count:03}.raw")

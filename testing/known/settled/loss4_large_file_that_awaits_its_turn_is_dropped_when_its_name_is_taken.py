@@ -20,7 +20,8 @@ until(lambda: gauge.status()["link"]["sent"] > before + 5000, "the first is not 
 for file in list(folder.iterdir()):
     file.unlink()
     FAULT and file.write_bytes(b"\0\1 the next recording of " + file.name.encode())
-# Packing them takes as long as this host needs, and only what is saved in the end is judged.
-sync = time.sleep(3) or gauge.may("sync", limit=None)
+# Packing them takes as long as this host needs, and only what is saved in the end is judged. The timeout makes a hang a
+# verdict, where the runner would only try again.
+sync = time.sleep(3) or gauge.may("sync", "--timeout", "270s", limit=None)
 saved = {it["size"] for it in mesh.ada.j("ls", "--versions", "gauge/") if it["size"] > 1000}
 verdict(len(saved) < 8, f"{len(saved)} of 8 recordings were saved; sync exits {sync.rc}; alerts {gauge.alerts()}")

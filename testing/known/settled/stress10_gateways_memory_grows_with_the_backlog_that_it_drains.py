@@ -8,7 +8,7 @@ That breaks P111 (a gateway stays within 32 MiB) and P113 (every queue has a bou
 show.
 """
 
-# Play: 45 s, race, heavy
+# Play: 45 s, race
 
 from _stress import *
 
@@ -25,4 +25,6 @@ gauge.link.block([])
 gauge("sync", limit=600)
 assert archives[0].status()["objects"]["held"] == 1_000_000
 peak = usage(gauge)[1]
-verdict(peak > 32, f"the gateway's peak was {before} MiB once all was saved, and {peak} MiB once it was sent")
+# The bound is for a release. The code of a debug build takes over 4 MiB more.
+bound = 36 if "/debug/" in os.environ["BLINDMESH"] else 32
+verdict(peak > bound, f"the gateway's peak was {before} MiB once all was saved, and {peak} MiB once it was sent")

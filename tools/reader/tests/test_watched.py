@@ -126,11 +126,17 @@ class Watched(unittest.TestCase):
         self.assert_both_read(b"1\n3\n", [b"1\n2\n"])
 
     def test_a_file_that_is_the_start_of_a_wiped_cards_is_left_out_under_any_name(self):
+        self.rotate_across_a_wipe(b"".join(b"%d,%d\n" % (row, row * row) for row in range(50)), b"2\n")
+
+    def test_so_is_a_short_one_whose_rows_are_dated(self):
+        self.rotate_across_a_wipe(b"2027-01-01\n", b"2027-01-02\n")
+
+    def rotate_across_a_wipe(self, first, second):
         self.take_image()
         self.start_archives()
         with self.watching():
-            self.write(readings := b"".join(b"%d,%d\n" % (row, row * row) for row in range(50)))
-            self.write(b"2\n")
+            self.write(first)
+            self.write(second)
             self.send()
         with open(self.log, "ab") as file:
             file.write(b"3\n")
@@ -139,7 +145,7 @@ class Watched(unittest.TestCase):
         self.send()
         with self.watching():
             self.write(b"4\n")
-        self.assert_both_read(b"4\n", [readings + b"2\n3\n"])
+        self.assert_both_read(b"4\n", [first + second + b"3\n"])
 
     def test_a_log_that_a_wiped_card_saves_again_and_merges_is_listed_once(self):
         self.take_image()

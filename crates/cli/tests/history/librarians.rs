@@ -215,6 +215,17 @@ fn forged_rows_and_forged_batches_are_caught_by_the_read_that_meets_them() -> Re
     Ok(())
 }
 
+/// The known issue K19.
+#[test]
+#[should_panic(expected = "it is believed")]
+fn a_read_is_not_misled_by_a_librarian_that_hides_a_version() {
+    let mut fleet = mesh_with_two_versions().unwrap();
+    let (liar, laptop) = (new_librarian(&mut fleet).unwrap(), new_laptop(&mut fleet).unwrap());
+    tamper(&liar, hide_last_object).unwrap();
+    let read = laptop.plain_command(["get", "gateway-0/state"]).output().unwrap();
+    assert!(!read.status.success() || read.stdout == b"new", "it is believed");
+}
+
 #[test]
 fn a_librarian_that_hides_a_version_is_caught_by_a_check_by_syncs_and_by_a_second_librarian() -> Result {
     let mut fleet = mesh_with_two_versions()?;

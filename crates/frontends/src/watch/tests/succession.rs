@@ -464,6 +464,13 @@ fn a_log_that_is_saved_again_with_other_separators_is_a_new_version_only_if_it_h
         |rows| format!("\u{feff}{}", rows.replace(',', "\t\"").replace('\n', "\"\n")),
     ];
     for (way, form) in WAYS.into_iter().flat_map(|way| forms.map(|it| (way, it))) {
+        for at_first in [300, 600] {
+            let mut logger = Logger::new();
+            let parts = [readings(0..at_first), readings(at_first..600)];
+            parts.iter().filter(|it| !it.is_empty()).for_each(|it| logger.log("a.csv", &[it]));
+            logger.supersede(way, "a.csv", form(&all));
+            logger.assert_lists(&[("a.csv", &form(&all))]);
+        }
         for (next, count) in [(form(&readings(0..601)), 1), (form(&all.replace(&readings(70..71), "")), 2)] {
             let mut logger = Logger::new();
             logger.log("a.csv", &[&readings(0..300), &readings(300..600)]);

@@ -1,0 +1,23 @@
+"""Many `get` commands each read a large file into a slow pipe. Each read has a window of its own, so the laptop passes its 512 MiB.
+
+That breaks P111 and P113. Right: reads wait for one budget. With --control there are four clients.
+"""
+
+# Play: 40 s, race, heavy
+
+from _known import *
+
+mesh = Mesh()
+clients = 150 if FAULT else 4
+mesh.gauge.start()
+for n in range(4):
+    mesh.gauge.put(f"film{n}.raw", os.urandom(60_000_000), "--wait")
+ada = mesh.ada.start()
+peak = lambda: int(Path(f"/proc/{ada.p.pid}/status").read_text().partition("VmHWM:")[2].split()[0]) >> 10
+readers = [
+    spawn(ada.command("get", f"gauge/film{n % 4}.raw", f"--range={n * 100_000}-"), stdout=sp.PIPE)
+    for n in range(clients)
+]
+for _ in range(8):
+    [it.stdout.read(2_000_000) for it in readers if peak() <= 512]
+verdict(peak() > 512, f"with {clients} clients, the laptop's peak was {peak()} MiB")
