@@ -187,6 +187,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Playing the bugs](playing-the-bugs.md) | A script for every open bug, and why most of them count as races |
 | [A shorter manual](shorter-manual.md) | What was left out of the users' pages, and what trying the recipes found |
 | [The fine print](fine-print.md) | The exact bounds and rare cases that the manual no longer lists |
+| [A second reading of changed tests](second-reading-of-tests.md) | Which older tests had been loosened, and what was put back |
 
 ## The bugs
 
@@ -957,6 +958,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [record6](bug-record6-head-across-keepers.md) | New keepers stop followers, `--arrived-since` and the librarian |
 | [record7](bug-record7-rows-twice-after-a-merge.md) | After a merge and a `sync`, a day's rows were listed twice |
 | [record8](bug-record8-log-beside-its-gz-after-a-short-run.md) | A log and its `.gz` were both listed after a short run |
+| [reef2](bug-dead-archive-could-not-be-removed.md) | The dead one of three archives could not be removed without force |
 | [rows1](bug-rows1-declared-name-lists-old-versions.md) | An upgrade listed each version of a declared name |
 | [rows2](bug-rows2-each-backup-listed.md) | Each backup of a database stayed listed |
 | [rows3](bug-rows3-vacuum-lists-twice.md) | A `VACUUM` listed a database twice |
