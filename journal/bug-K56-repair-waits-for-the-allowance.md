@@ -8,7 +8,7 @@
 
 **Fix.** An announcement counts as proof too. Three archives signed it, and it outlasts their disks.
 
-**What is left.** A batch that lost two holders before it was announced, and the second side of a fork, can still wait.
+**What is left.** A batch that lost two holders before it was announced can still wait. The second side of a fork was [left8](bug-left8-fork-waits-for-the-allowance.md).
 
 **Cost.** None.
 

@@ -6,6 +6,10 @@
 
 **Cause.** A dark archive's claims do not outlast a restart.
 
-**Not fixed.** A keeper could leave old positions alone while an archive that it has not heard since its start may have them.
+**Fix.** A keeper saves what each archive last claimed of the positions that are older than its share. After a start, that stands in for the claims of an archive that has not been heard yet, and only in the choice of what to ask of the radio.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Options.** It could leave old positions alone while any archive is unheard, and save nothing. But one unrelated dark archive would then hold up the mending of a true loss for 14 days.
+
+**Cost.** An archive has one more small state file, `old-holders`. If those holders are all dead, a restart no longer cuts short the wait that tide9's fix brought.
+
+**Test.** Its script in `testing/known/settled`, which failed before.

@@ -6,6 +6,10 @@
 
 **Cause.** Such a gateway names no runs at a visit, so an archive that is no keeper does not know which batch to fetch for it.
 
-**Not fixed.** It could name its own runs too.
+**Fix.** Every visit already says how far the visitor has signed in each log. Where it names no runs, the archive goes by that. A laptop's visits are treated alike.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Options.** It could name its runs too. But that is an offer to send them again, and it would be asked for all that only dark archives hold.
+
+**Cost.** One more copy of one batch for each earlier disk, as in dark9.
+
+**Test.** Its script in `testing/known/settled`, which failed before. It has a gateway, and no test has a laptop.

@@ -6,6 +6,10 @@
 
 **Cause.** For a fork, `was_replicated` in `follower/suspect.rs` goes only by claims, and two of the three had gone.
 
-**Not fixed.** An announcement could count there too. K56's other leftover, a batch that was never announced, did not show in three set-ups: the file reached all seven archives each time.
+**Fix.** An announcement counts there too, but by the batch's id and not by its position. The batch must be the announced one, or the next behind it on its chain. So a further side at the same positions gains nothing.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Not shown.** K56's other leftover, a batch that was never announced, did not show in three set-ups: the file reached all seven archives each time.
+
+**Cost.** None.
+
+**Test.** Its script in `testing/known/settled`, which failed before.

@@ -107,8 +107,8 @@ impl Engine {
             return None;
         }
         let book = &self.roll_calls.knowledge.book;
-        let is_announced = || book.positions(batch.producer()).contains(&(batch.end() - 1));
-        self.follower.admit(cx!(self), batch, is_carried, is_announced)
+        let announced = || book.of(batch.producer()).iter().map(|it| it.run()).collect();
+        self.follower.admit(cx!(self), batch, is_carried, announced)
     }
 
     pub(super) fn on_stored(&mut self, stored: Stored) {
@@ -131,6 +131,7 @@ impl Engine {
         known.runs.retain(|run| run.start < run.end);
         known.runs.truncate(RUNS_PER_PRODUCER);
         let runs = known.runs.clone();
+        self.follower.on_visit(cx!(self), visitor.id, &known.ends());
         let Some(open) = self.conns.get(visitor.conn) else { return };
         let heads = open.their_heads.clone().unwrap_or_default();
         self.sightings.sight(cx!(self), visitor.id, heads);

@@ -2,11 +2,11 @@
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, MachineId, ObjectId};
-use blindmesh_store::Shelf;
+use blindmesh_store::{Run, Shelf};
 
 use super::Follower;
 use super::WRITES;
-use super::forks::is_proved_trusted;
+use super::forks::{is_next_behind, is_proved_trusted};
 use super::suspect::{counts_as_suspect, is_fork};
 use crate::cx::Cx;
 use crate::wire::Lane;
@@ -26,7 +26,7 @@ impl Follower {
         cx: &Cx,
         batch: &Batch,
         is_carried: bool,
-        is_announced: impl Fn() -> bool,
+        announced: impl Fn() -> Vec<Run>,
     ) -> Option<Cost> {
         let is_trusted = is_proved_trusted(cx, batch);
         if !is_trusted && self.fork_limits.forks_endlessly(cx, batch) {
@@ -57,7 +57,14 @@ impl Follower {
         let fits = self.allowances.fits(cx, batch.producer(), size)
             || is_carried && self.allowances.fits_if_carried(cx, batch.producer(), size);
         // An announcement outlasts the claims of holders that have lost their disks.
-        if !(fits || was_replicated() || is_announced() && !is_fork(cx, batch)) {
+        let is_announced = || {
+            if is_fork(cx, batch) {
+                is_next_behind(cx, announced(), batch)
+            } else {
+                announced().iter().any(|run| run.positions().contains(&(batch.end() - 1)))
+            }
+        };
+        if !(fits || was_replicated() || is_announced()) {
             // A machine that is out keeps nothing for later, so its cap bounds it instead.
             let is_out = cx.roster.member(batch.producer()).is_none();
             if is_trusted || is_out && !self.suspects.is_capped(cx, batch.producer()) {

@@ -93,8 +93,13 @@ fn trusted_runs(roster: &Roster, producer: MachineId) -> impl Iterator<Item = Ru
 /// Whether a record trusts this batch of a machine that is out, or one that is here and leads back to it. No bound
 /// keeps such a batch out.
 pub(super) fn is_proved_trusted(cx: &Cx, batch: &Batch) -> bool {
+    is_next_behind(cx, trusted_runs(cx.roster, batch.producer()), batch)
+}
+
+/// Whether a batch is the newest that we lack on the chain of one of these runs. No other side of a fork can pass for it.
+pub(super) fn is_next_behind(cx: &Cx, runs: impl IntoIterator<Item = Run>, batch: &Batch) -> bool {
     let ours = cx.store.runs(Shelf::Listed, batch.producer());
-    trusted_runs(cx.roster, batch.producer()).filter(|run| run.start <= batch.first()).any(|run| {
+    runs.into_iter().filter(|run| run.start <= batch.first()).any(|run| {
         let parts = cx.store.cover(Shelf::Listed, batch.producer(), &run).unwrap_or_default();
         let next = parts.last().map_or(Some(run.tip), |&(index, _)| ours[index].base);
         next == Some(batch.id())

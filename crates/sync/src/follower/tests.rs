@@ -789,13 +789,13 @@ fn a_removed_gateways_forks_keep_out_no_trusted_batch_and_keep_no_digests_apart(
     let digests = [0..RUNS_SIDE_BY_SIDE, 1..RUNS_SIDE_BY_SIDE + 2].map(|rivals| {
         let (mut scene, honest) = after_endless_forks(rivals);
         for sample in honest.iter().rev() {
-            assert!(scene.follower.admit(&scene.kit.cx(), &sample.batch, false, || false).is_some());
+            assert!(scene.follower.admit(&scene.kit.cx(), &sample.batch, false, Vec::new).is_some());
             sample.put(&mut scene.kit.store);
         }
         assert!(
             scene
                 .follower
-                .admit(&scene.kit.cx(), &Sample::new(GATEWAYS[0], 0, 20).batch, false, || false)
+                .admit(&scene.kit.cx(), &Sample::new(GATEWAYS[0], 0, 20).batch, false, Vec::new)
                 .is_none()
         );
         let Kit { config, roster, store, .. } = &scene.kit;
@@ -1155,10 +1155,10 @@ fn the_cap_does_not_keep_out_a_fork_that_an_archive_needs_to_become_whole() {
     let draft = Draft { items, records, ..Draft::new(0, samples[0].capsule.id(), 0) };
     let fork = draft.sign(&signer(GATEWAYS[0]), None, None);
     scene.claim(0, 2);
-    assert!(scene.follower.admit(&scene.kit.cx(), &fork, false, || false).is_none());
+    assert!(scene.follower.admit(&scene.kit.cx(), &fork, false, Vec::new).is_none());
     scene.claim(1, 2);
     assert!(!scene.follower.has_all_we_would_take(&scene.kit.cx(), id(GATEWAYS[0]), &runs(2)));
-    assert!(scene.follower.admit(&scene.kit.cx(), &fork, false, || false).is_some());
+    assert!(scene.follower.admit(&scene.kit.cx(), &fork, false, Vec::new).is_some());
 }
 
 #[test]
@@ -1172,7 +1172,7 @@ fn nor_does_it_wait_for_what_the_cap_keeps_out_because_two_claim_the_end_of_its_
     assert!(
         scene
             .follower
-            .admit(&scene.kit.cx(), &Sample::new(GATEWAYS[0], 1, 10).batch, false, || false)
+            .admit(&scene.kit.cx(), &Sample::new(GATEWAYS[0], 1, 10).batch, false, Vec::new)
             .is_none()
     );
     assert!(scene.follower.has_all_we_would_take(&scene.kit.cx(), id(GATEWAYS[0]), &runs(3)));
