@@ -2,7 +2,7 @@
 //!
 //! An admin has most of the archives store a notice, and then reads from most of them. Of any two who do so, at least one finds the other's.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_seal::{MachineId, RecordId, Signer};
 use minicbor::{Decode, Encode};
@@ -21,22 +21,46 @@ pub(crate) struct Notice {
     ends: Vec<RecordId>,
 }
 
+/// A notice whose removal may yet come.
+struct Standing<'a> {
+    record: &'a Record,
+    archives: Vec<MachineId>,
+    /// Whether another admin has stopped waiting for it. Only its author can know that nothing was signed.
+    is_set_aside: bool,
+}
+
+impl Standing<'_> {
+    fn removals(self) -> impl Iterator<Item = (MachineId, MachineId)> {
+        let admin = self.record.author();
+        self.archives.into_iter().map(move |it| (admin, it))
+    }
+}
+
 impl Roster {
     /// Signs a notice in place of all that this admin has given. With no archives, it only ends those.
     pub fn give_notice(&mut self, signer: &Signer, archives: Vec<MachineId>) -> Result<(), Error> {
-        let ends = self.notices().filter(|it| it.0.author() == signer.id()).map(|it| it.0.id()).collect();
+        let ends =
+            self.notices().filter(|it| it.record.author() == signer.id()).map(|it| it.record.id()).collect();
         self.sign_notice(signer, Notice { archives, ends })
     }
 
-    /// Ends every admin's notice of an archive. One outlasts a command that was killed.
+    /// Ends this admin's notice of an archive, and sets the others' aside. One outlasts a command that was killed.
     pub fn end_notices_of(&mut self, signer: &Signer, archive: MachineId) -> Result<(), Error> {
-        let ends = self.notices().filter(|it| it.1.contains(&archive)).map(|it| it.0.id()).collect();
+        let is_meant = |it: &Standing| {
+            it.archives.contains(&archive) && (!it.is_set_aside || it.record.author() == signer.id())
+        };
+        let ends = self.notices().filter(is_meant).map(|it| it.record.id()).collect();
         self.sign_notice(signer, Notice { archives: Vec::new(), ends })
     }
 
     /// Each admin that is about to remove an archive, with that archive.
     pub fn removals_under_way(&self) -> BTreeSet<(MachineId, MachineId)> {
-        self.notices().flat_map(|(record, all)| all.into_iter().map(|it| (record.author(), it))).collect()
+        self.notices().filter(|it| !it.is_set_aside).flat_map(Standing::removals).collect()
+    }
+
+    /// The same of the notices that are set aside. Nobody waits for those, but each may have been signed, and be on its way.
+    pub fn removals_in_doubt(&self) -> BTreeSet<(MachineId, MachineId)> {
+        self.notices().filter(|it| it.is_set_aside).flat_map(Standing::removals).collect()
     }
 
     fn sign_notice(&mut self, signer: &Signer, notice: Notice) -> Result<(), Error> {
@@ -48,18 +72,19 @@ impl Roster {
         )
     }
 
-    /// The notices that stand, each with those of its archives that are still members.
-    fn notices(&self) -> impl Iterator<Item = (&Record, Vec<MachineId>)> {
+    /// The notices that their own authors have not ended, each with those of its archives that are still members.
+    fn notices(&self) -> impl Iterator<Item = Standing<'_>> {
         let all = || self.graph().records().filter_map(|(_, it)| Some((it, it.notice()?)));
-        let ended = BTreeSet::from_iter(all().flat_map(|it| &it.1.ends));
-        all()
-            .filter(move |(record, _)| !ended.contains(&record.id()) && self.is_admin(record.author()))
-            .map(|(record, notice)| {
-                (
-                    record,
-                    Vec::from_iter(notice.archives.iter().copied().filter(|&it| self.member(it).is_some())),
-                )
-            })
-            .filter(|it| !it.1.is_empty())
+        let mut enders = BTreeMap::<_, BTreeSet<_>>::new();
+        for (record, notice) in all() {
+            notice.ends.iter().for_each(|&it| _ = enders.entry(it).or_default().insert(record.author()));
+        }
+        all().filter(|(record, _)| self.is_admin(record.author())).filter_map(move |(record, notice)| {
+            let enders = enders.get(&record.id());
+            let archives =
+                Vec::from_iter(notice.archives.iter().copied().filter(|&it| self.member(it).is_some()));
+            let has_ended = archives.is_empty() || enders.is_some_and(|it| it.contains(&record.author()));
+            (!has_ended).then(|| Standing { record, archives, is_set_aside: enders.is_some() })
+        })
     }
 }

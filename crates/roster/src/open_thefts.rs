@@ -25,7 +25,11 @@ impl Roster {
             if is_answer(record) {
                 answers.push((index, record));
             }
-            judged.extend(self.judged_in(record));
+            let came_back = |machine| {
+                view.valid_grants_to(machine).any(|it| graph.saw(it.record(), index))
+                    || graph.restatements.iter().any(|&it| graph.lists(it, machine) && graph.saw(it, index))
+            };
+            judged.extend(self.judged_in(record).filter(|&it| !came_back(it)));
         }
         let is_answered = |machine: MachineId, removal: Index| {
             answers.iter().any(|&(answer, record)| {

@@ -76,15 +76,13 @@ impl Roster {
     }
 
     /// Those that could be of a producer's writes, and that no admin has written off.
+    /// One that was removed earlier is not spared: its removal could not name what only dark archives had.
     pub fn possible_losses(&self, producer: MachineId) -> impl Iterator<Item = PossibleLoss> {
         let graph = self.graph();
         let bears = move |&&(first, loss): &&(Index, PossibleLoss)| {
             let last = graph.index(&loss.note).unwrap_or(first);
             let came_later = graph.grants_to(producer).all(|grant| graph.saw(grant.record(), last));
-            // Records name all that is trusted of that one, so a read misses what has gone.
-            let had_left =
-                self.member(producer).is_none() && graph.removals_of(producer).any(|it| graph.saw(first, it));
-            !came_later && !had_left && !self.is_retracted(&loss.write_off_id(producer))
+            !came_later && !self.is_retracted(&loss.write_off_id(producer))
         };
         self.notes().losses.iter().filter(bears).map(|it| it.1)
     }

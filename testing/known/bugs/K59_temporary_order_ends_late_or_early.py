@@ -1,18 +1,12 @@
-"""One archive whose clock is ahead ends a temporary order at once, if the gateway has no clock. That breaks P134 and P29.
+"""A gateway with no clock and no link cannot count the time for which it is off, so a temporary order ends late. That
+breaks P134 and P29.
 
-Right: the order lasts for its time, as it does in the first two cases.
+Right: the order lasts for its time, as it does in the first three cases.
 """
 
-# Play: 70 s, race, so_it_does_with_no_clock
+# Play: 35 s, race, time_off_is_not_counted
 
 from _known import *
-
-LIBRARY = sp.run(
-    ["faketime", "now", "printenv", "LD_PRELOAD"], capture_output=True, text=True, check=True
-).stdout.strip()
-clock = lambda setting: dict(
-    LD_PRELOAD=LIBRARY, FAKETIME=setting, FAKETIME_DONT_FAKE_MONOTONIC="1", NO_FAKE_STAT="1", FAKETIME_DISABLE_SHM="1"
-)
 
 
 def order(mesh, lasting):
@@ -71,4 +65,16 @@ def so_it_does_with_no_clock():
     return one_archives_clock_ends_it(has_a_clock=False)
 
 
-play(restarts_renew_it, one_archives_clock_ends_it, so_it_does_with_no_clock)
+def time_off_is_not_counted():
+    mesh = Mesh()
+    radio, mesh.gauge.env = Firewall([mesh.gauge], mesh.A), clock("@1970-01-02 00:00:00")
+    order(mesh, "20s")
+    radio.allow([])
+    FAULT and mesh.gauge.stop()
+    time.sleep(25)
+    FAULT and mesh.gauge.start()
+    still = obeys(mesh.gauge)
+    return still, f"after 25 s, the order of 20 s is in force: {still}"
+
+
+play(restarts_renew_it, one_archives_clock_ends_it, so_it_does_with_no_clock, time_off_is_not_counted)

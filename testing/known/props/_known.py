@@ -384,6 +384,18 @@ def filesystem(node):
     return fsspec.filesystem("blindmesh", dir=str(node.dir))
 
 
+def clock(setting):
+    """The environment in which a program has this clock, as `faketime` writes it."""
+    library = sp.run(["faketime", "now", "printenv", "LD_PRELOAD"], capture_output=True, text=True, check=True).stdout
+    return dict(
+        LD_PRELOAD=library.strip(),
+        FAKETIME=setting,
+        FAKETIME_DONT_FAKE_MONOTONIC="1",
+        NO_FAKE_STAT="1",
+        FAKETIME_DISABLE_SHM="1",
+    )
+
+
 def is_silent(run):
     return run.rc == 0 and not run.err
 

@@ -66,9 +66,13 @@ pub enum AdminError {
     )]
     NoticeUnheard,
     #[error(
-        "{admin} is removing {archive}, so nothing was removed here: try again once that has ended. If that command was cut short, `blindmesh drain {archive} --undo` calls it off"
+        "{admin} is removing {archive}, so nothing was removed here: try again once that has ended. If that command was cut short, `blindmesh drain {archive} --undo` ends the wait"
     )]
     OtherRemoval { admin: MachineName, archive: MachineName },
+    #[error(
+        "{admin} may have signed the removal of {archive}, and the mesh could not spare these too, so nothing was removed. Run `blindmesh sync` on {admin}, and `blindmesh drain {archive} --undo` there if {archive} is still a member. Or remove {archive} first"
+    )]
+    RemovalInDoubt { admin: MachineName, archive: MachineName },
     #[error(
         "these archives do not answer, so their copies cannot be counted: {}. Three such, with any that were forced out before, may hold a write that no other knows of. Bring some back first, or add --force",
         .0.join(", ")

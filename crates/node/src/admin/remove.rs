@@ -8,6 +8,7 @@ use blindmesh_seal::{GenerationId, MachineId};
 use blindmesh_sync::limits::COPIES;
 use serde::{Deserialize, Serialize};
 
+use super::turns::Turn;
 use super::unheard::may_lose_writes;
 use super::{Admin, AdminError, Cutoff, DeedsOutline, Described, Tally, describe, find_all, names_of};
 use crate::{Error, Result};
@@ -70,9 +71,9 @@ pub struct Risks {
     pub may_lose_writes: bool,
     /// The laptops that go, if they may be the last that can open some data.
     pub last_to_open: Vec<String>,
-    /// The gateways that go, and last said that they had so many objects which have not arrived.
+    /// The gateways and laptops that go, and last said that they had so many objects which have not arrived.
     pub unsent: BTreeMap<String, u64>,
-    /// All the gateways that go. Only its own card can show that one has saved nothing since it last spoke.
+    /// All the gateways and laptops that go. Only its own disk can show that one has saved nothing since it last spoke.
     pub may_have_unsent: Vec<String>,
 }
 
@@ -91,6 +92,8 @@ pub struct RemovalPlan {
     unheard: Option<Unheard>,
     /// How long its checks may wait. A removal that is forced has none.
     checks_within: Option<Duration>,
+    /// How long it may wait for its turn, if it takes one. A removal that is forced, and may be of a thief, does not.
+    turn_within: Option<Duration>,
 }
 
 /// The outcome of a removal.
@@ -146,7 +149,7 @@ impl Admin {
         }
         let archives = Vec::from_iter(roster.archives().map(|it| it.id).filter(|it| leaving.contains(it)));
         let unheard = if removal.force { self.note_for(&archives, removal.timeout).await } else { None };
-        let may_have_unsent = names_of(&roster, gateways_among(&roster, &leaving));
+        let may_have_unsent = names_of(&roster, writers_among(&roster, &leaving));
         let mut risks = Risks { may_lose_writes: false, last_to_open, unsent, may_have_unsent };
         if let Some(unheard) = unheard.clone() {
             let (mut after, nothing) = (roster.clone(), |&machine| Trust { machine, tips: [].into() });
@@ -221,7 +224,9 @@ impl Admin {
             ),
         };
         let checks_within = (!removal.force).then_some(removal.timeout);
+        let may_wait = !removal.force || removal.not_stolen && !removal.timeout.is_zero();
         Ok(RemovalPlan {
+            turn_within: may_wait.then_some(removal.timeout),
             outline,
             roster,
             whom,
@@ -234,11 +239,15 @@ impl Admin {
         })
     }
 
-    /// How many objects each of these gateways has waiting, as far as its last report or letter has reached this laptop.
+    /// How many objects each of these has waiting, as far as this laptop's outbox or a gateway's last report or letter shows.
     pub(super) fn unsent_of(&self, roster: &Roster, leaving: &[MachineId]) -> BTreeMap<String, u64> {
-        let unsent =
-            |id| (roster.name_of(id).to_string(), self.driver.with_engine(|it, now| it.unsent_of(id, now)));
-        gateways_among(roster, leaving).into_iter().map(unsent).filter(|it| it.1 > 0).collect()
+        let count = |id| {
+            self.driver.with_engine(|it, now| {
+                if id == self.id() { it.status(now).objects.unreplicated } else { it.unsent_of(id, now) }
+            })
+        };
+        let unsent = |id| (roster.name_of(id).to_string(), count(id));
+        writers_among(roster, leaving).into_iter().map(unsent).filter(|it| it.1 > 0).collect()
     }
 
     /// Who chose to trust fewer than so many of a machine's objects, and how many.
@@ -252,10 +261,11 @@ impl Admin {
     pub async fn remove(&self, plan: RemovalPlan) -> Result<Removed> {
         let mut archives = plan.leaving();
         archives.retain(|&id| plan.roster.archives().any(|it| it.id == id));
-        match plan.checks_within.filter(|_| !archives.is_empty()) {
-            Some(timeout) => self.in_turn(archives, timeout, Box::pin(self.check_and_sign(plan))).await,
-            None => self.check_and_sign(plan).await,
-        }
+        let Some(timeout) = plan.turn_within.filter(|_| !archives.is_empty()) else {
+            return self.check_and_sign(plan).await;
+        };
+        let forced_on = plan.checks_within.is_none().then(|| plan.roster.clone());
+        self.in_turn(Turn { archives, timeout, forced_on }, Box::pin(self.check_and_sign(plan))).await
     }
 
     async fn check_and_sign(&self, mut plan: RemovalPlan) -> Result<Removed> {
@@ -331,11 +341,11 @@ impl Admin {
     }
 }
 
-pub(super) fn gateways_among(roster: &Roster, machines: &[MachineId]) -> Vec<MachineId> {
+pub(super) fn writers_among(roster: &Roster, machines: &[MachineId]) -> Vec<MachineId> {
     machines
         .iter()
         .copied()
-        .filter(|&id| roster.member(id).is_some_and(|it| it.role == Role::Gateway))
+        .filter(|&id| roster.member(id).is_some_and(|it| it.role != Role::Archive) && !roster.is_guest(id))
         .collect()
 }
 

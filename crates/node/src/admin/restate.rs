@@ -7,7 +7,7 @@ use blindmesh_seal::{GenerationId, MachineId};
 use blindmesh_unseal::RecoveryKey;
 use serde::{Deserialize, Serialize};
 
-use super::remove::{A_GLANCE, gateways_among};
+use super::remove::{A_GLANCE, writers_among};
 use super::unheard::may_lose_writes;
 use super::{Admin, AdminError, DeedsOutline, Described, Risks, Tally, describe, find_all, names_of};
 use crate::Result;
@@ -114,14 +114,15 @@ impl Admin {
         let last_to_open =
             names_of(&roster, self.last_to_open(&roster, &leaving, asked.timeout.min(A_GLANCE)).await);
         let unsent = self.unsent_of(&roster, &leaving);
-        let may_have_unsent = names_of(&roster, gateways_among(&roster, &leaving));
-        let (planted, others): (Vec<_>, Vec<_>) = admins
+        let may_have_unsent = names_of(&roster, writers_among(&roster, &leaving));
+        let (mut planted, others): (Vec<MachineId>, Vec<_>) = admins
             .iter()
             .partition(|&&it| roster.member(it).is_none() && roster.is_replacement_by(it, &admins));
         let removed_by_them = roster.deeds_of(&others).removed;
-        let planted =
-            planted.iter().filter(|&&it| removed_by_them.contains(&it) || roster.rests_on_former_admins(it));
-        let cut_off = Vec::from_iter(planted.map(|&machine| Trust { machine, tips: [].into() }));
+        planted.retain(|&it| removed_by_them.contains(&it) || roster.rests_on_former_admins(it));
+        // What they trusted is among their deeds. But nobody has said that these were not the thief's own, so the alert asks.
+        let distrusted = planted.iter().filter(|_| !asked.keep_deeds);
+        let cut_off = Vec::from_iter(distrusted.map(|&machine| Trust { machine, tips: [].into() }));
         let mut tallies = Vec::from_iter(cut_off.iter().map(|it| self.count(it.machine, &[])));
         let mut trusted = Vec::new();
         for machine in leaving {
@@ -147,7 +148,8 @@ impl Admin {
         };
         self.add_landmarks(&mut trusted).await;
         let kept_deeds = asked.keep_deeds.then_some(deeds);
-        let kept_answers = if asked.keep_deeds { roster.thefts_answered_by(&admins) } else { Vec::new() };
+        let mut kept_answers = if asked.keep_deeds { roster.thefts_answered_by(&admins) } else { Vec::new() };
+        kept_answers.retain(|it| !planted.contains(it));
         Ok(RestatementPlan {
             outline,
             recovery,

@@ -55,7 +55,11 @@ impl Admin {
             return Err(AdminError::TooFewToDrainTo(left).into());
         }
         if !is_draining {
-            self.sign(roster.clone(), |roster, signer| roster.end_notices_of(signer, archive)).await?;
+            // To end its own notice says that this laptop will sign no removal under it.
+            let _no_removal_runs = self.removing.lock().await;
+            self.finish_earlier_changes().await;
+            self.sign(self.authority.roster()?, |roster, signer| roster.end_notices_of(signer, archive))
+                .await?;
         }
         // So the command can be repeated, to see how far the drain has come.
         if roster.is_draining(archive) != is_draining {

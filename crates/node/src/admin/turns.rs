@@ -1,28 +1,33 @@
 //! Removals of archives take turns, since each counts on the archives that another may remove.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
+use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::quorum::Roll;
 use tokio::time::{Instant, sleep};
 
 use super::copies::LEAST_WAIT;
 use super::{Admin, AdminError, LOOK};
-use crate::Result;
+use crate::{Error, Result};
+
+/// A removal that waits for its turn.
+pub(super) struct Turn {
+    pub archives: Vec<MachineId>,
+    pub timeout: Duration,
+    /// If it is forced, the roster by which its plan told the risks. It then goes ahead however few archives answer.
+    pub forced_on: Option<Roster>,
+}
 
 impl Admin {
-    /// Runs a removal of these archives, from its last checks to its signing, while no other admin's runs.
-    pub(super) async fn in_turn<T>(
-        &self,
-        archives: Vec<MachineId>,
-        timeout: Duration,
-        removal: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
+    /// Runs a removal of archives, from its last checks to its signing, while no other admin's runs.
+    pub(super) async fn in_turn<T>(&self, turn: Turn, removal: impl Future<Output = Result<T>>) -> Result<T> {
         let _alone_on_this_laptop = self.removing.lock().await;
         self.finish_earlier_changes().await;
         let attempt = async {
-            self.give_notice(&archives).await?;
-            self.wait_for_turn(&archives, timeout).await?;
+            self.take(&turn).await?;
             removal.await
         };
         let outcome = attempt.await;
@@ -34,11 +39,25 @@ impl Admin {
         outcome
     }
 
-    async fn give_notice(&self, archives: &[MachineId]) -> Result<()> {
+    async fn take(&self, Turn { archives, timeout, forced_on }: &Turn) -> Result<()> {
+        let is_heard = self.is_enough(&self.give_notice(archives).await?, archives);
+        let has_read = is_heard && self.is_enough(&self.read_all(*timeout).await, archives);
+        if !has_read && forced_on.is_none() {
+            return Err(if is_heard { AdminError::UncountedCopies } else { AdminError::NoticeUnheard }.into());
+        }
+        self.wait_for_rivals(archives, *timeout).await?;
+        let Some(shown) = forced_on else { return self.check_beside_doubts(archives, *timeout).await };
+        let roster = self.driver.roster();
+        match shown.archives().find(|it| roster.member(it.id).is_none() && !archives.contains(&it.id)) {
+            Some(gone) => Err(AdminError::WentMeanwhile(gone.name.to_string()).into()),
+            None => Ok(()),
+        }
+    }
+
+    async fn give_notice(&self, archives: &[MachineId]) -> Result<Roll> {
         self.sign(self.authority.roster()?, |roster, signer| roster.give_notice(signer, archives.to_vec()))
             .await?;
-        let is_heard = self.is_enough(&self.give_roster(LEAST_WAIT).await, archives);
-        if is_heard { Ok(()) } else { Err(AdminError::NoticeUnheard.into()) }
+        Ok(self.give_roster(LEAST_WAIT).await)
     }
 
     /// Whether those who answered include one that would have answered any other admin who takes a turn.
@@ -46,11 +65,25 @@ impl Admin {
         self.driver.with_engine(|engine, _| engine.can_order_removals(&roll.answered, archives))
     }
 
-    /// Of two admins who find each other's notice, the one with the greater id gives way.
-    async fn wait_for_turn(&self, archives: &[MachineId], timeout: Duration) -> Result<(), AdminError> {
-        if !self.is_enough(&self.read_all(timeout).await, archives) {
-            return Err(AdminError::UncountedCopies);
+    /// Refuses unless these archives can also go together with those whose removal is in doubt.
+    async fn check_beside_doubts(&self, leaving: &[MachineId], timeout: Duration) -> Result<()> {
+        let roster = self.driver.roster();
+        let mut doubts = roster.removals_in_doubt();
+        doubts.retain(|(admin, archive)| *admin != self.id() && !leaving.contains(archive));
+        let Some(&(admin, archive)) = doubts.first() else { return Ok(()) };
+        let all = BTreeSet::from_iter(doubts.iter().map(|it| it.1).chain(leaving.iter().copied()));
+        match self.check_removal(&Vec::from_iter(all), timeout).await {
+            Ok(archives) if archives.len() < COPIES => Ok(()),
+            Ok(_) | Err(Error::Admin(_)) => {
+                let (admin, archive) = (roster.name_of(admin), roster.name_of(archive));
+                Err(AdminError::RemovalInDoubt { admin, archive }.into())
+            }
+            Err(error) => Err(error),
         }
+    }
+
+    /// Of two admins who find each other's notice, the one with the greater id gives way.
+    async fn wait_for_rivals(&self, archives: &[MachineId], timeout: Duration) -> Result<(), AdminError> {
         let deadline = Instant::now() + timeout;
         loop {
             let roster = self.driver.roster();

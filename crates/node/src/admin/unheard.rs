@@ -80,5 +80,5 @@ impl Admin {
 
 /// Whether a change of the roster may lose writes that no earlier one could have.
 pub(super) fn may_lose_writes(before: &Roster, after: &Roster) -> bool {
-    before.members().any(|it| after.possible_losses(it.id).count() > before.possible_losses(it.id).count())
+    before.machines().any(|it| after.possible_losses(it.id).count() > before.possible_losses(it.id).count())
 }

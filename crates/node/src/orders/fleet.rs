@@ -266,6 +266,9 @@ impl Fleet {
             _ if !self.roster.is_admin(id.author) => (Lapsed, unconfirmed),
             (_, Some(Stage::Cancelled)) => (Cancelled, unconfirmed),
             _ if has_expired => (Expired, unconfirmed),
+            (Some(Outcome::InForce(0)), _) if instruction.is_some_and(|it| it.until_s().is_some()) => {
+                because(Overridden, "another order sets the same, or one archive says that its time is up")
+            }
             (Some(Outcome::InForce(0)), _) => because(Overridden, "another order sets the same"),
             (Some(Outcome::InForce(bits)), _) => {
                 (Applied, instruction.and_then(|it| self.reservation(gateway, it, bits)))

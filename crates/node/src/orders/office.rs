@@ -359,6 +359,7 @@ fn cancellations(
             attachment: it.attachment,
             taken_at_s: None,
             ran_ms: None,
+            suspended_by: None,
         })
     });
     let replaced = Standing::replaced_through(target, opened.collect());

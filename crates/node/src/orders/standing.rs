@@ -45,6 +45,8 @@ pub(super) struct OpenOrder {
     #[n(3)] pub taken_at_s: Option<u64>,
     /// For how long the gateway has run with it at least, if it is for a while.
     #[n(4)] pub ran_ms: Option<u64>,
+    /// The archive on whose word alone its time is up. It sets nothing meanwhile, but another can overrule that one.
+    #[n(5)] pub suspended_by: Option<MachineId>,
 }
 
 /// Who takes an order, and under which roster.
@@ -126,6 +128,7 @@ impl Standing {
             attachment: order.attachment,
             taken_at_s: Some(to.now_s),
             ran_ms: None,
+            suspended_by: None,
         });
         next.open.sort_by_key(|it| it.id);
         next.docket.note(
@@ -221,6 +224,16 @@ impl Standing {
         self.lapsed.retain(|it| self.docket.outcome(it.id) == Some(Outcome::Lapsed));
     }
 
+    /// Notes which archive, if any, suspends each order. Says whether that is news.
+    pub fn suspend(&mut self, by: impl Fn(&OpenOrder) -> Option<MachineId>) -> bool {
+        let mut is_news = false;
+        for order in &mut self.open {
+            let archive = by(order);
+            is_news |= std::mem::replace(&mut order.suspended_by, archive) != archive;
+        }
+        is_news
+    }
+
     /// Has the docket say how each open order stands.
     pub fn update_docket(&mut self, awaits_budget: impl Fn(Attachment) -> bool) {
         for order in &self.open {
@@ -272,7 +285,11 @@ impl Standing {
     }
 
     fn winner_of(&self, key: u8) -> Option<OrderId> {
-        self.open.iter().filter(|it| it.instruction.sets(key)).max_by_key(|it| it.rank()).map(|it| it.id)
+        self.open
+            .iter()
+            .filter(|it| it.instruction.sets(key) && it.suspended_by.is_none())
+            .max_by_key(|it| it.rank())
+            .map(|it| it.id)
     }
 
     /// What is in force, by key.

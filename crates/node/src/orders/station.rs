@@ -313,13 +313,14 @@ impl Station {
         new
     }
 
-    fn weed(&self, State { standing, timer, .. }: &mut State) {
+    fn weed(&self, State { standing, timer, is_unsaved, .. }: &mut State) {
         if let Some((archive, time)) = self.archives_time() {
             timer.hear(archive, time);
         }
         let now = self.local_time();
         standing.weed(&self.driver.roster(), |order| timer.time_left(order, now) == Some(Duration::ZERO));
         timer.follow(standing.open());
+        *is_unsaved |= standing.suspend(|order| timer.suspender(order, now));
     }
 
     /// Since 1970, by whichever clock is further on: ours, or a courier's.

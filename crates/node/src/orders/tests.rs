@@ -55,9 +55,13 @@ fn send(name: &str) -> Task {
 }
 
 fn order_to(gateway: &str, id: OrderId, precedence: u64, task: Task) -> Order {
-    let attachment =
-        matches!(task, Task::Send(_)).then_some(Attachment { hash: [id.serial as u8; 32], size: 99 });
-    let said = minicbor::to_vec(Instruction { given_at_s: 0, precedence, task }).unwrap();
+    sealed(gateway, id, Instruction { given_at_s: 0, precedence, task })
+}
+
+fn sealed(gateway: &str, id: OrderId, instruction: Instruction) -> Order {
+    let attachment = matches!(instruction.task, Task::Send(_))
+        .then_some(Attachment { hash: [id.serial as u8; 32], size: 99 });
+    let said = minicbor::to_vec(instruction).unwrap();
     let gateway = signer(gateway);
     let sealed = OrderSecret::of(&gateway).key().seal(
         &said,
@@ -317,4 +321,25 @@ fn it_takes_two_archives_to_end_an_order_against_the_gateways_own_clock() {
     assert_eq!(hear("fast", 99_000), (8_000, Some(key("fast").id())));
     assert_eq!([hear("fast", 99_000), hear("right", 1_000)], [(8_000, None); 2]);
     assert_eq!([hear("right", 9_000).0, hear("third", 9_000).0], [8_000, 0]);
+}
+
+#[test]
+fn with_no_clock_one_archive_suspends_an_order_and_another_ends_it_even_after_a_restart() {
+    let (mut weir, at) = (Weir::new(), Duration::from_secs);
+    let settings = vec![Setting { key: BUDGET, value: Value::Bytes(None) }];
+    let (id, task) =
+        (OrderId { author: key("ada").id(), serial: 1 }, Task::Set { settings, for_s: Some(9_000) });
+    weir.take(&sealed("weir", id, Instruction { given_at_s: 1, precedence: 0, task }));
+    let ordered = weir.standing.values();
+    let mut start_and_hear = |told: Option<(&str, u64)>| {
+        let mut timer = Timer::default();
+        told.into_iter().for_each(|(archive, time)| timer.hear(key(archive).id(), at(time)));
+        let has_ended = timer.time_left(&weir.standing.open()[0], at(0)) == Some(Duration::ZERO);
+        weir.standing.suspend(|it| timer.suspender(it, at(0)));
+        (weir.standing.values() == ordered, has_ended)
+    };
+    let fast = Some(("fast", 99_000));
+    assert_eq!([fast, None, fast].map(&mut start_and_hear), [(false, false); 3]);
+    assert_eq!(start_and_hear(Some(("right", 2_000))), (true, false));
+    assert_eq!([fast, Some(("third", 99_000))].map(start_and_hear), [(false, false), (false, true)]);
 }

@@ -42,10 +42,19 @@ impl Timer {
         }
     }
 
-    /// One archive's word is enough only against a clock by which the order has yet to be given.
+    /// No one archive's word ends an order. The first of the two may have spoken before a restart.
     pub fn time_left(&self, order: &OpenOrder, clock: Duration) -> Option<Duration> {
-        let told = self.last_told.filter(|_| clock.as_secs() < order.instruction.given_at_s);
-        self.left_at(order, clock.max(told.map_or(self.agreed, |it| it.1)))
+        let second = self.last_told.filter(|it| order.suspended_by.is_some_and(|first| first != it.0));
+        self.left_at(order, clock.max(second.map_or(self.agreed, |it| it.1)))
+    }
+
+    /// The archive whose word suspends an order. That is enough only against a clock by which the order has yet to be given.
+    pub fn suspender(&self, order: &OpenOrder, clock: Duration) -> Option<MachineId> {
+        match self.last_told {
+            _ if clock.as_secs() >= order.instruction.given_at_s => None,
+            Some((archive, time)) => (self.left_at(order, time) == Some(Duration::ZERO)).then_some(archive),
+            None => order.suspended_by,
+        }
     }
 
     /// The archive that alone says that the time of one of these is up, if another is to be asked now.
