@@ -109,6 +109,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Ending a theft](thefts.md) | Six holes around sound cryptography, and a search for the next |
 | [One meaning for each word](one-meaning.md) | Names that have meant two machines, one parser for each kind of input, and keys in what is saved |
 | [Removals of archives take turns](removals-take-turns.md) | How two admins keep from each counting on the archive that the other removes |
+| [Limits that had no test](thieves-with-an-admins-keys.md) | What thieves and liars can still do, and what each fix would take |
 | [Giving up the last copy or key](last-copies.md) | What a removal must prove, and what reads say after one that could not |
 | [What is trusted after a theft](trust.md) | Cutoffs that rest on proof or stop, and deeds that end with their author |
 | [Commands that have ended](ended-commands.md) | One check before every step of a call, fresh facts in one place, and asking about a theft after the removal |

@@ -8,7 +8,7 @@
 
 **Fix.** It first [announces a notice](removals-take-turns.md), and then looks for another admin's.
 
-**What is left.** A removal with `--force` waits for nothing, so it neither gives a notice nor heeds one.
+**What is left.** A removal with `--force` that may be of a thief, or has no link, waits for nothing, so it neither gives a notice nor heeds one.
 
 **Cost.** One more record and two more roll calls for each plain removal of archives.
 

@@ -18,6 +18,8 @@ mesh.settle()
 radio = Firewall([mesh.gauge], mesh.A + his)
 mesh.gauge.start().put("first.txt", b"1.41", "--wait")
 until(lambda: all(it.count("held") for it in mesh.A + his), "the first file does not spread")
+# The next file is under a capsule that no honest archive has.
+mesh.gauge.restart(), mesh.gauge("sync")
 
 for archive in mesh.A:
     archive.stop()

@@ -1,4 +1,4 @@
-"""A stolen admin signs 6 MB of records that do nothing. No record is ever dropped, so even after a restatement without
+"""A stolen admin signs 2 MB of records that do nothing. No record is ever dropped, so even after a restatement without
 the thief, a gateway that was off must fetch them all by radio, and keeps them in its memory for good. Each further
 flood adds to that. It breaks P97.
 
@@ -14,7 +14,7 @@ from ..outcome import FAULT, verdict
 with Mesh() as mesh:
     (gauge,), (tom,), admin = mesh.usual(), mesh.enrol("analyst", ["tom"], "--admin"), mesh.admin
     key, records = Key(tom), records_of(tom)
-    key.junk(records, key.heads(records), 6_000_000 * FAULT)
+    key.junk(records, key.heads(records), 2_000_000 * FAULT)
     plant(tom, records)
     digest = lambda node: node.status()["roster"]["digest"]
     syncs_until(tom, lambda: all(digest(it) == digest(tom) for it in mesh.archives), "the junk does not spread")

@@ -1,8 +1,8 @@
-"""One admin forces an archive out while another retires a second with a plain `remove`. A forced removal takes no turn,
-so the plain one counts on the archive that is going. It exits 0, and leaves a confirmed file on two archives.
+"""One admin forces an archive out while another retires a second with a plain `remove`. A forced removal that may be
+of a thief takes no turn, so the plain one counts on the archive that is going. It exits 0, and leaves a confirmed file on two archives.
 
 It is what the fix of tide11 leaves, and breaks P27. Right: the plain removal is refused, as it is if the second admin
-answers once the first command has ended (--control).
+answers once the first command has ended (--control). With --not-stolen the forced one takes a turn, and all is well.
 """
 
 # Play: 40 s, race
@@ -25,7 +25,7 @@ for admin in lap, ben:
 
 def begin(admin, it, *flags):
     keyboard, terminal = os.openpty()
-    words = [BIN, "--dir", admin.dir, "remove", it.name, "--not-stolen", *flags]
+    words = [BIN, "--dir", admin.dir, "remove", it.name, *flags]
     command, shown = sp.Popen(words, stdin=terminal, stdout=terminal, stderr=terminal), b""
     os.close(terminal)
     while b"[y/n]" not in shown.lower():
@@ -33,7 +33,8 @@ def begin(admin, it, *flags):
     return keyboard, command
 
 
-commands = [begin(lap, A[0], "--force"), begin(ben, A[1])]
+answer = "--not-stolen" if "--not-stolen" in sys.argv else "--trust-nothing"
+commands = [begin(lap, A[0], "--force", answer), begin(ben, A[1], "--not-stolen")]
 for keyboard, command in commands:
     os.write(keyboard, b"y\n")
     FAULT or (command.wait(90), lap("sync"))
