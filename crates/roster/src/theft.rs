@@ -191,6 +191,14 @@ impl Roster {
         Ok(())
     }
 
+    /// Has an admin answer for the laptops that it has kept in a restatement by name, as a removal's `keep` does.
+    /// Otherwise they would still go with the admin that admitted them.
+    pub fn answer_for(&mut self, signer: &Signer, kept: &[MachineId]) -> Result<(), Error> {
+        let mut laptops = self.unaccounted(signer.id());
+        laptops.retain(|it| kept.contains(it) && self.member(*it).is_some_and(|it| it.role.reads()));
+        unless_full(self.admit_again(signer, &laptops))
+    }
+
     /// A thief can admit more machines than a restatement can list. The last that it admitted are left out.
     fn those_that_fit(
         &self,

@@ -106,10 +106,18 @@ impl Roster {
             let graph = self.graph();
             let mut all =
                 Vec::from_iter(graph.records().filter_map(|(index, it)| Some((index, it.unheard()?))));
-            // A thief who is out must not be able to raise doubts.
             let view = std::cell::LazyCell::new(|| self.view().believing_removers());
-            all.retain(|&(it, _)| {
-                view.may_decide(it) || graph.restatements.iter().any(|&later| graph.saw(later, it))
+            let is_believed = |note| {
+                view.may_decide(note) || graph.restatements.iter().any(|&later| graph.saw(later, note))
+            };
+            // A thief who is out must not be able to raise doubts. But a removal outlasts its author, and so must its note.
+            let has_put_out = |note, archive| {
+                let is_its =
+                    |it| graph.saw(it, note) && graph.record(it).author() == graph.record(note).author();
+                view.standing_removals(archive).any(is_its)
+            };
+            all.retain(|&(it, note)| {
+                is_believed(it) || note.leaving.iter().any(|&archive| has_put_out(it, archive))
             });
             all.sort_by_cached_key(|it| graph.rank(it.0));
             let mut went = BTreeMap::new();
@@ -130,7 +138,7 @@ impl Roster {
                     notes.open.push((gone.len(), rest));
                     continue;
                 };
-                let is_unannounced = all[last].1.was_certain;
+                let is_unannounced = all[last].1.was_certain && is_believed(all[last].0);
                 let loss = PossibleLoss { note: graph.record(all[last].0).id(), is_unannounced };
                 if notes.losses.iter().all(|it| it.1 != loss) {
                     notes.losses.push((index, loss));

@@ -95,6 +95,10 @@ pub enum AdminError {
     )]
     RetiringItself(String),
     #[error(
+        "{0} took another gateway's place on the word of an admin that this laptop cannot account for, so it may be a thief's. If it is honest, run `blindmesh keep {0}` first. If not, give --trust-nothing in place of --not-stolen"
+    )]
+    MayBePlanted(String),
+    #[error(
         "too few archives would be left answering to hand the list over, since these do not, or cannot write to their disks: {}. Bring them back, or remove them all with --force",
         .0.join(", ")
     )]

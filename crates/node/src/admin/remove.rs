@@ -1,6 +1,6 @@
 //! Removing machines: first a plan, for the operator to read, and then the records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::{Deeds, Role, Roster, Standing, Trust, Unheard};
@@ -119,7 +119,8 @@ impl Admin {
         let mut whom = roster.plan_removal(self.id(), &named, &find_all(&roster, &removal.keep)?);
         whom.is_cutoff = removal.cutoff != Cutoff::Everything;
         whom.leaves_theft_open = !removal.not_stolen;
-        let mut not_stolen = roster.open_thefts();
+        let open_thefts = roster.open_thefts();
+        let mut not_stolen = open_thefts.clone();
         not_stolen.retain(|machine| removal.not_stolen && named.contains(machine));
         // Removing a machine again says afresh what is trusted, which must not happen by accident.
         let targets = if removal.cutoff == Cutoff::Everything { &whom.targets } else { &named };
@@ -170,7 +171,7 @@ impl Admin {
                 Cutoff::Through(_) | Cutoff::Batches(_) if machine != leaving[0] => &Cutoff::Nothing,
                 _ => &removal.cutoff,
             };
-            let tips = match self.tips(machine, cutoff, &leaving, &announced).await {
+            let mut tips = match self.tips(machine, cutoff, &leaving, &announced).await {
                 // A second key's log is the thief's own work, and must not hold up the removal.
                 Err(Error::Admin(AdminError::Unclear { .. } | AdminError::Unread(_)))
                     if !named.contains(&machine) =>
@@ -179,7 +180,15 @@ impl Admin {
                 }
                 tips => tips?,
             };
+            // This removal will replace the earlier one, and this laptop may know of less than that trusted.
+            if *cutoff == Cutoff::Everything && open_thefts.contains(&machine) {
+                let earlier = roster.trusted(machine).unwrap_or_default();
+                tips = BTreeSet::from_iter(tips.into_iter().chain(earlier)).into_iter().collect();
+            }
             let mut tally = self.tally(machine, &tips).await;
+            if needs_proof && *cutoff == Cutoff::Nothing && tally.suspect > 0 && named.contains(&machine) {
+                return Err(AdminError::MayBePlanted(tally.name).into());
+            }
             // A record that removes its own author says nothing of what is trusted.
             if leaving.contains(&self.id()) && roster.member(machine).is_some() && tally.trusted > 0 {
                 if needs_proof {

@@ -64,6 +64,8 @@ pub struct RestatementPlan {
     trusted: Vec<Trust>,
     /// The gateways that were named, and that the thief may have put in others' places and removed again.
     cut_off: Vec<Trust>,
+    /// The machines that were kept by name.
+    keep: Vec<MachineId>,
     kept_deeds: Option<Deeds>,
     kept_answers: Vec<MachineId>,
     unheard: Option<Unheard>,
@@ -157,6 +159,7 @@ impl Admin {
             whom,
             trusted,
             cut_off,
+            keep,
             kept_deeds,
             kept_answers,
             unheard,
@@ -172,6 +175,7 @@ impl Admin {
                 whom,
                 trusted,
                 cut_off,
+                keep,
                 kept_deeds,
                 kept_answers,
                 unheard,
@@ -180,6 +184,7 @@ impl Admin {
             let signer = recovery.signer();
             unheard.into_iter().try_for_each(|it| roster.note_unheard(&signer, it))?;
             roster.restate_as_planned(&signer, &whom, trusted)?;
+            roster.answer_for(&this.cx.signer, &keep)?;
             if let Some(deeds) = kept_deeds {
                 roster.adopt(&signer, &deeds)?;
             }
