@@ -6,12 +6,12 @@ import cbor2
 
 from .keys import Key, records_of
 from .links import endpoint
-from .mesh import alerts, image, out, restore, syncs_until
+from .mesh import Mesh, Node, alerts, image, out, restore, syncs_until
 from .outcome import until
 from .wire import Line
 
 
-def save_after_two_restatements(mesh, is_first_shown=True):
+def save_after_two_restatements(mesh: Mesh, is_first_shown: bool = True) -> Node:
     """Gives a gateway that has heard of the second, and has saved `level`."""
     (gauge,), admin = mesh.usual(), mesh.admin
     mesh.enrol("analyst", ["tom"], "--admin")

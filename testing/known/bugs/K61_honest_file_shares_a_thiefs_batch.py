@@ -18,4 +18,7 @@ radio.allow(mesh.A)
 until(lambda: mesh.gauge.may("sync").rc == 0, "the backlog does not arrive")
 removal = mesh.ada.may("remove", "gauge", "--trust-through", honest, "--yes")
 true, false = (mesh.ada.may("get", f"gauge/{name}.txt") for name in ("level", "forged"))
-verdict(true.rc or not false.rc, f"remove exits {removal.rc}: {removal.err[-300:]!r}; the reads exit {true.rc} and {false.rc}")
+verdict(
+    true.rc or not false.rc,
+    f"remove exits {removal.rc}: {removal.err[-300:]!r}; the reads exit {true.rc} and {false.rc}",
+)
