@@ -650,6 +650,13 @@ The open ones are in [the known issues](../README.md#known-issues).
 
 | | |
 |---|---|
+| [fresh1](bug-fresh1-fresh-write-called-gone.md) | A write that had only just landed was called gone |
+| [fresh2](bug-fresh2-read-gives-up-on-an-upgrade.md) | A read gave up while an upgraded mesh made its first list |
+| [gauge1](bug-gauge1-last-sector-of-a-body.md) | Parity did not mend the sector in which a large body ends |
+| [gauge2](bug-gauge2-unreadable-sector-not-mended.md) | Parity did not mend an unreadable sector that it covered only in part |
+| [gauge3](bug-gauge3-rotten-copy-of-a-capsule.md) | Nothing checked the second copy of an outbox's capsule |
+| [gauge4](bug-gauge4-laptop-misses-nothing.md) | A laptop, and `put --wait`, did not miss what every archive had lost |
+| [gauge5](bug-gauge5-follower-never-offers-its-copy.md) | A laptop never sent again what the archives had lost without a trace |
 | [judge1](bug-judge1-own-batch-taken-for-another-cards.md) | A gateway takes its own batch for another card's |
 | [judge2](bug-judge2-failed-and-exits-0.md) | `get -r` says that a file has failed, and exits 0 |
 | [K6](bug-K6-rows-that-no-look-saw.md) | Rows that no look saw are lost in silence |
@@ -1078,6 +1085,6 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [yard6](bug-yard6-rescue-after-a-write-off.md) | `recover read` called every archive incomplete after a write-off |
 | [yard7](bug-yard7-retired-gateway-exports-unchecked.md) | A retired gateway exported to a removed laptop |
 | [yard8](bug-yard8-removal-unheard.md) | `removal_unheard` ignored couriers and restarts |
-| [yard9](bug-yard9-export-with-the-node-stopped.md) | `export` leaves new rows behind if the node has stopped |
+| [yard9](bug-yard9-export-with-the-node-stopped.md) | `export` left new rows behind if the node had stopped |
 | [yard10](bug-yard10-proxy-with-a-login.md) | A proxy with a login was accepted, and its password logged |
 | [yard11](bug-yard11-restart-forgets-a-backlog.md) | Restarted archives let a gateway retire with held-back files |

@@ -6,6 +6,10 @@
 
 **Cause.** Since [loss9](bug-loss9-no-room-for-a-second-copy.md), a delta is saved even if its base's second copy does not fit. The parity that a file gets after ten minutes was not there yet.
 
-**Not fixed.** Parity for the base is far smaller than a copy, and could be written at once.
+**Fix for a bad sector.** A base whose second copy does not fit is given parity at once, and no save takes that room back while a delta needs it (`Outbox::protect_base`). If not even that fits, the file goes whole.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Cost.** A sixteenth of the base's size, and one reading of it.
+
+**Not fixed.** Parity mends four sectors in a row in each 256 KiB. Wider damage still costs the deltas. Outlasting any damage takes as much room again as the base has, so the only other choice is to refuse the save, which was loss9.
+
+**Tests.** Its script in `testing/known/settled` has one bad sector. The one in `bugs` has sixteen, and is expected to fail.

@@ -181,11 +181,12 @@ impl SmallFiles {
         let outboxes =
             store.outboxes().into_iter().flat_map(|all| all.iter()).filter(|it| !it.scrub_cursor());
         let cursors = outboxes.map(|outbox| format!("outbox/{}", outbox.priority().file_name("cursor")));
-        let parity = store.outboxes().into_iter().flat_map(|all| all.iter()).flat_map(|it| it.scrub_parity());
+        let spares = store.outboxes().into_iter().flat_map(|all| all.iter());
+        let spares = spares.flat_map(|it| [it.scrub_parity(), it.scrub_capsules()].concat());
         let others = notes
             .into_iter()
             .chain(cursors)
-            .chain(parity)
+            .chain(spares)
             .chain(blindmesh_sync::orders::spool::rotten(&disk));
         rotten.extend(others.map(|path| folder.data_dir().join(path)));
 

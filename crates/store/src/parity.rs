@@ -16,7 +16,7 @@ use rangemap::RangeSet;
 
 use crate::{Error, File, Result};
 
-const SECTOR: usize = 4096;
+pub(crate) const SECTOR: usize = 4096;
 const COLUMNS: usize = 4;
 const SECTORS: usize = 64;
 const STRIPE_BYTES: u64 = (SECTORS * SECTOR) as u64;
@@ -28,6 +28,14 @@ pub(crate) struct Cover {
     pub tag: [u8; 32],
     pub len: u64,
     pub left_out: RangeSet<u64>,
+}
+
+/// Where a mending may write zeros.
+#[derive(Clone, Copy)]
+pub(crate) struct Spare<'a> {
+    pub left_out: &'a dyn Fn(&Range<u64>) -> bool,
+    /// Only if the file cannot grow meanwhile.
+    pub beyond_the_end: bool,
 }
 
 pub(crate) struct Parity {
@@ -76,7 +84,7 @@ impl Parity {
 
     /// Writes again those of the sectors at these offsets that are damaged, if it can. Says whether it wrote any.
     /// It changes no byte that can be read and lies outside them.
-    pub fn mend(&self, file: &dyn File, offsets: Range<u64>) -> bool {
+    pub fn mend(&self, file: &dyn File, offsets: Range<u64>, spare: Spare) -> bool {
         let mut has_mended = false;
         for stripe in offsets.start / STRIPE_BYTES..offsets.end.min(self.cover.len).div_ceil(STRIPE_BYTES) {
             let Some(record) = self.record(stripe) else { continue };
@@ -88,6 +96,10 @@ impl Parity {
                         .all(|(offset, (old, new))| old == new || is_meant(offset))
                 });
                 let covered = at..self.cover.len.min(at + SECTOR as u64);
+                if file.read_at(at, 1).is_err() && self.replace(file, at, &sector, spare) {
+                    has_mended = true;
+                    continue;
+                }
                 for piece in self.cover.left_out.gaps(&covered).filter(|_| is_safe) {
                     let bytes = &sector[saturating_usize(piece.start - at)..saturating_usize(piece.end - at)];
                     has_mended |= file.write_at(piece.start, &[bytes]).is_ok();
@@ -95,6 +107,18 @@ impl Parity {
             }
         }
         has_mended
+    }
+
+    /// A disk takes only a whole sector in place of one that it cannot read. But the error may pass, so zeros must not cost anything.
+    fn replace(&self, file: &dyn File, at: u64, sector: &[u8], spare: Spare) -> bool {
+        let is_last = self.cover.len < at + SECTOR as u64;
+        if is_last && !(spare.beyond_the_end && file.size().ok() == Some(self.cover.len))
+            || !self.cover.left_out.overlapping(at..at + SECTOR as u64).all(spare.left_out)
+        {
+            return false;
+        }
+        let is_written = file.write_at(at, &[sector]).is_ok();
+        (!is_last || file.truncate(self.cover.len).and_then(|()| file.sync()).is_ok()) && is_written
     }
 
     /// The one damaged sector of a column, and its offset.

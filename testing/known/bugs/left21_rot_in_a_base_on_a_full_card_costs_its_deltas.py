@@ -1,5 +1,6 @@
 """A gateway with no link saves twenty similar files on a card that has no room for a second copy of the first. It saves
-the later ones as deltas all the same. One sector of the first then rots, and all twenty are lost.
+the later ones as deltas all the same. The first has parity in place of that copy, but 64 kB of it then rot,
+and all twenty are lost.
 
 It is what the fix of known4 leaves, and breaks P9 ("costs only the damaged records"). Right: every other file that
 `put` confirmed arrives, as it does on a card with room (--control).
@@ -25,7 +26,7 @@ for day in range(1, 20):
         files[f"day-{day}.bin"] = bytes(table)
 gauge.stop()
 (gauge.dir / "ballast").unlink()
-overwrite(first, 4_096_000, os.urandom(512))
+overwrite(first, 4_096_000, os.urandom(65_536))
 radio.allow(mesh.A)
 gauge.start().may("sync", "--timeout", "30s")
 gauge.may("write-off"), gauge.may("sync", "--timeout", "30s")

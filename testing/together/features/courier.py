@@ -1,8 +1,14 @@
 """A stick is carried to a gateway and back, as docs/OPERATIONS.md says."""
 
-from ..story import only_if
+from ..story import Failure, only_if
 from .acts import write_something
 from .feature import Feature, step
+
+# OPERATIONS.md: with its node stopped, a gateway exports the rest, and says this.
+NOT_LOOKED = (
+    "! The file is good to carry, but the watched folder was not looked at, since the node is not running. "
+    "To send what is new there, start the node and export again."
+)
 
 
 class Courier(Feature):
@@ -22,7 +28,10 @@ class Courier(Feature):
         carrier, outward, homeward = dice.choice(mesh.analysts), mesh.scratch("outward"), mesh.scratch("homeward")
         self._bring(carrier, outward, gateway)
         bound = ["--up-to", "100kB"] if dice.random() < 0.2 else []
-        gateway.must("export", homeward, *bound)
+        reply = gateway.ask("export", homeward, *bound)
+        is_all_but_a_look = not gateway.is_running and (reply.code, reply.error) == (3, NOT_LOOKED)
+        if reply.code and not is_all_but_a_look:
+            raise Failure("export failed", f"on {gateway.name}: {reply.error}")
         if dice.random() < 0.1:
             mesh.tell("the stick is lost", depth=2)
             return

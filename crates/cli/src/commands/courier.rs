@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use blindmesh_node::{Exported, Imported, Imports, Node};
+use blindmesh_node::{Exported, Imported, Imports, Looked, Node};
 use blindmesh_platform::WholeFile;
 use blindmesh_platform::files::BAD_SECTOR;
 use blindmesh_platform::process::stdin_as_file;
@@ -68,7 +68,8 @@ pub enum Unpacking {
 impl Export {
     pub fn run(self, context: &Context) -> Result<()> {
         refuse_on_a_guest(context)?;
-        let Exported { lost, missing_files, unfit_files, lacks_logs, .. } = self.export(context)?;
+        let Exported { lost, missing_files, unfit_files, lacks_logs, not_saved, .. } =
+            self.export(context)?;
         if missing_files > 0 {
             let files = count(missing_files, "file");
             output::remark(format!(
@@ -86,14 +87,16 @@ impl Export {
                 "This archive keeps a share, and could not ask the others where their logs end. The roster and the receipts are whole. For a gateway whose card was wiped or restored, export again while the archive runs and hears the others.",
             )?;
         }
-        if lost == 0 {
-            return Ok(());
+        if let Some(why) = &not_saved {
+            output::remark(format!("The file is good to carry, but {why}."))?;
         }
-        let lost = count(lost, "saved object");
-        output::remark(format!(
-            "The file lacks up to {lost} that rotted on this disk. `blindmesh status` says what to do."
-        ))?;
-        Err(Unhealthy.into())
+        if lost > 0 {
+            let lost = count(lost, "saved object");
+            output::remark(format!(
+                "The file lacks up to {lost} that rotted on this disk. `blindmesh status` says what to do."
+            ))?;
+        }
+        if lost == 0 && not_saved.is_none() { Ok(()) } else { Err(Unhealthy.into()) }
     }
 
     fn export(&self, context: &Context) -> Result<Exported> {
@@ -269,6 +272,10 @@ impl Call for Pack {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let may_carry_data =
             self.is_offline || node.courier().check_roster(GoOnline::now(node, caller)).await?;
+        let looked = match node.saver() {
+            Ok(saver) => saver.looks().ask().ended().await,
+            Err(_) => Looked::NoFolder,
+        };
         let output = &mut caller.output;
         let (file, mut parts) = mpsc::channel::<Vec<u8>>(1);
         let passing_on = async {
@@ -280,7 +287,7 @@ impl Call for Pack {
         let exporting = async { Ok(node.courier().export(file, self.enough_bytes, may_carry_data).await?) };
         let (exported, ()) = tokio::try_join!(exporting, passing_on)?;
         output.end(Ok(())).await?;
-        output.message(&exported).await
+        output.message(&Exported { not_saved: super::sync::unseen_by(&looked, "export"), ..exported }).await
     }
 }
 

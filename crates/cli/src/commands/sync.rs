@@ -16,7 +16,7 @@ use crate::settings;
 const GRACE: Duration = Duration::from_secs(5);
 /// The longest that the backlog waits for a look, so as to leave in one visit with what that finds.
 const SLOW_LOOK: Duration = Duration::from_millis(1500);
-const FORGOTTEN: &str = "every archive has lost some data of this machine's, as when all are put back from backups: put those \
+pub const FORGOTTEN: &str = "every archive has lost some data of this machine's, as when all are put back from backups: put those \
                          files again (a watched one under another name), and then run `blindmesh write-off` here";
 
 #[derive(clap::Args, Default, Serialize, Deserialize)]
@@ -161,7 +161,7 @@ impl Args {
         });
         let behind = "too few archives answered for this machine to have caught up, so it may lack what the others know of";
         let left = [
-            unseen_by(&looked),
+            unseen_by(&looked, "sync"),
             held_back.map(|said| format!("some files are held back, and so are {said}")),
             orphans,
             confirmed.owed().map(explain),
@@ -236,18 +236,19 @@ fn remark_on(looked: &Looked) -> io::Result<()> {
 }
 
 /// Why the watched folders may have finished files or rows that are not saved.
-fn unseen_by(looked: &Looked) -> Option<String> {
+pub fn unseen_by(looked: &Looked, command: &str) -> Option<String> {
     match looked {
         Looked::NoFolder | Looked::Saved { absent: None, .. } => None,
-        Looked::Saved { absent: Some(why), .. } => Some(format!("a watched folder was not looked at: {}", printable(why))),
+        Looked::Saved { absent: Some(why), .. } => {
+            Some(format!("a watched folder was not looked at: {}", printable(why)))
+        }
         Looked::Failed(cause) => {
             Some(format!("the watched folder may have more, which could not be saved: {}", printable(cause)))
         }
-        Looked::NotRunning => Some(
+        Looked::NotRunning => Some(format!(
             "the watched folder was not looked at, since the node is not running. To send what is new there, start the \
-             node and sync again"
-                .to_owned(),
-        ),
+             node and {command} again"
+        )),
     }
 }
 

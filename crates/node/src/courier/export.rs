@@ -48,6 +48,9 @@ pub struct Exported {
     /// Whether this archive keeps a share, and the file may not show where the logs outside that end.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lacks_logs: bool,
+    /// Why the watched folders may have more than the file, if they may.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_saved: Option<String>,
 }
 
 struct Export<'a> {

@@ -3,7 +3,7 @@
 //! A save does not wait for it, since most objects are replicated within moments. It leaves out capsules, which a log has twice,
 //! so no seal is left to erase.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -12,10 +12,10 @@ use rangemap::RangeSet;
 
 use super::scan::Scan;
 use super::staged::{self, Temporary};
-use super::{DIR, Outbox, entry};
+use super::{DIR, Outbox, capsules, entry};
 use crate::large::{LargeFile, file_bytes};
 use crate::log::{Log, LogName};
-use crate::parity::{Cover, Parity};
+use crate::parity::{Cover, Parity, SECTOR, Spare};
 use crate::{Error, Options, Result};
 
 const PREFIX: &str = "parity-";
@@ -59,7 +59,11 @@ impl Outbox {
         };
         let (file, size) = waiting.into_iter().find(is_due).filter(|_| !self.is_failed())?;
         let has_it = self.parity_of(file).is_some_and(|it| it.cover.len >= size);
-        match if has_it { Ok(()) } else { self.write_parity(file, size) } {
+        match if has_it {
+            Ok(())
+        } else {
+            self.write_parity(file, size, 2 * Options::default().reserve_bytes)
+        } {
             Ok(()) => _ = self.protected.lock().insert(file, Some(size)),
             Err(error) => tracing::debug!(%error, "a file that waits has no parity"),
         }
@@ -69,8 +73,30 @@ impl Outbox {
 
     /// Deletes some parity, to make room for a save. False if there is none.
     pub fn drop_some_parity(&self) -> bool {
-        let last = self.protected.lock().pop_last();
-        last.map(|(file, _)| self.disk.remove(&file.parity_path())).is_some()
+        let (needed, unsent) = (self.needed_bases(), self.cursor().position);
+        let bases = needed.into_iter().flatten().filter(|&base| base >= unsent && self.needs_twin(base));
+        let logs = |base| self.view.lock().log_for(base).map(|(log, _)| Waiting::Log(log));
+        let kept =
+            BTreeSet::from_iter(bases.flat_map(|base| logs(base).into_iter().chain([Waiting::Body(base)])));
+        let last = self.protected.lock().keys().copied().rfind(|file| !kept.contains(file));
+        last.inspect(|file| _ = self.protected.lock().remove(file))
+            .map(|file| self.disk.remove(&file.parity_path()))
+            .is_some()
+    }
+
+    /// Gives parity to an unsent object, in place of a second copy that does not fit. No save then takes its room. Blocks.
+    pub fn protect_base(&self, position: u64) -> Result<()> {
+        self.note_bases(position, [position]);
+        let (log, _) = self.view.lock().log_for(position).ok_or(Error::Missing)?;
+        let (waiting, record_end) = (self.view.lock().waiting(), self.first_record(position)?.end());
+        for (file, enough) in [(Waiting::Log(log), record_end), (Waiting::Body(position), 0)] {
+            let Some(&size) = waiting.get(&file) else { continue };
+            if self.parity_of(file).is_none_or(|it| it.cover.len < enough) {
+                self.write_parity(file, size, 0)?;
+                self.protected.lock().insert(file, Some(size));
+            }
+        }
+        Ok(())
     }
 
     /// Reads all the parity, deletes what has rotted so that it is made again, and gives the paths of that. Blocks.
@@ -103,10 +129,15 @@ impl Outbox {
         let logs = self.view.lock().logs_before(positions.end);
         for name in logs.into_iter().filter(|&log| Some(log) >= first) {
             if let Some(parity) = self.parity_of(Waiting::Log(name))
-                && let Ok((gaps, _)) =
-                    Log::open(&*self.disk, DIR, name).and_then(|log| survey(&log, parity.cover.len))
+                && let Ok(log) = Log::open(&*self.disk, DIR, name)
+                && let Ok((gaps, _)) = survey(&log, parity.cover.len)
+                && !gaps.is_empty()
             {
-                self.mend(&parity, Waiting::Log(name), gaps);
+                // A save must not add to the last sector while that is replaced. To wait for one could be a deadlock.
+                let no_save = self.tail.try_lock();
+                let has_copy = |stretch: &Range<u64>| capsules::has_other_copy(&log, stretch);
+                let spare = Spare { left_out: &has_copy, beyond_the_end: no_save.is_some() };
+                self.mend(&parity, Waiting::Log(name), gaps, spare);
             }
         }
     }
@@ -114,16 +145,19 @@ impl Outbox {
     /// The same for these bytes of a large body, and the hashes that prove them. False if it has no parity.
     pub(super) fn mend_body(&self, position: u64, body: &LargeFile, offsets: Range<u64>) -> bool {
         let groups = offsets.start / GROUP_BYTES * GROUP_BYTES..offsets.end.next_multiple_of(GROUP_BYTES);
-        let stretches = [groups, body.size()..u64::MAX].into_iter().filter(|it| !it.is_empty()).collect();
+        // The first of those hashes share a sector with the end of the body.
+        let hashes = body.size() / SECTOR as u64 * SECTOR as u64..u64::MAX;
+        let stretches = [groups, hashes].into_iter().filter(|it| !it.is_empty()).collect();
         let parity =
             self.parity_of(Waiting::Body(position)).filter(|it| it.cover.tag == *body.id().as_bytes());
-        parity.map(|it| self.mend(&it, Waiting::Body(position), stretches)).is_some()
+        let spare = Spare { left_out: &|_| false, beyond_the_end: true };
+        parity.map(|it| self.mend(&it, Waiting::Body(position), stretches, spare)).is_some()
     }
 
-    /// Nothing is synced. If a power cut undoes this, it is done again.
-    fn mend(&self, parity: &Parity, file: Waiting, stretches: RangeSet<u64>) {
+    /// If a power cut undoes this, it is done again.
+    fn mend(&self, parity: &Parity, file: Waiting, stretches: RangeSet<u64>, spare: Spare) {
         if let Ok(file) = self.disk.open(&file.path())
-            && stretches.into_iter().filter(|it| parity.mend(&*file, it.clone())).count() > 0
+            && stretches.into_iter().filter(|it| parity.mend(&*file, it.clone(), spare)).count() > 0
         {
             tracing::warn!("unsent data was damaged on this disk, and has been mended: check the disk");
             self.mended.fetch_add(1, Relaxed);
@@ -135,8 +169,8 @@ impl Outbox {
         Parity::open(self.disk.open(&file.parity_path()).ok()?)
     }
 
-    fn write_parity(&self, file: Waiting, size: u64) -> Result<()> {
-        if self.disk.free_bytes()? < 2 * Options::default().reserve_bytes + size / 8 {
+    fn write_parity(&self, file: Waiting, size: u64, left_free: u64) -> Result<()> {
+        if self.disk.free_bytes()? < left_free + size / 8 {
             return Err(Error::Full);
         }
         let cover = match file {

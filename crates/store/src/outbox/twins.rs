@@ -14,7 +14,7 @@ use super::scan::read_capsule;
 use super::staged::{self, Temporary};
 use super::{Cut, DIR, Outbox};
 use crate::large::{LargeFile, LargeWriter};
-use crate::log::Log;
+use crate::log::{Log, Record};
 use crate::{Error, Result};
 
 const TWIN: &str = "twin-";
@@ -59,7 +59,10 @@ impl Outbox {
                 self.write_twin(position).ok();
                 return true;
             }
-            let Some(entry) = self.first_record(position).ok().and_then(Entry::decode) else { return true };
+            let Some(entry) = self.first_record(position).ok().and_then(|it| Entry::decode(it.payload))
+            else {
+                return true;
+            };
             let is_rotten =
                 entry.is_large() && !self.open_body(&entry).is_ok_and(|it| it.find_harm().is_none());
             if is_rotten && self.disk.link(&body_path(position), &staged::large_path(position)).is_ok() {
@@ -119,7 +122,7 @@ impl Outbox {
     }
 
     fn write_twin(&self, position: u64) -> Result<()> {
-        let record = self.first_record(position)?;
+        let record = self.first_record(position)?.payload;
         let entry = Entry::decode(record.clone()).ok_or(Error::Damaged)?;
         // To try would fill the card under other saves.
         if self.disk.free_bytes().is_ok_and(|free| free < entry.item.size) {
@@ -148,10 +151,10 @@ impl Outbox {
         Ok((Log::open(&*self.disk, DIR, name)?, len))
     }
 
-    fn first_record(&self, position: u64) -> Result<Bytes> {
+    pub(super) fn first_record(&self, position: u64) -> Result<Record> {
         let (log, len) = self.log_with(position)?;
         let mut records = log.reader(0, len).map_while(Result::ok);
-        Ok(records.find(|record| entry::position(record) == Some(position)).ok_or(Error::Damaged)?.payload)
+        records.find(|record| entry::position(record) == Some(position)).ok_or(Error::Damaged)
     }
 
     fn twin_entry(&self, position: u64) -> Option<Entry> {

@@ -114,7 +114,7 @@ impl Waiting {
 impl Publisher {
     /// A welcome says that no archive has some of the objects in these stretches of our logs.
     /// What this machine is about to send again is not lost yet.
-    pub fn on_gone(&mut self, cx: &mut Cx, gone: Vec<Range<u64>>) {
+    pub(super) fn on_gone(&mut self, cx: &mut Cx, gone: Vec<Range<u64>>) {
         let is_of = |log, it: &Range<u64>| {
             !it.is_empty() && it.start < blindmesh_seal::LOSS_LOG && Priority::at(it.start) == log
         };

@@ -160,8 +160,7 @@ impl Session {
         let witnesses = witnesses.map(|named| named.into_iter().take(WITNESSES).map(key_prefix).collect());
         self.visits.push_back(cx.next_number());
         self.next_visit = cx.now + cx.config.sync_interval;
-        // One that follows the archives waits to hear of a loss, or it would be asked for all that only dark ones hold.
-        let can_mend = is_any_gone || cx.role == Role::Gateway && cx.config.keep != crate::Keep::All;
+        let can_mend = is_any_gone || always_offers(cx);
         let held = if can_mend { cx.store.runs(Shelf::Held, cx.me()) } else { &[] };
         let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
         let progress_ms = u16::try_from(self.watch.progress_interval().as_millis()).unwrap_or(u16::MAX);
@@ -228,6 +227,12 @@ impl Session {
     pub fn is_full(&self) -> bool {
         self.has_room == Some(false)
     }
+}
+
+/// Whether each visit offers our copies. One that follows the archives waits to hear of a loss, or it would be asked for all that
+/// only dark ones hold.
+pub(super) fn always_offers(cx: &Cx) -> bool {
+    cx.role == Role::Gateway && cx.config.keep != crate::Keep::All
 }
 
 /// Catching up on the roster.

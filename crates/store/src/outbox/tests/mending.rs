@@ -83,3 +83,53 @@ fn parity_that_has_rotted_is_found_and_made_again() {
     }
     assert!(producer.outbox.scrub_parity().is_empty());
 }
+
+#[test]
+fn what_has_waited_outlasts_noise_or_read_errors_in_any_one_sector() {
+    let (producer, ids) = waiting();
+    let image = producer.disk.snapshot();
+    for (path, len) in files_named(&producer, |path| !path.contains("cursor") && !path.contains("parity")) {
+        let sectors = (0..len).step_by(4096).filter(|&at| at < 6 * 4096 || at + 6 * 4096 > len);
+        for (at, is_unreadable) in sectors.flat_map(|at| [(at, false), (at, true)]) {
+            producer.disk.restore(&image);
+            if is_unreadable {
+                producer.disk.spoil_sector(&path, at);
+            } else {
+                let noise = vec![0x5a; (len - at).min(4096) as usize];
+                producer.disk.open(&path).unwrap().write_at(at, &[&noise]).unwrap();
+            }
+            let producer = producer.restart(1);
+            assert_eq!(sendable(&producer), ids, "{path} at {at}, unreadable: {is_unreadable}");
+            assert_eq!(producer.outbox.lost(), 0, "{path} at {at}, unreadable: {is_unreadable}");
+            assert_eq!(producer.disk.open(&path).unwrap().size().unwrap(), len);
+        }
+    }
+}
+
+#[test]
+fn errors_that_pass_never_have_both_copies_of_a_capsule_or_a_newer_object_overwritten() {
+    let mut producer = Producer::new();
+    let mut ids = producer.save(&[100]).unwrap();
+    protect(&producer.outbox);
+    ids.extend(producer.save(&[100]).unwrap());
+    let (log, _) =
+        files_named(&producer, |path| !path.contains("cursor") && !path.contains("parity")).remove(0);
+    [0, 4096].into_iter().for_each(|at| producer.disk.spoil_sector(&log, at));
+    assert_eq!(sendable(&producer), []);
+    producer.disk.mend_reads();
+    assert_eq!(sendable(&producer.restart(1)), ids);
+}
+
+#[test]
+fn a_rotten_copy_of_a_capsule_is_found_and_mended_from_the_other() {
+    let mut producer = Producer::new();
+    let ids = producer.save(&[100, 100]).unwrap();
+    let (log, _) = files_named(&producer, |path| !path.contains("cursor")).remove(0);
+    let second = producer.chain.capsule().to_bytes().len() as u64 + 2 * 21 + 4096;
+    for copy in [0, second, 0] {
+        assert!(producer.outbox.scrub_capsules().is_empty());
+        assert!(producer.disk.flip_bit(&log, 8 * (copy + 60)));
+        assert_eq!(producer.outbox.scrub_capsules(), std::slice::from_ref(&log));
+    }
+    assert_eq!(sendable(&producer.restart(1)), ids);
+}

@@ -28,5 +28,5 @@ ada("export", ROOT / "outward"), weir("import", ROOT / "outward")
 exported = weir("export", "--offline", ROOT / "homeward", ok=False)
 print(exported.said), ada("import", ROOT / "homeward"), ada("sync")
 arrived = ada("get", "weir/level.csv").out.count(b"\n")
-is_told = bool(exported.rc or exported.err or A[0].alerts())
+is_told = exported.rc == 3
 verdict(arrived < 100 and not is_told, f"{arrived} of 100 rows were carried; anybody was told: {is_told}")
