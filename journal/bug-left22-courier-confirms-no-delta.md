@@ -6,6 +6,11 @@
 
 **Cause.** Only a link carries the question whether a base can be read.
 
-**Not fixed.** A courier's file could carry the question and its answer.
+**Fix.** A gateway's letter asks about the bases of the deltas that have their receipts. The laptop or archive that imports it asks an archive as the gateway would have, and its next letter has the signed answer (`sync/courier/bases.rs`).
+The question is signed too, and says how far the outboxes were released, so an old answer confirms no later delta. A base that is lacking is given up, and a watched file then goes whole.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+Asking about the deltas in the same file would save a trip. But the answer would then have to be tied to their receipts, which come from other archives at other times.
+
+**Cost.** Such a delta is confirmed one trip later than a whole file. There are two fields of the letter, one message, and the file `files/carried-bases`. A gateway that imports for another answers nothing.
+
+**Test.** Its script.

@@ -6,6 +6,10 @@
 
 **Cause.** Such an archive reads nothing back, and reports only the losses that it knows of. A liar could do the same.
 
-**Not fixed.** A gateway could send a file whole unless an archive has answered the question.
+**Fix for earlier releases.** An archive that passes over the question now shows nothing. The gateway tries another, and the delta stays unconfirmed until one that is upgraded answers.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Cost.** A gateway that is upgraded before all its archives exits with 3 from `sync` after such a delta.
+
+**Not fixed.** The answer is still one archive's, and proves one good copy. Three signed readings would be as strong as receipts. That needs a signature in `BaseRead`, some 200 bytes more of radio for each question, and a wait for the repair of a base that was sent again.
+
+**Tests.** Its script in `testing/known/settled` has the earlier release. The one in `bugs` is expected to fail.

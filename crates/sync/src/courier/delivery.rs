@@ -9,6 +9,7 @@ use blindmesh_seal::{Batch, BatchId, BatchRef};
 
 use super::Proof;
 use super::announcing::{Announcing, Gathered};
+use super::bases::CarriedBases;
 use crate::cx::Cx;
 use crate::limits::{COPIES, DELIVERIES, DELIVERY_BYTES};
 use crate::statement::VerifiedReceipt;
@@ -20,6 +21,7 @@ pub(crate) struct Deliveries {
     proofs: Vec<(BatchRef, Proof)>,
     pub announcing: Announcing,
     pub gathered: Gathered,
+    pub bases: CarriedBases,
 }
 
 /// How the deliveries stand.

@@ -2,7 +2,7 @@
 //!
 //! 1. A producer with no link exports: a [`Letter`] with its roster, and a [`Parcel`] for each batch.
 //! 2. A member with a link imports that, and `delivery` gets three receipts for each: a [`Proof`].
-//!    `announcing` then gets three archives' word that they are announced.
+//!    `announcing` then gets three archives' word that they are announced, and `bases` asks about what earlier deltas rest on.
 //! 3. That member exports in turn: its letter, the proofs, and each producer's last batches.
 //! 4. The producer imports those, checks the receipts itself, and lets go of the objects.
 //!
@@ -10,6 +10,7 @@
 //! `file` is the framing, which keeps damage to the entries that it touches.
 
 mod announcing;
+pub(crate) mod bases;
 mod delivery;
 mod file;
 mod letter;

@@ -31,6 +31,10 @@ impl Engine {
         letter.unannounced = Some(unannounced.into_boxed_slice()).filter(|it| !it.is_empty());
         let announced = self.deliveries.gathered.all(cx!(self)).clone();
         letter.announced = Some(announced.into_boxed_slice()).filter(|it| !it.is_empty());
+        let questions = self.side.with_publisher(|it| it.base_questions(cx!(self)));
+        letter.base_questions = Some(questions.into_boxed_slice()).filter(|it| !it.is_empty());
+        let answers = self.deliveries.bases.answers(cx!(self)).clone();
+        letter.base_answers = Some(answers.into_boxed_slice()).filter(|it| !it.is_empty());
         let held_back = self.roster.beyond(roster.ids());
         // If they cannot be read, the generations stay behind too.
         let mut envelopes = self.side.with_keys(|it| it.envelopes_at_hand(cx!(self)));
@@ -81,7 +85,7 @@ impl Engine {
         }
     }
 
-    /// Takes what a letter asks and tells of announcements. The receipts of its file must have been taken.
+    /// Takes what a letter asks and tells of announcements and bases. The receipts of its file must have been taken.
     pub fn take_announcements(&mut self, now: Now, letter: &Letter) {
         self.begin_activity(now);
         let runs = letter.unannounced.as_deref().unwrap_or_default();
@@ -93,6 +97,11 @@ impl Engine {
         for announced in ours.iter().chain(&ours) {
             self.side.with_publisher(|it| it.take_announced(cx!(self), announced));
         }
+        let questions = letter.base_questions.as_deref().unwrap_or_default();
+        self.deliveries.bases.on_letter(cx!(self), letter.author, questions);
+        for answer in letter.base_answers.iter().flatten() {
+            self.side.with_publisher(|it| it.take_base_answer(cx!(self), answer));
+        }
     }
 
     /// Asks whether what has been delivered is announced. [`Event::Delivered`](crate::Event::Delivered) is a reason to ask again.
@@ -101,6 +110,8 @@ impl Engine {
         let announcement = self.deliveries.announcing.advance(cx!(self));
         if announcement == Announcement::Asking {
             self.side.with_publisher(|it| it.find_an_archive(cx!(self)));
+        } else if announcement == Announcement::Made && self.deliveries.bases.advance(cx!(self)) {
+            return Announcement::AskingOfEarlier;
         }
         announcement
     }

@@ -12,7 +12,6 @@ use blindmesh_store::{Shelf, WriteNumber};
 use super::{Holder, View};
 use crate::cx::Cx;
 use crate::limits::HEDGE;
-use crate::peers::Peer;
 use crate::statement::short;
 use crate::wire::Message;
 use crate::{ConnId, Now};
@@ -50,16 +49,16 @@ impl Holder {
     pub fn on_want_bases(
         &mut self,
         cx: &mut Cx,
-        gateway: Peer,
+        asker: ConnId,
+        producer: MachineId,
         positions: Vec<u64>,
         batches: Vec<Option<u32>>,
     ) {
         let unsought =
             positions.into_iter().zip(batches.into_iter().chain(std::iter::repeat(None))).collect();
-        let question =
-            Question { producer: gateway.id, unsought, searches: BTreeMap::new(), lacking: Vec::new() };
-        self.base_questions.open.insert(gateway.conn, question);
-        cx.send(gateway.conn, &Message::SeekingBases);
+        let question = Question { producer, unsought, searches: BTreeMap::new(), lacking: Vec::new() };
+        self.base_questions.open.insert(asker, question);
+        cx.send(asker, &Message::SeekingBases);
         cx.wake_by(cx.now);
     }
 
@@ -109,7 +108,8 @@ impl Holder {
         position: u64,
         is_intact: bool,
     ) {
-        if let Some(question) = self.base_questions.open.get_mut(&asker) {
+        if let Some(question) = self.base_questions.open.get_mut(&asker).filter(|it| it.producer == producer)
+        {
             question.searches.entry(position).and_modify(|search| search.has_tried_ours = true);
             question.searches.retain(|&sought, _| !(is_intact && sought == position));
             cx.wake_by(cx.now);

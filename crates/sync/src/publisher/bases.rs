@@ -3,7 +3,7 @@
 //! If they lack a base, a visit has them fetch our copy. A base that still does not arrive is given up. Its deltas are then
 //! orphans, and their files go whole the next time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_seal::Priority;
@@ -11,6 +11,7 @@ use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
 use super::{Publisher, WRITES};
+use crate::courier::bases::{Answer, MOST_QUESTIONS, Question, Signed};
 use crate::cx::Cx;
 use crate::limits::ASKED_BASES;
 use crate::wire::Message;
@@ -79,10 +80,14 @@ impl Publisher {
         if let Some(asked) =
             self.base_check.asked.take_if(|it| !it.is_taken_up && welcomed > it.number && !is_mending)
         {
-            // An archive of an earlier release passes over the question. It tells only of the losses that it knows of.
+            // An archive of an earlier release passes over the question. It tells only of the losses that it knows of,
+            // and shows nothing.
             let lacking =
                 Vec::from_iter(asked.bases.iter().copied().filter(|&base| self.is_known_lost(base)));
-            self.conclude(cx, &asked, &lacking, true);
+            self.conclude(cx, &lacking, &asked.deltas, &lacking, true);
+            if lacking.len() < asked.bases.len() {
+                self.base_check.fail(cx);
+            }
         } else if self.base_check.asked.take_if(|asked| cx.is_due(asked.at + PATIENCE)).is_some() {
             self.base_check.fail(cx);
         } else if let Some((session, asked)) = self.session.as_mut().zip(self.base_check.asked.as_ref()) {
@@ -106,16 +111,50 @@ impl Publisher {
         }
         let (conn, bases, number) =
             (session.conn(), Vec::from_iter(bases.into_iter().take(ASKED_BASES)), cx.next_number());
-        let positions = Vec::from_iter(bases.iter().map(|&base| self.in_log(base)));
-        let batch_at = |&position: &u64| match cx.store.at(Shelf::Listed, cx.me(), position).as_deref() {
-            Ok([only]) => Some(crate::statement::short(only.id)),
-            _ => None,
-        };
-        let batches = positions.iter().map(batch_at).collect();
+        let (positions, batches) = bases.iter().map(|&base| self.name_of_base(cx, base)).unzip();
         cx.send(conn, &Message::WantBases(positions, batches));
         let deltas = self.flights.owed.deltas().collect();
         self.base_check.asked = Some(Asked { conn, bases, deltas, number, at: cx.now, is_taken_up: false });
         self.visit_unless_since(cx, number);
+    }
+
+    /// Its position in its log, and the start of its batch's id.
+    fn name_of_base(&self, cx: &Cx, base: u64) -> (u64, Option<u32>) {
+        let position = self.in_log(base);
+        match cx.store.at(Shelf::Listed, cx.me(), position).as_deref() {
+            Ok([only]) => (position, Some(crate::statement::short(only.id))),
+            _ => (position, None),
+        }
+    }
+
+    /// What a courier's file is to ask.
+    pub fn base_questions(&self, cx: &mut Cx) -> Vec<Signed<Question>> {
+        let bases = Vec::from_iter(self.flights.owed.bases_to_ask(self.flights.outboxes(), |_| true));
+        let released = Vec::from_iter(self.flights.outboxes().iter().map(|it| it.cursor().position));
+        let question = |bases: &[u64]| {
+            let (positions, batches) = bases.iter().map(|&base| self.name_of_base(cx, base)).unzip();
+            Signed::new(cx, Question { producer: cx.me(), positions, batches, released: released.clone() })
+        };
+        bases.chunks(ASKED_BASES).take(MOST_QUESTIONS).map(question).collect()
+    }
+
+    /// Takes the answer from a courier's file. No archive can fetch our copy of a base that is lacking, so that is given up.
+    pub fn take_base_answer(&mut self, cx: &mut Cx, answer: &Signed<Answer>) {
+        let Some((Question { positions, batches, released, .. }, lacking)) = answer.open(cx) else { return };
+        let was_released =
+            |delta: u64| released.iter().any(|&end| Priority::at(end) == Priority::at(delta) && delta < end);
+        let named = BTreeMap::from_iter(positions.iter().zip(batches));
+        let is_named = |&base: &u64| {
+            let (position, batch) = self.name_of_base(cx, base);
+            named.get(&position).is_some_and(|&&then| batch.is_none() || batch == then)
+        };
+        let bases = self.flights.owed.bases_to_ask(self.flights.outboxes(), was_released).into_iter();
+        let bases = Vec::from_iter(bases.filter(is_named));
+        let lacking =
+            Vec::from_iter(bases.iter().copied().filter(|&base| lacking.contains(&self.in_log(base))));
+        let deltas = self.flights.owed.deltas().filter(|&it| was_released(it)).collect();
+        self.conclude(cx, &bases, &deltas, &lacking, true);
+        cx.commit_soon();
     }
 
     pub fn on_seeking_bases(&mut self, conn: ConnId) {
@@ -152,12 +191,19 @@ impl Publisher {
         } else {
             check.next_question = cx.now + PAUSE;
         }
-        self.conclude(cx, &asked, &lacking, is_final);
+        self.conclude(cx, &asked.bases, &asked.deltas, &lacking, is_final);
     }
 
-    fn conclude(&mut self, cx: &mut Cx, asked: &Asked, lacking: &[u64], is_final: bool) {
-        let shown = Vec::from_iter(asked.bases.iter().copied().filter(|base| !lacking.contains(base)));
-        self.flights.owed.on_bases_shown(&shown, &asked.deltas);
+    fn conclude(
+        &mut self,
+        cx: &mut Cx,
+        bases: &[u64],
+        deltas: &BTreeSet<u64>,
+        lacking: &[u64],
+        is_final: bool,
+    ) {
+        let shown = Vec::from_iter(bases.iter().copied().filter(|base| !lacking.contains(base)));
+        self.flights.owed.on_bases_shown(&shown, deltas);
         for &base in lacking.iter().filter(|_| is_final) {
             self.flights.owed.on_base_lost(base);
             self.flights.outboxes().at(base).inspect(|outbox| outbox.note_gone(base..base + 1));

@@ -1,5 +1,5 @@
 """A gateway takes one archive's word that a delta's base can be read. An archive of an earlier release reports only the
-losses that it knows of, and a liar need report none. Here a bit has flipped in each copy of the base, and `put --wait`
+losses that it knows of. Here a bit has flipped in each copy of the base, and `put --wait`
 confirms a delta that nobody can read.
 
 It is what the fix of K1 leaves, and breaks P3 and P5. Right: the new version can be read, or is not confirmed.
