@@ -15,7 +15,7 @@ A read that meets damage writes those sectors again, if the result has the CRC t
 
 **Cost.** A sixteenth more room for what waits, which a full card gives up before it refuses a save. A log that still grows has up to 270 kB of parity written again every ten minutes.
 
-**Not fixed.** An object has no parity for its first ten minutes or so, and the bug's script rots it at once. Rows that are held for gathering have none either, and a log that is set aside is not mended.
+**Not fixed.** An object has no parity for its first ten minutes or so, and the bug's script rots it at once. A gateway that only ever runs `put` and `export` has none, and a log that is set aside is not mended.
 To close the window, write the parity as a node stops, and soon after each save. About twenty tests provoke a loss by a small damage just then, and would need a larger one first.
 
 **Tests.** `store/outbox/tests/mending.rs`, and `settled/parity1_*.py` on real processes.

@@ -15,7 +15,7 @@ use crate::verify::SmallFiles;
 use crate::{Role, Saver, blocking, librarian, scrub};
 
 /// For each duty: when a `sync` last did it, and how long it may then wait, in seconds.
-const FILE: &str = "duties";
+pub(crate) const FILE: &str = "duties";
 /// Nothing waits longer than this at first, for a machine that is never on for long.
 const FIRST_PAUSE: Duration = Duration::from_secs(60);
 /// A log that still grows has its parity written anew this often.

@@ -16,12 +16,12 @@ use crate::walk::OutboxWalk;
 use crate::{Result, blocking};
 
 /// The position at which the pass over the outboxes goes on, so that a node which restarts often still gets through them.
-const PLACE_FILE: &str = "scrub-unsent";
+pub(crate) const PLACE_FILE: &str = "scrub-unsent";
 /// Unsent data is read at least this often, however long the store's pass may take.
 const LONGEST_PASS: Duration = Duration::from_secs(24 * 3600);
 const STEPS_IN_A_PASS: u32 = 144;
 /// The same for the store, where a `sync` scrubs that.
-const STORE_PLACE_FILE: &str = "scrub-by-sync";
+pub(crate) const STORE_PLACE_FILE: &str = "scrub-by-sync";
 /// The most that is read at once, since a `sync` waits for it.
 const MOST_BYTES: f64 = (256 << 20) as f64;
 

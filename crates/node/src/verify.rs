@@ -18,10 +18,12 @@ use crate::local_store::LocalStore;
 use crate::roster_copy::RosterCopy;
 use crate::tasks::Tasks;
 use crate::walk::{OutboxWalk, if_intact};
-use crate::{IdentityFile, Result};
+use crate::{IdentityFile, Result, duties, scrub};
 
 /// Checked under one hold of the engine's lock, which takes about a millisecond.
 const STEP_BYTES: usize = 1 << 20;
+/// The node's own small files whose loss only has some work done again.
+const DISPENSABLE: [&str; 3] = [duties::FILE, scrub::PLACE_FILE, scrub::STORE_PLACE_FILE];
 
 /// What a check has found.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,7 +170,10 @@ impl SmallFiles {
                 matches!(store::files::load(&**store.disk(), &name), Err(store::Error::Damaged))
                     && fs::read(files.join(&name)).is_ok()
             };
-            if is_beyond_mending() && driver.with_engine(|engine, _| engine.gives_up_file(&name)) {
+            let is_spared = || {
+                DISPENSABLE.contains(&&*name) || driver.with_engine(|engine, _| engine.gives_up_file(&name))
+            };
+            if is_beyond_mending() && is_spared() {
                 store::files::remove(&**store.disk(), &name)?;
             }
             rotten.push(files.join(name));

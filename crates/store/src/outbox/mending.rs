@@ -53,11 +53,13 @@ impl Waiting {
 impl Outbox {
     /// Gives parity to the first file that waits, lacks it, and comes after the one that this gave last. Blocks.
     pub fn protect_next(&self, last: Option<Waiting>) -> Option<Waiting> {
+        let unreplaced = self.replacing.read();
         let waiting = self.view.lock().waiting();
         let is_due = |&(file, size): &(Waiting, u64)| {
             Some(file) > last && self.protected.lock().get(&file) != Some(&Some(size))
         };
         let (file, size) = waiting.into_iter().find(is_due).filter(|_| !self.is_failed())?;
+        let _unreplaced = matches!(file, Waiting::Log(_)).then_some(unreplaced);
         let has_it = self.parity_of(file).is_some_and(|it| it.cover.len >= size);
         match if has_it {
             Ok(())
@@ -111,6 +113,17 @@ impl Outbox {
     /// How often a file has been mended since this was last asked.
     pub fn take_mended(&self) -> u64 {
         self.mended.swap(0, Relaxed)
+    }
+
+    /// Another file is about to take this log's name, and must never be mended into the old one.
+    pub(super) fn drop_parity_of(&self, log: LogName) -> Result<()> {
+        let file = Waiting::Log(log);
+        self.disk.remove(&file.parity_path())?;
+        let had_parity = self.protected.lock().remove(&file).is_some();
+        if had_parity {
+            self.disk.sync_dir(DIR)?;
+        }
+        Ok(())
     }
 
     pub(super) fn drop_spent_parity(&self) {

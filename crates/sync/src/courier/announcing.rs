@@ -18,7 +18,7 @@ use crate::statement::VerifiedReceipt;
 use crate::wire::Message;
 use crate::{ConnId, Event, Now, Receipt};
 
-const FILE: &str = "carried-announced";
+pub(super) const FILE: &str = "carried-announced";
 /// How many are kept for the way back. A producer that misses one asks again in its next file.
 const MOST_KEPT: usize = 512;
 const MOST_OF_A_PRODUCER: usize = 8;

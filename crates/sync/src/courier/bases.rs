@@ -13,7 +13,7 @@ use crate::limits::{ANNOUNCING, ASKED_BASES};
 use crate::wire::Message;
 use crate::{ConnId, Event, Now};
 
-const FILE: &str = "carried-bases";
+pub(super) const FILE: &str = "carried-bases";
 /// How many questions one letter has. The rest go in a later one.
 pub(crate) const MOST_QUESTIONS: usize = 16;
 /// How many answers are kept for the way back. A producer that misses one asks again.

@@ -29,6 +29,9 @@ pub(crate) use proof::check_receipts;
 
 pub use crate::holder::{last_batches, proofs_of};
 
+/// The answers that wait for the way back. A producer that misses one asks again.
+pub(crate) const ANSWER_FILES: [&str; 2] = [announcing::FILE, bases::FILE];
+
 /// Why an entry that arrived intact was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]

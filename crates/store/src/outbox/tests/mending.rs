@@ -133,3 +133,23 @@ fn a_rotten_copy_of_a_capsule_is_found_and_mended_from_the_other() {
     }
     assert_eq!(sendable(&producer.restart(1)), ids);
 }
+
+#[test]
+fn held_objects_have_parity_until_they_are_replaced() {
+    let mut producer = Producer::new();
+    let held = [producer.seal(100).unwrap(), producer.seal(100).unwrap()];
+    let ids = Vec::from_iter(held.iter().map(|it| it.item.id));
+    producer.outbox.hold(producer.chain.capsule(), &held).unwrap();
+    protect(&producer.outbox);
+    let (image, (log, len)) = (
+        producer.disk.snapshot(),
+        files_named(&producer, |it| !it.contains("cursor") && !it.contains("parity")).remove(0),
+    );
+    let gathered = [producer.seal(150).unwrap()];
+    producer.outbox.replace_held(producer.outbox.held(), producer.chain.capsule(), &gathered).unwrap();
+    assert_eq!(files_named(&producer, |it| it.contains("parity")), []);
+
+    producer.disk.restore(&image);
+    assert!(producer.disk.flip_bit(&log, 8 * (len - 80)));
+    assert_eq!(sendable(&producer.restart(1)), ids);
+}
