@@ -10,4 +10,7 @@
 **Not fixed.** The delta is still made, and is unreadable until a holder returns or the file is put again. Resting only on bases whose seal is in memory would send nearly every daily file whole under shares, and would still fail after a restart between the save and the sync.
 The cure is for capsules to be on more archives than their batches are, and for `Fetcher::offer_of` to let an archive that is no keeper take an awaited base.
 
+**Weighed again, and not built.** The delta cannot carry its base's key, since the gateway no longer has it, and P70 forbids keeping it. Sending every file that is `put` whole under shares would end the script's case, but would leave a watched file's passing versions, and would end deltas for `put` there.
+Having `put --wait` save the file again helps nobody who does not wait. So the cure above is the only whole one. It needs a way for archives to fetch capsules without their batches, with erasure and rewraps following them.
+
 **Tests.** `settled/orphan1_*.py`. Its own script is expected to fail.

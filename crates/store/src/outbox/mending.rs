@@ -90,7 +90,8 @@ impl Outbox {
     pub fn protect_base(&self, position: u64) -> Result<()> {
         self.note_bases(position, [position]);
         let (log, _) = self.view.lock().log_for(position).ok_or(Error::Missing)?;
-        let (waiting, record_end) = (self.view.lock().waiting(), self.first_record(position)?.end());
+        let record_end = self.first_record(position)?.end();
+        let waiting = self.view.lock().waiting();
         for (file, enough) in [(Waiting::Log(log), record_end), (Waiting::Body(position), 0)] {
             let Some(&size) = waiting.get(&file) else { continue };
             if self.parity_of(file).is_none_or(|it| it.cover.len < enough) {

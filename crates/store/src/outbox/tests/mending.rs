@@ -153,3 +153,15 @@ fn held_objects_have_parity_until_they_are_replaced() {
     assert!(producer.disk.flip_bit(&log, 8 * (len - 80)));
     assert_eq!(sendable(&producer.restart(1)), ids);
 }
+
+#[test]
+fn no_save_takes_the_room_of_the_parity_that_stands_in_for_a_second_copy() {
+    let mut producer = Producer::new();
+    let base = producer.outbox.end();
+    let ids = producer.save(&[LARGE, LARGE]).unwrap();
+    producer.outbox.protect_base(base).unwrap();
+    protect(&producer.outbox);
+    assert_eq!([(); 2].map(|()| producer.outbox.drop_some_parity()), [true, false]);
+    assert!(producer.disk.flip_bit(&staged::large_path(base), 8 * 5000));
+    assert_eq!(sendable(&producer), ids);
+}

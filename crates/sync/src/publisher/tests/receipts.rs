@@ -280,13 +280,14 @@ fn with_two_deltas(is_followed: bool) -> (Gateway, ConnId, u64, [ObjectId; 2]) {
 }
 
 #[test]
-fn beside_an_earlier_release_a_delta_is_told_of_once_a_later_welcome_has_not_called_its_base_gone() {
+fn an_earlier_release_shows_no_base_and_only_a_loss_that_it_tells_of_makes_an_orphan() {
     for is_mended in [false, true] {
-        let (mut gateway, conn, lost, deltas) = with_two_deltas(true);
+        let (mut gateway, conn, lost, _) = with_two_deltas(true);
         assert_eq!(gateway.welcome_with_loss(conn, Some(lost), true), []);
         gateway.wait(5 * SECOND, Some(conn));
         let told = gateway.welcome_with_loss(conn, (!is_mended).then_some(lost), false);
-        assert_eq!(told, deltas[usize::from(!is_mended)..]);
+        assert_eq!(told, []);
+        assert_eq!(gateway.publisher.take_orphans(&mut gateway.kit.cx(), |_| true), u64::from(!is_mended));
     }
 }
 
