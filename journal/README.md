@@ -659,6 +659,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [gauge5](bug-gauge5-follower-never-offers-its-copy.md) | A laptop never sent again what the archives had lost without a trace |
 | [gauge6](bug-gauge6-held-rows-have-no-parity.md) | Rows that waited for the link had no parity |
 | [gauge7](bug-gauge7-rotten-small-file-fails-verify.md) | A rotten small file failed `verify` for good |
+| [gauge9](bug-gauge9-envelopes-alert-stands.md) | A moment without file descriptors left `disk_errors` standing |
 | [judge1](bug-judge1-own-batch-taken-for-another-cards.md) | A gateway takes its own batch for another card's |
 | [judge2](bug-judge2-failed-and-exits-0.md) | `get -r` says that a file has failed, and exits 0 |
 | [K6](bug-K6-rows-that-no-look-saw.md) | Rows that no look saw are lost in silence |

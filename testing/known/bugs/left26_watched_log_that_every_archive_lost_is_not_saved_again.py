@@ -1,5 +1,5 @@
 """Every archive is put back from a backup, and so loses the middle of a live log. The logger's file still has every row,
-and the gateway knows of the loss. But without `watch-delete` it never saves that log again, so its reads fail for good.
+and the gateway knows of the loss. But without `watch-delete` it saves that log again only once somebody runs `write-off` there.
 
 It is what the fix of weir6 leaves, and breaks P19. Right: the log is saved again. With --control nothing is put back.
 """
@@ -34,7 +34,6 @@ whole = log.read_bytes()
 gauge.watch(*flags)
 if FAULT:
     until(lambda: "write-off" in gauge.may("sync", "--timeout", "10s").err, "the loss is not told")
-    gauge("write-off")
 read = lambda: mesh.ada.may("get", "--stale", "gauge/level.csv")
 is_whole = within(20, lambda: gauge.may("sync", "--timeout", "10s") and read().out == whole)
 verdict(not is_whole, f"the logger has all {len(whole)} bytes, and get --stale gives {said(read())}")

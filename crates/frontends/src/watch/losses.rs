@@ -35,6 +35,18 @@ impl Cursor {
         first.into_iter().chain(self.also_unsent.iter().flatten().cloned())
     }
 
+    /// Where the parts are that those have forgotten.
+    pub fn replicated(&self) -> impl Iterator<Item = Range<u64>> {
+        self.replicated.iter().flatten().cloned()
+    }
+
+    fn note_replicated(&mut self, stretch: Range<u64>) {
+        let (same_log, mut others): (Vec<_>, Vec<_>) =
+            self.replicated().partition(|it| Priority::at(it.end) == Priority::at(stretch.end));
+        others.push(same_log.iter().fold(stretch, |all, it| all.start.min(it.start)..all.end.max(it.end)));
+        self.replicated = Some(others.into());
+    }
+
     pub fn note_unsent(&mut self, position: u64) {
         let (same_log, mut others): (Vec<_>, Vec<_>) =
             self.stretches().partition(|stretch| Priority::at(stretch.end) == Priority::at(position));
@@ -98,7 +110,9 @@ pub fn check(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<()> {
 /// Has the cursors forget the stretches that are safe.
 pub fn note_safe(cursors: &mut Cursors, is_safe: impl Fn(Range<u64>) -> bool) {
     let forget = |it: &mut Cursor| {
-        it.set_unsent(it.unsent().filter(|stretch| !is_safe(stretch.clone())).collect());
+        let (safe, unsent): (Vec<_>, Vec<_>) = it.unsent().partition(|stretch| is_safe(stretch.clone()));
+        safe.into_iter().for_each(|stretch| it.note_replicated(stretch));
+        it.set_unsent(unsent);
         it.earlier.may_be_unsent &= it.unsent_until.is_some();
     };
     cursors.update_unsent(|end| is_safe(end.saturating_sub(1)..end), |_| true, forget);

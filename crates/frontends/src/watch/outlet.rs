@@ -202,6 +202,11 @@ impl Outlet for NodeOutlet {
         self.node.confirmed()
     }
 
+    fn take_written_off(&self) -> Vec<Range<u64>> {
+        let is_news = self.node.saver().is_ok_and(|saver| saver.looks().take_write_off());
+        if is_news { self.confirmed().written_off().to_vec() } else { Vec::new() }
+    }
+
     fn ask_to_confirm(&self) {
         self.proof_wanted.notify_one();
     }

@@ -127,16 +127,23 @@ impl Authority {
             let lines = file.split(|&byte| byte == b'\n').filter(|line| !line.is_empty());
             lines.count() == parse_envelopes(mesh, &file).len()
         });
-        if !is_intact {
-            self.keep_stored_envelopes();
+        if is_intact {
+            self.cx.alerts.clear_about(Fault::DiskErrors, "mending envelopes");
+        } else {
+            self.keep_stored_envelopes_as("mending envelopes");
         }
         is_intact
     }
 
     fn keep_stored_envelopes(&self) {
+        self.keep_stored_envelopes_as("keeping envelopes");
+    }
+
+    /// A failure is an alert about this `subject`.
+    fn keep_stored_envelopes_as(&self, subject: &'static str) {
         let stored = self.driver.with_engine(|engine, _| engine.holdings().envelopes()).unwrap_or_default();
         let kept = keep_envelopes(&self.cx.folder, &self.driver.roster(), self.cx.signer.id(), &stored);
-        self.cx.alerts.track_about(Fault::DiskErrors, "keeping envelopes", kept);
+        self.cx.alerts.track_about(Fault::DiskErrors, subject, kept);
     }
 
     /// Hands the store the envelopes in `identity/`, in case it is new or had not committed them.

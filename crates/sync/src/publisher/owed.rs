@@ -219,7 +219,7 @@ impl Owed {
         let accounts = self.now.runs.iter().filter(|(run, _)| run.is_of_losses());
         let mut lacks = Vec::from_iter(accounts.map(|(run, _)| (run.positions(), Lack::Unannounced)));
         lacks.extend(self.now.deltas.lacks(lineage.outboxes()));
-        let (mut released, mut rotted) = (Vec::new(), Vec::new());
+        let (mut released, mut rotted, mut written_off) = (Vec::new(), Vec::new(), Vec::new());
         for log in logs {
             let (shifted, outbox) = (lineage.outbox(log), lineage.outbox(log).unshifted());
             // Read first, since whatever the cursor passes has been judged by then.
@@ -235,6 +235,8 @@ impl Owed {
             lacks.extend(outbox.spans_set_aside().into_iter().map(|positions| (positions, Lack::Unsent)));
             lacks.extend(outbox.gone().map(|positions| (positions, Lack::Lost)));
             rotted.extend(outbox.rotted_positions());
+            let given_up = self.now.written_off.iter().filter(|it| Priority::at(it.start) == log);
+            written_off.extend(given_up.map(|it| shifted.to_outbox(it.start)..shifted.to_outbox(it.end)));
             for (stretches, lack) in [
                 (mending, Lack::Unsent),
                 (&self.now.gone, Lack::Lost),
@@ -245,7 +247,7 @@ impl Owed {
                 lacks.extend(own.map(|it| (shifted.to_outbox(it.start)..shifted.to_outbox(it.end), lack)));
             }
         }
-        Confirmed::new(released, lacks, rotted, !self.now.forgotten.is_empty())
+        Confirmed::new(released, lacks, rotted, !self.now.forgotten.is_empty(), written_off)
     }
 }
 

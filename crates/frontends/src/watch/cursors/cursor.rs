@@ -59,6 +59,9 @@ pub struct Cursor {
     /// Whether three archives have had all those positions.
     #[cbor(n(48), default)]
     pub is_replicated: bool,
+    /// For each log, the stretch that has the parts which those no longer name. It is only a hint.
+    #[n(59)]
+    pub replicated: Option<Box<[Range<u64>]>>,
     /// Whether the file has left the folder, or another has its name.
     #[cbor(n(10), default)]
     pub is_gone: bool,
@@ -308,6 +311,7 @@ impl Cursor {
             unsent_from: 0,
             also_unsent: None,
             is_replicated: false,
+            replicated: None,
             is_gone: false,
             earlier: Earlier::default(),
             habit: None,
@@ -377,7 +381,8 @@ impl Cursor {
                 Default::default();
             it != self
         };
-        (it.contents.take().is_some()
+        (it.replicated.take().is_some()
+            || it.contents.take().is_some()
             || it.tables.take().is_some()
             || it.unended.take().is_some()
             || it.landmarks.take().is_some()
@@ -448,7 +453,7 @@ impl Cursor {
     ///
     /// The file before it under its name may be lost too, and its word would then fall on a still earlier one.
     pub fn start_over(&mut self) {
-        self.also_unsent = None;
+        (self.also_unsent, self.replicated) = (None, None);
         (self.origin, self.is_announced, self.unsent_until, self.held) = (Origin::Lost, false, None, None);
         (self.displaces, self.is_arriving) = (Some(Displaces::Unknown), true);
     }

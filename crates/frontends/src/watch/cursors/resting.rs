@@ -157,13 +157,23 @@ impl Cursors {
         change: impl Fn(&mut Cursor),
     ) -> usize {
         let is_wanted = |it: &Cursor| it.unsent_end().is_some_and(&is_such_end) && is_wanted(it);
+        self.update_waking(|it| it.unsent_until().is_some_and(&is_such_end), is_wanted, change)
+    }
+
+    /// The same for any cursor. It reads each one that rests, unless its file has gone.
+    pub fn update_all(&mut self, is_wanted: impl Fn(&Cursor) -> bool, change: impl Fn(&mut Cursor)) {
+        self.update_waking(|it| it.gone.is_none(), &is_wanted, change);
+    }
+
+    fn update_waking(
+        &mut self,
+        may_be_wanted: impl Fn(&Rest) -> bool,
+        is_wanted: impl Fn(&Cursor) -> bool + Copy,
+        change: impl Fn(&mut Cursor),
+    ) -> usize {
         let mut count = self.update_where(is_wanted, &change);
-        let unsent = self
-            .resting
-            .all
-            .iter()
-            .filter(|(_, it)| it.unsent_until.is_some_and(|end| is_such_end(end.get())));
-        for key in Vec::from_iter(unsent.map(|(&key, _)| key)) {
+        let to_wake = self.resting.all.iter().filter(|(_, it)| may_be_wanted(it));
+        for key in Vec::from_iter(to_wake.map(|(&key, _)| key)) {
             let Rest { stillness, .. } = self.resting.all[&key];
             let Some(number) = self.wake(key) else { continue };
             if self.get(number).is_some_and(is_wanted) {

@@ -269,6 +269,7 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
         unsent_from: far,
         also_unsent: Some(vec![far..far + 1; 3].into()),
         is_replicated: true,
+        replicated: None,
         is_gone: true,
         earlier: real.earlier,
         habit: None,

@@ -82,6 +82,17 @@ impl Tracker {
         self.options.delete && (self.options.delete_unsent || self.proof.covers(unsent_until))
     }
 
+    /// Has the files saved again that are still here, and may have had a part at these positions.
+    pub(in crate::watch) fn save_again_among(&mut self, lost: &[Range<u64>]) {
+        let is_lost = |own: Range<u64>| lost.iter().any(|it| it.start < own.end && own.start < it.end);
+        let is_hit = |it: &Cursor| !it.is_gone && it.replicated().chain(it.stretches()).any(is_lost);
+        let mark = random(&mut *self.entropy);
+        self.cursors.update_all(is_hit, |cursor| {
+            cursor.start_over();
+            cursor.save_again(mark ^ cursor.mark);
+        });
+    }
+
     /// Has the files saved again whose parts may be lost, and notes which are now safe from that.
     pub(super) fn check_against(&mut self, outbox: OutboxMarks) {
         if let Err(error) = losses::check(&mut self.cursors, outbox) {
