@@ -32,7 +32,10 @@ fn large_body(gateway: &Node) -> PathBuf {
 fn carry(station: &Station) -> Result<()> {
     let file = station.mesh.root().join("courier").to_string_lossy().into_owned();
     for (from, to) in [(station.gateway(), station.analyst()), (station.analyst(), station.gateway())] {
-        run(from, &["export", &file])?;
+        let export = from.command(["export", &file]).output()?;
+        let said = String::from_utf8_lossy(&export.stderr);
+        let has_only_not_looked = said.contains("since the node is not running") && said.lines().count() == 1;
+        assert!(export.status.success() || export.status.code() == Some(3) && has_only_not_looked, "{said}");
         run(to, &["import", &file])?;
         fs::remove_file(&file)?;
     }
