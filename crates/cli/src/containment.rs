@@ -5,22 +5,37 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
-/// Whether one of the `others` begins with the copy, or they have each of its lines as often as it does.
+use blindmesh_frontends::watch::Compression;
+
+/// Whether one of the `others` begins with the copy, or they have each of its lines as often as it does. A compressed copy
+/// counts too if what it unpacks to does.
 pub fn is_within(copy: &Path, others: &[PathBuf]) -> io::Result<bool> {
-    let len = copy.metadata()?.len();
+    if is_read_within(|| File::open(copy), others)? {
+        return Ok(true);
+    }
+    let Some((how, _)) = copy.to_str().and_then(Compression::of) else { return Ok(false) };
+    // More than the others have cannot be within them, and a stolen gateway could send one that never ends.
+    let most = others.iter().map(|it| Ok(it.metadata()?.len())).sum::<io::Result<u64>>()? + 1;
+    let unpack = || Ok(how.unpack_from(BufReader::new(File::open(copy)?), true)?.take(most));
+    let is_whole = unpack().and_then(|mut it| io::copy(&mut it, &mut io::sink())).is_ok_and(|len| len < most);
+    Ok(is_whole && is_read_within(unpack, others)?)
+}
+
+fn is_read_within<R: Read>(open: impl Fn() -> io::Result<R>, others: &[PathBuf]) -> io::Result<bool> {
+    let mut hasher = blake3::Hasher::new();
+    let (whole, len) = (hasher.update_reader(open()?)?.finalize(), hasher.count());
     let hash_of_start = |path: &Path| {
         io::Result::Ok(blake3::Hasher::new().update_reader(File::open(path)?.take(len))?.finalize())
     };
-    let whole = hash_of_start(copy)?;
     for other in others {
         if hash_of_start(other)? == whole {
             return Ok(true);
         }
     }
     let mut lacking = HashMap::<_, u64>::new();
-    each_line(copy, |line| *lacking.entry(line).or_default() += 1)?;
+    each_line(open()?, |line| *lacking.entry(line).or_default() += 1)?;
     for other in others {
-        each_line(other, |line| {
+        each_line(File::open(other)?, |line| {
             _ = lacking.entry(line).and_modify(|count| *count = count.saturating_sub(1))
         })?;
     }
@@ -28,8 +43,8 @@ pub fn is_within(copy: &Path, others: &[PathBuf]) -> io::Result<bool> {
 }
 
 /// Visits the hash of each line that is not empty, without its ending. A line may be as long as the file.
-fn each_line(path: &Path, mut visit: impl FnMut(blake3::Hash)) -> io::Result<()> {
-    let (mut file, mut line) = (BufReader::new(File::open(path)?.chain(&b"\n"[..])), blake3::Hasher::new());
+fn each_line(file: impl Read, mut visit: impl FnMut(blake3::Hash)) -> io::Result<()> {
+    let (mut file, mut line) = (BufReader::new(file.chain(&b"\n"[..])), blake3::Hasher::new());
     loop {
         let block = file.fill_buf()?;
         if block.is_empty() {

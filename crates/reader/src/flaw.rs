@@ -14,6 +14,8 @@ pub enum Flaw {
     SuspectParts,
     /// Parts of it are retracted, and were left out.
     RetractedParts,
+    /// It has a row that this retracted part of its station has too.
+    CopyOfRetracted(ObjectId),
     /// A later version, or a part, was left out only because something that it rests on is retracted.
     RestsOnRetracted {
         /// What was left out.
@@ -64,7 +66,7 @@ impl Flaw {
         match self {
             Self::Gap(_) => "gap",
             Self::SuspectParts | Self::LaterSuspect | Self::Suspect => "suspect",
-            Self::RetractedParts | Self::Retracted | Self::RestsOnRetracted { .. } => "retracted",
+            Self::RetractedParts | Self::CopyOfRetracted(_) | Self::Retracted | Self::RestsOnRetracted { .. } => "retracted",
             Self::Unfinished | Self::LaterUnfinished(_) => "unfinished",
             Self::LapsedRetraction(_) | Self::LapsedRestoration(_) | Self::PastCutoff => "lapsed",
             Self::LaterNotKept => "behind",
@@ -98,6 +100,11 @@ impl Flaw {
             Self::RetractedParts => write!(
                 f,
                 "{name} has retracted parts, which were left out. An admin has hidden them as wrong."
+            ),
+            Self::CopyOfRetracted(part) => write!(
+                f,
+                "{name} has rows that are equal to retracted ones, so it may be a copy of those. An admin can retract it too, \
+                 or end this warning with `blindmesh settle {part}`."
             ),
             Self::RestsOnRetracted { delta, base } => write!(
                 f,

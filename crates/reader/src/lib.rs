@@ -104,6 +104,7 @@ pub use list::{Browse, Entry, Listed, Listing, Page, Version};
 pub use meant::{Meant, Placed};
 pub use mirrored::KeptUp;
 use mirrored::Mirrored;
+pub use returns::RetractedRows;
 pub use overlap::{RowTime, TableRow};
 pub use pins::Pinned;
 pub use pipeline::Step;

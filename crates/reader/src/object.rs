@@ -61,6 +61,8 @@ pub(crate) enum Body {
     Published(Located, Arc<Ranges>, Demand),
     /// In the outbox, or in an archive's folder. Reading it never has to be polled twice.
     Local(CutBodies),
+    /// In an archive's file that has lost its end, and so its hashes. Only the cipher's tags check it.
+    Stump(Arc<dyn blindmesh_store::File>),
     /// It has none: these are the checked bytes of several objects.
     Plaintext(Bytes),
 }
@@ -205,6 +207,9 @@ impl Opened {
             }
             Body::Local(CutBodies::Small(bytes)) | Body::Plaintext(bytes) => {
                 Ok(bytes.slice(saturating_usize(start)..saturating_usize(range.end)))
+            }
+            Body::Stump(file) => {
+                file.read_at(start, len).ok().filter(|it| it.len() == len).ok_or(Error::NotIntact(self.id))
             }
             Body::Local(CutBodies::Large(file)) => Ok(file.read(start, len)?),
         }

@@ -29,7 +29,9 @@ pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const LONG_ATTEMPTS: u32 = 4;
 /// How long archives may go on saying that some bytes are on their way from a bucket, while none says that its bucket answers.
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(300);
-/// How long that word is believed, since it may be a lie: a block and those that are read ahead of it, at 1 kB/s.
+/// How long they may do so with no break, while each says that its bucket is down.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the word that a bucket answers is believed, since it may be a lie: a block and those that are read ahead of it, at 1 kB/s.
 const SLOWEST_BUCKET: Duration = Duration::from_secs(90 * 60);
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
@@ -65,19 +67,36 @@ pub(crate) struct Patience {
     began: Instant,
     /// When an archive whose bucket answers last put them off. A bucket that falls silent is soon an alert there.
     assured_at: Instant,
+    /// Since when every answer has been of an archive whose bucket is down.
+    down_since: Option<Instant>,
 }
 
 impl Patience {
     pub fn new() -> Self {
-        Self { began: Instant::now(), assured_at: Instant::now() }
+        Self { began: Instant::now(), assured_at: Instant::now(), down_since: None }
     }
 
-    pub fn on_sound_word(&mut self) {
-        self.assured_at = Instant::now();
+    fn on_sound_word(&mut self) {
+        (self.assured_at, self.down_since) = (Instant::now(), None);
+    }
+
+    /// Notes that an archive has put them off, and whether it vouches for its bucket.
+    pub fn on_word(&mut self, is_sound: bool) {
+        if is_sound {
+            self.on_sound_word();
+        } else {
+            self.down_since.get_or_insert_with(Instant::now);
+        }
+    }
+
+    /// An archive that comes back may have been restarted, and has yet to try its bucket.
+    pub fn on_silence(&mut self) {
+        self.down_since = None;
     }
 
     pub fn is_spent(&self) -> bool {
-        self.assured_at.elapsed() >= BUCKET_TIMEOUT || self.began.elapsed() >= SLOWEST_BUCKET
+        self.down_since.is_some_and(|it| it.elapsed() >= OUTAGE_TIMEOUT)
+            || self.assured_at.elapsed() >= BUCKET_TIMEOUT || self.began.elapsed() >= SLOWEST_BUCKET
     }
 }
 
@@ -206,6 +225,7 @@ impl Ranges {
         let (patience, mut is_coming) = (Mutex::new(Patience::new()), false);
         loop {
             is_coming = self.ask_in_turn(&wanted, &patience).await.unwrap_or_else(|| {
+                patience.lock().on_silence();
                 // A connection that ends says nothing of the bucket, and is mostly dialled again at once.
                 is_coming && !is_offline(&*self.network)
                     || self.put_off_at.lock().is_some_and(|at| at.elapsed() < READ_TIMEOUT)
@@ -245,9 +265,7 @@ impl Ranges {
             is_coming = is_coming.max(Some(matches!(reply, Reply::Behind)));
             if matches!(reply, Reply::Behind) {
                 *self.put_off_at.lock() = Some(Instant::now());
-                if self.network.holds_soundly(archive, &batch) {
-                    patience.lock().on_sound_word();
-                }
+                patience.lock().on_word(self.network.holds_soundly(archive, &batch));
             }
             let Reply::Ranges(proofs) = reply else { return Verdict::Lacking };
             self.window.note_answer(archive, asked_at.elapsed());

@@ -43,8 +43,8 @@ impl Answer<Reading> {
             doubts.extend([Doubt::Conflict(conflict)]);
         }
         if may_have_returns {
-            let name = &layout.stat.name;
-            doubts.extend(Returns::at(station_of(name), evidence).await?.doubts_of(name));
+            let returns = Returns::at(station_of(&layout.stat.name), evidence).await?;
+            doubts.extend(Box::pin(returns.doubts_of_read(&layout, evidence)).await);
         }
         Ok(Answer { value: layout, doubts })
     }

@@ -55,7 +55,7 @@ pub(crate) struct Choice<'a> {
 pub(crate) struct Reading {
     pub layout: Layout,
     pub overlap: Option<Overlap>,
-    /// Whether it is a watched file, read by name, in a mesh in which something is retracted.
+    /// Whether it is read by name, in a mesh in which something is retracted.
     pub may_have_returns: bool,
 }
 
@@ -295,7 +295,6 @@ impl<'a> Choice<'a> {
     /// For a read. `known` are the doubts of a check that covered the name.
     pub fn read(self, known: &Doubts) -> Result<Answer<Reading>> {
         let may_have_returns = self.which == Which::Latest
-            && self.parts.last.details.part.is_some()
             && self.parts.visibility.roster.retracted().next().is_some();
         let value = Reading {
             may_have_returns,

@@ -41,6 +41,6 @@ FAULT and gauge.start(*flags)
 assert within(30, lambda: printed(3))
 gauge("sync")
 verdict(
-    not within(15, lambda: printed(2)),
+    not within(15, lambda: printed(2)) or open(ROOT + "/rows").read().count("day1") > 1,
     f"the follower printed {open(ROOT + '/rows').read().splitlines()}, and said {open(ROOT + '/said').read()!r}",
 )

@@ -133,8 +133,6 @@ class Judge:
             )
 
     def has_cause(self, line: str, read: Entry, station: str) -> bool:
-        if read["code"] == 0 and re.match("failed: .* its logger has moved it", line):
-            return self.known("judge2")
         written = sum(row["t0"] < read["t1"] for row in self.by("row", station))
         is_on_its_way = read["k"] in ("rows", "tail") and written > len(self.rows_due(read, station))
         has_lost_a_card = bool(self.lost_cards(station, read["t1"]))

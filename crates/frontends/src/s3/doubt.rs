@@ -13,7 +13,7 @@ use s3s::{S3Error, S3ErrorCode, S3Response, S3Result};
 const HEADER: HeaderName = HeaderName::from_static("x-blindmesh-doubt");
 
 /// The kinds of doubt for which a request can be refused, and so those that an operator can choose to accept.
-pub const REFUSED_DOUBTS: [&str; 10] = [
+pub const REFUSED_DOUBTS: [&str; 11] = [
     "behind",
     "conflict",
     "joined",
@@ -22,6 +22,7 @@ pub const REFUSED_DOUBTS: [&str; 10] = [
     "lost",
     "retracted",
     "suspect",
+    "torn",
     "unfinished",
     "unsent",
 ];

@@ -80,6 +80,7 @@ use self::pulse::Pulse;
 use self::round::{gather, round};
 use self::tracker::{CURSORS, Surroundings, Tracker};
 use self::trouble::Trouble;
+pub use self::unpacking::Compression;
 
 const STATE_DIR: &str = "watch";
 /// Beside the cursors: the paths of the folders that they are of, with a zero between each two.

@@ -202,7 +202,7 @@ impl Knowledge {
             matches!(doubt, Doubt::Conflict(_) | Doubt::Absent(_) | Doubt::Flaw(_, Flaw::Twin(..)))
         };
         grounds.is_in_doubt =
-            has_heirs || answer.doubts.iter().any(may_be_cleared) || self.may_repeat_other_files(&last);
+            has_heirs || answer.doubts.iter().any(may_be_cleared) || self.may_repeat_other_files();
         let mut lack_base_of =
             |it: &Object| grounds.bases.extend(it.bases.missing().map(|base| (it.producer(), base.position)));
         files.snapshot.parts_backwards(&last, |part| {
@@ -228,10 +228,9 @@ impl Knowledge {
         Ok(grounds)
     }
 
-    /// Whether a file may have retracted rows of another, which a merge can have brought from any name.
-    fn may_repeat_other_files(&self, last: &Object) -> bool {
-        last.details.part.is_some()
-            && self.logs.values().any(|log| log.runs.iter().any(|run| log.may_have_retracted(run)))
+    /// Whether a file may have retracted rows of another, which a merge or a copy can have brought from any name.
+    fn may_repeat_other_files(&self) -> bool {
+        self.logs.values().any(|log| log.runs.iter().any(|run| log.may_have_retracted(run)))
     }
 
     fn find_horizon(

@@ -115,7 +115,7 @@ impl Bookmark {
     }
 
     /// Puts off an object until there is news of its file or of this `log`, or for a short while. False if it cannot.
-    pub(super) fn hold(&mut self, object: &Arrived, log: ObjectId) -> bool {
+    pub fn hold(&mut self, object: &Arrived, log: ObjectId) -> bool {
         let is_held = self.owed.len() < MOST_OWED / 2 && self.put_off(object);
         self.holds.extend(is_held.then(|| Hold { object: object.clone(), log, since: Instant::now() }));
         is_held

@@ -68,6 +68,8 @@ pub struct Bookmark {
     settled: BTreeMap<MachineId, (Vec<Run>, Vec<BatchId>)>,
     /// What was last gone by in looking for losses. That too only saves work.
     searched: losses::Searched,
+    /// The station's retracted rows, and the roster by which they are.
+    retracted: Option<([u8; 32], crate::RetractedRows)>,
     /// These two only keep rows from coming twice, and are not written down.
     recent: Arc<recent::Recent>,
     holds: Vec<Hold>,
@@ -409,6 +411,11 @@ impl Arrived {
     /// Whether all of it has been given but its first row, which has [waited](Bookmark::wait).
     pub fn owes_only_first_row(&self) -> bool {
         matches!(self.turn, Turn::Waited(_))
+    }
+
+    /// Whether it has been news before, and could not be given then.
+    pub fn was_put_off(&self) -> bool {
+        self.turn != Turn::News
     }
 
     /// Whether its file was already longer when it was saved, so that it may end in the middle of a row.

@@ -56,6 +56,13 @@ impl Recent {
     }
 }
 
+impl Bookmark {
+    /// The files that have lately been given in one part. Those leave the listing if they are overwritten.
+    pub fn given_whole(&self) -> Vec<Arrived> {
+        self.recent.latest_first().map(|it| &it.part).filter(|it| it.offset == 0).cloned().collect()
+    }
+}
+
 impl End {
     pub async fn last_bytes(&self, feed: &Feed) -> Option<&Bytes> {
         let range = self.part.size.saturating_sub(LAST_BYTES)..self.part.size;

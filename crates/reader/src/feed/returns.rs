@@ -4,27 +4,43 @@ use std::collections::BTreeSet;
 
 use blindmesh_roster::StationName;
 
-use super::{Arrived, Feed};
+use super::{Arrived, Bookmark, Feed};
 use crate::excerpt::Source;
 use crate::returns::Returns;
-use crate::{Doubts, Result};
+use crate::{Doubts, Result, RetractedRows};
 
 impl Feed {
     /// The conflicts that a read would give of the files which begin among these objects. It costs nothing unless something
     /// of the station is retracted.
     pub async fn returns_among(&self, station: &StationName, objects: &[Arrived]) -> Result<Doubts> {
-        let roster = self.remote.roster();
         let begun = objects.iter().filter(|it| it.part.is_some() && it.offset == 0 && it.size > 0);
         let names = BTreeSet::from_iter(begun.map(|it| &it.name));
-        let has_retractions = || {
-            !roster.unplaced_retractions().is_empty()
-                || roster.producers_with_retractions().any(|it| self.stations[station].contains(&it))
-        };
-        if names.is_empty() || !has_retractions() {
+        if names.is_empty() || !self.has_retractions(station) {
             return Ok(Doubts::default());
         }
         self.reader.check(&station.prefix()).await?;
         let returns = Returns::at(&station.prefix(), &self.reader).await?;
         Ok(names.into_iter().flat_map(|name| returns.doubts_of(name)).collect())
+    }
+
+    /// The station's rows that are retracted. They are fetched once for each roster.
+    pub async fn retracted_rows(&self, station: &StationName, bookmark: &mut Bookmark) -> Result<RetractedRows> {
+        if !self.has_retractions(station) {
+            return Ok(RetractedRows::default());
+        }
+        let roster = self.remote.roster().digest();
+        if let Some((_, rows)) = bookmark.retracted.as_ref().filter(|it| it.0 == roster) {
+            return Ok(rows.clone());
+        }
+        let doubts = self.reader.check(&station.prefix()).await?;
+        let rows = Returns::at(&station.prefix(), &self.reader).await?.rows(&self.reader).await;
+        bookmark.retracted = (rows.are_all() && !doubts.is_cut_off()).then(|| (roster, rows.clone()));
+        Ok(rows)
+    }
+
+    fn has_retractions(&self, station: &StationName) -> bool {
+        let roster = self.remote.roster();
+        !roster.unplaced_retractions().is_empty()
+            || roster.producers_with_retractions().any(|it| self.stations[station].contains(&it))
     }
 }

@@ -2,8 +2,9 @@
 //!
 //! The search goes forward from each file with retracted parts: to what took its name, to what its rows were merged into, and
 //! to its heirs. It goes on from each of those that has the rows, so a year of later files that lack them costs one fetch.
-//! Equal bytes do not prove that rows are the same, so they hide nothing, and make a conflict.
+//! Equal bytes do not prove that rows are the same, so they hide nothing, and make a conflict. `copies` looks in any other file.
 
+mod copies;
 mod rows;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -13,6 +14,8 @@ use blindmesh_seal::ObjectId;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use self::copies::Fetched;
+pub use self::copies::RetractedRows;
 use self::rows::Retracted;
 use crate::catalog::{Key, Object, Stamp};
 use crate::conflict::{Conflict, MAX_CONFLICTS};
@@ -20,11 +23,16 @@ use crate::evidence::Evidence;
 use crate::layout::{Layout, Parts};
 use crate::naming::{Files, Place, Reach, other_files_of};
 use crate::versions::Cause;
-use crate::{Doubt, Result};
+use crate::{Doubt, Flaw, Result};
 
 /// The conflicts of one station's files with retracted parts, by full name.
 #[derive(Clone, Default)]
-pub(crate) struct Returns(Arc<BTreeMap<String, Vec<Conflict>>>);
+pub(crate) struct Returns {
+    conflicts: Arc<BTreeMap<String, Vec<Conflict>>>,
+    /// All that is retracted there, and not settled.
+    sources: Arc<[Arc<Retracted>]>,
+    fetched: Arc<Fetched>,
+}
 
 /// What has been found for each station, while the roster and the catalog stay as they are.
 #[derive(Default)]
@@ -34,6 +42,8 @@ pub(crate) struct Memo(Mutex<Found>);
 struct Found {
     state: ([u8; 32], Stamp),
     by_station: HashMap<String, Arc<OnceCell<Returns>>>,
+    /// These outlast a change.
+    fetched: HashMap<String, Arc<Fetched>>,
 }
 
 /// A file that the search has reached.
@@ -59,14 +69,15 @@ impl Returns {
             let (state, mut found) =
                 ((visibility.roster.digest(), snapshot.stamp()?), snapshot.returns.0.lock());
             if found.state != state {
-                *found = Found { state, by_station: HashMap::new() };
+                (found.state, found.by_station) = (state, HashMap::new());
             }
-            Ok(Some(found.by_station.entry(key.clone()).or_default().clone()))
+            let fetched = found.fetched.entry(key.clone()).or_default().clone();
+            Ok(Some((found.by_station.entry(key.clone()).or_default().clone(), fetched)))
         });
-        let Some(cell) = cell.await? else { return Ok(Self::default()) };
+        let Some((cell, fetched)) = cell.await? else { return Ok(Self::default()) };
         // What could not be compared is a conflict for this read alone.
         let lasting = cell.get_or_try_init(|| async {
-            match search(station, evidence).await {
+            match search(station, fetched, evidence).await {
                 Ok((returns, true)) => Ok(returns),
                 other => Err(other.map(|(returns, _)| returns)),
             }
@@ -75,17 +86,34 @@ impl Returns {
     }
 
     pub fn doubts_of(&self, name: &str) -> impl Iterator<Item = Doubt> {
-        self.0.get(name).into_iter().flatten().take(MAX_CONFLICTS).cloned().map(Doubt::Conflict)
+        self.conflicts.get(name).into_iter().flatten().take(MAX_CONFLICTS).cloned().map(Doubt::Conflict)
+    }
+
+    /// The same, for a file that is to be read. If no label leads to it, it is searched all the same.
+    pub async fn doubts_of_read(&self, file: &Layout, evidence: &impl Evidence) -> Vec<Doubt> {
+        let name = &file.stat.name;
+        if self.conflicts.contains_key(name) || self.sources.is_empty() {
+            return self.doubts_of(name).collect();
+        }
+        let part = self.rows(evidence).await.part_within(file, evidence).await;
+        Vec::from_iter(part.map(|part| Doubt::Flaw(name.clone(), Flaw::CopyOfRetracted(part))))
+    }
+
+    pub async fn rows(&self, evidence: &impl Evidence) -> RetractedRows {
+        self.fetched.rows_of(&self.sources, evidence).await
     }
 }
 
 /// Also says whether every comparison could be made.
-async fn search(station: &str, evidence: &impl Evidence) -> Result<(Returns, bool)> {
+async fn search(station: &str, fetched: Arc<Fetched>, evidence: &impl Evidence) -> Result<(Returns, bool)> {
     let station = station.to_owned();
     let sources =
         evidence.query(move |snapshot, visibility| Files { snapshot, visibility }.sources(&station));
     let (mut found, mut is_sure) = (BTreeMap::<_, Vec<_>>::new(), true);
+    let mut all = Vec::new();
     for (retracted, sequels) in sources.await? {
+        let retracted = Arc::new(retracted);
+        all.push(retracted.clone());
         let mut waiting = Vec::from_iter(sequels.into_iter().map(|part| (part, 0usize)));
         let mut seen = BTreeSet::new();
         while let Some((part, skipped)) = waiting.pop() {
@@ -108,7 +136,7 @@ async fn search(station: &str, evidence: &impl Evidence) -> Result<(Returns, boo
             }
         }
     }
-    Ok((Returns(found.into()), is_sure))
+    Ok((Returns { conflicts: found.into(), sources: all.into(), fetched }, is_sure))
 }
 
 impl Files<'_> {
@@ -123,9 +151,6 @@ impl Files<'_> {
                 if ends.insert(end.key.id) {
                     sequels.extend(self.sequels(&end)?);
                 }
-            }
-            if sequels.is_empty() {
-                continue;
             }
             let (is_whole, mut parts) = (visibility.roster.is_retracted(&file), Vec::new());
             snapshot.parts_backwards(&any, |it| {

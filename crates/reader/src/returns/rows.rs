@@ -48,8 +48,7 @@ impl Retracted {
             let era = [rank.tier, rank.major, rank.minor].map(i64::to_le_bytes);
             let place = [earliest, block.start].map(u64::to_le_bytes);
             let bytes = file.fingerprint_at(id, block.end);
-            let arrived =
-                blocks(&self.bytes).iter().map(|(_, it)| it.end - it.start).sum::<u64>().to_le_bytes();
+            let arrived = self.arrived_bytes().to_le_bytes();
             let facts =
                 [self.part.key.id.as_bytes(), &arrived[..], &bytes, era.as_flattened(), place.as_flattened()];
             let search = async {
@@ -71,6 +70,18 @@ impl Retracted {
             }
         }
         Some(false)
+    }
+
+    pub fn arrived_bytes(&self) -> u64 {
+        blocks(&self.bytes).iter().map(|(_, it)| it.end - it.start).sum()
+    }
+
+    /// None, unless it is text with rows. `None` if it cannot be fetched now.
+    pub async fn hashes_of_rows(&self, evidence: &impl Evidence) -> Option<HashSet<u64>> {
+        Some(match self.fetch(evidence).await? {
+            Sought::AnyRow(rows) => rows,
+            Sought::Run(_) => HashSet::new(),
+        })
     }
 
     async fn fetch(&self, evidence: &impl Evidence) -> Option<Sought> {
@@ -102,7 +113,7 @@ impl Retracted {
 }
 
 /// Ranges that cover all that can be read of a file, each with the end of the last gap before it.
-fn blocks(file: &Layout) -> Vec<(u64, Range<u64>)> {
+pub(super) fn blocks(file: &Layout) -> Vec<(u64, Range<u64>)> {
     let (mut found, mut earliest) = (Vec::new(), 0);
     for gap in file.gaps().chain(std::iter::once(file.stat.size..file.stat.size)) {
         let mut start = earliest;
@@ -117,7 +128,7 @@ fn blocks(file: &Layout) -> Vec<(u64, Range<u64>)> {
 }
 
 /// The lines that end in a block, and some before those.
-async fn whole_lines(
+pub(super) async fn whole_lines(
     file: &Layout,
     earliest: u64,
     block: Range<u64>,
@@ -138,11 +149,11 @@ fn ends_a_line(byte: &u8) -> bool {
     b"\r\n".contains(byte)
 }
 
-fn lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(super) fn lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
     text.split(ends_a_line).filter(|line| !line.is_empty())
 }
 
-fn hash_of(row: &[u8]) -> u64 {
+pub(super) fn hash_of(row: &[u8]) -> u64 {
     let mut hasher = DefaultHasher::new();
     fields_of(row).for_each(|field| field.hash(&mut hasher));
     hasher.finish()

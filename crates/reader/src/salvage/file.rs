@@ -55,6 +55,26 @@ impl SalvagedFile<'_> {
         Ok(intact.into_iter().collect())
     }
 
+    /// Those ranges beyond the `intact` ones that lie in large objects whose files are cut short. Rot there would show. But
+    /// no hash is left to check them by, so whoever had both the object's key and the folder could have forged them.
+    pub fn unchecked_ranges(&self, intact: &[Range<u64>]) -> Result<Vec<Range<u64>>> {
+        let mut ranges = RangeSet::from_iter(self.with_stumps(|| self.intact_ranges())?);
+        intact.iter().for_each(|it| ranges.remove(it.clone()));
+        Ok(ranges.into_iter().collect())
+    }
+
+    /// Writes one of those.
+    pub fn write_unchecked_to(&self, range: Range<u64>, out: &mut dyn Write) -> Result<()> {
+        self.with_stumps(|| self.write_to(range, out))
+    }
+
+    fn with_stumps<R>(&self, read: impl FnOnce() -> R) -> R {
+        self.salvage.takes_stumps.set(true);
+        let outcome = read();
+        self.salvage.takes_stumps.set(false);
+        outcome
+    }
+
     /// Halves each range of an object that fails, until it is one grain.
     async fn intact_ranges_of(&self, object: &Located, bytes: Range<u64>) -> Vec<Range<u64>> {
         if bytes.is_empty() || self.salvage.open_intact(object).await.is_err() {

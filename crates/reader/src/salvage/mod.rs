@@ -8,7 +8,7 @@ mod file;
 mod shelf;
 mod source;
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeSet;
 use std::future::ready;
 use std::io::Write;
@@ -66,6 +66,8 @@ pub struct Salvage {
     including: Including,
     doubts: Doubts,
     is_empty: bool,
+    /// Set only while a file's [unchecked](SalvagedFile::unchecked_ranges) pieces are read.
+    takes_stumps: Cell<bool>,
     /// Last, so that it is deleted after the databases in it are closed.
     _scratch: TempDir,
 }
@@ -129,6 +131,7 @@ impl Salvage {
             including,
             doubts: Doubts::default(),
             is_empty: false,
+            takes_stumps: Cell::new(false),
             roster: Arc::new(roster),
             recovery,
             _scratch: scratch,
@@ -210,6 +213,8 @@ impl Salvage {
     pub fn check(&self, prefix: &str) -> Doubts {
         let mut doubts = self.doubts.under(&[prefix]);
         doubts.extend(crate::whole::contests_under(&self.roster, prefix));
+        let producers = crate::whole::producers_under(&self.roster, self.roster.recovery_id(), prefix);
+        doubts.extend(producers.into_iter().filter_map(|it| Doubt::of_possible_losses(&self.roster, it)));
         doubts
     }
 
@@ -445,8 +450,15 @@ impl Salvage {
     async fn open_intact(&self, object: &Located) -> Result<Opened> {
         let mut failure = Error::NotIntact(object.id);
         for (batch, index) in &object.places {
-            let Some((batch, index, ciphertext)) = self.shelf.object(batch.id, *index)? else { continue };
-            match self.open_object(object.id, (&batch, index), ciphertext) {
+            let found = match self.shelf.object(batch.id, *index)? {
+                Some((batch, _, ciphertext)) => Some((batch, Body::Local(ciphertext))),
+                None if self.takes_stumps.get() => {
+                    self.shelf.stump(batch.id)?.map(|(batch, file)| (batch, Body::Stump(file)))
+                }
+                None => None,
+            };
+            let Some((batch, body)) = found else { continue };
+            match self.open_object(object.id, (&batch, *index), body) {
                 // A thief can list the same ciphertext again under another key.
                 Ok(opened) if object.places.len() == 1 || opened.decryptor().await.is_ok() => {
                     return Ok(opened);
@@ -462,11 +474,11 @@ impl Salvage {
         &self,
         id: ObjectId,
         (batch, index): (&Batch, u32),
-        ciphertext: CutBodies,
+        body: Body,
     ) -> Result<Opened> {
         let seeds = self.seeds_for(batch)?;
         let seeds = seeds.of(batch).ok_or(Error::NotIntact(id))?;
-        Opened::new(self.roster.mesh(), id, (batch, index), seeds, Body::Local(ciphertext))
+        Opened::new(self.roster.mesh(), id, (batch, index), seeds, body)
     }
 }
 
@@ -492,7 +504,7 @@ impl Evidence for Salvage {
         let (batch, index) = self.catalog.read(|snapshot| snapshot.places(&part)).ok()?.pop()?;
         let batch = self.shelf.batch(batch.id).ok()??;
         // Only its label is wanted, so its bytes need not be here.
-        let opened = self.open_object(part, (&batch, index), CutBodies::Small(Bytes::new())).ok()?;
+        let opened = self.open_object(part, (&batch, index), Body::Local(CutBodies::Small(Bytes::new()))).ok()?;
         Digest::of(&opened.label, opened.plaintext_len())
     }
 

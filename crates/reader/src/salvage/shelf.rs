@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use blindmesh_seal::{Batch, BatchId, Capsule, CapsuleId, MeshId, ObjectId, saturating_usize};
 use blindmesh_store::scan::{Found, FoundBodies};
-use blindmesh_store::{CutBodies, Disk, LargeFile};
+use blindmesh_store::{CutBodies, Disk, File, LargeFile};
 use rusqlite::{Connection, OptionalExtension, params};
 
 use crate::{Error, Result};
@@ -93,6 +93,15 @@ impl Shelf {
             copies.iter().filter_map(read).find(|bytes| ObjectId::of(bytes) == item.id).map(CutBodies::Small)
         };
         Ok(ciphertext.map(|ciphertext| (batch.clone(), index, ciphertext)))
+    }
+
+    /// The batch, and the longest file that any folder has of its large object.
+    pub fn stump(&self, id: BatchId) -> Result<Option<(Batch, Arc<dyn File>)>> {
+        let Some(Placed { batch, copies }) = self.placed(id)?.filter(|it| it.batch.is_large()) else {
+            return Ok(None);
+        };
+        let files = copies.iter().filter_map(|it| it.disk.open(&it.path).ok());
+        Ok(files.max_by_key(|it| it.size().unwrap_or_default()).map(|file| (batch, file)))
     }
 
     /// Reads every large object to its end, and counts those that are there but have rotted in every folder. Small ones

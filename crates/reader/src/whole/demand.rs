@@ -12,7 +12,7 @@ use crate::{Cause, Error, Flaw, Hint, Result};
 pub enum Weight {
     /// The answer has all that was confirmed. The user is told, and nothing is refused.
     Note,
-    /// Something is left out, and an admin has accepted that. Only S3 refuses, since its clients show no warning.
+    /// Something is left out, and an admin has accepted that, or a row may be false. Only S3 refuses, since its clients show no warning.
     Accepted,
     /// The answer may be short, or an old version.
     Real,
@@ -116,8 +116,8 @@ impl Flaw {
             Self::Hidden { is_suspect: false } | Self::OnePart(_) => Weight::Note,
             // Its logger had both files at once, and a copy that stays is listed beside its original too.
             Self::Twin(..) => Weight::Note,
-            // The logger's own file ends so too.
-            Self::HalfRow(_) => Weight::Note,
+            // The logger's own file is so too, and nothing is missing. But a row may be false.
+            Self::HalfRow(_) | Self::CopyOfRetracted(_) => Weight::Accepted,
             Self::RetractedParts | Self::Retracted | Self::SaidMerged(_) | Self::StaleSideFile => {
                 Weight::Accepted
             }

@@ -224,8 +224,14 @@ impl Doubt {
         }
     }
 
+    /// The one that archives which were put out unheard leave about a producer's log.
+    pub(crate) fn of_possible_losses(roster: &Roster, producer: MachineId) -> Option<Self> {
+        let is_unannounced = roster.possible_losses(producer).map(|it| it.is_unannounced).min()?;
+        Some(Self::Unaccounted { station: roster.station_of(producer).name, is_unannounced })
+    }
+
     /// Whether it says that no archive was heard at all.
-    pub(crate) fn is_cut_off(&self) -> bool {
+    pub fn is_cut_off(&self) -> bool {
         matches!(self, Self::Removed | Self::Offline | Self::Unasked)
     }
 

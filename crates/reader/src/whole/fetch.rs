@@ -374,12 +374,11 @@ impl Fetcher {
                 Heard::Batches(archive, batches) => return Ok((archive, batches)),
                 Heard::PutOff(archives) => {
                     (answered_at, is_coming) = (Instant::now(), !archives.is_empty());
-                    if archives.into_iter().any(|archive| self.network.holds_soundly(archive, last)) {
-                        patience.on_sound_word();
-                    }
+                    patience.on_word(archives.into_iter().any(|it| self.network.holds_soundly(it, last)));
                 }
                 // A connection that ends says nothing of the bucket, and is mostly dialled again at once.
                 Heard::Nothing => {
+                    patience.on_silence();
                     is_coming &= !is_offline(&*self.network) || answered_at.elapsed() < READ_TIMEOUT
                 }
             }

@@ -404,9 +404,7 @@ impl Losses {
 
     /// The doubt that archives which were put out unheard leave about a producer's log.
     pub fn unaccounted(&self, producer: MachineId) -> Option<Doubt> {
-        let roster = self.logs.roster();
-        let is_unannounced = roster.possible_losses(producer).map(|it| it.is_unannounced).min()?;
-        Some(Doubt::Unaccounted { station: roster.station_of(producer).name, is_unannounced })
+        Doubt::of_possible_losses(&self.logs.roster(), producer)
     }
 
     /// The objects that the archives lost before this node had listed them.

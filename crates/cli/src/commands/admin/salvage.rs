@@ -132,7 +132,8 @@ impl Read {
             ))?;
         }
         doubts.iter().try_for_each(remark)?;
-        let is_short = doubts.any_lack() || why_skipped.is_some() || has_rot || !without_roster.is_empty();
+        let may_be_lost = doubts.iter().any(|it| matches!(it, Doubt::Unaccounted { .. }) && it.is_real());
+        let is_short = doubts.any_lack() || may_be_lost || why_skipped.is_some() || has_rot || !without_roster.is_empty();
         // A missing folder lists as an empty one, and only an archive is meant to have everything.
         let is_others = folders.iter().any(|folder| folder.role().is_ok_and(|role| role != Role::Archive));
         if failed == 0 && !is_short && (is_others || salvage.is_empty()) {
@@ -235,12 +236,23 @@ impl Rescue<'_> {
 
     /// Each gets a file of its own, so that nobody takes it for the whole, and no row is spliced across a gap.
     fn write_intact_ranges(&mut self, name: &str, file: &SalvagedFile<'_>) -> Result<()> {
-        for range in file.intact_ranges()? {
+        let intact = file.intact_ranges()?;
+        for range in &intact {
             let piece = format!("{name}@bytes-{}-{}", range.start, range.end - 1);
             self.destination.update(&piece, 0, Stamp::plain(file.stat()), |out| {
                 Ok(file.write_to(range.clone(), &mut self.bar.wrap_write(out))?)
             })?;
             self.bar.suspend(|| remark(printable(&format!("Wrote an intact piece of it as {piece}"))))?;
+        }
+        for range in file.unchecked_ranges(&intact)? {
+            let piece = format!("{name}@unchecked-bytes-{}-{}", range.start, range.end - 1);
+            self.destination.update(&piece, 0, Stamp::plain(file.stat()), |out| {
+                Ok(file.write_unchecked_to(range.clone(), &mut self.bar.wrap_write(out))?)
+            })?;
+            let said = format!(
+                "Wrote a piece of it as {piece}. That has no rot, but its hashes are lost, so someone who had its key could have forged it."
+            );
+            self.bar.suspend(|| remark(printable(&said)))?;
         }
         Ok(())
     }

@@ -84,6 +84,8 @@ pub struct Heading {
     pub stamp: Stamp,
     /// Whether it comes from a watched folder, so that its reader expects it only to grow.
     pub is_watched: bool,
+    /// Whether the name was listed, and has no file now. The next pass may find that under another.
+    pub is_gone: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,6 +105,8 @@ struct Pass<'a> {
     bytes: u64,
     unchanged: u64,
     failed: BTreeSet<String>,
+    /// Those failures that are told only if no other pass comes, or that has them too.
+    untold: BTreeMap<String, anyhow::Error>,
     /// The copies that stay as they are, though they are not current.
     outdated: BTreeSet<String>,
     is_lack: bool,
@@ -154,7 +158,8 @@ impl Mirror {
                 }
             }
         }
-        let Pass { written, unchanged, failed, is_lack, .. } = last.context("the node sent nothing")?;
+        let Pass { written, unchanged, failed, untold, is_lack, .. } = last.context("the node sent nothing")?;
+        untold.iter().try_for_each(|(name, error)| output::failed(name, error))?;
         let message = format!("{} could not be read or written", count(failed.len() as u64, "file"));
         ensure!(failed.is_empty(), Failure { message, is_lack });
         ensure!(
@@ -181,6 +186,7 @@ impl<'a> Pass<'a> {
             bytes,
             unchanged,
             failed,
+            untold: BTreeMap::new(),
             outdated,
             is_lack,
             current,
@@ -379,16 +385,21 @@ impl<'a> Pass<'a> {
             let _ = copy(replies, &mut io::sink(), &self.bar);
         }
         self.is_lack |= crate::is_lack(&error);
-        if !self.failed.contains(name) && last.is_none_or(|last| !last.failed.contains(name)) {
-            self.bar.suspend(|| output::failed(name, &error))?;
+        let (has_failed, is_untold) =
+            last.map_or((false, false), |last| (last.failed.contains(name), last.untold.contains_key(name)));
+        if self.failed.insert(name.clone()) {
+            if heading.is_gone && !has_failed {
+                self.untold.insert(name.clone(), error);
+            } else if is_untold || !has_failed {
+                self.bar.suspend(|| output::failed(name, &error))?;
+            }
         }
-        self.failed.insert(name.clone());
         Ok(())
     }
 
     fn note_written(
         &mut self,
-        Heading { name, at, stamp, is_watched }: &Heading,
+        Heading { name, at, stamp, is_watched, .. }: &Heading,
         change: Change,
     ) -> Result<()> {
         let (fetched, replaced) = (stamp.size - at, change == Change::Replaced);

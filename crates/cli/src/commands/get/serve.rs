@@ -278,7 +278,10 @@ async fn plan(
     let mut doubts = Doubts::default();
     let file = match file {
         Ok(answer) => answer.tell(&mut doubts),
-        Err(error) => return ((Heading { name, ..Heading::default() }, doubts, None), Err(error)),
+        Err(error) => {
+            let is_gone = matches!(error, ReadError::NotFound { .. });
+            return ((Heading { name, is_gone, ..Heading::default() }, doubts, None), Err(error));
+        }
     };
     let at = match stamp {
         Some(copy) if stamper.is_start_of(&file, copy).await => copy.size,
@@ -288,7 +291,7 @@ async fn plan(
     // With a gap left out it is shorter than the file, and so is fetched again next time.
     let stamp = Stamp { size: at + length(&ranges), ..stamper.stamp(file.stat()) };
     (
-        (Heading { name, at, stamp, is_watched: file.stat().file.is_some() }, doubts, file.stat().file),
+        (Heading { name, at, stamp, is_watched: file.stat().file.is_some(), is_gone: false }, doubts, file.stat().file),
         Ok((file, ranges)),
     )
 }

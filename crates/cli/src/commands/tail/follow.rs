@@ -7,14 +7,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
+use blindmesh_frontends::watch::Compression;
 use blindmesh_node::{
-    Arrived, Bookmark, Chosen, Doubts, Feed, Joint, MissingPart, ObjectId, ReadError, Reader, SavedAgain,
+    Arrived, Bookmark, Chosen, Doubt, Doubts, Feed, Flaw, Joint, MissingPart, ObjectId, ReadError, Reader, SavedAgain,
     StationName,
 };
 use futures_util::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
 
 use super::last::send_last_rows;
+use super::packed::{self, Heads, Unpacked};
 use super::rows::{Cutter, MAX_ROW_BYTES, NotRows, is_ending};
 use super::{Place, Reply, Tail};
 use crate::local::{Caller, Output};
@@ -33,7 +35,9 @@ const CHUNK_BYTES: u64 = 128 << 10;
 const MOST_ENDS: usize = 1 << 16;
 
 struct Follower {
+    reader: Reader,
     selection: Selection,
+    heads: Heads,
     bookmarks: BTreeMap<String, Bookmark>,
     /// How far each file has been cut.
     ends: HashMap<Joint, Cutter>,
@@ -70,6 +74,8 @@ struct Due<'a> {
 enum Unsent {
     All(ReadError),
     FirstRow(MissingPart),
+    /// It is a compressed copy of this log, and has rows that the log may be about to give.
+    BesideLog(ObjectId),
 }
 
 /// What cuts an object's bytes, if the start of its first row can be had.
@@ -78,6 +84,8 @@ type Lead = Result<Cutter, MissingPart>;
 pub async fn follow(tail: &Tail, reader: &Reader, Caller { input, output, .. }: &mut Caller) -> Result<()> {
     let (bookmarks, ends, repeating, losses, sent, failed, said) = Default::default();
     let mut follower = Follower {
+        reader: reader.clone(),
+        heads: Heads::default(),
         selection: Selection::new(&tail.pattern, tail.period)?,
         bookmarks,
         ends,
@@ -222,6 +230,8 @@ impl Follower {
                         .await?;
                     continue;
                 }
+                Unsent::BesideLog(log) if bookmark.hold(object, log) || bookmark.put_off(object) => continue,
+                Unsent::BesideLog(_) => ReadError::Unfollowed("too many of its rows are waiting".to_owned()),
             };
             match error {
                 ReadError::Hidden(_) => {
@@ -257,7 +267,7 @@ impl Follower {
     ) -> Result<Found, ReadError> {
         let news = if is_retry { feed.owed(bookmark).await } else { feed.news(station, bookmark).await? };
         let is_a_last_end = |joint: &Joint| self.ends.contains_key(joint) && !self.repeating.contains(joint);
-        let Chosen { objects, lacking, saved_again } = match news {
+        let Chosen { objects, lacking, mut saved_again } = match news {
             Some(news) => {
                 feed.choose((station, bookmark), news, &|name| self.selection.has_name(name), is_a_last_end)
                     .await?
@@ -280,6 +290,15 @@ impl Follower {
                 warnings.push(format!("A new file of {station} was not searched for retracted rows: {error}"))
             }
         }
+        if objects.iter().any(|it| packed::compression_of(it).is_some()) {
+            saved_again.given_whole = bookmark.given_whole();
+        }
+        if !objects.is_empty() {
+            match feed.retracted_rows(station, bookmark).await {
+                Ok(rows) => saved_again.retracted = rows,
+                Err(error) => warnings.push(format!("New rows of {station} were not compared with retracted ones: {error}")),
+            }
+        }
         Ok(Found::News(objects, saved_again, warnings))
     }
 
@@ -300,17 +319,26 @@ impl Follower {
                 .joints()
                 .is_some_and(|(start, _)| self.ends.contains_key(&start) || coming.contains(&start));
             coming.extend(object.joints().map(|(_, end)| end));
-            starts.push(start_of(feed, object, is_known));
+            starts.push(async move {
+                match packed::compression_of(object) {
+                    Some(_) => Ok((Vec::new(), None)),
+                    None => start_of(feed, object, is_known).await,
+                }
+            });
         }
         let mut starts = stream::iter(starts).buffered(OBJECTS_AT_ONCE);
         let mut unsent = Vec::new();
         for (index, due) in objects.iter().enumerate() {
-            let outcome = match starts.next().await.expect("each object has one") {
-                Ok((chunk, lead)) => self.send_rows_of(feed, due, chunk, lead, output).await,
-                Err(error) => Err(error.into()),
+            let start = starts.next().await.expect("each object has one");
+            let outcome = match (packed::compression_of(&due.object), start) {
+                (Some(how), _) => self.send_packed_rows(feed, due, how, output).await,
+                (None, Ok((chunk, lead))) => {
+                    self.send_rows_of(feed, due, chunk, lead, output).await.map(|it| it.map(Unsent::FirstRow))
+                }
+                (None, Err(error)) => Err(error.into()),
             };
             match outcome {
-                Ok(lack) => unsent.extend(lack.map(|lack| (index, Unsent::FirstRow(lack)))),
+                Ok(rest) => unsent.extend(rest.map(|rest| (index, rest))),
                 Err(error) => unsent.push((index, Unsent::All(error.downcast()?))),
             }
         }
@@ -355,6 +383,7 @@ impl Follower {
                     continue;
                 };
                 if is_due {
+                    self.warn_if_retracted(&object.name, line.text(), saved_again, output).await?;
                     output.message(&Reply::Row(row)).await?;
                 }
             }
@@ -373,6 +402,69 @@ impl Follower {
             self.repeating.extend(saved_again.may_go_on(object).then_some(end));
         }
         Ok(lack)
+    }
+
+    /// Sends all the rows that a part of a compressed file completes, or none.
+    async fn send_packed_rows(
+        &mut self,
+        feed: &Feed,
+        Due { station, object, saved_again }: &Due<'_>,
+        how: Compression,
+        output: &mut Output,
+    ) -> Result<Option<Unsent>> {
+        let name = &object.name;
+        if saved_again.has(object, object.offset..object.end()) {
+            return Ok(None);
+        }
+        let (file, text) = match packed::unpack(feed, object, how).await? {
+            Unpacked::Text(file, text) => (file, text),
+            Unpacked::NotYet => return Ok(None),
+            Unpacked::Lacks(part) => return Ok(Some(Unsent::FirstRow(part))),
+            Unpacked::NotRows => return self.warn(NotRows::words(name), output).await.map(|()| None),
+        };
+        let repeats = self.heads.repeats_in(&text, (station, object, &saved_again.given_whole), &self.selection, (&self.reader, feed)).await?;
+        if let Some(log) = repeats.iter().find_map(|it| it.may_grow).filter(|_| !object.was_put_off()) {
+            return Ok(Some(Unsent::BesideLog(log)));
+        }
+        let (mut cutter, mut read, mut first_noise) = (Cutter::at(0, false), 0, None);
+        for chunk in text.chunks(blindmesh_seal::saturating_usize(CHUNK_BYTES)) {
+            read += chunk.len();
+            let Ok(mut lines) = cutter.cut(chunk) else {
+                return self.warn(NotRows::words(name), output).await.map(|()| None);
+            };
+            lines.extend(cutter.unended().filter(|_| read == text.len()));
+            for line in lines {
+                let start = blindmesh_seal::saturating_usize(line.bytes.start);
+                let next = repeats.get(repeats.partition_point(|it| it.bytes.end <= start));
+                if next.is_some_and(|it| it.bytes.contains(&start)) {
+                    continue;
+                }
+                let Some(row) = line.to_row(name, file) else {
+                    first_noise = first_noise.or(Some(line.bytes.start));
+                    continue;
+                };
+                self.warn_if_retracted(name, line.text(), saved_again, output).await?;
+                output.message(&Reply::Row(row)).await?;
+            }
+        }
+        for other in repeats.iter().map(|it| &it.name) {
+            self.warn(format!("{name} has rows of {other} too, which were not printed again."), output).await?;
+        }
+        if let Some(offset) = first_noise {
+            self.warn(NotRows::words_of_lines(name, offset), output).await?;
+        }
+        Ok(None)
+    }
+
+    async fn warn_if_retracted(
+        &mut self,
+        name: &str,
+        row: &[u8],
+        saved_again: &SavedAgain,
+        output: &mut Output,
+    ) -> Result<()> {
+        let Some(part) = saved_again.retracted.part_with(row) else { return Ok(()) };
+        self.warn(Doubt::Flaw(name.to_owned(), Flaw::CopyOfRetracted(part)).to_string(), output).await
     }
 
     /// Says each loss once.

@@ -1,11 +1,12 @@
 //! `tail`: the last rows of every file that matches, and each new row as it arrives.
 //!
 //! This is the command's side, and `bookmarks` is its memory. On the node's, `last` gives the last rows and `follow` the
-//! new ones. `rows` cuts bytes into rows.
+//! new ones. `rows` cuts bytes into rows, and `packed` finds those of a compressed log.
 
 mod bookmarks;
 mod follow;
 mod last;
+mod packed;
 mod rows;
 
 use std::io::{self, Write};

@@ -123,6 +123,11 @@ impl Cutter {
 }
 
 impl Line {
+    /// Without its ending.
+    pub fn text(&self) -> &[u8] {
+        &self.text
+    }
+
     /// `None` if it is not text.
     pub fn to_row(&self, name: &str, file: ObjectId) -> Option<Row> {
         let offset = self.bytes.start;

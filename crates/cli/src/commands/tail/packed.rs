@@ -1,0 +1,300 @@
+//! The rows of a compressed file. A log that was compressed before its gateway saw it is saved in no other form.
+//!
+//! Most such files are backups, though. So a stretch that repeats another followed file from its start is left to that file.
+//! A plain file leaves nothing to a compressed one, and a compressed one only to an older, so each row has one that gives it.
+
+use std::collections::{HashMap, HashSet};
+use std::io::Read;
+use std::ops::Range;
+
+use blindmesh_frontends::watch::Compression;
+use blindmesh_node::{
+    Arrived, Browse, Demand, Doubt, Doubts, Feed, Fingerprint, MissingPart, ObjectId, ReadError,
+    Reader, RowTime, Stat, StationName, Want,
+};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+
+use super::rows::is_ending;
+use crate::selection::Selection;
+
+/// Both forms are held in memory.
+const MAX_PACKED_BYTES: u64 = 64 << 20;
+const MAX_UNPACKED_BYTES: u64 = 256 << 20;
+/// It is compared with so many of the latest plain files, and as many compressed ones.
+const MOST_OTHERS: usize = 1024;
+const AT_ONCE: usize = 32;
+const HEAD_BYTES: u64 = 1024;
+const STRETCH_BYTES: u64 = 1 << 20;
+/// Fewer bytes than this, with no date, begin many a log.
+const TELLING_BYTES: usize = 256;
+const PAGE_FILES: usize = 4096;
+
+/// What a part of a compressed file completes.
+pub enum Unpacked {
+    /// The id stands for these bytes, as a file's would. A logger can add more to a compressed file, which have another.
+    Text(ObjectId, Vec<u8>),
+    /// It goes on in a later part.
+    NotYet,
+    Lacks(MissingPart),
+    /// It is broken, too long, or no log.
+    NotRows,
+}
+
+/// A stretch of the unpacked bytes with which another file begins.
+pub struct Repeat {
+    pub bytes: Range<usize>,
+    pub name: String,
+    /// That file, if it is a plain one that ends there. Its gateway may be about to save what follows.
+    pub may_grow: Option<ObjectId>,
+}
+
+/// A file to which a compressed one may leave rows.
+enum Other<'a> {
+    Listed(Stat, &'a Reader),
+    /// It was given in one part, and has since been overwritten.
+    Given(&'a Arrived, &'a Feed),
+}
+
+/// How each file begins. That only saves a fetch.
+#[derive(Default)]
+pub struct Heads(HashMap<Fingerprint, Vec<u8>>);
+
+/// Only what a gateway has found in a logger's folder is taken for a log.
+pub fn compression_of(object: &Arrived) -> Option<Compression> {
+    object.joints().and(Compression::of(&object.name)).map(|it| it.0)
+}
+
+/// Unpacks the parts from the last that begins a compressed stream up to this one.
+pub async fn unpack(feed: &Feed, object: &Arrived, how: Compression) -> Result<Unpacked, ReadError> {
+    if object.is_cut_short() {
+        return Ok(Unpacked::NotYet);
+    }
+    let (mut first, mut parts) = (object.clone(), Vec::new());
+    loop {
+        if object.end() - first.offset > MAX_PACKED_BYTES {
+            return Ok(Unpacked::NotRows);
+        }
+        let bytes = feed.read(&first, 0..first.size).await?;
+        let is_a_start = first.offset == 0 || bytes.starts_with(magic_of(how));
+        parts.push(bytes);
+        if is_a_start {
+            break;
+        }
+        match feed.before(&first).await? {
+            Some(earlier) => first = earlier,
+            None => return Ok(Unpacked::Lacks(MissingPart { end: first.offset, may_have_arrived: false })),
+        }
+    }
+    parts.reverse();
+    let (text, is_whole) = unpack_start(how, parts.concat(), MAX_UNPACKED_BYTES).await;
+    // A tar file's first header has zeros.
+    if !is_whole || text.iter().take(512).any(|&byte| byte == 0) {
+        return Ok(Unpacked::NotRows);
+    }
+    Ok(Unpacked::Text(if first.offset == 0 { object.file } else { first.id() }, text))
+}
+
+fn magic_of(how: Compression) -> &'static [u8] {
+    match how {
+        Compression::Gzip => b"\x1f\x8b\x08",
+        Compression::Bzip2 => b"BZh",
+        Compression::Xz => b"\xfd7zXZ",
+        Compression::Zstd => b"\x28\xb5\x2f\xfd",
+    }
+}
+
+/// No more than `most` bytes, and whether those are all.
+async fn unpack_start(how: Compression, packed: Vec<u8>, most: u64) -> (Vec<u8>, bool) {
+    let unpack = move || {
+        let mut text = Vec::new();
+        let read = how.unpack_from(&packed[..], true).and_then(|it| it.take(most).read_to_end(&mut text));
+        (text, read.is_ok_and(|len| (len as u64) < most))
+    };
+    tokio::task::spawn_blocking(unpack).await.unwrap_or_default()
+}
+
+impl Heads {
+    /// The stretches of an object's unpacked `text` that other followed files give, in order.
+    pub async fn repeats_in(
+        &mut self,
+        text: &[u8],
+        (station, object, given): (&StationName, &Arrived, &[Arrived]),
+        selection: &Selection,
+        (reader, feed): (&Reader, &Feed),
+    ) -> Result<Vec<Repeat>, ReadError> {
+        let (reader, listed) = listed_beside(object, station, selection, reader).await?;
+        let files = HashSet::<_>::from_iter(listed.iter().map(|it| it.file.unwrap_or(it.id)));
+        let unlisted = given.iter().filter(|it| !files.contains(&it.file) && Compression::of(&it.name).is_none());
+        let mut others = Vec::from_iter(listed.into_iter().map(|it| Other::Listed(it, &reader)));
+        others.extend(unlisted.map(|it| Other::Given(it, feed)));
+        self.fetch(&others).await;
+        let mut by_first_line = HashMap::<_, Vec<_>>::new();
+        for (other, head) in others.iter().filter_map(|it| Some((it, self.0.get(&it.key())?))) {
+            by_first_line.entry(first_line(head)).or_default().push((other, head));
+        }
+        let (mut found, mut at) = (Vec::new(), 0);
+        while at < text.len() {
+            let (rest, mut best) = (&text[at..], None::<(usize, bool, &Other)>);
+            for &(other, head) in by_first_line.get(first_line(rest)).into_iter().flatten() {
+                let (len, is_all) = match common_len(head, rest) {
+                    len if len == head.len().min(rest.len()) => other.agreement(rest).await,
+                    len => (len, false),
+                };
+                best = best.filter(|it| (it.0, it.1) >= (len, is_all)).or(Some((len, is_all, other)));
+                if len == rest.len() {
+                    break;
+                }
+            }
+            let mut step = first_line(rest).len();
+            if let Some((len, is_all, other)) = best {
+                let len = if len == rest.len() { len } else { whole_lines(&rest[..len]) };
+                if len == text.len() || is_telling(&rest[..len]) {
+                    let (name, may_grow) = (other.name().to_owned(), other.as_log().filter(|_| is_all));
+                    found.push((Repeat { bytes: at..at + len, name, may_grow }, is_all));
+                }
+                step = step.max(len);
+            }
+            at += step;
+        }
+        Ok(of_whole_files(found, text.len()))
+    }
+
+    /// A file that cannot be read now is compared with nothing.
+    async fn fetch(&mut self, files: &[Other<'_>]) {
+        if self.0.len() > 8 * MOST_OTHERS {
+            self.0.clear();
+        }
+        let unknown = files.iter().filter(|it| !self.0.contains_key(&it.key()));
+        let heads = unknown.map(|it| it.head().map(|head| Some((it.key(), head?))).boxed());
+        let heads: Vec<_> = stream::iter(Vec::from_iter(heads)).buffer_unordered(AT_ONCE).collect().await;
+        self.0.extend(heads.into_iter().flatten());
+    }
+}
+
+/// Keeps the stretches that go on to the end of their files, to the end of the text, or to the next that is kept.
+/// Any other only begins alike, as two gauges' logs do on a dry morning.
+fn of_whole_files(found: Vec<(Repeat, bool)>, mut next: usize) -> Vec<Repeat> {
+    let mut kept = Vec::new();
+    for (mut repeat, is_all) in found.into_iter().rev() {
+        let is_joined = repeat.bytes.end == next;
+        if is_joined || is_all {
+            (next, repeat.may_grow) = (repeat.bytes.start, repeat.may_grow.filter(|_| !is_joined));
+            kept.push(repeat);
+        }
+    }
+    kept.reverse();
+    kept
+}
+
+/// The followed files to which an object may leave rows, the latest first, and the reader that knows them.
+async fn listed_beside(
+    object: &Arrived,
+    station: &StationName,
+    selection: &Selection,
+    reader: &Reader,
+) -> Result<(Reader, Vec<Stat>), ReadError> {
+    let prefix = station.prefix();
+    let want = Want::Listing { prefix: prefix.clone(), since_ns: None };
+    let (reader, doubts) = reader.for_another_read().check_for(&prefix, &[want]).await?;
+    reader.demand().accept(doubts.only(Doubt::is_cut_off))?;
+    let (reader, mut files) = (reader.demanding(Demand::AtHand), Vec::new());
+    let mut request = Some(Browse { prefix, limit: PAGE_FILES, ..Browse::default() });
+    while let Some(asked) = request {
+        let page = reader.browse(asked.clone()).await?.despite_doubts();
+        request = asked.following(&page);
+        let followed = page.files.into_iter().filter(|it| selection.has_name(&it.name));
+        files.extend(followed.filter_map(|it| it.answer.despite_doubts()).filter(|it| it.size > 0));
+    }
+    files.sort_by_key(|it| std::cmp::Reverse(it.time_ns));
+    let (packed, plain): (Vec<_>, Vec<_>) =
+        files.into_iter().partition(|it| Compression::of(&it.name).is_some());
+    let is_older = |it: &Stat| {
+        let own = (object.time_ns, object.file);
+        it.file.is_some_and(|file| file != object.file && (it.time_ns, file) < own)
+    };
+    let packed = packed.into_iter().filter(|it| is_older(it) && it.size <= MAX_PACKED_BYTES);
+    Ok((reader, plain.into_iter().take(MOST_OTHERS).chain(packed.take(MOST_OTHERS)).collect()))
+}
+
+impl Other<'_> {
+    fn name(&self) -> &str {
+        match self {
+            Self::Listed(stat, _) => &stat.name,
+            Self::Given(object, _) => &object.name,
+        }
+    }
+
+    fn key(&self) -> Fingerprint {
+        match self {
+            Self::Listed(stat, _) => stat.fingerprint,
+            Self::Given(object, _) => *object.id().as_bytes(),
+        }
+    }
+
+    /// Its id, if it is plain and may grow.
+    fn as_log(&self) -> Option<ObjectId> {
+        let Self::Listed(stat, _) = self else { return None };
+        stat.file.filter(|_| Compression::of(&stat.name).is_none())
+    }
+
+    /// Some of its bytes, up to its end or its first gap.
+    async fn read(&self, Range { start, end }: Range<u64>) -> Option<Vec<u8>> {
+        let (stat, reader) = match self {
+            Self::Listed(stat, reader) => (stat, reader),
+            Self::Given(object, feed) => {
+                return feed.read(object, start.min(object.size)..end.min(object.size)).await.ok().map(Into::into);
+            }
+        };
+        let opened = reader.open_some(vec![stat.name.clone()], &Doubts::default()).await.pop()?;
+        let file = Some(opened.ok()?.despite_doubts()).filter(|it| it.stat().file == stat.file)?;
+        let end = end.min(file.gaps().next().map_or(file.stat().size, |gap| gap.start));
+        let contents = file.read(start.min(end)..end).ok()?;
+        Some(contents.into_stream().try_collect::<Vec<_>>().await.ok()?.concat())
+    }
+
+    async fn head(&self) -> Option<Vec<u8>> {
+        Some(match Compression::of(self.name()) {
+            // bzip2 gives nothing until it has a whole block.
+            Some((how, _)) => unpack_start(how, self.read(0..STRETCH_BYTES).await?, HEAD_BYTES).await.0,
+            None => self.read(0..HEAD_BYTES).await?,
+        })
+    }
+
+    /// For how long a text is known to be its start, and whether that is all that has arrived of it.
+    async fn agreement(&self, text: &[u8]) -> (usize, bool) {
+        if let Some((how, _)) = Compression::of(self.name()) {
+            let packed = self.read(0..MAX_PACKED_BYTES).await.unwrap_or_default();
+            let (theirs, is_whole) = unpack_start(how, packed, MAX_UNPACKED_BYTES).await;
+            // One that cannot be unpacked to its end has given no row.
+            let len = if is_whole { common_len(&theirs, text) } else { 0 };
+            return (len, is_whole && len == theirs.len());
+        }
+        let mut len = 0;
+        while let Some(theirs) = self.read(len as u64..len as u64 + STRETCH_BYTES).await {
+            let same = common_len(&theirs, &text[len..]);
+            len += same;
+            if (same as u64) < STRETCH_BYTES {
+                return (len, same == theirs.len());
+            }
+        }
+        (len, false)
+    }
+}
+
+fn common_len(one: &[u8], other: &[u8]) -> usize {
+    one.iter().zip(other).take_while(|(a, b)| a == b).count()
+}
+
+/// With its ending, unless it is too long for a head.
+fn first_line(text: &[u8]) -> &[u8] {
+    let head = &text[..text.len().min(blindmesh_seal::saturating_usize(HEAD_BYTES))];
+    head.split_inclusive(is_ending).next().unwrap_or_default()
+}
+
+fn whole_lines(text: &[u8]) -> usize {
+    text.iter().rposition(is_ending).map_or(0, |last| last + 1)
+}
+
+fn is_telling(text: &[u8]) -> bool {
+    text.len() >= TELLING_BYTES || text.split(is_ending).any(|line| RowTime::of(line) == RowTime::Date)
+}
