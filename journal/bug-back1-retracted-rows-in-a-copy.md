@@ -1,9 +1,15 @@
 # back1: retracted rows come back in a copy
 
-**Found by** the model that wrote [the search for returning rows](returning-rows.md), which stated it as a limit. The bug is open.
+**Found by** the model that wrote [the search for returning rows](returning-rows.md), which stated it as a limit.
 
 **Cause.** The search goes forward from the retracted file, and no label leads from there to a plain copy or a `put`.
 
-**What could be done.** A read could search the file that it reads for the station's retracted dated rows. That would fetch all of a file for a range or a `tail`, and a growing log's last block at each read. It must only warn, since two sensors can write equal rows, and a corrected table keeps most of the old one's. Searching the bytes as they are read would cost no fetch, but doubts are told before the first byte.
+**Fix.** `returns/copies.rs` searches the file that is read for its station's retracted rows that have dates. A follower looks up each row that it prints. Equal bytes hide nothing, since two sensors can write
+equal rows, and a corrected table keeps most of the old one's. So `get` warns, S3 refuses, and one `settle` ends both. Searching the bytes as they are read would have cost no fetch, but S3 and Python are told of doubts before the first byte.
 
-**The follower.** It printed such rows in silence even after a trim, of which a read warns. It now gives the read's warning when a file begins, which the case `followed` of the script requires. That warning holds no row back. It lists all of a station's names for this, if something there is retracted. Rows that are merged onto the end of another log get no warning there.
+**Test.** Its script in `testing/known/settled`.
+
+**Cost.** At a station with an unsettled retraction of dated rows, a laptop's first read of any part of a text file fetches all of it. Later reads fetch a growing log's last megabyte at most.
+A lazy read of a file that was `put` there fetches all the station's names.
+
+**What is left.** Rows with no date are common to many files, so they are found only where a label leads. A listing does not warn of a copy, since it would have to fetch every file. Nor does the Python reader.

@@ -6,6 +6,6 @@
 
 **Cause.** `Pass::receive` prints each failure at once. The next pass fetches the file under its new name, and only the last pass decides the exit code.
 
-**Fix.** None yet. The word could wait until the last pass, for a file that has moved. The second judge passes over it by this id.
+**Fix.** The failure of a name that has no file any more is told only if no other pass comes, or the next has it too. The second judge no longer passes over it.
 
-**Test.** Its script in `testing/known`.
+**Test.** Its script in `testing/known/settled`.

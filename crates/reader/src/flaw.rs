@@ -66,7 +66,10 @@ impl Flaw {
         match self {
             Self::Gap(_) => "gap",
             Self::SuspectParts | Self::LaterSuspect | Self::Suspect => "suspect",
-            Self::RetractedParts | Self::CopyOfRetracted(_) | Self::Retracted | Self::RestsOnRetracted { .. } => "retracted",
+            Self::RetractedParts
+            | Self::CopyOfRetracted(_)
+            | Self::Retracted
+            | Self::RestsOnRetracted { .. } => "retracted",
             Self::Unfinished | Self::LaterUnfinished(_) => "unfinished",
             Self::LapsedRetraction(_) | Self::LapsedRestoration(_) | Self::PastCutoff => "lapsed",
             Self::LaterNotKept => "behind",

@@ -96,7 +96,8 @@ impl Patience {
 
     pub fn is_spent(&self) -> bool {
         self.down_since.is_some_and(|it| it.elapsed() >= OUTAGE_TIMEOUT)
-            || self.assured_at.elapsed() >= BUCKET_TIMEOUT || self.began.elapsed() >= SLOWEST_BUCKET
+            || self.assured_at.elapsed() >= BUCKET_TIMEOUT
+            || self.began.elapsed() >= SLOWEST_BUCKET
     }
 }
 

@@ -294,8 +294,8 @@ impl<'a> Choice<'a> {
 
     /// For a read. `known` are the doubts of a check that covered the name.
     pub fn read(self, known: &Doubts) -> Result<Answer<Reading>> {
-        let may_have_returns = self.which == Which::Latest
-            && self.parts.visibility.roster.retracted().next().is_some();
+        let may_have_returns =
+            self.which == Which::Latest && self.parts.visibility.roster.retracted().next().is_some();
         let value = Reading {
             may_have_returns,
             layout: self.parts.layout()?.clone(),

@@ -33,4 +33,8 @@ if not FAULT:
     ada("write-off", "--yes")
 left[-1]("sync")
 read, saved = ada("get", "gauge/level.txt", ok=False), rescue(left)
-verdict(read.rc and not saved.rc and not saved.err, f"get: {read.said}; recover read: {saved.said}, with {saved.files}")
+second = python_reader(left)
+verdict(
+    not read.rc == saved.rc == second.rc,
+    f"get: {read.said}; recover read: {saved.said}, with {saved.files}; the Python reader: {second.said}",
+)

@@ -58,6 +58,8 @@ def main():
     except (Refused, Unreadable) as reason:
         sys.exit(f"Nothing can be read: {reason}.")
 
+    for station, said in dataset.accepted_losses:
+        print(station, f"{said}. An admin has accepted that.", file=sys.stderr)
     for station in sorted(dataset.stations()):
         if any(it.is_file() for it in (arguments.out / station).rglob("*")):
             sys.exit(f"{arguments.out} has files of {station} already, so nothing was written. Give --out a new folder.")

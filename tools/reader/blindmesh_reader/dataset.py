@@ -13,8 +13,19 @@ from .capsules import Capsule, Dot
 from .conflicts import History
 from .conventions import Refused, derive
 from .folder import Place
-from .losses import announced_head, gaps, overtaken, signed_losses, unused_spans, without
+from .losses import (
+    announced_head,
+    by_disk,
+    gaps,
+    overtaken,
+    possible_losses,
+    signed_losses,
+    unused_spans,
+    without,
+    write_off_id,
+)
 from .places import Evidence, Places, file_of, join_id, said
+from .records import Role
 from .roster import Roster
 from .rows import has_retracted_rows
 from .side_files import is_stale
@@ -90,6 +101,8 @@ class Dataset:
 
     def __init__(self, recovery_key, folders, report, with_hidden=False, only=None):
         self._key, self._folders, self._report, self._with_hidden = recovery_key, folders, report, with_hidden
+        # What is missing, and no fault of the folders: each with its station.
+        self.accepted_losses: list[tuple[str, str]] = []
         self.roster = self._read_roster()
         self._producers = {id for id, machine in self.roster.machines.items() if only in (None, machine.station)}
         if only and not self._producers:
@@ -412,10 +425,25 @@ class Dataset:
         for batch in batches:
             logs[batch.producer].append(batch)
         doubt = "so a file of that station may be missing, or older than its latest version"
+        retracted = self.roster.retracted()
+
+        def tell(producer: bytes, said: str, is_accepted: bool) -> None:
+            station = self.roster.machines[producer].station
+            if is_accepted:
+                self.accepted_losses.append((station, said))
+            else:
+                self._report(station, said)
+
+        def is_written_off(producer: bytes, positions: range) -> bool:
+            accounts = [it.account for it in self._accounts.values() if it.producer == producer and it.id not in followed]
+            named = [it for account in accounts for it in (account.last_lost, account.last_unread) if it and it[0] in positions]
+            ends = [(positions.stop, 0), *((position + 1, life) for position, life, _ in named)]
+            return all(write_off_id(producer, *it) in retracted for it in ends)
+
+        followed = {batch.prev for batch in self._accounts.values()}
         for producer, position in sorted(losses):
             if producer in self._producers and not any(it.first <= position < it.end for it in logs[producer]):
                 self._report(self.roster.machines[producer].station, f"has lost the object at {position}, {doubt}")
-        followed = {batch.prev for batch in self._accounts.values()}
         told = set()
         for batch in (it for it in self._accounts.values() if it.producer in self._producers):
             unused.update((batch.producer, *it) for it in batch.account.unused)
@@ -426,11 +454,16 @@ class Dataset:
             filled = [(it.first, it.end) for it in logs[producer]] + [it[1:] for it in unused if it[0] == producer]
             for gap in without(positions, filled):
                 said = f"has lost the objects from {gap.start} to {gap.stop}, or has yet to send them, {doubt}"
-                self._report(self.roster.machines[producer].station, said)
+                tell(producer, said, is_written_off(producer, gap))
         for producer, log in logs.items():
             if (count := overtaken(log)) > 0:
                 said = f"has lost {count} of the objects that more urgent ones overtook, or has yet to send them, {doubt}"
-                self._report(self.roster.machines[producer].station, said)
+                lasts = [disk[-1] for disk in by_disk(log) if overtaken(disk)]
+                tell(producer, said, bool(lasts) and all(write_off_id(producer, it.first) in retracted for it in lasts))
+        for producer in sorted(self._producers):
+            writes = self.roster.machines[producer].role in (Role.GATEWAY, Role.ANALYST)
+            if writes and (were_certain := possible_losses(self.roster, producer)):
+                tell(producer, f"may have lost writes with archives that were put out, {doubt}", all(were_certain))
         self._report_what_is_only_announced({batch.id for log in logs.values() for batch in log} | self._accounts.keys())
 
     def _report_what_is_only_announced(self, batch_ids):

@@ -1,9 +1,11 @@
 """FORMAT.md, "What never came": the objects that a producer saved, and that no folder has."""
 
+from itertools import pairwise
+
 import cbor2
 
 from .cbor import one_cbor_item
-from .conventions import Refused, signed_id
+from .conventions import Refused, derive, signed_id
 from .records import array, byte_string, typed
 
 ONE_OUTBOX = 2**32
@@ -60,6 +62,44 @@ def overtaken(batches):
         reached = max(reached, batch.ordinal + batch.count)
     has_logs = any(it.ordinal != it.first for it in batches)
     return max(0, missing - sum(map(len, gaps(batches)))) if has_logs else 0
+
+
+def by_disk(batches: list) -> list[list]:
+    """One producer's batches, in order of their ordinals, with those of each disk together."""
+    ordered = sorted(batches, key=lambda it: it.ordinal)
+    disks = [ordered[:1]]
+    for before, batch in pairwise(ordered):
+        if batch.ordinal - before.ordinal >= ONE_OUTBOX:
+            disks.append([])
+        disks[-1].append(batch)
+    return disks
+
+
+def write_off_id(producer: bytes, end: int, life: int = 0) -> bytes:
+    return derive("blindmesh/6 write-off", producer + end.to_bytes(8, "little") + life.to_bytes(8, "little"))
+
+
+def possible_losses(roster, producer: bytes) -> list[bool]:
+    """For each time that three archives were put out unheard, and that is not written off: whether a read was certain."""
+    notes = sorted((it for it in roster.records if it.unheard), key=roster.rank)
+    went: dict[bytes, int] = {}
+    for place, note in enumerate(notes):
+        for archive in note.unheard.leaving:
+            if archive in roster.grants and roster.standing(archive) != "member":
+                went.setdefault(archive, place)
+    found = []
+    for note in notes:
+        gone = sorted(went[it] for it in {*note.unheard.leaving, *note.unheard.staying} if it in went)
+        if len(gone) < 3:
+            continue
+        last = notes[gone[2]]
+        came_later = all(roster.seen(it, last) for it in roster.grants[producer])
+        removals = [it for it in roster.removals if producer in it.trusts]
+        had_left = roster.standing(producer) != "member" and any(roster.seen(note, it) for it in removals)
+        is_written_off = derive("blindmesh/8 possible loss", last.id + producer) in roster.retracted()
+        if not (came_later or had_left or is_written_off):
+            found.append(last.unheard.was_certain)
+    return found
 
 
 def without(positions: range, stretches: list[tuple[int, int]]) -> list[range]:

@@ -41,6 +41,12 @@ class Tip(NamedTuple):
     batch: bytes
 
 
+class Unheard(NamedTuple):
+    leaving: list[bytes]
+    staying: list[bytes]
+    was_certain: bool
+
+
 class Record:
     """`grants` and `trusts` go by machine. What the deed does not have is empty."""
 
@@ -53,7 +59,8 @@ class Record:
         require(len(data) >= 2 + 64, "truncated")
         author, parents, deed, sequel = array(one_cbor_item(data[2:-64]), 4)
         self.version = layout if sequel is None else 2
-        hidden, wary = [None, None] if sequel is None else array(sequel, 2)
+        hidden, wary, _, unheard = array([] if sequel is None else sequel, 4)
+        self.unheard = _unheard(unheard)
         self.is_wary = wary is True
         self.author = byte_string(author, 32)
         self.parents = _ids(parents, 1024)
@@ -106,6 +113,13 @@ class Record:
                 stations, until = array(second, 2)
                 require(len(typed(stations, str)) <= 4096 and (until is None or typed(until, int) >= 0), "malformed")
                 require(all(re.fullmatch(r"[A-Za-z0-9._~*?\[\]!-]+", it) for it in stations.split(",")), "malformed")
+
+
+def _unheard(item: object) -> Unheard | None:
+    if type(item) is not list or len(item) < 3:
+        return None
+    is_one = _is_list_of_ids(item[0]) and _is_list_of_ids(item[1]) and type(item[2]) is bool
+    return Unheard(*item[:3]) if is_one else None
 
 
 def _is_list_of_ids(item):

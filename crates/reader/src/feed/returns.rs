@@ -24,7 +24,11 @@ impl Feed {
     }
 
     /// The station's rows that are retracted. They are fetched once for each roster.
-    pub async fn retracted_rows(&self, station: &StationName, bookmark: &mut Bookmark) -> Result<RetractedRows> {
+    pub async fn retracted_rows(
+        &self,
+        station: &StationName,
+        bookmark: &mut Bookmark,
+    ) -> Result<RetractedRows> {
         if !self.has_retractions(station) {
             return Ok(RetractedRows::default());
         }

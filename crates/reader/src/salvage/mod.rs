@@ -470,12 +470,7 @@ impl Salvage {
         Err(failure)
     }
 
-    fn open_object(
-        &self,
-        id: ObjectId,
-        (batch, index): (&Batch, u32),
-        body: Body,
-    ) -> Result<Opened> {
+    fn open_object(&self, id: ObjectId, (batch, index): (&Batch, u32), body: Body) -> Result<Opened> {
         let seeds = self.seeds_for(batch)?;
         let seeds = seeds.of(batch).ok_or(Error::NotIntact(id))?;
         Opened::new(self.roster.mesh(), id, (batch, index), seeds, body)
@@ -504,7 +499,8 @@ impl Evidence for Salvage {
         let (batch, index) = self.catalog.read(|snapshot| snapshot.places(&part)).ok()?.pop()?;
         let batch = self.shelf.batch(batch.id).ok()??;
         // Only its label is wanted, so its bytes need not be here.
-        let opened = self.open_object(part, (&batch, index), Body::Local(CutBodies::Small(Bytes::new()))).ok()?;
+        let opened =
+            self.open_object(part, (&batch, index), Body::Local(CutBodies::Small(Bytes::new()))).ok()?;
         Digest::of(&opened.label, opened.plaintext_len())
     }
 

@@ -133,7 +133,11 @@ impl Read {
         }
         doubts.iter().try_for_each(remark)?;
         let may_be_lost = doubts.iter().any(|it| matches!(it, Doubt::Unaccounted { .. }) && it.is_real());
-        let is_short = doubts.any_lack() || may_be_lost || why_skipped.is_some() || has_rot || !without_roster.is_empty();
+        let is_short = doubts.any_lack()
+            || may_be_lost
+            || why_skipped.is_some()
+            || has_rot
+            || !without_roster.is_empty();
         // A missing folder lists as an empty one, and only an archive is meant to have everything.
         let is_others = folders.iter().any(|folder| folder.role().is_ok_and(|role| role != Role::Archive));
         if failed == 0 && !is_short && (is_others || salvage.is_empty()) {

@@ -158,7 +158,8 @@ impl Mirror {
                 }
             }
         }
-        let Pass { written, unchanged, failed, untold, is_lack, .. } = last.context("the node sent nothing")?;
+        let Pass { written, unchanged, failed, untold, is_lack, .. } =
+            last.context("the node sent nothing")?;
         untold.iter().try_for_each(|(name, error)| output::failed(name, error))?;
         let message = format!("{} could not be read or written", count(failed.len() as u64, "file"));
         ensure!(failed.is_empty(), Failure { message, is_lack });

@@ -291,7 +291,11 @@ async fn plan(
     // With a gap left out it is shorter than the file, and so is fetched again next time.
     let stamp = Stamp { size: at + length(&ranges), ..stamper.stamp(file.stat()) };
     (
-        (Heading { name, at, stamp, is_watched: file.stat().file.is_some(), is_gone: false }, doubts, file.stat().file),
+        (
+            Heading { name, at, stamp, is_watched: file.stat().file.is_some(), is_gone: false },
+            doubts,
+            file.stat().file,
+        ),
         Ok((file, ranges)),
     )
 }

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, Result};
 use blindmesh_frontends::watch::Compression;
 use blindmesh_node::{
-    Arrived, Bookmark, Chosen, Doubt, Doubts, Feed, Flaw, Joint, MissingPart, ObjectId, ReadError, Reader, SavedAgain,
-    StationName,
+    Arrived, Bookmark, Chosen, Doubt, Doubts, Feed, Flaw, Joint, MissingPart, ObjectId, ReadError, Reader,
+    SavedAgain, StationName,
 };
 use futures_util::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
@@ -296,7 +296,8 @@ impl Follower {
         if !objects.is_empty() {
             match feed.retracted_rows(station, bookmark).await {
                 Ok(rows) => saved_again.retracted = rows,
-                Err(error) => warnings.push(format!("New rows of {station} were not compared with retracted ones: {error}")),
+                Err(error) => warnings
+                    .push(format!("New rows of {station} were not compared with retracted ones: {error}")),
             }
         }
         Ok(Found::News(objects, saved_again, warnings))
@@ -422,7 +423,15 @@ impl Follower {
             Unpacked::Lacks(part) => return Ok(Some(Unsent::FirstRow(part))),
             Unpacked::NotRows => return self.warn(NotRows::words(name), output).await.map(|()| None),
         };
-        let repeats = self.heads.repeats_in(&text, (station, object, &saved_again.given_whole), &self.selection, (&self.reader, feed)).await?;
+        let repeats = self
+            .heads
+            .repeats_in(
+                &text,
+                (station, object, &saved_again.given_whole),
+                &self.selection,
+                (&self.reader, feed),
+            )
+            .await?;
         if let Some(log) = repeats.iter().find_map(|it| it.may_grow).filter(|_| !object.was_put_off()) {
             return Ok(Some(Unsent::BesideLog(log)));
         }
@@ -448,7 +457,8 @@ impl Follower {
             }
         }
         for other in repeats.iter().map(|it| &it.name) {
-            self.warn(format!("{name} has rows of {other} too, which were not printed again."), output).await?;
+            self.warn(format!("{name} has rows of {other} too, which were not printed again."), output)
+                .await?;
         }
         if let Some(offset) = first_noise {
             self.warn(NotRows::words_of_lines(name, offset), output).await?;

@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use blindmesh_frontends::watch::Compression;
 use blindmesh_node::{
-    Arrived, Browse, Demand, Doubt, Doubts, Feed, Fingerprint, MissingPart, ObjectId, ReadError,
-    Reader, RowTime, Stat, StationName, Want,
+    Arrived, Browse, Demand, Doubt, Doubts, Feed, Fingerprint, MissingPart, ObjectId, ReadError, Reader,
+    RowTime, Stat, StationName, Want,
 };
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 
@@ -124,7 +124,8 @@ impl Heads {
     ) -> Result<Vec<Repeat>, ReadError> {
         let (reader, listed) = listed_beside(object, station, selection, reader).await?;
         let files = HashSet::<_>::from_iter(listed.iter().map(|it| it.file.unwrap_or(it.id)));
-        let unlisted = given.iter().filter(|it| !files.contains(&it.file) && Compression::of(&it.name).is_none());
+        let unlisted =
+            given.iter().filter(|it| !files.contains(&it.file) && Compression::of(&it.name).is_none());
         let mut others = Vec::from_iter(listed.into_iter().map(|it| Other::Listed(it, &reader)));
         others.extend(unlisted.map(|it| Other::Given(it, feed)));
         self.fetch(&others).await;
@@ -242,7 +243,11 @@ impl Other<'_> {
         let (stat, reader) = match self {
             Self::Listed(stat, reader) => (stat, reader),
             Self::Given(object, feed) => {
-                return feed.read(object, start.min(object.size)..end.min(object.size)).await.ok().map(Into::into);
+                return feed
+                    .read(object, start.min(object.size)..end.min(object.size))
+                    .await
+                    .ok()
+                    .map(Into::into);
             }
         };
         let opened = reader.open_some(vec![stat.name.clone()], &Doubts::default()).await.pop()?;

@@ -1,0 +1,21 @@
+"""An archive's file of a large, compressed object has lost its last tenth. `recover read` exits 3, and writes none of the rest.
+
+The index that says where each compressed block ends lies at the end of that file. That breaks P47.
+Right: the intact start is written as a piece, as it is if that tenth has a flipped bit (--control).
+"""
+
+# Play: 5 s, steady
+
+from _known import *
+
+mesh, data = Mesh(), os.urandom(3_000_000).hex().encode()
+mesh.gauge.put("flood.bin", data, "--wait")
+mesh.A[0].stop()
+(large,) = [it for it in mesh.A[0].dir.glob("data/large/**/*") if it.is_file()]
+size = large.stat().st_size
+os.truncate(large, size * 9 // 10) if FAULT else flip(large, size * 9 // 10)
+run = mesh.node("rescuer").may(
+    "recover", "read", "--from", mesh.A[0].dir, "-o", mesh.root / "out", "--phrase-file", mesh.phrase
+)
+pieces = [it.read_bytes() for it in mesh.root.glob("out/gauge/*")]
+verdict(not any(it.startswith(data[:2_000_000]) for it in pieces), f"exit {run.rc}, pieces {list(map(len, pieces))}")
