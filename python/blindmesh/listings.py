@@ -33,8 +33,8 @@ class _Listing:
 _Listed = tuple[Details, _Listing]
 
 
-class _Unopened:
-    """The files that have been listed, and not opened since."""
+class _Lately:
+    """The files that have lately been listed. One may be opened for its columns, and again for its rows."""
 
     def __init__(self) -> None:
         self._files: dict[str, _Listed] = {}
@@ -43,8 +43,8 @@ class _Unopened:
     def add(self, files: Iterable[Details], listing: _Listing) -> None:
         self._use().update({it["name"]: (it, listing) for it in files})
 
-    def take(self, name: str) -> _Listed | None:
-        return self._use().pop(name, None) if name in self._files else None
+    def find(self, name: str) -> _Listed | None:
+        return self._use().get(name) if name in self._files else None
 
     def _use(self) -> dict[str, _Listed]:
         if time.monotonic() - self._used_at > PAUSE_SECONDS:
@@ -55,15 +55,15 @@ class _Unopened:
 
 _LOCK = threading.Lock()
 # pandas makes a new file system for each URL, so those of one machine also share what they have listed.
-_SHARED: dict[object, _Unopened] = {}
+_SHARED: dict[object, _Lately] = {}
 
 
 class Listings:
     """One file system's listings."""
 
     def __init__(self, program: Program) -> None:
-        self._program, self._own = program, _Unopened()
-        self._shared = _SHARED.setdefault(program.command, _Unopened())
+        self._program, self._own = program, _Lately()
+        self._shared = _SHARED.setdefault(program.command, _Lately())
 
     def note(self, entries: Iterable[Details], is_wanted: Pattern) -> None:
         """`is_wanted` says whether the listing would have had a name."""
@@ -76,13 +76,14 @@ class Listings:
         """Raises if the files of this one's listing would together lack some rows, or have them twice."""
         name = opened["name"]
         with _LOCK:
-            own, shared = self._own.take(name), self._shared.take(name)
+            own, shared = self._own.find(name), self._shared.find(name)
             if not (found := own or shared):
                 return
             listed, listing = found
             beside = listing.opened_beside(name)
-            has_changed = name not in beside and listed["version"] != opened["version"]
-            others = list(beside.values()) if has_changed else []
+            listed = beside.get(name, listed)
+            has_changed = listed["version"] != opened["version"]
+            others = [it for it in beside.values() if it["name"] != name] if has_changed else []
             beside[name] = opened
         if not has_changed:
             return

@@ -226,7 +226,9 @@ class Places:
             if names and end.end() and file_of(first) != file_of(end)
             if self._is.station(first) == self._is.station(end)
             if self._is.is_later(first, end) and (first.label.part.displaces or self._place(end) != end.label.name)
-            if not self._is.is_on_disk_of(end, first) or first.label.name in names and said(first) == "unknown"
+            if not self._is.is_on_disk_of(end, first)
+            or first.label.name in names and said(first) == "unknown"
+            or self._may_be_moved_unseen(end, first, after)
         ]
         far = [first for first in far if not self._is_anothers_copy(first, end)]
         heirs = []
@@ -236,6 +238,11 @@ class Places:
                 if self._place(last) or _is_merged(last) and self._merge_counts(last) and self._has_rows_listed(last):
                     heirs.append((last, is_near, last is own))
         return heirs
+
+    def _may_be_moved_unseen(self, end: Part, first: Part, after: Part) -> bool:
+        """Whether a later file of its own disk began with an aside file's time and size, once that had lost its name."""
+        is_alike = time_of(first) == time_of(end) and (first.end() == end.end() or first.label.part.more_follows)
+        return bool(is_alike and after and self._is.is_later(first, after))
 
     def _last_version(self, end: Part) -> Part:
         for _ in range(_MAX_VERSIONS):

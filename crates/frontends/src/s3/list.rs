@@ -1,5 +1,6 @@
 //! `ListObjectsV2`, and the older `ListObjects` in terms of it.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use blindmesh_node::{Browse, Doubt, Doubts, Entry, Page, Reader, Stat, Want, Warn};
@@ -63,9 +64,15 @@ impl Bucket {
             (request.after, request.seam) = (Some(last), seam);
         }
         let own = self.station();
-        let (reader, known) = self.expect_whole(&request, warnings).await?;
-        let Page { files, folders, next, seam } =
+        let (reader, doubts) = self.check(&request).await?;
+        let doubted = doubted_stations(&request, &reader, &doubts, warnings);
+        warnings.warn_of(&doubts.for_listing());
+        let known = accept(&reader, if doubted.is_empty() { doubts } else { doubts.of_the_mesh() }, warnings)?;
+        let Page { files, mut folders, next, seam } =
             self.browse(&reader, request, &prefix, &known, warnings).await?;
+        if !doubted.is_empty() {
+            folders = Vec::from_iter(BTreeSet::from_iter(folders.into_iter().chain(doubted)));
+        }
         let (files, are_doubtful) = Self::listed(files, warnings)?;
         if files.is_empty() && folders.is_empty() {
             self.expect_folder(&prefix, headers, warnings).await?;
@@ -122,12 +129,16 @@ impl Bucket {
         request: &Browse,
         warnings: &mut Warnings,
     ) -> S3Result<(Reader, Doubts)> {
+        let (reader, doubts) = self.check(request).await?;
+        let known = accept(&reader, doubts, warnings)?;
+        Ok((reader, known))
+    }
+
+    async fn check(&self, request: &Browse) -> S3Result<(Reader, Doubts)> {
         let want = Want::Listing { prefix: request.prefix.clone(), since_ns: None };
         let (reader, doubts) = self.reader()?.check_for(&request.prefix, &[want]).await.map_err(to_s3)?;
         reader.note_told(&doubts);
-        let doubts = reader.demand().accept(doubts).map_err(to_s3)?;
-        warnings.expect_whole_listing(&doubts.for_listing())?;
-        Ok((reader, doubts.written_off()))
+        Ok((reader, doubts))
     }
 
     /// The files, and for each whether its read would be refused. Fails if a doubt about one of them spoils the listing.
@@ -212,17 +223,18 @@ impl Bucket {
             ..Default::default()
         };
         // Another client may still hold this marker from before a move. The page then ends sooner, so that the two are told apart.
-        let (page, next) = loop {
+        // If it cannot, the older seam stands, and both are refused.
+        let (page, next, is_taken) = loop {
             let page = self.list(input.clone(), headers, unread, warnings).await?.output;
             let next = page.next_continuation_token.as_deref().map(from_token).transpose()?;
             let is_taken =
                 next.as_ref().is_some_and(|(last, seam)| seam_after(last).is_some_and(|it| it != *seam));
             match page.key_count {
                 Some(count @ 2..) if is_taken => input.max_keys = Some(count - 1),
-                _ => break (page, next),
+                _ => break (page, next, is_taken),
             }
         };
-        if let Some((last, seam)) = &next {
+        if let Some((last, seam)) = next.as_ref().filter(|_| !is_taken) {
             self.seams.lock().insert(&format!("{listing}{last}"), (*seam, Instant::now()));
         }
         let output = ListObjectsOutput {
@@ -240,6 +252,27 @@ impl Bucket {
         };
         Ok(S3Response::new(output))
     }
+}
+
+/// Refuses a listing for these doubts, or returns those that are told only of the files on which they bear.
+fn accept(reader: &Reader, doubts: Doubts, warnings: &mut Warnings) -> S3Result<Doubts> {
+    let doubts = reader.demand().accept(doubts).map_err(to_s3)?;
+    warnings.expect_whole_listing(&doubts.for_listing())?;
+    Ok(doubts.written_off())
+}
+
+/// If a request is for one page of all the stations: the folders of those whose own listings would be refused. It is whole
+/// if it has those too, though no file of theirs be known.
+fn doubted_stations(request: &Browse, reader: &Reader, doubts: &Doubts, warnings: &Warnings) -> Vec<String> {
+    let stations = reader.folders();
+    let is_of_stations = request.delimiter.as_deref() == Some("/") && request.prefix.is_empty();
+    if !is_of_stations || request.after.is_some() || request.limit < stations.len() {
+        return Vec::new();
+    }
+    let refused = doubts.for_listing().only(|it| warnings.refuses(it) || reader.demand().refuses(it));
+    let of_the_mesh = refused.of_the_mesh().iter().count();
+    let folders = stations.iter().map(|it| it.prefix());
+    folders.filter(|it| refused.under(&[it]).iter().count() > of_the_mesh).collect()
 }
 
 /// The request for the names of some keys.

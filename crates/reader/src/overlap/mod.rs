@@ -60,6 +60,8 @@ pub(crate) struct Overlap {
     /// See [`Files::strangers`].
     strangers: Vec<u64>,
     reach: Reach,
+    /// Whether the rest of its station is yet to be searched. That is slow, and needless if one of these heirs repeats it.
+    is_partial: bool,
     is_aside: bool,
     has_grown: bool,
     /// Whether it has suspect rows too. Only it can warn of those, so it stays listed until an admin has decided.
@@ -93,6 +95,30 @@ pub(crate) enum Finding {
 impl Overlap {
     /// `end` is the file's last trusted part, and `shown` what it reads as, under the name that it is listed by.
     pub fn find(files: Files, end: &Object, shown: &Parts, reach: Reach) -> Result<Option<Self>> {
+        if reach == Reach::Station
+            && shown.last.key.name != end.key.name
+            && let Some(near) = Self::find_all(files, end, shown, Reach::OwnNames)?
+            && near.heirs.iter().any(|(.., it)| it.kind == Kinship::OfAnotherDisk)
+        {
+            return Ok(Some(Self { is_partial: true, ..near }));
+        }
+        Self::find_all(files, end, shown, reach)
+    }
+
+    /// The same with all its station's heirs, if it lacks any.
+    async fn completed(&self, evidence: &impl Evidence) -> Result<Option<Self>> {
+        if !self.is_partial {
+            return Ok(None);
+        }
+        let (end, shown) = (self.end.clone(), self.older.end.clone());
+        let all = evidence.query(move |snapshot, visibility| {
+            let shown = Parts::new(shown.clone(), snapshot, visibility);
+            Self::find_all(Files { snapshot, visibility }, &end, &shown, Reach::Station)
+        });
+        all.await
+    }
+
+    fn find_all(files: Files, end: &Object, shown: &Parts, reach: Reach) -> Result<Option<Self>> {
         let name = shown.last.key.name.clone();
         let is_aside = name != end.key.name;
         let heirs = files.heirs(end, is_aside, reach)?;
@@ -119,6 +145,7 @@ impl Overlap {
             heirs: with_sides(files, heirs)?,
             strangers,
             reach,
+            is_partial: false,
             is_aside,
             has_grown: files.had_grown(end)?,
             is_undecided: files.has_undecided_rows_after(end, end.part_end())?,
@@ -133,6 +160,18 @@ impl Overlap {
 
     /// What cannot be compared now stays listed, and warns.
     pub async fn judge(&self, evidence: &impl Evidence) -> Finding {
+        let finding = Box::pin(self.judge_by_known_heirs(evidence)).await;
+        if matches!(finding, Finding::Repeated(_)) {
+            return finding;
+        }
+        match self.completed(evidence).await {
+            Ok(Some(all)) => Box::pin(all.judge_by_known_heirs(evidence)).await,
+            Ok(None) => finding,
+            Err(_) => Finding::Shared(self.conflict_with(&self.end.key.name)),
+        }
+    }
+
+    async fn judge_by_known_heirs(&self, evidence: &impl Evidence) -> Finding {
         if let Some((next, (.., heir))) = self.next.as_ref().zip(self.heirs.first())
             && !self.is_undecided
             && self.older.has_its_rows_in(next, evidence).await
@@ -159,7 +198,7 @@ impl Overlap {
                 None => unsure = unsure.or(Some(name)),
             }
         }
-        if self.is_settled {
+        if self.is_settled || self.is_partial {
             return Finding::Apart;
         }
         for (heir, namesake, Heir { name, kind, .. }) in &heirs {

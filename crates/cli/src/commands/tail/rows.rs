@@ -1,5 +1,6 @@
 //! Cutting a file's bytes into rows. A row ends with a line feed, a carriage return, or both, as it does for a gateway.
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::ops::Range;
 
@@ -12,6 +13,9 @@ pub const MAX_ROW_BYTES: usize = 128 << 10;
 
 /// Among noise, fewer bytes than this can be text by chance.
 const SCRAP_BYTES: usize = 12;
+
+/// Text with a little damage has fewer kinds of odd controls than this.
+const ODD_CONTROLS: usize = 6;
 
 /// It is a picture, say, or UTF-16.
 #[derive(Debug)]
@@ -70,7 +74,14 @@ fn is_text(bytes: &[u8]) -> bool {
     let weight = |bytes: &[u8]| bytes.iter().filter(|&&byte| byte != 0).count();
     let noise: usize = bytes.split(is_ending).filter(|line| is_noise(line)).map(weight).sum();
     let has_a_clean_line = || bytes.split(is_ending).any(|line| !line.is_empty() && !line.contains(&0));
-    4 * noise <= weight(bytes) && (!bytes.contains(&0) || has_a_clean_line())
+    4 * noise <= weight(bytes) && (!bytes.contains(&0) || has_a_clean_line()) && !is_random(bytes)
+}
+
+/// Compressed bytes may have no zero for long. But one in fifteen is a control that no logger puts between its fields.
+fn is_random(bytes: &[u8]) -> bool {
+    let odd = Vec::from_iter(bytes.iter().filter(|byte| matches!(byte, 0x05..=0x08 | 0x0b | 0x0e..=0x19)));
+    let is_gzip = bytes.starts_with(b"\x1f\x8b\x08");
+    is_gzip || 40 * odd.len() > bytes.len() && BTreeSet::from_iter(odd).len() >= ODD_CONTROLS
 }
 
 impl Cutter {
