@@ -67,7 +67,8 @@ impl Bucket {
         let (reader, doubts) = self.check(&request).await?;
         let doubted = doubted_stations(&request, &reader, &doubts, warnings);
         warnings.warn_of(&doubts.for_listing());
-        let known = accept(&reader, if doubted.is_empty() { doubts } else { doubts.of_the_mesh() }, warnings)?;
+        let known =
+            accept(&reader, if doubted.is_empty() { doubts } else { doubts.of_the_mesh() }, warnings)?;
         let Page { files, mut folders, next, seam } =
             self.browse(&reader, request, &prefix, &known, warnings).await?;
         if !doubted.is_empty() {
