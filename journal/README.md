@@ -1081,3 +1081,9 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [yard9](bug-yard9-export-with-the-node-stopped.md) | `export` leaves new rows behind if the node has stopped |
 | [yard10](bug-yard10-proxy-with-a-login.md) | A proxy with a login was accepted, and its password logged |
 | [yard11](bug-yard11-restart-forgets-a-backlog.md) | Restarted archives let a gateway retire with held-back files |
+| [K49](bug-K49-one-loss-stops-every-listing.md) | One gateway's loss stops listings of the whole mesh |
+| [reef4](bug-reef4-rescue-after-archives-were-put-out.md) | A rescue was silent about archives that were put out |
+| [quay3](bug-quay3-mirror-keeps-a-compressed-copy.md) | A mirror kept each compressed copy that had left the listing |
+| [quay4](bug-quay4-compressed-bytes-as-rows.md) | `tail` printed small compressed files as rows |
+| [quay5](bug-quay5-python-reader-writes-a-staged-log-twice.md) | The Python reader wrote a staged log twice |
+| [quay11](bug-quay11-rotation-after-the-first-opening.md) | Python missed a log that was rotated after its first opening |

@@ -12,4 +12,4 @@ equal rows, and a corrected table keeps most of the old one's. So `get` warns, S
 **Cost.** At a station with an unsettled retraction of dated rows, a laptop's first read of any part of a text file fetches all of it. Later reads fetch a growing log's last megabyte at most.
 A lazy read of a file that was `put` there fetches all the station's names.
 
-**What is left.** Rows with no date are common to many files, so they are found only where a label leads. A listing does not warn of a copy, since it would have to fetch every file. Nor does the Python reader.
+**Still open.** Rows with no date are common to many files, so they are found only where a label leads. The script in `bugs` shows that. A search for a whole part's bytes together could find most. A listing does not warn of a copy, since it would have to fetch every file. Nor does the Python reader.

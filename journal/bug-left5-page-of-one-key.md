@@ -6,6 +6,8 @@
 
 **Cause.** The node keeps one seam for each marker. A page of one key cannot end sooner, so it replaces the other client's.
 
-**Not fixed.** The marker could keep both seams, and be refused once.
+**Fix.** The older seam then stands, so both clients are refused. To refuse only once would not do, since clients try a 503 again by themselves.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Test.** Its script in `testing/known/settled`.
+
+**Cost.** After such a move, a client of the older call that asks for one key a page is refused at that marker for up to ten minutes.

@@ -6,6 +6,8 @@
 
 **Cause.** `dataset.py` heeds no write-off of a backlog that a removed gateway left.
 
-**Not fixed.** It needs the rule that `salvage/chains.rs` has.
+**Fix.** It only warns of a gap, or of what was overtaken, if that is written off. FORMAT.md now says which id stands for the latter.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Test.** Its script in `testing/known/settled`.
+
+**Cost.** None.

@@ -4,6 +4,6 @@
 
 **How it showed.** `tail --follow` said only that a `.gz` file was not text, and never printed its rows.
 
-**Cause.** `Feed::find_saved_again` unpacks only a file that was found after a stop.
+**Cause, fix and cost.** They are those of [hub5](bug-hub5-log-packed-unseen.md).
 
-**Not fixed.** Its script in `testing/known/bugs` is expected to fail.
+**Test.** Its script in `testing/known/settled`.

@@ -6,7 +6,7 @@
 
 **Cause.** The rescue never asked the roster for its possible losses.
 
-**Fix.** Both ask `Doubt::of_possible_losses`. The rescue exits with 3 where `get` would.
+**Fix.** Both ask `Doubt::of_possible_losses`. The rescue exits with 3 where `get` would, and so does the Python reader, which now reads the notes.
 
 **Test.** Its script in `testing/known/settled`.
 

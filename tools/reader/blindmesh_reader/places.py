@@ -240,7 +240,7 @@ class Places:
         return heirs
 
     def _may_be_moved_unseen(self, end: Part, first: Part, after: Part) -> bool:
-        """Whether a later file of its own disk began with an aside file's time and size, once that had lost its name."""
+        """Whether a file of its own disk began with an aside file's time and size, once that had lost its name."""
         is_alike = time_of(first) == time_of(end) and (first.end() == end.end() or first.label.part.more_follows)
         return bool(is_alike and after and self._is.is_later(first, after))
 

@@ -14,8 +14,8 @@ use blindmesh_seal::ObjectId;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use self::copies::Fetched;
 pub use self::copies::RetractedRows;
+use self::copies::{Fetched, Sources};
 use self::rows::Retracted;
 use crate::catalog::{Key, Object, Stamp};
 use crate::conflict::{Conflict, MAX_CONFLICTS};
@@ -29,9 +29,7 @@ use crate::{Doubt, Flaw, Result};
 #[derive(Clone, Default)]
 pub(crate) struct Returns {
     conflicts: Arc<BTreeMap<String, Vec<Conflict>>>,
-    /// All that is retracted there, and not settled.
-    sources: Arc<[Arc<Retracted>]>,
-    fetched: Arc<Fetched>,
+    sources: Sources,
 }
 
 /// What has been found for each station, while the roster and the catalog stay as they are.
@@ -92,15 +90,15 @@ impl Returns {
     /// The same, for a file that is to be read. If no label leads to it, it is searched all the same.
     pub async fn doubts_of_read(&self, file: &Layout, evidence: &impl Evidence) -> Vec<Doubt> {
         let name = &file.stat.name;
-        if self.conflicts.contains_key(name) || self.sources.is_empty() {
+        if self.conflicts.contains_key(name) {
             return self.doubts_of(name).collect();
         }
-        let part = self.rows(evidence).await.part_within(file, evidence).await;
+        let part = self.sources.part_within(file, evidence).await;
         Vec::from_iter(part.map(|part| Doubt::Flaw(name.clone(), Flaw::CopyOfRetracted(part))))
     }
 
     pub async fn rows(&self, evidence: &impl Evidence) -> RetractedRows {
-        self.fetched.rows_of(&self.sources, evidence).await
+        self.sources.rows(evidence).await
     }
 }
 
@@ -136,7 +134,7 @@ async fn search(station: &str, fetched: Arc<Fetched>, evidence: &impl Evidence) 
             }
         }
     }
-    Ok((Returns { conflicts: found.into(), sources: all.into(), fetched }, is_sure))
+    Ok((Returns { conflicts: found.into(), sources: Sources::new(all, fetched) }, is_sure))
 }
 
 impl Files<'_> {

@@ -31,7 +31,7 @@ pub(super) struct Retracted {
 /// What shows that they have come back.
 enum Sought {
     /// Any one of the rows with these hashes.
-    AnyRow(HashSet<u64>),
+    AnyRow { rows: HashSet<u64>, are_dated: bool },
     /// All of these bytes together. Files of state have many a line in common, and binary ones have no rows.
     Run(Vec<u8>),
 }
@@ -53,7 +53,7 @@ impl Retracted {
                 [self.part.key.id.as_bytes(), &arrived[..], &bytes, era.as_flattened(), place.as_flattened()];
             let search = async {
                 Some(match self.sought.get_or_init(|| self.fetch(evidence)).await.as_ref()? {
-                    Sought::AnyRow(rows) => {
+                    Sought::AnyRow { rows, .. } => {
                         let text = whole_lines(file, earliest, block, evidence).await?;
                         lines(&text).any(|line| rows.contains(&hash_of(line)))
                     }
@@ -76,11 +76,11 @@ impl Retracted {
         blocks(&self.bytes).iter().map(|(_, it)| it.end - it.start).sum()
     }
 
-    /// None, unless it is text with rows. `None` if it cannot be fetched now.
+    /// Of those that have dates. `None` if it cannot be fetched now.
     pub async fn hashes_of_rows(&self, evidence: &impl Evidence) -> Option<HashSet<u64>> {
         Some(match self.fetch(evidence).await? {
-            Sought::AnyRow(rows) => rows,
-            Sought::Run(_) => HashSet::new(),
+            Sought::AnyRow { rows, are_dated: true } => rows,
+            _ => HashSet::new(),
         })
     }
 
@@ -107,7 +107,7 @@ impl Retracted {
         Some(if rows.is_empty() {
             Sought::Run([b"\n", &head[headings..]].concat())
         } else {
-            Sought::AnyRow(rows)
+            Sought::AnyRow { rows, are_dated }
         })
     }
 }

@@ -12,6 +12,7 @@ use blindmesh_node::{
     Arrived, Browse, Demand, Doubt, Doubts, Feed, Fingerprint, MissingPart, ObjectId, ReadError, Reader,
     RowTime, Stat, StationName, Want,
 };
+use blindmesh_seal::name_before_aside;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use super::rows::is_ending;
@@ -199,11 +200,15 @@ async fn listed_beside(
     let (reader, doubts) = reader.for_another_read().check_for(&prefix, &[want]).await?;
     reader.demand().accept(doubts.only(Doubt::is_cut_off))?;
     let (reader, mut files) = (reader.demanding(Demand::AtHand), Vec::new());
+    // A log that has been begun again was given under its first name.
+    let is_followed = |name: &str| {
+        selection.has_name(name) || name_before_aside(name).is_some_and(|it| selection.has_name(&it.0))
+    };
     let mut request = Some(Browse { prefix, limit: PAGE_FILES, ..Browse::default() });
     while let Some(asked) = request {
         let page = reader.browse(asked.clone()).await?.despite_doubts();
         request = asked.following(&page);
-        let followed = page.files.into_iter().filter(|it| selection.has_name(&it.name));
+        let followed = page.files.into_iter().filter(|it| is_followed(&it.name));
         files.extend(followed.filter_map(|it| it.answer.despite_doubts()).filter(|it| it.size > 0));
     }
     files.sort_by_key(|it| std::cmp::Reverse(it.time_ns));
