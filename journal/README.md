@@ -1087,3 +1087,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [quay4](bug-quay4-compressed-bytes-as-rows.md) | `tail` printed small compressed files as rows |
 | [quay5](bug-quay5-python-reader-writes-a-staged-log-twice.md) | The Python reader wrote a staged log twice |
 | [quay11](bug-quay11-rotation-after-the-first-opening.md) | Python missed a log that was rotated after its first opening |
+| [K50](bug-K50-ls-is-slow-after-a-wipe.md) | `ls` is slow for good after a wipe |
