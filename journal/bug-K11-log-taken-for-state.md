@@ -16,3 +16,7 @@ The short table and the recording look just like a table of state and a picture.
 **Fix.** The short table stays listed, by the second fix of [wire2](bug-wire2-hourly-table-taken-for-state.md). **The file of one row, and the recording with an index, are still versions that warn.** The first has no fix but a declaration.
 
 **Test.** The case `short_rows_with_no_times` of the script.
+
+## Why the rest has no fix
+
+A logger that writes one dated row a day over the last, and one that writes its current values once a day, make the same calls with the same bytes. So do two recordings and two pictures whose headers and ends differ. A rule that keeps the first of a pair listed lists every state of the second, for ever. Every byte is in `ls --versions`, the name warns, and `watch-logs` cures it.

@@ -9,3 +9,7 @@
 **Fix.** **None.** No look can tell, so an alert would have to come at every rotation. Notifications from the kernel would shorten the gap on a local disk, and would not close it.
 
 **Test.** Its script in `testing/known/bugs`.
+
+## Why no fix is whole
+
+If the gateway is off, a log that gained rows and left leaves the same folder as one that only left. The rows are on no disk that the gateway can reach, and an alert would come for every log that is rotated out. If it runs, a notification says that a file was written, but the rows may be truncated before it can be read, and two notifications in a row become one. A shorter `watch-interval` narrows the gap as much.

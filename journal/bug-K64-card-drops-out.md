@@ -9,3 +9,13 @@ It was a recorded limit, which a model replayed. There was no alert for a bind m
 **Cost.** One more read of that list at each look.
 
 **Test.** The first case of the bug's script.
+
+## Later
+
+**Fix.** An empty mount point is an alert if `/etc/fstab` has a card for it, without `noauto`, or if a folder was once bound there, below any watched folder.
+
+**What is left has no fix.** If a card is mounted by hand or by a script, and no look has seen it, nothing that the gateway reads differs from a new logger's empty folder. An alert for every empty folder would be false for each new station, and for each with `watch-delete`. Units of systemd could be read as `/etc/fstab` is, and are not.
+
+**Test.** One script in each folder.
+
+**Cost.** Two more small files are read at each look, and the kernel's list once more.

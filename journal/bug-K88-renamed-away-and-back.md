@@ -5,3 +5,5 @@
 **Cause.** The restored card finds its file as the image had it, and [saves nothing](histories.md#a-rename-that-no-scan-saw). So no reader can tell that the card was ever put back.
 
 **What could be done.** Only the gateway can give the evidence. Once it learns that its card was put back, it could save an empty part for each file whose `ctime` has changed, naming nothing that it has heard. Readers would make a conflict of that.
+
+**Why that was not done.** The file's inode, size and `mtime` are as in the image, and only its `ctime` is later. A whole card that is put back, and on which `chown` then runs, shows just that for every file, while the archives have newer rows of each. So the part must never become the latest. It has to be a new kind of word, which only raises a doubt, and which earlier readers do not take for a version. No label has room for that today.

@@ -11,3 +11,13 @@ A model that tested the watcher found it. Beside a 40 MB recording, an urgent ro
 **Still open.** Snapshots, and files that change between turns, are packed in one go. Beside a database of 15 MB, three files that each stayed for fifteen looks' time were never saved, with no alert. The script in `testing/known/bugs` shows that.
 
 **Test.** `rows_are_saved_while_a_large_file_is_packed` in `answers/watching.rs`. With the bug's script on a busy machine, the row took 74 seconds before the fix, and 1 after it.
+
+## Later
+
+**Fix.** A snapshot takes turns too. It is kept between them, with the stamp that it was taken at, so later commits wait for the next. A `sync` that comes meanwhile waits for that as well.
+
+A file that has only grown goes on with the piece that is begun, once all of that has been compared. It used to be packed in one go, so a recording that a look had found half written stopped all looks. That is why left2 sometimes raised no alert.
+
+**Still open.** A file that is edited in place between two turns is packed in one go, or it might never be saved. A private copy would let it take turns. A database that has left the folder is packed in one go too.
+
+**Test.** `a_snapshot_that_awaits_its_turn_is_not_taken_again_and_later_commits_follow_it`, `a_piece_that_is_half_packed_goes_on_while_its_file_only_grows`, and scripts in both folders.

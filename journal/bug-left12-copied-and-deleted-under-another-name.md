@@ -9,3 +9,7 @@
 **Not fixed.** Merging them hid a log before. The warning and S3's refusal are safe, but last until an admin runs `settle`.
 
 **Test.** Its script in `testing/known/bugs`, which is expected to fail.
+
+## Why no fix is safe
+
+A log grows, a second file comes whole with the same bytes, and the log is deleted. That is `cp` and `rm`. It is also a dry day on which another gauge's table is read out, and the first gauge's log is cleared away. Names, bytes, inodes and times can be the same in both. Listing one file is wrong for the second history, and hides its rows in silence, which was [weir8](bug-weir8-log-vanishes-into-a-twin.md). So both are listed, with a warning that one `settle` ends.

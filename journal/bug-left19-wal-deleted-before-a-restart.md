@@ -6,6 +6,8 @@
 
 **Cause.** Only memory says that the last snapshot had commits which the bare file lacks.
 
-**Not fixed.** The cursor could note that, so that a start does not take the unchanged file for a new version.
+**Fix.** The cursor keeps the time that the database's own file had while its log was newer. A checkpoint would have moved that. So a file that still has it, and has no log, has nothing new, and its last snapshot stays the latest.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Test.** Its script in `testing/known/settled`.
+
+**Cost.** One more optional field of a cursor. `sync` counts such a database as waiting until it is next written.

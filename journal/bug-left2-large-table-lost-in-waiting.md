@@ -6,6 +6,16 @@
 
 **Cause.** A piece that is put off stays only in the logger's file.
 
-**Not fixed.** It would have to be copied on the card before it waits.
+**At first it was not fixed.** It would have to be copied on the card before it waits.
 
 **Test.** Its script in `testing/known/bugs`, which is expected to fail.
+
+## Later
+
+**Fix.** Rows that are put off are copied to an encrypted file with no name, and saved from there if their log is begun again. Their cursor goes on saying that they were offered, so the next file cannot pass for theirs. See `tracker/waiting.rs`.
+
+**Still open.** Only one part of 16 MiB is copied for each log, and 64 MiB in all. Nothing is copied of a log that is not text, or on a card with under 128 MiB free, and a restart loses the copies. Such a loss is an alert, but for the last.
+
+**Test.** `rows_that_await_their_turn_are_saved_once_though_their_log_is_begun_again`, and one script in each folder.
+
+**Cost.** Waiting rows are written to the card once more, and again at each turn in which their log grows.

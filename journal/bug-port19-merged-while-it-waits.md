@@ -6,4 +6,8 @@
 
 **Cause.** `find_merges` looks only for a file that has parts of its own when it goes. `Matcher::departed` goes on to save one that has none yet.
 
-**Not fixed.** Its script in `testing/known/bugs` is expected to fail.
+That file was looked for once it was saved, but by then it had the stamp of its deletion, which was later than the other file's last change.
+
+**Fix.** A dated file that is known to be deleted goes by its last write. Every byte is compared, as for any merge.
+
+**Test.** Its script in `testing/known/settled`.

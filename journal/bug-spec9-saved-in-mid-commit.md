@@ -11,3 +11,13 @@ A model that tested the documents' claims found it. After `mv readings.db* elsew
 **Still open.** A logger commits, dies in its next transaction, and has its database and journal deleted, all between two looks. The gateway can tell only if that transaction made the file longer.
 
 **Test.** `a_database_that_is_moved_in_the_midst_of_a_commit…` in `watch/tests/databases.rs`, and the bug's script.
+
+## Later
+
+**Fix.** A deleted database with a rollback journal no longer becomes a version of its last snapshot, unless it has all that one's rows. So a half-changed file hides no confirmed row.
+
+**The name can still read as that file.** SQLite changes the header only as it commits, and no page says which transaction wrote it. So a commit and half a transaction leave the same bytes as one commit that changed just those rows, and the journal that would tell is gone. Refusing both would lose the last commits of every database that is closed and moved to another disk.
+
+**Test.** `a_database_that_is_deleted_with_its_journal_hides_no_row_of_its_last_snapshot`, and a script in `testing/known/bugs` for what is left.
+
+**Cost.** A database whose last commits changed a row, and that is deleted before the next look, is listed twice.

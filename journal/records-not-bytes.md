@@ -27,4 +27,4 @@ All were weighed by reading, and none was timed.
 
 ## What is still a guess
 
-A database that has lost some rows is taken for the same if its readings go on. One whose only table is replaced at each commit looks like a daily file with more commits, so it warns unless its logger has it open.
+A database that has lost some rows is taken for the same if its readings go on. One whose only table is replaced at each commit looks like a daily file with more commits, so it warns.

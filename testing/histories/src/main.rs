@@ -77,6 +77,9 @@ struct Args {
     /// Loggers as in the field, and all that is listed must have each row once
     #[arg(long)]
     rows: bool,
+    /// Go on past a row that is listed twice, which would otherwise end a history before it can lose one
+    #[arg(long, requires = "rows")]
+    past_doubles: bool,
     /// Objects arrive in any order, and no row that has come may be hidden
     #[arg(long, conflicts_with = "rows")]
     arrivals: bool,
@@ -103,7 +106,7 @@ fn main() -> ExitCode {
             let mut record = Record::new(seed, !args.without_clocks, gather_for, args.replay.is_some());
             record.awaits_confirmation = args.once_confirmed;
             (record.many_cursors, record.is_deleting) = (args.many_cursors, args.deleting);
-            record.has_real_loggers = args.rows;
+            (record.has_real_loggers, record.goes_past_doubles) = (args.rows, args.past_doubles);
             record.is_read_lazily = args.lazy;
             let play = if args.arrivals {
                 Arrivals::play

@@ -242,7 +242,8 @@ impl Station {
         if let Some(row) = ledger.owed.iter().find(|row| !places.contains_key(row)) {
             anyhow::bail!("missing: no listed file has the row {:?}", String::from_utf8_lossy(row));
         }
-        for (row, names) in places.iter().filter(|(row, names)| names.len() > ledger.written[**row]) {
+        let doubled = places.iter().filter(|(row, names)| names.len() > ledger.written[**row]);
+        for (row, names) in doubled.filter(|_| !self.record.goes_past_doubles) {
             let said = format!("{names:?} have the row {:?}", String::from_utf8_lossy(row));
             ensure!(names.iter().any(|name| files[*name].1), "twice: with no warning, {said}");
             ensure!(

@@ -236,3 +236,9 @@ caught! {
     a_rewrite_with_the_same_bytes_that_is_not_saved_is_caught: "rewrite-unannounced",
     gathering_that_drops_rows_it_does_not_know_of_is_caught: "gather-without-counting",
 }
+
+#[test]
+fn a_merge_that_an_old_card_repeats_hides_no_later_copy() {
+    let played = play_with(&["--rows", "--many-cursors=2", "--past-doubles", "--from=779"], 1, "");
+    assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+}

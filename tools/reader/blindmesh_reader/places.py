@@ -131,7 +131,7 @@ class Places:
         """The id of each warning that another file may have this one's rows, as its gateway said."""
         markers = self._markers(end) + [end] * (_warrant(end) == "twin" and not _is_merged(end))
         markers = [it for it in markers if it is end or _warrant(end) != "twin"]
-        bearing = (it for it in markers if not it.label.warrant or self._has_rows_listed(it))
+        bearing = (it for it in markers if not it.label.warrant or self._listed_with_rows_of(it))
         ids = (it.id if it.label.warrant else derive("blindmesh/4 bare merges", it.producer) for it in bearing)
         return [id for id in ids if not self._is.is_settled(id)]
 
@@ -233,7 +233,8 @@ class Places:
         for some, is_near in [(near, True), (far, False)]:
             for own in map(self._follow, some):
                 last = self._last_version(own)
-                if self._place(last) or _is_merged(last) and self._merge_counts(last) and self._has_rows_listed(last):
+                holders = self._listed_with_rows_of(last) if _is_merged(last) and self._merge_counts(last) else []
+                if self._place(last) or holders and all(self._is.is_later(it, end) for it in holders):
                     heirs.append((last, is_near, last is own))
         return heirs
 
@@ -258,16 +259,16 @@ class Places:
                 end = it.label.part.offset
         return end <= start
 
-    def _has_rows_listed(self, marker: Part) -> bool:
-        """Whether a file is listed in which a marker says that its own file's rows are."""
-        keys = _other_keys(marker)
+    def _listed_with_rows_of(self, marker: Part) -> list[Part]:
+        """The last part of each listed file in which a marker says that its own file's rows are."""
+        keys, ends = _other_keys(marker), []
         for key in keys:
             parts = (it for it in self._parts.get((marker.producer, key), []) if not _is_merged(it))
             end = next(map(self._follow, parts), None)
             if end and self._place(end):
-                return True
+                ends.append(end)
             keys += [it for it in _other_keys(end) if it not in keys] if end else []
-        return False
+        return ends
 
     def _is_hidden_by_a_guess(self, end: Part) -> bool:
         after, word = self._successor(end)

@@ -180,12 +180,24 @@ impl Card {
 
 /// The kernel's list touches none of them. The folder itself is the empty path.
 pub fn mounted_in(folder: &Path) -> BTreeSet<PathBuf> {
-    let (Ok(table), Ok(real)) = (fs::read("/proc/self/mounts"), folder.canonicalize()) else {
-        return BTreeSet::new();
+    points_in(folder, "/proc/self/mounts")
+}
+
+/// The same, of those on which the machine is set up to mount something at each start.
+pub fn to_be_mounted_in(folder: &Path) -> BTreeSet<PathBuf> {
+    points_in(folder, "/etc/fstab")
+}
+
+fn points_in(folder: &Path, table: &str) -> BTreeSet<PathBuf> {
+    let (Ok(table), Ok(real)) = (fs::read(table), folder.canonicalize()) else { return BTreeSet::new() };
+    let point_of = |line: &[u8]| {
+        let mut fields = line.split(u8::is_ascii_whitespace).filter(|it| !it.is_empty());
+        let (device, point, options) = (fields.next()?, fields.next()?, fields.nth(1).unwrap_or_default());
+        let counts =
+            !device.starts_with(b"#") && options.split(|&byte| byte == b',').all(|it| it != b"noauto");
+        Some(unescaped(point).strip_prefix(&real).ok().filter(|_| counts)?.to_owned())
     };
-    let points =
-        table.split(|&byte| byte == b'\n').filter_map(|line| line.split(|&byte| byte == b' ').nth(1));
-    points.filter_map(|point| Some(unescaped(point).strip_prefix(&real).ok()?.to_owned())).collect()
+    table.split(|&byte| byte == b'\n').filter_map(point_of).collect()
 }
 
 /// That list has a backslash and three octal digits for each space or backslash.

@@ -64,7 +64,14 @@ pub struct Found {
     /// If the last part under its name had no bytes: that part's file, and when it was saved.
     announced: Option<(u64, Instant)>,
     /// The last part that had any, after a few that were longer than all which followed them. Another file may lie in one.
-    pub long_parts: Vec<Range<u64>>,
+    pub long_parts: Vec<LongPart>,
+}
+
+#[derive(Clone)]
+pub struct LongPart {
+    pub bytes: Range<u64>,
+    /// When a look first found any of them.
+    pub seen_at: Instant,
 }
 
 #[derive(Clone)]
@@ -73,10 +80,16 @@ pub enum ToSave {
     Bytes,
     /// It is a database.
     Snapshot(Snapshot),
+    /// It is a database whose last snapshot is still being packed.
+    Again(Box<Piece>),
     /// Its cursor is that of what it was before it changed. That must have its present name first.
     OnlyItsName,
     /// Its file has gone, and these are the bytes that it had after what is saved.
-    Remnant(Bytes, Fingerprint),
+    Remnant {
+        bytes: Bytes,
+        to: Fingerprint,
+        is_torn: bool,
+    },
     /// No bytes: it is a database's side file, which an earlier build saved.
     Emptiness,
     Nothing,
@@ -86,7 +99,7 @@ pub enum ToSave {
 #[derive(Clone, Copy)]
 pub struct Stillness {
     stamp_digest: u64,
-    since: Instant,
+    pub since: Instant,
     /// As in [`Found`], in nanoseconds.
     compared_at: Option<NonZero<u64>>,
     is_unchecked: bool,
@@ -205,10 +218,12 @@ impl Found {
         self.note_progress();
         self.announced = (piece.size() == 0).then_some((piece.number, self.now));
         if piece.size() > 0 {
-            self.long_parts
-                .retain(|it| it.start > 0 && it.end <= piece.from.len && it.end - it.start > piece.size());
+            self.long_parts.retain(|LongPart { bytes: it, .. }| {
+                it.start > 0 && it.end <= piece.from.len && it.end - it.start > piece.size()
+            });
             self.long_parts.drain(..self.long_parts.len().saturating_sub(MAX_LONG_PARTS));
-            self.long_parts.push(piece.from.len..piece.to.len);
+            let seen_at = piece.waiting_since.unwrap_or(self.now);
+            self.long_parts.push(LongPart { bytes: piece.from.len..piece.to.len, seen_at });
         }
     }
 

@@ -155,9 +155,9 @@ impl Outlet for NodeOutlet {
                 },
                 Ok(Read::Partly(reading)) => {
                     left.begun = Some(reading);
-                    left.put_off.push(piece);
+                    left.put_off.push(Piece { is_begun: true, ..piece });
                 }
-                Ok(Read::Changed) => {}
+                Ok(Read::Changed) => restless.extend(piece.is_begun.then_some(piece.name)),
                 Err(error) => trouble.note(&piece.name, error),
             }
         }

@@ -41,6 +41,8 @@ pub struct Piece {
     pub(super) is_on_allowance: bool,
     /// Whether the next scan could find it again at little cost.
     pub(super) may_be_put_off: bool,
+    /// Whether a turn has ended in the midst of packing it.
+    pub(super) is_begun: bool,
     /// Since when its file has had something to save.
     pub(super) waiting_since: Option<Instant>,
     /// Once it is saved: how much of it is copied from an earlier object.

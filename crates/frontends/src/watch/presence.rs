@@ -6,9 +6,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use blindmesh_node::replace_file;
-use blindmesh_platform::files::mount_of;
+use blindmesh_platform::files::{mount_of, path_from_bytes};
 
-use super::cards::{Folder, mounted_in};
+use super::cards::{Folder, mounted_in, to_be_mounted_in};
 use super::cursors::hash_name;
 use super::files::is_mount_point;
 use super::roots::Root;
@@ -21,6 +21,8 @@ const MOUNTED_FILE: &str = "mounted";
 const BOUND: &[u8] = b"\0bound";
 /// The same for the folders inside it: a hash of its path, and then one of each of their names.
 const MOUNTED_BELOW_FILE: &str = "mounted-below";
+/// The paths inside any watched folder on which the kernel has listed a mount, with a zero after each.
+const BOUND_BELOW_FILE: &str = "bound-below";
 const RECORD: &str = "the record of what is mounted";
 
 pub struct Presence {
@@ -84,6 +86,45 @@ impl Presence {
         Ok(())
     }
 
+    /// Says so if this folder, or one in it, is empty where `/etc/fstab` has a card, or where another folder was bound.
+    pub fn check_empty_points(&self, folder: &Folder, root: &Root, trouble: &mut Trouble) -> io::Result<()> {
+        let tables = folder.place(&root.prefix).run(|path| Ok((mounted_in(path), to_be_mounted_in(path))));
+        let Ok((mounted, planned)) = tables else { return Ok(()) };
+        let place_of = |point: &Path| {
+            let name = format!("{}{}", root.prefix, point.display());
+            folder.lists(&name).then(|| folder.place(&name))
+        };
+        let record = self.mounted_file.with_file_name(BOUND_BELOW_FILE);
+        let mut noted = fs::read(&record).unwrap_or_default();
+        let paths = noted.split(|&byte| byte == 0).map(|it| path_from_bytes(it.to_vec()));
+        let seen =
+            BTreeSet::from_iter(paths.filter_map(|it| Some(it.strip_prefix(&root.path).ok()?.to_owned())));
+        // The folder itself has a record of its own, and so have the cards in the first.
+        let is_bound = |point: &&PathBuf| {
+            !point.as_os_str().is_empty()
+                && place_of(point)
+                    .is_some_and(|it| it.run(is_mount_point).is_ok_and(|it| !it || !root.prefix.is_empty()))
+        };
+        let new = Vec::from_iter(mounted.difference(&seen).filter(is_bound));
+        if !new.is_empty() {
+            new.iter().for_each(|it| {
+                noted.extend([root.path.join(it).as_os_str().as_encoded_bytes(), &[0]].concat())
+            });
+            replace_file(&record, &noted).unwrap_or_else(|error| trouble.note(RECORD, error));
+        }
+        let is_left_empty = |point: &PathBuf| {
+            let is_empty = |path: &Path| Ok(fs::read_dir(path)?.next().is_none());
+            !mounted.contains(point) && place_of(point).is_some_and(|it| it.run(is_empty).unwrap_or(false))
+        };
+        if planned.iter().any(is_left_empty) {
+            return Err(io::Error::other("a card that /etc/fstab has there is not mounted"));
+        }
+        if seen.iter().any(is_left_empty) {
+            return Err(no_longer_mounted(&record));
+        }
+        Ok(())
+    }
+
     /// Notes which cards are there as a look begins.
     pub fn begin_look(&mut self, folder: &Folder) {
         let places = folder.mount_points().chain(self.mounts.iter().map(|name| folder.place(name)));
@@ -116,13 +157,17 @@ impl Presence {
             replace_file(&record, &bytes).unwrap_or_else(|error| trouble.note(RECORD, error));
         }
         if all.len() > mounts.len() {
-            return Err(io::Error::other(format!(
-                "a card that was inside it is no longer mounted. If it has gone for good, delete {}",
-                record.display()
-            )));
+            return Err(no_longer_mounted(&record));
         }
         Ok(())
     }
+}
+
+fn no_longer_mounted(record: &Path) -> io::Error {
+    io::Error::other(format!(
+        "a card that was inside it is no longer mounted. If it has gone for good, delete {}",
+        record.display()
+    ))
 }
 
 /// Whether the folder holds one of the others, or is in one, once links are followed.

@@ -68,8 +68,8 @@ impl Shape {
         // Campbell's binary tables have a header of text, which may be most of the file.
         let is_a_table = matches!(start[..], [b'"', b'T', b'O', b'B', b'1'..=b'3', b'"', ..]);
         // So have a tar and a picture of Netpbm's, and the rest of those may pass for text.
-        let is_a_bundle = start.get(257..262) == Some(b"ustar") && start[..100].contains(&0)
-            || matches!(start[..], [b'P', b'4'..=b'6', b'\n', b'0'..=b'9' | b'#', ..]);
+        let is_a_bundle =
+            start.get(257..262) == Some(b"ustar") && start[..100].contains(&0) || is_netpbm(&start);
         let is_text = !is_a_table && !is_a_bundle && ![&start, &tail, last].into_iter().any(is_binary);
         let mut shape = Self { used, encoding: is_text.then_some(encoding), start, has_long_lines: false };
         shape.has_long_lines = is_text
@@ -290,4 +290,12 @@ fn has_a_break_in_each_pair(bytes: &[u8]) -> bool {
         let others = pairs.iter().filter(|pair| !matches!(pair[low], 9..=13 | b'0'..=b'9')).count();
         breaks * 10 > pairs.len() * 9 && others * 4 > pairs.len()
     })
+}
+
+/// Its header has two whole numbers, for its width and height, before anything else but comments.
+fn is_netpbm(start: &[u8]) -> bool {
+    let [b'P', b'4'..=b'6', b'\n', rest @ ..] = start else { return false };
+    let lines = rest.split(|&byte| byte == b'\n').filter(|line| !line.starts_with(b"#"));
+    let words = lines.flat_map(|line| line.split(u8::is_ascii_whitespace)).filter(|it| !it.is_empty());
+    words.take(2).filter(|it| it.len() <= 5 && it.iter().all(u8::is_ascii_digit)).count() == 2
 }

@@ -60,7 +60,7 @@ pub async fn round(outlet: &impl Outlet, tracker: &mut Tracker) {
     let saved = if pieces.is_empty() { Vec::new() } else { save(outlet, tracker, pieces).await };
     let held = outlet.marks().held();
     outlet.step(|| tracker.settle(&saved, held)).await;
-    tracker.note_put_off(outlet.take_put_off());
+    tracker.note_put_off(outlet.take_put_off(), now);
     // These keep their files open, and an open file is not deleted.
     drop(saved);
     if tracker.is_deletion_due() {

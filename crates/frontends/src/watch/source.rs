@@ -22,6 +22,8 @@ struct Open {
     card: Option<Card>,
     /// That of a private copy.
     key: Option<[u8; 32]>,
+    /// Where in its file a private copy begins. It has nothing before that.
+    start: u64,
 }
 
 /// A private copy as it is written. It has no name, and its key is only in memory, so the gateway's disk opens nothing.
@@ -57,7 +59,7 @@ impl Source {
     }
 
     pub fn of(file: File, card: Option<Card>) -> Self {
-        Self(Arc::new(Open { file: Some(Arc::new(file)), card, key: None }))
+        Self(Arc::new(Open { file: Some(Arc::new(file)), card, key: None, start: 0 }))
     }
 
     /// Makes a call on the file, in the way that its card needs.
@@ -89,6 +91,7 @@ impl Source {
 
     /// There are fewer only if the file ends.
     pub fn read(&self, offset: u64, len: u64) -> io::Result<Vec<u8>> {
+        let Some(offset) = offset.checked_sub(self.0.start) else { return Ok(Vec::new()) };
         let mut bytes = self.with(move |file| {
             let (mut bytes, mut filled) = (vec![0; saturating_usize(len)], 0);
             while filled < bytes.len() {
@@ -133,7 +136,12 @@ impl Copy {
     }
 
     pub fn finish(self) -> Source {
-        Source(Arc::new(Open { file: Some(Arc::new(self.file)), card: None, key: Some(self.key) }))
+        self.finish_at(0)
+    }
+
+    /// As the bytes of a file from this offset on.
+    pub fn finish_at(self, start: u64) -> Source {
+        Source(Arc::new(Open { file: Some(Arc::new(self.file)), card: None, key: Some(self.key), start }))
     }
 }
 

@@ -163,7 +163,9 @@ fn of_databases(old: &Cursor, new: &Successor) -> io::Result<Option<Database>> {
     Ok(Some(match fate {
         Some(Fate::Kept) => Database::Same,
         _ if count == Some(Ordering::Less) => Database::Another,
-        Some(Fate::Gone { had_grown }) if had_grown || !is_live => Database::Another,
+        // Its journal went with it, so a writer that died may have left any of its pages half changed.
+        _ if count.is_some() && new.file.stat()?.links == 0 => Database::Another,
+        Some(Fate::Gone { was_a_log }) if was_a_log || !is_live => Database::Another,
         _ if !is_itself && is_a_later_copy && new.stamp.len >= old.saved.len => Database::LikelyTheSame,
         _ if !is_itself => Database::Another,
         // A logger that keeps its lock counts only its first commit.
@@ -171,7 +173,6 @@ fn of_databases(old: &Cursor, new: &Successor) -> io::Result<Option<Database>> {
         Some(_) if count == Some(Ordering::Equal) && !is_open => Database::Another,
         Some(Fate::GoOn) => Database::Same,
         Some(Fate::Edited) if is_live => Database::Same,
-        Some(_) if is_open => Database::Same,
         Some(_) => Database::LikelyTheSame,
         // An earlier build kept nothing of its rows.
         None if count.is_some() || new.stamp.len >= old.stamp.len - old.stamp.len / 4 => Database::Same,

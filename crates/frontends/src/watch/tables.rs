@@ -59,10 +59,10 @@ pub enum Fate {
     GoOn,
     /// Its tables have their keys still, and nothing shows more.
     Edited,
-    /// A table's last rows have gone, beside more that are as they were.
+    /// A table's last rows have gone, or most of a long one, beside more that are as they were.
     Unclear,
-    /// Most have gone.
-    Gone { had_grown: bool },
+    /// Most have gone, or most of a long table that grew.
+    Gone { was_a_log: bool },
 }
 
 /// A table as it is read, beside its namesake in an earlier file.
@@ -73,6 +73,9 @@ struct Reading {
     bytes: u64,
     first: Vec<u8>,
     last: Vec<u8>,
+    last_key: Option<u64>,
+    /// How many rows it has up to the earlier one's last.
+    up_to_the_last: u64,
     next_middle: u32,
     begins_with_all: bool,
     has_samples: [bool; 3],
@@ -126,6 +129,10 @@ fn fate_of(tables: &[&Reading], are_others_kept: bool) -> Fate {
     if are_others_kept && tables.iter().all(|it| it.begins_with_all) {
         return Fate::Kept;
     }
+    // Nothing that another table does makes up for those.
+    if tables.iter().any(|it| it.earlier.is_long && it.earlier.has_grown && it.lacks_most()) {
+        return Fate::Gone { was_a_log: true };
+    }
     let (going_on, ended): (Vec<&Reading>, Vec<_>) = tables.iter().partition(|it| it.goes_on());
     let gone = Vec::from_iter(
         ended.iter().copied().filter(|it| it.earlier.count > 1 && !it.has_key && !it.is_of_state()),
@@ -136,8 +143,13 @@ fn fate_of(tables: &[&Reading], are_others_kept: bool) -> Fate {
     let is_of_readings =
         |it: &&Reading| it.table.has_grown || it.earlier.is_long && it.table.count != it.earlier.count;
     let is_as_it_was = |it: &&Reading| it.earlier.is_long && it.begins_with_all;
+    // One that came in one go and went, beside another that grows, is a queue.
+    let has_a_log = going_on.iter().any(|it| it.table.has_grown);
+    let is_given_up = |it: &Reading| it.lacks_most() && it.earlier.is_long && !has_a_log;
     if !has_a_long(&going_on) && rows(&gone) > rows(&going_on) {
-        Fate::Gone { had_grown: gone.iter().any(|it| it.was_emptied()) }
+        Fate::Gone { was_a_log: gone.iter().any(|it| it.was_a_log()) }
+    } else if tables.iter().any(|it| is_given_up(it)) {
+        Fate::Unclear
     } else if going_on.iter().any(|it| is_of_readings(it) || it.earlier.is_long && it.has_rolled_on()) {
         Fate::GoOn
     } else if !gone.is_empty() || has_a_long(&ended) {
@@ -161,25 +173,27 @@ impl Reading {
             table.samples[1] = std::mem::replace(&mut self.next_middle, short);
         }
         table.samples[2] = short;
-        if self.bytes < LONG_BYTES {
-            for (sum, column) in table.columns.iter_mut().zip(0..) {
-                *sum = sum.wrapping_add((key_of(row.start, column).1 % 0xffff) as u16);
-            }
+        for (sum, column) in table.columns.iter_mut().zip(0..) {
+            *sum = sum.wrapping_add((value_of(row.start, column) % 0xffff) as u16);
         }
         row.start.clone_into(&mut self.last);
+        self.last_key = row.key;
+        if short == self.earlier.samples[2] {
+            self.up_to_the_last = table.count;
+        }
         self.bytes += row.start.len() as u64;
         self.begins_with_all |= (table.count, table.all) == (self.earlier.count, self.earlier.all);
         self.has_samples.iter_mut().zip(self.earlier.samples).for_each(|(has, it)| *has |= it == short);
         self.has_key = self.has_key
-            || self.earlier.count > 1 && key_of(row.start, self.earlier.key.0) == self.earlier.key;
+            || self.earlier.count > 1 && key_of(row.start, row.key, self.earlier.key.0) == self.earlier.key;
     }
 
     fn finish(&mut self, name: u32) {
         let mut columns = TableRow::columns(&self.first).zip(TableRow::columns(&self.last));
         let column = columns.position(|(first, last)| first != last).and_then(|it| it.try_into().ok());
-        (self.table.name, self.table.key) = (name, key_of(&self.last, column.unwrap_or(0)));
+        (self.table.name, self.table.key) = (name, key_of(&self.last, self.last_key, column.unwrap_or(0)));
         for (sum, column) in self.table.columns.iter_mut().zip(0..) {
-            *sum *= u16::from(key_of(&self.first, column) != key_of(&self.last, column));
+            *sum *= u16::from(value_of(&self.first, column) != value_of(&self.last, column));
         }
         self.table.is_long = self.table.count > 1 && self.bytes >= LONG_BYTES;
         self.table.has_grown = self.begins_with_all && self.table.count > self.earlier.count
@@ -196,18 +210,30 @@ impl Reading {
         self.has_samples[2] && self.table.samples[2] != self.earlier.samples[2]
     }
 
-    /// Whether it is short, and has the same names or numbers as before in some column.
     fn is_of_state(&self) -> bool {
-        let mut columns = self.table.columns.iter().zip(self.earlier.columns);
-        !self.earlier.is_long
-            && !self.earlier.has_grown
-            && self.table.count == self.earlier.count
-            && columns.any(|(&now, before)| now != 0 && now == before)
+        !self.earlier.is_long && !self.earlier.has_grown && self.keeps_a_column()
     }
 
-    /// Whether the earlier one grew, and nothing of it is found.
-    fn was_emptied(&self) -> bool {
-        self.earlier.has_grown && !self.has_samples.contains(&true)
+    /// Whether it has the same names or numbers as before in some column.
+    fn keeps_a_column(&self) -> bool {
+        let mut columns = self.table.columns.iter().zip(self.earlier.columns);
+        self.table.count == self.earlier.count && columns.any(|(&now, before)| now != 0 && now == before)
+    }
+
+    /// Whether it has room for under half of the earlier one's rows, or has none of those that were sampled.
+    fn lacks_most(&self) -> bool {
+        let most_kept = match self.has_samples {
+            [.., true] => self.up_to_the_last,
+            [false, false, _] => 0,
+            _ => self.table.count,
+        };
+        most_kept * 2 < self.earlier.count
+    }
+
+    /// Whether nothing is found of the earlier one, though that grew, or was as long as a file of rows that counts as a log.
+    fn was_a_log(&self) -> bool {
+        (self.earlier.has_grown || self.earlier.is_long && !self.keeps_a_column())
+            && !self.has_samples.contains(&true)
     }
 }
 
@@ -216,9 +242,14 @@ fn hashes_of(row: &TableRow) -> (u64, u32) {
     (long, (long >> 32) as u32)
 }
 
-fn key_of(record: &[u8], column: u16) -> (u16, u32) {
+/// A row with another primary key is another, whatever it has in that column.
+fn key_of(record: &[u8], primary: Option<u64>, column: u16) -> (u16, u32) {
+    (column, value_of(record, column) ^ primary.map_or(0, |it| crc32fast::hash(&it.to_le_bytes())))
+}
+
+fn value_of(record: &[u8], column: u16) -> u32 {
     let value = TableRow::columns(record).nth(column.into());
-    (column, value.map_or(0, |(kind, bytes)| crc32fast::hash(bytes) ^ u32::try_from(kind).unwrap_or(0)))
+    value.map_or(0, |(kind, bytes)| crc32fast::hash(bytes) ^ u32::try_from(kind).unwrap_or(0))
 }
 
 fn sum<'a>(tables: impl Iterator<Item = &'a Table>) -> u64 {

@@ -2,6 +2,7 @@
 
 use blindmesh_seal::Displaces;
 
+use super::place::is_merged;
 use super::{Files, Place, is_old, other_files_of};
 use crate::catalog::{Object, Span, Written};
 use crate::versions::{Follow, Past, Rank};
@@ -97,7 +98,7 @@ impl Files<'_> {
                     other_files_of(&heir.end).into_iter().any(|file| Some(file) == end.key_of_file());
                 // Of two files, only the earlier is left out, or warns.
                 if !is_within_it
-                    && self.is_later(&heir.end, end)?
+                    && self.has_its_rows_after(&heir.end, end)?
                     && heirs.iter().all(|it| it.end.key.id != heir.end.key.id)
                 {
                     heirs.push(heir);
@@ -105,6 +106,27 @@ impl Files<'_> {
             }
         }
         Ok(heirs)
+    }
+
+    /// Whether an heir is later than `end`, and so is each file into which it was merged. Otherwise that file could be left
+    /// out for `end`'s, and `end`'s for the heir, and none would be listed.
+    fn has_its_rows_after(&self, heir: &Object, end: &Object) -> Result<bool> {
+        let merged_into = if is_merged(heir) { other_files_of(heir) } else { Vec::new() };
+        for (_, holder) in self.listed_files(merged_into, heir)? {
+            if !self.is_later(&holder, end)? {
+                return Ok(false);
+            }
+        }
+        self.is_later(heir, end)
+    }
+
+    /// Whether this file's disk began to save it before `end`'s file had lost its name. Their gateway then knew them for two.
+    fn was_saved_beside(&self, file: u64, end: &Object) -> Result<bool> {
+        let Some(part) = self.ends_beside(file, end)?.pop() else { return Ok(false) };
+        let Some(start) = self.start_of(&part)? else { return Ok(false) };
+        let Some((next, _)) = self.successor(end)? else { return Ok(false) };
+        Ok(self.is_on_disk_of(&start, end)?
+            || self.is_on_disk_of(end, &start)? && !self.is_later(&start, &next)?)
     }
 
     /// The end of the file whose name this part's file began under, if that is another than `end`'s, of the same disk.
@@ -155,8 +177,10 @@ impl Files<'_> {
         while let Some(rank) = next {
             let alike = self.snapshot.files_begun(station, rank, written, MAX_HEIRS_ELSEWHERE)?;
             // So many show only that the clock is stuck, and each file would be compared with them all.
-            if alike.len() < MAX_HEIRS_ELSEWHERE {
-                found.extend(alike);
+            for &file in alike.iter().filter(|_| alike.len() < MAX_HEIRS_ELSEWHERE) {
+                if Some(file) != end.key_of_file() && !self.was_saved_beside(file, end)? {
+                    found.push(file);
+                }
             }
             next = self.snapshot.next_rank_with_files(station, rank)?;
         }

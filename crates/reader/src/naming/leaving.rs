@@ -132,7 +132,12 @@ impl Files<'_> {
     }
 
     /// The same for the files with these keys, at a marker's station.
-    pub fn names_of_files(&self, mut files: Vec<u64>, marker: &Object) -> Result<Vec<String>> {
+    pub fn names_of_files(&self, files: Vec<u64>, marker: &Object) -> Result<Vec<String>> {
+        Ok(self.listed_files(files, marker)?.into_iter().map(|(name, _)| name).collect())
+    }
+
+    /// The same, each with its last part.
+    pub(super) fn listed_files(&self, mut files: Vec<u64>, marker: &Object) -> Result<Vec<(String, Object)>> {
         let (mut names, mut asked) = (Vec::new(), 0);
         while let Some(&file) = files.get(asked) {
             asked += 1;
@@ -140,7 +145,7 @@ impl Files<'_> {
                 continue;
             };
             let (end, place) = self.follow(part)?;
-            names.extend(place.name(&end));
+            names.extend(place.name(&end).map(|name| (name, end.clone())));
             let further = Vec::from_iter(other_files_of(&end).into_iter().filter(|it| !files.contains(it)));
             files.extend(further);
         }

@@ -30,7 +30,7 @@ impl Side {
         };
         may_be_one(self)
             && may_be_one(later)
-            && self.remembered("has every row", later, evidence, compare).await == Some(true)
+            && self.remembered("has every row and key", later, evidence, compare).await == Some(true)
     }
 
     /// Shows a hash of each row with its table's name, and says whether it is a sound database.

@@ -1,5 +1,6 @@
 //! The rows of an SQLite database, read from its pages. The format is that of <https://sqlite.org/fileformat2.html>.
 
+use std::collections::HashSet;
 use std::io;
 
 use blindmesh_seal::saturating_usize;
@@ -11,17 +12,31 @@ const IS_A_LEAF: u8 = 8;
 /// SQLite calls a deeper tree corrupt.
 const MAX_DEPTH: usize = 20;
 
-/// One row, without its `rowid`, which a `VACUUM` may change.
+/// One row.
 pub struct TableRow<'a> {
     /// The name of its table.
     pub table: &'a [u8],
     /// As much of its record as its own page has.
     pub start: &'a [u8],
-    /// That of the whole record.
+    /// Its `rowid`, if that may be an `INTEGER PRIMARY KEY`, which no record has. A `VACUUM` may change any other.
+    pub key: Option<u64>,
+    /// That of the whole record, and the key.
     pub hash: blake3::Hash,
 }
 
-type Visit<'a> = &'a mut dyn FnMut(&[u8], blake3::Hash);
+/// It is shown the start of a record, its `rowid`, and the hashing of the whole.
+type Visit<'a> = &'a mut dyn FnMut(&[u8], Option<u64>, blake3::Hasher);
+
+/// What the schema lists.
+struct Entry {
+    name: Vec<u8>,
+    /// Its first page, which is 0 unless it has rows of the logger's.
+    root: u64,
+    /// The table of which it is the index of a constraint.
+    constrains: Option<Vec<u8>>,
+    /// In lower case. `None` if it goes on in another page.
+    sql: Option<Vec<u8>>,
+}
 
 struct Pages<'a> {
     read: &'a dyn Fn(u64, u64) -> io::Result<Vec<u8>>,
@@ -48,15 +63,21 @@ impl TableRow<'_> {
             return Ok(false);
         }
         let usable = saturating_usize(size) - usize::from(reserved);
-        let (mut pages, mut tables) =
+        let (mut pages, mut schema) =
             (Pages { read, size, usable, unread: len / size, error: None }, Vec::new());
-        let is_sound = pages.walk(1, 0, &mut |entry, _| tables.push(table_in(entry))).is_some()
-            && tables.into_iter().all(|table| match table {
-                None => false,
-                Some((_, 0)) => true,
-                Some((ref table, root)) => {
-                    pages.walk(root, 0, &mut |start, hash| visit(TableRow { table, start, hash })).is_some()
-                }
+        let is_sound = pages.walk(1, 0, &mut |entry, _, _| schema.push(Entry::of(entry))).is_some();
+        let constrained =
+            HashSet::from_iter(schema.iter().flatten().filter_map(|it| it.constrains.as_deref()));
+        let is_sound = is_sound
+            && schema.iter().all(|entry| {
+                let Some(entry) = entry else { return false };
+                let is_keyed = entry.may_be_keyed_by_row_id(&constrained);
+                let mut visit = |start: &[u8], row_id: Option<u64>, mut hasher: blake3::Hasher| {
+                    let key = row_id.filter(|_| is_keyed);
+                    key.inspect(|key| _ = hasher.update(&key.to_le_bytes()));
+                    visit(TableRow { table: &entry.name, start, key, hash: hasher.finalize() });
+                };
+                entry.root == 0 || pages.walk(entry.root, 0, &mut visit).is_some()
             });
         pages.error.map_or(Ok(is_sound), Err)
     }
@@ -107,9 +128,7 @@ impl Pages<'_> {
 
     fn record(&mut self, mut cell: &[u8], has_row_id: bool, visit: Visit) -> Option<()> {
         let len = saturating_usize(take_varint(&mut cell)?);
-        if has_row_id {
-            take_varint(&mut cell)?;
-        }
+        let row_id = if has_row_id { Some(take_varint(&mut cell)?) } else { None };
         let share = |parts| (self.usable - 12) * parts / 255 - 23;
         let (least, most) = (share(32), if has_row_id { self.usable - 35 } else { share(64) });
         let filling = least + len.saturating_sub(least) % (self.usable - 4);
@@ -123,19 +142,33 @@ impl Pages<'_> {
             hasher.update(more);
             (next, left) = (number(&page[..4]), left - more.len());
         }
-        visit(start, hasher.finalize());
+        visit(start, row_id, hasher);
         Some(())
     }
 }
 
-/// The name and first page of what the schema lists. That page is 0 unless it has rows of the logger's.
-fn table_in(entry: &[u8]) -> Option<(Vec<u8>, u64)> {
-    let mut columns = TableRow::columns(entry).map(|(_, bytes)| bytes);
-    // Text may be UTF-16.
-    let mut text = || Some(Vec::from_iter(columns.next()?.iter().copied().filter(|&byte| byte != 0)));
-    let (kind, name) = (text()?, text()?);
-    let has_rows = kind == b"table" && !name.starts_with(b"sqlite_");
-    Some((name, if has_rows { u32::try_from(number(columns.nth(1)?)).ok()?.into() } else { 0 }))
+impl Entry {
+    fn of(record: &[u8]) -> Option<Self> {
+        let columns = Vec::from_iter(TableRow::columns(record).map(|(_, bytes)| bytes).take(5));
+        // Text may be UTF-16.
+        let text =
+            |at: usize| Some(Vec::from_iter(columns.get(at)?.iter().copied().filter(|&byte| byte != 0)));
+        let (kind, name) = (text(0)?, text(1)?);
+        let has_rows = kind == b"table" && !name.starts_with(b"sqlite_");
+        Some(Self {
+            root: if has_rows { u32::try_from(number(columns.get(3)?)).ok()?.into() } else { 0 },
+            constrains: text(2).filter(|_| name.starts_with(b"sqlite_autoindex_")),
+            sql: text(4).map(|it| it.to_ascii_lowercase()),
+            name,
+        })
+    }
+
+    /// Any other primary key has an index, as a `UNIQUE` column does too. A wrong yes only makes equal rows differ.
+    fn may_be_keyed_by_row_id(&self, constrained: &HashSet<&[u8]>) -> bool {
+        let may_say =
+            |word: &[u8]| self.sql.as_ref().is_none_or(|it| it.windows(word.len()).any(|it| it == word));
+        may_say(b"primary") && (!constrained.contains(&self.name[..]) || may_say(b"unique"))
+    }
 }
 
 fn number(bytes: &[u8]) -> u64 {

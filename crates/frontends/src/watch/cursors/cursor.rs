@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use std::io;
+use std::time::Instant;
 
 use blindmesh_seal::{Anchor, Displaces, Extent, Lineage, Mark, Priority, Warrant};
 use minicbor::{Decode, Encode};
@@ -147,6 +148,12 @@ pub struct Cursor {
     /// The log of which it is a compressed copy. Readers are told of that, if it is saved after all.
     #[n(47)]
     pub repeats: Option<u64>,
+    /// The time that its database's own file had at the last snapshot, if its write-ahead log was newer.
+    #[n(56)]
+    pub written_before_its_wal: Option<u64>,
+    /// When a look first found its file as it was last written. `None` if that was before this process began.
+    #[cbor(skip)]
+    pub seen_at: Option<Instant>,
 }
 
 /// How the start of a file was saved.
@@ -338,6 +345,8 @@ impl Cursor {
             inherits_growth: false,
             is_a_link: false,
             repeats: None,
+            written_before_its_wal: None,
+            seen_at: None,
         }
     }
 
@@ -378,6 +387,7 @@ impl Cursor {
             it != self
         };
         (it.contents.take().is_some()
+            || it.written_before_its_wal.take().is_some()
             || it.tables.take().is_some()
             || it.unended.take().is_some()
             || it.landmarks.take().is_some()

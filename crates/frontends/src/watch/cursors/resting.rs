@@ -137,9 +137,10 @@ impl Cursors {
         let rest = self.resting.all.remove(&key)?;
         self.resting.numbers.remove(&rest.number);
         let slot = rest.slot.into();
-        if let Ok(Some(Slot::Cursor(number, cursor))) = read_slot(&self.file, slot)
+        if let Ok(Some(Slot::Cursor(number, mut cursor))) = read_slot(&self.file, slot)
             && number == rest.number
         {
+            cursor.seen_at = rest.stillness.map(|it| it.since);
             self.all.insert(number, (slot, cursor));
             return Some(number);
         }

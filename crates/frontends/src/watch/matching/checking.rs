@@ -62,6 +62,10 @@ impl Scan<'_> {
         let (Some(mut cursor), stamp) = (self.cursors.get(number).cloned(), found.stamp) else {
             return Ok(false);
         };
+        if matches!(found.to_save, ToSave::Again(_)) {
+            found.is_database = true;
+            return Ok(true);
+        }
         let is_as_gzipped =
             cursor.origin == Origin::Gzipped && cursor.is_announced && stamp.len == cursor.saved.len;
         // A file that is made again may have the same bytes, and yet be another.
@@ -78,9 +82,14 @@ impl Scan<'_> {
             return Ok(false);
         }
         (found.has_rows, found.is_database) = (cursor.rows().is_some(), cursor.snapshot_len.is_some());
+        let is_as_before_its_wal = cursor.written_before_its_wal.is_some()
+            && cursor.written_before_its_wal == stamp.written_ns()
+            && stamp.len == cursor.stamp.len
+            && cursor.is_announced
+            && !cursor.has_unsaved();
         // Without its write-ahead log, a database is older than its last snapshot.
         if found.is_database
-            && self.sides.has_strays()
+            && (self.sides.has_strays() || is_as_before_its_wal)
             && !self.sides.wals.contains(name)
             && (stamp.is_of_the_same_file(cursor.stamp) || stamp.was_born_with(cursor.stamp))
             && stamp.written_ns() < cursor.stamp.written_ns()
@@ -108,8 +117,10 @@ impl Scan<'_> {
             found.to_save = ToSave::Nothing;
             return Ok(true);
         }
-        let (mut to_save, mut snapshot_len) = (ToSave::Bytes, None);
+        let (mut to_save, mut snapshot_len, mut written_before_its_wal) = (ToSave::Bytes, None, None);
         if is_database(&file)? {
+            written_before_its_wal =
+                Stamp::of(&file)?.written_ns().filter(|&own| Some(own) < stamp.written_ns());
             found.is_database = true;
             let Some(snapshot) = self.snapshot(number, name, &file, found, &cursor)? else { return Ok(true) };
             (file, snapshot_len) = (snapshot.source.clone(), Some(snapshot.len));
@@ -150,7 +161,10 @@ impl Scan<'_> {
             if cursor.known_len() == 0 && cursor.has_grown && cursor.stamp != stamp && !has_grown {
                 cursor.lineage.iter_mut().for_each(|lineage| lineage.is_sure = false);
             }
-            cursor.is_repeated = false;
+            (cursor.is_repeated, cursor.written_before_its_wal) = (false, written_before_its_wal);
+            if stamp.len != cursor.stamp.len || stamp.was_written_since(cursor.stamp) {
+                cursor.seen_at = Some(self.now);
+            }
             cursor.is_announced &= !(is_rewritten || has_shrunk || cursor.is_gone);
             (cursor.is_gone, cursor.landmarks, cursor.snapshot_len) = (false, landmarks, snapshot_len);
             (cursor.stamp, cursor.is_unchecked) = (stamp, !(is_whole && found.is_settled()));
@@ -223,9 +237,9 @@ impl Scan<'_> {
             && database.sides.journal()?.is_none()
         {
             return Err(io::Error::other(
-                "the database was parted from its `-journal` file in the midst of a commit. Put that beside it, under its \
-                 name with `-journal` added, and open it once with SQLite. To save it as it is, delete that file and \
-                 `touch` this one",
+                "the database may have been parted from its `-journal` file in the midst of a commit. If you know that \
+                 file to be this database's, put it beside it, under its name with `-journal` added, and open it once \
+                 with SQLite. Another's would spoil it. To save it as it is, delete that file and `touch` this one",
             ));
         }
         if found.is_refused && found.is_overdue() {
@@ -247,7 +261,7 @@ impl Scan<'_> {
         if is_overwritten || stat.len <= cursor.saved.len || stat.id == file.stat()?.id {
             return Ok(false);
         }
-        if !Stamp::from_stat(stat).is_of_the_same_file(cursor.stamp) {
+        if !Stamp::from_stat(stat).is_of_the_same_file(cursor.stamp) || !cursor.is_start_of(own, false)? {
             return Ok(false);
         }
         let all = cursor.saved.extend(own, stat.len).unwrap_or_default();

@@ -12,6 +12,7 @@ use crate::watch::cursors::{Cursor, Merge, Origin, hash_name};
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
 use crate::watch::landmarks::{Landmarks, Stretch};
+use crate::watch::piece::Bytes;
 use crate::watch::records::{SAMPLE_BYTES, is_line_end, unrotated};
 use crate::watch::source::{Scrap, Source};
 use crate::watch::unpacking::Compression;
@@ -182,19 +183,8 @@ impl Matcher {
             if !has_another_log(scan, number, &unsaved)
                 && let Some(to) = Fingerprint::of_stream(compression.unpack(copy, false)?, from.len + more)?
             {
-                let (name, copy) = (unrotated(stem).to_owned(), Scrap::of(unsaved)?);
-                return Ok(Some((
-                    number,
-                    Some(Remnant {
-                        name,
-                        from,
-                        to,
-                        copy,
-                        is_whole: true,
-                        has_each_word: true,
-                        is_closed: true,
-                    }),
-                )));
+                let (name, copy) = (unrotated(stem).to_owned(), Bytes::Only(Scrap::of(unsaved)?));
+                return Ok(Some((number, Some(Remnant::of_rows(name, from, to, copy)))));
             }
         }
         Ok(None)

@@ -111,7 +111,7 @@ impl Matcher {
     ) -> bool {
         // The next day of a log that grows would not have come whole between two looks.
         let has_other_signs = scan.may_be_at(number, cursor, found)
-            || self.replaced.contains(&number)
+            || self.replaced.contains(&number) && !cursor.is_gone
             || found.stamp.has_the_time_of(cursor.stamp) && !cursor.has_a_stuck_time
             || cursor.has_grown && !cursor.is_gone && scan.presence.is_in_sight(scan.folder, name);
         // Two gauges' tables can have the same dated rows, and nothing is copied from a file that has gone.

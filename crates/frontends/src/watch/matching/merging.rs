@@ -41,7 +41,7 @@ impl Matcher {
         if gone.is_empty() {
             return;
         }
-        let mut places = Vec::new();
+        let (mut places, mut twins) = (Vec::new(), Vec::new());
         let mut latest_first =
             Vec::from_iter(found.iter().filter_map(|(name, it)| Some((name, it.number?, it))));
         latest_first.retain(|(name, ..)| !scan.options.policy.is_overwritten(name));
@@ -55,12 +55,14 @@ impl Matcher {
                 continue;
             }
             let added = scan.added_to(into, name, file, &gone);
-            places.extend(
-                scan.trouble
-                    .attempt(name, added)
-                    .into_iter()
-                    .map(|(number, Range { start, end })| (number, Merge { into, start, end, rest: None })),
-            );
+            for (number, Range { start, end }) in scan.trouble.attempt(name, added) {
+                // Rows that no look found in the one before the other may be two gauges', which were logged side by side.
+                let seen_at = scan.cursors.get(number).and_then(|it| it.seen_at);
+                let part = file.long_parts.iter().find(|it| it.bytes.contains(&start));
+                let came_later = part.is_none_or(|it| seen_at < Some(it.seen_at));
+                let list = if came_later { &mut places } else { &mut twins };
+                list.push((number, Merge { into, start, end, rest: None }));
+            }
         }
         // A stretch stands for one file. If more are alike than were added, nothing shows which those were.
         let free = Vec::from_iter(
@@ -83,7 +85,7 @@ impl Matcher {
             }
         }
         self.taken.truncate(MAX_TAKEN);
-        for (number, place) in places {
+        for (number, place) in places.into_iter().chain(twins) {
             scan.cursors.update(number, |cursor| _ = cursor.merge.get_or_insert(Merge::twin(place.into)));
         }
     }
@@ -105,6 +107,15 @@ impl Matcher {
                 found.extend(self.save_as(scan, number, &name, ToSave::OnlyItsName).map(|it| (name, it)));
             }
         }
+    }
+}
+
+/// They are of a file, and must follow it to its new name. `before` has the names that have gone.
+pub(super) fn carry_long_parts(found: &mut BTreeMap<String, Found>, before: &BTreeMap<String, Found>) {
+    let left =
+        HashMap::<_, _>::from_iter(before.values().filter_map(|it| Some((it.number?, &it.long_parts))));
+    for file in found.values_mut() {
+        file.number.and_then(|it| left.get(&it)).inspect(|parts| file.long_parts.clone_from(parts));
     }
 }
 
@@ -142,7 +153,16 @@ impl Scan<'_> {
         let (saved, mut merged) = (self.cursors.get(into).map_or(0, |it| it.saved.len), Vec::new());
         let mut wanted = HashMap::<_, Vec<_>>::new();
         for (number, cursor) in gone.iter().filter_map(|&number| Some((number, self.cursors.get(number)?))) {
-            let may_have_it = cursor.stamp.changed() <= found.stamp.changed()
+            // One that was saved only after it was deleted has the stamp of that deletion.
+            let is_stamped_by_deletion = || {
+                let stat = self.handles.get(number).and_then(|it| it.stat().ok());
+                stat.is_some_and(|it| it.links == 0 && it.changed == cursor.stamp.changed())
+            };
+            let was_there_first = cursor.stamp.changed() <= found.stamp.changed()
+                || !cursor.may_recur()
+                    && cursor.stamp.was_written_by(found.stamp.changed())
+                    && is_stamped_by_deletion();
+            let may_have_it = was_there_first
                 && cursor.saved.len < found.stamp.len
                 && (!cursor.is_gone
                     || (1..found.stamp.len).contains(&saved)
@@ -155,7 +175,9 @@ impl Scan<'_> {
             return Ok(merged);
         }
         let (file, counts) = (self.open(name, found)?, BTreeSet::from_iter(wanted.keys().map(|it| it.0)));
-        for added in found.long_parts.iter().cloned().chain(std::iter::once(saved..found.stamp.len)) {
+        for added in
+            found.long_parts.iter().map(|it| it.bytes.clone()).chain(std::iter::once(saved..found.stamp.len))
+        {
             // An earlier part may be an earlier day with the same rows, and a file that went before has been sought there.
             let may_be_here =
                 |it: &Cursor| added.start == saved || !it.is_gone && (added.end == saved || !it.may_recur());

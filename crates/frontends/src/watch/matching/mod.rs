@@ -25,6 +25,7 @@ use blindmesh_seal::{Displaces, Entropy};
 
 pub use self::checking::Allowance;
 use self::following::Move;
+use self::merging::carry_long_parts;
 pub use self::remnants::Remnant;
 use super::Options;
 use super::cards::Folder;
@@ -108,6 +109,7 @@ impl Matcher {
         scan.forget_merged();
         self.unclaimed = scan.cursors.iter().map(|(number, _)| number).collect();
         self.pair(scan, found);
+        carry_long_parts(found, before);
         self.find_merges(scan, found);
         self.leave_out_compressed(scan, found);
         let mut departed = self.departed(scan, found, before);
@@ -349,7 +351,7 @@ impl Scan<'_> {
                 break number;
             }
         };
-        self.cursors.insert(number, cursor);
+        self.cursors.insert(number, Cursor { seen_at: Some(self.now), ..cursor });
         // Were its number forgotten in a power cut, the file would be listed twice.
         self.cursors.sync_soon();
         number

@@ -12,7 +12,7 @@ use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, SETTLING, ToSave};
 use crate::watch::missed::Missed;
 use crate::watch::piece::Bytes;
-use crate::watch::records::{SAMPLE_BYTES, lines, words};
+use crate::watch::records::{SAMPLE_BYTES, Shape, lines, words};
 use crate::watch::source::{Scrap, Source};
 
 /// Each takes about 300 bytes of memory, beside its row.
@@ -24,14 +24,25 @@ pub struct Remnant {
     pub(super) name: String,
     pub(super) from: Fingerprint,
     pub(super) to: Fingerprint,
-    pub(super) copy: Scrap,
+    pub(super) copy: Bytes,
     /// Otherwise they may be half a row, and are taken for whole only if their logger has put the file away.
     pub(super) is_whole: bool,
     pub(super) has_each_word: bool,
     pub(super) is_closed: bool,
+    /// Whether readers are to be told that it looks like half a row.
+    is_torn: bool,
 }
 
 impl Remnant {
+    /// That of whole rows, which are in this copy.
+    pub fn of_rows(name: String, from: Fingerprint, to: Fingerprint, copy: Bytes) -> Self {
+        Self { name, from, to, copy, is_whole: true, has_each_word: true, is_closed: true, is_torn: false }
+    }
+
+    fn to_save(&self) -> ToSave {
+        ToSave::Remnant { bytes: self.copy.clone(), to: self.to, is_torn: self.is_torn }
+    }
+
     /// That of a last line with no ending. To be whole, it must have as many words as the line before, and
     /// two of three signs: its last word is no shorter, its logger has closed the file, and the last such line `was_whole`.
     pub fn of_last_row(
@@ -62,10 +73,11 @@ impl Remnant {
             name: name.to_owned(),
             from,
             to,
-            copy: Scrap::of(bytes)?,
+            copy: Bytes::Only(Scrap::of(bytes)?),
             is_whole,
             has_each_word,
             is_closed,
+            is_torn: Shape::of(file, row.end)?.ends_in_half_a_row(file)?,
         }))
     }
 }
@@ -109,7 +121,7 @@ impl Matcher {
             {
                 let mut file = Found::new(cursor.stamp, None, scan.now, scan.options.finished_after);
                 self.claim(Some(number), &mut file);
-                file.to_save = ToSave::Remnant(Bytes::Only(remnant.copy), remnant.to);
+                file.to_save = remnant.to_save();
                 found.insert(remnant.name, file);
             }
         }
@@ -141,8 +153,7 @@ impl Matcher {
         remnant: Remnant,
     ) -> Option<(String, Found)> {
         let name = aside_name(&remnant.name, number);
-        let found =
-            self.save_as(scan, number, &name, ToSave::Remnant(Bytes::Only(remnant.copy), remnant.to))?;
+        let found = self.save_as(scan, number, &name, remnant.to_save())?;
         Some((name, found))
     }
 }

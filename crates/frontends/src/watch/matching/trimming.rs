@@ -44,9 +44,8 @@ impl Matcher {
             scan.cursors.update(old, |cursor| cursor.merge = Some(merge));
             scan.handles.close(old);
             let name = aside_name(name, into);
-            found.extend(
-                self.save_as(scan, into, &name, ToSave::Remnant(Bytes::In(log), to)).map(|it| (name, it)),
-            );
+            let rows = ToSave::Remnant { bytes: Bytes::In(log), to, is_torn: false };
+            found.extend(self.save_as(scan, into, &name, rows).map(|it| (name, it)));
         }
     }
 }

@@ -249,6 +249,8 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
     (stat.id.inode, stat.len, stat.born) = (far, far, Some((0, 999_999_999)));
     [stat.changed, stat.written] = [(i64::MAX, i64::MAX), (i64::MAX, 999_999_999)];
     let fullest = Cursor {
+        written_before_its_wal: Some(u64::MAX),
+        seen_at: None,
         tables: None,
         contents: Some(crate::watch::contents::Contents::none(false)),
         torn_at: None,
@@ -298,6 +300,14 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
     let Some(Slot::Cursor(_, kept)) = Slot::decode(&bytes) else { panic!() };
     assert_eq!(
         *kept,
-        Cursor { contents: None, repeated_lens: None, unended: None, landmarks: None, held: None, ..fullest }
+        Cursor {
+            written_before_its_wal: None,
+            contents: None,
+            repeated_lens: None,
+            unended: None,
+            landmarks: None,
+            held: None,
+            ..fullest
+        }
     );
 }

@@ -162,14 +162,14 @@ fn a_file_that_awaits_its_turn_is_saved_before_the_one_that_takes_its_name() {
         let pieces = logger.scan();
         assert_eq!(pieces.len(), 1);
         logger.settle(Vec::new());
-        logger.tracker.note_put_off(pieces);
+        logger.tracker.note_put_off(pieces, logger.now);
         logger.remove("a.raw");
         for look in 0..8 {
             if look == usize::from(has_a_look_between) {
                 logger.write("a.raw", &next);
             }
             let bytes = logger.round();
-            logger.tracker.note_put_off(Vec::new());
+            logger.tracker.note_put_off(Vec::new(), logger.now);
             assert!(bytes != first.len() || logger.tracker.has_backlog(), "a sync must wait for the next");
         }
         let saved = logger.saved.iter().map(|it| &it.2).filter(|it| !it.is_empty());

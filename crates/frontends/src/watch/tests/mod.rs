@@ -10,6 +10,7 @@ mod moves;
 mod records;
 mod settings;
 mod succession;
+mod turns;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

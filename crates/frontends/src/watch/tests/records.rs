@@ -526,3 +526,14 @@ fn a_time_before_1970_is_saved_as_the_earliest_that_there_is() {
     logger.write_at("a.csv", "1\n", UNIX_EPOCH - HOUR);
     assert_eq!(logger.scan()[0].written_ns, Some(0));
 }
+
+#[test]
+fn half_a_row_that_is_saved_after_its_file_has_gone_says_so() {
+    let (mut logger, all) = (Logger::new(), readings(0..30));
+    logger.log("a.csv", &[&readings(0..10), &all[readings(0..10).len()..all.len() - 2]]);
+    logger.write("a.csv", "");
+    logger.remove("a.csv");
+    logger.rest();
+    assert_eq!(logger.read("a.csv"), all[..all.len() - 2]);
+    assert!(logger.last_under("a.csv").1.marks.unwrap().ends_in_half_a_row());
+}

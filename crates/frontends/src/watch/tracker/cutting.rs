@@ -13,9 +13,8 @@ use crate::watch::cursors::{Cursor, Offered, Origin, Unended};
 use crate::watch::files::Stamp;
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
-use crate::watch::landmarks::{Landmarks, Likeness, Stretch};
+use crate::watch::landmarks::{Landmarks, Stretch};
 use crate::watch::matching::{Remnant, random};
-use crate::watch::missed::Missed;
 use crate::watch::piece::{Bytes, MAX_PART_BYTES, Piece};
 use crate::watch::policy::Kind;
 use crate::watch::records::{SAMPLE_BYTES, Shape, is_line_end, is_named_for_rows};
@@ -28,13 +27,6 @@ const MAX_PIECES: usize = 16_384;
 /// The time of day. It is read once, so it can jump only between two runs.
 #[derive(Default)]
 pub struct WallClock(Option<(Instant, Duration)>);
-
-/// A piece that awaits its turn. Its file need not be hashed again while it has this stamp.
-pub struct PutOff {
-    stamp: Stamp,
-    from: Fingerprint,
-    to: Fingerprint,
-}
 
 /// A file as it is about to be cut.
 struct Uncut<'a> {
@@ -109,10 +101,16 @@ impl Tracker {
                     pieces.push(name_alone);
                     continue;
                 }
-                ToSave::Remnant(bytes, to) => {
+                ToSave::Remnant { bytes, to, is_torn } => {
                     let piece = Piece { bytes, ..self.piece(name, number, &cursor, found, to) };
-                    Ok(cursor.landmarks.map(|landmarks| self.offer(piece, landmarks)))
+                    let mut piece = cursor.landmarks.map(|landmarks| self.offer(piece, landmarks));
+                    piece
+                        .iter_mut()
+                        .filter(|_| is_torn)
+                        .for_each(|it| it.after = Marks::of_half_a_row(it.after));
+                    Ok(piece)
                 }
+                ToSave::Again(piece) => Ok(cursor.landmarks.map(|landmarks| self.offer(*piece, landmarks))),
                 ToSave::Bytes => self.cut(name, number, &cursor, found, now_s),
                 ToSave::Snapshot(it) => self.whole_snapshot(name, number, &cursor, found, it.source, it.len),
             };
@@ -130,56 +128,6 @@ impl Tracker {
         }
         self.found = all;
         pieces
-    }
-
-    /// Has the next scan come at once for these pieces.
-    pub(in crate::watch) fn note_put_off(&mut self, pieces: Vec<Piece>) {
-        self.has_backlog |= pieces
-            .iter()
-            .any(|it| it.more_follows || self.found.get(&it.name).is_some_and(|it| it.departed.is_some()));
-        let noted = pieces.into_iter().filter_map(|Piece { name, number, from, to, .. }| {
-            Some((number, PutOff { stamp: self.found.get(&name)?.stamp, from, to }))
-        });
-        let mut before = std::mem::replace(&mut self.put_off, noted.collect());
-        self.has_turns_to_give = !self.put_off.is_empty();
-        // Deleting a file changes its stamp, so its piece is found again only once it holds still.
-        for found in self.found.values() {
-            let Some((number, it)) = found.number.and_then(|it| before.remove_entry(&it)) else { continue };
-            let is_unsaved = self.cursors.get(number).is_some_and(|cursor| cursor.next_from().0 == it.from);
-            let stamp = self.handles.get(number).and_then(|file| Stamp::of(file).ok());
-            if is_unsaved && stamp.is_some_and(|now| now != found.stamp || !found.holds_still()) {
-                self.put_off.entry(number).or_insert(it);
-            }
-        }
-    }
-
-    /// Notes the logs that have been begun again while their rows awaited a turn.
-    pub(super) fn note_missed_turns(&mut self, now: Instant) {
-        self.missed.forget_old(now);
-        for (number, handle) in self.handles.iter() {
-            let (Some(put_off), Some(cursor)) = (self.put_off.get(&number), self.cursors.get(number)) else {
-                continue;
-            };
-            let is_a_log = cursor.rows().is_some() && cursor.displaces() != Displaces::Version
-                || cursor.has_grown && !cursor.inherits_growth;
-            let lacks_its_end = || -> io::Result<bool> {
-                let len = handle.file.stat()?.len;
-                Ok(!put_off.to.matches_end(&handle.file)?
-                    && cursor.landmarks.map(|it| it.compare(&handle.file, len, true)).transpose()?
-                        != Some(Likeness::HasItsEnd))
-            };
-            if is_a_log && lacks_its_end().unwrap_or(false) {
-                self.missed.note(&handle.name, Missed::ROWS, now);
-            }
-        }
-    }
-
-    /// This file, if it has been deleted while it awaited its turn. Rows are not lost to the next file, so they need not go first.
-    pub(super) fn deleted_in_waiting(&self, found: &Found) -> Option<(Source, Stamp)> {
-        let number = found.number.filter(|_| !found.has_rows)?;
-        let (put_off, file) = (self.put_off.get(&number)?, self.handles.get(number)?);
-        let stamp = Stamp::from_stat(file.stat().ok().filter(|it| it.links == 0)?);
-        (!stamp.was_written_since(put_off.stamp)).then(|| (file.clone(), stamp))
     }
 
     /// The listing may have seen a write's time and not yet its bytes. That is no write that added nothing.
@@ -214,6 +162,7 @@ impl Tracker {
         let piece = Piece {
             bytes: Bytes::In(snapshot),
             is_on_allowance,
+            may_be_put_off: found.departed.is_none(),
             ..self.piece(name, number, cursor, found, to)
         };
         Ok(Some(self.offer(piece, landmarks)))
@@ -233,6 +182,11 @@ impl Tracker {
             return Ok(None);
         }
         let file = self.bytes_of(name, number).open()?;
+        if let Some(landmarks) = cursor.landmarks
+            && let Some(piece) = self.begun_piece(name, number, found, &file)?
+        {
+            return Ok(Some(self.offer(piece, landmarks)));
+        }
         let waited_s = cursor.unended.map_or(0, |it| now_s.saturating_sub(it.since_s));
         let shape = Shape::of(&file, len)?;
         let uncut = Uncut {
@@ -287,9 +241,8 @@ impl Tracker {
         // Few loggers do this, and a power cut would otherwise take rows from the file that readers have had. The rows
         // are worth saving even if it fails.
         let _ = file.with(File::sync_data);
-        let known =
-            self.put_off.get(&number).filter(|it| (it.stamp, it.from, it.to.len) == (found.stamp, from, end));
-        let to = known.map_or_else(|| from.extend(&file, end), |it| Ok(Some(it.to)))?;
+        let known = self.put_off.get(&number).and_then(|it| it.end_if(found.stamp, from, end));
+        let to = known.map_or_else(|| from.extend(&file, end), |to| Ok(Some(to)))?;
         let landmarks = if is_rows {
             Landmarks::of_rows(&file, end.min(used))
         } else {
@@ -354,6 +307,7 @@ impl Tracker {
             is_of_a_stream: false,
             is_on_allowance: false,
             may_be_put_off: false,
+            is_begun: false,
             waiting_since: found.waiting_since(),
             copied_bytes: 0,
             displaces: cursor.displaces(),

@@ -11,7 +11,7 @@ use super::{Tracker, is_saved};
 use crate::watch::cursors::resting::{Key, key_of};
 use crate::watch::cursors::{Cursor, hash_name};
 use crate::watch::files::{self, Listed, Stamp};
-use crate::watch::found::Found;
+use crate::watch::found::{Found, ToSave};
 use crate::watch::roots::Root;
 
 /// One listing, as it goes.
@@ -47,7 +47,9 @@ impl Tracker {
         let mut may_stay = if self.has_deferred { self.cursors.many / 16 } else { 0 };
         let doomed: HashSet<_> = self.found.keys().filter(|name| self.is_done_with(name)).cloned().collect();
         self.found.retain(|name, found| {
-            if found.long_parts.last().is_some_and(|it| it.start > 0) && !found.is_finished() && may_stay > 0
+            if found.long_parts.last().is_some_and(|it| it.bytes.start > 0)
+                && !found.is_finished()
+                && may_stay > 0
             {
                 may_stay -= 1;
                 return true;
@@ -202,14 +204,18 @@ impl Tracker {
         let is_unseen = rest.map_or(self.left_unsaved.contains(&key), |it| it.stillness.is_none());
         let before = before.or_else(|| rest?.stillness?.recall(stamp, now, finished_after));
         let woken = self.cursors.wake(key).and_then(|number| self.cursors.get(number));
+        let may_have_unsaved = woken.is_none_or(Cursor::has_unsaved);
         // A file keeps its name until it has had its turn, and the one that has taken that is left for a later scan.
         let (waiting, own) = before.as_ref().and_then(|it| self.deleted_in_waiting(it)).unzip();
         self.has_backlog |= waiting.is_some();
         self.has_deferred |= waiting.is_some();
-        let mut found = Found::new(own.unwrap_or(stamp), before.as_ref(), now, finished_after);
+        let packed = before.as_ref().filter(|_| waiting.is_none());
+        let (snapshot, taken_at) = packed.and_then(|it| self.snapshot_in_waiting(it, stamp)).unzip();
+        let mut found = Found::new(own.or(taken_at).unwrap_or(stamp), before.as_ref(), now, finished_after);
+        found.to_save = snapshot.map_or(ToSave::Nothing, |it| ToSave::Again(it.into()));
         found.departed = waiting;
         // A gateway that is never up for long would otherwise wait for ever for such a file to hold still.
-        if is_unseen && woken.is_none_or(Cursor::has_unsaved) {
+        if is_unseen && may_have_unsaved {
             found.make_overdue();
         }
         self.found.insert(name, found);

@@ -7,6 +7,7 @@ mod left;
 mod memos;
 mod proof;
 mod sweep;
+mod waiting;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
@@ -18,9 +19,10 @@ use std::time::{Duration, Instant};
 use blindmesh_node::OutboxMarks;
 use blindmesh_seal::{Displaces, Entropy, OsEntropy};
 
-use self::cutting::{PutOff, WallClock};
+use self::cutting::WallClock;
 pub(super) use self::left::Left;
 use self::proof::Proof;
+use self::waiting::PutOff;
 use super::cards::{Folder, is_silence};
 use super::cursors::resting::{Key, key_of};
 use super::cursors::{Cursor, Cursors, Fsync, NameHash};
@@ -214,7 +216,9 @@ impl Tracker {
             self.cursors.update(number, |cursor| cursor.offered = None);
         }
         for found in self.found.values_mut() {
-            if matches!(found.to_save, ToSave::Snapshot(_)) && is_saved(&self.cursors, found) {
+            if matches!(found.to_save, ToSave::Snapshot(_) | ToSave::Again(_))
+                && is_saved(&self.cursors, found)
+            {
                 self.stillest_saved = self.stillest_saved.max(Some(found.still_for()));
             }
             // A snapshot takes room on the card.
@@ -274,6 +278,7 @@ impl Tracker {
                 is_of_a_stream: true,
                 is_on_allowance: false,
                 may_be_put_off: false,
+                is_begun: false,
                 waiting_since: None,
                 copied_bytes: 0,
                 displaces: rows.displaces.unwrap_or(Displaces::Log),
@@ -369,11 +374,17 @@ impl Tracker {
         self.folder.find_cards(&present, &self.state);
         self.presence.begin_look(&self.folder);
         let Listed { mounts, has_failed, left_alone, .. } = self.take_in(&present, &mut before, now);
+        let left_empty = present.iter().find_map(|root| {
+            let error = self.presence.check_empty_points(&self.folder, root, &mut self.trouble).err()?;
+            Some(complaint(&root.path, &error))
+        });
         let root = &self.options.folders[0];
         let complaint = |error| complaint(root, &error);
         let cards = self.presence.check_below(root, &mounts, &mut self.trouble);
-        self.trouble.gone =
-            absent.or(self.folder.complaint()).or(cards.err().filter(|_| !has_failed).map(complaint));
+        self.trouble.gone = absent
+            .or(self.folder.complaint())
+            .or(cards.err().filter(|_| !has_failed).map(complaint))
+            .or(left_empty);
         if left_alone > self.left_alone * 2 {
             tracing::info!(
                 count = left_alone,

@@ -1,0 +1,62 @@
+//! Pieces that await their turn behind a large file.
+
+use super::*;
+
+impl Logger {
+    /// A round that has no time for anything.
+    pub(super) fn put_all_off(&mut self) {
+        let pieces = self.scan();
+        self.settle(Vec::new());
+        self.tracker.note_put_off(pieces, self.now);
+    }
+
+    /// Rounds that have time for all, and raise no alert.
+    pub(super) fn take_turns(&mut self) {
+        for _ in 0..8 {
+            self.round();
+            self.tracker.note_put_off(Vec::new(), self.now);
+        }
+    }
+}
+
+#[test]
+fn rows_that_await_their_turn_are_saved_once_though_their_log_is_begun_again() {
+    for (saved, is_copied) in [(0, false), (20_000, false), (0, true), (20_000, true)] {
+        let (mut logger, all, next) = (Logger::new(), readings(0..40_000), readings(50_000..50_010));
+        logger.log("a.csv", &[&readings(0..saved)]);
+        for more in [saved..30_000, 30_000..40_000] {
+            logger.append("a.csv", &readings(more));
+            logger.put_all_off();
+        }
+        if is_copied {
+            logger.write("a.csv.1", &all);
+        }
+        logger.write("a.csv", &next);
+        logger.take_turns();
+        let mut listed = logger.listed();
+        listed.sort();
+        let lens = Vec::from_iter(listed.iter().map(|(name, rows)| (name.clone(), rows.len())));
+        let expected = [("a.csv", next), (if is_copied { "a.csv.1" } else { "a.csv~" }, all)];
+        assert!(
+            listed == expected.map(|(name, rows)| (name.to_owned(), rows)),
+            "{saved} {is_copied}: {lens:?}"
+        );
+    }
+}
+
+#[test]
+fn a_piece_that_is_half_packed_goes_on_while_its_file_only_grows() {
+    for is_edited in [false, true] {
+        let (mut logger, mut all) = (Logger::new(), samples(0..60_000));
+        logger.write("a.raw", &all[..400_000]);
+        logger.round();
+        let piece = Piece { is_begun: true, ..logger.scan().remove(0) };
+        logger.settle(Vec::new());
+        logger.tracker.note_put_off(vec![piece], logger.now);
+        all[9] ^= u8::from(is_edited);
+        logger.write("a.raw", &all);
+        assert_eq!(logger.round(), if is_edited { 0 } else { 400_000 });
+        logger.take_turns();
+        assert!(logger.read_bytes("a.raw") == all);
+    }
+}
