@@ -261,7 +261,9 @@ impl Scan<'_> {
         if is_overwritten || stat.len <= cursor.saved.len || stat.id == file.stat()?.id {
             return Ok(false);
         }
-        if !Stamp::from_stat(stat).is_of_the_same_file(cursor.stamp) || !cursor.is_start_of(own, false)? {
+        if !Stamp::from_stat(stat).is_of_the_same_file(cursor.stamp)
+            || !cursor.is_start_of(own, false).unwrap_or(false)
+        {
             return Ok(false);
         }
         let all = cursor.saved.extend(own, stat.len).unwrap_or_default();
