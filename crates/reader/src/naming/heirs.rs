@@ -125,8 +125,11 @@ impl Files<'_> {
         let Some(part) = self.ends_beside(file, end)?.pop() else { return Ok(false) };
         let Some(start) = self.start_of(&part)? else { return Ok(false) };
         let Some((next, _)) = self.successor(end)? else { return Ok(false) };
+        // After a start, a file may be found under its new name just before the one that has taken its old.
+        let was_out_of_sight = start.dot.map(|it| it.life) != end.dot.map(|it| it.life)
+            && start.details.part.is_some_and(|it| it.displaces == Some(Displaces::Unknown));
         Ok(self.is_on_disk_of(&start, end)?
-            || self.is_on_disk_of(end, &start)? && !self.is_later(&start, &next)?)
+            || !was_out_of_sight && self.is_on_disk_of(end, &start)? && !self.is_later(&start, &next)?)
     }
 
     /// The end of the file whose name this part's file began under, if that is another than `end`'s, of the same disk.
