@@ -4,7 +4,7 @@ while it keeps the log, or from a file that is put. That breaks P44. A follower 
 Right: the rows stay hidden, or the read warns. With --control the logger's next file lacks those rows.
 """
 
-# Play: 10 s, race, copied
+# Play: 30 s, race
 
 from _known import *
 
