@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::turns::Turn;
 use super::unheard::may_lose_writes;
+use super::unread::AnnouncedRuns;
 use super::{Admin, AdminError, Cutoff, DeedsOutline, Described, Tally, describe, find_all, names_of};
 use crate::{Error, Result};
 
@@ -144,7 +145,10 @@ impl Admin {
         if needs_proof && !last_to_open.is_empty() {
             return Err(AdminError::LastToOpen(last_to_open.join(" and ")).into());
         }
-        let unsent = self.unsent_of(&roster, &leaving);
+        // A guest has no batches, so its removal waits for no archive.
+        let are_all_guests = leaving.iter().all(|&machine| roster.is_guest(machine));
+        let announced = if are_all_guests { Default::default() } else { self.hear_of(&leaving).await };
+        let unsent = self.unsent_of(&roster, &leaving, &announced);
         if let Some((name, &objects)) = unsent.first_key_value().filter(|_| needs_proof) {
             return Err(AdminError::Unsent { name: name.clone(), objects }.into());
         }
@@ -159,9 +163,6 @@ impl Admin {
             risks.may_lose_writes = may_lose_writes(&roster, &after);
         }
 
-        // A guest has no batches, so its removal waits for no archive.
-        let are_all_guests = leaving.iter().all(|&machine| roster.is_guest(machine));
-        let announced = if are_all_guests { Default::default() } else { self.hear_of(&leaving).await };
         let deeds = roster.deeds_of(&admins);
         let (mut trusted, mut tallies) = (Vec::new(), Vec::new());
         for &machine in &leaving {
@@ -249,10 +250,19 @@ impl Admin {
     }
 
     /// How many objects each of these has waiting, as far as this laptop's outbox or a gateway's last report or letter shows.
-    pub(super) fn unsent_of(&self, roster: &Roster, leaving: &[MachineId]) -> BTreeMap<String, u64> {
+    pub(super) fn unsent_of(
+        &self,
+        roster: &Roster,
+        leaving: &[MachineId],
+        announced: &AnnouncedRuns,
+    ) -> BTreeMap<String, u64> {
         let count = |id| {
             self.driver.with_engine(|it, now| {
-                if id == self.id() { it.status(now).objects.unreplicated } else { it.unsent_of(id, now) }
+                if id == self.id() {
+                    it.status(now).objects.unreplicated
+                } else {
+                    it.unsent_of(id, announced.of(id), now)
+                }
             })
         };
         let unsent = |id| (roster.name_of(id).to_string(), count(id));

@@ -33,7 +33,7 @@ pub(super) const RUNS_AT_ONCE: usize = 32;
 pub(super) struct AnnouncedRuns(BTreeMap<MachineId, Vec<Run>>);
 
 impl AnnouncedRuns {
-    fn of(&self, producer: MachineId) -> impl Iterator<Item = Run> {
+    pub fn of(&self, producer: MachineId) -> impl Iterator<Item = Run> {
         self.0.get(&producer).into_iter().flatten().copied()
     }
 }
