@@ -109,6 +109,7 @@ pub use pins::Pinned;
 pub use pipeline::Step;
 pub use prefetch::AsOf;
 pub use reader::Reader;
+pub use returns::RetractedRows;
 pub use salvage::{ArchiveFolder, Including, Salvage, Salvaged, SalvagedFile};
 pub use survey::{Labels, LeftOut, SuspectFile, SuspectFiles};
 pub use trace::Whereabouts;

@@ -66,9 +66,13 @@ pub enum AdminError {
     )]
     NoticeUnheard,
     #[error(
-        "{admin} is removing {archive}, so nothing was removed here: try again once that has ended. If that command was cut short, `blindmesh drain {archive} --undo` calls it off"
+        "{admin} is removing {archive}, so nothing was removed here: try again once that has ended. If that command was cut short, `blindmesh drain {archive} --undo` ends the wait"
     )]
     OtherRemoval { admin: MachineName, archive: MachineName },
+    #[error(
+        "{admin} may have signed the removal of {archive}, and the mesh could not spare these too, so nothing was removed. Run `blindmesh sync` on {admin}, and `blindmesh drain {archive} --undo` there if {archive} is still a member. Or remove {archive} first"
+    )]
+    RemovalInDoubt { admin: MachineName, archive: MachineName },
     #[error(
         "these archives do not answer, so their copies cannot be counted: {}. Three such, with any that were forced out before, may hold a write that no other knows of. Bring some back first, or add --force",
         .0.join(", ")
@@ -90,6 +94,10 @@ pub enum AdminError {
         "a laptop that removes itself cannot say what stays trusted, so all that {0} wrote would become suspect. Run this on another admin's laptop. Or add --force, and have that admin run `blindmesh vouch {0}`"
     )]
     RetiringItself(String),
+    #[error(
+        "{0} took another gateway's place on the word of an admin that this laptop cannot account for, so it may be a thief's. If it is honest, run `blindmesh keep {0}` first. If not, give --trust-nothing in place of --not-stolen"
+    )]
+    MayBePlanted(String),
     #[error(
         "too few archives would be left answering to hand the list over, since these do not, or cannot write to their disks: {}. Bring them back, or remove them all with --force",
         .0.join(", ")
