@@ -1,4 +1,4 @@
-"""A forced removal that says that nothing was stolen takes its turn, so it does not also go ahead beside a plain one."""
+"""A forced removal that says nothing was stolen takes its turn, so it does not also go ahead beside a plain one."""
 
 # Play: 45 s, race, --not-stolen
 
