@@ -109,6 +109,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Ending a theft](thefts.md) | Six holes around sound cryptography, and a search for the next |
 | [One meaning for each word](one-meaning.md) | Names that have meant two machines, one parser for each kind of input, and keys in what is saved |
 | [Removals of archives take turns](removals-take-turns.md) | How two admins keep from each counting on the archive that the other removes |
+| [Limits that had no test](thieves-with-an-admins-keys.md) | What thieves and liars can still do, and what each fix would take |
 | [Giving up the last copy or key](last-copies.md) | What a removal must prove, and what reads say after one that could not |
 | [What is trusted after a theft](trust.md) | Cutoffs that rest on proof or stop, and deeds that end with their author |
 | [Commands that have ended](ended-commands.md) | One check before every step of a call, fresh facts in one place, and asking about a theft after the removal |
@@ -651,6 +652,16 @@ The open ones are in [the known issues](../README.md#known-issues).
 
 | | |
 |---|---|
+| [fresh1](bug-fresh1-fresh-write-called-gone.md) | A write that had only just landed was called gone |
+| [fresh2](bug-fresh2-read-gives-up-on-an-upgrade.md) | A read gave up while an upgraded mesh made its first list |
+| [gauge1](bug-gauge1-last-sector-of-a-body.md) | Parity did not mend the sector in which a large body ends |
+| [gauge2](bug-gauge2-unreadable-sector-not-mended.md) | Parity did not mend an unreadable sector that it covered only in part |
+| [gauge3](bug-gauge3-rotten-copy-of-a-capsule.md) | Nothing checked the second copy of an outbox's capsule |
+| [gauge4](bug-gauge4-laptop-misses-nothing.md) | A laptop, and `put --wait`, did not miss what every archive had lost |
+| [gauge5](bug-gauge5-follower-never-offers-its-copy.md) | A laptop never sent again what the archives had lost without a trace |
+| [gauge6](bug-gauge6-held-rows-have-no-parity.md) | Rows that waited for the link had no parity |
+| [gauge7](bug-gauge7-rotten-small-file-fails-verify.md) | A rotten small file failed `verify` for good |
+| [gauge9](bug-gauge9-envelopes-alert-stands.md) | A moment without file descriptors left `disk_errors` standing |
 | [judge1](bug-judge1-own-batch-taken-for-another-cards.md) | A gateway takes its own batch for another card's |
 | [judge2](bug-judge2-failed-and-exits-0.md) | `get -r` says that a file has failed, and exits 0 |
 | [K6](bug-K6-rows-that-no-look-saw.md) | Rows that no look saw are lost in silence |
@@ -1095,6 +1106,13 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [yard6](bug-yard6-rescue-after-a-write-off.md) | `recover read` called every archive incomplete after a write-off |
 | [yard7](bug-yard7-retired-gateway-exports-unchecked.md) | A retired gateway exported to a removed laptop |
 | [yard8](bug-yard8-removal-unheard.md) | `removal_unheard` ignored couriers and restarts |
-| [yard9](bug-yard9-export-with-the-node-stopped.md) | `export` leaves new rows behind if the node has stopped |
+| [yard9](bug-yard9-export-with-the-node-stopped.md) | `export` left new rows behind if the node had stopped |
 | [yard10](bug-yard10-proxy-with-a-login.md) | A proxy with a login was accepted, and its password logged |
 | [yard11](bug-yard11-restart-forgets-a-backlog.md) | Restarted archives let a gateway retire with held-back files |
+| [K49](bug-K49-one-loss-stops-every-listing.md) | One gateway's loss stops listings of the whole mesh |
+| [reef4](bug-reef4-rescue-after-archives-were-put-out.md) | A rescue was silent about archives that were put out |
+| [quay3](bug-quay3-mirror-keeps-a-compressed-copy.md) | A mirror kept each compressed copy that had left the listing |
+| [quay4](bug-quay4-compressed-bytes-as-rows.md) | `tail` printed small compressed files as rows |
+| [quay5](bug-quay5-python-reader-writes-a-staged-log-twice.md) | The Python reader wrote a staged log twice |
+| [quay11](bug-quay11-rotation-after-the-first-opening.md) | Python missed a log that was rotated after its first opening |
+| [K50](bug-K50-ls-is-slow-after-a-wipe.md) | `ls` is slow for good after a wipe |

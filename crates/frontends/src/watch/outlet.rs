@@ -155,9 +155,9 @@ impl Outlet for NodeOutlet {
                 },
                 Ok(Read::Partly(reading)) => {
                     left.begun = Some(reading);
-                    left.put_off.push(piece);
+                    left.put_off.push(Piece { is_begun: true, ..piece });
                 }
-                Ok(Read::Changed) => {}
+                Ok(Read::Changed) => restless.extend(piece.is_begun.then_some(piece.name)),
                 Err(error) => trouble.note(&piece.name, error),
             }
         }
@@ -200,6 +200,11 @@ impl Outlet for NodeOutlet {
 
     fn confirmed(&self) -> Confirmed {
         self.node.confirmed()
+    }
+
+    fn take_written_off(&self) -> Vec<Range<u64>> {
+        let is_news = self.node.saver().is_ok_and(|saver| saver.looks().take_write_off());
+        if is_news { self.confirmed().written_off().to_vec() } else { Vec::new() }
     }
 
     fn ask_to_confirm(&self) {

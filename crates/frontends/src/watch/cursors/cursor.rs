@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use std::io;
+use std::time::Instant;
 
 use blindmesh_seal::{Anchor, Displaces, Extent, Lineage, Mark, Priority, Warrant};
 use minicbor::{Decode, Encode};
@@ -59,6 +60,9 @@ pub struct Cursor {
     /// Whether three archives have had all those positions.
     #[cbor(n(48), default)]
     pub is_replicated: bool,
+    /// For each log, the stretch that has the parts which those no longer name. It is only a hint.
+    #[n(59)]
+    pub replicated: Option<Box<[Range<u64>]>>,
     /// Whether the file has left the folder, or another has its name.
     #[cbor(n(10), default)]
     pub is_gone: bool,
@@ -147,6 +151,12 @@ pub struct Cursor {
     /// The log of which it is a compressed copy. Readers are told of that, if it is saved after all.
     #[n(47)]
     pub repeats: Option<u64>,
+    /// The time that its database's own file had at the last snapshot, if its write-ahead log was newer.
+    #[n(56)]
+    pub written_before_its_wal: Option<u64>,
+    /// When a look first found its file as it was last written. `None` if that was before this process began.
+    #[cbor(skip)]
+    pub seen_at: Option<Instant>,
 }
 
 /// How the start of a file was saved.
@@ -308,6 +318,7 @@ impl Cursor {
             unsent_from: 0,
             also_unsent: None,
             is_replicated: false,
+            replicated: None,
             is_gone: false,
             earlier: Earlier::default(),
             habit: None,
@@ -338,6 +349,8 @@ impl Cursor {
             inherits_growth: false,
             is_a_link: false,
             repeats: None,
+            written_before_its_wal: None,
+            seen_at: None,
         }
     }
 
@@ -377,7 +390,9 @@ impl Cursor {
                 Default::default();
             it != self
         };
-        (it.contents.take().is_some()
+        (it.replicated.take().is_some()
+            || it.contents.take().is_some()
+            || it.written_before_its_wal.take().is_some()
             || it.tables.take().is_some()
             || it.unended.take().is_some()
             || it.landmarks.take().is_some()
@@ -448,7 +463,7 @@ impl Cursor {
     ///
     /// The file before it under its name may be lost too, and its word would then fall on a still earlier one.
     pub fn start_over(&mut self) {
-        self.also_unsent = None;
+        (self.also_unsent, self.replicated) = (None, None);
         (self.origin, self.is_announced, self.unsent_until, self.held) = (Origin::Lost, false, None, None);
         (self.displaces, self.is_arriving) = (Some(Displaces::Unknown), true);
     }
