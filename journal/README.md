@@ -652,6 +652,9 @@ The open ones are in [the known issues](../README.md#known-issues).
 
 | | |
 |---|---|
+| [ford1](bug-ford1-no-room-for-parity.md) | A small change was refused for want of room for parity |
+| [ford3](bug-ford3-export-waits-for-a-backlog.md) | `export` waited for the watcher without end |
+| [ford4](bug-ford4-parity-of-a-rotten-base.md) | A delta rested on a base that had rotted before it got parity |
 | [fresh1](bug-fresh1-fresh-write-called-gone.md) | A write that had only just landed was called gone |
 | [fresh2](bug-fresh2-read-gives-up-on-an-upgrade.md) | A read gave up while an upgraded mesh made its first list |
 | [gauge1](bug-gauge1-last-sector-of-a-body.md) | Parity did not mend the sector in which a large body ends |

@@ -6,7 +6,7 @@
 
 **Cause.** Since [loss9](bug-loss9-no-room-for-a-second-copy.md), a delta is saved even if its base's second copy does not fit. The parity that a file gets after ten minutes was not there yet.
 
-**Fix for a bad sector.** A base whose second copy does not fit is given parity at once, and no save takes that room back while a delta needs it (`Outbox::protect_base`). If not even that fits, the file goes whole.
+**Fix for a bad sector.** A base whose second copy does not fit is given parity at once, and no save takes that room back while a delta needs it (`Outbox::protect_base`). If not even that fits, the delta rests on the one copy.
 
 **Cost.** A sixteenth of the base's size, and one reading of it.
 

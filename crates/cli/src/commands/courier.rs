@@ -21,6 +21,8 @@ use crate::output::{self, BAD, COMMAND, GOOD, count, paint, printable, say, say_
 use crate::settings;
 
 const SECTOR_BYTES: u64 = 4096;
+/// A courier cannot stay for a backlog that may take hours to save.
+const LONGEST_LOOK: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Export {
@@ -273,7 +275,11 @@ impl Call for Pack {
         let may_carry_data =
             self.is_offline || node.courier().check_roster(GoOnline::now(node, caller)).await?;
         let looked = match node.saver() {
-            Ok(saver) => saver.looks().ask().ended().await,
+            Ok(saver) => {
+                tokio::time::timeout(LONGEST_LOOK, saver.looks().ask().ended()).await.unwrap_or_else(|_| {
+                    Looked::Failed("the node is still at work on it, so export again later".to_owned())
+                })
+            }
             Err(_) => Looked::NoFolder,
         };
         let output = &mut caller.output;

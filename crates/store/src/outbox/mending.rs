@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use blindmesh_seal::range::GROUP_BYTES;
 use rangemap::RangeSet;
 
+use super::entry::Entry;
 use super::scan::Scan;
 use super::staged::{self, Temporary};
 use super::{DIR, Outbox, capsules, entry};
@@ -90,11 +91,18 @@ impl Outbox {
     pub fn protect_base(&self, position: u64) -> Result<()> {
         self.note_bases(position, [position]);
         let (log, _) = self.view.lock().log_for(position).ok_or(Error::Missing)?;
-        let record_end = self.first_record(position)?.end();
+        let record = self.first_record(position)?;
+        let (record_end, entry) = (record.end(), Entry::decode(record.payload).ok_or(Error::Damaged)?);
         let waiting = self.view.lock().waiting();
         for (file, enough) in [(Waiting::Log(log), record_end), (Waiting::Body(position), 0)] {
             let Some(&size) = waiting.get(&file) else { continue };
             if self.parity_of(file).is_none_or(|it| it.cover.len < enough) {
+                // Parity would only keep damage that is there already.
+                if matches!(file, Waiting::Body(_))
+                    && !self.open_body(&entry).is_ok_and(|it| it.find_harm().is_none())
+                {
+                    return Err(Error::Damaged);
+                }
                 self.write_parity(file, size, 0)?;
                 self.protected.lock().insert(file, Some(size));
             }
@@ -184,7 +192,7 @@ impl Outbox {
     }
 
     fn write_parity(&self, file: Waiting, size: u64, left_free: u64) -> Result<()> {
-        if self.disk.free_bytes()? < left_free + size / 8 {
+        if self.disk.free_bytes()? < left_free + size / 15 {
             return Err(Error::Full);
         }
         let cover = match file {

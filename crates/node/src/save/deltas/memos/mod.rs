@@ -141,12 +141,15 @@ impl Memos {
 
     /// Whether all of these would outlast damage to any one copy. If not, a delta would be less safe than the whole file.
     /// One that is unsent is given a second copy here. One that is replicated must be in the store, to be sent again.
-    /// A card that has no room for the second copy has none for the whole file either, so there it is given parity.
+    /// A card that has no room for the second copy has none for the whole file either, so there it is given parity,
+    /// if that fits.
     pub(super) async fn secure(self: &Arc<Self>, positions: Vec<u64>) -> bool {
         let is_secured = |outbox: &Arc<Outbox>, position| {
             position >= outbox.cursor().position
                 && match outbox.keep_twice(position) {
-                    Err(blindmesh_store::Error::Full) => outbox.protect_base(position).is_ok(),
+                    Err(blindmesh_store::Error::Full) => {
+                        matches!(outbox.protect_base(position), Ok(()) | Err(blindmesh_store::Error::Full))
+                    }
                     kept => kept.is_ok(),
                 }
                 || outbox.has_copy(position)
