@@ -10,7 +10,7 @@
 
 **Options.** To have every holder follow the end of each log would make each one-time stand-in a keeper for good.
 
-**What is left.** A laptop, or a gateway with `--keep all`, names no runs at a visit, and so is not helped.
+**Later.** What this left is fixed too: see [left16](bug-left16-wiped-gateway-that-keeps-all.md).
 
 **Cost.** One more copy of one batch for each earlier card.
 

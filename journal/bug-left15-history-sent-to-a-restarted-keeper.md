@@ -6,6 +6,9 @@
 
 **Cause.** A dark archive's claims do not outlast a restart.
 
-**Not fixed.** A keeper could leave old positions alone while an archive that it has not heard since its start may have them.
+**Fix.** A keeper saves which archives hold the history that it has left to others, and goes by that until each has spoken since its start. The same sync now takes 1,483 bytes.
+To leave all such history alone while any three archives are unheard would have needed no file. But a third are often dark, and a true loss would then wait for archives that never had the data.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Cost.** One more small file, `files/old-holders`, on which no promise rests. As before a restart, if those holders are dead, the gateway's copy is fetched only once they are removed or have been dark for 14 days.
+
+**Test.** `left15` in `testing/known/settled`.

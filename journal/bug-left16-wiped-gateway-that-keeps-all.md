@@ -6,6 +6,8 @@
 
 **Cause.** Such a gateway names no runs at a visit, so an archive that is no keeper does not know which batch to fetch for it.
 
-**Not fixed.** It could name its own runs too.
+**Fix.** A visit that names no runs still says how far the disk has signed in each log. The archive now goes by those ends to tell which logs are another disk's.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Cost.** One more copy of one batch for each earlier disk of such a machine.
+
+**Test.** `left16` in `testing/known/settled`.

@@ -8,7 +8,7 @@
 
 **Fix.** It leaves what is outside its share to the dark archives that claim it, for as long as their copies count. The same sync now takes 1,550 bytes.
 
-**What is left.** Claims do not outlast a restart, so a keeper that restarts during the outage still asks for the history.
+**Later.** What this left is fixed too: see [left15](bug-left15-history-sent-to-a-restarted-keeper.md).
 
 **Cost.** If all those holders are dead, the gateway's copy is fetched only once they are removed, or have been dark for 14 days.
 

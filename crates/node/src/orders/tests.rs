@@ -329,10 +329,7 @@ fn with_no_clock_one_archive_suspends_an_order_and_another_ends_it_even_after_a_
     let settings = vec![Setting { key: BUDGET, value: Value::Bytes(None) }];
     let (id, task) =
         (OrderId { author: key("ada").id(), serial: 1 }, Task::Set { settings, for_s: Some(9_000) });
-    weir.take(&Mail::sign(
-        &signer("ada"),
-        Paper::Order(sealed("weir", id, Instruction { given_at_s: 1, precedence: 0, task })),
-    ));
+    weir.take(&signed("ada", sealed("weir", id, Instruction { given_at_s: 1, precedence: 0, task })));
     let ordered = weir.standing.values();
     let mut start_and_hear = |told: Option<(&str, u64)>| {
         let mut timer = Timer::default();

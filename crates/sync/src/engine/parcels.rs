@@ -130,7 +130,7 @@ impl Engine {
     ) {
         known.runs.retain(|run| run.start < run.end);
         known.runs.truncate(RUNS_PER_PRODUCER);
-        let runs = known.runs.clone();
+        let (runs, ends) = (known.runs.clone(), known.ends());
         let Some(open) = self.conns.get(visitor.conn) else { return };
         let heads = open.their_heads.clone().unwrap_or_default();
         self.sightings.sight(cx!(self), visitor.id, heads);
@@ -139,6 +139,7 @@ impl Engine {
         if runs.iter().any(|run| !self.follower.claims().has_live_copies(visitor.id, &run.positions())) {
             self.follower.ask_about(cx!(self), visitor.id);
         }
+        self.follower.on_visit(cx!(self), visitor.id, &ends);
         self.follower.on_offer(cx!(self), visitor.conn, runs);
         self.welcome_visitors();
     }

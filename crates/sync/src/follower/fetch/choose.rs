@@ -13,7 +13,7 @@ use super::{Choice, Fetcher, View};
 use crate::cx::Cx;
 use crate::follower::forks::all_that_counts;
 use crate::follower::need::{Need, Ours, depths};
-use crate::follower::{Claims, is_partial};
+use crate::follower::{Claims, Share, is_partial};
 use crate::limits::{ALARM_GRACE, COPIES, RECEIPTS_DUE, RELAY_GRACE, WANTS};
 use crate::wire::Lane;
 use crate::{ConnId, Now};
@@ -293,9 +293,7 @@ impl Fetcher {
 
     /// The last resort: the producer's own radio, for what no live archive has.
     fn choose_offer(&mut self, cx: &mut Cx, view: &View, producer: MachineId) -> Option<Choice> {
-        let Some((conn, run, need)) =
-            self.offer_of(cx, view.claims, view.share.wanted(cx, producer), producer)
-        else {
+        let Some((conn, run, need)) = self.offer_of(cx, view.claims, Some(view.share), producer) else {
             if self.pending.get(&producer)?.claimers.is_empty() {
                 self.pending.remove(&producer);
             }
@@ -315,7 +313,7 @@ impl Fetcher {
         &self,
         cx: &mut Cx,
         claims: &Claims,
-        wanted: Option<&RangeSet<u64>>,
+        share: Option<&Share>,
         producer: MachineId,
     ) -> Option<(ConnId, Run, Need)> {
         if is_partial(cx) && !cx.shares.is_keeper(producer, cx.me()) {
@@ -331,13 +329,10 @@ impl Fetcher {
                 .flat_map(|(_, runs)| runs)
                 .for_each(|run| gaps.remove(run.positions()));
             // History that is no part of our share is worth the radio only once its holders have lost it.
-            if let Some(wanted) = wanted {
-                let counts = |id| cx.shares.archive(id).is_some_and(|it| it.counts);
-                let holders = claims.claimers_of(producer).filter(|&(id, _)| counts(id));
-                for run in holders.flat_map(|(id, _)| claims.runs(id, producer)) {
-                    wanted.gaps(&run.positions()).for_each(|positions| gaps.remove(positions));
-                }
-            }
+            share
+                .into_iter()
+                .flat_map(|it| it.left_to_others(cx, claims, producer))
+                .for_each(|positions| gaps.remove(positions));
             // The producer has no seal for these, so a second copy would be no better than the first.
             cx.store
                 .unkeyed(producer)

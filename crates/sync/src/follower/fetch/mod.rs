@@ -205,7 +205,7 @@ impl Fetcher {
 
     pub fn needs_mending_by(&self, cx: &mut Cx, claims: &Claims, share: &Share, producer: MachineId) -> bool {
         self.pending.get(&producer).is_some_and(|pending| pending.fruitless.is_empty())
-            && self.offer_of(cx, claims, share.wanted(cx, producer), producer).is_some()
+            && self.offer_of(cx, claims, Some(share), producer).is_some()
     }
 
     fn consider_offer(&mut self, cx: &mut Cx, claims: &Claims, producer: MachineId) {

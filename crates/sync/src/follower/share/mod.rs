@@ -5,6 +5,7 @@
 //! `stretches` cuts a log where its holders change, and `outlook` is what operators are shown.
 
 mod memory;
+mod old_holders;
 mod outlook;
 mod repair;
 mod reports;
@@ -21,6 +22,7 @@ use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
 use self::memory::Memory;
+use self::old_holders::OldHolders;
 use self::repair::{Repair, Scene};
 use self::reports::{Reports, Unfit, too_large};
 use self::stretches::{Claim, Stretch};
@@ -49,6 +51,7 @@ pub(crate) struct Share {
     pub(super) reports: Reports,
     /// For each producer that this archive keeps, what other archives had when it began to. All else is new.
     old: BTreeMap<MachineId, Vec<Range<u64>>>,
+    old_holders: OldHolders,
     /// The ends of the logs of a visitor's other disks, which we need in order to show it those.
     to_show: BTreeMap<MachineId, Vec<Range<u64>>>,
     /// Only for the producers that are short of copies.
@@ -70,6 +73,7 @@ impl Share {
     pub fn start(&mut self, cx: &mut Cx) {
         if cx.role == Role::Archive {
             (self.memory, self.old) = (Memory::load(cx), cx.load_state(KEPT_FILE));
+            self.old_holders = OldHolders::load(cx);
             self.wanted = self.old.iter().map(|(&producer, old)| (producer, all_but(old))).collect();
         }
     }
@@ -79,15 +83,28 @@ impl Share {
         is_partial(cx).then(|| self.wanted.get(&producer).unwrap_or(&NOTHING))
     }
 
-    /// A producer that has copies of these runs has come to us. Its keepers may be out of its reach, and unless somebody
+    /// The history that is no part of our share, and that an archive whose copies count has, though it may be dark.
+    pub fn left_to_others(&self, cx: &Cx, claims: &Claims, producer: MachineId) -> Vec<Range<u64>> {
+        let Some(wanted) = self.wanted(cx, producer) else { return Vec::new() };
+        let of = |id| claims.runs(id, producer).iter().map(move |run| (id, run.positions()));
+        let held = claims
+            .claimers_of(producer)
+            .flat_map(|(id, _)| of(id))
+            .chain(self.old_holders.unheard(claims, producer));
+        held.filter(|&(id, _)| cx.shares.archive(id).is_some_and(|it| it.counts))
+            .flat_map(|(_, positions)| Vec::from_iter(wanted.gaps(&positions)))
+            .collect()
+    }
+
+    /// A producer whose own logs end at these positions has come to us. Its keepers may be out of its reach, and unless somebody
     /// shows it where its other disks' logs end, nothing that it saves is proved later than those.
-    pub fn on_visit(&mut self, cx: &Cx, claims: &Claims, producer: MachineId, its_own: &[Run]) {
+    pub fn on_visit(&mut self, cx: &Cx, claims: &Claims, producer: MachineId, its_ends: &[u64]) {
         if !is_partial(cx) || cx.shares.is_keeper(producer, cx.me()) {
             return;
         }
         let is_another_disks = |log: &Range<u64>| {
-            let mut beside = its_own.iter().filter(|run| Priority::at(run.start) == Priority::at(log.start));
-            !its_own.is_empty() && beside.all(|run| run.end.abs_diff(log.end) > SAME_OUTBOX)
+            let mut beside = its_ends.iter().filter(|&&end| Priority::at(end) == Priority::at(log.start));
+            !its_ends.is_empty() && beside.all(|end| end.abs_diff(log.end) > SAME_OUTBOX)
         };
         let logs = replicated_logs(&stretches::of(claims, producer)).into_iter().filter(is_another_disks);
         let ends = Vec::from_iter(logs.take(RUNS_PER_PRODUCER).map(|log| log.end - 1..log.end));
@@ -164,7 +181,7 @@ impl Share {
         if is_partial(cx) {
             due = self.due_for_review(cx, claims);
         } else {
-            (self.old, self.repairs, self.wanted) = Default::default();
+            (self.old, self.old_holders, self.repairs, self.wanted) = Default::default();
         }
         self.next_review = cx.now + REVIEW_EVERY + REVIEW_PAUSE_PER_PRODUCER * saturating_u32(due.len());
         self.reviews += 1;
@@ -190,6 +207,7 @@ impl Share {
             (self.wanted, changed) = Default::default();
         }
         cx.save_state_if_changed(KEPT_FILE, &self.old);
+        self.old_holders.save(cx);
         Some(changed)
     }
 
@@ -216,6 +234,7 @@ impl Share {
         } else {
             self.old.remove(&producer);
         }
+        self.old_holders.review(claims, producer, self.old.get(&producer).map_or(&[], Vec::as_slice));
 
         let target = self.memory.target();
         let scene =
