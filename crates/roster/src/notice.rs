@@ -72,17 +72,23 @@ impl Roster {
         )
     }
 
-    /// The notices that their own authors have not ended, each with those of its archives that are still members.
+    /// The notices that their own authors have not ended, each with those of its archives whose removal has yet to come.
     fn notices(&self) -> impl Iterator<Item = Standing<'_>> {
-        let all = || self.graph().records().filter_map(|(_, it)| Some((it, it.notice()?)));
+        let graph = self.graph();
+        let all = || graph.records().filter_map(|(index, it)| Some((index, it, it.notice()?)));
         let mut enders = BTreeMap::<_, BTreeSet<_>>::new();
-        for (record, notice) in all() {
+        for (_, record, notice) in all() {
             notice.ends.iter().for_each(|&it| _ = enders.entry(it).or_default().insert(record.author()));
         }
-        all().filter(|(record, _)| self.is_admin(record.author())).filter_map(move |(record, notice)| {
+        all().filter(|it| self.is_admin(it.1.author())).filter_map(move |(index, record, notice)| {
+            // A restatement can bring the archive back.
+            let is_its =
+                |removal| graph.record(removal).author() == record.author() && !graph.saw(index, removal);
+            let is_awaited = |&archive: &MachineId| {
+                self.member(archive).is_some() && !graph.removals_of(archive).any(is_its)
+            };
+            let archives = Vec::from_iter(notice.archives.iter().copied().filter(is_awaited));
             let enders = enders.get(&record.id());
-            let archives =
-                Vec::from_iter(notice.archives.iter().copied().filter(|&it| self.member(it).is_some()));
             let has_ended = archives.is_empty() || enders.is_some_and(|it| it.contains(&record.author()));
             (!has_ended).then(|| Standing { record, archives, is_set_aside: enders.is_some() })
         })

@@ -94,10 +94,8 @@ def possible_losses(roster, producer: bytes) -> list[bool]:
             continue
         last = notes[gone[2]]
         came_later = all(roster.seen(it, last) for it in roster.grants[producer])
-        removals = [it for it in roster.removals if producer in it.trusts]
-        had_left = roster.standing(producer) != "member" and any(roster.seen(note, it) for it in removals)
         is_written_off = derive("blindmesh/8 possible loss", last.id + producer) in roster.retracted()
-        if not (came_later or had_left or is_written_off):
+        if not (came_later or is_written_off):
             found.append(last.unheard.was_certain)
     return found
 

@@ -70,9 +70,9 @@ pub enum AdminError {
     )]
     OtherRemoval { admin: MachineName, archive: MachineName },
     #[error(
-        "{admin} may have signed the removal of {archive}, and the mesh could not spare these too, so nothing was removed. Run `blindmesh sync` on {admin}, and `blindmesh drain {archive} --undo` there if {archive} is still a member. Or remove {archive} first"
+        "{admin} may have signed the removal of {archives}, and it is not safe for these to go at the same time, so nothing was removed. Run `blindmesh sync` on {admin}, and `blindmesh drain NAME --undo` there for one that is still a member. Or remove {archives} first"
     )]
-    RemovalInDoubt { admin: MachineName, archive: MachineName },
+    RemovalInDoubt { admin: MachineName, archives: String },
     #[error(
         "these archives do not answer, so their copies cannot be counted: {}. Three such, with any that were forced out before, may hold a write that no other knows of. Bring some back first, or add --force",
         .0.join(", ")

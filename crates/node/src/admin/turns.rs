@@ -10,7 +10,7 @@ use blindmesh_sync::quorum::Roll;
 use tokio::time::{Instant, sleep};
 
 use super::copies::LEAST_WAIT;
-use super::{Admin, AdminError, LOOK};
+use super::{Admin, AdminError, LOOK, names_of};
 use crate::{Error, Result};
 
 /// A removal that waits for its turn.
@@ -70,13 +70,13 @@ impl Admin {
         let roster = self.driver.roster();
         let mut doubts = roster.removals_in_doubt();
         doubts.retain(|(admin, archive)| *admin != self.id() && !leaving.contains(archive));
-        let Some(&(admin, archive)) = doubts.first() else { return Ok(()) };
+        let Some(&(admin, _)) = doubts.first() else { return Ok(()) };
         let all = BTreeSet::from_iter(doubts.iter().map(|it| it.1).chain(leaving.iter().copied()));
         match self.check_removal(&Vec::from_iter(all), timeout).await {
             Ok(archives) if archives.len() < COPIES => Ok(()),
             Ok(_) | Err(Error::Admin(_)) => {
-                let (admin, archive) = (roster.name_of(admin), roster.name_of(archive));
-                Err(AdminError::RemovalInDoubt { admin, archive }.into())
+                let archives = names_of(&roster, doubts.iter().map(|it| it.1)).join(" ");
+                Err(AdminError::RemovalInDoubt { admin: roster.name_of(admin), archives }.into())
             }
             Err(error) => Err(error),
         }

@@ -331,15 +331,18 @@ fn with_no_clock_one_archive_suspends_an_order_and_another_ends_it_even_after_a_
         (OrderId { author: key("ada").id(), serial: 1 }, Task::Set { settings, for_s: Some(9_000) });
     weir.take(&signed("ada", sealed("weir", id, Instruction { given_at_s: 1, precedence: 0, task })));
     let ordered = weir.standing.values();
-    let mut start_and_hear = |told: Option<(&str, u64)>| {
+    let mut start_and_hear = |told: &[(&str, u64)]| {
         let mut timer = Timer::default();
-        told.into_iter().for_each(|(archive, time)| timer.hear(key(archive).id(), at(time)));
+        told.iter().for_each(|&(archive, time)| timer.hear(key(archive).id(), at(time)));
         let has_ended = timer.time_left(&weir.standing.open()[0], at(0)) == Some(Duration::ZERO);
         weir.standing.suspend(|it| timer.suspender(it, at(0)));
         (weir.standing.values() == ordered, has_ended)
     };
-    let fast = Some(("fast", 99_000));
-    assert_eq!([fast, None, fast].map(&mut start_and_hear), [(false, false); 3]);
-    assert_eq!(start_and_hear(Some(("right", 2_000))), (true, false));
-    assert_eq!([fast, Some(("third", 99_000))].map(start_and_hear), [(false, false), (false, true)]);
+    let (fast, right) = (("fast", 99_000), ("right", 2_000));
+    for told in [&[fast][..], &[], &[fast], &[right], &[fast, right]] {
+        assert_eq!(start_and_hear(told), (false, false));
+    }
+    assert_eq!(start_and_hear(&[right, ("third", 2_000)]), (true, false));
+    assert_eq!(start_and_hear(&[fast]), (false, false));
+    assert_eq!(start_and_hear(&[("third", 99_000)]), (false, true));
 }

@@ -14,7 +14,7 @@ const UNSAVED_SHARE: u32 = 4;
 const LEAST_SHARE: u32 = 1000;
 const LEAST_STEPS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
 const LONGEST_STEP: Duration = Duration::from_secs(3600);
-/// To ask another archive for the time ends a session, so it is done no more often than this.
+/// To ask another archive for the time ends a session, so each is left no more often than this.
 const DOUBT_EVERY: Duration = Duration::from_secs(3600);
 
 /// Its times are since 1970. Each `clock` is the gateway's own, or a courier's if that is further on.
@@ -25,7 +25,9 @@ pub(super) struct Timer {
     last_told: Option<(MachineId, Duration)>,
     /// Two archives, one after the other, have said that it is this late.
     agreed: Duration,
-    doubted_at: Option<Instant>,
+    /// What the archive before the last one told.
+    told_before: Option<Duration>,
+    doubted_at: BTreeMap<MachineId, Instant>,
 }
 
 impl Timer {
@@ -37,8 +39,13 @@ impl Timer {
     }
 
     pub fn hear(&mut self, archive: MachineId, time: Duration) {
-        if let Some((_, before)) = self.last_told.replace((archive, time)).filter(|it| it.0 != archive) {
-            self.agreed = before.min(time);
+        match self.last_told.replace((archive, time)) {
+            Some((other, before)) if other != archive => {
+                (self.agreed, self.told_before) = (before.min(time), Some(before))
+            }
+            // Its clock has gone back, and the other's word is too old to bear that out.
+            Some((_, before)) if time < before => self.told_before = None,
+            _ => {}
         }
     }
 
@@ -49,20 +56,25 @@ impl Timer {
     }
 
     /// The archive whose word suspends an order. That is enough only against a clock by which the order has yet to be given.
+    /// It stands until two archives in turn say that time is left.
     pub fn suspender(&self, order: &OpenOrder, clock: Duration) -> Option<MachineId> {
-        match self.last_told {
-            _ if clock.as_secs() >= order.instruction.given_at_s => None,
-            Some((archive, time)) => (self.left_at(order, time) == Some(Duration::ZERO)).then_some(archive),
-            None => order.suspended_by,
+        let is_up = |time| self.left_at(order, time) == Some(Duration::ZERO);
+        if order.suspended_by.is_none() {
+            let told =
+                self.last_told.filter(|it| clock.as_secs() < order.instruction.given_at_s && is_up(it.1));
+            return told.map(|it| it.0);
         }
+        let is_overruled =
+            self.told_before.zip(self.last_told).is_some_and(|(before, last)| !is_up(before.max(last.1)));
+        order.suspended_by.filter(|_| !is_overruled)
     }
 
-    /// The archive that alone says that the time of one of these is up, if another is to be asked now.
+    /// The last archive to tell the time, if another is to be asked now: it alone says that an order's time is up, or is not.
     pub fn doubt(&mut self, open: &[OpenOrder]) -> Option<MachineId> {
-        let (archive, time) =
-            self.last_told.filter(|_| self.doubted_at.is_none_or(|at| at.elapsed() >= DOUBT_EVERY))?;
-        open.iter().find(|it| self.left_at(it, time) == Some(Duration::ZERO))?;
-        self.doubted_at = Some(Instant::now());
+        self.doubted_at.retain(|_, at| at.elapsed() < DOUBT_EVERY);
+        let (archive, time) = self.last_told.filter(|it| !self.doubted_at.contains_key(&it.0))?;
+        open.iter().find(|it| it.suspended_by.is_some() || self.left_at(it, time) == Some(Duration::ZERO))?;
+        self.doubted_at.insert(archive, Instant::now());
         Some(archive)
     }
 
