@@ -8,6 +8,6 @@
 
 **Fix.** It stands until two archives in turn say that time is left. The gateway asks a third when the second disagrees, and leaves each archive for that at most once an hour.
 
-**Cost.** A gateway that hears only one archive in each life never lifts a false suspension. That is no worse than before, when the order ended.
+**Cost.** A gateway that hears only one archive in each life, or only one beside the fast one, does not lift a false suspension. That is no worse than before, when the order ended.
 
 **Test.** `sluice4` in `testing/known/settled`.
