@@ -6,9 +6,10 @@
 
 **Cause.** A dark archive's claims do not outlast a restart.
 
-**Fix.** A keeper saves which archives hold the history that it has left to others, and goes by that until each has spoken since its start. The same sync now takes 1,483 bytes.
-To leave all such history alone while any three archives are unheard would have needed no file. But a third are often dark, and a true loss would then wait for archives that never had the data.
+**Fix.** A keeper saves what each archive last claimed of the positions that are older than its share. After a start, that stands in for the claims of an archive that has not been heard yet, and only in the choice of what to ask of the radio.
 
-**Cost.** One more small file, `files/old-holders`, on which no promise rests. As before a restart, if those holders are dead, the gateway's copy is fetched only once they are removed or have been dark for 14 days.
+**Options.** It could leave old positions alone while any archive is unheard, and save nothing. But one unrelated dark archive would then hold up the mending of a true loss for 14 days.
 
-**Test.** `left15` in `testing/known/settled`.
+**Cost.** An archive has one more small state file, `old-holders`. If those holders are all dead, a restart no longer cuts short the wait that tide9's fix brought.
+
+**Test.** Its script in `testing/known/settled`, which failed before.

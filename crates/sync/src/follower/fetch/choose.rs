@@ -13,7 +13,8 @@ use super::{Choice, Fetcher, View};
 use crate::cx::Cx;
 use crate::follower::forks::all_that_counts;
 use crate::follower::need::{Need, Ours, depths};
-use crate::follower::{Claims, Share, is_partial};
+use crate::follower::share::Share;
+use crate::follower::{Claims, is_partial};
 use crate::limits::{ALARM_GRACE, COPIES, RECEIPTS_DUE, RELAY_GRACE, WANTS};
 use crate::wire::Lane;
 use crate::{ConnId, Now};
@@ -329,10 +330,9 @@ impl Fetcher {
                 .flat_map(|(_, runs)| runs)
                 .for_each(|run| gaps.remove(run.positions()));
             // History that is no part of our share is worth the radio only once its holders have lost it.
-            share
-                .into_iter()
-                .flat_map(|it| it.left_to_others(cx, claims, producer))
-                .for_each(|positions| gaps.remove(positions));
+            for positions in share.into_iter().flat_map(|it| it.left_to_others(cx, claims, producer)) {
+                gaps.remove(positions);
+            }
             // The producer has no seal for these, so a second copy would be no better than the first.
             cx.store
                 .unkeyed(producer)
