@@ -2,7 +2,7 @@
 
 **Who found it.** A model that ran `blindmesh-histories --rows --many-cursors 2`, in which a scan takes up one file.
 
-**How it showed.** 55 of the first 400 seeds failed, each with a row listed twice and no warning. In 48, `rain.log` was copied and truncated. The other seven were renames. The first failure ends a history, so those said nothing of lost rows. With the new `--past-doubles`, two seeds of the first 2,000 or so failed: 779 hid a row, and 1667 saved half of one in silence.
+**How it showed.** 55 of the first 400 seeds failed, each with a row listed twice and no warning. In 48, `rain.log` was copied and truncated. The other seven were renames. The first failure ends a history, so those said nothing of lost rows. With the new `--past-doubles`, two seeds of the first 3,700 failed: 779 hid a row, and 1667 saved half of one in silence.
 
 **Cause.** There were three.
 
@@ -13,3 +13,5 @@
 **Fix.** An heir that was merged now hides a file only if each file that has its rows ends later than that one. So hiding always leads to a later file, and cannot go round. The half row is marked by the same rule as in a file that is still there. The model forbids half a row even with a warning, so seed 1667 still fails. **The doubles are not fixed.**
 
 **Test.** `a_merge_that_an_old_card_repeats_hides_no_later_copy` plays seed 779, and `half_a_row_that_is_saved_after_its_file_has_gone_says_so` has the mark.
+
+**One more double** showed with no crowd, in `--rows --replay 100235`, before these fixes and after. A file was renamed onto an empty one while the gateway was off, and was listed under both names. It is not fixed.

@@ -10,4 +10,4 @@ That file was looked for once it was saved, but by then it had the stamp of its 
 
 **Fix.** A dated file that is known to be deleted goes by its last write. Every byte is compared, as for any merge.
 
-**Test.** Its script in `testing/known/settled`.
+**Test.** `a_table_that_is_merged_while_it_awaits_its_turn_is_listed_once`. Its script is a race, which did not show the bug in two tries before the fix either.

@@ -110,6 +110,39 @@ pub struct Stillness {
 }
 
 impl Stillness {
+    /// Its time is kept as a count from `epoch`. They are never all zero.
+    pub fn to_words(self, epoch: Instant) -> [u64; 4] {
+        let is_before = self.since < epoch;
+        let apart = self.since.max(epoch) - self.since.min(epoch);
+        let flags =
+            [true, is_before, self.is_unchecked, self.has_rows, self.awaits_finish, self.has_unended_row];
+        [
+            flags.into_iter().rfold(0, |bits, flag| bits << 1 | u64::from(flag)),
+            self.stamp_digest,
+            apart.as_nanos().try_into().unwrap_or(u64::MAX),
+            self.compared_at.map_or(0, NonZero::get),
+        ]
+    }
+
+    pub fn from_words(
+        [flags, stamp_digest, apart_ns, compared_at]: [u64; 4],
+        epoch: Instant,
+    ) -> Option<Self> {
+        let [is_some, is_before, is_unchecked, has_rows, awaits_finish, has_unended_row] =
+            std::array::from_fn(|bit| flags >> bit & 1 == 1);
+        let (apart, compared_at) = (Duration::from_nanos(apart_ns), NonZero::new(compared_at));
+        let since = if is_before { epoch.checked_sub(apart) } else { epoch.checked_add(apart) }?;
+        is_some.then_some(Self {
+            stamp_digest,
+            since,
+            compared_at,
+            is_unchecked,
+            has_rows,
+            awaits_finish,
+            has_unended_row,
+        })
+    }
+
     /// The file as the last scan would have left it, if it has not changed.
     pub fn recall(&self, stamp: Stamp, now: Instant, finished_after: Duration) -> Option<Found> {
         let compared_at = self.compared_at.map(|ns| Duration::from_nanos(ns.get()));

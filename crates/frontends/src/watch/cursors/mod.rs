@@ -5,12 +5,14 @@
 
 mod cursor;
 pub mod resting;
+pub mod shelf;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use blindmesh_platform::files::{FileExt, is_bad_inode, open_private, sync_dir};
 use minicbor::bytes::ByteArray;
@@ -52,7 +54,7 @@ pub struct Losses {
 /// The cursors, by the number of its file.
 pub struct Cursors {
     path: PathBuf,
-    file: File,
+    file: Arc<File>,
     sync: Fsync,
     /// Each with its slot. Slot 0 is for the losses.
     all: BTreeMap<u64, (u64, Box<Cursor>)>,
@@ -79,7 +81,9 @@ impl Cursors {
         for folder in dir.ancestors().take(2) {
             sync_dir(folder)?;
         }
-        let (all, resting, losses, free_slots, dirty, needs_sync, is_unsound) = Default::default();
+        let file = Arc::new(file);
+        let resting = Resting::new(file.clone(), dir, many);
+        let (all, losses, free_slots, dirty, needs_sync, is_unsound) = Default::default();
         let slots = (file.metadata()?.len() / SLOT_BYTES as u64).max(1);
         let mut cursors = Self {
             path,
@@ -135,7 +139,7 @@ impl Cursors {
     }
 
     pub fn has(&self, number: u64) -> bool {
-        self.all.contains_key(&number) || self.resting.has(number)
+        self.all.contains_key(&number) || self.resting.key_of(number).is_some()
     }
 
     /// Those that do not rest.
@@ -233,16 +237,16 @@ impl Cursors {
         // One that is left over may be on a bad sector too.
         fs::remove_file(&draft).or_else(crate::watch::files::unless_gone)?;
         let mut writer = BufWriter::new(open_private(&draft)?);
-        let resting: BTreeSet<_> = self.resting.slots().collect();
         for slot in 0..self.slots {
-            let kept = resting.contains(&slot).then(|| read_slot(&self.file, slot).ok()?).flatten();
+            let kept = self.resting.has_slot(slot).then(|| read_slot(&self.file, slot).ok()?).flatten();
             let number = numbers.get(&slot).copied();
             writer.write_all(&kept.map_or_else(|| self.bytes_of(slot, number), |it| it.encode())?)?;
         }
         let file = writer.into_inner()?;
         file.sync_data()?;
         fs::rename(draft, &self.path)?;
-        self.file = file;
+        self.file = Arc::new(file);
+        self.resting.shelf.slots_file = self.file.clone();
         self.path.parent().map_or(Ok(()), sync_dir)
     }
 

@@ -1,41 +1,52 @@
 //! Cursors that are left on the disk while nothing happens to their files, since a gateway has no room for all of a large folder.
 //!
-//! Only enough stays in memory to know when one must be woken. Nothing else sees a cursor that rests.
+//! Only enough is kept at hand to know when one must be woken. Nothing else sees a cursor that rests.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BinaryHeap;
+use std::fs::File;
 use std::num::NonZero;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Instant;
 
 use blindmesh_platform::files::FileExt;
 
+use super::shelf::{Bits, Shelf};
 use super::{Cursor, Cursors, NameHash, SLOT_BYTES, Slot, read_slot};
 use crate::watch::files::Stamp;
 use crate::watch::found::Stillness;
 
 /// How many more cursors are kept than the folder has ever had files.
 const MAX_GONE: usize = 4096;
+/// So many times as many rest in memory as may be awake.
+const IN_MEMORY_FACTOR: u64 = 16;
+pub(super) const REST_BYTES: usize = 72;
 
 /// The start of a name's hash. Of two names that share one, only one rests.
 pub type Key = u64;
 
-#[derive(Default)]
 pub struct Resting {
-    all: BTreeMap<Key, Rest>,
-    numbers: BTreeSet<u64>,
+    pub(in crate::watch) shelf: Shelf,
+    /// Those whose files the listing that is under way has found.
+    listed: Bits,
+    gone: Bits,
+    unsent: Bits,
+    /// Those whose files have a last row that has not ended.
+    unended: Bits,
     /// The most files that the folder has been seen to have.
     most_present: Option<usize>,
 }
 
 pub struct Rest {
-    number: u64,
-    slot: u32,
+    pub key: Key,
+    pub(super) number: u64,
+    pub(super) slot: u32,
     unsent_until: Option<NonZero<u64>>,
     /// The end of its file's inode number.
     pub inode: u32,
     stamp_digest: u16,
     /// `None` if its file is to be looked at as soon as may be.
     pub stillness: Option<Stillness>,
-    /// Whether the listing that is under way has found its file.
-    pub is_listed: bool,
     /// If its file has gone: when that last changed, in seconds.
     pub gone: Option<NonZero<u32>>,
 }
@@ -45,6 +56,21 @@ pub fn key_of(name: NameHash) -> Key {
 }
 
 impl Rest {
+    /// `None` if the cursor has no name.
+    pub(super) fn of(number: u64, slot: u32, cursor: &Cursor, stillness: Option<Stillness>) -> Option<Self> {
+        let changed_s = u32::try_from(cursor.stamp.changed().0).ok().and_then(NonZero::new);
+        Some(Self {
+            key: key_of(cursor.name?),
+            number,
+            slot,
+            unsent_until: cursor.unsent_end().and_then(NonZero::new),
+            inode: cursor.stamp.short_inode(),
+            stamp_digest: cursor.stamp.short_digest(),
+            stillness,
+            gone: cursor.is_gone.then(|| changed_s.unwrap_or(NonZero::<u32>::MIN)),
+        })
+    }
+
     /// Whether its cursor is likely to have this stamp.
     pub fn is_likely_of(&self, stamp: Stamp) -> bool {
         self.stamp_digest == stamp.short_digest()
@@ -53,42 +79,88 @@ impl Rest {
     pub fn unsent_until(&self) -> Option<u64> {
         self.unsent_until.map(NonZero::get)
     }
+
+    pub(super) fn encode(&self, epoch: Instant) -> [u8; REST_BYTES] {
+        let halves = u64::from(self.gone.map_or(0, NonZero::get)) << 32 | u64::from(self.inode);
+        let own = [self.key, self.number, self.unsent_until().unwrap_or(0), halves, self.stamp_digest.into()];
+        let words = own.into_iter().chain(self.stillness.map_or([0; 4], |it| it.to_words(epoch)));
+        let mut bytes = [0; REST_BYTES];
+        bytes.as_chunks_mut().0.iter_mut().zip(words).for_each(|(place, word)| *place = word.to_le_bytes());
+        bytes
+    }
+
+    #[expect(clippy::cast_possible_truncation, reason = "each was as narrow before")]
+    pub(super) fn decode(slot: u32, bytes: &[u8; REST_BYTES], epoch: Instant) -> Self {
+        let [key, number, unsent_until, halves, stamp_digest, stillness @ ..]: [u64; 9] =
+            std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
+        Self {
+            key,
+            number,
+            slot,
+            unsent_until: NonZero::new(unsent_until),
+            inode: halves as u32,
+            stamp_digest: stamp_digest as u16,
+            stillness: Stillness::from_words(stillness, epoch),
+            gone: NonZero::new((halves >> 32) as u32),
+        }
+    }
 }
 
 impl Resting {
-    pub(super) fn slots(&self) -> impl Iterator<Item = u64> {
-        self.all.values().map(|rest| rest.slot.into())
+    pub(super) fn new(slots_file: Arc<File>, scratch: &Path, many: usize) -> Self {
+        let shelf =
+            Shelf::new(slots_file, scratch.to_owned(), (many as u64).saturating_mul(IN_MEMORY_FACTOR));
+        let (listed, gone, unsent, unended) = Default::default();
+        Self { shelf, listed, gone, unsent, unended, most_present: None }
     }
 
-    pub(super) fn has(&self, number: u64) -> bool {
-        self.numbers.contains(&number)
+    pub(super) fn has_slot(&self, slot: u64) -> bool {
+        u32::try_from(slot).is_ok_and(|slot| self.shelf.live.has(slot))
     }
 
     pub fn key_of(&self, number: u64) -> Option<Key> {
-        let mut all = self.has(number).then(|| self.all.iter())?;
-        all.find(|(_, rest)| rest.number == number).map(|(&key, _)| key)
+        self.shelf.find(number, |rest| rest.number == number).map(|rest| rest.key)
     }
 
     /// Whether the file of one of them may have this inode.
     pub fn may_have(&self, stamp: Stamp) -> bool {
-        self.all.values().any(|rest| rest.gone.is_none() && rest.inode == stamp.short_inode())
+        self.shelf.among(&self.shelf.live.without(&self.gone)).any(|rest| rest.inode == stamp.short_inode())
     }
 
     /// How many of their files have a last row that has not ended.
     pub fn unended(&self) -> u64 {
-        self.all.values().filter(|rest| rest.stillness.is_some_and(|it| it.has_unended_row)).count() as u64
+        self.unended.count() as u64
     }
 
-    pub fn get(&self, key: Key) -> Option<&Rest> {
-        self.all.get(&key)
+    pub fn get(&self, key: Key) -> Option<Rest> {
+        self.shelf.find(key, |rest| rest.key == key)
     }
 
-    pub fn get_mut(&mut self, key: Key) -> Option<&mut Rest> {
-        self.all.get_mut(&key)
+    pub fn set_listed(&mut self, rest: &Rest, is_listed: bool) {
+        self.listed.set(rest.slot, is_listed);
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (Key, &mut Rest)> {
-        self.all.iter_mut().map(|(&key, rest)| (key, rest))
+    /// Ends a listing, and shows those whose files it has not found.
+    pub fn each_unlisted(&mut self, visit: impl FnMut(Rest)) {
+        let unlisted = self.shelf.live.without(&std::mem::take(&mut self.listed));
+        self.shelf.among(&unlisted).for_each(visit);
+    }
+
+    fn put(&mut self, rest: &Rest) {
+        self.shelf.put(rest);
+        self.gone.set(rest.slot, rest.gone.is_some());
+        self.unsent.set(rest.slot, rest.unsent_until.is_some());
+        self.unended.set(rest.slot, rest.stillness.is_some_and(|it| it.has_unended_row));
+    }
+
+    fn take(&mut self, key: Key) -> Option<Rest> {
+        let rest = self.get(key)?;
+        for bits in
+            [&mut self.shelf.live, &mut self.listed, &mut self.gone, &mut self.unsent, &mut self.unended]
+        {
+            bits.set(rest.slot, false);
+        }
+        Some(rest)
     }
 }
 
@@ -101,16 +173,11 @@ impl Cursors {
     pub fn rest(&mut self, number: u64, stillness: Option<Stillness>) -> bool {
         let Some((slot, cursor)) = self.all.get(&number) else { return false };
         let is_written = !self.dirty.contains_key(slot) && !self.is_unsound;
-        let key = cursor.name.map(key_of).filter(|key| is_written && !self.resting.all.contains_key(key));
-        let (Some(key), Ok(slot)) = (key, u32::try_from(*slot)) else { return false };
-        let changed_s = u32::try_from(cursor.stamp.changed().0).ok().and_then(NonZero::new);
-        let gone = cursor.is_gone.then(|| changed_s.unwrap_or(NonZero::<u32>::MIN));
-        let (unsent_until, inode) = (cursor.unsent_end().and_then(NonZero::new), cursor.stamp.short_inode());
-        let stamp_digest = cursor.stamp.short_digest();
-        let rest =
-            Rest { number, slot, unsent_until, inode, stamp_digest, stillness, is_listed: false, gone };
-        self.resting.all.insert(key, rest);
-        self.resting.numbers.insert(number);
+        let rest = u32::try_from(*slot).ok().and_then(|slot| Rest::of(number, slot, cursor, stillness));
+        let Some(rest) = rest.filter(|it| is_written && self.resting.get(it.key).is_none()) else {
+            return false;
+        };
+        self.resting.put(&rest);
         self.all.remove(&number);
         true
     }
@@ -118,24 +185,27 @@ impl Cursors {
     /// Forgets the oldest files that have gone. So many are kept that a card which is put back is not sent again, and
     /// so few that they never take much more memory than the files did.
     pub fn forget_the_oldest(&mut self) {
-        let total = self.all.len() + self.resting.all.len();
-        let gone = || self.resting.all.iter().filter_map(|(&key, rest)| Some((rest.gone?, key)));
-        let count = gone().count();
+        let total = self.all.len() + self.resting.shelf.live.count();
+        let count = self.resting.gone.count();
         let present = total - count - self.iter().filter(|(_, cursor)| cursor.is_gone).count();
         let most = self.resting.most_present.unwrap_or(total.saturating_sub(MAX_GONE)).max(present);
         let excess = total.saturating_sub(most + MAX_GONE).min(count);
-        let mut oldest = if excess > 0 { Vec::from_iter(gone()) } else { Vec::new() };
-        oldest.sort_unstable();
+        let mut oldest = BinaryHeap::new();
+        for rest in self.resting.shelf.among(&self.resting.gone).take_while(|_| excess > 0) {
+            oldest.push((rest.gone, rest.key));
+            if oldest.len() > excess {
+                oldest.pop();
+            }
+        }
         self.resting.most_present = Some(most);
-        for (_, key) in oldest.into_iter().take(excess) {
+        for (_, key) in oldest {
             self.wake(key).into_iter().for_each(|number| self.remove(number));
         }
     }
 
     /// Reads a cursor back, and returns its number. One that cannot be read is lost, as it would be at a start.
     pub fn wake(&mut self, key: Key) -> Option<u64> {
-        let rest = self.resting.all.remove(&key)?;
-        self.resting.numbers.remove(&rest.number);
+        let rest = self.resting.take(key)?;
         let slot = rest.slot.into();
         if let Ok(Some(Slot::Cursor(number, mut cursor))) = read_slot(&self.file, slot)
             && number == rest.number
@@ -159,13 +229,10 @@ impl Cursors {
     ) -> usize {
         let is_wanted = |it: &Cursor| it.unsent_end().is_some_and(&is_such_end) && is_wanted(it);
         let mut count = self.update_where(is_wanted, &change);
-        let unsent = self
-            .resting
-            .all
-            .iter()
-            .filter(|(_, it)| it.unsent_until.is_some_and(|end| is_such_end(end.get())));
-        for key in Vec::from_iter(unsent.map(|(&key, _)| key)) {
-            let Rest { stillness, .. } = self.resting.all[&key];
+        let unsent = self.resting.shelf.among(&self.resting.unsent);
+        let unsent = unsent.filter(|it| it.unsent_until().is_some_and(&is_such_end));
+        for slot in Vec::from_iter(unsent.map(|it| it.slot)) {
+            let Some(Rest { key, stillness, .. }) = self.resting.shelf.at(slot) else { continue };
             let Some(number) = self.wake(key) else { continue };
             if self.get(number).is_some_and(is_wanted) {
                 count += 1;

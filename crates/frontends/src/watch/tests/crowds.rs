@@ -140,3 +140,24 @@ fn a_sweep_ends_with_every_earlier_file_saved_though_new_ones_come_faster_than_a
     }
     assert!((0..CROWD).all(|number| logger.read(&format!("{number}.csv")) == format!("{number}\n")));
 }
+
+#[test]
+fn the_cursors_of_a_very_large_folder_rest_outside_memory_and_are_found_even_if_that_file_fails() {
+    let mut logger = Logger::new();
+    let surroundings = Surroundings { many_cursors: 16, ..Surroundings::default() };
+    let state = logger.dir.path().join("state");
+    logger.tracker = Tracker::open(&state, logger.options.clone(), logger.outbox, surroundings).unwrap();
+    (0..400).for_each(|number| logger.append(&format!("{number}.csv"), &format!("{number}\n")));
+    let catch_up = |logger: &mut Logger| (0..200).map(|_| logger.round()).sum::<usize>();
+    catch_up(&mut logger);
+    assert_eq!((logger.saved.len(), logger.tracker.resting().shelf.bytes_in_memory()), (400, 0));
+    assert!(logger.tracker.awake() < 50);
+    for is_failing in [false, true] {
+        if is_failing {
+            logger.tracker.resting().shelf.fail();
+        }
+        (0..400).step_by(40).for_each(|number| logger.append(&format!("{number}.csv"), "x\n"));
+        assert_eq!(catch_up(&mut logger), 20);
+    }
+    assert_eq!((logger.listed().len(), logger.read("360.csv").as_str()), (400, "360\nx\nx\n"));
+}

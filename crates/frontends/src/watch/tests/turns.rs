@@ -60,3 +60,18 @@ fn a_piece_that_is_half_packed_goes_on_while_its_file_only_grows() {
         assert!(logger.read_bytes("a.raw") == all);
     }
 }
+
+#[test]
+fn a_table_that_is_merged_while_it_awaits_its_turn_is_listed_once() {
+    let mut logger = Logger::new();
+    logger.log("year.csv", &[&readings(0..100), &readings(100..200)]);
+    logger.write("today.csv", readings(200..20_000));
+    logger.put_all_off();
+    logger.append("year.csv", &readings(200..20_000));
+    // The file system's clock must show that the deletion came later.
+    std::thread::sleep(Duration::from_millis(20));
+    logger.remove("today.csv");
+    logger.put_all_off();
+    logger.take_turns();
+    logger.assert_lists(&[("year.csv", &readings(0..20_000))]);
+}

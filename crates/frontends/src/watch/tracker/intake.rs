@@ -113,6 +113,11 @@ impl Tracker {
         self.cursors.iter().count()
     }
 
+    #[cfg(test)]
+    pub(in crate::watch) fn resting(&mut self) -> &mut crate::watch::cursors::resting::Resting {
+        &mut self.cursors.resting
+    }
+
     /// Has the files that the next listing finds go ahead of those that come later.
     pub(in crate::watch) fn begin_sweep(&mut self) {
         self.sweep = Sweep::Begun;
@@ -162,9 +167,9 @@ impl Tracker {
         let before = intake.before.remove(name);
         let is_awake = before.is_some() || intake.names.contains(&key);
         let mut urgency = Urgency::New;
-        if let Some(rest) = self.cursors.resting.get_mut(key) {
+        if let Some(rest) = self.cursors.resting.get(key) {
             // Another file may have its name and be left for later, while its own is taken up under a new one.
-            rest.is_listed = rest.inode == stamp.short_inode();
+            self.cursors.resting.set_listed(&rest, rest.inode == stamp.short_inode());
             urgency = if rest.is_likely_of(stamp) { Urgency::Unchanged } else { Urgency::Changed };
             let (stillness, unsent_until) = (rest.stillness, rest.unsent_until());
             let recalled = stillness.and_then(|it| it.recall(stamp, now, self.options.finished_after));
@@ -201,7 +206,7 @@ impl Tracker {
     fn take_up(&mut self, name: String, stamp: Stamp, before: Option<Found>, now: Instant) {
         let (key, finished_after) = (key_of(hash_name(&name)), self.options.finished_after);
         let rest = self.cursors.resting.get(key);
-        let is_unseen = rest.map_or(self.left_unsaved.contains(&key), |it| it.stillness.is_none());
+        let is_unseen = rest.as_ref().map_or(self.left_unsaved.contains(&key), |it| it.stillness.is_none());
         let before = before.or_else(|| rest?.stillness?.recall(stamp, now, finished_after));
         let woken = self.cursors.wake(key).and_then(|number| self.cursors.get(number));
         let may_have_unsaved = woken.is_none_or(Cursor::has_unsaved);
@@ -229,13 +234,12 @@ impl Tracker {
         // A file that is left for the next scan may yet want any of them.
         let mut room = if is_partial { 0 } else { self.cursors.many.saturating_sub(lost) };
         let mut wanted = Vec::new();
-        for (key, rest) in self.cursors.resting.iter_mut() {
-            let is_wanted = room > 0 && rest.gone.is_none() || inodes.contains(&rest.inode);
-            if !std::mem::take(&mut rest.is_listed) && is_wanted {
+        self.cursors.resting.each_unlisted(|rest| {
+            if room > 0 && rest.gone.is_none() || inodes.contains(&rest.inode) {
                 room = room.saturating_sub(1);
-                wanted.push(key);
+                wanted.push(rest.key);
             }
-        }
+        });
         wanted.into_iter().for_each(|key| _ = self.cursors.wake(key));
     }
 }
