@@ -228,10 +228,27 @@ impl Cursors {
         change: impl Fn(&mut Cursor),
     ) -> usize {
         let is_wanted = |it: &Cursor| it.unsent_end().is_some_and(&is_such_end) && is_wanted(it);
-        let mut count = self.update_where(is_wanted, &change);
         let unsent = self.resting.shelf.among(&self.resting.unsent);
-        let unsent = unsent.filter(|it| it.unsent_until().is_some_and(&is_such_end));
-        for slot in Vec::from_iter(unsent.map(|it| it.slot)) {
+        let slots =
+            unsent.filter(|it| it.unsent_until().is_some_and(&is_such_end)).map(|it| it.slot).collect();
+        self.update_waking(slots, is_wanted, change)
+    }
+
+    /// The same for any cursor. It reads each one that rests, unless its file has gone.
+    pub fn update_all(&mut self, is_wanted: impl Fn(&Cursor) -> bool, change: impl Fn(&mut Cursor)) {
+        let Resting { shelf, gone, .. } = &self.resting;
+        let slots = shelf.among(&shelf.live.without(gone)).map(|it| it.slot).collect();
+        self.update_waking(slots, &is_wanted, change);
+    }
+
+    fn update_waking(
+        &mut self,
+        slots: Vec<u32>,
+        is_wanted: impl Fn(&Cursor) -> bool + Copy,
+        change: impl Fn(&mut Cursor),
+    ) -> usize {
+        let mut count = self.update_where(is_wanted, &change);
+        for slot in slots {
             let Some(Rest { key, stillness, .. }) = self.resting.shelf.at(slot) else { continue };
             let Some(number) = self.wake(key) else { continue };
             if self.get(number).is_some_and(is_wanted) {
