@@ -1,5 +1,7 @@
 # H18: a gateway that is wiped at each boot is refused for good
 
+**Who found it.** Its first finder is not recorded. A model that listed the recorded limits of `3246982c` found a part still open.
+
 **How it showed.** From its 2,049th boot with an empty `data`, archives refused all that it saved, and the handbook's cure too.
 
 **Cause.** Each new outbox starts at a random position, and so adds a run. A shift could only go a short way forward.

@@ -1,5 +1,7 @@
 # H36: a hung read of the index silenced the node
 
+**Who found it.** Its first finder is not recorded. A model that listed the recorded limits of `3246982c` found a part still open.
+
 **How it showed.** One read of an archive's `index.db` hung. Its heartbeats stopped, and the others called it dark.
 
 **Cause.** Lookups in the index are made under the engine's lock, and went round the disk that never waits.

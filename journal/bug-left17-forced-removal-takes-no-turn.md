@@ -4,8 +4,10 @@
 
 **How it showed.** Both removals exited 0, and a confirmed file was left on two archives.
 
-**Cause.** `--force` gives no notice, and never waits.
+**Cause.** `--force` gave no notice, and never waited.
 
-**Not fixed.** It must work with no link, but it could give its notice when it has one.
+**Fix, in part.** A forced removal with `--not-stolen` takes its turn, and goes ahead if too few archives answer.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Not fixed.** One that may be of a thief, or that has no link, takes no turn.
+
+**Test.** Its script in `testing/known/bugs`, which is expected to fail. With `--not-stolen` it plays the part that is fixed.

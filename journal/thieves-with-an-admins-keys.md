@@ -1,6 +1,6 @@
 # Limits that had no test
 
-These were recorded by reading, and were then played on real processes. Each showed at once, and has a script in `testing/known/bugs`. None is fixed.
+**Who found them.** A model that listed the recorded limits of `3246982c`, by reading. Another then played them on real processes. Each showed at once, and has a script in `testing/known/bugs`. None is fixed.
 The table says what a fix would take, so that nobody need work that out again. Those fixes were argued, and not built.
 
 | Id | What the script shows | Why it is open |
