@@ -653,8 +653,13 @@ The open ones are in [the known issues](../README.md#known-issues).
 | | |
 |---|---|
 | [ford1](bug-ford1-no-room-for-parity.md) | A small change was refused for want of room for parity |
+| [ford2](bug-ford2-question-with-no-data.md) | A courier's file with no new data gets no answer about a base |
 | [ford3](bug-ford3-export-waits-for-a-backlog.md) | `export` waited for the watcher without end |
 | [ford4](bug-ford4-parity-of-a-rotten-base.md) | A delta rested on a base that had rotted before it got parity |
+| [ford5](bug-ford5-courier-gives-up-a-dark-base.md) | A courier's answer gave up a base whose holders were dark |
+| [ford6](bug-ford6-courier-tells-of-no-lost-base.md) | A gateway that only couriers reach tells nobody of a lost base |
+| [ford7](bug-ford7-laptops-wait-skips-the-mending.md) | A laptop's `put --wait` passes over what all archives forgot |
+| [ford8](bug-ford8-bad-sector-in-a-second-capsule.md) | `verify` passes a bad sector in a capsule's second copy |
 | [fresh1](bug-fresh1-fresh-write-called-gone.md) | A write that had only just landed was called gone |
 | [fresh2](bug-fresh2-read-gives-up-on-an-upgrade.md) | A read gave up while an upgraded mesh made its first list |
 | [gauge1](bug-gauge1-last-sector-of-a-body.md) | Parity did not mend the sector in which a large body ends |

@@ -7,7 +7,7 @@
 **Cause.** Only a link carries the question whether a base can be read.
 
 **Fix.** A gateway's letter asks about the bases of the deltas that have their receipts. The laptop or archive that imports it asks an archive as the gateway would have, and its next letter has the signed answer (`sync/courier/bases.rs`).
-The question is signed too, and says how far the outboxes were released, so an old answer confirms no later delta. A base that is lacking is given up, and a watched file then goes whole.
+The question is signed too, and says how far the outboxes were released, so an old answer confirms no later delta. A base that is lacking is asked about again in the next file.
 
 Asking about the deltas in the same file would save a trip. But the answer would then have to be tied to their receipts, which come from other archives at other times.
 

@@ -138,7 +138,7 @@ impl Publisher {
         bases.chunks(ASKED_BASES).take(MOST_QUESTIONS).map(question).collect()
     }
 
-    /// Takes the answer from a courier's file. No archive can fetch our copy of a base that is lacking, so that is given up.
+    /// Takes the answer from a courier's file. A base that is lacking may only have dark holders, so the next file asks again.
     pub fn take_base_answer(&mut self, cx: &mut Cx, answer: &Signed<Answer>) {
         let Some((Question { positions, batches, released, .. }, lacking)) = answer.open(cx) else { return };
         let was_released =
@@ -153,7 +153,7 @@ impl Publisher {
         let lacking =
             Vec::from_iter(bases.iter().copied().filter(|&base| lacking.contains(&self.in_log(base))));
         let deltas = self.flights.owed.deltas().filter(|&it| was_released(it)).collect();
-        self.conclude(cx, &bases, &deltas, &lacking, true);
+        self.conclude(cx, &bases, &deltas, &lacking, false);
         cx.commit_soon();
     }
 
