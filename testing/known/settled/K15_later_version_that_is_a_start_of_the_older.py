@@ -23,7 +23,8 @@ def story():
         gauge.watch(mesh.logger)
         until(lambda: gauge.count("unreplicated"), "nothing is saved") if FAULT else gauge.settle()
         gauge.stop()
-        gauge("export", mesh.root / stick)
+        export = gauge.may("export", mesh.root / stick)
+        assert export.rc == 3 and "since the node is not running" in export.err and "\n" not in export.err, said(export)
 
     first_card = gauge.image()
     gauge.wipe()
