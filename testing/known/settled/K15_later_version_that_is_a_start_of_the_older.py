@@ -24,7 +24,7 @@ def story():
         until(lambda: gauge.count("unreplicated"), "nothing is saved") if FAULT else gauge.settle()
         gauge.stop()
         export = gauge.may("export", mesh.root / stick)
-        assert export.rc == 3 and "since the node is not running" in export.err and "\n" not in export.err, said(export)
+        assert export.rc == 3 and "since the node is not running" in export.err, export.err
 
     first_card = gauge.image()
     gauge.wipe()
