@@ -56,6 +56,7 @@ WORDS = {
     "gateway of its station saved it too": [LATE],
     "may have rows that": [SHARED],
     "its gateway has saved them again": [SAVED_AGAIN],
+    "has rows that are equal to retracted ones": [SAVED_AGAIN],
     "has a later version that is suspect": [SUSPECT, GAP],
     "suspect, and cannot be opened here yet": [SUSPECT, GAP, LEFT_OUT],
     "beyond what this laptop takes": [],
@@ -72,6 +73,7 @@ ONLY_WARN = {
     "has a gap",
     "has suspect parts",
     "has retracted parts",
+    "has rows that are equal to retracted ones",
     "may have rows that",
 }
 # The same for the codes in S3's header, and in JSON.
@@ -82,7 +84,7 @@ CODES = {
     # One archive's folder does not show whether what it lacks was ever sent.
     "damaged": [ABANDONED],
     "gap": [GAP],
-    "retracted": [GAP],
+    "retracted": [GAP, SAVED_AGAIN],
     "unfinished": [GAP],
     "conflict": [UNORDERED, COPIED, LATE, OTHER_ROWS, SHARED, SAVED_AGAIN],
     "suspect": [SUSPECT, GAP],

@@ -240,9 +240,10 @@ class Places:
         return heirs
 
     def _may_be_moved_unseen(self, end: Part, first: Part, after: Part) -> bool:
-        """Whether a file of its own disk began with an aside file's time and size, once that had lost its name."""
+        """Whether a file of its own disk began with an aside file's time and size, and did not lie beside it."""
         is_alike = time_of(first) == time_of(end) and (first.end() == end.end() or first.label.part.more_follows)
-        return bool(is_alike and after and self._is.is_later(first, after))
+        is_found_anew = said(first) == "unknown" and not (first.dot and end.dot and first.dot.life == end.dot.life)
+        return bool(is_alike and after and (is_found_anew or self._is.is_later(first, after)))
 
     def _last_version(self, end: Part) -> Part:
         for _ in range(_MAX_VERSIONS):

@@ -420,6 +420,13 @@ impl Follower {
         let (file, text) = match packed::unpack(feed, object, how).await? {
             Unpacked::Text(file, text) => (file, text),
             Unpacked::NotYet => return Ok(None),
+            Unpacked::NotWhole => {
+                let said = format!(
+                    "{name} was not unpacked, since it is unfinished, damaged or very long. Any rows that it has are printed \
+                     only if a later part finishes it. `get` reads it."
+                );
+                return self.warn(said, output).await.map(|()| None);
+            }
             Unpacked::Lacks(part) => return Ok(Some(Unsent::FirstRow(part))),
             Unpacked::NotRows => return self.warn(NotRows::words(name), output).await.map(|()| None),
         };

@@ -37,7 +37,8 @@ pub enum Unpacked {
     /// It goes on in a later part.
     NotYet,
     Lacks(MissingPart),
-    /// It is broken, too long, or no log.
+    /// It is too long, damaged, or still being written.
+    NotWhole,
     NotRows,
 }
 
@@ -73,7 +74,7 @@ pub async fn unpack(feed: &Feed, object: &Arrived, how: Compression) -> Result<U
     let (mut first, mut parts) = (object.clone(), Vec::new());
     loop {
         if object.end() - first.offset > MAX_PACKED_BYTES {
-            return Ok(Unpacked::NotRows);
+            return Ok(Unpacked::NotWhole);
         }
         let bytes = feed.read(&first, 0..first.size).await?;
         let is_a_start = first.offset == 0 || bytes.starts_with(magic_of(how));
@@ -89,8 +90,11 @@ pub async fn unpack(feed: &Feed, object: &Arrived, how: Compression) -> Result<U
     parts.reverse();
     let (text, is_whole) = unpack_start(how, parts.concat(), MAX_UNPACKED_BYTES).await;
     // A tar file's first header has zeros.
-    if !is_whole || text.iter().take(512).any(|&byte| byte == 0) {
+    if text.iter().take(512).any(|&byte| byte == 0) {
         return Ok(Unpacked::NotRows);
+    }
+    if !is_whole {
+        return Ok(Unpacked::NotWhole);
     }
     Ok(Unpacked::Text(if first.offset == 0 { object.file } else { first.id() }, text))
 }
