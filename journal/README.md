@@ -1115,3 +1115,5 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [quay5](bug-quay5-python-reader-writes-a-staged-log-twice.md) | The Python reader wrote a staged log twice |
 | [quay11](bug-quay11-rotation-after-the-first-opening.md) | Python missed a log that was rotated after its first opening |
 | [K50](bug-K50-ls-is-slow-after-a-wipe.md) | `ls` is slow for good after a wipe |
+| [lock1, lock2](bug-lock1-lock2-compressed-files-and-their-order.md) | A follower lost or repeated the rows of compressed files |
+| [lock3](bug-lock3-original-of-a-retracted-copy.md) | S3 refused the original of a retracted copy |

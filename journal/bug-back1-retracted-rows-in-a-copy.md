@@ -5,7 +5,7 @@
 **Cause.** The search goes forward from the retracted file, and no label leads from there to a plain copy or a `put`.
 
 **Fix.** `returns/copies.rs` searches the file that is read for its station's retracted rows that have dates. A follower looks up each row that it prints. Equal bytes hide nothing, since two sensors can write
-equal rows, and a corrected table keeps most of the old one's. So `get` warns, S3 refuses, and one `settle` ends both. Searching the bytes as they are read would have cost no fetch, but S3 and Python are told of doubts before the first byte.
+equal rows, and a corrected table keeps most of the old one's. So a read only warns, and one `settle` ends that. S3 refused at first, [which cost good data](bug-lock3-original-of-a-retracted-copy.md). It now has only its header. Searching the bytes as they are read would have cost no fetch, but S3 and Python are told of doubts before the first byte.
 
 **Test.** Its script in `testing/known/settled`.
 

@@ -12,7 +12,7 @@ The old fault at least warns that the file was left out. So the fix was taken ou
 
 **Fix.** `tail/packed.rs` unpacks every compressed file of a watched folder, and no longer guesses from its label whether its rows were seen. So it mends mill3 too, where the gateway was running.
 A stretch that is another followed file from its start is left to that file, with a warning. It must go on to that file's end, to its own, or to the next such stretch, so two logs that only begin alike lose nothing.
-A plain file leaves nothing to a compressed one, and a compressed one only to an older. So no order of arrival can make two files each leave a row to the other.
+A plain file leaves nothing to a compressed one, and a compressed one only to one that [came before it](bug-lock1-lock2-compressed-files-and-their-order.md). So no order of arrival can make two files each leave a row to the other.
 
 | What it is compared with | Why it lost, or won |
 |---|---|
@@ -23,5 +23,5 @@ A plain file leaves nothing to a compressed one, and a compressed one only to an
 
 **Test.** The scripts of hub5, mill3 and mill1, and `hub5_compressed_logs_of_every_kind_are_printed_once.py`.
 
-**Cost.** Each compressed file costs a listing of its station, and the first bytes of up to 2,048 files, once. Other stations' rows wait meanwhile. A backup that arrives before any of its log is printed beside it.
+**Cost.** Each compressed file costs a listing of its station, and the first bytes of up to 1,280 files, once. Other stations' rows wait meanwhile. A backup that arrives before any of its log is printed beside it.
 One that has rows beyond its log's waits for up to 75 s. A follower holds up to 256 MiB for one file, and a longer one is still left out, with a warning.

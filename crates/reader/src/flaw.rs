@@ -106,8 +106,8 @@ impl Flaw {
             ),
             Self::CopyOfRetracted(part) => write!(
                 f,
-                "{name} has rows that are equal to retracted ones, so it may be a copy of those. An admin can retract it too, \
-                 or end this warning with `blindmesh settle {part}`."
+                "{name} has rows that are equal to retracted ones, so it may be a copy of those. An admin who has looked \
+                 can end this warning with `blindmesh settle {part}`."
             ),
             Self::RestsOnRetracted { delta, base } => write!(
                 f,

@@ -57,9 +57,9 @@ impl Recent {
 }
 
 impl Bookmark {
-    /// The files that have lately been given in one part. Those leave the listing if they are overwritten.
-    pub fn given_whole(&self) -> Vec<Arrived> {
-        self.recent.latest_first().map(|it| &it.part).filter(|it| it.offset == 0).cloned().collect()
+    /// The last part of each file that has lately been given, or is about to be. The latest comes first.
+    pub fn given_lately(&self) -> Vec<Arrived> {
+        self.recent.latest_first().map(|it| &it.part).cloned().collect()
     }
 }
 

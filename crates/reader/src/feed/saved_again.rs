@@ -44,8 +44,8 @@ pub struct SavedAgain {
     unfinished: HashSet<ObjectId>,
     /// About the files that may repeat more rows than those.
     pub doubts: Doubts,
-    /// For a compressed file to be compared with: see [`Bookmark::given_whole`].
-    pub given_whole: Vec<Arrived>,
+    /// For a compressed file to be compared with: see [`Bookmark::given_lately`].
+    pub given_lately: Vec<Arrived>,
     /// The rows of which it is to warn, if it has them.
     pub retracted: crate::RetractedRows,
 }

@@ -3,7 +3,7 @@
 //! The file that is read is searched for the dated rows that are retracted at its station. Two sensors can write equal rows,
 //! so one that is found only warns.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -14,6 +14,8 @@ use tokio::sync::Mutex;
 use super::rows::{Retracted, blocks, hash_of, lines, whole_lines};
 use crate::evidence::{Evidence, Question};
 use crate::layout::Layout;
+use crate::naming::Files;
+use crate::resolve::{Choice, Which, resolve};
 
 /// A part that is lost for good takes long to fail, and must not hold up every read. So the next try waits so many times as long.
 const RETRY_FACTOR: u32 = 30;
@@ -102,13 +104,31 @@ impl Sources {
                 return None;
             }
             let text = whole_lines(file, earliest, block, evidence).await?;
-            if let Some(part) = lines(&text).find_map(|row| rows.part_with(row)) {
-                return Some(part);
+            let parts = BTreeSet::from_iter(lines(&text).filter_map(|row| rows.part_with(row)));
+            for source in self.all.iter().filter(|it| parts.contains(&it.part.key.id)) {
+                if !began_before(file, source, evidence).await {
+                    return Some(source.part.key.id);
+                }
             }
             evidence.verdicts().filter(|_| rows.are_all()).inspect(|it| it.note(&question, false));
         }
         None
     }
+}
+
+/// Whether a file had been begun before the retracted one, which is then the copy, if either is.
+async fn began_before(file: &Layout, source: &Retracted, evidence: &impl Evidence) -> bool {
+    let (name, id, part) = (file.stat.name.clone(), file.stat.id, source.part.clone());
+    let is_earlier = evidence.query(move |snapshot, visibility| {
+        let files = Files { snapshot, visibility };
+        let version = resolve(&name, Which::Version(id), snapshot, visibility)?.found();
+        let Some(last) = version.map(Choice::into_last) else { return Ok(false) };
+        let own = if last.details.part.is_some() { files.start_of(&last)? } else { Some(last) };
+        own.zip(files.start_of(&part)?).map_or(Ok(false), |(own, theirs)| {
+            Ok(own.key.id != theirs.key.id && files.is_later(&theirs, &own)?)
+        })
+    });
+    is_earlier.await.unwrap_or(false)
 }
 
 impl RetractedRows {

@@ -117,7 +117,9 @@ impl Flaw {
             // Its logger had both files at once, and a copy that stays is listed beside its original too.
             Self::Twin(..) => Weight::Note,
             // The logger's own file is so too, and nothing is missing. But a row may be false.
-            Self::HalfRow(_) | Self::CopyOfRetracted(_) => Weight::Accepted,
+            Self::HalfRow(_) => Weight::Accepted,
+            // It may be the original of a needless copy, or another sensor's.
+            Self::CopyOfRetracted(_) => Weight::Note,
             Self::RetractedParts | Self::Retracted | Self::SaidMerged(_) | Self::StaleSideFile => {
                 Weight::Accepted
             }

@@ -16,7 +16,7 @@ use futures_util::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
 
 use super::last::send_last_rows;
-use super::packed::{self, Heads, Unpacked};
+use super::packed::{self, Heads, Printed, Unpacked};
 use super::rows::{Cutter, MAX_ROW_BYTES, NotRows, is_ending};
 use super::{Place, Reply, Tail};
 use crate::local::{Caller, Output};
@@ -38,6 +38,7 @@ struct Follower {
     reader: Reader,
     selection: Selection,
     heads: Heads,
+    printed: Printed,
     bookmarks: BTreeMap<String, Bookmark>,
     /// How far each file has been cut.
     ends: HashMap<Joint, Cutter>,
@@ -86,6 +87,7 @@ pub async fn follow(tail: &Tail, reader: &Reader, Caller { input, output, .. }: 
     let mut follower = Follower {
         reader: reader.clone(),
         heads: Heads::default(),
+        printed: Printed::default(),
         selection: Selection::new(&tail.pattern, tail.period)?,
         bookmarks,
         ends,
@@ -291,7 +293,7 @@ impl Follower {
             }
         }
         if objects.iter().any(|it| packed::compression_of(it).is_some()) {
-            saved_again.given_whole = bookmark.given_whole();
+            saved_again.given_lately = bookmark.given_lately();
         }
         if !objects.is_empty() {
             match feed.retracted_rows(station, bookmark).await {
@@ -363,7 +365,7 @@ impl Follower {
         };
         let lack = lead.as_ref().err().copied();
         let mut cutter = lead.unwrap_or_else(|_| Cutter::at(object.offset, true));
-        let (mut read, mut first_noise) = (0, None);
+        let (mut read, mut first_noise, was_printed) = (0, None, self.printed.has(object, feed).await);
         loop {
             read += chunk.len() as u64;
             let Ok(mut lines) = cutter.cut(&chunk) else {
@@ -378,7 +380,7 @@ impl Follower {
                         .sent
                         .get(&object.file)
                         .is_some_and(|sent| sent.start <= line.bytes.start && object.end() <= sent.end);
-                let is_due = !was_sent && !saved_again.has(object, line.bytes.clone());
+                let is_due = !was_sent && !was_printed && !saved_again.has(object, line.bytes.clone());
                 let Some(row) = line.to_row(&object.name, object.file) else {
                     first_noise = first_noise.or(is_due.then_some(line.bytes.start));
                     continue;
@@ -434,7 +436,7 @@ impl Follower {
             .heads
             .repeats_in(
                 &text,
-                (station, object, &saved_again.given_whole),
+                (station, object, &saved_again.given_lately),
                 &self.selection,
                 (&self.reader, feed),
             )
@@ -462,6 +464,9 @@ impl Follower {
                 self.warn_if_retracted(name, line.text(), saved_again, output).await?;
                 output.message(&Reply::Row(row)).await?;
             }
+        }
+        if repeats.is_empty() {
+            self.printed.note(name, &text);
         }
         for other in repeats.iter().map(|it| &it.name) {
             self.warn(format!("{name} has rows of {other} too, which were not printed again."), output)

@@ -1,7 +1,8 @@
 //! The rows of a compressed file. A log that was compressed before its gateway saw it is saved in no other form.
 //!
 //! Most such files are backups, though. So a stretch that repeats another followed file from its start is left to that file.
-//! A plain file leaves nothing to a compressed one, and a compressed one only to an older, so each row has one that gives it.
+//! A plain file leaves nothing to a compressed one, and a compressed one only to one that came before it, so each row has one
+//! that gives it. Only a file that is unpacked again under its own name is left out, if this follower has printed all of it.
 
 use std::collections::{HashMap, HashSet};
 use std::io::Read;
@@ -21,7 +22,7 @@ use crate::selection::Selection;
 /// Both forms are held in memory.
 const MAX_PACKED_BYTES: u64 = 64 << 20;
 const MAX_UNPACKED_BYTES: u64 = 256 << 20;
-/// It is compared with so many of the latest plain files, and as many compressed ones.
+/// It is compared with so many of the latest listed files.
 const MOST_OTHERS: usize = 1024;
 const AT_ONCE: usize = 32;
 const HEAD_BYTES: u64 = 1024;
@@ -55,11 +56,36 @@ enum Other<'a> {
     Listed(Stat, &'a Reader),
     /// It was given in one part, and has since been overwritten.
     Given(&'a Arrived, &'a Feed),
+    /// The last part of a compressed file that has had its turn.
+    Packed(&'a Arrived, &'a Feed, Compression),
 }
 
 /// How each file begins. That only saves a fetch.
 #[derive(Default)]
 pub struct Heads(HashMap<Fingerprint, Vec<u8>>);
+
+/// The compressed logs that have been printed whole: each one's length and hash, by the name that it would be unpacked to.
+#[derive(Default)]
+pub struct Printed(HashMap<String, (u64, blake3::Hash)>);
+
+impl Printed {
+    /// Rows with no date may come again under the same name.
+    pub fn note(&mut self, name: &str, text: &[u8]) {
+        if self.0.len() >= MOST_OTHERS {
+            self.0.clear();
+        }
+        if let Some((_, stem)) = Compression::of(name).filter(|_| has_a_date(text)) {
+            self.0.insert(stem.to_owned(), (text.len() as u64, blake3::hash(text)));
+        }
+    }
+
+    /// Whether an object is just one of those, unpacked.
+    pub async fn has(&self, object: &Arrived, feed: &Feed) -> bool {
+        let known = self.0.get(&object.name).filter(|it| (object.offset, object.size) == (0, it.0));
+        let Some((_, hash)) = known else { return false };
+        feed.read(object, 0..object.size).await.is_ok_and(|it| blake3::hash(&it) == *hash)
+    }
+}
 
 /// Only what a gateway has found in a logger's folder is taken for a log.
 pub fn compression_of(object: &Arrived) -> Option<Compression> {
@@ -127,12 +153,25 @@ impl Heads {
         selection: &Selection,
         (reader, feed): (&Reader, &Feed),
     ) -> Result<Vec<Repeat>, ReadError> {
-        let (reader, listed) = listed_beside(object, station, selection, reader).await?;
+        let (reader, listed) = listed_at(station, selection, reader).await?;
         let files = HashSet::<_>::from_iter(listed.iter().map(|it| it.file.unwrap_or(it.id)));
-        let unlisted =
-            given.iter().filter(|it| !files.contains(&it.file) && Compression::of(&it.name).is_none());
         let mut others = Vec::from_iter(listed.into_iter().map(|it| Other::Listed(it, &reader)));
-        others.extend(unlisted.map(|it| Other::Given(it, feed)));
+        // The latest comes first. One that was put off has lost its place, and later ones may have left rows to it.
+        let own_turn = given.iter().position(|it| it.file == object.file).filter(|_| !object.was_put_off());
+        for (turn, it) in given.iter().enumerate() {
+            match compression_of(it) {
+                Some(how) if own_turn.is_some_and(|own| own < turn) => {
+                    others.push(Other::Packed(it, feed, how))
+                }
+                None if it.offset == 0
+                    && !files.contains(&it.file)
+                    && Compression::of(&it.name).is_none() =>
+                {
+                    others.push(Other::Given(it, feed))
+                }
+                _ => {}
+            }
+        }
         self.fetch(&others).await;
         let mut by_first_line = HashMap::<_, Vec<_>>::new();
         for (other, head) in others.iter().filter_map(|it| Some((it, self.0.get(&it.key())?))) {
@@ -171,8 +210,13 @@ impl Heads {
             self.0.clear();
         }
         let unknown = files.iter().filter(|it| !self.0.contains_key(&it.key()));
-        let heads = unknown.map(|it| it.head().map(|head| Some((it.key(), head?))).boxed());
-        let heads: Vec<_> = stream::iter(Vec::from_iter(heads)).buffer_unordered(AT_ONCE).collect().await;
+        let heads = unknown.map(|it| it.read(0..HEAD_BYTES).map(|head| Some((it.key(), head?))).boxed());
+        let heads = Vec::from_iter(heads);
+        // A compressed one is held whole.
+        let has_packed =
+            files.iter().any(|it| matches!(it, Other::Packed(..)) && !self.0.contains_key(&it.key()));
+        let heads: Vec<_> =
+            stream::iter(heads).buffer_unordered(if has_packed { 2 } else { AT_ONCE }).collect().await;
         self.0.extend(heads.into_iter().flatten());
     }
 }
@@ -192,9 +236,8 @@ fn of_whole_files(found: Vec<(Repeat, bool)>, mut next: usize) -> Vec<Repeat> {
     kept
 }
 
-/// The followed files to which an object may leave rows, the latest first, and the reader that knows them.
-async fn listed_beside(
-    object: &Arrived,
+/// A station's plain files that are followed, the latest first, and the reader that knows them.
+async fn listed_at(
     station: &StationName,
     selection: &Selection,
     reader: &Reader,
@@ -216,41 +259,44 @@ async fn listed_beside(
         files.extend(followed.filter_map(|it| it.answer.despite_doubts()).filter(|it| it.size > 0));
     }
     files.sort_by_key(|it| std::cmp::Reverse(it.time_ns));
-    let (packed, plain): (Vec<_>, Vec<_>) =
-        files.into_iter().partition(|it| Compression::of(&it.name).is_some());
-    let is_older = |it: &Stat| {
-        let own = (object.time_ns, object.file);
-        it.file.is_some_and(|file| file != object.file && (it.time_ns, file) < own)
-    };
-    let packed = packed.into_iter().filter(|it| is_older(it) && it.size <= MAX_PACKED_BYTES);
-    Ok((reader, plain.into_iter().take(MOST_OTHERS).chain(packed.take(MOST_OTHERS)).collect()))
+    files.retain(|it| Compression::of(&it.name).is_none());
+    files.truncate(MOST_OTHERS);
+    Ok((reader, files))
 }
 
 impl Other<'_> {
     fn name(&self) -> &str {
         match self {
             Self::Listed(stat, _) => &stat.name,
-            Self::Given(object, _) => &object.name,
+            Self::Given(object, _) | Self::Packed(object, ..) => &object.name,
         }
     }
 
     fn key(&self) -> Fingerprint {
         match self {
             Self::Listed(stat, _) => stat.fingerprint,
-            Self::Given(object, _) => *object.id().as_bytes(),
+            Self::Given(object, _) | Self::Packed(object, ..) => *object.id().as_bytes(),
         }
     }
 
     /// Its id, if it is plain and may grow.
     fn as_log(&self) -> Option<ObjectId> {
         let Self::Listed(stat, _) = self else { return None };
-        stat.file.filter(|_| Compression::of(&stat.name).is_none())
+        stat.file
     }
 
     /// Some of its bytes, up to its end or its first gap.
     async fn read(&self, Range { start, end }: Range<u64>) -> Option<Vec<u8>> {
         let (stat, reader) = match self {
             Self::Listed(stat, reader) => (stat, reader),
+            // One that cannot be unpacked to its end has given no row.
+            Self::Packed(object, feed, how) => {
+                let Unpacked::Text(_, mut text) = unpack(feed, object, *how).await.ok()? else {
+                    return Some(Vec::new());
+                };
+                text.truncate(blindmesh_seal::saturating_usize(end));
+                return Some(text.get(blindmesh_seal::saturating_usize(start)..)?.to_vec());
+            }
             Self::Given(object, feed) => {
                 return feed
                     .read(object, start.min(object.size)..end.min(object.size))
@@ -266,28 +312,14 @@ impl Other<'_> {
         Some(contents.into_stream().try_collect::<Vec<_>>().await.ok()?.concat())
     }
 
-    async fn head(&self) -> Option<Vec<u8>> {
-        Some(match Compression::of(self.name()) {
-            // bzip2 gives nothing until it has a whole block.
-            Some((how, _)) => unpack_start(how, self.read(0..STRETCH_BYTES).await?, HEAD_BYTES).await.0,
-            None => self.read(0..HEAD_BYTES).await?,
-        })
-    }
-
     /// For how long a text is known to be its start, and whether that is all that has arrived of it.
     async fn agreement(&self, text: &[u8]) -> (usize, bool) {
-        if let Some((how, _)) = Compression::of(self.name()) {
-            let packed = self.read(0..MAX_PACKED_BYTES).await.unwrap_or_default();
-            let (theirs, is_whole) = unpack_start(how, packed, MAX_UNPACKED_BYTES).await;
-            // One that cannot be unpacked to its end has given no row.
-            let len = if is_whole { common_len(&theirs, text) } else { 0 };
-            return (len, is_whole && len == theirs.len());
-        }
+        let step = if matches!(self, Self::Packed(..)) { MAX_UNPACKED_BYTES } else { STRETCH_BYTES };
         let mut len = 0;
-        while let Some(theirs) = self.read(len as u64..len as u64 + STRETCH_BYTES).await {
+        while let Some(theirs) = self.read(len as u64..len as u64 + step).await {
             let same = common_len(&theirs, &text[len..]);
             len += same;
-            if (same as u64) < STRETCH_BYTES {
+            if (same as u64) < step {
                 return (len, same == theirs.len());
             }
         }
@@ -310,5 +342,9 @@ fn whole_lines(text: &[u8]) -> usize {
 }
 
 fn is_telling(text: &[u8]) -> bool {
-    text.len() >= TELLING_BYTES || text.split(is_ending).any(|line| RowTime::of(line) == RowTime::Date)
+    text.len() >= TELLING_BYTES || has_a_date(text)
+}
+
+fn has_a_date(text: &[u8]) -> bool {
+    text.split(is_ending).any(|line| RowTime::of(line) == RowTime::Date)
 }
