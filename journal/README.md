@@ -1117,3 +1117,10 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [K50](bug-K50-ls-is-slow-after-a-wipe.md) | `ls` is slow for good after a wipe |
 | [lock1, lock2](bug-lock1-lock2-compressed-files-and-their-order.md) | A follower lost or repeated the rows of compressed files |
 | [lock3](bug-lock3-original-of-a-retracted-copy.md) | S3 refused the original of a retracted copy |
+| [lock4](bug-lock4-each-read-fetches-retracted-pictures.md) | Each read fetched every retracted picture |
+| [lock5](bug-lock5-retracted-upload-is-no-source.md) | The rows of a retracted upload come back in a copy |
+| [lock6](bug-lock6-backup-of-a-log-with-a-retracted-part.md) | A follower printed a whole backup of a log with a retracted part |
+| [lock7](bug-lock7-compressed-log-that-begins-alike.md) | A follower leaves out a compressed log that begins as another does |
+| [lock8](bug-lock8-settled-half-row-and-a-rename.md) | S3 refused a settled half row again at each rename |
+| [lock9](bug-lock9-listing-for-each-compressed-log.md) | A follower stood still over many compressed logs |
+| [lock10](bug-lock10-refused-at-each-poll.md) | Python refused a log at each poll after a merge |

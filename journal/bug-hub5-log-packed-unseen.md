@@ -23,5 +23,5 @@ A plain file leaves nothing to a compressed one, and a compressed one only to on
 
 **Test.** The scripts of hub5, mill3 and mill1, and `hub5_compressed_logs_of_every_kind_are_printed_once.py`.
 
-**Cost.** Each compressed file costs a listing of its station, and the first bytes of up to 1,280 files, once. Other stations' rows wait meanwhile. A backup that arrives before any of its log is printed beside it.
+**Cost.** Each lot of compressed files costs a listing of its station, and the first bytes of up to 1,280 files, once. Other stations' rows wait meanwhile. A backup that arrives before any of its log is printed beside it.
 One that has rows beyond its log's waits for up to 75 s. A follower holds up to 256 MiB for one file, and a longer one is still left out, with a warning.

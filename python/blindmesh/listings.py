@@ -94,6 +94,8 @@ class Listings:
         gain = opened["size"] - (listed["size"] if name in names else 0)
         for other in self._changed([it for it in others if it["size"] <= gain + HEADER_BYTES]):
             if name in self._trace(other):
+                with _LOCK:
+                    beside.pop(other["name"], None)
                 raise NotWhole(f"the rows of {other['name']} have moved to {name} since it was read: list them again")
 
     def _trace(self, file: Details) -> list[str]:

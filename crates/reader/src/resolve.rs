@@ -424,9 +424,16 @@ impl<'a> Choice<'a> {
         }
         let unfinished = last.is_unfinished().then_some(Flaw::Unfinished);
         let flaws = self.flaws.iter().cloned().chain(unfinished).chain(self.parts.flaws());
-        let is_torn = last.details.part.and_then(|it| it.marks).is_some_and(|it| it.ends_in_half_a_row());
-        let flaws = flaws
-            .chain((is_torn && !visibility.is_settled(last.key.id)).then_some(Flaw::HalfRow(last.key.id)));
+        let mut is_torn = last.details.part.and_then(|it| it.marks).is_some_and(|it| it.ends_in_half_a_row());
+        if is_torn {
+            // Each rename is a part with no bytes, and says so again.
+            is_torn = !visibility.is_settled(last.key.id);
+            snapshot.parts_backwards(last, |it| {
+                is_torn &= !(it.part_end() == last.part_end() && visibility.is_settled(it.key.id));
+                is_torn && it.details.size == 0
+            })?;
+        }
+        let flaws = flaws.chain(is_torn.then_some(Flaw::HalfRow(last.key.id)));
         let flaws = flaws.chain(visibility.overridden_cutoff(last));
         doubts.extend(flaws.map(|flaw| Doubt::Flaw(last.key.name.clone(), flaw)));
         Ok(doubts)

@@ -253,7 +253,10 @@ class Dataset:
             least = 0 if latest.bases is None else gap_end or latest.size() + 1
             if is_version and earlier.size() >= least and self._is_whole(earlier):
                 latest = earlier
-        if _ends_in_half_a_row(latest) and not self._is_id_settled(latest.id):
+        if _ends_in_half_a_row(latest) and not any(
+            it.end() == latest.end() and self._is_id_settled(it.id)
+            for it in [latest, *self._parts[latest.producer, latest.label.part.file]]
+        ):
             doubts.append(f"may end in half a row: {latest.id.hex()}")
         if latest.label.part and any(o.hidden for o in self._parts[latest.producer, latest.label.part.file]):
             doubts.append("has retracted parts, which were left out")

@@ -11,7 +11,7 @@ use blindmesh_seal::ObjectId;
 use futures_util::future::join_all;
 use tokio::sync::Mutex;
 
-use super::rows::{Retracted, blocks, hash_of, lines, whole_lines};
+use super::rows::{Retracted, blocks, hash_of, is_binary, lines, whole_lines};
 use crate::evidence::{Evidence, Question};
 use crate::layout::Layout;
 use crate::naming::Files;
@@ -19,8 +19,6 @@ use crate::resolve::{Choice, Which, resolve};
 
 /// A part that is lost for good takes long to fail, and must not hold up every read. So the next try waits so many times as long.
 const RETRY_FACTOR: u32 = 30;
-/// A file with a zero among so many of its first bytes has no rows.
-const SAMPLE_BYTES: u64 = 512;
 const PARTS_AT_ONCE: usize = 256;
 
 /// The rows that are retracted at one station, and not settled.
@@ -98,9 +96,8 @@ impl Sources {
             if evidence.verdicts().is_some_and(|it| it.answer(&question) == Some(false)) {
                 continue;
             }
-            let (rows, sample) =
-                (self.rows(evidence).await, block.start..block.end.min(block.start + SAMPLE_BYTES));
-            if rows.parts.is_empty() || index == 0 && evidence.bytes_of(file, sample).await?.contains(&0) {
+            let rows = self.rows(evidence).await;
+            if rows.parts.is_empty() || index == 0 && is_binary(file, block.clone(), evidence).await? {
                 return None;
             }
             let text = whole_lines(file, earliest, block, evidence).await?;

@@ -14,6 +14,7 @@ use crate::overlap::{fields_of, first_row_in, is_dated};
 
 /// A file is searched a block at a time, and each verdict is kept. So a log that grows has only its last block searched again.
 const BLOCK_BYTES: u64 = 1 << 20;
+const SAMPLE_BYTES: u64 = 512;
 /// A longer row is not found if it lies in two blocks.
 const MAX_ROW_BYTES: u64 = 64 << 10;
 
@@ -78,10 +79,19 @@ impl Retracted {
 
     /// Of those that have dates. `None` if it cannot be fetched now.
     pub async fn hashes_of_rows(&self, evidence: &impl Evidence) -> Option<HashSet<u64>> {
-        Some(match self.fetch(evidence).await? {
-            Sought::AnyRow { rows, are_dated: true } => rows,
-            _ => HashSet::new(),
-        })
+        let facts = [self.part.key.id.as_bytes(), &self.arrived_bytes().to_le_bytes()[..]];
+        let question = Question::new("has dated rows", &facts);
+        if evidence.verdicts().is_some_and(|it| it.answer(&question) == Some(false)) {
+            return Some(HashSet::new());
+        }
+        let (_, first) = blocks(&self.bytes).into_iter().next()?;
+        if !is_binary(&self.bytes, first, evidence).await?
+            && let Sought::AnyRow { rows, are_dated: true } = self.fetch(evidence).await?
+        {
+            return Some(rows);
+        }
+        evidence.verdicts().inspect(|it| it.note(&question, false));
+        Some(HashSet::new())
     }
 
     async fn fetch(&self, evidence: &impl Evidence) -> Option<Sought> {
@@ -110,6 +120,11 @@ impl Retracted {
             Sought::AnyRow { rows, are_dated }
         })
     }
+}
+
+/// Whether a block has a zero among its first bytes.
+pub(super) async fn is_binary(file: &Layout, block: Range<u64>, evidence: &impl Evidence) -> Option<bool> {
+    Some(evidence.bytes_of(file, block.start..block.end.min(block.start + SAMPLE_BYTES)).await?.contains(&0))
 }
 
 /// Ranges that cover all that can be read of a file, each with the end of the last gap before it.

@@ -316,18 +316,14 @@ impl Follower {
             self.ends.clear();
             self.repeating.clear();
         }
+        self.heads.forget_listing();
         let (mut coming, mut starts) = (HashSet::new(), Vec::new());
         for Due { object, .. } in objects {
             let is_known = object
                 .joints()
                 .is_some_and(|(start, _)| self.ends.contains_key(&start) || coming.contains(&start));
             coming.extend(object.joints().map(|(_, end)| end));
-            starts.push(async move {
-                match packed::compression_of(object) {
-                    Some(_) => Ok((Vec::new(), None)),
-                    None => start_of(feed, object, is_known).await,
-                }
-            });
+            starts.push(start_of(feed, object, is_known || packed::compression_of(object).is_some()));
         }
         let mut starts = stream::iter(starts).buffered(OBJECTS_AT_ONCE);
         let mut unsent = Vec::new();
@@ -461,16 +457,26 @@ impl Follower {
                     first_noise = first_noise.or(Some(line.bytes.start));
                     continue;
                 };
-                self.warn_if_retracted(name, line.text(), saved_again, output).await?;
-                output.message(&Reply::Row(row)).await?;
+                if saved_again.retracted.part_with(line.text()).is_some() {
+                    self.warn(
+                        format!("Some rows of {name} were left out, since they equal retracted ones."),
+                        output,
+                    )
+                    .await?;
+                } else {
+                    output.message(&Reply::Row(row)).await?;
+                }
             }
         }
         if repeats.is_empty() {
             self.printed.note(name, &text);
         }
         for other in repeats.iter().map(|it| &it.name) {
-            self.warn(format!("{name} has rows of {other} too, which were not printed again."), output)
-                .await?;
+            self.warn(
+                format!("{name} has rows that {other} has too. They are printed only as that file's."),
+                output,
+            )
+            .await?;
         }
         if let Some(offset) = first_noise {
             self.warn(NotRows::words_of_lines(name, offset), output).await?;

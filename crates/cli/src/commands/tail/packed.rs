@@ -10,8 +10,8 @@ use std::ops::Range;
 
 use blindmesh_frontends::watch::Compression;
 use blindmesh_node::{
-    Arrived, Browse, Demand, Doubt, Doubts, Feed, Fingerprint, MissingPart, ObjectId, ReadError, Reader,
-    RowTime, Stat, StationName, Want,
+    Arrived, Browse, Demand, Doubt, Doubts, Feed, File, Fingerprint, MissingPart, ObjectId, ReadError,
+    Reader, RowTime, Stat, StationName, Want,
 };
 use blindmesh_seal::name_before_aside;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -27,8 +27,6 @@ const MOST_OTHERS: usize = 1024;
 const AT_ONCE: usize = 32;
 const HEAD_BYTES: u64 = 1024;
 const STRETCH_BYTES: u64 = 1 << 20;
-/// Fewer bytes than this, with no date, begin many a log.
-const TELLING_BYTES: usize = 256;
 const PAGE_FILES: usize = 4096;
 
 /// What a part of a compressed file completes.
@@ -60,9 +58,14 @@ enum Other<'a> {
     Packed(&'a Arrived, &'a Feed, Compression),
 }
 
-/// How each file begins. That only saves a fetch.
+/// What only saves a fetch.
 #[derive(Default)]
-pub struct Heads(HashMap<Fingerprint, Vec<u8>>);
+pub struct Heads {
+    /// How each file begins.
+    known: HashMap<Fingerprint, Vec<u8>>,
+    /// One listing serves all of a station's news that has come together.
+    listed: Option<(StationName, Reader, Vec<Stat>)>,
+}
 
 /// The compressed logs that have been printed whole: each one's length and hash, by the name that it would be unpacked to.
 #[derive(Default)]
@@ -145,6 +148,11 @@ async fn unpack_start(how: Compression, packed: Vec<u8>, most: u64) -> (Vec<u8>,
 }
 
 impl Heads {
+    /// Any objects that follow may have arrived since the last listing.
+    pub fn forget_listing(&mut self) {
+        self.listed = None;
+    }
+
     /// The stretches of an object's unpacked `text` that other followed files give, in order.
     pub async fn repeats_in(
         &mut self,
@@ -153,7 +161,11 @@ impl Heads {
         selection: &Selection,
         (reader, feed): (&Reader, &Feed),
     ) -> Result<Vec<Repeat>, ReadError> {
-        let (reader, listed) = listed_at(station, selection, reader).await?;
+        let (reader, listed) = match self.listed.take().filter(|it| it.0 == *station) {
+            Some((_, reader, listed)) => (reader, listed),
+            None => listed_at(station, selection, reader).await?,
+        };
+        self.listed = Some((station.clone(), reader.clone(), listed.clone()));
         let files = HashSet::<_>::from_iter(listed.iter().map(|it| it.file.unwrap_or(it.id)));
         let mut others = Vec::from_iter(listed.into_iter().map(|it| Other::Listed(it, &reader)));
         // The latest comes first. One that was put off has lost its place, and later ones may have left rows to it.
@@ -174,7 +186,7 @@ impl Heads {
         }
         self.fetch(&others).await;
         let mut by_first_line = HashMap::<_, Vec<_>>::new();
-        for (other, head) in others.iter().filter_map(|it| Some((it, self.0.get(&it.key())?))) {
+        for (other, head) in others.iter().filter_map(|it| Some((it, self.known.get(&it.key())?))) {
             by_first_line.entry(first_line(head)).or_default().push((other, head));
         }
         let (mut found, mut at) = (Vec::new(), 0);
@@ -183,6 +195,8 @@ impl Heads {
             for &(other, head) in by_first_line.get(first_line(rest)).into_iter().flatten() {
                 let (len, is_all) = match common_len(head, rest) {
                     len if len == head.len().min(rest.len()) => other.agreement(rest).await,
+                    // A retracted part may have been cut out there.
+                    len if has_a_date(&rest[..whole_lines(&rest[..len])]) => other.agreement(rest).await,
                     len => (len, false),
                 };
                 best = best.filter(|it| (it.0, it.1) >= (len, is_all)).or(Some((len, is_all, other)));
@@ -193,7 +207,7 @@ impl Heads {
             let mut step = first_line(rest).len();
             if let Some((len, is_all, other)) = best {
                 let len = if len == rest.len() { len } else { whole_lines(&rest[..len]) };
-                if len == text.len() || is_telling(&rest[..len]) {
+                if len == text.len() || has_a_date(&rest[..len]) {
                     let (name, may_grow) = (other.name().to_owned(), other.as_log().filter(|_| is_all));
                     found.push((Repeat { bytes: at..at + len, name, may_grow }, is_all));
                 }
@@ -206,18 +220,18 @@ impl Heads {
 
     /// A file that cannot be read now is compared with nothing.
     async fn fetch(&mut self, files: &[Other<'_>]) {
-        if self.0.len() > 8 * MOST_OTHERS {
-            self.0.clear();
+        if self.known.len() > 8 * MOST_OTHERS {
+            self.known.clear();
         }
-        let unknown = files.iter().filter(|it| !self.0.contains_key(&it.key()));
+        let unknown = files.iter().filter(|it| !self.known.contains_key(&it.key()));
         let heads = unknown.map(|it| it.read(0..HEAD_BYTES).map(|head| Some((it.key(), head?))).boxed());
         let heads = Vec::from_iter(heads);
         // A compressed one is held whole.
         let has_packed =
-            files.iter().any(|it| matches!(it, Other::Packed(..)) && !self.0.contains_key(&it.key()));
+            files.iter().any(|it| matches!(it, Other::Packed(..)) && !self.known.contains_key(&it.key()));
         let heads: Vec<_> =
             stream::iter(heads).buffer_unordered(if has_packed { 2 } else { AT_ONCE }).collect().await;
-        self.0.extend(heads.into_iter().flatten());
+        self.known.extend(heads.into_iter().flatten());
     }
 }
 
@@ -305,8 +319,7 @@ impl Other<'_> {
                     .map(Into::into);
             }
         };
-        let opened = reader.open_some(vec![stat.name.clone()], &Doubts::default()).await.pop()?;
-        let file = Some(opened.ok()?.despite_doubts()).filter(|it| it.stat().file == stat.file)?;
+        let file = open(stat, reader).await?;
         let end = end.min(file.gaps().next().map_or(file.stat().size, |gap| gap.start));
         let contents = file.read(start.min(end)..end).ok()?;
         Some(contents.into_stream().try_collect::<Vec<_>>().await.ok()?.concat())
@@ -315,16 +328,26 @@ impl Other<'_> {
     /// For how long a text is known to be its start, and whether that is all that has arrived of it.
     async fn agreement(&self, text: &[u8]) -> (usize, bool) {
         let step = if matches!(self, Self::Packed(..)) { MAX_UNPACKED_BYTES } else { STRETCH_BYTES };
-        let mut len = 0;
-        while let Some(theirs) = self.read(len as u64..len as u64 + step).await {
+        let file = if let Self::Listed(stat, reader) = self { open(stat, reader).await } else { None };
+        let (mut at, mut len) = (0, 0);
+        while let Some(theirs) = self.read(at..at + step).await {
             let same = common_len(&theirs, &text[len..]);
-            len += same;
-            if (same as u64) < step {
+            (at, len) = (at + same as u64, len + same);
+            // The text has the retracted parts that the file is read without.
+            let written = file.as_ref().map_or(len, |it| blindmesh_seal::saturating_usize(it.written_at(at)));
+            if len < written.min(text.len()) {
+                len = written.min(text.len());
+            } else if (same as u64) < step {
                 return (len, same == theirs.len());
             }
         }
         (len, false)
     }
+}
+
+async fn open(stat: &Stat, reader: &Reader) -> Option<File> {
+    let opened = reader.open_some(vec![stat.name.clone()], &Doubts::default()).await.pop()?;
+    Some(opened.ok()?.despite_doubts()).filter(|it| it.stat().file == stat.file)
 }
 
 fn common_len(one: &[u8], other: &[u8]) -> usize {
@@ -339,10 +362,6 @@ fn first_line(text: &[u8]) -> &[u8] {
 
 fn whole_lines(text: &[u8]) -> usize {
     text.iter().rposition(is_ending).map_or(0, |last| last + 1)
-}
-
-fn is_telling(text: &[u8]) -> bool {
-    text.len() >= TELLING_BYTES || has_a_date(text)
 }
 
 fn has_a_date(text: &[u8]) -> bool {
