@@ -1124,3 +1124,5 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [lock8](bug-lock8-settled-half-row-and-a-rename.md) | S3 refused a settled half row again at each rename |
 | [lock9](bug-lock9-listing-for-each-compressed-log.md) | A follower stood still over many compressed logs |
 | [lock10](bug-lock10-refused-at-each-poll.md) | Python refused a log at each poll after a merge |
+| [lock11](bug-lock11-new-file-waits-for-a-retracted-part.md) | A new file waited for an old retracted part |
+| [lock12](bug-lock12-compressed-log-with-a-passing-name.md) | A follower misses a compressed log that had a passing name |

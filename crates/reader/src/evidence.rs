@@ -22,6 +22,9 @@ const MAX_VERDICTS: usize = 1 << 20;
 /// The same for openings, which take about 8 MiB.
 const MAX_OPENINGS: usize = 1 << 16;
 
+/// See [`Evidence::unless_slow`].
+pub(crate) const SIDE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+
 /// How a file begins.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Opening {
@@ -40,6 +43,11 @@ type Verdict = [u8; 16];
 pub(crate) trait Evidence: Lookup {
     async fn digest_of(&self, part: ObjectId) -> Option<Digest>;
     async fn bytes_of(&self, file: &Layout, range: Range<u64>) -> Option<Vec<u8>>;
+
+    /// Gives up on what a read can do without, such as bytes of another file that lie in a bucket which is down.
+    async fn unless_slow<R>(&self, work: impl Future<Output = Option<R>>) -> Option<R> {
+        work.await
+    }
 
     /// Where verdicts are remembered, if any name is asked about twice.
     fn verdicts(&self) -> Option<&Verdicts> {

@@ -10,7 +10,7 @@ use blindmesh_seal::ObjectId;
 use tokio::sync::OnceCell;
 
 use crate::conflict::{Conflict, MAX_CONFLICTS};
-use crate::evidence::{Evidence, Question, Verdicts, remembered};
+use crate::evidence::{Evidence, Question, SIDE_TIMEOUT, Verdicts, remembered};
 use crate::labels::Digest;
 use crate::layout::{Layout, Lookup};
 use crate::naming::{Files, Reach, is_old};
@@ -233,6 +233,10 @@ async fn layout_of(name: &str, version: ObjectId, catalog: &impl Lookup) -> Opti
 }
 
 impl Evidence for Reader {
+    async fn unless_slow<R>(&self, work: impl Future<Output = Option<R>>) -> Option<R> {
+        tokio::time::timeout(SIDE_TIMEOUT, work).await.ok()?
+    }
+
     fn verdicts(&self) -> Option<&Verdicts> {
         Some(&self.parts.verdicts)
     }

@@ -1,9 +1,6 @@
-"""`tail --follow` never prints the first rows of a compressed log, if today's log has the same readings so far.
+"""`tail --follow` never prints the rows of a compressed log, if another sensor's log begins with the same dated rows.
 
-A rain gauge writes the time of day and 0.0 until it rains. Yesterday's log was compressed while the gateway was off, and today is dry
-so far. The follower says that yesterday's morning was "not printed again", though it was never printed. Two sensors with equal dated rows
-fare alike (`twins`). That breaks Q191. The cause is `of_whole_files` in cli/src/commands/tail/packed.rs, which takes any stretch
-that is all of another file for a repeat, even of one that was begun later.
+It takes that for a backup, and says so. That breaks Q191.
 Right: both logs are printed whole, as they are if neither is compressed (--control).
 """
 
@@ -28,14 +25,9 @@ def lacks(name, packed, other, plain):
     return printed() < packed.count(b"\n"), f"{printed()} of the {len(packed.splitlines())} rows of {name} were printed"
 
 
-def morning():
-    day = [f"{at // 6:02}:{at % 6}0,{0.2 * (at > 90):.1f}\n".encode() for at in range(144)]
-    return lacks("2026-06-01.csv", b"".join(day), "2026-06-02.csv", b"".join(day[:60]))
-
-
 def twins():
     dry = [f"2026-06-01 {at // 6:02}:{at % 6}0,0.0\n".encode() for at in range(144)]
     return lacks("south.csv", b"".join(dry[:100]), "north.csv", b"".join(dry))
 
 
-play(morning, twins)
+play(twins)

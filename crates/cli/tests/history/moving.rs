@@ -289,7 +289,9 @@ fn a_lapsed_cut_off_of_one_station_stops_no_other() -> Result {
     fleet.admit(&fleet["analyst-0"], std::slice::from_ref(&second), true)?;
     let (first, old) = (&fleet["analyst-0"], &fleet["gateway-0"]);
     [first, &second, first, &second].into_iter().try_for_each(|laptop| laptop.sync().map(drop))?;
-    let trusted = save_parts(old, "a", TEXT, [0..4, 4..8])?[0].to_string();
+    // A batch is trusted whole, so each part is sent by itself.
+    let trusted = save_parts(old, "a", TEXT, std::iter::once(0..4))?[0].to_string();
+    save_parts(old, "a", TEXT, std::iter::once(4..8))?;
     fleet["gateway-1"].put_replicated("level", b"1.42\n")?;
     run(first, &["remove", "gateway-0", "--yes"])?;
     second.sync()?;

@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use tokio::sync::Mutex;
 
 use super::rows::{Retracted, blocks, hash_of, is_binary, lines, whole_lines};
-use crate::evidence::{Evidence, Question};
+use crate::evidence::{Evidence, Question, SIDE_TIMEOUT};
 use crate::layout::Layout;
 use crate::naming::Files;
 use crate::resolve::{Choice, Which, resolve};
@@ -69,10 +69,16 @@ impl Sources {
         }
         let (mut parts, mut is_short, began) = (HashMap::new(), false, Instant::now());
         for some in self.all.chunks(PARTS_AT_ONCE) {
-            let found = join_all(Vec::from_iter(some.iter().map(|it| it.hashes_of_rows(evidence)))).await;
+            let found = join_all(Vec::from_iter(
+                some.iter().map(|it| evidence.unless_slow(it.hashes_of_rows(evidence))),
+            ))
+            .await;
             for (source, hashes) in some.iter().zip(found) {
                 is_short |= hashes.is_none();
                 parts.extend(hashes.into_iter().flatten().map(|hash| (hash, source.part.key.id)));
+            }
+            if is_short && began.elapsed() >= SIDE_TIMEOUT {
+                break;
             }
         }
         let until = is_short.then(|| Instant::now() + began.elapsed() * RETRY_FACTOR);
