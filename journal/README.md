@@ -1126,3 +1126,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [lock10](bug-lock10-refused-at-each-poll.md) | Python refused a log at each poll after a merge |
 | [lock11](bug-lock11-new-file-waits-for-a-retracted-part.md) | A new file waited for an old retracted part |
 | [lock12](bug-lock12-compressed-log-with-a-passing-name.md) | A follower misses a compressed log that had a passing name |
+| [lock13](bug-lock13-bundle-of-undated-logs.md) | A follower printed a bundle of undated logs again |

@@ -42,6 +42,7 @@ pub enum Unpacked {
 }
 
 /// A stretch of the unpacked bytes with which another file begins.
+#[derive(Clone)]
 pub struct Repeat {
     pub bytes: Range<usize>,
     pub name: String,
@@ -207,7 +208,7 @@ impl Heads {
             let mut step = first_line(rest).len();
             if let Some((len, is_all, other)) = best {
                 let len = if len == rest.len() { len } else { whole_lines(&rest[..len]) };
-                if len == text.len() || has_a_date(&rest[..len]) {
+                if len > 0 {
                     let (name, may_grow) = (other.name().to_owned(), other.as_log().filter(|_| is_all));
                     found.push((Repeat { bytes: at..at + len, name, may_grow }, is_all));
                 }
@@ -215,6 +216,12 @@ impl Heads {
             }
             at += step;
         }
+        // Rows with no date begin many a log, so they count only if the text has nothing else.
+        let all = of_whole_files(found.clone(), text.len());
+        if all.iter().map(|it| it.bytes.len()).sum::<usize>() == text.len() {
+            return Ok(all);
+        }
+        found.retain(|(it, _)| has_a_date(&text[it.bytes.clone()]));
         Ok(of_whole_files(found, text.len()))
     }
 
