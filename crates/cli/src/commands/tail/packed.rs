@@ -1,7 +1,8 @@
 //! The rows of a compressed file. A log that was compressed before its gateway saw it is saved in no other form.
 //!
 //! Most such files are backups, though. So a stretch that repeats another followed file from its start is left to that file.
-//! A plain file leaves nothing to a compressed one, and a compressed one only to an older, so each row has one that gives it.
+//! A plain file leaves nothing to a compressed one, and a compressed one only to one that came before it, so each row has one
+//! that gives it. Only a file that is unpacked again under its own name is left out, if this follower has printed all of it.
 
 use std::collections::{HashMap, HashSet};
 use std::io::Read;
@@ -9,8 +10,8 @@ use std::ops::Range;
 
 use blindmesh_frontends::watch::Compression;
 use blindmesh_node::{
-    Arrived, Browse, Demand, Doubt, Doubts, Feed, Fingerprint, MissingPart, ObjectId, ReadError, Reader,
-    RowTime, Stat, StationName, Want,
+    Arrived, Browse, Demand, Doubt, Doubts, Feed, File, Fingerprint, MissingPart, ObjectId, ReadError,
+    Reader, RowTime, Stat, StationName, Want,
 };
 use blindmesh_seal::name_before_aside;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -21,13 +22,11 @@ use crate::selection::Selection;
 /// Both forms are held in memory.
 const MAX_PACKED_BYTES: u64 = 64 << 20;
 const MAX_UNPACKED_BYTES: u64 = 256 << 20;
-/// It is compared with so many of the latest plain files, and as many compressed ones.
+/// It is compared with so many of the latest listed files.
 const MOST_OTHERS: usize = 1024;
 const AT_ONCE: usize = 32;
 const HEAD_BYTES: u64 = 1024;
 const STRETCH_BYTES: u64 = 1 << 20;
-/// Fewer bytes than this, with no date, begin many a log.
-const TELLING_BYTES: usize = 256;
 const PAGE_FILES: usize = 4096;
 
 /// What a part of a compressed file completes.
@@ -37,11 +36,13 @@ pub enum Unpacked {
     /// It goes on in a later part.
     NotYet,
     Lacks(MissingPart),
-    /// It is broken, too long, or no log.
+    /// It is too long, damaged, or still being written.
+    NotWhole,
     NotRows,
 }
 
 /// A stretch of the unpacked bytes with which another file begins.
+#[derive(Clone)]
 pub struct Repeat {
     pub bytes: Range<usize>,
     pub name: String,
@@ -54,11 +55,41 @@ enum Other<'a> {
     Listed(Stat, &'a Reader),
     /// It was given in one part, and has since been overwritten.
     Given(&'a Arrived, &'a Feed),
+    /// The last part of a compressed file that has had its turn.
+    Packed(&'a Arrived, &'a Feed, Compression),
 }
 
-/// How each file begins. That only saves a fetch.
+/// What only saves a fetch.
 #[derive(Default)]
-pub struct Heads(HashMap<Fingerprint, Vec<u8>>);
+pub struct Heads {
+    /// How each file begins.
+    known: HashMap<Fingerprint, Vec<u8>>,
+    /// One listing serves all of a station's news that has come together.
+    listed: Option<(StationName, Reader, Vec<Stat>)>,
+}
+
+/// The compressed logs that have been printed whole: each one's length and hash, by the name that it would be unpacked to.
+#[derive(Default)]
+pub struct Printed(HashMap<String, (u64, blake3::Hash)>);
+
+impl Printed {
+    /// Rows with no date may come again under the same name.
+    pub fn note(&mut self, name: &str, text: &[u8]) {
+        if self.0.len() >= MOST_OTHERS {
+            self.0.clear();
+        }
+        if let Some((_, stem)) = Compression::of(name).filter(|_| has_a_date(text)) {
+            self.0.insert(stem.to_owned(), (text.len() as u64, blake3::hash(text)));
+        }
+    }
+
+    /// Whether an object is just one of those, unpacked.
+    pub async fn has(&self, object: &Arrived, feed: &Feed) -> bool {
+        let known = self.0.get(&object.name).filter(|it| (object.offset, object.size) == (0, it.0));
+        let Some((_, hash)) = known else { return false };
+        feed.read(object, 0..object.size).await.is_ok_and(|it| blake3::hash(&it) == *hash)
+    }
+}
 
 /// Only what a gateway has found in a logger's folder is taken for a log.
 pub fn compression_of(object: &Arrived) -> Option<Compression> {
@@ -73,7 +104,7 @@ pub async fn unpack(feed: &Feed, object: &Arrived, how: Compression) -> Result<U
     let (mut first, mut parts) = (object.clone(), Vec::new());
     loop {
         if object.end() - first.offset > MAX_PACKED_BYTES {
-            return Ok(Unpacked::NotRows);
+            return Ok(Unpacked::NotWhole);
         }
         let bytes = feed.read(&first, 0..first.size).await?;
         let is_a_start = first.offset == 0 || bytes.starts_with(magic_of(how));
@@ -89,8 +120,11 @@ pub async fn unpack(feed: &Feed, object: &Arrived, how: Compression) -> Result<U
     parts.reverse();
     let (text, is_whole) = unpack_start(how, parts.concat(), MAX_UNPACKED_BYTES).await;
     // A tar file's first header has zeros.
-    if !is_whole || text.iter().take(512).any(|&byte| byte == 0) {
+    if text.iter().take(512).any(|&byte| byte == 0) {
         return Ok(Unpacked::NotRows);
+    }
+    if !is_whole {
+        return Ok(Unpacked::NotWhole);
     }
     Ok(Unpacked::Text(if first.offset == 0 { object.file } else { first.id() }, text))
 }
@@ -115,6 +149,11 @@ async fn unpack_start(how: Compression, packed: Vec<u8>, most: u64) -> (Vec<u8>,
 }
 
 impl Heads {
+    /// Any objects that follow may have arrived since the last listing.
+    pub fn forget_listing(&mut self) {
+        self.listed = None;
+    }
+
     /// The stretches of an object's unpacked `text` that other followed files give, in order.
     pub async fn repeats_in(
         &mut self,
@@ -123,15 +162,32 @@ impl Heads {
         selection: &Selection,
         (reader, feed): (&Reader, &Feed),
     ) -> Result<Vec<Repeat>, ReadError> {
-        let (reader, listed) = listed_beside(object, station, selection, reader).await?;
+        let (reader, listed) = match self.listed.take().filter(|it| it.0 == *station) {
+            Some((_, reader, listed)) => (reader, listed),
+            None => listed_at(station, selection, reader).await?,
+        };
+        self.listed = Some((station.clone(), reader.clone(), listed.clone()));
         let files = HashSet::<_>::from_iter(listed.iter().map(|it| it.file.unwrap_or(it.id)));
-        let unlisted =
-            given.iter().filter(|it| !files.contains(&it.file) && Compression::of(&it.name).is_none());
         let mut others = Vec::from_iter(listed.into_iter().map(|it| Other::Listed(it, &reader)));
-        others.extend(unlisted.map(|it| Other::Given(it, feed)));
+        // The latest comes first. One that was put off has lost its place, and later ones may have left rows to it.
+        let own_turn = given.iter().position(|it| it.file == object.file).filter(|_| !object.was_put_off());
+        for (turn, it) in given.iter().enumerate() {
+            match compression_of(it) {
+                Some(how) if own_turn.is_some_and(|own| own < turn) => {
+                    others.push(Other::Packed(it, feed, how))
+                }
+                None if it.offset == 0
+                    && !files.contains(&it.file)
+                    && Compression::of(&it.name).is_none() =>
+                {
+                    others.push(Other::Given(it, feed))
+                }
+                _ => {}
+            }
+        }
         self.fetch(&others).await;
         let mut by_first_line = HashMap::<_, Vec<_>>::new();
-        for (other, head) in others.iter().filter_map(|it| Some((it, self.0.get(&it.key())?))) {
+        for (other, head) in others.iter().filter_map(|it| Some((it, self.known.get(&it.key())?))) {
             by_first_line.entry(first_line(head)).or_default().push((other, head));
         }
         let (mut found, mut at) = (Vec::new(), 0);
@@ -140,6 +196,8 @@ impl Heads {
             for &(other, head) in by_first_line.get(first_line(rest)).into_iter().flatten() {
                 let (len, is_all) = match common_len(head, rest) {
                     len if len == head.len().min(rest.len()) => other.agreement(rest).await,
+                    // A retracted part may have been cut out there.
+                    len if has_a_date(&rest[..whole_lines(&rest[..len])]) => other.agreement(rest).await,
                     len => (len, false),
                 };
                 best = best.filter(|it| (it.0, it.1) >= (len, is_all)).or(Some((len, is_all, other)));
@@ -150,7 +208,7 @@ impl Heads {
             let mut step = first_line(rest).len();
             if let Some((len, is_all, other)) = best {
                 let len = if len == rest.len() { len } else { whole_lines(&rest[..len]) };
-                if len == text.len() || is_telling(&rest[..len]) {
+                if len > 0 {
                     let (name, may_grow) = (other.name().to_owned(), other.as_log().filter(|_| is_all));
                     found.push((Repeat { bytes: at..at + len, name, may_grow }, is_all));
                 }
@@ -158,18 +216,29 @@ impl Heads {
             }
             at += step;
         }
+        // Rows with no date begin many a log, so they count only if the text has nothing else.
+        let all = of_whole_files(found.clone(), text.len());
+        if all.iter().map(|it| it.bytes.len()).sum::<usize>() == text.len() {
+            return Ok(all);
+        }
+        found.retain(|(it, _)| has_a_date(&text[it.bytes.clone()]));
         Ok(of_whole_files(found, text.len()))
     }
 
     /// A file that cannot be read now is compared with nothing.
     async fn fetch(&mut self, files: &[Other<'_>]) {
-        if self.0.len() > 8 * MOST_OTHERS {
-            self.0.clear();
+        if self.known.len() > 8 * MOST_OTHERS {
+            self.known.clear();
         }
-        let unknown = files.iter().filter(|it| !self.0.contains_key(&it.key()));
-        let heads = unknown.map(|it| it.head().map(|head| Some((it.key(), head?))).boxed());
-        let heads: Vec<_> = stream::iter(Vec::from_iter(heads)).buffer_unordered(AT_ONCE).collect().await;
-        self.0.extend(heads.into_iter().flatten());
+        let unknown = files.iter().filter(|it| !self.known.contains_key(&it.key()));
+        let heads = unknown.map(|it| it.read(0..HEAD_BYTES).map(|head| Some((it.key(), head?))).boxed());
+        let heads = Vec::from_iter(heads);
+        // A compressed one is held whole.
+        let has_packed =
+            files.iter().any(|it| matches!(it, Other::Packed(..)) && !self.known.contains_key(&it.key()));
+        let heads: Vec<_> =
+            stream::iter(heads).buffer_unordered(if has_packed { 2 } else { AT_ONCE }).collect().await;
+        self.known.extend(heads.into_iter().flatten());
     }
 }
 
@@ -188,9 +257,8 @@ fn of_whole_files(found: Vec<(Repeat, bool)>, mut next: usize) -> Vec<Repeat> {
     kept
 }
 
-/// The followed files to which an object may leave rows, the latest first, and the reader that knows them.
-async fn listed_beside(
-    object: &Arrived,
+/// A station's plain files that are followed, the latest first, and the reader that knows them.
+async fn listed_at(
     station: &StationName,
     selection: &Selection,
     reader: &Reader,
@@ -212,41 +280,44 @@ async fn listed_beside(
         files.extend(followed.filter_map(|it| it.answer.despite_doubts()).filter(|it| it.size > 0));
     }
     files.sort_by_key(|it| std::cmp::Reverse(it.time_ns));
-    let (packed, plain): (Vec<_>, Vec<_>) =
-        files.into_iter().partition(|it| Compression::of(&it.name).is_some());
-    let is_older = |it: &Stat| {
-        let own = (object.time_ns, object.file);
-        it.file.is_some_and(|file| file != object.file && (it.time_ns, file) < own)
-    };
-    let packed = packed.into_iter().filter(|it| is_older(it) && it.size <= MAX_PACKED_BYTES);
-    Ok((reader, plain.into_iter().take(MOST_OTHERS).chain(packed.take(MOST_OTHERS)).collect()))
+    files.retain(|it| Compression::of(&it.name).is_none());
+    files.truncate(MOST_OTHERS);
+    Ok((reader, files))
 }
 
 impl Other<'_> {
     fn name(&self) -> &str {
         match self {
             Self::Listed(stat, _) => &stat.name,
-            Self::Given(object, _) => &object.name,
+            Self::Given(object, _) | Self::Packed(object, ..) => &object.name,
         }
     }
 
     fn key(&self) -> Fingerprint {
         match self {
             Self::Listed(stat, _) => stat.fingerprint,
-            Self::Given(object, _) => *object.id().as_bytes(),
+            Self::Given(object, _) | Self::Packed(object, ..) => *object.id().as_bytes(),
         }
     }
 
     /// Its id, if it is plain and may grow.
     fn as_log(&self) -> Option<ObjectId> {
         let Self::Listed(stat, _) = self else { return None };
-        stat.file.filter(|_| Compression::of(&stat.name).is_none())
+        stat.file
     }
 
     /// Some of its bytes, up to its end or its first gap.
     async fn read(&self, Range { start, end }: Range<u64>) -> Option<Vec<u8>> {
         let (stat, reader) = match self {
             Self::Listed(stat, reader) => (stat, reader),
+            // One that cannot be unpacked to its end has given no row.
+            Self::Packed(object, feed, how) => {
+                let Unpacked::Text(_, mut text) = unpack(feed, object, *how).await.ok()? else {
+                    return Some(Vec::new());
+                };
+                text.truncate(blindmesh_seal::saturating_usize(end));
+                return Some(text.get(blindmesh_seal::saturating_usize(start)..)?.to_vec());
+            }
             Self::Given(object, feed) => {
                 return feed
                     .read(object, start.min(object.size)..end.min(object.size))
@@ -255,40 +326,35 @@ impl Other<'_> {
                     .map(Into::into);
             }
         };
-        let opened = reader.open_some(vec![stat.name.clone()], &Doubts::default()).await.pop()?;
-        let file = Some(opened.ok()?.despite_doubts()).filter(|it| it.stat().file == stat.file)?;
+        let file = open(stat, reader).await?;
         let end = end.min(file.gaps().next().map_or(file.stat().size, |gap| gap.start));
         let contents = file.read(start.min(end)..end).ok()?;
         Some(contents.into_stream().try_collect::<Vec<_>>().await.ok()?.concat())
     }
 
-    async fn head(&self) -> Option<Vec<u8>> {
-        Some(match Compression::of(self.name()) {
-            // bzip2 gives nothing until it has a whole block.
-            Some((how, _)) => unpack_start(how, self.read(0..STRETCH_BYTES).await?, HEAD_BYTES).await.0,
-            None => self.read(0..HEAD_BYTES).await?,
-        })
-    }
-
     /// For how long a text is known to be its start, and whether that is all that has arrived of it.
     async fn agreement(&self, text: &[u8]) -> (usize, bool) {
-        if let Some((how, _)) = Compression::of(self.name()) {
-            let packed = self.read(0..MAX_PACKED_BYTES).await.unwrap_or_default();
-            let (theirs, is_whole) = unpack_start(how, packed, MAX_UNPACKED_BYTES).await;
-            // One that cannot be unpacked to its end has given no row.
-            let len = if is_whole { common_len(&theirs, text) } else { 0 };
-            return (len, is_whole && len == theirs.len());
-        }
-        let mut len = 0;
-        while let Some(theirs) = self.read(len as u64..len as u64 + STRETCH_BYTES).await {
+        let step = if matches!(self, Self::Packed(..)) { MAX_UNPACKED_BYTES } else { STRETCH_BYTES };
+        let file = if let Self::Listed(stat, reader) = self { open(stat, reader).await } else { None };
+        let (mut at, mut len) = (0, 0);
+        while let Some(theirs) = self.read(at..at + step).await {
             let same = common_len(&theirs, &text[len..]);
-            len += same;
-            if (same as u64) < STRETCH_BYTES {
+            (at, len) = (at + same as u64, len + same);
+            // The text has the retracted parts that the file is read without.
+            let written = file.as_ref().map_or(len, |it| blindmesh_seal::saturating_usize(it.written_at(at)));
+            if len < written.min(text.len()) {
+                len = written.min(text.len());
+            } else if (same as u64) < step {
                 return (len, same == theirs.len());
             }
         }
         (len, false)
     }
+}
+
+async fn open(stat: &Stat, reader: &Reader) -> Option<File> {
+    let opened = reader.open_some(vec![stat.name.clone()], &Doubts::default()).await.pop()?;
+    Some(opened.ok()?.despite_doubts()).filter(|it| it.stat().file == stat.file)
 }
 
 fn common_len(one: &[u8], other: &[u8]) -> usize {
@@ -305,6 +371,6 @@ fn whole_lines(text: &[u8]) -> usize {
     text.iter().rposition(is_ending).map_or(0, |last| last + 1)
 }
 
-fn is_telling(text: &[u8]) -> bool {
-    text.len() >= TELLING_BYTES || text.split(is_ending).any(|line| RowTime::of(line) == RowTime::Date)
+fn has_a_date(text: &[u8]) -> bool {
+    text.split(is_ending).any(|line| RowTime::of(line) == RowTime::Date)
 }
