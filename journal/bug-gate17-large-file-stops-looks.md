@@ -14,10 +14,10 @@ A model that tested the watcher found it. Beside a 40 MB recording, an urgent ro
 
 ## Later
 
-**Fix.** A snapshot takes turns too. It is kept between them, with the stamp that it was taken at, so later commits wait for the next. A `sync` that comes meanwhile waits for that as well.
+**Undone.** Snapshots took turns too for a while, and later commits waited for the one that was kept. That lost more than it saved: see [bank1 and bank4](bug-bank1-database-unread-while-it-waits.md).
 
-A file that has only grown goes on with the piece that is begun, once all of that has been compared. It used to be packed in one go, so a recording that a look had found half written stopped all looks. That is why left2 sometimes raised no alert.
+**Fix.** A file that has only grown goes on with the piece that is begun, once all of that has been compared. It used to be packed in one go, so a recording that a look had found half written stopped all looks. That is why left2 sometimes raised no alert.
 
-**Still open.** A file that is edited in place between two turns is packed in one go, or it might never be saved. A private copy would let it take turns. A database that has left the folder is packed in one go too.
+**Still open.** A file that is edited in place between two turns is packed in one go, or it might never be saved. A private copy would let it take turns. A database is packed in one go too.
 
-**Test.** `a_snapshot_that_awaits_its_turn_is_not_taken_again_and_later_commits_follow_it`, `a_piece_that_is_half_packed_goes_on_while_its_file_only_grows`, and scripts in both folders.
+**Test.** `a_piece_that_is_half_packed_goes_on_while_its_file_only_grows`, and scripts in both folders.

@@ -6,7 +6,7 @@ Right: the name reads as the file is now, as it does if the first card syncs bef
 warns.
 """
 
-# Play: 10 s, race
+# Play: 170 s, race
 
 from _known import *
 

@@ -34,7 +34,10 @@ fn carry(station: &Station) -> Result<()> {
     for (from, to) in [(station.gateway(), station.analyst()), (station.analyst(), station.gateway())] {
         let export = from.command(["export", &file]).output()?;
         let said = String::from_utf8_lossy(&export.stderr);
-        let has_only_not_looked = said.contains("since the node is not running") && said.lines().count() == 1;
+        let is_a_stopped_gateway = from.name() == station.gateway().name() && !from.is_running();
+        let has_only_not_looked = is_a_stopped_gateway
+            && said.contains("since the node is not running")
+            && said.lines().count() == 1;
         assert!(export.status.success() || export.status.code() == Some(3) && has_only_not_looked, "{said}");
         run(to, &["import", &file])?;
         fs::remove_file(&file)?;

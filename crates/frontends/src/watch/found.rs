@@ -80,8 +80,6 @@ pub enum ToSave {
     Bytes,
     /// It is a database.
     Snapshot(Snapshot),
-    /// It is a database whose last snapshot is still being packed.
-    Again(Box<Piece>),
     /// Its cursor is that of what it was before it changed. That must have its present name first.
     OnlyItsName,
     /// Its file has gone, and these are the bytes that it had after what is saved.

@@ -8,7 +8,9 @@ use blindmesh_node::RowTime;
 
 use super::Scan;
 use crate::watch::cursors::{Cursor, LONG_BYTES, Origin};
-use crate::watch::database::{Database, Snapshot, count_of_commits, is_being_made, is_database};
+use crate::watch::database::{
+    Database, Snapshot, count_of_commits, has_a_commit, is_being_made, is_database,
+};
 use crate::watch::files::Stamp;
 use crate::watch::found::{Found, ToSave};
 use crate::watch::landmarks::Landmarks;
@@ -62,10 +64,6 @@ impl Scan<'_> {
         let (Some(mut cursor), stamp) = (self.cursors.get(number).cloned(), found.stamp) else {
             return Ok(false);
         };
-        if matches!(found.to_save, ToSave::Again(_)) {
-            found.is_database = true;
-            return Ok(true);
-        }
         let is_as_gzipped =
             cursor.origin == Origin::Gzipped && cursor.is_announced && stamp.len == cursor.saved.len;
         // A file that is made again may have the same bytes, and yet be another.
@@ -119,8 +117,12 @@ impl Scan<'_> {
         }
         let (mut to_save, mut snapshot_len, mut written_before_its_wal) = (ToSave::Bytes, None, None);
         if is_database(&file)? {
-            written_before_its_wal =
-                Stamp::of(&file)?.written_ns().filter(|&own| Some(own) < stamp.written_ns());
+            // One who only reads it leaves an empty log, which no checkpoint follows.
+            let wal = self.database(name, &file, found, &cursor)?.sides.wal()?;
+            if wal.map_or(Ok(false), has_a_commit)? {
+                written_before_its_wal =
+                    Stamp::of(&file)?.written_ns().filter(|&own| Some(own) < stamp.written_ns());
+            }
             found.is_database = true;
             let Some(snapshot) = self.snapshot(number, name, &file, found, &cursor)? else { return Ok(true) };
             (file, snapshot_len) = (snapshot.source.clone(), Some(snapshot.len));

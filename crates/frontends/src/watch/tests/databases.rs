@@ -460,25 +460,6 @@ fn a_database_that_is_parted_from_its_journal_is_not_saved_torn_after_a_restart(
 }
 
 #[test]
-fn a_snapshot_that_awaits_its_turn_is_not_taken_again_and_later_commits_follow_it() {
-    for mode in [MODES[0], MODES[2]] {
-        let mut logger = Logger::new();
-        let mut sqlite = logger.database(mode);
-        logger.rest();
-        for _ in 0..3 {
-            sqlite.run(COMMIT);
-            logger.put_all_off();
-        }
-        logger.tracker.note_asked(logger.now + Duration::from_millis(1));
-        logger.round();
-        assert_eq!(logger.commits("a.db"), 1, "{mode}");
-        assert!(logger.tracker.has_backlog(), "a sync must wait for the others");
-        logger.take_turns();
-        assert_eq!((logger.commits("a.db"), logger.listed().len()), (3, 1), "{mode}");
-    }
-}
-
-#[test]
 fn a_database_that_is_deleted_with_its_journal_hides_no_row_of_its_last_snapshot() {
     let mut logger = Logger::new();
     let mut sqlite = logger.database(MODES[2]);

@@ -110,7 +110,6 @@ impl Tracker {
                         .for_each(|it| it.after = Marks::of_half_a_row(it.after));
                     Ok(piece)
                 }
-                ToSave::Again(piece) => Ok(cursor.landmarks.map(|landmarks| self.offer(*piece, landmarks))),
                 ToSave::Bytes => self.cut(name, number, &cursor, found, now_s),
                 ToSave::Snapshot(it) => self.whole_snapshot(name, number, &cursor, found, it.source, it.len),
             };
@@ -162,7 +161,6 @@ impl Tracker {
         let piece = Piece {
             bytes: Bytes::In(snapshot),
             is_on_allowance,
-            may_be_put_off: found.departed.is_none(),
             ..self.piece(name, number, cursor, found, to)
         };
         Ok(Some(self.offer(piece, landmarks)))

@@ -11,7 +11,7 @@ use super::{Tracker, is_saved};
 use crate::watch::cursors::resting::{Key, key_of};
 use crate::watch::cursors::{Cursor, hash_name};
 use crate::watch::files::{self, Listed, Stamp};
-use crate::watch::found::{Found, ToSave};
+use crate::watch::found::Found;
 use crate::watch::roots::Root;
 
 /// One listing, as it goes.
@@ -214,10 +214,7 @@ impl Tracker {
         let (waiting, own) = before.as_ref().and_then(|it| self.deleted_in_waiting(it)).unzip();
         self.has_backlog |= waiting.is_some();
         self.has_deferred |= waiting.is_some();
-        let packed = before.as_ref().filter(|_| waiting.is_none());
-        let (snapshot, taken_at) = packed.and_then(|it| self.snapshot_in_waiting(it, stamp)).unzip();
-        let mut found = Found::new(own.or(taken_at).unwrap_or(stamp), before.as_ref(), now, finished_after);
-        found.to_save = snapshot.map_or(ToSave::Nothing, |it| ToSave::Again(it.into()));
+        let mut found = Found::new(own.unwrap_or(stamp), before.as_ref(), now, finished_after);
         found.departed = waiting;
         // A gateway that is never up for long would otherwise wait for ever for such a file to hold still.
         if is_unseen && may_have_unsaved {

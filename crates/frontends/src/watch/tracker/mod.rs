@@ -216,9 +216,7 @@ impl Tracker {
             self.cursors.update(number, |cursor| cursor.offered = None);
         }
         for found in self.found.values_mut() {
-            if matches!(found.to_save, ToSave::Snapshot(_) | ToSave::Again(_))
-                && is_saved(&self.cursors, found)
-            {
+            if matches!(found.to_save, ToSave::Snapshot(_)) && is_saved(&self.cursors, found) {
                 self.stillest_saved = self.stillest_saved.max(Some(found.still_for()));
             }
             // A snapshot takes room on the card.

@@ -30,7 +30,6 @@ pub struct PutOff {
     piece: Piece,
     /// When it was first put off.
     since: Instant,
-    is_a_snapshot: bool,
     /// Of its rows, in case their log is begun again.
     copy: Option<Source>,
 }
@@ -72,8 +71,7 @@ impl Tracker {
                 .remove(&piece.number)
                 .filter(|it| (it.piece.from, it.piece.to) == (piece.from, piece.to));
             let (since, copy) = same.map_or((now, None), |it| (it.since, it.copy));
-            let is_a_snapshot = self.cursors.get(piece.number).is_some_and(|it| it.snapshot_len.is_some());
-            self.put_off.insert(piece.number, PutOff { stamp, piece, since, is_a_snapshot, copy });
+            self.put_off.insert(piece.number, PutOff { stamp, piece, since, copy });
         }
         self.has_turns_to_give = !self.put_off.is_empty();
         // Deleting a file changes its stamp, so its piece is found again only once it holds still.
@@ -132,7 +130,7 @@ impl Tracker {
                     && cursor.landmarks.map(|it| it.compare(&handle.file, len, true)).transpose()?
                         != Some(Likeness::HasItsEnd))
             };
-            let is_at_risk = cursor.is_owed_its_rows() && !is_copied && !put_off.is_a_snapshot;
+            let is_at_risk = cursor.is_owed_its_rows() && !is_copied;
             if is_at_risk && lacks_its_end().unwrap_or(false) {
                 self.missed.note(&handle.name, Missed::ROWS, now);
             }
@@ -145,18 +143,6 @@ impl Tracker {
         let (put_off, file) = (self.put_off.get(&number)?, self.handles.get(number)?);
         let stamp = Stamp::from_stat(file.stat().ok().filter(|it| it.links == 0)?);
         (!stamp.was_written_since(put_off.stamp)).then(|| (file.clone(), stamp))
-    }
-
-    /// The snapshot of this database that is still being packed, and the stamp that it was taken at. Later commits wait for it.
-    pub(super) fn snapshot_in_waiting(&mut self, found: &Found, stamp: Stamp) -> Option<(Piece, Stamp)> {
-        let put_off = self.put_off.get(&found.number?).filter(|it| it.is_a_snapshot)?;
-        if !put_off.is_next_of(self.cursors.get(put_off.piece.number)?)
-            || !stamp.is_of_the_same_file(put_off.stamp)
-        {
-            return None;
-        }
-        self.has_backlog |= stamp != put_off.stamp && put_off.is_older_than(self.asked_at);
-        Some((put_off.piece.clone(), put_off.stamp))
     }
 
     /// The piece of this file that is half packed, if the file has grown since and still has every byte of it. What is new
@@ -173,7 +159,7 @@ impl Tracker {
         };
         let piece = &put_off.piece;
         let is_outgrown = piece.is_begun && !piece.more_follows && piece.to.len < found.stamp.len;
-        let is_its_next = !put_off.is_a_snapshot && piece.name == name && put_off.is_next_of(cursor);
+        let is_its_next = piece.name == name && put_off.is_next_of(cursor);
         if !(is_outgrown && is_its_next) {
             return Ok(None);
         }
