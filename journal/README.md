@@ -653,8 +653,13 @@ The open ones are in [the known issues](../README.md#known-issues).
 | | |
 |---|---|
 | [ford1](bug-ford1-no-room-for-parity.md) | A small change was refused for want of room for parity |
+| [ford2](bug-ford2-question-with-no-data.md) | A courier's file with no new data gets no answer about a base |
 | [ford3](bug-ford3-export-waits-for-a-backlog.md) | `export` waited for the watcher without end |
 | [ford4](bug-ford4-parity-of-a-rotten-base.md) | A delta rested on a base that had rotted before it got parity |
+| [ford5](bug-ford5-courier-gives-up-a-dark-base.md) | A courier's answer gave up a base whose holders were dark |
+| [ford6](bug-ford6-courier-tells-of-no-lost-base.md) | A gateway that only couriers reach tells nobody of a lost base |
+| [ford7](bug-ford7-laptops-wait-skips-the-mending.md) | A laptop's `put --wait` passes over what all archives forgot |
+| [ford8](bug-ford8-bad-sector-in-a-second-capsule.md) | `verify` passes a bad sector in a capsule's second copy |
 | [fresh1](bug-fresh1-fresh-write-called-gone.md) | A write that had only just landed was called gone |
 | [fresh2](bug-fresh2-read-gives-up-on-an-upgrade.md) | A read gave up while an upgraded mesh made its first list |
 | [gauge1](bug-gauge1-last-sector-of-a-body.md) | Parity did not mend the sector in which a large body ends |
@@ -1119,3 +1124,15 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [quay5](bug-quay5-python-reader-writes-a-staged-log-twice.md) | The Python reader wrote a staged log twice |
 | [quay11](bug-quay11-rotation-after-the-first-opening.md) | Python missed a log that was rotated after its first opening |
 | [K50](bug-K50-ls-is-slow-after-a-wipe.md) | `ls` is slow for good after a wipe |
+| [lock1, lock2](bug-lock1-lock2-compressed-files-and-their-order.md) | A follower lost or repeated the rows of compressed files |
+| [lock3](bug-lock3-original-of-a-retracted-copy.md) | S3 refused the original of a retracted copy |
+| [lock4](bug-lock4-each-read-fetches-retracted-pictures.md) | Each read fetched every retracted picture |
+| [lock5](bug-lock5-retracted-upload-is-no-source.md) | The rows of a retracted upload come back in a copy |
+| [lock6](bug-lock6-backup-of-a-log-with-a-retracted-part.md) | A follower printed a whole backup of a log with a retracted part |
+| [lock7](bug-lock7-compressed-log-that-begins-alike.md) | A follower leaves out a compressed log that begins as another does |
+| [lock8](bug-lock8-settled-half-row-and-a-rename.md) | S3 refused a settled half row again at each rename |
+| [lock9](bug-lock9-listing-for-each-compressed-log.md) | A follower stood still over many compressed logs |
+| [lock10](bug-lock10-refused-at-each-poll.md) | Python refused a log at each poll after a merge |
+| [lock11](bug-lock11-new-file-waits-for-a-retracted-part.md) | A new file waited for an old retracted part |
+| [lock12](bug-lock12-compressed-log-with-a-passing-name.md) | A follower misses a compressed log that had a passing name |
+| [lock13](bug-lock13-bundle-of-undated-logs.md) | A follower printed a bundle of undated logs again |
