@@ -184,7 +184,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Other machines](platforms.md) | 32 bits, a 7 MB gateway, Windows, and what a 4 GiB object showed |
 | [Runs of the checks](runs-of-the-checks.md) | What each run of the checks of the promises found, up to `090a275` |
 | [The state of the tests](state-of-the-tests.md) | What the long and repeated runs have shown, and what they allow for |
-| [The attack on the fixes](attack-on-the-fixes.md) | What new testers found in the first fixes after `3246982c`, what nobody attacked, and which tests were loosened |
+| [The attacks on the fixes](attack-on-the-fixes.md) | What each attack found in the fixes after `3246982c`, and which kinds of fix bred regressions |
 | [Playing the bugs](playing-the-bugs.md) | A script for every open bug, and why most of them count as races |
 | [A shorter manual](shorter-manual.md) | What was left out of the users' pages, and what trying the recipes found |
 | [The fine print](fine-print.md) | The exact bounds and rare cases that the manual no longer lists |

@@ -43,3 +43,29 @@ out of an older test since `4e4d946d`. A verdict comes from reading, unless it s
 The same reader compared the documents with those of `3246982c`. Exceptions to B14, P6, P12, P19, P23, P26, P45, P47 and P62, and six known limits, described bugs. They are deleted, and the bugs are among the known issues.
 P62's exception, an edit that moves no time, no longer showed: the gateway flushes what it saves, so the next store through a mapping moves the time. A settled script holds it to that.
 Two rows were reworded, and stay so. P63 is stronger. P10 lets word of a loss through a spent budget, which [K87](bug-K87-spent-budget-hides-a-loss.md) needs.
+
+## The later changes
+
+Another model, which had written none of them, read each older test that changed after `b44298ab`. It played nothing.
+
+| Test | Verdict | Why |
+|---|---|---|
+| `answers/priorities.rs` | It was looser, and was narrowed. | It let any machine's `export` exit with 3 and say that its node is stopped. Now only a stopped gateway may. It does not ask whether that one watches a folder, nor require the 3. |
+| `together/features/courier.py` | It is as strict. | Every gateway there watches a folder. Only a stopped one may exit with 3, and only in exactly those words. It may still exit with 0, so this test would not see yard9 come back. |
+| `K15` | It is stricter, but has longer to run. | Each `export` must now exit with 3, and say why. Its sixteen exports each wait 10 s for a link, so its `Play` line went from 10 s to 170. That moves the limit for a hang, and its verdict never looked at the time. |
+| `yard9` | It is stricter. | Any word or alert used to do, and now only the exit code 3 does. |
+| `hub5` | It is stricter. | It also fails if the first day is printed twice. |
+| `back1` | It is stricter. | It plays every case, where it played one. |
+| `history/moving.rs` | It is as strict. | Its two parts could share a batch, and no cut-off falls within one. That is the open bug K61, which has its own script. They are now sent apart, and what is asserted has not changed. |
+| `publisher/tests/receipts.rs` | It is as strict, of a new rule. | It required a delta to be confirmed on an earlier release's silence, which was [left23](bug-left23-one-archives-word-on-a-base.md). It now forbids that, and counts the orphans too. |
+| `together/causes.py` | It is as strict. | A new warning is allowed only while retracted rows have been saved again. That cause already excused a conflict, which refuses more. |
+| `recorded/features/judge.py` | It is stricter. | The excuse for judge2 has gone. |
+| `gateway_shown_a_lost_restatement_keeps_its_data.py` | It is the same. | Its set-up moved, step for step, to `lost_restatement.py`. |
+| `K59` | It shows another case. | The case that it played is fixed, so it plays one that is not. CI no longer plays the fixed one on real processes. A unit test has it. |
+| `left17` | It shows another case. | Likewise. CI does not play the fixed form, which takes `--not-stolen`. |
+| `orders/tests.rs`, `follower/tests.rs`, `watch/tests/leaving.rs` | They are the same. | They follow changed signatures. No announced run stands where "not announced" did. The first gains a test. |
+| `watch/tests/crashes.rs` | It is as strict. | The fullest cursor drops one more field, which is new. Another new hint, `replicated`, is left empty there. |
+| `watch/tests/databases.rs` | One new test was deleted again. | It required snapshots to take turns, which [was undone](bug-bank1-database-unread-while-it-waits.md). The script of gate17 went back among the open bugs. |
+| `histories` | It is the same. | `--past-doubles` is off unless it is asked for, and only a new test asks. |
+| `crowds.rs`, `records.rs`, `mending.rs`, `notices.rs`, `librarians.rs`, `attack/tests/lists.rs` | They are stricter. | They only add tests. |
+| `K14`, `K51`, `back2`, `judge2`, `mill3`, `port19`, `stress4` | They are the same. | They were settled unchanged. `stress4` is heavy, so CI has only a unit test of that fix. |
