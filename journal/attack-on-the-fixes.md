@@ -61,7 +61,7 @@ The finds were fixed quickly, each against its script, and a script shows only o
 - Before adding a guess, write the harmless history that looks the same, and play both. If no label tells them apart, choose the error that repeats rows over the one that hides them, and say that the bug is open.
 - A refusal needs a test of the handbook's steps beside it, and a way out that works from another laptop. A wait needs a bound, and an answer to what goes unseen meanwhile.
 - Undoing is a fix. It was the right one for [bank1 and bank4](bug-bank1-database-unread-while-it-waits.md), and for the first try at hub5.
-- Stop changing the code one attack before the end. The fixes of `ford`, `lock`, `sluice` and `bank` came last, and had little more than their finders' scripts to test them. By the counts above, some of them have bugs.
+- Stop changing the code one attack before the end. The fixes of `ford`, `lock`, `sluice` and `bank` came last, and were attacked only briefly, or not at all. By the counts above, some of them probably have bugs.
 
 ## Fixes that the first attack did not reach
 
