@@ -6,11 +6,9 @@
 
 **Cause.** The hand-over waited while the new list's reads could spare none, as if waiting were free. But a list of three spares none for writes.
 
-**Fix.** It does not wait if writes can spare more in the new list than in the old.
+**Not fixed.** One try was to go ahead if writes could spare more in the new list than in the old. It was undone, since it stopped reads and the drain where nothing had died: see [pool1](bug-pool1-newcomer-that-has-just-gone.md) and [pool2](bug-pool2-power-cut-beside-a-spare.md). The next try is to leave archives that have never run off the proposed list.
 
 **Options.** The finder proposed to count running newcomers as sure. On paper that brings dark7 back: four archives, of which one has just died, admit two and start one.
-The list of six then looks as if it could spare one, and has three sure archives where it needs four. So a tie still waits. A list of three has no such race, since all three must vote.
+The list of six then looks as if it could spare one, and has three sure archives where it needs four.
 
-**Cost.** If one of the three dies in the moment between the proposal and the completion, reads can stop until it is removed, as they could before dark7's fix.
-
-**Test.** The script, which failed before, and `a_spare_that_has_never_run_does_not_keep_a_mesh_on_a_list_that_can_spare_fewer`.
+**Test.** Its script, which is expected to fail.

@@ -615,18 +615,3 @@ fn archives_that_have_never_run_do_not_use_up_all_that_a_list_can_spare() {
     assert!(write(&mut ring));
     assert_eq!(read(&mut ring), Some(2));
 }
-
-#[test]
-fn a_spare_that_has_never_run_does_not_keep_a_mesh_on_a_list_that_can_spare_fewer() {
-    // Archives on the list, admitted in all, and started in all.
-    for (listed, admitted, started) in [(3, 5, 4), (3, 6, 5), (4, 6, 5), (4, 7, 5)] {
-        let all = spares(admitted);
-        let mut ring = mesh_of(&all[..listed]);
-        change(&mut ring, all[1], |roster| admit(roster, ADMIN, &all[listed..]));
-        all[listed..started].iter().for_each(|&archive| ring.start(archive, |_| {}));
-        ring.run_for(10 * SECOND);
-        ring.stop(all[0]);
-        assert!(write(&mut ring), "{listed} archives and {started} of {admitted}");
-        assert_eq!(read(&mut ring), Some(2), "{listed} archives and {started} of {admitted}");
-    }
-}

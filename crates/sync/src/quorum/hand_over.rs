@@ -202,10 +202,7 @@ fn propose(cx: &mut Cx, lists: &mut LiveLists, outlook: &Outlook) {
     let can_wait = live.is_subset(lists.members())
         && !(lists.members() - &live).is_subset(&outlook.in_reach)
         && lists.lists().is_announced(&heard);
-    // But to wait has its price if writes could spare more in the new list, once those that do run have caught up.
-    let caught_up = at_best(outlook.in_reach.iter().copied());
-    let is_safer = new.spare_for_writes(&caught_up) > lists.lists().spare_for_writes(&caught_up);
-    if can_wait && !is_safer && new.spare_for_reads(&heard) == Some(0) {
+    if can_wait && new.spare_for_reads(&heard) == Some(0) {
         return;
     }
     // A flood of records can keep some out of the heads.
