@@ -6,6 +6,8 @@
 
 **Cause.** Only data makes an import go online. `CarriedBases::advance` then has nobody to ask, and drops the question.
 
-**Not fixed, and not tried.** `Deliverer::announce` should ask for a link if a letter has a question, and that should be dropped only once an archive has been asked.
+**Fix.** An import goes online if a letter has a question about a base. The question is kept until an archive has been asked, or the import ends.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Cost.** With no archive in reach, the import of such a file now waits for its `--timeout`, as that of a file with data does. It then succeeds as before, and the gateway's next file asks again.
+
+**Test.** Its script in `testing/known/settled`.

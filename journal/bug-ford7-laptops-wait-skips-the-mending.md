@@ -6,6 +6,8 @@
 
 **Cause.** What is about to be mended no longer counts as forgotten, and `put --wait` ends before the mending.
 
-**Not fixed, and not tried.** It should wait as `has_offered_last_copies` does, or exit with 3 while something is being mended.
+**Fix.** Once its own write is confirmed, a laptop's `put --wait` waits as `sync` does if a welcome has named something that it may yet send again (`Node::mend_losses`). Exiting with 3 would have left the last copy on the laptop.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Cost.** That one command waits for the mending. Others pay nothing. K8 remains: in the script, a read now exits with 3, since the object that was sent again is sealed.
+
+**Test.** Its script in `testing/known/settled`.

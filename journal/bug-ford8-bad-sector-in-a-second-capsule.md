@@ -6,6 +6,8 @@
 
 **Cause.** That sector also has the end of the spacer. `lone_copy` takes a log with no intact spacer for one of an earlier version, which has objects where the second copy would be.
 
-**Not fixed, and not tried.** The spacer's header alone, or the offset of the capsule's first object, would show the layout. The spacer should be written again too.
+**Fix.** Either of two signs shows the layout: the spacer's header, or, if that is damaged, a first object that begins exactly where a second copy would end. The sector in which the second copy begins never has that header.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Left as it is.** The spacer is not written again, since it shares a sector with each copy, and one torn write could take both. So the second copy is still passed over if it, the spacer's header and the first object are all damaged at once.
+
+**Test.** Its script in `testing/known/settled`, and `a_rotten_second_copy_is_mended_beside_a_rotten_spacer`.

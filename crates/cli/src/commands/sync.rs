@@ -297,7 +297,10 @@ impl Call for Args {
                 // A laptop's write is safe before the laptop has caught up, for which it gives frozen archives a while.
                 tokio::select! {
                     replicated = node.replicate() => replicated?,
-                    confirmed = node.confirm() => confirmed.map(drop)?,
+                    confirmed = node.confirm() => if confirmed?.owed().is_none() {
+                        // But it may have the last copy of an earlier one, and be gone before it has sent that.
+                        node.mend_losses().await?;
+                    },
                 }
                 Ok((node.status(), true))
             } else if let Some(down_to) = self.follows_write {

@@ -50,13 +50,17 @@ impl Deliverer {
 
     /// Waits until another delivery may begin. False once the archives have been given up on.
     pub async fn make_room(&mut self) -> Result<bool> {
+        self.go_online();
+        self.wait_until(|underway| underway.has_room).await
+    }
+
+    fn go_online(&mut self) {
         if let Some(needs_link) = self.needs_link.take() {
             // A caller that does not listen has a started node.
             needs_link.send(()).ok();
             // An operator who imports expects the link to be tried now, whatever failed before.
             self.driver.with_engine(|engine, now| engine.sync(now));
         }
-        self.wait_until(|underway| underway.has_room).await
     }
 
     /// Waits until an archive has the file's alarm. False if none takes it in time.
@@ -91,6 +95,9 @@ impl Deliverer {
 
     /// Says whether all that has been delivered is announced, once that is known or the time is up.
     pub async fn announce(&mut self) -> Result<bool> {
+        if self.driver.with_engine(|engine, _| engine.has_carried_questions()) {
+            self.go_online();
+        }
         let (mut changes, began) = (self.driver.changes(), Instant::now());
         loop {
             let is_late = self.has_given_up || began.elapsed() > self.stall_timeout;

@@ -55,7 +55,7 @@ impl Imports {
 
     /// Begins to import a courier's file.
     ///
-    /// If it has objects or a loss for the archives, `needs_link` is told, and the node must then be started. They
+    /// If it has objects, a loss or a question for the archives, `needs_link` is told, and the node must then be started. They
     /// are given up on once nothing has moved for as long as `stall_timeout`.
     pub async fn import(&self, stall_timeout: Duration, needs_link: oneshot::Sender<()>) -> Import {
         Import {

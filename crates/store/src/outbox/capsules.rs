@@ -27,14 +27,15 @@ impl Outbox {
         let Some(len) = self.view.lock().len_of(name) else { return Ok(false) };
         let (log, mut needed) = (Log::open(&*self.disk, DIR, name)?, BTreeMap::new());
         for record in log.reader(0, len) {
-            let object = Some(record?).filter(|it| it.kind == entry::OBJECT);
+            let record = record?;
+            let (offset, object) = (record.offset, Some(record).filter(|it| it.kind == entry::OBJECT));
             if let Some(Entry { capsule, position, .. }) = object.and_then(|it| Entry::decode(it.payload)) {
-                needed.insert(capsule.offset, (capsule, position));
+                needed.entry(capsule.offset).or_insert((capsule, offset, position)).2 = position;
             }
         }
         let mut has_damage = false;
-        for (place, last_position) in needed.into_values() {
-            let Some((offset, capsule)) = lone_copy(&log, place) else { continue };
+        for (place, first_object, last_position) in needed.into_values() {
+            let Some((offset, capsule)) = lone_copy(&log, place, first_object) else { continue };
             // A seal must not be written back once it has been erased, which takes one of these.
             let _no_erasing = (self.cursor_file.lock(), self.tail.lock());
             if last_position >= self.cursor().position && log.is_in_place() {
@@ -47,13 +48,22 @@ impl Outbox {
     }
 }
 
-/// If just one copy is intact: where the other lies, and what it should be.
-fn lone_copy(log: &Log, CapsulePlace { offset, len }: CapsulePlace) -> Option<(u64, Bytes)> {
+/// If just one copy is intact: where the other lies, and what it should be. `first_object` is the offset of the
+/// first intact object that needs it.
+fn lone_copy(
+    log: &Log,
+    CapsulePlace { offset, len }: CapsulePlace,
+    first_object: u64,
+) -> Option<(u64, Bytes)> {
     let spacer = offset + HEADER_BYTES + u64::from(len);
+    // Earlier versions wrote no spacer, and so have objects there. One bad sector leaves at least one of these two signs.
+    let has_spacer = || {
+        log.kind_at(spacer) == Some(SPACER)
+            || first_object == spacer + BETWEEN + (spacer - offset) && log.kind_at(spacer).is_none()
+    };
     match [offset, spacer + BETWEEN].map(|at| read(log, at, CAPSULE, len as usize)) {
         [None, Some(second)] => Some((offset, second)),
-        // Earlier versions wrote no spacer, and so have objects there.
-        [Some(first), None] => read(log, spacer, SPACER, SPACER_BYTES).map(|_| (spacer + BETWEEN, first)),
+        [Some(first), None] if has_spacer() => Some((spacer + BETWEEN, first)),
         _ => None,
     }
 }

@@ -111,10 +111,19 @@ impl CarriedBases {
             self.pending.insert(conn, question.clone());
             self.asked.insert(conn);
             self.ask_more_at = cx.now + ANNOUNCING / 4;
-        } else if !is_pending {
+        } else if !is_pending && !self.asked.is_empty() {
             self.waiting.clear();
         }
+        self.has_questions()
+    }
+
+    pub fn has_questions(&self) -> bool {
         !self.waiting.is_empty()
+    }
+
+    /// Their producers ask again in their next files.
+    pub fn drop_questions(&mut self) {
+        self.waiting.clear();
     }
 
     pub fn on_bases(&mut self, cx: &mut Cx, conn: ConnId, lacking: Vec<u64>, is_cut_off: bool) {

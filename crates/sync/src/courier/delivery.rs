@@ -52,6 +52,7 @@ impl Deliveries {
     /// Returns those that were open.
     pub fn abandon(&mut self) -> Vec<BatchId> {
         (self.proofs, self.announcing) = Default::default();
+        self.bases.drop_questions();
         std::mem::take(&mut self.open).into_keys().collect()
     }
 

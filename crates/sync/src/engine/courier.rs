@@ -104,6 +104,11 @@ impl Engine {
         }
     }
 
+    /// Whether a letter has asked about bases, which only an archive can answer.
+    pub fn has_carried_questions(&self) -> bool {
+        self.deliveries.bases.has_questions()
+    }
+
     /// Asks whether what has been delivered is announced. [`Event::Delivered`](crate::Event::Delivered) is a reason to ask again.
     pub fn announce_deliveries(&mut self, now: Now) -> Announcement {
         self.begin_activity(now);

@@ -136,6 +136,11 @@ impl Publisher {
         }
     }
 
+    /// Whether the archives have lost something that this machine may yet send again.
+    pub fn has_losses_to_mend(&self) -> bool {
+        !self.flights.resting.mending().is_empty()
+    }
+
     /// Whether a visit has been welcomed since this point of the engine's counter, and its archive wants no more of us.
     pub fn has_mended_since(&mut self, cx: &mut Cx, number: u64) -> bool {
         if self.welcomed <= number {

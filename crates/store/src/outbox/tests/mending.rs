@@ -135,6 +135,23 @@ fn a_rotten_copy_of_a_capsule_is_found_and_mended_from_the_other() {
 }
 
 #[test]
+fn a_rotten_second_copy_is_mended_beside_a_rotten_spacer() {
+    // In its header, and in its last byte.
+    for in_spacer in [2, 21 + 4095] {
+        let mut producer = Producer::new();
+        let ids = producer.save(&[100, 100]).unwrap();
+        let (log, _) = files_named(&producer, |path| !path.contains("cursor")).remove(0);
+        let spacer = producer.chain.capsule().to_bytes().len() as u64 + 21;
+        assert!(producer.disk.flip_bit(&log, 8 * (spacer + in_spacer)));
+        for copy in [spacer + 21 + 4096, 0] {
+            assert!(producer.disk.flip_bit(&log, 8 * (copy + 60)));
+            assert_eq!(producer.outbox.scrub_capsules(), std::slice::from_ref(&log));
+        }
+        assert_eq!(sendable(&producer.restart(1)), ids);
+    }
+}
+
+#[test]
 fn held_objects_have_parity_until_they_are_replaced() {
     let mut producer = Producer::new();
     let held = [producer.seal(100).unwrap(), producer.seal(100).unwrap()];
