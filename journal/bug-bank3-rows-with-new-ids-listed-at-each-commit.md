@@ -6,6 +6,8 @@
 
 **Cause.** A row's hash includes its `rowid` if the table's SQL has the letters `primary`, so no earlier row is found.
 
-**Not fixed.** The fix was kept, since the old bug hid rows and this one repeats them. Parsing the SQL would end the second case. For the first, the key could be left out where another column is `UNIQUE`.
+**Partly fixed.** `primary` and `unique` now count only as whole words. SQLite reserves both, so no real key is missed. That ends the second case.
 
-**Test.** Its script, which is expected to fail.
+**What is left.** The first case. To leave out the key where another column is `UNIQUE` was weighed, and not built. With `tips(time integer primary key, slot unique, mm)`, two days would have equal rows, and one would be hidden in silence, as in quay1. A safe fix would keep samples of rows without their keys too, and warn where only those are found. A cursor has little room for them.
+
+**Test.** One script in each folder.

@@ -1,18 +1,16 @@
 """A script collects a logger's whole table again each time, with `insert or replace`. Each commit lists the database once more,
 with no warning, so the first readings are in every file. Each state has every reading of the one before.
 
-The table is `readings(id integer primary key, time unique, ...)`, so a reading that is replaced gets a new id. With `vacuum`
-there is no key at all, but a column is named `primary_volts`, and the oldest tenth is purged before each `VACUUM`.
+The table is `readings(id integer primary key, time unique, ...)`, so a reading that is replaced gets a new id.
 
 It breaks Q224 and Q233. The cause is the fix of quay1: `TableRow::each` in reader/src/overlap/table_rows.rs hashes the `rowid`
-of any table whose SQL has the letters `primary`, so `fate_of` finds no earlier row. Right: one file is listed, as before that
+of any table with an integer key, so `fate_of` finds no earlier row. Right: one file is listed, as before that
 fix. With --control the table has no id.
 """
 
 # Play: 15 s, steady
 
 import sqlite3
-import sys
 
 from _gate import Station
 from _mesh import FAULT, mesh, rows, verdict
@@ -21,19 +19,12 @@ mesh()
 gauge = Station().start()
 for visit in range(5):
     db = sqlite3.connect(gauge / "readings.db")
-    if "vacuum" in sys.argv:
-        db.execute(f"create table if not exists readings(time, record, level, temp, {'primary_' * FAULT}volts)")
-        with db:
-            db.executemany("insert into readings values (?, ?, ?, ?, ?)", rows(900 + 100 * visit, 100) if visit else rows(0, 1000))
-            db.execute("delete from readings where record < ?", [100 * visit])
-        db.execute("vacuum")
-    else:
-        db.execute(f"create table if not exists readings({'id integer primary key, ' * FAULT}time unique, record, level, temp, volts)")
-        with db:
-            db.executemany(
-                "insert or replace into readings(time, record, level, temp, volts) values (?, ?, ?, ?, ?)",
-                rows(0, 1000 + 100 * visit),
-            )
+    db.execute(f"create table if not exists readings({'id integer primary key, ' * FAULT}time unique, record, level, temp, volts)")
+    with db:
+        db.executemany(
+            "insert or replace into readings(time, record, level, temp, volts) values (?, ?, ?, ?, ?)",
+            rows(0, 1000 + 100 * visit),
+        )
     db.close()
     gauge.sync()
 files, code, warnings = gauge.mirror()

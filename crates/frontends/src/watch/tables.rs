@@ -1,6 +1,6 @@
 //! A few hashes of a database's rows, which show what a later one has of them. Its pages cannot, since a commit may move any.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 use std::io;
 
@@ -45,7 +45,8 @@ struct Table {
     /// Whether it has been seen to gain rows, and to keep all that it had.
     #[n(6)]
     has_grown: bool,
-    /// A hash of all that is in each of its first columns, in any order. It is zero if the first and last rows agree there.
+    /// A hash of all that is in each of its first columns, in any order. If the first and last rows agree there, it is that
+    /// of the integer key or of a later column, or zero.
     #[n(7)]
     columns: [u16; 3],
 }
@@ -80,6 +81,17 @@ struct Reading {
     begins_with_all: bool,
     has_samples: [bool; 3],
     has_key: bool,
+    columns: Vec<Column>,
+    /// The integer key, which is in no column of a record.
+    row_ids: Column,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Column {
+    /// A hash of all its values, in any order. It ends as zero if the first and last rows agree.
+    sum: u16,
+    rises: u64,
+    falls: u64,
 }
 
 impl Tables {
@@ -173,8 +185,16 @@ impl Reading {
             table.samples[1] = std::mem::replace(&mut self.next_middle, short);
         }
         table.samples[2] = short;
-        for (sum, column) in table.columns.iter_mut().zip(0..) {
-            *sum = sum.wrapping_add((value_of(row.start, column) % 0xffff) as u16);
+        let mut before = TableRow::columns(&self.last);
+        for (index, value) in TableRow::columns(row.start).enumerate() {
+            if index == self.columns.len() {
+                self.columns.push(Column::default());
+            }
+            self.columns[index].add(hash_of(value), before.next().map(|it| value.cmp(&it)));
+        }
+        drop(before);
+        if let Some(key) = row.key {
+            self.row_ids.add(crc32fast::hash(&key.to_le_bytes()), None);
         }
         row.start.clone_into(&mut self.last);
         self.last_key = row.key;
@@ -192,9 +212,14 @@ impl Reading {
         let mut columns = TableRow::columns(&self.first).zip(TableRow::columns(&self.last));
         let column = columns.position(|(first, last)| first != last).and_then(|it| it.try_into().ok());
         (self.table.name, self.table.key) = (name, key_of(&self.last, self.last_key, column.unwrap_or(0)));
-        for (sum, column) in self.table.columns.iter_mut().zip(0..) {
-            *sum *= u16::from(value_of(&self.first, column) != value_of(&self.last, column));
+        for (it, column) in self.columns.iter_mut().zip(0..=u16::MAX) {
+            it.sum *= u16::from(value_of(&self.first, column) != value_of(&self.last, column));
         }
+        let later = self.columns.iter().skip(self.table.columns.len());
+        let mut more = [&self.row_ids].into_iter().chain(later).filter(|it| it.sum != 0);
+        self.table.columns = std::array::from_fn(|index| {
+            self.columns.get(index).filter(|it| it.sum != 0).or_else(|| more.next()).map_or(0, |it| it.sum)
+        });
         self.table.is_long = self.table.count > 1 && self.bytes >= LONG_BYTES;
         self.table.has_grown = self.begins_with_all && self.table.count > self.earlier.count
             || self.earlier.has_grown && self.goes_on();
@@ -214,10 +239,20 @@ impl Reading {
         !self.earlier.is_long && !self.earlier.has_grown && self.keeps_a_column()
     }
 
-    /// Whether it has the same names or numbers as before in some column.
+    /// Whether it has the same names or numbers as before in one of its first columns.
     fn keeps_a_column(&self) -> bool {
-        let mut columns = self.table.columns.iter().zip(self.earlier.columns);
-        self.table.count == self.earlier.count && columns.any(|(&now, before)| now != 0 && now == before)
+        let mut columns = self.columns.iter().zip(self.earlier.columns);
+        self.table.count == self.earlier.count
+            && columns.any(|(now, before)| now.sum != 0 && now.sum == before)
+    }
+
+    /// Whether it has the same keys or names as before, wherever they are. Each day's table may have the same ids too,
+    /// but its new times are in order.
+    fn is_of_the_same_channels(&self) -> bool {
+        let is_kept = |it: &Column| it.sum != 0 && self.earlier.columns.contains(&it.sum);
+        self.table.count == self.earlier.count
+            && self.columns.iter().chain([&self.row_ids]).any(is_kept)
+            && self.columns.iter().all(|it| is_kept(it) || !it.is_in_order())
     }
 
     /// Whether it has room for under half of the earlier one's rows, or has none of those that were sampled.
@@ -232,8 +267,23 @@ impl Reading {
 
     /// Whether nothing is found of the earlier one, though that grew, or was as long as a file of rows that counts as a log.
     fn was_a_log(&self) -> bool {
-        (self.earlier.has_grown || self.earlier.is_long && !self.keeps_a_column())
+        let may_be_of_state = self.keeps_a_column() || self.is_of_the_same_channels();
+        (self.earlier.has_grown || self.earlier.is_long && !may_be_of_state)
             && !self.has_samples.contains(&true)
+    }
+}
+
+impl Column {
+    /// `step` says how the value compares with that of the row before.
+    fn add(&mut self, hash: u32, step: Option<Ordering>) {
+        self.sum = self.sum.wrapping_add((hash % 0xffff) as u16);
+        self.rises += u64::from(step == Some(Ordering::Greater));
+        self.falls += u64::from(step == Some(Ordering::Less));
+    }
+
+    /// Values are compared as they are stored, so a few steps of a series may go the other way.
+    fn is_in_order(&self) -> bool {
+        self.rises.max(self.falls) > 4 * (self.rises.min(self.falls) + 1)
     }
 }
 
@@ -248,8 +298,11 @@ fn key_of(record: &[u8], primary: Option<u64>, column: u16) -> (u16, u32) {
 }
 
 fn value_of(record: &[u8], column: u16) -> u32 {
-    let value = TableRow::columns(record).nth(column.into());
-    value.map_or(0, |(kind, bytes)| crc32fast::hash(bytes) ^ u32::try_from(kind).unwrap_or(0))
+    TableRow::columns(record).nth(column.into()).map_or(0, hash_of)
+}
+
+fn hash_of((kind, bytes): (u64, &[u8])) -> u32 {
+    crc32fast::hash(bytes) ^ u32::try_from(kind).unwrap_or(0)
 }
 
 fn sum<'a>(tables: impl Iterator<Item = &'a Table>) -> u64 {

@@ -165,8 +165,9 @@ impl Entry {
 
     /// Any other primary key has an index, as a `UNIQUE` column does too. A wrong yes only makes equal rows differ.
     fn may_be_keyed_by_row_id(&self, constrained: &HashSet<&[u8]>) -> bool {
+        let ends_a_word = |byte: &u8| !byte.is_ascii_alphanumeric() && *byte != b'_';
         let may_say =
-            |word: &[u8]| self.sql.as_ref().is_none_or(|it| it.windows(word.len()).any(|it| it == word));
+            |word: &[u8]| self.sql.as_ref().is_none_or(|it| it.split(ends_a_word).any(|it| it == word));
         may_say(b"primary") && (!constrained.contains(&self.name[..]) || may_say(b"unique"))
     }
 }

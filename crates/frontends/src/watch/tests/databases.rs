@@ -437,6 +437,26 @@ fn a_databases_rows_show_whether_a_later_file_is_the_same_database() {
 }
 
 #[test]
+fn a_days_table_whose_ids_begin_again_stays_listed_and_one_of_latest_values_is_a_guess() {
+    for (time, count) in [("t * 300", 3), ("-t * 300", 3), ("t / 4 * 300", 3), ("0", 1), ("t * t % 59", 1)] {
+        let mut logger = Logger::new();
+        let mut sqlite = Sqlite::open(logger.path("a.db"));
+        sqlite.run("pragma synchronous=off; create table r(id integer primary key, time, level)");
+        for day in 1..=3 {
+            sqlite.run(&format!(
+                "begin; delete from r; \
+                 with recursive n(t) as (select 1 union all select t + 1 from n where t < 288) insert into r \
+                 select null, datetime({day} * 86400 + {time}, 'unixepoch'), t * t * {day} % 101 from n; commit"
+            ));
+            logger.rest();
+        }
+        assert_eq!(logger.listed().len(), count, "{time}");
+        let warrant = logger.last_under("a.db").1.warrant;
+        assert_eq!(matches!(warrant, Some(Warrant::Over(it)) if !it.is_sure), count == 1, "{time}");
+    }
+}
+
+#[test]
 fn a_database_that_is_parted_from_its_journal_is_not_saved_torn_after_a_restart() {
     for (looks, then) in [(5, "rm a.db-journal"), (0, "true")] {
         let mut logger = Logger::new();
