@@ -8,12 +8,13 @@ was before snapshots took turns, or there is an alert. With --control there is n
 
 # Play: 30 s, race
 
+import json
 import random
 import sqlite3
 import time
 
 from _gate import Station
-from _mesh import FAULT, ROOT, mesh, rows, verdict
+from _mesh import FAULT, ROOT, bm, mesh, rows, verdict
 
 mesh()
 gauge = Station("gauge", "--priority-high", "*.db", "--hold-back", "*.raw").start()
@@ -34,13 +35,9 @@ for batch in range(3):
 (gauge / "sound.raw").write_bytes(b"")
 gauge.sync(3)
 
-files, code, warnings = gauge.mirror()
 records = set()
-for name in (it for it in files if it.endswith(".db")):
-    (ROOT / name).write_bytes(files[name])
-    records |= set(sqlite3.connect(ROOT / name).execute("select record from readings"))
+for version in map(json.loads, bm("ada", "ls", "--versions", "--json", "gauge/burst").stdout.splitlines()):
+    (ROOT / version["id"]).write_bytes(bm("ada", "get", version["id"]).stdout)
+    records |= set(sqlite3.connect(ROOT / version["id"]).execute("select record from readings"))
 alerts = [it["code"] for it in gauge.alerts()]
-verdict(
-    len(records) < 24_000 and not alerts,
-    f"{len(records)} of 24000 readings are listed; exit {code}; alerts {alerts}; {str(warnings)[:200]}",
-)
+verdict(len(records) < 24_000 and not alerts, f"{len(records)} of 24000 readings are in some version; alerts {alerts}")

@@ -276,7 +276,9 @@ impl Reading {
 impl Column {
     /// `step` says how the value compares with that of the row before.
     fn add(&mut self, hash: u32, step: Option<Ordering>) {
-        self.sum = self.sum.wrapping_add((hash % 0xffff) as u16);
+        // A CRC is linear, so two runs of consecutive numbers would often have one sum.
+        let stir = |it: u64| (it ^ it >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        self.sum = self.sum.wrapping_add((stir(stir(hash.into())) >> 48) as u16);
         self.rises += u64::from(step == Some(Ordering::Greater));
         self.falls += u64::from(step == Some(Ordering::Less));
     }
