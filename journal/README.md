@@ -795,7 +795,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [gate17](bug-gate17-large-file-stops-looks.md) | One large file stopped all looks |
 | [gate18](bug-gate18-restart-during-a-rewrite.md) | A restart during a slow rewrite listed a log twice |
 | [gate19](bug-gate19-torn-last-row.md) | A log that ended in a torn row was hidden by the next |
-| [gauge8](bug-gauge8-spare-holds-back-a-safer-list.md) | One spare that had not started kept a mesh on its list of three |
+| [gauge8](bug-gauge8-spare-holds-back-a-safer-list.md) | One spare that has not started keeps a mesh on its list of three |
 | [hub1](bug-hub1-courier-repeats-rows.md) | A follower repeated rows that a courier brought too |
 | [hub2](bug-hub2-last-archive-with-an-address.md) | `remove` took the only archive that could be dialled |
 | [hub3](bug-hub3-put-wait-beside-a-loss.md) | `put --wait` succeeded while `saved_lost` stood |

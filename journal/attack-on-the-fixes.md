@@ -29,9 +29,9 @@ Several finds had no control run, so these counts are the least.
 | `ford` | The next fixes of the outbox and of couriers | 8 | 3 | ford1, 3 and 5 |
 | `lock` | The next fixes of the readers | 13 | 9 | All but lock1, 5, 7 and 12 |
 | `sluice` | The next fixes of removals and orders | 6 | 3 | sluice1, 4 and 5 |
-| `bank` | The next fixes of the watcher | 8 | 6 | bank1 to bank6 |
-| `pool` | The last fixes of lists and retirements | 3 | 2 | pool1, pool2 |
-| **All** | | **87** | **43** | |
+| `bank` | The next fixes of the watcher | 10 | 6 | bank1 to bank6 |
+| `pool` | The last fixes of lists and retirements | 4 | 3 | pool1, 2 and 4 |
+| **All** | | **90** | **44** | |
 
 Two more, bank7 and pool3, were older bugs that a fix had made worse. Many of the rest were what a fix had left: a rule for gateways and not for laptops, or parity for every sector but the last.
 
@@ -44,23 +44,23 @@ The sorting is one model's, from the causes on the bugs' pages.
 | A guess at what a file is, or whether two are one | 22 | All those of `weir` and `quay`; mill1; lock2, 6 and 13; bank2, 3 and 6 | Each had a harmless history that looks alike. Rows were hidden, never saved, or given twice. |
 | A refusal, or a cautious default | 11 | mill2; reef2 and 7; ford1 and 5; lock3, 8 and 10; sluice1 and 5; bank5 | It met plain use, or had no way out. The handbook's own steps for a dead archive failed. |
 | A wait, or work with no bound | 7 | gauge8; ford3; lock4, 9 and 11; bank1 and 4 | Something else stood still meanwhile. Twice that lost readings, since a logger does not wait. |
-| A new state, or an exception to a wait | 3 | sluice4; pool1 and 2 | It was right for the script, and wrong after a restart or one more event. |
+| A new state, or an exception to a wait | 4 | sluice4; pool1, 2 and 4 | It was right for the script, and wrong after a restart or one more event. |
 
 Some ran in chains, where each fix traded one failure for its opposite.
 
-- dark7 made a hand-over wait, [gauge8](bug-gauge8-spare-holds-back-a-safer-list.md) found that it waited too long, and pool1 and pool2 found that it no longer waited long enough.
+- dark7 made a hand-over wait, [gauge8](bug-gauge8-spare-holds-back-a-safer-list.md) found that it waited too long, and pool1, pool2 and pool4 found that it no longer waited long enough. That fix was undone.
 - tide11 made [removals take turns](removals-take-turns.md), [reef1](bug-reef1-called-off-removal-lands.md) found a turn that ended too soon, and sluice1 and sluice5 found turns that never ended.
 - [hub5](bug-hub5-log-packed-unseen.md) had a follower unpack logs, and mill1 found their rows twice. The next fix left rows out (lock7), and the one after gave them twice again (lock13).
 - [quay1](bug-quay1-database-keyed-by-time.md) and quay9 stopped hiding a day, and bank3 and bank6 found days listed twice.
 
 ## The lesson
 
-**About half of what an attack finds was made by a fix, and that share did not fall.** It was 20 of 49 from `weir` to `gauge`, and 23 of 38 after that, when the attacks were aimed at the newest changes alone.
+**About half of what an attack finds was made by a fix, and that share did not fall.** It was 20 of 49 from `weir` to `gauge`, and 24 of 41 after that, when the attacks were aimed at the newest changes alone.
 The finds were fixed quickly, each against its script, and a script shows only one side of a trade.
 
 - Before adding a guess, write the harmless history that looks the same, and play both. If no label tells them apart, choose the error that repeats rows over the one that hides them, and say that the bug is open.
 - A refusal needs a test of the handbook's steps beside it, and a way out that works from another laptop. A wait needs a bound, and an answer to what goes unseen meanwhile.
-- Undoing is a fix. It was the right one for [bank1 and bank4](bug-bank1-database-unread-while-it-waits.md), and for the first try at hub5.
+- Undoing is a fix. It was the right one for [bank1 and bank4](bug-bank1-database-unread-while-it-waits.md), for gauge8, and for the first try at hub5.
 - Stop changing the code one attack before the end. The fixes of `ford`, `lock`, `sluice` and `bank` came last, and were attacked only briefly, or not at all. By the counts above, some of them probably have bugs.
 
 ## Fixes that the first attack did not reach

@@ -66,6 +66,9 @@ Another model, which had written none of them, read each older test that changed
 | `orders/tests.rs`, `follower/tests.rs`, `watch/tests/leaving.rs` | They are the same. | They follow changed signatures. No announced run stands where "not announced" did. The first gains a test. |
 | `watch/tests/crashes.rs` | It is as strict. | The fullest cursor drops one more field, which is new. Another new hint, `replicated`, is left empty there. |
 | `watch/tests/databases.rs` | One new test was deleted again. | It required snapshots to take turns, which [was undone](bug-bank1-database-unread-while-it-waits.md). The script of gate17 went back among the open bugs. |
+| `attack/tests/lists.rs` | One new test was deleted again. | It required the early hand-over, which [was undone](bug-gauge8-spare-holds-back-a-safer-list.md). The script of gauge8 went back among the open bugs, unchanged. |
+| `bank1` | It is looser than its first form. | That required every reading in a listed file, and this in some version. The bug was a batch in no version, which it still catches. It would now pass a batch that is saved and then hidden. |
+| `bank3` | It is as strict. | Its `vacuum` case is fixed, and moved step for step to a settled script. The other case is unchanged. |
 | `histories` | It is the same. | `--past-doubles` is off unless it is asked for, and only a new test asks. |
-| `crowds.rs`, `records.rs`, `mending.rs`, `notices.rs`, `librarians.rs`, `attack/tests/lists.rs` | They are stricter. | They only add tests. |
-| `K14`, `K51`, `back2`, `judge2`, `mill3`, `port19`, `stress4` | They are the same. | They were settled unchanged. `stress4` is heavy, so CI has only a unit test of that fix. |
+| `crowds.rs`, `records.rs`, `mending.rs`, `notices.rs`, `librarians.rs` | They are stricter. | They only add tests. |
+| `K14`, `K51`, `back2`, `bank2`, `ford2`, `ford7`, `ford8`, `judge2`, `mill3`, `port19`, `stress4` | They are the same. | They were settled unchanged. `stress4` is heavy, so CI has only a unit test of that fix. |
