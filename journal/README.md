@@ -1136,3 +1136,50 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [lock11](bug-lock11-new-file-waits-for-a-retracted-part.md) | A new file waited for an old retracted part |
 | [lock12](bug-lock12-compressed-log-with-a-passing-name.md) | A follower misses a compressed log that had a passing name |
 | [lock13](bug-lock13-bundle-of-undated-logs.md) | A follower printed a bundle of undated logs again |
+| [K10](bug-K10-write-on-the-small-side.md) | Readers miss a replicated write on the small side of a split |
+| [K54](bug-K54-two-failures-under-wine.md) | Two failures under wine |
+| [T48](bug-T48-old-card-repeats-an-order.md) | A card that is put back carries out an order again |
+| [bank1](bug-bank1-database-unread-while-it-waits.md) | A database was not read while its snapshot waited |
+| [bank2](bug-bank2-latest-values-listed-at-each-commit.md) | A long table of latest values is listed at each commit |
+| [bank3](bug-bank3-rows-with-new-ids-listed-at-each-commit.md) | Rows that get new ids are listed at each commit |
+| [bank4](bug-bank4-waiting-snapshot-is-dropped.md) | A waiting snapshot was dropped when its database was made again |
+| [bank5](bug-bank5-database-that-was-only-read.md) | A database that was only read waited for ever |
+| [bank6](bug-bank6-copy-that-keeps-its-time.md) | A copy that keeps its time is listed twice |
+| [bank7](bug-bank7-rows-behind-a-half-packed-piece.md) | Rows behind a half-packed piece are lost in silence |
+| [bank8](bug-bank8-two-new-databases-swap-cursors.md) | Two new databases swap cursors for ever |
+| [bank9](bug-bank9-column-sums-collide.md) | Days with other record numbers pass for the same |
+| [bank10](bug-bank10-fourth-table-is-emptied.md) | A fourth table of readings is emptied in silence |
+| [crowd1](bug-crowd1-copied-in-a-crowded-folder.md) | What the loggers' model finds in a crowded folder |
+| [fresh9](bug-fresh9-announced-file-taken-for-unsent.md) | A retirement took an announced file for unsent |
+| [pool1](bug-pool1-newcomer-that-has-just-gone.md) | Trying out two newcomers stops a mesh of three |
+| [pool2](bug-pool2-power-cut-beside-a-spare.md) | A power cut beside a spare that has never run stops a mesh |
+| [pool3](bug-pool3-fork-masks-a-reported-backlog.md) | A restored card is retired beside the backlog that it reported |
+| [pool4](bug-pool4-newcomer-just-after-a-death.md) | A newcomer that starts just after a death stops reads |
+| [quay1](bug-quay1-database-keyed-by-time.md) | A database that is keyed by time hid the day before |
+| [quay2](bug-quay2-emptied-table.md) | A table of readings that was emptied left the listing |
+| [quay6](bug-quay6-staged-log-then-compressed.md) | A log that is put aside, and copied after the next has begun, is listed twice |
+| [quay7](bug-quay7-log-of-a-subfolder.md) | A log in a subfolder that is copied under its own name is listed twice |
+| [quay8](bug-quay8-merge-by-way-of-a-new-file.md) | A day that was merged by way of a new file was listed twice |
+| [quay9](bug-quay9-dry-day-hidden-by-its-twin.md) | One gauge's dry day was hidden by another's |
+| [quay10](bug-quay10-two-gauges-swap-cursors.md) | Two gauges' dry days were never saved |
+| [quay12](bug-quay12-dry-day-in-anothers-log.md) | A dry day vanished into another gauge's long log |
+| [quay13](bug-quay13-open-database-hides-each-batch.md) | An open database hid each day's rows in silence |
+| [quay14](bug-quay14-log-taken-for-a-picture.md) | A log whose first line is `P4` was taken for a picture |
+| [quay15](bug-quay15-stray-journal.md) | A stray journal keeps other databases from being saved |
+| [quay16](bug-quay16-restart-between-merge-and-emptying.md) | A day is listed twice if a restart comes between its merge and its emptying |
+| [reef1](bug-reef1-called-off-removal-lands.md) | A removal that was called off landed later |
+| [reef3](bug-reef3-removed-before-the-dead-archives.md) | A gateway that was removed before its dead archives read old in silence |
+| [reef5](bug-reef5-old-answer-spares-a-later-theft.md) | An old answer spared the question of a later theft |
+| [reef6](bug-reef6-laptop-retired-beside-unsent-files.md) | A laptop was retired beside its unsent files |
+| [reef7](bug-reef7-keep-deeds-distrusts-a-replacement.md) | `--keep-deeds` made a retired replacement suspect |
+| [reef8](bug-reef8-doubt-ends-with-its-author.md) | The doubt of a forced removal ended with its author |
+| [reef9](bug-reef9-answer-removes-kept-laptops.md) | Answering for a theft removed the laptops that a restatement had kept |
+| [reef10](bug-reef10-answer-takes-trust-away.md) | Answering for a theft took all trust away |
+| [reef11](bug-reef11-retired-replacement-turns-suspect.md) | `--not-stolen` trusted nothing of an honest replacement |
+| [sluice1](bug-sluice1-finished-removal-blocks-others.md) | A finished removal blocked others once its archive was back |
+| [sluice2](bug-sluice2-slow-archive-ends-an-order.md) | One slow archive ends an order at once |
+| [sluice3](bug-sluice3-cancellation-stays-on-its-laptop.md) | A cancellation for a removed gateway never leaves its laptop |
+| [sluice4](bug-sluice4-expired-order-comes-back.md) | An order whose time was up came back into force |
+| [sluice5](bug-sluice5-advice-goes-in-circles.md) | The advice for a removal in doubt went in circles |
+| [sluice6](bug-sluice6-forced-retirement-of-a-replacement.md) | `--not-stolen --force` trusts nothing of an honest replacement |
+| [spec8](bug-spec8-cold-store-ignores-the-proxy.md) | The cold store ignores the proxy and the rate limit |
