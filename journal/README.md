@@ -1183,3 +1183,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [sluice5](bug-sluice5-advice-goes-in-circles.md) | The advice for a removal in doubt went in circles |
 | [sluice6](bug-sluice6-forced-retirement-of-a-replacement.md) | `--not-stolen --force` trusts nothing of an honest replacement |
 | [spec8](bug-spec8-cold-store-ignores-the-proxy.md) | The cold store ignores the proxy and the rate limit |
+| [pool5](bug-pool5-bad-sector-under-the-shelf.md) | A bad sector under the watcher's index is read again at every look |

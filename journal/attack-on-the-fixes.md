@@ -30,8 +30,8 @@ Several finds had no control run, so these counts are the least.
 | `lock` | The next fixes of the readers | 13 | 9 | All but lock1, 5, 7 and 12 |
 | `sluice` | The next fixes of removals and orders | 6 | 3 | sluice1, 4 and 5 |
 | `bank` | The next fixes of the watcher | 10 | 6 | bank1 to bank6 |
-| `pool` | The last fixes of lists and retirements | 4 | 3 | pool1, 2 and 4 |
-| **All** | | **90** | **44** | |
+| `pool` | The last fixes of lists, retirements and large folders | 5 | 4 | All but pool3 |
+| **All** | | **91** | **45** | |
 
 Two more, bank7 and pool3, were older bugs that a fix had made worse. Many of the rest were what a fix had left: a rule for gateways and not for laptops, or parity for every sector but the last.
 
@@ -43,7 +43,7 @@ The sorting is one model's, from the causes on the bugs' pages.
 |---|---|---|---|
 | A guess at what a file is, or whether two are one | 22 | All those of `weir` and `quay`; mill1; lock2, 6 and 13; bank2, 3 and 6 | Each had a harmless history that looks alike. Rows were hidden, never saved, or given twice. |
 | A refusal, or a cautious default | 11 | mill2; reef2 and 7; ford1 and 5; lock3, 8 and 10; sluice1 and 5; bank5 | It met plain use, or had no way out. The handbook's own steps for a dead archive failed. |
-| A wait, or work with no bound | 7 | gauge8; ford3; lock4, 9 and 11; bank1 and 4 | Something else stood still meanwhile. Twice that lost readings, since a logger does not wait. |
+| A wait, or work with no bound | 8 | gauge8; ford3; lock4, 9 and 11; bank1 and 4; pool5 | Something else stood still meanwhile. Three times that lost readings, since a logger does not wait. |
 | A new state, or an exception to a wait | 4 | sluice4; pool1, 2 and 4 | It was right for the script, and wrong after a restart or one more event. |
 
 Some ran in chains, where each fix traded one failure for its opposite.
@@ -55,7 +55,7 @@ Some ran in chains, where each fix traded one failure for its opposite.
 
 ## The lesson
 
-**About half of what an attack finds was made by a fix, and that share did not fall.** It was 20 of 49 from `weir` to `gauge`, and 24 of 41 after that, when the attacks were aimed at the newest changes alone.
+**About half of what an attack finds was made by a fix, and that share did not fall.** It was 20 of 49 from `weir` to `gauge`, and 25 of 42 after that, when the attacks were aimed at the newest changes alone.
 The finds were fixed quickly, each against its script, and a script shows only one side of a trade.
 
 - Before adding a guess, write the harmless history that looks the same, and play both. If no label tells them apart, choose the error that repeats rows over the one that hides them, and say that the bug is open.
