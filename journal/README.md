@@ -184,7 +184,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Other machines](platforms.md) | 32 bits, a 7 MB gateway, Windows, and what a 4 GiB object showed |
 | [Runs of the checks](runs-of-the-checks.md) | What each run of the checks of the promises found, up to `090a275` |
 | [The state of the tests](state-of-the-tests.md) | What the long and repeated runs have shown, and what they allow for |
-| [The attack on the fixes](attack-on-the-fixes.md) | What new testers found in the first fixes after `3246982c`, what nobody attacked, and which tests were loosened |
+| [The attacks on the fixes](attack-on-the-fixes.md) | What each attack found in the fixes after `3246982c`, and which kinds of fix bred regressions |
 | [Playing the bugs](playing-the-bugs.md) | A script for every open bug, and why most of them count as races |
 | [A shorter manual](shorter-manual.md) | What was left out of the users' pages, and what trying the recipes found |
 | [The fine print](fine-print.md) | The exact bounds and rare cases that the manual no longer lists |
@@ -795,7 +795,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [gate17](bug-gate17-large-file-stops-looks.md) | One large file stopped all looks |
 | [gate18](bug-gate18-restart-during-a-rewrite.md) | A restart during a slow rewrite listed a log twice |
 | [gate19](bug-gate19-torn-last-row.md) | A log that ended in a torn row was hidden by the next |
-| [gauge8](bug-gauge8-spare-holds-back-a-safer-list.md) | One spare that had not started kept a mesh on its list of three |
+| [gauge8](bug-gauge8-spare-holds-back-a-safer-list.md) | One spare that has not started keeps a mesh on its list of three |
 | [hub1](bug-hub1-courier-repeats-rows.md) | A follower repeated rows that a courier brought too |
 | [hub2](bug-hub2-last-archive-with-an-address.md) | `remove` took the only archive that could be dialled |
 | [hub3](bug-hub3-put-wait-beside-a-loss.md) | `put --wait` succeeded while `saved_lost` stood |
@@ -1136,3 +1136,51 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [lock11](bug-lock11-new-file-waits-for-a-retracted-part.md) | A new file waited for an old retracted part |
 | [lock12](bug-lock12-compressed-log-with-a-passing-name.md) | A follower misses a compressed log that had a passing name |
 | [lock13](bug-lock13-bundle-of-undated-logs.md) | A follower printed a bundle of undated logs again |
+| [K10](bug-K10-write-on-the-small-side.md) | Readers miss a replicated write on the small side of a split |
+| [K54](bug-K54-two-failures-under-wine.md) | Two failures under wine |
+| [T48](bug-T48-old-card-repeats-an-order.md) | A card that is put back carries out an order again |
+| [bank1](bug-bank1-database-unread-while-it-waits.md) | A database was not read while its snapshot waited |
+| [bank2](bug-bank2-latest-values-listed-at-each-commit.md) | A long table of latest values is listed at each commit |
+| [bank3](bug-bank3-rows-with-new-ids-listed-at-each-commit.md) | Rows that get new ids are listed at each commit |
+| [bank4](bug-bank4-waiting-snapshot-is-dropped.md) | A waiting snapshot was dropped when its database was made again |
+| [bank5](bug-bank5-database-that-was-only-read.md) | A database that was only read waited for ever |
+| [bank6](bug-bank6-copy-that-keeps-its-time.md) | A copy that keeps its time is listed twice |
+| [bank7](bug-bank7-rows-behind-a-half-packed-piece.md) | Rows behind a half-packed piece are lost in silence |
+| [bank8](bug-bank8-two-new-databases-swap-cursors.md) | Two new databases swap cursors for ever |
+| [bank9](bug-bank9-column-sums-collide.md) | Days with other record numbers pass for the same |
+| [bank10](bug-bank10-fourth-table-is-emptied.md) | A fourth table of readings is emptied in silence |
+| [crowd1](bug-crowd1-copied-in-a-crowded-folder.md) | What the loggers' model finds in a crowded folder |
+| [fresh9](bug-fresh9-announced-file-taken-for-unsent.md) | A retirement took an announced file for unsent |
+| [pool1](bug-pool1-newcomer-that-has-just-gone.md) | Trying out two newcomers stops a mesh of three |
+| [pool2](bug-pool2-power-cut-beside-a-spare.md) | A power cut beside a spare that has never run stops a mesh |
+| [pool3](bug-pool3-fork-masks-a-reported-backlog.md) | A restored card is retired beside the backlog that it reported |
+| [pool4](bug-pool4-newcomer-just-after-a-death.md) | A newcomer that starts just after a death stops reads |
+| [quay1](bug-quay1-database-keyed-by-time.md) | A database that is keyed by time hid the day before |
+| [quay2](bug-quay2-emptied-table.md) | A table of readings that was emptied left the listing |
+| [quay6](bug-quay6-staged-log-then-compressed.md) | A log that is put aside, and copied after the next has begun, is listed twice |
+| [quay7](bug-quay7-log-of-a-subfolder.md) | A log in a subfolder that is copied under its own name is listed twice |
+| [quay8](bug-quay8-merge-by-way-of-a-new-file.md) | A day that was merged by way of a new file was listed twice |
+| [quay9](bug-quay9-dry-day-hidden-by-its-twin.md) | One gauge's dry day was hidden by another's |
+| [quay10](bug-quay10-two-gauges-swap-cursors.md) | Two gauges' dry days were never saved |
+| [quay12](bug-quay12-dry-day-in-anothers-log.md) | A dry day vanished into another gauge's long log |
+| [quay13](bug-quay13-open-database-hides-each-batch.md) | An open database hid each day's rows in silence |
+| [quay14](bug-quay14-log-taken-for-a-picture.md) | A log whose first line is `P4` was taken for a picture |
+| [quay15](bug-quay15-stray-journal.md) | A stray journal keeps other databases from being saved |
+| [quay16](bug-quay16-restart-between-merge-and-emptying.md) | A day is listed twice if a restart comes between its merge and its emptying |
+| [reef1](bug-reef1-called-off-removal-lands.md) | A removal that was called off landed later |
+| [reef3](bug-reef3-removed-before-the-dead-archives.md) | A gateway that was removed before its dead archives read old in silence |
+| [reef5](bug-reef5-old-answer-spares-a-later-theft.md) | An old answer spared the question of a later theft |
+| [reef6](bug-reef6-laptop-retired-beside-unsent-files.md) | A laptop was retired beside its unsent files |
+| [reef7](bug-reef7-keep-deeds-distrusts-a-replacement.md) | `--keep-deeds` made a retired replacement suspect |
+| [reef8](bug-reef8-doubt-ends-with-its-author.md) | The doubt of a forced removal ended with its author |
+| [reef9](bug-reef9-answer-removes-kept-laptops.md) | Answering for a theft removed the laptops that a restatement had kept |
+| [reef10](bug-reef10-answer-takes-trust-away.md) | Answering for a theft took all trust away |
+| [reef11](bug-reef11-retired-replacement-turns-suspect.md) | `--not-stolen` trusted nothing of an honest replacement |
+| [sluice1](bug-sluice1-finished-removal-blocks-others.md) | A finished removal blocked others once its archive was back |
+| [sluice2](bug-sluice2-slow-archive-ends-an-order.md) | One slow archive ends an order at once |
+| [sluice3](bug-sluice3-cancellation-stays-on-its-laptop.md) | A cancellation for a removed gateway never leaves its laptop |
+| [sluice4](bug-sluice4-expired-order-comes-back.md) | An order whose time was up came back into force |
+| [sluice5](bug-sluice5-advice-goes-in-circles.md) | The advice for a removal in doubt went in circles |
+| [sluice6](bug-sluice6-forced-retirement-of-a-replacement.md) | `--not-stolen --force` trusts nothing of an honest replacement |
+| [spec8](bug-spec8-cold-store-ignores-the-proxy.md) | The cold store ignores the proxy and the rate limit |
+| [pool5](bug-pool5-bad-sector-under-the-shelf.md) | A bad sector under the watcher's index is read again at every look |
