@@ -8,4 +8,4 @@
 
 **Not fixed.** It was found too late to try. A failed read could renew the shelf at the end of that listing.
 
-**Test.** It has none in the project yet.
+**Test.** Its script, which is expected to fail, and is heavy.
