@@ -1151,6 +1151,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [bank10](bug-bank10-fourth-table-is-emptied.md) | A fourth table of readings is emptied in silence |
 | [crowd1](bug-crowd1-copied-in-a-crowded-folder.md) | What the loggers' model finds in a crowded folder |
 | [fresh9](bug-fresh9-announced-file-taken-for-unsent.md) | A retirement took an announced file for unsent |
+| [fresh10](bug-fresh10-memory-test-counts-code.md) | A test of memory failed by the size of the debug build's code |
 | [pool1](bug-pool1-newcomer-that-has-just-gone.md) | Trying out two newcomers stops a mesh of three |
 | [pool2](bug-pool2-power-cut-beside-a-spare.md) | A power cut beside a spare that has never run stops a mesh |
 | [pool3](bug-pool3-fork-masks-a-reported-backlog.md) | A restored card is retired beside the backlog that it reported |
