@@ -61,3 +61,32 @@ A busy host disturbed the second and third runs after the fixes. But the first w
 
 Neither workload makes reads by name, so they give no share of certain reads, and do not show whether such reads are refused.
 No other workload or later commit was run, and no fix was measured by itself.
+
+## A later measurement: commit `4aff012f`
+
+The sections above cover only the first measurement. Later, commit `3246982c` (before) and commit `4aff012f` (after) took turns on `rough-storm`,
+three times, with the same commands and on a fresh 32-core virtual machine. In every run five promises held, two were untested and none was broken.
+
+| Figure | Before | After |
+|---|---|---|
+| Longest wait for three copies, s | 87.5, 90.5, 93.7 | 88.8, 87.8, 89.8 |
+| Time until the mesh converged, s | 102.9, 107.6, 105.4 | 105.6, 106.8, 106.3 |
+| p99 wait, s | 44.6, 45.0, 47.9 | 44.2, 44.9, 45.4 |
+| p99 over floor | 1.270, 1.274, 1.343 | 1.253, 1.269, 1.288 |
+| Link bytes | 1.169, 1.183, 1.176 | 1.178, 1.186, 1.179 |
+| Reads | 198, 198, 198 | 198, 198, 198 |
+| Median read, ms | 368, 195, 239 | 228, 582, 883 |
+| p99 read, s | 10.5, 9.5, 12.1 | 10.6, 10.9, 5.8 |
+| Slowest read, s | 18.5, 13.7, 12.6 | 17.6, 19.9, 7.5 |
+| Reads refused | 0, 0, 0 | 0, 0, 0 |
+| Saves refused | 0, 0, 0 | 0, 0, 0 |
+| Objects never replicated | 0, 0, 0 | 0, 0, 0 |
+| Peak memory of a gateway, MiB | 19.3, 19.3, 19.2 | 20.7, 20.7, 21.1 |
+| Peak memory of an analyst, MiB | 93.4, 93.8, 92.8 | 103.7, 101.8, 101.9 |
+| Time the virtual processors waited for their host, s | 424, 38, 279 | 75, 48, 26 |
+
+The memory of a gateway and of an analyst was higher in every run after the fixes than in any run before. The ranges of the drain overlap.
+The median read was higher in two runs after the fixes than in any run before, and those two waited little for the host. The cause was not looked for.
+A busy host disturbed the first and third runs before the fixes, which may flatter the later commit.
+
+`churn` was not run on this commit, no read was by name, and no fix was measured by itself.
