@@ -13,6 +13,10 @@
 
 **Options.** Compiling the three largest crates for size took only 9% off the program's code. A smaller window would slow reads on long lines, for the sake of a build that nobody ships.
 
-**Fix.** The test was changed, and not the product. It leaves mapped files out, as the watcher's tests of memory do. Each bound is the old one less the code's share at 3246982c, so a node has as much room for data as it had then.
+**Fix.** The test was changed, and not the product. For the analyst it leaves mapped files out, as the watcher's tests of memory do. The bound is the old one less the code's share at 3246982c, so there is as much room for data as there was then.
 
-**Cost.** This test no longer notices growth of the code. [The measured cost](cost-of-the-bold-fixes.md) shows that a release build has grown too.
+**Second reading.** Another model judged it as strict for data, but not in total: the analyst may now take 3,628 KiB more. A first form did the same for all three nodes, and would have let a gateway pass its promised 32 MiB. The gateway's and the archive's bounds are therefore as they were.
+
+**Cost.** This test no longer notices growth of an analyst's code. [The measured cost](cost-of-the-bold-fixes.md) shows that a release build's memory has grown too.
+
+**Still a risk.** The archive's bound is near as well. Alone it peaked at 56,860 and 59,856 KiB. With four copies of the test at once, one archive took 36,832 KiB beside its code, which is over the bound. That cause was not traced.

@@ -69,10 +69,11 @@ fn an_object_of_two_gibibytes_passes_through_in_little_memory() -> Result<()> {
     fleet["analyst-0"].wait_for("the object", |status| status.objects.known == 1)?;
     let expected = blake3::Hasher::new().update_reader(noise(1).take(SIZE))?.finalize();
     assert_eq!(hash_of_output(&fleet["analyst-0"], &["get", "gateway-0/radar.bin"])?, expected);
-    // A debug build's code is left out. The bounds are 32, 64 and 64 MiB, less what that took at 3246982c.
-    for (name, limit_kib) in [("gateway-0", 18_016), ("archive-0", 34_696), ("analyst-0", 25_504)] {
-        let (node, limit) = (&fleet[name], limit_kib * KIB);
-        let peak = (process_number(node, "VmHWM") - process_number(node, "RssFile")) * KIB;
+    // Most of an analyst's memory is a debug build's code. Its bound is 64 MiB, less what that took at 3246982c.
+    let code_kib = process_number(&fleet["analyst-0"], "RssFile");
+    let analysts = (code_kib + 25_504) * KIB;
+    for (name, limit) in [("gateway-0", 32 * MIB), ("archive-0", 64 * MIB), ("analyst-0", analysts)] {
+        let peak = process_number(&fleet[name], "VmHWM") * KIB;
         println!("{name}: {} KiB", peak / KIB);
         assert!(peak < limit, "{name} took {peak} bytes");
     }
