@@ -6,6 +6,9 @@
 
 **Cause.** In `watch/tracker/waiting.rs`, `begun_piece` offers the old piece again, so the new rows are not copied. `note_missed_turns` counts the file as copied if at most `SAMPLE_BYTES` follow the piece, though they are ended rows.
 
-**Not fixed.** Extend the copy to the last ended row at each look. At least, excuse those bytes only if they have no line ending.
+**Only the alert is mended.** Each look notes whether the bytes behind the piece have a line ending, and `watch_unsaved` is raised if the log is then begun again.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**The rows are still lost.** The copy could be extended at each look. But a cursor has one remnant, which begins where the piece does. It goes stale when the piece is saved, so the rows behind would then be lost in silence.
+A whole fix needs a queue of remnants, which would end [left2](bug-left2-large-table-lost-in-waiting.md) too.
+
+**Test.** Its script in `testing/known/bugs` is expected to fail. The one in `settled` requires the rows or the alert.

@@ -6,6 +6,8 @@
 
 **Cause.** `find_move` in `watch/matching/following.rs` compares a database's own file, without its `-wal`, with other cursors. Each still had the bytes of the other's last snapshot, so each was taken for the other, moved.
 
-**Not fixed.** A file that is surely still that of its name's cursor should not take the cursor of another inode whose name has just been taken too.
+**Fix.** A database that has a `-wal` beside it, and is surely still the file of its name's cursor, is matched with no other cursor by its bytes.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**A wrong first idea.** The finder's page proposed that rule for every file. But `cp level.csv level.csv.1` onto an old copy, and then a truncation, leaves both files on their inodes, and that is a true move.
+
+**Test.** Its script in `testing/known/settled`, which failed before the fix.

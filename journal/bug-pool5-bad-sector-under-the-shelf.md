@@ -6,6 +6,10 @@
 
 **Cause.** `Shelf::find` and `Shelf::at` fall back at a failed read, but only a failed write renews the shelf.
 
-**Not fixed.** It was found too late to try. A failed read could renew the shelf at the end of that listing.
+**Fix.** Every read of the shelf notes a failure, and the next file of that listing moves the shelf to memory, as a failed write does.
 
-**Test.** Its script, which is expected to fail, and is heavy.
+**A first try failed.** It made new files at the end of the listing. The script still lost its file, since that one listing met the sector 74 times.
+
+**Cost.** Until the next start, memory grows with the number of files again.
+
+**Test.** `a_shelf_that_could_not_be_read_is_made_again_though_nothing_is_put_on_it`, and its script in `testing/known/settled`, which is heavy.

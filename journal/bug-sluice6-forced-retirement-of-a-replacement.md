@@ -6,6 +6,6 @@
 
 **Cause.** `plan_removal` raises `MayBePlanted` only without `--force`.
 
-**Not fixed.** It was found too late to try. Raise it whenever `not_stolen` is given.
+**Fix.** It is raised whenever `--not-stolen` is given. The cure that it names, `keep`, needs no link.
 
-**Test.** `sluice6` in `testing/known/bugs`.
+**Test.** `sluice6` in `testing/known/settled`, which failed before the fix.

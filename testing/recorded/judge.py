@@ -419,7 +419,7 @@ class Judge:
 
     def piece(self, name, read):
         """Says whether a rescue wrote this as a stretch of a damaged file. If so, it must be that stretch."""
-        if named := re.fullmatch(r"(.*)@bytes-(\d+)-(\d+)", KEY.sub("", name)):
+        if named := re.fullmatch(r"(.*)@(?:unchecked-)?bytes-(\d+)-(\d+)", KEY.sub("", name)):
             first, end = int(named[2]), int(named[3]) + 1
             writes = (w for w in self.writes[named[1]] if end <= w["size"])
             is_true = any(digest(w["key"], w["size"], first, end) == read["files"][name][1] for w in writes)

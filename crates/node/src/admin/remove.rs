@@ -187,7 +187,11 @@ impl Admin {
                 tips = BTreeSet::from_iter(tips.into_iter().chain(earlier)).into_iter().collect();
             }
             let mut tally = self.tally(machine, &tips).await;
-            if needs_proof && *cutoff == Cutoff::Nothing && tally.suspect > 0 && named.contains(&machine) {
+            if removal.not_stolen
+                && *cutoff == Cutoff::Nothing
+                && tally.suspect > 0
+                && named.contains(&machine)
+            {
                 return Err(AdminError::MayBePlanted(tally.name).into());
             }
             // A record that removes its own author says nothing of what is trusted.

@@ -138,6 +138,7 @@ impl Resting {
 
     pub fn set_listed(&mut self, rest: &Rest, is_listed: bool) {
         self.listed.set(rest.slot, is_listed);
+        self.shelf.mend();
     }
 
     /// Ends a listing, and shows those whose files it has not found.

@@ -1,13 +1,14 @@
 //! What is kept of each resting cursor, and the way to find it. A large folder has it in files with no name, so that
 //! memory grows by only a few bits for each file.
 //!
-//! All of it repeats what the cursors' own slots have. So what cannot be read here is read there, and what cannot be written
-//! here is kept in memory.
+//! All of it repeats what the cursors' own slots have. So what cannot be read here is read there, and all is kept in memory
+//! once these files have failed.
 
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use blindmesh_platform::files::FileExt;
@@ -44,6 +45,8 @@ pub struct Shelf {
     index: Store,
     places: u64,
     entries: u64,
+    /// Whether a read of its files has failed.
+    has_failed: AtomicBool,
 }
 
 impl Bits {
@@ -110,6 +113,7 @@ impl Shelf {
             index: Store::Memory(Vec::new()),
             places: LEAST_PLACES,
             entries: 0,
+            has_failed: AtomicBool::new(false),
         }
     }
 
@@ -129,7 +133,7 @@ impl Shelf {
             move |(word, first)| {
                 let count = 64 - word.leading_zeros();
                 let mut bytes = vec![0; count as usize * REST_BYTES];
-                let is_read = self.records.read(offset_of(first), &mut bytes).is_ok();
+                let is_read = self.read(&self.records, offset_of(first), &mut bytes).is_ok();
                 (first..first + count).filter(|&slot| slots.has(slot)).filter_map(move |slot| {
                     let record = &bytes.as_chunks().0[(slot - first) as usize];
                     if is_read { Some(Rest::decode(slot, record, self.epoch)) } else { self.at(slot) }
@@ -142,7 +146,7 @@ impl Shelf {
         let mut record = [0; REST_BYTES];
         if !self.live.has(slot) {
             None
-        } else if self.records.read(offset_of(slot), &mut record).is_ok() {
+        } else if self.read(&self.records, offset_of(slot), &mut record).is_ok() {
             Some(Rest::decode(slot, &record, self.epoch))
         } else if let Slot::Cursor(number, cursor) = read_slot(&self.slots_file, slot.into()).ok()?? {
             Rest::of(number, slot, &cursor, None)
@@ -158,19 +162,31 @@ impl Shelf {
             self.renew(must_move || matches!(self.records, Store::File(_)));
         }
         while self.write(rest).is_err() {
-            self.most_in_memory = u64::MAX;
-            self.renew(false);
+            self.move_to_memory();
         }
+    }
+
+    /// Leaves files that could not be read, since a card may take long over each failure.
+    pub fn mend(&mut self) {
+        if *self.has_failed.get_mut() {
+            self.move_to_memory();
+        }
+    }
+
+    fn move_to_memory(&mut self) {
+        self.most_in_memory = u64::MAX;
+        self.renew(false);
+    }
+
+    fn read(&self, store: &Store, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        store.read(offset, bytes).inspect_err(|_| self.has_failed.store(true, Ordering::Relaxed))
     }
 
     /// Makes it all again with no stale entry, and with room for as many more.
     fn renew(&mut self, is_in_files: bool) {
         match self.renewed(is_in_files) {
             Ok(new) => *self = new,
-            Err(_) => {
-                self.most_in_memory = u64::MAX;
-                self.renew(false);
-            }
+            Err(_) => self.move_to_memory(),
         }
     }
 
@@ -206,7 +222,7 @@ impl Shelf {
         let start = word % self.places;
         for place in (start..self.places).chain(0..start) {
             let mut bytes = [0; 8];
-            self.index.read(place * ENTRY_BYTES, &mut bytes)?;
+            self.read(&self.index, place * ENTRY_BYTES, &mut bytes)?;
             let [a, b, c, d, ..] = bytes;
             match u64::from_le_bytes(bytes) {
                 0 => return Ok(Some(place)),

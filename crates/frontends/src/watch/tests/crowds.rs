@@ -161,3 +161,16 @@ fn the_cursors_of_a_very_large_folder_rest_outside_memory_and_are_found_even_if_
     }
     assert_eq!((logger.listed().len(), logger.read("360.csv").as_str()), (400, "360\nx\nx\n"));
 }
+
+#[test]
+fn a_shelf_that_could_not_be_read_is_made_again_though_nothing_is_put_on_it() {
+    let mut logger = Logger::new();
+    let surroundings = Surroundings { many_cursors: 16, ..Surroundings::default() };
+    let state = logger.dir.path().join("state");
+    logger.tracker = Tracker::open(&state, logger.options.clone(), logger.outbox, surroundings).unwrap();
+    (0..400).for_each(|number| logger.append(&format!("{number}.csv"), &format!("{number}\n")));
+    (0..200).for_each(|_| _ = logger.round());
+    logger.tracker.resting().shelf.fail();
+    assert_eq!(logger.round(), 0);
+    assert!(logger.tracker.resting().shelf.bytes_in_memory() > 0);
+}

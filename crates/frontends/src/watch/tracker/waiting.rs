@@ -16,7 +16,7 @@ use crate::watch::landmarks::Likeness;
 use crate::watch::matching::Remnant;
 use crate::watch::missed::Missed;
 use crate::watch::piece::{Bytes, MAX_PART_BYTES, Piece};
-use crate::watch::records::SAMPLE_BYTES;
+use crate::watch::records::{SAMPLE_BYTES, is_line_end};
 use crate::watch::source::Source;
 
 /// The most rows that are copied at once. The card must have as much room again, in which to pack them.
@@ -32,6 +32,8 @@ pub struct PutOff {
     since: Instant,
     /// Of its rows, in case their log is begun again.
     copy: Option<Source>,
+    /// Whether a look has seen rows behind it, which that copy lacks.
+    has_rows_behind: bool,
 }
 
 impl PutOff {
@@ -48,6 +50,17 @@ impl PutOff {
     /// A `sync` that came since it was cut must also wait for what follows it.
     fn is_older_than(&self, asked_at: Option<Instant>) -> bool {
         asked_at > Some(self.since)
+    }
+}
+
+impl Piece {
+    /// Whether more than the start of one row follows it, in its file of this length.
+    fn has_rows_behind(&self, len: u64) -> io::Result<bool> {
+        Ok(match len.saturating_sub(self.to.len) {
+            0 => false,
+            rest @ 1..=SAMPLE_BYTES => self.bytes.open()?.read(self.to.len, rest)?.iter().any(is_line_end),
+            _ => true,
+        })
     }
 }
 
@@ -70,8 +83,10 @@ impl Tracker {
             let same = before
                 .remove(&piece.number)
                 .filter(|it| (it.piece.from, it.piece.to) == (piece.from, piece.to));
+            let had_rows_behind = same.as_ref().is_some_and(|it| it.has_rows_behind);
             let (since, copy) = same.map_or((now, None), |it| (it.since, it.copy));
-            self.put_off.insert(piece.number, PutOff { stamp, piece, since, copy });
+            let has_rows_behind = had_rows_behind || piece.has_rows_behind(stamp.len).unwrap_or(true);
+            self.put_off.insert(piece.number, PutOff { stamp, piece, since, copy, has_rows_behind });
         }
         self.has_turns_to_give = !self.put_off.is_empty();
         // Deleting a file changes its stamp, so its piece is found again only once it holds still.
@@ -122,8 +137,7 @@ impl Tracker {
             let (Some(put_off), Some(cursor)) = (self.put_off.get(&number), self.cursors.get(number)) else {
                 continue;
             };
-            let is_copied =
-                put_off.copy.is_some() && put_off.stamp.len <= put_off.piece.to.len + SAMPLE_BYTES;
+            let is_copied = put_off.copy.is_some() && !put_off.has_rows_behind;
             let lacks_its_end = || -> io::Result<bool> {
                 let len = handle.file.stat()?.len;
                 Ok(!put_off.piece.to.matches_end(&handle.file)?
