@@ -80,6 +80,10 @@ impl Bucket {
     fn over(local: Arc<dyn Disk>, options: tier::Options) -> Result<(Arc<dyn Disk>, Self)> {
         let options = tier::Options { uses_host_role: tier::is_host_role_wanted(), ..options };
         let tier = TieredDisk::open(local.clone(), options)?.map(Arc::new);
+        if tier.is_some() {
+            // The bucket's blocks and parts are a megabyte or more.
+            blindmesh_platform::process::give_back_large_blocks(512 << 10);
+        }
         Ok((tier.clone().map_or(local, |tier| tier), Self { tier, unopened: None }))
     }
 

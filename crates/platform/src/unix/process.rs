@@ -112,13 +112,15 @@ pub fn share_one_heap() {
 }
 
 /// Once glibc has seen a large block freed, it keeps all such in its heap, where their holes stay part of the process.
-pub fn give_back_large_blocks() {
+pub fn give_back_large_blocks(least_bytes: i32) {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     #[allow(unsafe_code, reason = "there is no safe way to ask this of glibc once the process has started")]
     // SAFETY: `mallopt` takes no pointer, and locks what it changes.
     unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 64 << 10);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, least_bytes);
     }
+    #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+    let _ = least_bytes;
 }
 
 /// glibc keeps what was freed in the midst of its heap, where a large block can make no use of it.

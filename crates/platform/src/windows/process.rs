@@ -104,7 +104,7 @@ pub fn forbid_core_dumps() -> io::Result<()> {
 pub fn share_one_heap() {}
 
 /// Its heap does so by itself.
-pub fn give_back_large_blocks() {}
+pub fn give_back_large_blocks(_least_bytes: i32) {}
 
 /// Only glibc needs this.
 pub fn give_back_free_pages() {}
