@@ -12,6 +12,7 @@ use blindmesh_lab::harness::{Launcher, PATIENCE, wait_until};
 use tempfile::TempDir;
 
 const STAND_INS: &str = include_str!("handbook.sh");
+const HANDBOOK: &str = include_str!("../../../docs/OPERATIONS.md");
 const HOSTS: [&str; 4] = ["north", "south", "east", "west"];
 /// News takes time to travel, so these may be asked again.
 const NEWS: [&str; 2] = ["blindmesh status", "blindmesh orders"];
@@ -45,7 +46,97 @@ fn the_recipes_connect_a_logger_and_a_camera_and_query_them() {
 
 #[test]
 fn the_handbook_takes_a_fleet_through_every_mishap() {
-    follow(include_str!("../../../docs/OPERATIONS.md"), &NEWS);
+    follow(HANDBOOK, &NEWS);
+}
+
+#[test]
+fn the_cure_for_a_stolen_gateway_keeps_the_rows_of_a_busy_replacement() {
+    // As the handbook says, a station that has had two gateways is named by the present one.
+    let cure = ["remove", "Removed", "vouch", "--replaces"]
+        .iter()
+        .fold(section("## A stolen gateway"), |it, word| {
+            it.replace(&format!("{word} gauge-3"), &format!("{word} heir"))
+        });
+    cure_on_a_busy_replacement(
+        "gauge-3",
+        &cure,
+        "gauge-3$ echo 9.99 | blindmesh put --name forged.csv - && ! blindmesh sync --allow-held-back --timeout 20s
+ada$ ! blindmesh get gauge-3/forged.csv
+was not found",
+    );
+}
+
+#[test]
+fn the_cure_for_a_stolen_laptop_keeps_what_a_busy_replacement_held_back() {
+    cure_on_a_busy_replacement(
+        "gauge-1",
+        &section("## A stolen laptop"),
+        "gauge-1$ blindmesh sync --allow-held-back && blindmesh export gauge-1.courier
+ada$ blindmesh import gauge-1.courier && blindmesh get gauge-1/flood.raw
+the only film
+ben$ ! blindmesh get --stale gauge-1/flood.raw",
+    );
+}
+
+#[test]
+fn the_cure_for_a_failing_card_keeps_all_that_is_intact_on_a_busy_replacement() {
+    let rot = r#"<!-- gauge-1$ systemctl stop blindmesh && head -c 300000 /dev/urandom | blindmesh put --name rots.bin - -->
+<!-- gauge-1$ dd if=/dev/zero of="$(ls -S /var/lib/blindmesh/data/outbox/* | head -1)" bs=1000 seek=200 count=1 conv=notrunc -->
+<!-- gauge-1$ systemctl start blindmesh && ! blindmesh sync --allow-held-back -->
+```console
+gauge-1$ blindmesh status --json
+saved_lost
+```
+"#;
+    cure_on_a_busy_replacement(
+        "gauge-1",
+        &(rot.to_owned() + &section("### A failing card")),
+        "ada$ blindmesh get gauge-1/flood.raw\nthe only film",
+    );
+}
+
+#[test]
+fn the_cure_for_a_copied_card_keeps_what_both_copies_of_a_busy_replacement_had() {
+    cure_on_a_busy_replacement(
+        "gauge-2",
+        &section("### A copied card"),
+        "ada$ for name in flood.raw copy.raw copy.csv gauge-2.csv; do blindmesh get gauge-2/$name || exit; done
+the only film",
+    );
+}
+
+/// From its heading to the next.
+fn section(heading: &str) -> String {
+    let (_, rest) = HANDBOOK.split_once(&format!("\n{heading}\n")).unwrap();
+    rest.split("\n#").next().unwrap().replace("cara$ ", "ada$ ")
+}
+
+/// The station's gateway has been replaced by `heir`, which watches a log and holds a film back. All rows must outlast the cure.
+fn cure_on_a_busy_replacement(station: &str, cure: &str, checks: &str) {
+    let before = format!(
+        r#"```console
+{station}$ systemctl stop blindmesh && rm -r /var/lib/blindmesh && blindmesh request --role gateway --name heir > heir.request
+ada$ blindmesh remove {station} --not-stolen --yes
+ada$ blindmesh admit --role gateway --replaces {station} --out heir.ticket heir.request
+{station}$ blindmesh join heir.ticket && mkdir "$WORLD/logger"
+{station}$ printf 'watch = "%s"\nhold-back = ["*.raw"]\n' "$WORLD/logger" > /var/lib/blindmesh/config.toml
+{station}$ systemctl start blindmesh && blindmesh sync
+{station}$ for n in 1 2 3; do echo 2027-01-0$n,1.$n >> "$WORLD/logger/level.csv"; blindmesh sync || exit; done
+{station}$ echo the only film | blindmesh put --name flood.raw - && ! blindmesh sync
+held back
+```
+"#
+    );
+    let after = format!(
+        "```console
+{checks}
+ada$ blindmesh get {station}/level.csv | xargs -I ROW printf '<%s>' ROW | sed 's/.*/[&]/'
+[<2027-01-01,1.1><2027-01-02,1.2><2027-01-03,1.3>]
+ada$ blindmesh get {station}/2027/01/04.csv
+1.42
+```"
+    );
+    follow(&[&section("## Enrolling a fleet"), &before, cure, &after].join("\n"), &NEWS);
 }
 
 fn follow(document: &str, questions: &[&str]) {
