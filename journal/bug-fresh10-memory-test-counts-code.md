@@ -19,4 +19,14 @@
 
 **Cost.** This test no longer notices growth of an analyst's code. [The measured cost](cost-of-the-bold-fixes.md) shows that a release build's memory has grown too.
 
-**Still a risk.** The archive's bound is near as well. Alone it peaked at 56,860 and 59,856 KiB. With four copies of the test at once, one archive took 36,832 KiB beside its code, which is over the bound. That cause was not traced.
+**The archive too.** Its bound was near as well. Alone it peaked at 56,860 and 59,856 KiB. With four copies of the test at once, one archive took 36,832 KiB beside its code, which is over the bound.
+
+**That was glibc's heaps.** An archive had one for each of its threads, and each stayed at its own peak. It now has one, as the other roles had. These are the archive's peaks in KiB, with six copies of the test at once, three times over.
+
+| Setting | Least | Most | Over the bound |
+|---|--:|--:|--:|
+| As it was | 55,700 | 74,828 | 4 of 6 |
+| One heap | 49,768 | 58,216 | 0 of 6 |
+| Blocks of 128 KiB or more are given back | 50,580 | 54,436 | 0 of 6 |
+
+The last would have mapped every large parcel afresh, and one heap removes a special case. Its threads now share that heap's lock, which [the last measurement](cost-of-the-bold-fixes.md) includes.

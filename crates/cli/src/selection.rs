@@ -22,10 +22,10 @@ pub const DAY: Duration = Duration::from_secs(86_400);
 
 #[derive(clap::Args, Clone, Copy, Serialize, Deserialize)]
 pub struct Period {
-    /// Only what was saved since then: a day or a time in UTC, such as 2027-01-04 or 2027-01-04T18:30, or an age such as 7d
+    /// Only files last written since then, by the logger's clock: a day or a time in UTC, such as 2027-01-04 or 2027-01-04T18:30, or an age such as 7d
     #[arg(long, value_name = "WHEN", value_parser = |text: &str| moment_ns(text, Duration::ZERO))]
     since: Option<u64>,
-    /// Only what was saved before then. A day includes all of that day
+    /// Only files last written before then. A day includes all of that day
     #[arg(long, value_name = "WHEN", value_parser = |text: &str| moment_ns(text, DAY))]
     until: Option<u64>,
     /// Only the files of which something has reached the archives since then, however long ago it was saved

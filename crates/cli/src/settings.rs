@@ -114,7 +114,7 @@ pub struct Settings {
     // Bounds a radio's bill; nothing was measured. Off, since readings then wait on the card, with one copy,
     // until the next month. Set it where going over the plan costs more than that wait. See
     // journal/bug-H49-budget-overshoot.md and journal/bug-H14-budget-without-a-clock.md.
-    /// Once a calendar month's traffic reaches this, exchange only the roster
+    /// Once a calendar month's traffic reaches this, exchange only the roster, alerts and settings
     #[arg(long, value_name = "SIZE", value_parser = bytes, help_heading = "Budgets")]
     monthly_budget: Option<u64>,
     // Leaves part of a line to its other users; nothing was measured. Off, since it slows every copy and

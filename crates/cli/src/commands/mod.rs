@@ -113,7 +113,7 @@ pub enum Command {
     Import(courier::Import),
     /// Check every byte that this node holds, now
     Verify,
-    /// Accept that some data is lost for good: on an admin's laptop for every reader, and elsewhere to end an alert
+    /// Accept that some data is lost for good: on an admin's laptop for every reader, and elsewhere to end an alert and delete unsent data that cannot be read
     WriteOff(admin::write_off::WriteOff),
     /// Print the keys for the bucket that `run --s3` serves
     #[cfg(feature = "full")]

@@ -34,7 +34,7 @@ pub struct Recover {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Read the dataset from one archive's folder, with no node and no network
+    /// Read the dataset from archives' folders, with no node. Only a cold store needs a network
     Read(Read),
     /// Make this machine a new admin analyst, when every admin's laptop is lost
     Join(Join),

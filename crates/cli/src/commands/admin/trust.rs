@@ -20,7 +20,7 @@ const CLOCKS_APART: Duration = Duration::from_secs(300);
 #[derive(clap::Args, Clone, Default, Serialize, Deserialize)]
 #[group(multiple = false)]
 pub struct CutoffFlags {
-    /// Trust only what it saved before this, by its own clock: 2027-01-04T09:30:00Z, or 3d for three days ago
+    /// Trust only what it saved before this, as its own clock and two archives say: 2027-01-04T09:30:00Z, or 3d for three days ago
     #[arg(long, value_name = "TIME", value_parser = past_moment_ns)]
     trust_before: Option<u64>,
     /// Trust only this object, and what it had saved before it. No false clock gets past this
