@@ -6,6 +6,10 @@
 
 **Cause.** A cursor knows only the three largest tables. The others share one hash, which in `fate_of` only rules out `Kept`.
 
-**Not fixed.** The cursor could keep how many rows the others have together, and the name could warn when that falls.
+**Fix.** A cursor in memory now knows every table of 4 kB, and the rules that were there judge them all. On the disk it keeps as many as fit in its 512 bytes, and the rest join the one hash.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Still open.** After a restart, such a table must be seen to grow again before its emptying counts. The cursor could keep how many rows the others have together, and warn when that falls. But a queue would then warn for good after any restart, and another table's growth would mask the fall. A whole fix needs room outside the slot.
+
+**Test.** `a_database_stays_listed_if_the_least_of_many_tables_of_readings_is_emptied`, and a script in each folder of `testing/known`.
+
+**Cost.** About 50 bytes of memory for each long table.

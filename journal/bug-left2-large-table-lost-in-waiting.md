@@ -19,3 +19,9 @@
 **Test.** `rows_that_await_their_turn_are_saved_once_though_their_log_is_begun_again`, and one script in each folder.
 
 **Cost.** Waiting rows are written to the card once more, and again at each turn in which their log grows.
+
+## Later still
+
+**Fix.** A copy now goes on past its first part, by [the fix of bank7](bug-bank7-rows-behind-a-half-packed-piece.md). Each log's next piece comes first, and later rows get what is left of the 64 MiB.
+
+**Still open** is whatever lies beyond that, with the other cases above. To copy as much as the card has room for would make a first start beside gigabytes of old logs write them all twice, and no look would be made meanwhile.

@@ -110,6 +110,14 @@ impl Source {
         }
         Ok(bytes)
     }
+
+    /// Adds to a private copy that ends at this offset, and returns its new end. No offset is ever written twice.
+    pub fn add_at(&self, offset: u64, mut bytes: Vec<u8>) -> io::Result<u64> {
+        let (end, own) = (offset + bytes.len() as u64, self.stat()?.len);
+        let key = self.0.key.as_ref().filter(|_| self.0.start + own == offset);
+        apply_key(key.ok_or(io::ErrorKind::InvalidInput)?, own, &mut bytes)?;
+        self.with(move |file| file.write_all_at(&bytes, own)).map(|()| end)
+    }
 }
 
 impl Drop for Open {

@@ -12,12 +12,12 @@ use super::cursors::LONG_BYTES;
 use super::landmarks::hash;
 use super::source::Source;
 
-/// A cursor has room for so many.
-const MAX_TABLES: usize = 3;
+/// A cursor has room on the disk for about so many.
+const LEAST_TABLES: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Tables {
-    /// Those with the most rows.
+    /// The few with the most rows, and then each other that is long.
     #[n(0)]
     largest: Box<[Table]>,
     /// A hash of the rows of all others.
@@ -132,8 +132,18 @@ impl Tables {
         let fate = fate_of(&known, earlier.is_none_or(|it| [0, others].contains(&it.others)));
         let mut tables = Vec::from_iter(all.values().map(|it| it.table).filter(|it| it.count > 0));
         tables.sort_by_key(|it| Reverse(it.count));
-        let (largest, others) = tables.split_at(tables.len().min(MAX_TABLES));
-        Ok(is_sound.then(|| (Self { largest: largest.into(), others: sum(others.iter()) }, fate)))
+        let rest = tables.split_off(tables.len().min(LEAST_TABLES));
+        let (long, others): (Vec<_>, Vec<_>) = rest.into_iter().partition(|it| it.is_long);
+        tables.extend(long);
+        Ok(is_sound.then(|| (Self { largest: tables.into(), others: sum(others.iter()) }, fate)))
+    }
+
+    /// The same in less room, unless only the few largest are left.
+    pub fn shorter(&self) -> Option<Self> {
+        let kept = self.largest.len().saturating_sub(1).clamp(LEAST_TABLES, 2 * LEAST_TABLES);
+        let (largest, dropped) = self.largest.split_at_checked(kept)?;
+        let others = self.others.wrapping_add(sum(dropped.iter()));
+        (!dropped.is_empty()).then(|| Self { largest: largest.into(), others })
     }
 }
 

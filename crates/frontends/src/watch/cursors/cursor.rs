@@ -385,6 +385,9 @@ impl Cursor {
     /// or a file with held rows is saved again.
     pub(super) fn with_fewer_hints(&self) -> Option<Self> {
         let mut it = self.clone();
+        if let Some(tables) = self.tables.as_ref().and_then(Tables::shorter) {
+            return Some(Self { tables: Some(tables), ..it });
+        }
         let lose_the_rest = |it: &mut Self| {
             (it.torn_at, it.is_repeated, it.repeated_lens, it.follows_a_saved_file, it.has_a_stuck_time) =
                 Default::default();

@@ -492,3 +492,30 @@ fn a_database_that_is_deleted_with_its_journal_hides_no_row_of_its_last_snapshot
     logger.rest();
     assert_eq!(Vec::from_iter(logger.listed().into_iter().map(|it| it.0)), ["a.db~", "a.db"]);
 }
+
+#[test]
+fn a_database_stays_listed_if_the_least_of_many_tables_of_readings_is_emptied() {
+    let mut logger = Logger::new();
+    let mut sqlite = Sqlite::open(logger.path("a.db"));
+    sqlite.run("pragma synchronous=off");
+    for day in 1..=5 {
+        for table in 0..12 {
+            sqlite.run(&format!("create table if not exists r{table}(time, level)"));
+        }
+        sqlite.run(if day == 4 { "begin; delete from r0" } else { "begin" });
+        for table in 0..12 {
+            sqlite.run(&format!(
+                "with recursive n(t) as (select 1 union all select t + 1 from n where t < 300 + {table}) \
+                 insert into r{table} select datetime({day} * 86400 + t, 'unixepoch'), t * {table} from n"
+            ));
+        }
+        sqlite.run("commit");
+        logger.rest();
+        assert_eq!(logger.listed().len(), 1 + day / 4, "{day}");
+        // The disk has room for only the largest, and the rest still show that nothing else is amiss.
+        if day == 4 {
+            logger.restart();
+        }
+    }
+    assert!(matches!(logger.last_under("a.db").1.warrant, Some(Warrant::Over(it)) if it.is_sure));
+}

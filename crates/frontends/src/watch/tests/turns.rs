@@ -75,3 +75,44 @@ fn a_table_that_is_merged_while_it_awaits_its_turn_is_listed_once() {
     logger.take_turns();
     logger.assert_lists(&[("year.csv", &readings(0..20_000))]);
 }
+
+#[test]
+fn rows_behind_a_half_packed_piece_are_saved_once_though_their_log_is_begun_again() {
+    for (is_finished, is_copied) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut logger, all, next) = (Logger::new(), readings(0..40_020), readings(50_000..50_010));
+        logger.append("a.csv", &readings(0..40_000));
+        for more in [40_000..40_010, 40_010..40_020, 0..0] {
+            let piece = Piece { is_begun: true, ..logger.scan().remove(0) };
+            assert_eq!(piece.size(), readings(0..40_000).len() as u64);
+            logger.settle(Vec::new());
+            logger.tracker.note_put_off(vec![piece], logger.now);
+            logger.append("a.csv", &readings(more));
+        }
+        if is_finished {
+            assert_eq!(logger.round(), readings(0..40_000).len());
+            logger.tracker.note_put_off(Vec::new(), logger.now);
+        }
+        if is_copied {
+            logger.write("a.csv.1", &all);
+        }
+        logger.write("a.csv", &next);
+        logger.take_turns();
+        let mut listed = logger.listed();
+        listed.sort();
+        let expected = [("a.csv", next), (if is_copied { "a.csv.1" } else { "a.csv~" }, all)];
+        assert!(listed == expected.map(|(name, rows)| (name.to_owned(), rows)), "{is_finished} {is_copied}");
+    }
+}
+
+#[test]
+fn a_copy_of_rows_that_were_then_corrected_is_not_saved() {
+    let (mut logger, next) = (Logger::new(), readings(50_000..50_010));
+    logger.append("a.csv", &readings(0..40_000));
+    logger.put_all_off();
+    let all = readings(0..40_010).replacen("1800600000,1.", "1800600000,2.", 1);
+    logger.write("a.csv", &all);
+    (0..4).for_each(|_| logger.put_all_off());
+    logger.write("a.csv", &next);
+    logger.take_turns();
+    logger.assert_lists(&[("a.csv", &next), ("a.csv~", &all)]);
+}

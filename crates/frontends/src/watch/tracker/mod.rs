@@ -1,5 +1,6 @@
 //! The steps of a round: deciding what to save, noting what was saved, and deleting what is done with.
 
+mod copies;
 mod cutting;
 mod deletion;
 mod intake;
@@ -19,6 +20,7 @@ use std::time::{Duration, Instant};
 use blindmesh_node::OutboxMarks;
 use blindmesh_seal::{Displaces, Entropy, OsEntropy};
 
+use self::copies::CopiedRows;
 use self::cutting::WallClock;
 pub(super) use self::left::Left;
 use self::proof::Proof;
@@ -100,6 +102,8 @@ pub struct Tracker {
     unsaved_pieces: usize,
     /// Those of them that only await their turn, by the numbers of their files.
     put_off: HashMap<u64, PutOff>,
+    /// The rows of those files, until they are saved.
+    copies: HashMap<u64, CopiedRows>,
     /// Whether the last round had no time for one of those.
     has_turns_to_give: bool,
     /// Whether the last look found a file in the place of another.
@@ -151,6 +155,7 @@ impl Tracker {
             asked_at: None,
             unsaved_pieces: 0,
             put_off: HashMap::new(),
+            copies: HashMap::new(),
             has_turns_to_give: false,
             has_displaced,
             rows_saved_at: None,

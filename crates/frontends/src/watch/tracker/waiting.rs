@@ -8,14 +8,14 @@ use blindmesh_platform::files::free_bytes;
 use blindmesh_seal::Displaces;
 
 use super::Tracker;
-use crate::watch::cursors::{Cursor, Offered};
+use super::copies::CopiedRows;
+use crate::watch::cursors::{Cursor, Offered, hash_name};
 use crate::watch::files::Stamp;
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::Found;
 use crate::watch::landmarks::Likeness;
-use crate::watch::matching::Remnant;
 use crate::watch::missed::Missed;
-use crate::watch::piece::{Bytes, MAX_PART_BYTES, Piece};
+use crate::watch::piece::{MAX_PART_BYTES, Piece};
 use crate::watch::records::{SAMPLE_BYTES, is_line_end};
 use crate::watch::source::Source;
 
@@ -30,8 +30,8 @@ pub struct PutOff {
     piece: Piece,
     /// When it was first put off.
     since: Instant,
-    /// Of its rows, in case their log is begun again.
-    copy: Option<Source>,
+    /// Whether its log's copy is known to have it.
+    is_copied: bool,
     /// Whether a look has seen rows behind it, which that copy lacks.
     has_rows_behind: bool,
 }
@@ -54,11 +54,14 @@ impl PutOff {
 }
 
 impl Piece {
-    /// Whether more than the start of one row follows it, in its file of this length.
-    fn has_rows_behind(&self, len: u64) -> io::Result<bool> {
-        Ok(match len.saturating_sub(self.to.len) {
+    /// Whether more than the start of one row follows this offset, in its file of this length.
+    fn has_rows_behind(&self, end: u64, len: u64) -> io::Result<bool> {
+        Ok(match len.saturating_sub(end) {
             0 => false,
-            rest @ 1..=SAMPLE_BYTES => self.bytes.open()?.read(self.to.len, rest)?.iter().any(is_line_end),
+            rest @ 1..=SAMPLE_BYTES => {
+                let bytes = self.bytes.open()?.read(end, rest)?;
+                (bytes.len() as u64) < rest || bytes.iter().any(is_line_end)
+            }
             _ => true,
         })
     }
@@ -83,10 +86,9 @@ impl Tracker {
             let same = before
                 .remove(&piece.number)
                 .filter(|it| (it.piece.from, it.piece.to) == (piece.from, piece.to));
-            let had_rows_behind = same.as_ref().is_some_and(|it| it.has_rows_behind);
-            let (since, copy) = same.map_or((now, None), |it| (it.since, it.copy));
-            let has_rows_behind = had_rows_behind || piece.has_rows_behind(stamp.len).unwrap_or(true);
-            self.put_off.insert(piece.number, PutOff { stamp, piece, since, copy, has_rows_behind });
+            let (since, is_copied) = same.map_or((now, false), |it| (it.since, it.is_copied));
+            self.put_off
+                .insert(piece.number, PutOff { stamp, piece, since, is_copied, has_rows_behind: true });
         }
         self.has_turns_to_give = !self.put_off.is_empty();
         // Deleting a file changes its stamp, so its piece is found again only once it holds still.
@@ -104,29 +106,51 @@ impl Tracker {
 
     /// Those that were written last come first. Any that cannot be copied are an alert if they go.
     fn copy_waiting_rows(&mut self) {
+        let mut before = std::mem::take(&mut self.copies);
+        before.retain(|&number, copy| {
+            self.cursors.get(number).is_some_and(|it| {
+                let is_here = it.name == Some(hash_name(&copy.name)) && !it.is_gone;
+                (is_here || self.put_off.contains_key(&number)) && copy.go_on_from(it.next_from().0)
+            })
+        });
         let has_rows = |it: &Cursor| it.rows().is_some() && it.is_owed_its_rows();
         let logs =
             self.put_off.values_mut().filter(|it| self.cursors.get(it.piece.number).is_some_and(has_rows));
         let (mut logs, mut total) = (Vec::from_iter(logs), 0);
         logs.sort_by_key(|it| Reverse(it.stamp.changed()));
-        for (rank, PutOff { piece, copy, .. }) in logs.into_iter().enumerate() {
+        // Each log's next piece comes before the later rows of any.
+        let mut spare = MAX_COPIED_BYTES.saturating_sub(logs.iter().map(|it| it.piece.size()).sum());
+        for (rank, PutOff { stamp, piece, is_copied, has_rows_behind, .. }) in logs.into_iter().enumerate() {
+            let (old, was_copied) = (before.remove(&piece.number), std::mem::take(is_copied));
             total += piece.size();
             if rank >= MAX_COPIES || total > MAX_COPIED_BYTES {
-                if copy.take().is_some() {
-                    self.matcher.keep_remnant(piece.number, None);
-                }
+                old.inspect(|_| self.matcher.keep_remnant(piece.number, None));
                 continue;
             }
-            if copy.is_none() && free_bytes(&self.state).is_ok_and(|free| free > 2 * MAX_COPIED_BYTES) {
-                let made =
-                    piece.bytes.open().and_then(|file| piece.from.copy_on(piece.to, &file, &self.state));
-                *copy = made.unwrap_or_default();
+            let has_room = free_bytes(&self.state).is_ok_and(|free| free > 2 * MAX_COPIED_BYTES);
+            let most = piece.size() + spare;
+            let copy = match old {
+                Some(old) if old.size() <= most && (was_copied || old.has(piece)) => Some(old),
+                _ if has_room => CopiedRows::of(piece, &self.state).unwrap_or_default(),
+                _ => None,
+            };
+            let Some(mut copy) = copy else { continue };
+            if has_room {
+                let len = stamp.len.min(copy.end() + most - copy.size());
+                let _ = piece.bytes.open().and_then(|log| copy.add_rows(&log, len));
             }
-            let Some(copy) = copy.clone() else { continue };
-            let rows = Remnant::of_rows(piece.name.clone(), piece.from, piece.to, Bytes::In(copy));
-            self.matcher.keep_remnant(piece.number, Some(rows));
+            spare = most - copy.size();
+            (*is_copied, *has_rows_behind) =
+                (true, piece.has_rows_behind(copy.end(), stamp.len).unwrap_or(true));
+            copy.name.clone_from(&piece.name);
+            self.copies.insert(piece.number, copy);
             // A file that lacks them is another, even if none of this one is saved yet.
             self.cursors.update(piece.number, |cursor| cursor.offered = Some(Offered::of(piece.to)));
+        }
+        // The pieces of these were saved in this round, and the next look finds the rest.
+        self.copies.extend(before);
+        for (&number, copy) in &self.copies {
+            self.matcher.keep_remnant(number, Some(copy.remnant()));
         }
     }
 
@@ -137,7 +161,7 @@ impl Tracker {
             let (Some(put_off), Some(cursor)) = (self.put_off.get(&number), self.cursors.get(number)) else {
                 continue;
             };
-            let is_copied = put_off.copy.is_some() && !put_off.has_rows_behind;
+            let is_copied = put_off.is_copied && !put_off.has_rows_behind;
             let lacks_its_end = || -> io::Result<bool> {
                 let len = handle.file.stat()?.len;
                 Ok(!put_off.piece.to.matches_end(&handle.file)?

@@ -1,10 +1,10 @@
-"""Over 16 MiB of rows wait behind a large recording, and their logger begins the file again. Only the first part of them
+"""Over 64 MiB of rows wait behind a large recording, and their logger begins the file again. Only so much of them
 had been copied, so the rest are lost. The gateway raises `watch_unsaved`.
 
 It breaks P58. Right: the rows are saved. With --control the file is not begun again.
 """
 
-# Play: 30 s, race
+# Play: 60 s, race
 
 import random
 import time
@@ -12,7 +12,7 @@ import time
 from _gate import Station
 from _mesh import FAULT, csv, mesh, verdict
 
-burst = "".join(f"{row},{'0' * 450}\n" for row in csv(0, 40_000).splitlines())
+burst = "".join(f"{row},{'0' * 1700}\n" for row in csv(0, 40_000).splitlines())
 mesh()
 gauge = Station("gauge", "--priority-high", "burst*.csv", "--hold-back", "*.raw").start()
 if FAULT:

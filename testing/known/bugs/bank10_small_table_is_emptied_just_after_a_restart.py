@@ -1,9 +1,8 @@
-"""A database has four tables of readings, which all grow. The one with the fewest rows is emptied, and goes on. Its 900 earlier
-readings leave the listing, with no warning.
+"""A database has eight tables of readings, which all grow. The gateway restarts, and the next commit empties the one with the
+fewest rows. Its 900 earlier readings leave the listing, with no warning.
 
-It breaks P33, and WATCHING.md's "a database stays listed if [...] most rows of a table that had grown past 4 kB" have gone. It is
-what the fix of quay2 leaves. The cause is `fate_of` in frontends/src/watch/tables.rs: all but the three largest tables have one
-hash between them, which only rules out `Kept`. Right: the database stays listed, or warns. With --control there are three tables.
+It breaks P33. The cause is `Tables::shorter` in frontends/src/watch/tables.rs: a cursor on the disk has room for only the three
+or four largest tables. Right: the database stays listed, or warns. With --control the gateway does not restart.
 """
 
 # Play: 15 s, steady
@@ -13,10 +12,13 @@ import sqlite3
 from _gate import Station
 from _mesh import FAULT, ROOT, mesh, rows, verdict
 
-tables = {"rain": 300, "level": 400, "wind": 500} | ({"power": 600} if FAULT else {})
+tables = {"rain": 300} | {f"level{it}": 400 + it for it in range(7)}
 mesh()
 gauge = Station().start()
 for day in range(4):
+    if FAULT and day == 3:
+        gauge.stop()
+        gauge.start()
     db = sqlite3.connect(gauge / "station.db")
     for table in tables:
         db.execute(f"create table if not exists {table}(time, record, value, temp, battery)")

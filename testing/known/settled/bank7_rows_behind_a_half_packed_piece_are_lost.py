@@ -1,8 +1,6 @@
-"""A log gains twenty rows while its first 13 MB are being packed, and is begun again four seconds later. A dozen looks have seen
-those rows. They are in no file and no version, though `watch_unsaved` says so.
+"""A log gains twenty rows while its first 13 MB are being packed, and is begun again four seconds later.
 
-It breaks P58. The cause is in frontends/src/watch/tracker/waiting.rs. `begun_piece` offers the old piece again, so the new
-rows are not copied. Right: the rows are saved. With --control the log is not begun again.
+Right: the rows are saved. With --control the log is not begun again.
 """
 
 # Play: 30 s, race
