@@ -70,8 +70,8 @@ pub struct Found {
 #[derive(Clone)]
 pub struct LongPart {
     pub bytes: Range<u64>,
-    /// When a look first found any of them.
-    pub seen_at: Instant,
+    /// When a look first found any of them. `None` if only their cursor has remembered them.
+    pub seen_at: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -253,7 +253,7 @@ impl Found {
                 it.start > 0 && it.end <= piece.from.len && it.end - it.start > piece.size()
             });
             self.long_parts.drain(..self.long_parts.len().saturating_sub(MAX_LONG_PARTS));
-            let seen_at = piece.waiting_since.unwrap_or(self.now);
+            let seen_at = piece.waiting_since.or(Some(self.now));
             self.long_parts.push(LongPart { bytes: piece.from.len..piece.to.len, seen_at });
         }
     }

@@ -154,6 +154,12 @@ pub struct Cursor {
     /// The time that its database's own file had at the last snapshot, if its write-ahead log was newer.
     #[n(56)]
     pub written_before_its_wal: Option<u64>,
+    /// Where the bytes begin that one look last found added to it. A file that was merged into it may lie there.
+    #[n(57)]
+    pub last_part_from: Option<u64>,
+    /// Whether looks had missed it before another file took its name. Its rows then show no move, but only a twin.
+    #[cbor(n(58), default, skip_if = "is_false")]
+    pub was_put_aside: bool,
     /// When a look first found its file as it was last written. `None` if that was before this process began.
     #[cbor(skip)]
     pub seen_at: Option<Instant>,
@@ -350,6 +356,8 @@ impl Cursor {
             is_a_link: false,
             repeats: None,
             written_before_its_wal: None,
+            last_part_from: None,
+            was_put_aside: false,
             seen_at: None,
         }
     }
@@ -391,9 +399,11 @@ impl Cursor {
         let lose_the_rest = |it: &mut Self| {
             (it.torn_at, it.is_repeated, it.repeated_lens, it.follows_a_saved_file, it.has_a_stuck_time) =
                 Default::default();
+            it.was_put_aside = false;
             it != self
         };
-        (it.replicated.take().is_some()
+        (it.last_part_from.take().is_some()
+            || it.replicated.take().is_some()
             || it.contents.take().is_some()
             || it.written_before_its_wal.take().is_some()
             || it.tables.take().is_some()

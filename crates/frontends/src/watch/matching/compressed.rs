@@ -68,7 +68,7 @@ impl Matcher {
                 continue;
             };
             let Some((number, unsaved)) = original else { continue };
-            if scan.cursors.get(number).is_some_and(|it| it.is_repeated) {
+            if scan.cursors.get(number).is_some_and(|it| it.is_repeated || it.was_put_aside) {
                 scan.cursors.update(own, |it| it.repeats = Some(number));
                 continue;
             }
@@ -107,7 +107,7 @@ impl Matcher {
         let file = scan.open(name, copy).ok()?;
         let (number, unsaved) =
             leaving_no_plaintext(|| self.original_of(scan, stem, compression, &file)).ok()??;
-        let log = scan.cursors.get(number).filter(|it| !it.is_repeated)?;
+        let log = scan.cursors.get(number).filter(|it| !it.is_repeated && !it.was_put_aside)?;
         let is_made_of_it = scan.cursors.get(own)?.was_made_from(log, copy);
         let is_overwritten = scan.cursors.get(own)?.displaces() == Displaces::Version;
         if !log.has_grown || !is_made_of_it || is_overwritten || unsaved.is_some() {
@@ -167,7 +167,7 @@ impl Matcher {
         let mut logs = Vec::from_iter(self.lately_gone(scan, stem).filter(|(_, it)| {
             it.landmarks.and_then(Landmarks::opening).is_none_or(|it| it.opens(&start, &mut hashes))
         }));
-        logs.sort_by_key(|(_, it)| (it.is_repeated, Reverse(it.saved.len)));
+        logs.sort_by_key(|(_, it)| (it.was_put_aside, it.is_repeated, Reverse(it.saved.len)));
         for (number, &Cursor { saved: from, .. }) in logs.into_iter().take(MAX_CANDIDATES) {
             let (mut stream, mut unsaved) = (unpacked()?, Vec::new());
             if Fingerprint::of_stream(&mut stream, from.len)? != Some(from) {

@@ -116,7 +116,8 @@ impl Matcher {
             || cursor.has_grown && !cursor.is_gone && scan.presence.is_in_sight(scan.folder, name);
         // Two gauges' tables can have the same dated rows, and nothing is copied from a file that has gone.
         let was_seen_gone = cursor.is_gone && cursor.name.is_some() && !cursor.has_grown;
-        (cursor.may_recur() || was_seen_gone) && !cursor.fits_any_log() && !has_other_signs
+        cursor.was_put_aside
+            || (cursor.may_recur() || was_seen_gone) && !cursor.fits_any_log() && !has_other_signs
     }
 
     /// The move to make now. If that is of the file's forerunner, the next look finds the file's own.

@@ -13,8 +13,8 @@ use blindmesh_seal::{Displaces, merged_name, saturating_usize};
 
 use super::following::MAX_CANDIDATES;
 use super::{Matcher, Scan};
-use crate::watch::cursors::{Cursor, Merge, Origin, hash_name};
-use crate::watch::found::{Found, ToSave};
+use crate::watch::cursors::{Cursor, Cursors, Merge, Origin, hash_name};
+use crate::watch::found::{Found, LongPart, ToSave};
 use crate::watch::landmarks::{any_line, hash_words};
 use crate::watch::records::{SAMPLE_BYTES, Shape, is_line_end, is_row};
 use crate::watch::source::{Copy, Source};
@@ -59,7 +59,8 @@ impl Matcher {
                 // Rows that no look found in the one before the other may be two gauges', which were logged side by side.
                 let seen_at = scan.cursors.get(number).and_then(|it| it.seen_at);
                 let part = file.long_parts.iter().find(|it| it.bytes.contains(&start));
-                let came_later = part.is_none_or(|it| seen_at < Some(it.seen_at));
+                let came_later = part.is_none_or(|it| seen_at < it.seen_at)
+                    && scan.cursors.get(number).is_some_and(|it| !it.was_put_aside);
                 let list = if came_later { &mut places } else { &mut twins };
                 list.push((number, Merge { into, start, end, rest: None }));
             }
@@ -111,11 +112,22 @@ impl Matcher {
 }
 
 /// They are of a file, and must follow it to its new name. `before` has the names that have gone.
-pub(super) fn carry_long_parts(found: &mut BTreeMap<String, Found>, before: &BTreeMap<String, Found>) {
+/// After a restart, only the last is known.
+pub(super) fn carry_long_parts(
+    found: &mut BTreeMap<String, Found>,
+    before: &BTreeMap<String, Found>,
+    cursors: &Cursors,
+) {
     let left =
         HashMap::<_, _>::from_iter(before.values().filter_map(|it| Some((it.number?, &it.long_parts))));
     for file in found.values_mut() {
         file.number.and_then(|it| left.get(&it)).inspect(|parts| file.long_parts.clone_from(parts));
+        if let Some(cursor) =
+            file.number.and_then(|it| cursors.get(it)).filter(|_| file.long_parts.is_empty())
+        {
+            let last = cursor.last_part_from.map(|start| start..cursor.saved.len);
+            file.long_parts.extend(last.map(|bytes| LongPart { bytes, seen_at: None }));
+        }
     }
 }
 

@@ -109,7 +109,7 @@ impl Matcher {
         scan.forget_merged();
         self.unclaimed = scan.cursors.iter().map(|(number, _)| number).collect();
         self.pair(scan, found);
-        carry_long_parts(found, before);
+        carry_long_parts(found, before, scan.cursors);
         self.find_merges(scan, found);
         self.leave_out_compressed(scan, found);
         let mut departed = self.departed(scan, found, before);
@@ -265,6 +265,11 @@ impl Matcher {
     fn displace(&mut self, scan: &mut Scan, number: u64, by: Stamp, displaces: Displaces) {
         let Some(old) = scan.cursors.get(number) else { return };
         let (is_in_place, was_gone) = (old.stamp.is_of_the_same_file(by), old.is_gone);
+        let was_put_aside = was_gone
+            && old.has_grown
+            && !old.may_recur()
+            && !old.is_repeated
+            && self.missing.contains_key(&number);
         scan.has_displaced = true;
         if is_in_place || displaces == Displaces::Version {
             scan.handles.close(number);
@@ -277,6 +282,10 @@ impl Matcher {
                 if is_in_place {
                     cursor.stamp = cursor.stamp.of_no_file();
                 }
+            });
+        } else if was_put_aside && displaces != Displaces::Version {
+            scan.cursors.update(number, |cursor| {
+                (cursor.name, cursor.stamp, cursor.was_put_aside) = (None, cursor.stamp.of_no_file(), true);
             });
         } else {
             scan.cursors.remove(number);

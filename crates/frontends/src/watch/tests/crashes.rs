@@ -250,6 +250,8 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
     [stat.changed, stat.written] = [(i64::MAX, i64::MAX), (i64::MAX, 999_999_999)];
     let fullest = Cursor {
         written_before_its_wal: Some(u64::MAX),
+        last_part_from: Some(far),
+        was_put_aside: true,
         seen_at: None,
         tables: None,
         contents: Some(crate::watch::contents::Contents::none(false)),

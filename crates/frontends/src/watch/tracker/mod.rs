@@ -198,7 +198,12 @@ impl Tracker {
     /// Records some pieces that were saved, each with its position.
     pub(super) fn note_saved(&mut self, saved: &[(Piece, u64)], held: &Range<u64>) {
         for (piece, position) in saved {
-            self.cursors.update(piece.number, |cursor| cursor.note_saved(piece, *position, held));
+            self.cursors.update(piece.number, |cursor| {
+                cursor.note_saved(piece, *position, held);
+                if piece.size() > 0 {
+                    cursor.last_part_from = Some(piece.from.len).filter(|&it| it > 0);
+                }
+            });
             if piece.is_on_allowance {
                 self.allowance.refund(piece.size(), piece.copied_bytes);
             }
