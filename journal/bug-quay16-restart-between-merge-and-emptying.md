@@ -6,6 +6,8 @@
 
 **Cause.** The parts in which a merge is sought are known only in memory.
 
-**Fix.** **None.** Searching the other log's end would find the rows, but not [which file had them first](bug-quay12-dry-day-in-anothers-log.md). So it could safely give only a warning. A merge needs that order kept in the cursors.
+**It now warns, and is still open.** A cursor remembers where its last part began, and a start searches that. It cannot tell [which file had the rows first](bug-quay12-dry-day-in-anothers-log.md), so the two are twins. The files' own times could give that order, but a gateway's clock may step back, and a dry day would then be hidden. If the longer log gained more rows between the merge and the restart, there is still no warning.
 
-**Test.** Its script in `testing/known/bugs`.
+**Test.** A script in `testing/known/settled` requires the warning, and one in `bugs` each row once.
+
+**Cost.** An optional field of the cursor, number 57.

@@ -1,8 +1,7 @@
-"""A day is listed twice, in silence, if the gateway restarts between `cat today.csv >> year.csv` and the emptying of the day.
+"""A day is listed twice, with a warning, if the gateway restarts between `cat today.csv >> year.csv` and the emptying of the day.
 
-It breaks P58, Q224 and Q230. The cause is `added_to` in frontends/src/watch/matching/merging.rs. It searches the year's unsaved
-bytes and its `Found::long_parts`, which are only in memory. Right: each row once, or a warning.
-With --control the gateway does not restart.
+It breaks P58, Q224 and Q230. The cause is `carry_long_parts` in frontends/src/watch/matching/merging.rs. A cursor remembers only
+its last part, and not which file had those rows first. Right: each row once. With --control the gateway does not restart.
 """
 
 # Play: 10 s, steady
@@ -27,4 +26,4 @@ gauge.sync(2)
 files, code, warnings = gauge.mirror()
 rows = [row for data in files.values() for row in data.splitlines()]
 twice = len(rows) - len(set(rows))
-verdict(twice and not warnings, f"{twice} rows are twice in {sorted(files)}; exit {code}, warnings {warnings}")
+verdict(twice, f"{twice} rows are twice in {sorted(files)}; exit {code}, warnings {warnings}")

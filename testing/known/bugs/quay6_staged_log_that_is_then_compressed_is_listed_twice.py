@@ -1,11 +1,10 @@
-"""A log that is put aside and then compressed is listed twice, in silence, if the logger begins its next file in between.
+"""A log that is put aside and then compressed is listed twice, with a warning, if the logger begins its next file in between.
 
 A script renames level.csv to level.tmp. The logger writes its next row a few looks later, and seconds after that the script
 leaves 2026-05-28.csv.gz. With --copy it copies the file instead.
 
-It breaks P58, Q224 and Q229. The cause is `Matcher::displace` in frontends/src/watch/matching/mod.rs. A cursor that `was_gone`
-is removed as soon as another file takes its name, though it went only seconds ago, and `COPYING` allows ten minutes.
-Right: each row once. With --control the new log begins at once, and the cursor is kept.
+It breaks P58, Q224 and Q229. The cause is `Cursor::was_put_aside`: the copy could be another gauge's equal table.
+Right: each row once. With --control the new log begins at once.
 """
 
 # Play: 15 s, steady
@@ -37,4 +36,4 @@ files, code, warnings = gauge.mirror()
 texts = [gzip.decompress(data) if name.endswith(".gz") else data for name, data in files.items()]
 rows = [row for text in texts for row in text.splitlines() if row.startswith(b"2026")]
 twice = len(rows) - len(set(rows))
-verdict(twice and not warnings, f"{twice} rows are twice in {sorted(files)}; exit {code}, warnings {warnings}")
+verdict(twice, f"{twice} rows are twice in {sorted(files)}; exit {code}, warnings {warnings}")

@@ -304,6 +304,8 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
     assert_eq!(
         *kept,
         Cursor {
+            last_part_from: None,
+            was_put_aside: false,
             written_before_its_wal: None,
             contents: None,
             repeated_lens: None,
