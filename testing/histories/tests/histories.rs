@@ -242,3 +242,8 @@ fn a_merge_that_an_old_card_repeats_hides_no_later_copy() {
     let played = play_with(&["--rows", "--many-cursors=2", "--past-doubles", "--from=779"], 1, "");
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
 }
+
+#[test]
+fn a_file_that_is_renamed_onto_an_empty_one_is_followed_there_and_not_into_its_twin() {
+    assert_each_row_once(&[100_235, 8_003_995]);
+}

@@ -1,7 +1,7 @@
 //! A few hashes of a database's rows, which show what a later one has of them. Its pages cannot, since a commit may move any.
 
 use std::cmp::{Ordering, Reverse};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 
 use blindmesh_node::TableRow;
@@ -82,6 +82,8 @@ struct Reading {
     has_samples: [bool; 3],
     has_key: bool,
     columns: Vec<Column>,
+    /// The hashes of its first values, each with its column.
+    values: HashSet<(usize, u32)>,
     /// The integer key, which is in no column of a record.
     row_ids: Column,
 }
@@ -92,6 +94,8 @@ struct Column {
     sum: u16,
     rises: u64,
     falls: u64,
+    /// Whether two of a short table's rows agree there.
+    has_repeats: bool,
 }
 
 impl Tables {
@@ -174,7 +178,7 @@ fn fate_of(tables: &[&Reading], are_others_kept: bool) -> Fate {
         Fate::Unclear
     } else if going_on.iter().any(|it| is_of_readings(it) || it.earlier.is_long && it.has_rolled_on()) {
         Fate::GoOn
-    } else if !gone.is_empty() || has_a_long(&ended) {
+    } else if !gone.is_empty() || has_a_long(&ended) || ended.iter().any(|it| it.may_be_another_days()) {
         Fate::Unclear
     } else if going_on.iter().any(is_as_it_was) {
         Fate::GoOn
@@ -201,6 +205,8 @@ impl Reading {
                 self.columns.push(Column::default());
             }
             self.columns[index].add(hash_of(value), before.next().map(|it| value.cmp(&it)));
+            self.columns[index].has_repeats |=
+                self.bytes < LONG_BYTES && !self.values.insert((index, hash_of(value)));
         }
         drop(before);
         if let Some(key) = row.key {
@@ -247,6 +253,13 @@ impl Reading {
 
     fn is_of_state(&self) -> bool {
         !self.earlier.is_long && !self.earlier.has_grown && self.keeps_a_column()
+    }
+
+    /// Whether it has new values in order, as times are, and nothing that it has kept could name its rows.
+    fn may_be_another_days(&self) -> bool {
+        let is_kept = |it: &&Column| it.sum != 0 && self.earlier.columns.contains(&it.sum);
+        let (kept, new): (Vec<&Column>, Vec<_>) = self.columns.iter().partition(is_kept);
+        !self.has_key && kept.iter().all(|it| it.has_repeats) && new.iter().any(|it| it.is_in_order())
     }
 
     /// Whether it has the same names or numbers as before in one of its first columns.

@@ -349,7 +349,11 @@ impl Scan<'_> {
         });
         let begins_alike =
             |it: &Found| it.number.and_then(|own| opening(self.cursors.get(own)?)) == opening(cursor);
-        copies.sort_by_key(|&at| Reverse((begins_alike(kept[at].1), kept[at].1.stamp.changed())));
+        // The file itself comes before any copy of it.
+        copies.sort_by_key(|&at| {
+            let it = &*kept[at].1;
+            Reverse((self.may_be_at(number, cursor, it), begins_alike(it), it.stamp.changed()))
+        });
         copies.into_iter().take(MAX_CANDIDATES).find(|&at| {
             let (name, found) = (kept[at].0, &*kept[at].1);
             let is_its_copy = |file: Source| {

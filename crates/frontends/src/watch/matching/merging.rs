@@ -165,15 +165,9 @@ impl Scan<'_> {
         let (saved, mut merged) = (self.cursors.get(into).map_or(0, |it| it.saved.len), Vec::new());
         let mut wanted = HashMap::<_, Vec<_>>::new();
         for (number, cursor) in gone.iter().filter_map(|&number| Some((number, self.cursors.get(number)?))) {
-            // One that was saved only after it was deleted has the stamp of that deletion.
-            let is_stamped_by_deletion = || {
-                let stat = self.handles.get(number).and_then(|it| it.stat().ok());
-                stat.is_some_and(|it| it.links == 0 && it.changed == cursor.stamp.changed())
-            };
+            // A rename or a deletion changes a file's stamp too, so one with dates goes by its last write.
             let was_there_first = cursor.stamp.changed() <= found.stamp.changed()
-                || !cursor.may_recur()
-                    && cursor.stamp.was_written_by(found.stamp.changed())
-                    && is_stamped_by_deletion();
+                || !cursor.may_recur() && cursor.stamp.was_written_by(found.stamp.changed());
             let may_have_it = was_there_first
                 && cursor.saved.len < found.stamp.len
                 && (!cursor.is_gone
