@@ -1185,3 +1185,5 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [sluice6](bug-sluice6-forced-retirement-of-a-replacement.md) | `--not-stolen --force` trusts nothing of an honest replacement |
 | [spec8](bug-spec8-cold-store-ignores-the-proxy.md) | The cold store ignores the proxy and the rate limit |
 | [pool5](bug-pool5-bad-sector-under-the-shelf.md) | A bad sector under the watcher's index is read again at every look |
+| [brook1](bug-brook1-days-readings-pass-for-state.md) | A day's readings pass for a table of latest values |
+| [brook3](bug-brook3-merged-and-then-renamed.md) | A day that is merged and then renamed is listed twice |

@@ -6,6 +6,10 @@
 
 **Cause.** `is_of_state` in `watch/tables.rs` is content with any one column that keeps its values, so `fate_of` says `Edited`, which is a sure verdict.
 
-**Not fixed.** A kept column should count only if its values are distinct, and no changed column is in order. With a date and an hour (--hours) that is not enough, and only a warning is safe.
+**It now warns, in one of two cases.** A short table is no longer surely the same if some new column is in order, and each column that it kept has a value twice, so that none could name its rows. Only the warning follows from that. To take it for a log would list a table of latest values with a key of two columns at each commit.
 
-**Test.** Its script in `testing/known/bugs`.
+**Still open.** A date and an hour are the same bytes as one time and 24 numbered channels. To warn of that is to warn of every table of latest values, which was [weir3](bug-weir3-state-database-floods.md).
+
+**Test.** A script in each folder of `testing/known`.
+
+**Cost.** A short table of latest values warns if its times are in order and no one column names its rows.

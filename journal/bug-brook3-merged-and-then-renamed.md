@@ -6,6 +6,6 @@
 
 **Cause.** `was_there_first` in `watch/matching/merging.rs` goes by the day's ctime, which a rename or a chmod moves. The fix of port19 excuses only a deletion.
 
-**Not fixed.** A dated file could always go by its last write, since every byte is compared.
+**Fix.** The excuse for a deletion is gone, and any dated file goes by its last write. Every byte is still compared, and a look must still have [found the rows in the day first](bug-quay12-dry-day-in-anothers-log.md).
 
-**Test.** Its script in `testing/known/bugs`.
+**Test.** Its script in `testing/known/settled`.

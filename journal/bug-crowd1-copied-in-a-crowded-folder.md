@@ -14,4 +14,6 @@
 
 **Test.** `a_merge_that_an_old_card_repeats_hides_no_later_copy` plays seed 779, and `half_a_row_that_is_saved_after_its_file_has_gone_says_so` has the mark.
 
-**One more double** showed with no crowd, in `--rows --replay 100235`, before these fixes and after. A file was renamed onto an empty one while the gateway was off, and was listed under both names. It is not fixed.
+**The doubles on real processes.** The script in `testing/known/bugs` shows the second cause: 2,500 newer files are taken up before the copy. The first did not show there in one try. A fix could keep a displaced log's cursor while any file is left for a later scan, if it has a bound of its own for a crowd that is all rotated at once.
+
+**One more double** showed with no crowd, in `--rows --replay 100235`, and again in seed 8003995 of [the long run](leaving-a-listing.md#the-model). A file was renamed onto an empty one while the gateway was off, and a third file had the same rows. `copy_of` tried that one first, took it for a twin, and never came to the file itself. It now tries the same inode first. `a_file_that_is_renamed_onto_an_empty_one_is_followed_there_and_not_into_its_twin` plays both seeds.

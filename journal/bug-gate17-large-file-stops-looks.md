@@ -21,3 +21,7 @@ A model that tested the watcher found it. Beside a 40 MB recording, an urgent ro
 **Still open.** A file that is edited in place between two turns is packed in one go, or it might never be saved. A private copy would let it take turns. A database is packed in one go too.
 
 **Test.** `a_piece_that_is_half_packed_goes_on_while_its_file_only_grows`, and scripts in both folders.
+
+## What is left to try
+
+The undone fix failed because a snapshot waited behind other files. One that goes first, and only pauses for looks, would leave its database unread for no more than twice as long as today. Or the packing could stop now and then just to open new files, and hand those that have gone to the next look. Neither was built.

@@ -1,7 +1,7 @@
-"""In a folder of thousands of files, a log that is copied, and truncated a few looks later, is listed twice with no warning.
+"""A log is copied and truncated while its gateway is off, and thousands of newer files come. It is listed twice, with no warning.
 
-It breaks P58. The cause is `follow_into_copies` in frontends/src/watch/matching/following.rs, which seeks a copy only among the files
-whose cursors do not rest. Right: each row once, or a warning. With --control the folder has no other files.
+It breaks P58. The newer files are taken up before the copy. Meanwhile `retire` in frontends/src/watch/matching/departures.rs forgets
+the log, since cursors are many. Right: each row once, or a warning. With --control the folder has no other files.
 """
 
 # Play: 40 s, race
@@ -13,18 +13,18 @@ from _mesh import FAULT, csv, mesh, verdict
 
 mesh()
 gauge = Station()
-for number in range(2500 * FAULT):
+for number in range(1500 * FAULT):
     gauge.add(f"old/{number}.txt", f"{number}\n")
 gauge.start()
 for part in csv(0, 100), csv(100, 100):
     gauge.add("rain.log", part)
     gauge.sync()
+gauge.stop()
 shutil.copy(gauge / "rain.log", gauge / "rain.log.1")
-gauge.sync(2)
-for number in range(1500 * FAULT):
-    gauge.add(f"new/{number}.txt", f"new {number}\n")
-gauge.sync(2)
 (gauge / "rain.log").write_text(csv(200, 10))
+for number in range(2500 * FAULT):
+    gauge.add(f"new/{number}.txt", f"new {number}\n")
+gauge.start()
 gauge.sync(3)
 files, code, warnings = gauge.mirror()
 logs = {name: data for name, data in files.items() if name.startswith("rain")}

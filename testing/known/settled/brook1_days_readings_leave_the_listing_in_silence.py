@@ -1,11 +1,6 @@
-"""Each day a script replaces a small table with that day's dated readings. The earlier days leave the listing, with no warning.
+"""Each day a script replaces a small table with that day's 24 hours of two sensors, so each day has the same sensors' names.
 
-The table has 24 hours of two sensors, so each day has the same sensors' names. With --hours it has a date and an hour instead.
-
-That breaks P33, and WATCHING.md, by which commits warn if they "replace or delete most of a table's rows". The cause is
-`Reading::is_of_state` in frontends/src/watch/tables.rs. One column with the same values is enough, even if that has only two, and
-the new times are in order. `fate_of` then says `Edited`, and `of_databases` is sure. Right: each day is listed, or `get -r` warns.
-With --control the table has no column that each day shares.
+Right: each day is listed, or `get -r` warns. With --control the table has no column that each day shares.
 """
 
 # Play: 15 s, steady
@@ -20,10 +15,7 @@ database = sqlite3.connect(mesh.logger / "day.db")
 database.execute("create table readings(time, label, value)")
 days = ["2026-06-01", "2026-06-02", "2026-06-03"]
 for day in days:
-    if "--hours" in sys.argv:
-        readings = [(day, hour) for hour in range(24)]
-    else:
-        readings = [(f"{day} {hour:02}:00", sensor) for hour in range(24) for sensor in ("level", "temp")]
+    readings = [(f"{day} {hour:02}:00", sensor) for hour in range(24) for sensor in ("level", "temp")]
     with database:
         database.execute("delete from readings")
         for at, label in readings:

@@ -1,11 +1,7 @@
-"""A day is listed twice, in silence, if it is renamed between its merge into the year's log and its deletion.
+"""A day is renamed between its merge into the year's log and its deletion.
 
 The script is `cat today.csv >> year.csv; mv today.csv done.csv; rm done.csv`, with a look after each step. With --chmod the day
-is made read-only instead.
-
-That breaks P58, Q224 and Q230. The cause is `was_there_first` in `Scan::added_to`, frontends/src/watch/matching/merging.rs. It goes by
-the day's ctime, which a rename or a chmod moves past the year's. The fix of port19 excuses only a deletion.
-Right: dated rows go by their last write, and are listed once. With --control the middle step is left out.
+is made read-only instead. Right: its rows are listed once. With --control the middle step is left out.
 """
 
 # Play: 15 s, steady
@@ -32,4 +28,4 @@ mesh.gauge.settle()
 counts, names, run = mesh.tally()
 assert len(counts) == 200, "rows are missing"
 twice = sum(count > 1 for count in counts.values())
-verdict(twice and is_silent(run), f"{twice} rows are twice in {names}; {said(run)}")
+verdict(twice, f"{twice} rows are twice in {names}; {said(run)}")
