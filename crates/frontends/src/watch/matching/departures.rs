@@ -126,6 +126,8 @@ impl Matcher {
         let waiting: HashSet<_> =
             found.iter().filter(|(_, it)| it.number.is_none()).map(|(it, _)| hash_name(it)).collect();
         let before = std::mem::take(&mut self.missing);
+        // A displaced log's copy may be among the files that were left for the next scan.
+        let mut may_wait = if scan.is_partial { scan.cursors.many } else { 0 };
         for number in std::mem::take(&mut self.unclaimed) {
             let Some(cursor) = scan.cursors.get(number) else { continue };
             if self.awaited.contains(&number) {
@@ -150,12 +152,14 @@ impl Matcher {
                 continue;
             }
             let (is_nameless, is_recent) = (cursor.name.is_none(), scan.now - since <= COPYING);
+            let waits = is_nameless && is_recent && cursor.is_log() && may_wait > 0;
+            may_wait -= usize::from(waits);
             let may_be_written = scan.may_still_be_written(number, cursor.is_log() && is_recent);
             scan.cursors.update(number, |cursor| cursor.is_gone = true);
             if !may_be_written {
                 scan.handles.close(number);
             }
-            let has_room = !is_nameless || !scan.cursors.are_many();
+            let has_room = !is_nameless || waits || !scan.cursors.are_many();
             if is_recent && has_room || may_be_written {
                 self.missing.insert(number, since);
             } else if is_nameless {

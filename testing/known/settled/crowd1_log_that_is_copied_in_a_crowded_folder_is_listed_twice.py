@@ -1,7 +1,6 @@
-"""A log is copied and truncated while its gateway is off, and thousands of newer files come. It is listed twice, with no warning.
+"""A log is copied and truncated while its gateway is off, and thousands of newer files come, which are taken up before the copy.
 
-It breaks P58. The newer files are taken up before the copy. Meanwhile `retire` in frontends/src/watch/matching/departures.rs forgets
-the log, since cursors are many. Right: each row once, or a warning. With --control the folder has no other files.
+Right: each row once, or a warning. With --control the folder has no other files.
 """
 
 # Play: 40 s, race
