@@ -1187,3 +1187,6 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [pool5](bug-pool5-bad-sector-under-the-shelf.md) | A bad sector under the watcher's index is read again at every look |
 | [brook1](bug-brook1-days-readings-pass-for-state.md) | A day's readings pass for a table of latest values |
 | [brook3](bug-brook3-merged-and-then-renamed.md) | A day that is merged and then renamed is listed twice |
+| [brook5](bug-brook5-copied-databases-swap-cursors.md) | Two databases on a copied card swap cursors |
+| [brook6](bug-brook6-new-database-takes-anothers-cursor.md) | A new database takes another's cursor |
+| [brook7](bug-brook7-false-alert-for-a-copied-log.md) | A false alert for rows that a copy has |

@@ -140,14 +140,18 @@ impl Matcher {
     fn candidates<'a>(&self, scan: &'a Scan, stranger: &Stranger) -> Vec<(u64, &'a Cursor)> {
         let (stamp, former) = (stranger.found.stamp, stranger.former.as_ref().map(|(number, _)| *number));
         // Its own bytes are those of its last checkpoint, which another database may have had too.
-        let has_stayed_with_its_wal = scan.sides.wals.contains(stranger.name)
+        let has_a_wal = scan.sides.wals.contains(stranger.name);
+        let has_stayed_with_its_wal = has_a_wal
             && stranger.former.as_ref().is_some_and(|(own, it)| scan.is_surely_at(*own, it, stranger.found));
         let is_candidate = |number: u64, cursor: &Cursor| {
             if scan.may_be_at(number, cursor, stranger.found) {
                 return true;
             }
+            if has_stayed_with_its_wal || has_a_wal && self.replaced.contains(&number) {
+                return false;
+            }
             // Like bytes are no reason to move a file to where it will be overwritten.
-            if has_stayed_with_its_wal || scan.options.policy.is_overwritten(stranger.name) {
+            if scan.options.policy.is_overwritten(stranger.name) {
                 return false;
             }
             if cursor.fits_any_log()
