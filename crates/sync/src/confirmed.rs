@@ -20,8 +20,6 @@ pub struct Confirmed {
     rotted: Vec<Range<u64>>,
     #[serde(default)]
     is_any_forgotten: bool,
-    #[serde(default)]
-    written_off: Vec<Range<u64>>,
 }
 
 /// Why a write is not confirmed. The worst comes last.
@@ -47,14 +45,8 @@ impl Confirmed {
         lacks: Vec<(Range<u64>, Lack)>,
         rotted: Vec<Range<u64>>,
         is_any_forgotten: bool,
-        written_off: Vec<Range<u64>>,
     ) -> Self {
-        Self { released, lacks, rotted, is_any_forgotten, written_off }
-    }
-
-    /// The stretches in which the archives have lost writes, and this machine's operator has given those up.
-    pub fn written_off(&self) -> &[Range<u64>] {
-        &self.written_off
+        Self { released, lacks, rotted, is_any_forgotten }
     }
 
     /// Whether the archives have lost writes that they signed for, and all word of them too. That lasts until it is written off.

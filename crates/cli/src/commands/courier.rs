@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use blindmesh_node::{Exported, Imported, Imports, Looked, Node};
+use blindmesh_node::{Asker, Exported, Imported, Imports, Looked, Node, Role};
 use blindmesh_platform::WholeFile;
 use blindmesh_platform::files::BAD_SECTOR;
 use blindmesh_platform::process::stdin_as_file;
@@ -181,7 +181,7 @@ impl Import {
                     return feeding.explain(Err(error)).with_context(|| path.display().to_string());
                 }
             };
-            is_whole &= imported.problems.is_empty();
+            is_whole &= imported.problems.is_empty() && imported.orphans == 0;
             has_orders |= imported.orders > 0;
             bar.suspend(|| if context.json { say_json(&imported) } else { describe(&imported, path) })?;
         }
@@ -230,14 +230,14 @@ fn read_past_bad_sectors(file: &mut (impl Read + Seek), buffer: &mut [u8]) -> io
 
 fn refuse_on_a_guest(context: &Context) -> Result<()> {
     anyhow::ensure!(
-        context.folder.role()? != blindmesh_node::Role::Guest,
+        context.folder.role()? != Role::Guest,
         "a guest only reads, so it cannot be a courier: use an analyst's laptop or an archive"
     );
     Ok(())
 }
 
 fn describe(imported: &Imported, path: &Path) -> io::Result<()> {
-    let Imported { from, records, delivered, replicated, unreplicated, out_of_turn, orders, problems } =
+    let Imported { from, records, delivered, replicated, unreplicated, out_of_turn, orders, unshown, orphans, problems } =
         imported;
     let from = from.as_deref().map_or(String::new(), |name| format!(", from {}", printable(name)));
     let outcome = if problems.is_empty() { paint(GOOD, "Imported") } else { paint(BAD, "Imported part of") };
@@ -259,6 +259,16 @@ fn describe(imported: &Imported, path: &Path) -> io::Result<()> {
         say!(
             "  Three archives have {objects} that will be kept here too, until earlier ones have receipts. Carry those with: {next}"
         )?;
+    }
+    if *unshown > 0 {
+        say!(
+            "  {} {} went as a change to what the archives in reach could not give. Keep your own copies: the next trip asks again.",
+            paint(BAD, "Not confirmed:"),
+            count(*unshown, "file")
+        )?;
+    }
+    if *orphans > 0 {
+        say!("  {} {}.", paint(BAD, "Unreadable:"), super::sync::explain_orphans(*orphans))?;
     }
     problems.iter().try_for_each(|problem| say!("  {} {}.", paint(BAD, "Not taken:"), problem.message))
 }
@@ -304,14 +314,14 @@ impl Call for Unpack {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let imports = node.courier().imports();
         for _ in 0..self.files {
-            self.take_file(&imports, caller).await?;
+            self.take_file(node, &imports, caller).await?;
         }
         Ok(imports.finish().await?)
     }
 }
 
 impl Unpack {
-    async fn take_file(&self, imports: &Imports, Caller { input, output, .. }: &mut Caller) -> Result<()> {
+    async fn take_file(&self, node: &Node, imports: &Imports, Caller { input, output, .. }: &mut Caller) -> Result<()> {
         let (needs_link, link_needed) = oneshot::channel();
         let importing = async {
             let mut import = imports.import(self.timeout, needs_link).await;
@@ -327,7 +337,10 @@ impl Unpack {
             }
             Ok(())
         };
-        let (imported, ()) = tokio::try_join!(importing, asking)?;
+        let (mut imported, ()) = tokio::try_join!(importing, asking)?;
+        if node.role() == Role::Gateway {
+            imported.orphans = node.take_orphans(|_| true).max(node.orphans(Asker::Put).await.len() as u64);
+        }
         output.message(&Unpacking::Done(imported)).await?;
         output.flush().await
     }

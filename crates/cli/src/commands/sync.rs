@@ -17,7 +17,7 @@ const GRACE: Duration = Duration::from_secs(5);
 /// The longest that the backlog waits for a look, so as to leave in one visit with what that finds.
 const SLOW_LOOK: Duration = Duration::from_millis(1500);
 pub const FORGOTTEN: &str = "every archive has lost some data of this machine's, as when all are put back from backups: put those \
-                         files again, and then run `blindmesh write-off` here, which sends again those that are in a watched folder";
+                         files again, unless they are still in a watched folder, and then run `blindmesh write-off` here";
 
 #[derive(clap::Args, Default, Serialize, Deserialize)]
 pub struct Args {
@@ -91,6 +91,16 @@ pub fn explain(lack: Lack) -> String {
     said.to_owned()
 }
 
+/// What to say of deltas that nobody can read.
+pub fn explain_orphans(orphans: u64) -> String {
+    format!(
+        "{} went as a change to what is retracted, or every archive may have lost, and the rest are replicated. \
+         Files that are still in a watched folder go again by themselves: put the others again, and they go whole. \
+         To do without them, run `blindmesh write-off` here",
+        count(orphans, "file")
+    )
+}
+
 /// Fails with the exit code 3, and says all that is left, if anything is.
 pub fn expect_nothing_left(left: impl IntoIterator<Item = String>) -> Result<()> {
     let message = Vec::from_iter(left).join(". Besides, ");
@@ -151,14 +161,7 @@ impl Args {
              and then run `blindmesh write-off`"
         );
         let orphans = bereft.max(orphans.len() as u64);
-        let orphans = (orphans > 0).then(|| {
-            format!(
-                "{} went as a change to what is retracted, or every archive may have lost, and the rest are replicated. \
-                 Files that are still in a watched folder go again by themselves: put the others again, and they go whole. \
-                 To do without them, run `blindmesh write-off` here",
-                count(orphans, "file")
-            )
-        });
+        let orphans = (orphans > 0).then(|| explain_orphans(orphans));
         let behind = "too few archives answered for this machine to have caught up, so it may lack what the others know of";
         let left = [
             unseen_by(&looked, "sync"),

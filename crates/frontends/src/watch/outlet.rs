@@ -26,6 +26,8 @@ pub struct NodeOutlet {
     proof_wanted: Arc<Notify>,
     turn: Duration,
     large: RefCell<Large>,
+    /// The losses that the tracker was last told of.
+    lost: RefCell<Vec<Range<u64>>>,
 }
 
 /// What the last turn left.
@@ -54,7 +56,7 @@ enum Read {
 
 impl NodeOutlet {
     pub fn new(node: Node, proof_wanted: Arc<Notify>) -> Self {
-        Self { node, proof_wanted, turn: LONGEST_TURN, large: RefCell::default() }
+        Self { node, proof_wanted, turn: LONGEST_TURN, large: RefCell::default(), lost: RefCell::default() }
     }
 
     pub fn set_interval(&mut self, interval: Duration) {
@@ -202,9 +204,9 @@ impl Outlet for NodeOutlet {
         self.node.confirmed()
     }
 
-    fn take_written_off(&self) -> Vec<Range<u64>> {
-        let is_news = self.node.saver().is_ok_and(|saver| saver.looks().take_write_off());
-        if is_news { self.confirmed().written_off().to_vec() } else { Vec::new() }
+    fn take_lost(&self) -> Vec<Range<u64>> {
+        let lost = self.node.to_save_again();
+        if self.lost.replace(lost.clone()) == lost { Vec::new() } else { lost }
     }
 
     fn ask_to_confirm(&self) {

@@ -42,8 +42,8 @@ pub trait Outlet {
     fn confirmed(&self) -> Confirmed {
         Confirmed::default()
     }
-    /// Where the archives have lost writes that are written off, if that may be news.
-    fn take_written_off(&self) -> Vec<Range<u64>> {
+    /// Where the archives have lost writes, if that is news.
+    fn take_lost(&self) -> Vec<Range<u64>> {
         Vec::new()
     }
     /// Has the archives asked to confirm what they have. It does not wait.
@@ -59,9 +59,9 @@ pub async fn round(outlet: &impl Outlet, tracker: &mut Tracker) {
     if tracker.needs_proof() {
         tracker.note_confirmed(outlet.confirmed());
     }
-    let written_off = outlet.take_written_off();
-    if !written_off.is_empty() {
-        outlet.step(|| tracker.save_again_among(&written_off)).await;
+    let lost = outlet.take_lost();
+    if !lost.is_empty() {
+        outlet.step(|| tracker.save_again_among(&lost)).await;
     }
     let (now, marks) = (outlet.now(), outlet.marks());
     let pieces = outlet.step(|| tracker.scan(now, marks)).await;

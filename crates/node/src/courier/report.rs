@@ -31,6 +31,12 @@ pub struct Imported {
     /// Orders to this gateway that were new here.
     #[serde(default)]
     pub orders: u64,
+    /// This gateway's deltas that rest on what the archives in reach could not give. The next trip asks again.
+    #[serde(default)]
+    pub unshown: u64,
+    /// Its deltas that rest on what is lost or retracted, and whose files have to be saved again.
+    #[serde(default)]
+    pub orphans: u64,
     /// Empty if all of it was taken.
     pub problems: Vec<Problem>,
 }
@@ -53,6 +59,7 @@ pub(super) struct Tally {
     pub replicated: u64,
     pub out_of_turn: u64,
     pub orders: u64,
+    pub unshown: u64,
     pub is_loss_untold: bool,
     pub is_unannounced: bool,
     has_entries: bool,
@@ -154,6 +161,8 @@ impl Tally {
         let Self { records, replicated, out_of_turn, .. } = *self;
         let from = self.from.clone();
         Ok(Imported {
+            unshown: self.unshown,
+            orphans: 0,
             orders: self.orders,
             from,
             records,

@@ -32,8 +32,6 @@ pub enum Looked {
 #[derive(Default)]
 pub struct Looks {
     has_watcher: AtomicBool,
-    /// Whether the watcher has heard of all that has been written off.
-    knows_write_offs: AtomicBool,
     /// The number of the last request.
     asked: watch::Sender<u64>,
     /// That of the last which is known to take several rounds.
@@ -65,16 +63,6 @@ impl Looks {
     /// Has every request told that there are folders, and no watcher.
     pub fn lack_watcher(&self) {
         self.ended.send_replace((0, Looked::NotRunning));
-    }
-
-    /// Says that writes which the archives have lost were written off.
-    pub(crate) fn note_write_off(&self) {
-        self.knows_write_offs.store(false, Relaxed);
-    }
-
-    /// Whether any may have been since this was last asked.
-    pub fn take_write_off(&self) -> bool {
-        !self.knows_write_offs.swap(true, Relaxed)
     }
 
     /// The number of the last request, or zero.

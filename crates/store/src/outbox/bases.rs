@@ -1,4 +1,4 @@
-//! What the maker of deltas and the keeper of the store's copies have to know of each other.
+//! What the makers of objects and the publisher have to know of each other.
 
 use std::ops::Range;
 
@@ -14,6 +14,8 @@ pub struct Bases {
     needed_by: u64,
     /// This outbox's positions of which the store has an intact copy.
     copies: Vec<Range<u64>>,
+    /// See [`Outbox::to_save_again`].
+    to_save_again: Vec<Range<u64>>,
 }
 
 impl Outbox {
@@ -36,6 +38,16 @@ impl Outbox {
     /// Says of which positions the store has copies now.
     pub fn set_copies(&self, copies: Vec<Range<u64>>) {
         self.bases.lock().copies = copies;
+    }
+
+    /// Says where the archives have lost writes.
+    pub fn set_to_save_again(&self, lost: Vec<Range<u64>>) {
+        self.bases.lock().to_save_again = lost;
+    }
+
+    /// The stretches in which the archives have lost writes. Whoever still has the files is to save those again.
+    pub fn to_save_again(&self) -> Vec<Range<u64>> {
+        self.bases.lock().to_save_again.clone()
     }
 
     /// Whether this machine could send an object again that it has released.

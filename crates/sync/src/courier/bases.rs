@@ -45,6 +45,8 @@ pub(crate) struct Answer {
     #[n(0)] question: Signed<Question>,
     /// The positions that no archive could read back.
     #[n(1)] lacking: Vec<u64>,
+    /// As in `Bases`.
+    #[n(2)] are_lost: Option<bool>,
 }
 
 impl<T: Encode<()>> Signed<T> {
@@ -58,14 +60,14 @@ impl<T: Encode<()>> Signed<T> {
 }
 
 impl Signed<Answer> {
-    /// The question and what is lacking, if that was this machine's, and a present laptop or archive has answered it.
-    pub fn open(&self, cx: &Cx) -> Option<(&Question, &[u64])> {
-        let Answer { question, lacking } = &self.contents;
+    /// The question, what is lacking, and whether that is lost; if this machine asked, and a present laptop or archive has answered.
+    pub fn open(&self, cx: &Cx) -> Option<(&Question, &[u64], bool)> {
+        let Answer { question, lacking, are_lost } = &self.contents;
         let is_trusted = question.signer == cx.me()
             && cx.roster.member(self.signer).is_some_and(|it| may_answer(it.role))
             && question.is_signed(cx)
             && self.is_signed(cx);
-        is_trusted.then_some((&question.contents, lacking))
+        is_trusted.then_some((&question.contents, lacking, *are_lost == Some(true)))
     }
 }
 
@@ -126,7 +128,7 @@ impl CarriedBases {
         self.waiting.clear();
     }
 
-    pub fn on_bases(&mut self, cx: &mut Cx, conn: ConnId, lacking: Vec<u64>, is_cut_off: bool) {
+    pub fn on_bases(&mut self, cx: &mut Cx, conn: ConnId, lacking: Vec<u64>, is_cut_off: bool, are_lost: Option<bool>) {
         let Some(question) = self.pending.remove(&conn) else { return };
         cx.emit(Event::Delivered);
         if is_cut_off && !lacking.is_empty()
@@ -135,7 +137,7 @@ impl CarriedBases {
             return;
         }
         self.asked.clear();
-        let (producer, answer) = (question.signer, Signed::new(cx, Answer { question, lacking }));
+        let (producer, answer) = (question.signer, Signed::new(cx, Answer { question, lacking, are_lost }));
         let is_of_producer = |it: &Signed<Answer>| it.contents.question.signer == producer;
         let all = self.answers(cx);
         all.push(answer);

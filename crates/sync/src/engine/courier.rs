@@ -86,7 +86,9 @@ impl Engine {
     }
 
     /// Takes what a letter asks and tells of announcements and bases. The receipts of its file must have been taken.
-    pub fn take_announcements(&mut self, now: Now, letter: &Letter) {
+    ///
+    /// Says how many of our deltas wait for a base that the archives in reach could not give.
+    pub fn take_announcements(&mut self, now: Now, letter: &Letter) -> u64 {
         self.begin_activity(now);
         let runs = letter.unannounced.as_deref().unwrap_or_default();
         self.deliveries.announcing.on_letter(cx!(self), letter.author, runs);
@@ -99,9 +101,9 @@ impl Engine {
         }
         let questions = letter.base_questions.as_deref().unwrap_or_default();
         self.deliveries.bases.on_letter(cx!(self), letter.author, questions);
-        for answer in letter.base_answers.iter().flatten() {
-            self.side.with_publisher(|it| it.take_base_answer(cx!(self), answer));
-        }
+        let (answers, mut unshown) = (letter.base_answers.as_deref().unwrap_or_default(), 0);
+        self.side.with_publisher(|it| unshown = it.take_base_answers(cx!(self), answers));
+        unshown
     }
 
     /// Whether a letter has asked about bases, which only an archive can answer.

@@ -138,9 +138,17 @@ impl Publisher {
         bases.chunks(ASKED_BASES).take(MOST_QUESTIONS).map(question).collect()
     }
 
-    /// Takes the answer from a courier's file. A base that is lacking may only have dark holders, so the next file asks again.
-    pub fn take_base_answer(&mut self, cx: &mut Cx, answer: &Signed<Answer>) {
-        let Some((Question { positions, batches, released, .. }, lacking)) = answer.open(cx) else { return };
+    /// Takes the answers from a courier's file, and counts the deltas that still wait for a base which one has called lacking.
+    pub fn take_base_answers(&mut self, cx: &mut Cx, answers: &[Signed<Answer>]) -> u64 {
+        let lacking = BTreeSet::from_iter(answers.iter().flat_map(|it| self.take_base_answer(cx, it)));
+        self.flights.owed.deltas_on(&lacking).count() as u64
+    }
+
+    /// Gives the bases that are lacking. If those may only have dark holders, the next file asks again.
+    fn take_base_answer(&mut self, cx: &mut Cx, answer: &Signed<Answer>) -> Vec<u64> {
+        let Some((Question { positions, batches, released, .. }, lacking, are_lost)) = answer.open(cx) else {
+            return Vec::new();
+        };
         let was_released =
             |delta: u64| released.iter().any(|&end| Priority::at(end) == Priority::at(delta) && delta < end);
         let named = BTreeMap::from_iter(positions.iter().zip(batches));
@@ -153,8 +161,9 @@ impl Publisher {
         let lacking =
             Vec::from_iter(bases.iter().copied().filter(|&base| lacking.contains(&self.in_log(base))));
         let deltas = self.flights.owed.deltas().filter(|&it| was_released(it)).collect();
-        self.conclude(cx, &bases, &deltas, &lacking, false);
+        self.conclude(cx, &bases, &deltas, &lacking, are_lost);
         cx.commit_soon();
+        lacking
     }
 
     pub fn on_seeking_bases(&mut self, conn: ConnId) {

@@ -5,6 +5,7 @@
 
 mod deltas;
 mod forgotten;
+mod resaving;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -56,6 +57,8 @@ struct Ledger {
     #[cbor(n(9), default)] forgotten: Vec<Range<u64>>,
     /// What had vanished or was forgotten, and is asked about no longer. It is lost all the same.
     #[cbor(n(10), default)] written_off: Vec<Range<u64>>,
+    /// Where each outbox ended when the archives were first said to have lost any of it, since the last write-off.
+    #[cbor(n(11), default)] ends_at_first_loss: Vec<u64>,
 }
 
 /// What is known of the chains in a producer's logs.
@@ -86,6 +89,7 @@ impl Owed {
             chains.runs_at(positions).into_iter().for_each(|run| now.add(run, 0));
         }
         accounts.iter().filter(|it| !saved.landed.contains(&it.id())).for_each(|it| now.add(run_of(it), 0));
+        now.have_losses_saved_again(ranges, lineage);
         Self { now, saved, has_changed: true, fresh: RangeSet::new() }
     }
 
@@ -94,6 +98,7 @@ impl Owed {
         if !std::mem::take(&mut self.has_changed) {
             return;
         }
+        self.now.have_losses_saved_again(ranges, lineage);
         let (mut recovered, chains) = (self.saved.clone(), Chains::of(ranges, &self.saved));
         let unsaved = self.saved.landed_since(ranges, lineage).into_iter();
         unsaved.flat_map(|positions| chains.runs_at(positions)).for_each(|run| recovered.add(run, 0));
@@ -192,6 +197,7 @@ impl Owed {
     /// Gives up what has vanished or is forgotten, and says how many positions that is.
     pub fn write_off(&mut self) -> u64 {
         let mut count = self.now.write_off_announced();
+        self.now.ends_at_first_loss.clear();
         let lost = [&mut self.now.vanished, &mut self.now.forgotten].map(std::mem::take);
         let lost = RangeSet::from_iter(lost.into_iter().flatten());
         let all = self.now.written_off.drain(..).chain(lost.iter().cloned());
@@ -219,7 +225,7 @@ impl Owed {
         let accounts = self.now.runs.iter().filter(|(run, _)| run.is_of_losses());
         let mut lacks = Vec::from_iter(accounts.map(|(run, _)| (run.positions(), Lack::Unannounced)));
         lacks.extend(self.now.deltas.lacks(lineage.outboxes()));
-        let (mut released, mut rotted, mut written_off) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut released, mut rotted) = (Vec::new(), Vec::new());
         for log in logs {
             let (shifted, outbox) = (lineage.outbox(log), lineage.outbox(log).unshifted());
             // Read first, since whatever the cursor passes has been judged by then.
@@ -235,8 +241,6 @@ impl Owed {
             lacks.extend(outbox.spans_set_aside().into_iter().map(|positions| (positions, Lack::Unsent)));
             lacks.extend(outbox.gone().map(|positions| (positions, Lack::Lost)));
             rotted.extend(outbox.rotted_positions());
-            let given_up = self.now.written_off.iter().filter(|it| Priority::at(it.start) == log);
-            written_off.extend(given_up.map(|it| shifted.to_outbox(it.start)..shifted.to_outbox(it.end)));
             for (stretches, lack) in [
                 (mending, Lack::Unsent),
                 (&self.now.gone, Lack::Lost),
@@ -247,7 +251,7 @@ impl Owed {
                 lacks.extend(own.map(|it| (shifted.to_outbox(it.start)..shifted.to_outbox(it.end), lack)));
             }
         }
-        Confirmed::new(released, lacks, rotted, !self.now.forgotten.is_empty(), written_off)
+        Confirmed::new(released, lacks, rotted, !self.now.forgotten.is_empty())
     }
 }
 
@@ -285,7 +289,7 @@ impl Ledger {
         };
         chains(self) == chains(other)
             && self.deltas == other.deltas
-            && self.written_off == other.written_off
+            && (&self.written_off, &self.ends_at_first_loss) == (&other.written_off, &other.ends_at_first_loss)
             && (&self.gone, &self.announced, &self.forgotten)
                 == (&other.gone, &other.announced, &other.forgotten)
             && (self.is_denied, &self.vanished) == (other.is_denied, &other.vanished)

@@ -91,6 +91,12 @@ impl Owed {
         self.now.deltas.resting.values().flatten().copied()
     }
 
+    /// Those that wait for any of these bases.
+    pub fn deltas_on(&self, bases: &BTreeSet<u64>) -> impl Iterator<Item = u64> {
+        let resting = self.now.deltas.resting.iter().filter(|(its, _)| its.iter().any(|it| bases.contains(it)));
+        resting.flat_map(|(_, deltas)| deltas).copied()
+    }
+
     pub fn bases(&self) -> impl Iterator<Item = u64> {
         self.now.deltas.resting.keys().flatten().copied()
     }
