@@ -25,6 +25,8 @@ impl Outbox {
 
     fn scrub_capsules_of(&self, name: LogName) -> Result<bool> {
         let Some(len) = self.view.lock().len_of(name) else { return Ok(false) };
+        // A damaged record must not be taken for a second copy while it can be mended.
+        self.mend_logs(name.number..name.number + 1);
         let (log, mut needed) = (Log::open(&*self.disk, DIR, name)?, BTreeMap::new());
         for record in log.reader(0, len) {
             let record = record?;
@@ -56,10 +58,12 @@ fn lone_copy(
     first_object: u64,
 ) -> Option<(u64, Bytes)> {
     let spacer = offset + HEADER_BYTES + u64::from(len);
-    // Earlier versions wrote no spacer, and so have objects there. One bad sector leaves at least one of these two signs.
-    let has_spacer = || {
-        log.kind_at(spacer) == Some(SPACER)
-            || first_object == spacer + BETWEEN + (spacer - offset) && log.kind_at(spacer).is_none()
+    // Earlier versions wrote no spacer, and so have objects there. If those have rotted too, a copy in their place costs nothing.
+    let (end, has_rotted) =
+        (spacer + BETWEEN + (spacer - offset), || log.file().read_at(spacer, saturating_usize(BETWEEN)).is_ok());
+    let has_spacer = || match log.kind_at(spacer) {
+        Some(kind) => kind == SPACER,
+        None => first_object == end || first_object > end && has_rotted(),
     };
     match [offset, spacer + BETWEEN].map(|at| read(log, at, CAPSULE, len as usize)) {
         [None, Some(second)] => Some((offset, second)),

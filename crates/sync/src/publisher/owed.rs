@@ -55,7 +55,7 @@ struct Ledger {
     #[cbor(n(8), default)] announced: Vec<Range<u64>>,
     /// What the last archive that could tell has called forgotten.
     #[cbor(n(9), default)] forgotten: Vec<Range<u64>>,
-    /// What had vanished or was forgotten, and is asked about no longer. It is lost all the same.
+    /// What had vanished, was gone or was forgotten, and the operator has given up. It is lost all the same.
     #[cbor(n(10), default)] written_off: Vec<Range<u64>>,
     /// Where each outbox ended when the archives were first said to have lost any of it, since the last write-off.
     #[cbor(n(11), default)] ends_at_first_loss: Vec<u64>,
@@ -200,7 +200,7 @@ impl Owed {
         self.now.ends_at_first_loss.clear();
         let lost = [&mut self.now.vanished, &mut self.now.forgotten].map(std::mem::take);
         let lost = RangeSet::from_iter(lost.into_iter().flatten());
-        let all = self.now.written_off.drain(..).chain(lost.iter().cloned());
+        let all = self.now.written_off.drain(..).chain(lost.iter().chain(&self.now.gone).cloned());
         self.now.written_off = crate::follower::one_for_each_log(all.filter(|it| !it.is_empty()).collect());
         for gone in lost {
             self.now.runs.retain_mut(|(run, _)| {

@@ -152,6 +152,23 @@ fn a_rotten_second_copy_is_mended_beside_a_rotten_spacer() {
 }
 
 #[test]
+fn a_rotten_second_copy_is_mended_between_a_rotten_spacer_and_a_rotten_object() {
+    let mut producer = Producer::new();
+    let ids = producer.save(&[100, 100]).unwrap();
+    let (log, _) = files_named(&producer, |path| !path.contains("cursor")).remove(0);
+    let spacer = producer.chain.capsule().to_bytes().len() as u64 + 21;
+    let second = spacer + 21 + 4096;
+    for at in [spacer + 2, second + spacer + 60] {
+        assert!(producer.disk.flip_bit(&log, 8 * at));
+    }
+    for copy in [second, 0] {
+        assert!(producer.disk.flip_bit(&log, 8 * (copy + 60)));
+        assert_eq!(producer.outbox.scrub_capsules(), std::slice::from_ref(&log));
+    }
+    assert_eq!(sendable(&producer.restart(1)), ids[1..]);
+}
+
+#[test]
 fn held_objects_have_parity_until_they_are_replaced() {
     let mut producer = Producer::new();
     let held = [producer.seal(100).unwrap(), producer.seal(100).unwrap()];

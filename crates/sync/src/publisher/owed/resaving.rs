@@ -24,9 +24,12 @@ impl Ledger {
             };
             let noted = self.ends_at_first_loss.iter().copied().find(|it| (start..=end).contains(it));
             let limit = noted.unwrap_or(end);
-            let told = [own(&self.gone, limit), own(&self.forgotten, limit)].concat();
+            let mut told = [own(&self.gone, limit), own(&self.forgotten, limit)].concat();
+            let mut lost = own(&self.written_off, end);
+            told.retain(|it| !lost.iter().any(|known| known.start <= it.start && it.end <= known.end));
             ends.extend(noted.or((!told.is_empty()).then_some(end)));
-            outbox.set_to_save_again([told, own(&self.written_off, end)].concat());
+            lost.extend(told);
+            outbox.set_to_save_again(lost);
         }
         self.ends_at_first_loss = ends;
     }

@@ -1,8 +1,7 @@
-"""A gateway takes one archive's word that a delta's base can be read. Here the other two copies of the base have rotted
-unnoticed, and `put --wait` confirms the delta. That one archive then loses its disk, and nobody can read the new version.
-An archive that lies could do the same with no copy at all.
+"""Two of the three copies of a delta's base have rotted unnoticed when `put --wait` asks about it. The archive with the
+third then loses its disk.
 
-It is what the fix of K1 leaves, and breaks P3 and P5. Right: the new version can be read, or is not confirmed.
+That was what the fix of K1 left, against P3 and P5. Right: the new version can be read, or is not confirmed.
 With --control it is not like the old one.
 """
 

@@ -1,7 +1,7 @@
 """Every archive is put back from a backup, and so loses the middle of a live log. The logger's file still has every row,
-and the gateway knows of the loss. But without `watch-delete` it saves that log again only once somebody runs `write-off` there.
+and the gateway knows of the loss. Nobody runs `write-off`.
 
-It is what the fix of weir6 leaves, and breaks P19. Right: the log is saved again. With --control nothing is put back.
+That was what the fix of weir6 left, against P19. Right: the log is saved again. With --control nothing is put back.
 """
 
 # Play: 45 s, race

@@ -1,0 +1,37 @@
+"""Every copy of a part of a watched log rots, so the archives still know of that part. Not even `write-off` used to have it saved again.
+
+Right: it is saved again unasked, and so is another that rots after a `write-off`.
+"""
+
+# Play: 60 s, race
+
+from _known import *
+
+mesh = Mesh()
+gauge, flags = mesh.gauge, [mesh.logger, "--disk-budget", "1kB"]
+
+
+def is_saved_again(name):
+    """After every copy of a part of this log has rotted."""
+    log, earlier = mesh.logger / name, set(mesh.root.glob("a[0-9]/data/large/*"))
+    append(log, noise(5_000_000))
+    gauge.watch(*flags)
+    gauge.settle()
+    gauge.watch(*flags)
+    until(lambda: not list(gauge.dir.glob("data/large/*")), "the gateway keeps its copy", 150)
+    gauge.stop()
+    mesh.spread()
+    for large in set(mesh.root.glob("a[0-9]/data/large/*")) - earlier:
+        flip(large)
+    for archive in mesh.A:
+        archive.may("verify")
+    mesh.settle()
+    gauge.watch(*flags)
+    read = lambda: mesh.ada.may("get", "--stale", f"gauge/{name}").out
+    return within(30, lambda: gauge.may("sync", "--timeout", "10s") and read() == log.read_bytes())
+
+
+first = is_saved_again("level.csv")
+gauge("write-off")
+second = is_saved_again("flow.csv")
+verdict(not (first and second), f"the logs are saved again: {first}, {second}")
