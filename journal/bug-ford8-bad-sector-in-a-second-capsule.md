@@ -8,6 +8,8 @@
 
 **Fix.** Either of two signs shows the layout: the spacer's header, or, if that is damaged, a first object that begins exactly where a second copy would end. The sector in which the second copy begins never has that header.
 
-**Left as it is.** The spacer is not written again, since it shares a sector with each copy, and one torn write could take both. So the second copy is still passed over if it, the spacer's header and the first object are all damaged at once.
+**The rest.** The second copy was still passed over if it, the spacer's header and the first object were all damaged. The scrub now mends the log from its parity first.
+If then no intact object lies where the spacer and the copy would be, the layout no longer matters: what is there has rotted for good in either, so the copy is written. It is not if that stretch cannot be read, since that may pass.
+The spacer is not written again, since it shares a sector with each copy, and one torn write could take both.
 
-**Test.** Its script in `testing/known/settled`, and `a_rotten_second_copy_is_mended_beside_a_rotten_spacer`.
+**Test.** Its script in `testing/known/settled`, `a_rotten_second_copy_is_mended_beside_a_rotten_spacer` and `a_rotten_second_copy_is_mended_between_a_rotten_spacer_and_a_rotten_object`.

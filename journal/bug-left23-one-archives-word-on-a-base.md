@@ -10,6 +10,14 @@
 
 **Cost.** A gateway that is upgraded before all its archives exits with 3 from `sync` after such a delta.
 
-**Not fixed.** The answer is still one archive's, and proves one good copy. Three signed readings would be as strong as receipts. That needs a signature in `BaseRead`, some 200 bytes more of radio for each question, and a wait for the repair of a base that was sent again.
+**Fix for one good copy.** The archive that is asked now has three read each base back (`sync/holder/bases.rs`). If fewer can, it asks again every two seconds while repair works. After a minute it says that it cannot tell,
+so the delta stays unconfirmed, and is no orphan.
 
-**Tests.** Its script in `testing/known/settled` has the earlier release. The one in `bugs` is expected to fail.
+Insisting on three readings was weighed. With three copies and a holder that sleeps, repair waits a day, so every `sync` of a night would fail. An archive of an earlier release never answers at all.
+So once one reading is intact, a holder that is dark, or silent for five seconds more than twice as long, counts by its claim.
+
+**Cost of that.** Three reads of a base on the archives for each confirmation, where there was one, and no radio. A silent holder delays a confirmation by five seconds.
+
+**Not fixed.** Such a claim may be of a copy that has rotted. And the answer is one archive's, unsigned. Signed readings would cost some 140 bytes of radio for each base in each question, and a chain has up to 64.
+
+**Tests.** Two scripts in `testing/known/settled` have the earlier release and the one good copy. The one in `bugs` has a silent holder, and is expected to fail.

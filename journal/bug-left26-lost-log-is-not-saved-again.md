@@ -12,7 +12,18 @@ Keeping those positions among the unsent ones, as `watch-delete` does, needed no
 
 **Cost.** Some twenty bytes of a cursor, which are the first hint that it gives up. A file whose parts only surround the loss is sent again too.
 
-**Not fixed.** Until somebody runs `write-off` on the gateway, the logger may drop those rows. And that command does not cover a loss of which the archives still have a trace, as when every copy rots.
-Acting on a welcome at once would let one archive that lies have a whole folder sent again at each visit. It would need a bound, such as once for each file.
+**Fix with no `write-off`.** The files are now saved again as soon as a welcome calls a stretch gone or forgotten, and mending has failed (`publisher/owed/resaving.rs`). That covers rot in every copy too.
+One archive that lies could then have a whole folder sent at each visit, so it needs a bound.
 
-**Tests.** Its script in `testing/known/settled` has the `write-off`. The one in `bugs` is expected to fail.
+| Bound | |
+|---|---|
+| Once for each start | A solar station starts daily, and would send its folder daily. |
+| Only the first word, until a `write-off` | A scrub finds rot piece by piece, and all but the first piece would wait. |
+| A bit in each cursor | A log that lives for years could be mended once only. |
+| **Only what was saved before the first word, until a `write-off`** | Chosen. It is one position for each log. A file that is saved again lies beyond it, so a liar costs each file once. |
+
+**Cost of that.** An optional field of the ledger. A gateway whose archives already report an old loss sends the files that surround it once, after its upgrade.
+
+**Not fixed.** A second loss, of something saved after the first was told, still waits for a `write-off`. To tell it from a lie, the gateway would need the signed word of several archives.
+
+**Tests.** Three scripts in `testing/known/settled`. The one in `bugs` has the second loss, and is expected to fail.

@@ -237,8 +237,18 @@ fn refuse_on_a_guest(context: &Context) -> Result<()> {
 }
 
 fn describe(imported: &Imported, path: &Path) -> io::Result<()> {
-    let Imported { from, records, delivered, replicated, unreplicated, out_of_turn, orders, unshown, orphans, problems } =
-        imported;
+    let Imported {
+        from,
+        records,
+        delivered,
+        replicated,
+        unreplicated,
+        out_of_turn,
+        orders,
+        unshown,
+        orphans,
+        problems,
+    } = imported;
     let from = from.as_deref().map_or(String::new(), |name| format!(", from {}", printable(name)));
     let outcome = if problems.is_empty() { paint(GOOD, "Imported") } else { paint(BAD, "Imported part of") };
     say!("{outcome} {}{from}: {}.", path.display(), count(*records, "new roster record"))?;
@@ -321,7 +331,12 @@ impl Call for Unpack {
 }
 
 impl Unpack {
-    async fn take_file(&self, node: &Node, imports: &Imports, Caller { input, output, .. }: &mut Caller) -> Result<()> {
+    async fn take_file(
+        &self,
+        node: &Node,
+        imports: &Imports,
+        Caller { input, output, .. }: &mut Caller,
+    ) -> Result<()> {
         let (needs_link, link_needed) = oneshot::channel();
         let importing = async {
             let mut import = imports.import(self.timeout, needs_link).await;

@@ -88,7 +88,8 @@ impl Import {
         self.tally.is_loss_untold = !self.deliverer.accounts.is_empty()
             || self.tells_of_loss && !self.deliverer.pass_on_report().await?;
         for letter in self.letters.values() {
-            let unshown = self.courier.driver.with_engine(|engine, now| engine.take_announcements(now, letter));
+            let unshown =
+                self.courier.driver.with_engine(|engine, now| engine.take_announcements(now, letter));
             self.tally.unshown = self.tally.unshown.max(unshown);
         }
         self.tally.is_unannounced = !self.deliverer.announce().await?;

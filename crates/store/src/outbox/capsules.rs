@@ -59,8 +59,11 @@ fn lone_copy(
 ) -> Option<(u64, Bytes)> {
     let spacer = offset + HEADER_BYTES + u64::from(len);
     // Earlier versions wrote no spacer, and so have objects there. If those have rotted too, a copy in their place costs nothing.
-    let (end, has_rotted) =
-        (spacer + BETWEEN + (spacer - offset), || log.file().read_at(spacer, saturating_usize(BETWEEN)).is_ok());
+    let end = spacer + BETWEEN + (spacer - offset);
+    let has_rotted = || {
+        log.file().read_at(spacer, saturating_usize(end - spacer)).is_ok()
+            && log.reader(spacer, first_object).next().is_none()
+    };
     let has_spacer = || match log.kind_at(spacer) {
         Some(kind) => kind == SPACER,
         None => first_object == end || first_object > end && has_rotted(),

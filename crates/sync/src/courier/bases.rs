@@ -128,7 +128,14 @@ impl CarriedBases {
         self.waiting.clear();
     }
 
-    pub fn on_bases(&mut self, cx: &mut Cx, conn: ConnId, lacking: Vec<u64>, is_cut_off: bool, are_lost: Option<bool>) {
+    pub fn on_bases(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        lacking: Vec<u64>,
+        is_cut_off: bool,
+        are_lost: Option<bool>,
+    ) {
         let Some(question) = self.pending.remove(&conn) else { return };
         cx.emit(Event::Delivered);
         if is_cut_off && !lacking.is_empty()

@@ -78,7 +78,14 @@ impl Holder {
     ) {
         let unsought =
             positions.into_iter().zip(batches.into_iter().chain(std::iter::repeat(None))).collect();
-        let question = Question { producer, unsought, searches: BTreeMap::new(), ends: Vec::new(), asked_at: cx.now, silent: BTreeSet::new() };
+        let question = Question {
+            producer,
+            unsought,
+            searches: BTreeMap::new(),
+            ends: Vec::new(),
+            asked_at: cx.now,
+            silent: BTreeSet::new(),
+        };
         self.base_questions.open.insert(asker, question);
         cx.send(asker, &Message::SeekingBases);
         cx.wake_by(cx.now);
@@ -176,7 +183,12 @@ impl Holder {
                 }
                 if cx.is_due(search.ask_more_at) {
                     search.begin_again(cx);
-                    to_read.extend((!search.has_tried_ours).then_some((conn, *producer, position, search.batch)));
+                    to_read.extend((!search.has_tried_ours).then_some((
+                        conn,
+                        *producer,
+                        position,
+                        search.batch,
+                    )));
                 }
                 true
             });
@@ -251,7 +263,8 @@ impl Search {
                 unasked.partition(|&(.., archive)| view.claims.run_at(archive, producer, position).is_some());
             claiming.sort_unstable();
             claiming.truncate(wanted);
-            let (next, time) = if claiming.is_empty() { (rest, 5 * HEDGE) } else { (claiming, self.patience()) };
+            let (next, time) =
+                if claiming.is_empty() { (rest, 5 * HEDGE) } else { (claiming, self.patience()) };
             if !next.is_empty() || !self.pending.is_empty() {
                 self.ask_more_at = cx.now + 2 * HEDGE;
                 cx.wake_by(self.ask_more_at);

@@ -289,7 +289,8 @@ impl Ledger {
         };
         chains(self) == chains(other)
             && self.deltas == other.deltas
-            && (&self.written_off, &self.ends_at_first_loss) == (&other.written_off, &other.ends_at_first_loss)
+            && (&self.written_off, &self.ends_at_first_loss)
+                == (&other.written_off, &other.ends_at_first_loss)
             && (&self.gone, &self.announced, &self.forgotten)
                 == (&other.gone, &other.announced, &other.forgotten)
             && (self.is_denied, &self.vanished) == (other.is_denied, &other.vanished)

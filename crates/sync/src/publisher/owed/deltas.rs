@@ -93,7 +93,8 @@ impl Owed {
 
     /// Those that wait for any of these bases.
     pub fn deltas_on(&self, bases: &BTreeSet<u64>) -> impl Iterator<Item = u64> {
-        let resting = self.now.deltas.resting.iter().filter(|(its, _)| its.iter().any(|it| bases.contains(it)));
+        let resting =
+            self.now.deltas.resting.iter().filter(|(its, _)| its.iter().any(|it| bases.contains(it)));
         resting.flat_map(|(_, deltas)| deltas).copied()
     }
 

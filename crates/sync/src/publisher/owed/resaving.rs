@@ -19,7 +19,8 @@ impl Ledger {
             let (start, end) = (outbox.start(), outbox.end());
             let own = |stretches: &[Range<u64>], end: u64| {
                 let of_log = stretches.iter().filter(|it| Priority::at(it.start) == log);
-                let within = of_log.map(|it| shifted.to_outbox(it.start).max(start)..shifted.to_outbox(it.end).min(end));
+                let within = of_log
+                    .map(|it| shifted.to_outbox(it.start).max(start)..shifted.to_outbox(it.end).min(end));
                 Vec::from_iter(within.filter(|it| !it.is_empty()))
             };
             let noted = self.ends_at_first_loss.iter().copied().find(|it| (start..=end).contains(it));
