@@ -96,6 +96,25 @@ fn every_sync_fails_for_an_orphan_whose_file_has_left_the_folder() -> Result {
 }
 
 #[test]
+fn every_sync_fails_for_an_orphan_whose_file_went_while_the_node_was_stopped() -> Result {
+    let site = Site::new()?;
+    let (gateway, monday) = (site.gateway(), site.record("monday.bin", 300_000)?);
+    site.wait_to_read("monday.bin", &monday)?;
+    let tuesday = with_insertion(&monday, 290_000);
+    fs::write(site.fleet.root().join("next"), &tuesday)?;
+    fs::rename(site.fleet.root().join("next"), site.folder.join("tuesday.bin"))?;
+    site.wait_to_read("tuesday.bin", &tuesday)?;
+    gateway.wait_for("receipts", |status| status.objects.unreplicated == 0)?;
+    gateway.stop();
+    fs::remove_file(site.folder.join("tuesday.bin"))?;
+    site.ask(&["retract", "gateway-0/monday.bin"])?;
+    gateway.start()?;
+    wait_until("a sync to tell of it", || Ok(gateway.sync().is_err()))?;
+    site.fails_until_written_off()?;
+    Ok(gateway.sync().map(drop)?)
+}
+
+#[test]
 fn every_sync_fails_for_an_orphan_that_was_put_and_had_left_before_it_began() -> Result {
     let site = Site::new()?;
     let (gateway, file) = (site.gateway(), noise_bytes(0, 300_000));

@@ -99,6 +99,11 @@ impl Matcher {
         }
     }
 
+    /// Whether the last scan did not find this cursor's file, which may yet turn up.
+    pub fn is_missing(&self, number: u64) -> bool {
+        self.missing.contains_key(&number)
+    }
+
     /// Lets the cursors of files that have gone rest, unless a copy of one may be about to turn up.
     pub fn let_gone_rest(&mut self, cursors: &mut Cursors, handles: &Handles) {
         let is_idle = |number| {

@@ -26,7 +26,7 @@ impl Tracker {
             };
             !is_here
         });
-        for number in memos.take_orphaned_files() {
+        for number in memos.take_orphaned_files(|number| self.matcher.is_missing(number)) {
             cursors.resting.key_of(number).and_then(|key| cursors.wake(key));
             cursors.update(number, |cursor| cursor.save_again(random(&mut *self.entropy)));
         }

@@ -51,7 +51,7 @@ pub struct Memos {
     held: Mutex<Vec<(Memo, Vec<u8>)>>,
     /// The roster by which the watched files were last judged.
     judged_by: Mutex<Weak<Roster>>,
-    /// How far the outboxes had come when the last `sync` ended, or else at this start.
+    /// How far the outboxes had come when the last `sync` of this process ended.
     synced: Mutex<OutboxMarks>,
     /// The folder `data/`. It is held while the list of the deltas that a wait has answered for is changed.
     answering: Mutex<std::path::PathBuf>,
@@ -97,7 +97,7 @@ impl Memos {
             room: Arc::new(Semaphore::new(ROOM_BYTES)),
             shelf: Shelf { folder: cx.folder.data_dir().join("memos"), secret: derive("blindmesh/7 memos") },
             judged_by: Mutex::default(),
-            synced: Mutex::new(OutboxMarks::of_all(&outboxes)),
+            synced: Mutex::default(),
             answering: Mutex::new(cx.folder.data_dir()),
             me: cx.signer.id(),
             entries,
@@ -283,10 +283,12 @@ impl Memos {
     /// A delta that no `sync` has answered for leaves a stub with no name, since it may yet turn out to be an orphan.
     pub fn forget_files(&self, has_gone: impl Fn(u64, [u8; 32]) -> bool) {
         self.add_those_let_go();
-        let (synced, mut stubs) = (*self.synced.lock(), Vec::new());
+        let (synced, roster, mut stubs) = (*self.synced.lock(), self.roster.get(), Vec::new());
         self.retain(|Entry { memo, .. }| {
             let has_gone = memo.watched_file().is_some_and(|file| has_gone(file, memo.subject.name_hash));
-            if has_gone && memo.chain.len() > 1 && !synced.is_released_through(memo.latest().position + 1) {
+            let is_owed =
+                || !synced.is_released_through(memo.latest().position + 1) || self.is_orphan(memo, &roster);
+            if has_gone && memo.chain.len() > 1 && is_owed() {
                 let subject = Subject { name_hash: [0; 32], ..memo.subject };
                 stubs.push(Memo { subject, locks: Vec::new(), has_left: true, ..Memo::clone(memo) });
             }

@@ -29,8 +29,9 @@ impl Memos {
         self.outboxes.iter().filter_map(|outbox| outbox.gone()).collect()
     }
 
-    /// The keys of the watched files that have an orphan for a part. Each is given once. It may wait for the disk.
-    pub fn take_orphaned_files(&self) -> Vec<u64> {
+    /// The keys of the watched files that have an orphan for a part. Each is given once, but not while it `is_missing`,
+    /// since a `sync` must tell of it if it has gone for good. It may wait for the disk.
+    pub fn take_orphaned_files(&self, is_missing: impl Fn(u64) -> bool) -> Vec<u64> {
         self.add_those_let_go();
         let (roster, mut files) = (self.roster.get(), Vec::new());
         let before = std::mem::replace(&mut *self.judged_by.lock(), Arc::downgrade(&roster));
@@ -38,11 +39,16 @@ impl Memos {
             return files;
         }
         self.note_the_bereft();
+        let mut is_any_left = false;
         self.retain(|Entry { memo, .. }| {
-            let file = memo.watched_file().filter(|_| self.is_orphan(memo, &roster));
+            let mut file = memo.watched_file().filter(|_| self.is_orphan(memo, &roster));
+            is_any_left |= file.take_if(|file| is_missing(*file)).is_some();
             files.extend(file);
             file.is_none()
         });
+        if is_any_left {
+            *self.judged_by.lock() = std::sync::Weak::new();
+        }
         files
     }
 
