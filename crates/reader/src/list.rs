@@ -225,6 +225,13 @@ impl Reader {
         Ok(())
     }
 
+    /// The [`Page::seam`] that a page of this listing would have now, if it ended with this name or folder.
+    pub async fn seam_after(&self, request: &Browse, last: &str) -> Result<Option<u32>> {
+        let Some(within) = self.by_catalog(&request.prefix, last).into_iter().next() else { return Ok(None) };
+        let (reader, request, last) = (self.at(&within), request.clone(), last.to_owned());
+        reader.query(move |snapshot, _| request.seam_at(&last, &within, snapshot)).await
+    }
+
     /// Fills a page from one station after another, since some are in an excerpt and some may not be.
     async fn browse_by_station(&self, request: Browse, known: Doubts) -> Result<Answer<Page>> {
         let mut doubts = Doubts::default();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use blindmesh_node::{Browse, Doubt, Doubts, Entry, Page, Reader, Stat, Want, Warn};
+use blindmesh_node::{Browse, Doubt, Doubts, Entry, Page, ReadError, Reader, Stat, Want, Warn};
 use futures_util::future::join_all;
 use hyper::header::{CONTENT_LENGTH, USER_AGENT};
 use hyper::{HeaderMap, StatusCode, Uri};
@@ -172,20 +172,44 @@ impl Bucket {
         let is_plain = request.delimiter.as_deref().is_none_or(|delimiter| delimiter == "/")
             && !has_odd_marker
             && !reader.has_escaped_name(&request.prefix).await.map_err(to_s3)?;
-        let browse = |request| reader.browse_knowing(request, known.clone());
         if is_plain {
-            let mut page = browse(request).await.map_err(to_s3)?.tell(warnings);
+            let mut page = reader.browse_knowing(request, known.clone()).await.map_err(to_s3)?.tell(warnings);
             page.files.retain(|file| key_of(&file.name, &own).starts_with(&prefix));
             page.folders.retain(|folder| key_of_prefix(folder, &own).starts_with(&prefix));
             return Ok(page);
         }
+        // A seam must be older than its page, and lies where that ends. So a page that has one is put together twice.
+        let mut page = self.keyed_page(reader, &request, &prefix, known, warnings).await?;
+        while let Some(last) = page.next.clone().filter(|_| page.seam.is_none()) {
+            let Some(seam) = reader.seam_after(&request, &last).await.map_err(to_s3)? else { break };
+            page = self.keyed_page(reader, &request, &prefix, known, warnings).await?;
+            page.seam = page.next.as_ref().filter(|&next| *next == last).map(|_| seam);
+        }
+        if let Some((last, seam)) = request.after.as_ref().zip(request.seam)
+            && reader.seam_after(&request, last).await.map_err(to_s3)?.is_some_and(|now| now != seam)
+        {
+            return Err(to_s3(ReadError::MovedMeanwhile));
+        }
+        Ok(page)
+    }
+
+    /// A page in the order of keys, for which every name under the prefix is read.
+    async fn keyed_page(
+        &self,
+        reader: &Reader,
+        request: &Browse,
+        prefix: &str,
+        known: &Doubts,
+        warnings: &mut Warnings,
+    ) -> S3Result<Page> {
         // Only a slash is sure to lie in a name where it does in its key, and the order may differ too.
         let delimiter = request.delimiter.clone().filter(|delimiter| delimiter == "/");
-        let all =
-            Browse { prefix: request.prefix.clone(), delimiter, limit: usize::MAX, ..Browse::default() };
-        let (mut keyed, mut after) = (KeyedPage::new(&request, &prefix, &own), None);
+        let all = Browse { delimiter, limit: usize::MAX, seam: None, ..request.clone() };
+        let own = self.station();
+        let (mut keyed, mut after) = (KeyedPage::new(request, prefix, &own), None);
         loop {
-            let mut page = browse(Browse { after, ..all.clone() }).await.map_err(to_s3)?.tell(warnings);
+            let browsed = reader.browse_knowing(Browse { after, ..all.clone() }, known.clone());
+            let mut page = browsed.await.map_err(to_s3)?.tell(warnings);
             after = page.next.take();
             keyed.add(page);
             if after.is_none() {

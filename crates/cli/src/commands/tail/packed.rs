@@ -218,7 +218,8 @@ impl Heads {
         }
         // Rows with no date begin many a log, so they count only if the text has nothing else.
         let all = of_whole_files(found.clone(), text.len());
-        if all.iter().map(|it| it.bytes.len()).sum::<usize>() == text.len() {
+        let is_each_once = HashSet::<_>::from_iter(all.iter().map(|it| &it.name)).len() == all.len();
+        if is_each_once && all.iter().map(|it| it.bytes.len()).sum::<usize>() == text.len() {
             return Ok(all);
         }
         found.retain(|(it, _)| has_a_date(&text[it.bytes.clone()]));
