@@ -263,6 +263,7 @@ impl Settings {
 
     pub fn options(&self) -> Options {
         Options {
+            cold_line: self.network(),
             keep: self.keep,
             stale: self.stale,
             sync_interval: self.sync_interval,

@@ -2,6 +2,7 @@
 //!
 //! The kernel's queue is first come, first served, so connections wait here instead. Addresses take turns at the places
 //! that come free, and one that has many places is asked to give up those on which it has shown no right to stay.
+//! Of one address's connections, those whose request has come go first, and are the last to be turned away.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
@@ -10,8 +11,11 @@ use std::time::Duration;
 use blindmesh_node::Node;
 use blindmesh_platform::process::file_limit;
 use blindmesh_platform::tcp;
+use futures_util::FutureExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
+use tokio::task::coop::unconstrained;
+use tokio::time::{MissedTickBehavior, interval};
 
 /// A process that is out of descriptors gets some back as connections end.
 const RETRY: Duration = Duration::from_millis(100);
@@ -19,13 +23,22 @@ const RETRY: Duration = Duration::from_millis(100);
 const GRACE: Duration = Duration::from_secs(1);
 /// An address with no more places than this keeps them, unless none has more.
 const FEW_PLACES: usize = 4;
-/// Beyond this, or an eighth of the process's descriptors, the address with the most that wait loses its newest.
+/// Beyond this, or an eighth of the process's descriptors, the address with the most that wait loses one.
 const MAX_WAITING: u64 = 1024;
+/// A request whose head is longer than this waits as if it had not come.
+const HEAD_BYTES: usize = 8 << 10;
+/// How often the connections that wait are looked at, for requests that have come.
+const LISTEN_EVERY: Duration = Duration::from_millis(100);
 
 /// Tells a connection when another is waiting for its place.
+#[derive(Clone)]
 pub(crate) struct Queue(watch::Receiver<bool>);
 
 impl Queue {
+    pub fn has_formed(&self) -> bool {
+        *self.0.borrow()
+    }
+
     /// Returns once this connection has had its chance and its place is wanted, or never will be.
     pub async fn forms(&mut self) {
         tokio::time::sleep(GRACE).await;
@@ -44,8 +57,11 @@ pub(crate) fn spawn<F: Future + Send + 'static>(
     let (spawner, most_waiting) = (node.clone(), (file_limit() / 8).min(MAX_WAITING) as usize);
     node.spawn(async move {
         let (mut lobby, (leave, mut left)) = (Lobby::default(), mpsc::unbounded_channel());
+        let mut listens = interval(LISTEN_EVERY);
+        listens.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
+                _ = listens.tick(), if lobby.waiting > 0 => lobby.listen(),
                 Some(origin) = left.recv() => lobby.leave(origin),
                 accepted = listener.accept() => match accepted {
                     Ok((socket, from)) => lobby.arrive(tcp::origin(from), socket, most_waiting),
@@ -91,8 +107,54 @@ struct Lobby {
 #[derive(Default)]
 struct Guest {
     places: usize,
-    waiting: VecDeque<TcpStream>,
+    waiting: Waiting,
     are_places_wanted: watch::Sender<bool>,
+}
+
+/// Connections that have no place yet, each kind with its oldest first.
+#[derive(Default)]
+struct Waiting {
+    /// Those on which the whole head of a request has come.
+    asking: VecDeque<TcpStream>,
+    silent: VecDeque<TcpStream>,
+}
+
+impl Waiting {
+    fn len(&self) -> usize {
+        self.asking.len() + self.silent.len()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    fn listen(&mut self) {
+        let (asking, silent): (VecDeque<_>, _) = self.silent.drain(..).partition(has_asked);
+        self.asking.extend(asking);
+        self.silent = silent;
+    }
+
+    fn next(&mut self) -> Option<TcpStream> {
+        self.asking.pop_front().or_else(|| self.silent.pop_front())
+    }
+
+    /// Closes the one that has been silent the longest, or else the last to ask.
+    fn turn_one_away(&mut self) {
+        while let Some(socket) = self.silent.pop_front() {
+            if !has_asked(&socket) {
+                return;
+            }
+            self.asking.push_back(socket);
+        }
+        self.asking.pop_back();
+    }
+}
+
+/// It takes nothing from the socket.
+fn has_asked(socket: &TcpStream) -> bool {
+    let mut head = [0; HEAD_BYTES];
+    let len = unconstrained(socket.peek(&mut head)).now_or_never().and_then(Result::ok).unwrap_or(0);
+    head[..len].windows(4).any(|it| it == b"\r\n\r\n")
 }
 
 impl Lobby {
@@ -101,7 +163,7 @@ impl Lobby {
         if guest.waiting.is_empty() {
             self.turns.push_back(origin);
         }
-        guest.waiting.push_back(socket);
+        guest.waiting.silent.push_back(socket);
         self.waiting += 1;
         if self.waiting > most_waiting {
             self.turn_one_away();
@@ -112,7 +174,7 @@ impl Lobby {
         let Some((&origin, guest)) = self.guests.iter_mut().max_by_key(|(_, it)| it.waiting.len()) else {
             return;
         };
-        guest.waiting.pop_back();
+        guest.waiting.turn_one_away();
         self.waiting -= 1;
         if guest.waiting.is_empty() {
             self.turns.retain(|&it| it != origin);
@@ -120,10 +182,14 @@ impl Lobby {
         self.forget_if_gone(origin);
     }
 
+    fn listen(&mut self) {
+        self.guests.values_mut().for_each(|guest| guest.waiting.listen());
+    }
+
     fn admit(&mut self, at_once: usize) -> Option<(IpAddr, TcpStream, Queue)> {
         let origin = self.turns.pop_front_if(|_| self.served < at_once)?;
         let guest = self.guests.get_mut(&origin)?;
-        let socket = guest.waiting.pop_front()?;
+        let socket = guest.waiting.next()?;
         if !guest.waiting.is_empty() {
             self.turns.push_back(origin);
         }

@@ -11,6 +11,7 @@ use tokio::time::timeout;
 
 use crate::context::Context;
 use crate::driver::Driver;
+use crate::net::Meter;
 use crate::{Alerts, Error, Fault, Folder, Options, Result};
 
 /// How long a recovery waits for a bucket that is failing.
@@ -44,6 +45,8 @@ pub(crate) struct Bucket {
     tier: Option<Arc<TieredDisk>>,
     /// Why a recovery goes on without the bucket that the folder names.
     unopened: Option<String>,
+    /// What paces its traffic, if anything does.
+    meter: Option<Arc<Meter>>,
 }
 
 impl Bucket {
@@ -66,8 +69,12 @@ impl Bucket {
         }
         let local_bytes =
             options.cold_store.as_ref().filter(|_| options.moves_files).map(|cold| cold.local_bytes);
-        let (disk, bucket) =
-            Self::over(Arc::new(local), tier::Options { local_bytes, ..Default::default() })?;
+        let meter = options.cold_line.bytes_per_s.map(|rate| Arc::new(Meter::new(Some(rate))));
+        let pace = meter.clone().map(|meter| meter as Arc<dyn tier::Pace>);
+        let line = tier::Line { proxy: options.cold_line.proxy.clone(), pace };
+        let (disk, mut bucket) =
+            Self::over(Arc::new(local), tier::Options { local_bytes, line, ..Default::default() })?;
+        bucket.meter = meter.filter(|_| bucket.is_some());
         if let Some(tier) = bucket.tier.as_ref().filter(|_| options.moves_files) {
             tier.check_keys()?;
             // A removal counts on the copies of an archive whose heartbeat names no outage, and that goes for its first.
@@ -84,7 +91,12 @@ impl Bucket {
             // The bucket's blocks and parts are a megabyte or more.
             blindmesh_platform::process::give_back_large_blocks(512 << 10);
         }
-        Ok((tier.clone().map_or(local, |tier| tier), Self { tier, unopened: None }))
+        Ok((tier.clone().map_or(local, |tier| tier), Self { tier, unopened: None, meter: None }))
+    }
+
+    /// The meter that the node's connections must use too, so that they and the bucket keep one limit together.
+    pub fn meter(&self) -> Option<Arc<Meter>> {
+        self.meter.clone()
     }
 
     /// For work that cannot do without the bucket.
@@ -137,7 +149,7 @@ impl Folder {
             |error| {
                 let unopened =
                     Some(format!("the bucket that data/cold/location names cannot be opened: {error}"));
-                (local, Bucket { tier: None, unopened })
+                (local, Bucket { tier: None, unopened, meter: None })
             },
         ))
     }

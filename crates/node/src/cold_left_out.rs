@@ -23,6 +23,10 @@ impl Bucket {
         Ok((without_bucket(local)?, Self))
     }
 
+    pub fn meter(&self) -> Option<Arc<crate::net::Meter>> {
+        None
+    }
+
     pub fn check_keys(&self) -> Result<()> {
         Ok(())
     }

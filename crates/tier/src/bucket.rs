@@ -13,10 +13,9 @@ use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
 use object_store::{ClientConfigKey, GetOptions, MultipartId, ObjectStore, ObjectStoreExt, RetryConfig};
 
-use crate::Error;
-use crate::credentials;
 use crate::disk::RETRY_AFTER;
 use crate::pauses::HeedingPauses;
+use crate::{Error, Line, Options, credentials};
 
 /// An object that is always there. A wrong endpoint, a wrong prefix and a bucket still being restored
 /// all say "not found" too, so that answer is believed only beside this one.
@@ -78,13 +77,15 @@ pub(crate) struct Unfinished {
 pub(crate) struct Bucket {
     client: AmazonS3,
     prefix: Path,
+    line: Line,
     /// Without them, every request fails before it is sent.
     pub has_keys: bool,
 }
 
 impl Bucket {
-    /// Makes a client from the `AWS_*` variables and then from `settings`. Sends nothing.
-    pub fn new(location: &Location, settings: &[(String, String)], uses_host_role: bool) -> Result<Self> {
+    /// Makes a client from the `AWS_*` variables and then from the settings. Sends nothing.
+    pub fn new(location: &Location, options: &Options) -> Result<Self> {
+        let Options { settings, uses_host_role, line, .. } = options;
         // This fails only if the process has a provider already.
         #[allow(
             deprecated,
@@ -113,12 +114,12 @@ impl Bucket {
         {
             builder = builder.with_allow_http(true);
         }
-        builder = builder.with_http_connector(HeedingPauses);
-        let has_keys = uses_host_role || credentials::are_in(&builder);
+        builder = line.route(builder).with_http_connector(HeedingPauses(line.pace.clone()));
+        let has_keys = *uses_host_role || credentials::are_in(&builder);
         if !has_keys {
             builder = builder.with_credentials(credentials::none());
         }
-        Ok(Self { client: builder.build()?, prefix: location.prefix.clone(), has_keys })
+        Ok(Self { client: builder.build()?, prefix: location.prefix.clone(), line: line.clone(), has_keys })
     }
 
     pub async fn set_landmark(&self) -> Result<()> {
@@ -180,6 +181,7 @@ impl Bucket {
         let mut pieces = unless_silent(self.client.get_opts(&self.key(path), options)).await?.into_stream();
         while let Some(piece) = unless_silent(pieces.try_next()).await? {
             bytes.extend_from_slice(&piece);
+            self.line.receive(piece.len()).await;
         }
         Ok(())
     }

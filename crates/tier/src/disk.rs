@@ -20,7 +20,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::bucket::Bucket;
 use crate::cache::{BLOCK_BYTES, Block, Cache};
 use crate::mover::{self, Queue};
-use crate::{Error, Location, stubs};
+use crate::{Error, Line, Location, stubs};
 
 const READ_AHEAD_BLOCKS: u64 = 4;
 /// How many blocks that the bucket would not give are remembered.
@@ -41,6 +41,8 @@ pub struct Options {
     pub settings: Vec<(String, String)>,
     /// Whether a client that has no keys may ask the host's metadata service for some.
     pub uses_host_role: bool,
+    /// The proxy and the limit on the rate.
+    pub line: Line,
 }
 
 /// How the bucket is doing.
@@ -98,7 +100,7 @@ impl TieredDisk {
     /// Opens a disk with the bucket that it remembers, or gives `None` if it has none. Needs no network.
     pub fn open(local: Arc<dyn Disk>, options: Options) -> Result<Option<Self>, Error> {
         let Some(location) = stubs::location(&*local)? else { return Ok(None) };
-        let bucket = Bucket::new(&location, &options.settings, options.uses_host_role)?;
+        let bucket = Bucket::new(&location, &options)?;
         let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
         let tier = Arc::new(Tier {
             local,

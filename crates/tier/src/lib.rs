@@ -35,6 +35,7 @@ mod disk;
 #[cfg(feature = "testing")]
 #[doc(hidden)]
 pub mod fuzz;
+mod line;
 mod mover;
 mod pauses;
 mod stubs;
@@ -42,6 +43,7 @@ mod stubs;
 pub use bucket::Location;
 pub use credentials::is_host_role_wanted;
 pub use disk::{Options, Status, TieredDisk};
+pub use line::{Line, Pace, Turn};
 
 /// Why a disk could not be tiered.
 #[derive(Debug, thiserror::Error)]

@@ -126,15 +126,15 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
     Ok(address)
 }
 
-async fn serve(socket: Socket, mut queue: Queue, service: S3Service, may_be_slow: bool) -> hyper::Result<()> {
-    let signed = guard::Signed::default();
+async fn serve(socket: Socket, queue: Queue, service: S3Service, may_be_slow: bool) -> hyper::Result<()> {
+    let (signed, mut watched) = (guard::Signed::default(), queue.clone());
     let turned_out = async {
-        queue.forms().await;
+        watched.forms().await;
         !signed.is_seen()
     };
     tokio::select! {
         biased;
-        served = converse(socket, service, &signed, may_be_slow) => served,
+        served = converse(socket, service, &signed, &queue, may_be_slow) => served,
         true = turned_out => Ok(()),
     }
 }
@@ -143,6 +143,7 @@ async fn converse(
     socket: Socket,
     service: S3Service,
     signed: &guard::Signed,
+    queue: &Queue,
     may_be_slow: bool,
 ) -> hyper::Result<()> {
     let (client, unread) = (Client::on(&socket), unread::Unread::default());
@@ -164,6 +165,8 @@ async fn converse(
                 }
                 Err(refusal) => refusal.to_http_response().map_err(|error| s3s::HttpError::new(error.into())),
             };
+        // A stranger has had its chance once it has been refused.
+        let must_close = must_close || !signed.is_seen() && queue.has_formed();
         if must_close && let Ok(response) = &mut response {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }

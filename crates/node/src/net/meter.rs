@@ -119,13 +119,37 @@ impl Lane {
         Poll::Ready(((rate as f64 * BURST.as_secs_f64()) as usize).max(MIN_BURST_BYTES))
     }
 
+    #[cfg(feature = "full")]
+    async fn take_turn(&self, bytes: usize) -> usize {
+        let mut pause = None;
+        let allowed = std::future::poll_fn(|cx| self.poll_allowance(cx, &mut pause)).await.min(bytes);
+        self.take_time_for(allowed);
+        allowed
+    }
+
     fn charge(&self, bytes: usize) {
         self.bytes.fetch_add(bytes as u64, Relaxed);
+        self.take_time_for(bytes);
+    }
+
+    fn take_time_for(&self, bytes: usize) {
         if let Some(rate) = self.bytes_per_s {
             let mut free_at = self.free_at.lock();
             *free_at =
                 Instant::now().max(*free_at) + Duration::from_secs_f64(bytes as f64 / rate.max(1) as f64);
         }
+    }
+}
+
+/// A bucket's traffic takes turns with the connections. It is not counted, since no budget is for it.
+#[cfg(feature = "full")]
+impl blindmesh_tier::Pace for Meter {
+    fn send(&self, bytes: usize) -> blindmesh_tier::Turn<'_> {
+        Box::pin(self.sent.take_turn(bytes))
+    }
+
+    fn receive(&self, bytes: usize) -> blindmesh_tier::Turn<'_> {
+        Box::pin(self.received.take_turn(bytes))
     }
 }
 

@@ -75,6 +75,13 @@ pub(crate) struct Outlook {
     pub has_announced_stored: bool,
 }
 
+impl Outlook {
+    /// What a roll call would give, if all in reach answered it.
+    fn tally(&self, is_sure: impl Fn(MachineId) -> bool) -> Tally {
+        self.in_reach.iter().map(|&it| (it, Heard { is_sure: is_sure(it), is_steady: true })).collect()
+    }
+}
+
 impl HandOver {
     pub fn start(&mut self, cx: &mut Cx) {
         self.upgraded = cx.load_state(UPGRADED_FILE);
@@ -192,17 +199,19 @@ fn propose(cx: &mut Cx, lists: &mut LiveLists, outlook: &Outlook) {
     }
     // An archive that has not caught up, or is on no list yet, can then do so only by a certain read of the new one.
     let is_sure = |archive| lists.lists().contains(archive) && outlook.sure.contains(&archive);
-    let heard = Tally::from_iter(
-        outlook.in_reach.iter().map(|&it| (it, Heard { is_sure: is_sure(it), is_steady: true })),
-    );
+    let heard = outlook.tally(is_sure);
     let new = Lists::from_iter([lists.members().clone()]);
     let has_quorum = new.is_announced(&heard) && new.is_certain_if_none_lies(&heard);
-    // Newcomers that have yet to start are no reason to give up the last archive that a working list can spare.
+    // Newcomers that have yet to start, or to catch up, are no reason to give up the last archive that a working list can
+    // spare. One that we count may have died already. Those that have caught up stay sure while both lists are live.
     let live = lists.lists().archives();
+    let newcomers = lists.members() - &live;
+    let have_all_started = newcomers.is_subset(&outlook.in_reach);
     let can_wait = live.is_subset(lists.members())
-        && !(lists.members() - &live).is_subset(&outlook.in_reach)
+        && !(have_all_started && newcomers.is_subset(&outlook.sure))
         && lists.lists().is_announced(&heard);
-    if can_wait && new.spare_for_reads(&heard) == Some(0) {
+    let with_newcomers = outlook.tally(|it| is_sure(it) || have_all_started && outlook.sure.contains(&it));
+    if can_wait && new.spare_for_reads(&with_newcomers) == Some(0) {
         return;
     }
     // A flood of records can keep some out of the heads.
