@@ -56,6 +56,10 @@ impl Reader {
         });
         let ranges = self.parts.ranges.clone();
         let share = Arc::new(ranges.window().share());
+        let blocks_at_once = {
+            let share = share.clone();
+            move || if share.is_roomy() { BLOCKS_AT_ONCE } else { 1 }
+        };
         let limit = move || share.bytes();
         let slices = stage(objects, limit.clone(), move |(reader, object, range)| {
             ((range.end - range.start).min(OPENING_BYTES) + OVERHEAD_BYTES, open(reader, object, range))
@@ -78,7 +82,7 @@ impl Reader {
                 (1, ready(Ok(stream::iter(portions))))
             },
         );
-        let plaintext = stage(flatten(portions), || BLOCKS_AT_ONCE, |(id, portion)| (1, unpack(id, portion)));
+        let plaintext = stage(flatten(portions), blocks_at_once, |(id, portion)| (1, unpack(id, portion)));
         let steps = plaintext.filter(is_wanted).map(|(step, has_failed)| {
             if matches!(step, Step::More(Err(_))) {
                 has_failed.store(true, Relaxed);

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -15,7 +16,11 @@ use futures_util::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// The least for each read.
+/// So many reads work well ahead, which takes some megabytes for each. Any more fetch a slice at a time until one has ended.
+const ROOMY_READS: u64 = 48;
+/// Less than a slice of a large object, and enough for some small ones.
+const LEAN_BYTES: u64 = 128 << 10;
+/// The least for each of the roomy ones.
 const MIN_BYTES: u64 = 2 << 20;
 /// The most for all reads together, which fills a gigabit link of 100 ms. All of it is in memory whenever the caller
 /// pauses, and the heap can keep as much again in holes.
@@ -35,6 +40,7 @@ pub(crate) struct Window(Arc<Mutex<Link>>);
 #[derive(Default)]
 struct Link {
     reads: u64,
+    roomy_reads: u64,
     /// Each archive's quickest answer.
     quickest: BTreeMap<MachineId, Duration>,
     /// The average of those, over the archives that are answering.
@@ -45,7 +51,10 @@ struct Link {
 }
 
 /// One read's share of the window, for as long as it is kept.
-pub(crate) struct Share(Window);
+pub(crate) struct Share {
+    window: Window,
+    is_roomy: AtomicBool,
+}
 
 impl Window {
     pub fn share(&self) -> Share {
@@ -56,7 +65,7 @@ impl Window {
             *link = Link::default();
         }
         link.reads += 1;
-        Share(self.clone())
+        Share { window: self.clone(), is_roomy: false.into() }
     }
 
     pub fn note_answer(&self, archive: MachineId, took: Duration) {
@@ -81,8 +90,20 @@ impl Window {
 }
 
 impl Share {
+    /// Takes one of the places for those that work well ahead, if it has none and one is free.
+    pub fn is_roomy(&self) -> bool {
+        let mut link = self.window.0.lock();
+        if link.roomy_reads < ROOMY_READS && !self.is_roomy.swap(true, Relaxed) {
+            link.roomy_reads += 1;
+        }
+        self.is_roomy.load(Relaxed)
+    }
+
     pub fn bytes(&self) -> u64 {
-        let link = self.0.0.lock();
+        if !self.is_roomy() {
+            return LEAN_BYTES;
+        }
+        let link = self.window.0.lock();
         let all = link.gauge.bytes_in(link.trip * GAIN);
         (all.min(MAX_BYTES) / link.reads).max(MIN_BYTES)
     }
@@ -90,7 +111,9 @@ impl Share {
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.0.0.lock().reads -= 1;
+        let mut link = self.window.0.lock();
+        link.reads -= 1;
+        link.roomy_reads -= u64::from(*self.is_roomy.get_mut());
     }
 }
 
@@ -143,6 +166,16 @@ mod tests {
         assert_eq!(settles_at(32_000).await, MIN_BYTES);
         assert!((12_000_000..=31_000_000).contains(&settles_at(100_000_000).await));
         assert_eq!(settles_at(2_000_000_000).await, MAX_BYTES);
+    }
+
+    #[test]
+    fn only_so_many_reads_work_well_ahead_and_the_next_does_once_one_has_ended() {
+        let window = Window::default();
+        let mut shares = Vec::from_iter((0..ROOMY_READS + 2).map(|_| window.share()));
+        let lean = |shares: &[Share]| shares.iter().filter(|it| it.bytes() == LEAN_BYTES).count();
+        assert_eq!(lean(&shares), 2);
+        shares.remove(0);
+        assert_eq!(lean(&shares), 1);
     }
 
     #[tokio::test]

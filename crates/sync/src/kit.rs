@@ -231,7 +231,12 @@ pub struct Sample {
 impl Sample {
     /// The object is about `size` bytes, and differs with `first`, its position.
     pub fn new(producer: &str, first: u64, size: usize) -> Self {
-        let (signer, mut entropy) = (signer(producer), SeededEntropy::new([first as u8; 32]));
+        Self::from_seed(producer, first, size, [first as u8; 32])
+    }
+
+    /// Each seed gives another capsule.
+    pub fn from_seed(producer: &str, first: u64, size: usize, seed: [u8; 32]) -> Self {
+        let (signer, mut entropy) = (signer(producer), SeededEntropy::new(seed));
         let mut chain = Chain::start(signer.mesh(), signer.id(), &ROSTER.audience(), &mut entropy);
         let (mut encryptor, mut body) =
             (Encryptor::new(signer.mesh(), signer.id(), &mut entropy), Vec::new());

@@ -3,19 +3,22 @@
 That breaks P111 and P113. Right: reads wait for one budget. With --control there are four clients.
 """
 
-# Play: 40 s, race, heavy
+# Play: 40 s, race, heavy, --crowd
+
+import resource
 
 from _known import *
 
+resource.setrlimit(resource.RLIMIT_NOFILE, (8192, 8192))
 mesh = Mesh()
-clients = 150 if FAULT else 4
+clients = 4 if not FAULT else 800 if "--crowd" in sys.argv else 150
 mesh.gauge.start()
 for n in range(4):
     mesh.gauge.put(f"film{n}.raw", os.urandom(60_000_000), "--wait")
 ada = mesh.ada.start()
 peak = lambda: int(Path(f"/proc/{ada.p.pid}/status").read_text().partition("VmHWM:")[2].split()[0]) >> 10
 readers = [
-    spawn(ada.command("get", f"gauge/film{n % 4}.raw", f"--range={n * 100_000}-"), stdout=sp.PIPE)
+    spawn(ada.command("get", f"gauge/film{n % 4}.raw", f"--range={n % 150 * 100_000}-"), stdout=sp.PIPE)
     for n in range(clients)
 ]
 for _ in range(8):

@@ -111,6 +111,25 @@ fn only_the_removal_of_its_author_puts_off_the_end_of_a_rewraps_grace_period() {
     }
 }
 
+/// The known issue K44. No real mesh makes enough capsules in a test, so this counts the entries of the list in memory.
+#[test]
+#[should_panic(expected = "are listed in memory")]
+fn the_capsules_that_await_a_rewrap_take_no_more_memory_as_they_grow_more() {
+    let mut in_memory = [1, 2].map(|pages| pages * crate::limits::QUERY_DUE_CAPSULES);
+    for count in &mut in_memory {
+        let (mut kit, ..) = after_a_removal();
+        for first in 1..=*count as u64 {
+            let seed = *blake3::hash(&first.to_le_bytes()).as_bytes();
+            Sample::from_seed(GATEWAYS[0], first, 10, seed).put(&mut kit.store);
+        }
+        let mut keys = restart(&mut kit);
+        survey(&mut kit, &mut keys);
+        assert_eq!(keys.access(&mut kit.cx(), &Claims::default()).to_rewrap, *count as u64 + 1);
+        *count = keys.retirement.due_in_memory();
+    }
+    assert!(in_memory[1] <= in_memory[0], "{in_memory:?} capsules are listed in memory");
+}
+
 #[test]
 fn short_runs_add_up_to_a_grace_period() {
     let (mut kit, mut keys, capsule) = after_a_removal();

@@ -72,9 +72,11 @@ pub fn first_of_the_commonest<T: Ord>(all: impl Iterator<Item = T>) -> Option<us
     tally.into_values().max().map(|(_, Reverse(place))| place)
 }
 
-/// When two archives dial each other at once, both keep the one that the lower key dialled.
+/// When two archives dial each other at once, both keep the one that the lower key dialled. However slow the line or the
+/// peer, the two have also crossed if its greeting has yet to come on the first.
 fn outranks(cx: &Cx, old: &Conn, new: &Conn) -> bool {
-    let crossed = old.dialled != new.dialled && cx.now < old.opened_at + CROSSED_DIALS;
+    let is_young = old.their_heads.is_none() || cx.now < old.opened_at + CROSSED_DIALS;
+    let crossed = old.dialled != new.dialled && is_young;
     crossed && old.dialled == (cx.me() < old.peer)
 }
 
@@ -133,6 +135,20 @@ mod tests {
             keeps_its_own_dial(ARCHIVES[0], ARCHIVES[1]),
             keeps_its_own_dial(ARCHIVES[1], ARCHIVES[0])
         );
+    }
+
+    #[test]
+    fn a_dial_crosses_one_that_is_not_yet_greeted_however_late_and_replaces_one_that_is() {
+        let (lower, higher) =
+            (ARCHIVES.into_iter().min_by_key(|it| id(it)), ARCHIVES.into_iter().max_by_key(|it| id(it)));
+        for is_greeted in [false, true] {
+            let mut kit = Kit::new(lower.unwrap());
+            let (old, heads) = (kit.connect(higher.unwrap()), kit.roster.heads().clone());
+            let open = kit.conns.get_mut(old).unwrap();
+            (open.dialled, open.their_heads) = (true, is_greeted.then_some(heads));
+            kit.advance(3 * CROSSED_DIALS);
+            assert_eq!(replaced(&mut kit, higher.unwrap(), false, false), is_greeted.then(|| vec![old]));
+        }
     }
 
     #[test]

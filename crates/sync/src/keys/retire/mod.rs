@@ -56,6 +56,11 @@ struct Rewrapped {
 }
 
 impl Retirement {
+    #[cfg(test)]
+    pub(super) fn due_in_memory(&self) -> usize {
+        self.due.len()
+    }
+
     fn next_number(&mut self) -> u64 {
         self.latest.number += 1;
         self.latest.number
