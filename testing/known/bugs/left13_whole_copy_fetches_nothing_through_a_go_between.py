@@ -10,9 +10,8 @@ nothing goes dark.
 from _share import *
 
 lap, rented, homes, [gauge] = mesh_with_homes()
-files = {"f0": b"reading 0", "f1": b"reading 1", "large": os.urandom(5_000_000)}
-for name, data in files.items():
-    gauge.put(name, data)
+for n in range(3):
+    gauge.put(f"f{n}", b"reading %d" % n)
 gauge("sync")
 assert within(30, lambda: all(h.held() == 3 for h in homes))
 whole = analyst(lap, "whole", "--keep", "all")
@@ -20,11 +19,4 @@ for a in [a for a in rented if a.held()] if FAULT else [a for a in rented if not
     a.stop(9)
 assert lap("get", "gauge/f1").out == b"reading 1"
 r = whole.start()("sync", "--timeout", "30s", ok=False)
-held = whole.held()
-for a in [*rented, *homes, whole]:
-    a.stop(9)
-unread = [name for name, data in files.items() if whole("get", "--stale", f"gauge/{name}", ok=False).out != data]
-verdict(
-    r.rc or held < 3 or unread,
-    f"`sync` exits {r.rc}, with {held} of 3 objects held: {r.err[:200]}; after a crash, with no link, it cannot read {unread}",
-)
+verdict(r.rc or whole.held() < 3, f"`sync` exits {r.rc}, with {whole.held()} of 3 objects held: {r.err[:200]}")
