@@ -8,4 +8,4 @@
 
 **Not fixed.** They could be paged from the index, as handouts are.
 
-**Test.** It has none. A gateway makes one capsule for each start or day, so unchanged programs cannot make that many in a test.
+**Test.** A gateway makes one capsule for each start or day, so unchanged programs cannot make that many in a test. `the_capsules_that_await_a_rewrap_take_no_more_memory_as_they_grow_more`, in `crates/sync`, counts the entries of one list instead. It is expected to panic.

@@ -6,6 +6,10 @@
 
 **Cause.** Each read has its own window, and any number may run.
 
-**Not fixed.** Reads need one budget, for which they wait.
+**Partly fixed.** Only 48 reads work well ahead. Any more fetch and unpack one slice at a time, until a place comes free. With 800 clients a debug build peaked at 732 MiB, where 150 used to pass 512.
 
-**Test.** Its script in `testing/known/bugs`. It is heavy, so CI does not play it.
+**Why reads do not wait.** A stalled read holds at least one slice, so a bound needs a limit on their number. To wait for a place would hang a program that reads many pipes in step, as `sort -m` does. To refuse would break scripts that work today. A whole fix has a stalled read give its bytes back, and fetch them again.
+
+**Cost.** A read beyond the 48th gets about 192 KiB in each round trip, even if the others are only stalled.
+
+**Test.** Its script in `testing/known/bugs` is expected to fail with `--crowd`. It is heavy, so CI does not play it.

@@ -12,3 +12,9 @@
 The list of six then looks as if it could spare one, and has three sure archives where it needs four.
 
 **Test.** Its script, which is expected to fail.
+
+**Why the next try was not built.** This is by reading, and no code was tried.
+
+- After the death it is too late. One sure archive of three makes a read certain, so the old list cannot be retired without the dead one, which could come back and answer alone.
+- Before the death, the list of five is no good while the spare is off. Two restarts leave two sure and four steady, where it needs three or five. That is pool2. Nobody can prove that the spare has never run.
+- So only the list of the four that run will do. But a vote names a list by a roster's heads, and there is such a roster only if the spare was admitted last. A vote that left archives out could not be checked by earlier builds, which could then follow no later list. That needs a new version of the protocol.

@@ -6,6 +6,10 @@
 
 **Cause.** gauge8's fix rests on all three of a list having to vote. But `Voters::of` asks for two, and those still counted the dead one as in reach. So `is_safer` had them propose the list of five. Its reads need three archives that are sure, and a newcomer could now become sure only by such a read.
 
-**Partly fixed.** gauge8's fix was undone, so only the older form is left. For that, an archive could vote for a proposal only after a fresh roll call that all who stay of a small list have answered. A small list cannot be handed over without them anyway. That would leave only a death between the proposal and the completion.
+**Fix.** gauge8's fix was undone, which left the older form. For that, `propose` now waits until the newcomers have caught up, if the new list's reads could otherwise spare none. They catch up by a read of the old list, which one death does not stop, and stay sure while both lists are live.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Also weighed.** A fresh roll call before each vote would still have left a death between the proposal and the completion.
+
+**Cost.** Such a hand-over begins a heartbeat later. If no newcomer can catch up, it waits, as it does for those that have not started.
+
+**Test.** Its script in `testing/known/settled`, which failed before.

@@ -1,6 +1,7 @@
 """Many `get` commands each read a large file into a slow pipe. Each read has a window of its own, so the laptop passes its 512 MiB.
 
-That breaks P111 and P113. Right: reads wait for one budget. With --control there are four clients.
+That breaks P111 and P113. Right: reads wait for one budget. It takes the 800 clients of --crowd.
+Without that there are 150, and with --control four.
 """
 
 # Play: 40 s, race, heavy, --crowd

@@ -8,7 +8,7 @@ Right: the proxy is asked for the bucket, and 42 MB take about 42 seconds; or `r
 --control the archive has no cold store, and the same is asked of what it fetches from the other archives.
 """
 
-# Play: 15 s, race
+# Play: 50 s, race
 
 from _bucket import *
 
