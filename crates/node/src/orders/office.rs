@@ -360,6 +360,7 @@ fn cancellations(
             taken_at_s: None,
             ran_ms: None,
             suspended_by: None,
+            backdated_by: None,
         })
     });
     let replaced = Standing::replaced_through(target, opened.collect());

@@ -47,6 +47,8 @@ pub(super) struct OpenOrder {
     #[n(4)] pub ran_ms: Option<u64>,
     /// The archive on whose word alone its time is up. It sets nothing meanwhile, but another can overrule that one.
     #[n(5)] pub suspended_by: Option<MachineId>,
+    /// The archive on whose word alone it came before it was given.
+    #[n(6)] pub backdated_by: Option<MachineId>,
 }
 
 /// Who takes an order, and under which roster.
@@ -54,7 +56,10 @@ pub(super) struct Addressee<'a> {
     pub id: MachineId,
     pub secret: &'a OrderSecret,
     pub roster: &'a Roster,
+    /// By its own clock or a courier's, in seconds since 1970.
     pub now_s: u64,
+    /// The last archive to tell the time, and that time.
+    pub told_s: Option<(MachineId, u64)>,
     /// Says whether the inbox can take files of these sizes.
     pub check_inbox: &'a dyn Fn(&[u64]) -> Result<(), Reason>,
 }
@@ -121,14 +126,20 @@ impl Standing {
         if !is_sound {
             return Err(Reason::BadValue);
         }
+        let taken_at_s = to.now_s.max(to.told_s.map_or(0, |it| it.1));
+        // Our own clock bears the archive out, unless the order's whole time lies between the two.
+        let is_one_word = instruction.until_s().is_some_and(|until_s| {
+            taken_at_s < instruction.given_at_s && taken_at_s - to.now_s >= until_s - instruction.given_at_s
+        });
         let mut next = self.clone();
         next.open.push(OpenOrder {
             id: order.id,
             instruction,
             attachment: order.attachment,
-            taken_at_s: Some(to.now_s),
+            taken_at_s: Some(taken_at_s),
             ran_ms: None,
             suspended_by: None,
+            backdated_by: to.told_s.filter(|_| is_one_word).map(|it| it.0),
         });
         next.open.sort_by_key(|it| it.id);
         next.docket.note(
@@ -230,6 +241,18 @@ impl Standing {
         for order in &mut self.open {
             let archive = by(order);
             is_news |= std::mem::replace(&mut order.suspended_by, archive) != archive;
+        }
+        is_news
+    }
+
+    /// Takes a second archive's word on when each order came, if there is one. The later time stands. Says whether that is news.
+    pub fn redate(&mut self, came_by_s: impl Fn(&OpenOrder) -> Option<u64>) -> bool {
+        let mut is_news = false;
+        for order in &mut self.open {
+            if let Some(time_s) = came_by_s(order) {
+                (order.taken_at_s, order.backdated_by) = (order.taken_at_s.max(Some(time_s)), None);
+                is_news = true;
+            }
         }
         is_news
     }

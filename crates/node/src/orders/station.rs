@@ -284,7 +284,8 @@ impl Station {
             id: self.driver.cx().signer.id(),
             secret: &self.secret,
             roster: &self.driver.roster(),
-            now_s: self.local_time().max(self.archives_time().map_or(Duration::ZERO, |it| it.1)).as_secs(),
+            now_s: self.local_time().as_secs(),
+            told_s: self.archives_time().map(|(archive, time)| (archive, time.as_secs())),
             check_inbox: &|sizes| self.inbox.check(sizes),
         })
     }
@@ -317,6 +318,7 @@ impl Station {
         if let Some((archive, time)) = self.archives_time() {
             timer.hear(archive, time);
         }
+        *is_unsaved |= standing.redate(|order| timer.second_date_s(order));
         let now = self.local_time();
         standing.weed(&self.driver.roster(), |order| timer.time_left(order, now) == Some(Duration::ZERO));
         timer.follow(standing.open());

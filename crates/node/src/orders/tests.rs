@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use blindmesh_roster::{Request, Role, Roster, Trust};
-use blindmesh_seal::{MachineKey, MeshId, OsEntropy, SealingKey, Signer};
+use blindmesh_seal::{MachineId, MachineKey, MeshId, OsEntropy, SealingKey, Signer};
 use blindmesh_store::MemDisk;
 use blindmesh_sync::orders::{Attachment, Mail, Order, OrderId, Outcome, Paper, Reason, Stage, spool};
 use blindmesh_unseal::OrderSecret;
@@ -83,11 +83,17 @@ struct Weir {
     roster: Roster,
     secret: OrderSecret,
     standing: Standing,
+    told_s: Option<(MachineId, u64)>,
 }
 
 impl Weir {
     fn new() -> Self {
-        Self { roster: roster(), secret: OrderSecret::of(&signer("weir")), standing: Standing::default() }
+        Self {
+            roster: roster(),
+            secret: OrderSecret::of(&signer("weir")),
+            standing: Standing::default(),
+            told_s: None,
+        }
     }
 
     fn act<T>(&mut self, act: impl FnOnce(&mut Standing, &Addressee) -> T) -> T {
@@ -96,6 +102,7 @@ impl Weir {
             secret: &self.secret,
             roster: &self.roster,
             now_s: 0,
+            told_s: self.told_s,
             check_inbox: &|_| Ok(()),
         };
         act(&mut self.standing, &to)
@@ -345,4 +352,29 @@ fn with_no_clock_one_archive_suspends_an_order_and_another_ends_it_even_after_a_
     assert_eq!(start_and_hear(&[right, ("third", 2_000)]), (true, false));
     assert_eq!(start_and_hear(&[fast]), (false, false));
     assert_eq!(start_and_hear(&[("third", 99_000)]), (false, true));
+}
+
+#[test]
+fn with_no_clock_it_takes_two_archives_to_date_an_order_back() {
+    let (at, slow, given_at_s) = (Duration::from_secs, key("slow").id(), 500_000);
+    // If the second agrees with the first, it was the author's clock that was fast.
+    for (second_s, left_s) in [(501_000, [8_000, 0]), (100_000, [9_000, 8_000])] {
+        let (mut weir, mut timer) = (Weir { told_s: Some((slow, 100_000)), ..Weir::new() }, Timer::default());
+        let settings = vec![Setting { key: BUDGET, value: Value::Bytes(None) }];
+        let task = Task::Set { settings, for_s: Some(9_000) };
+        weir.take(&signed(
+            "ada",
+            sealed("weir", id("ada", 1), Instruction { given_at_s, precedence: 0, task }),
+        ));
+        timer.hear(slow, at(100_000));
+        assert_eq!(timer.doubt(weir.standing.open()), Some(slow));
+        assert!(!weir.standing.redate(|it| timer.second_date_s(it)));
+        assert_eq!(timer.time_left(&weir.standing.open()[0], at(501_000)), Some(at(8_000)));
+
+        timer.hear(key("second").id(), at(second_s));
+        assert!(weir.standing.redate(|it| timer.second_date_s(it)));
+        let later_s = if second_s > given_at_s { 509_000 } else { 101_000 };
+        let left = [second_s, later_s].map(|now_s| timer.time_left(&weir.standing.open()[0], at(now_s)));
+        assert_eq!(left, left_s.map(|it| Some(at(it))));
+    }
 }

@@ -52,7 +52,14 @@ impl Timer {
     /// No one archive's word ends an order. The first of the two may have spoken before a restart.
     pub fn time_left(&self, order: &OpenOrder, clock: Duration) -> Option<Duration> {
         let second = self.last_told.filter(|it| order.suspended_by.is_some_and(|first| first != it.0));
-        self.left_at(order, clock.max(second.map_or(self.agreed, |it| it.1)))
+        let now = clock.max(second.map_or(self.agreed, |it| it.1));
+        self.left_if_taken_at(order, order.taken_at_s.filter(|_| order.backdated_by.is_none()), now)
+    }
+
+    /// The latest time at which an order can have come, by another archive than the one that has dated it back.
+    pub fn second_date_s(&self, order: &OpenOrder) -> Option<u64> {
+        let (_, time) = self.last_told.filter(|it| order.backdated_by.is_some_and(|first| first != it.0))?;
+        Some(time.saturating_sub(self.run(order)).as_secs())
     }
 
     /// The archive whose word suspends an order. That is enough only against a clock by which the order has yet to be given.
@@ -69,11 +76,14 @@ impl Timer {
         order.suspended_by.filter(|_| !is_overruled)
     }
 
-    /// The last archive to tell the time, if another is to be asked now: it alone says that an order's time is up, or is not.
+    /// The last archive to tell the time, if another is to be asked now: it alone says that an order's time is up, or is not,
+    /// or dates an order back.
     pub fn doubt(&mut self, open: &[OpenOrder]) -> Option<MachineId> {
         self.doubted_at.retain(|_, at| at.elapsed() < DOUBT_EVERY);
         let (archive, time) = self.last_told.filter(|it| !self.doubted_at.contains_key(&it.0))?;
-        open.iter().find(|it| it.suspended_by.is_some() || self.left_at(it, time) == Some(Duration::ZERO))?;
+        open.iter().find(|it| {
+            it.suspended_by.or(it.backdated_by).is_some() || self.left_at(it, time) == Some(Duration::ZERO)
+        })?;
         self.doubted_at.insert(archive, Instant::now());
         Some(archive)
     }
@@ -95,8 +105,17 @@ impl Timer {
     }
 
     fn left_at(&self, order: &OpenOrder, now: Duration) -> Option<Duration> {
+        self.left_if_taken_at(order, order.taken_at_s, now)
+    }
+
+    fn left_if_taken_at(
+        &self,
+        order: &OpenOrder,
+        taken_at_s: Option<u64>,
+        now: Duration,
+    ) -> Option<Duration> {
         // It was given before it came, whatever its author's clock said.
-        let began_s = order.instruction.given_at_s.min(order.taken_at_s.unwrap_or(u64::MAX));
+        let began_s = order.instruction.given_at_s.min(taken_at_s.unwrap_or(u64::MAX));
         let age = now.saturating_sub(Duration::from_secs(began_s)).max(self.run(order));
         Some(length(order)?.saturating_sub(age))
     }

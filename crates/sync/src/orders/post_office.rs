@@ -36,11 +36,14 @@ const LAPSED: usize = 20_000;
 pub(crate) struct PostOffice {
     bag: Mailbag,
     drawer: Drawer,
-    /// On a laptop: the orders and transcripts of admins who are out, and the orders to gateways that are. None is passed on.
+    /// On a laptop: the orders and transcripts of admins who are out, and the orders to gateways that are. Only its own
+    /// cancellations among those are passed on.
     /// On an archive too: what says that an order to such a gateway has ended.
     lapsed: Vec<Mail>,
     /// How many of those have been cancelled since the start.
     lapsed_cancellations: u64,
+    /// The archives that have been given this laptop's own. No comparison of mailbags would show that one lacks them.
+    given_lapsed: BTreeSet<ConnId>,
     /// The files of those that are this laptop's own. They may stand again, and nobody else has kept them.
     own_lapsed_files: BTreeSet<Attachment>,
     file: BagFile,
@@ -95,6 +98,10 @@ fn is_cancellation(mail: &Mail) -> bool {
     mail.order().is_some_and(|order| order.stage == Stage::Cancelled)
 }
 
+fn cancels_lapsed(cx: &Cx, mail: &Mail) -> bool {
+    is_cancellation(mail) && !Slot::of(mail).is_allowed_by(cx.roster)
+}
+
 /// What the node asks.
 impl PostOffice {
     /// Blocks.
@@ -105,6 +112,7 @@ impl PostOffice {
             drawer,
             lapsed: Vec::new(),
             lapsed_cancellations: 0,
+            given_lapsed: BTreeSet::new(),
             own_lapsed_files: BTreeSet::new(),
             file: BagFile::default(),
             posted_edition: 0,
@@ -176,21 +184,23 @@ impl PostOffice {
 
     /// Takes what this machine has signed: all of it, or none.
     pub fn post(&mut self, cx: &mut Cx, mail: &[Mail]) -> Result<(), NoRoom> {
-        let cancels_lapsed = |it: &Mail| is_cancellation(it) && !Slot::of(it).is_allowed_by(cx.roster);
-        let (aside, mail): (Vec<_>, Vec<_>) = mail.iter().cloned().partition(cancels_lapsed);
+        let slots = mail.iter().map(Slot::of).collect();
+        let (aside, mail): (Vec<_>, Vec<_>) = mail.iter().cloned().partition(|it| cancels_lapsed(cx, it));
         let mut bag = self.bag.clone();
         if mail.iter().any(|it| bag.add(cx.roster, it, || true) == Verdict::Unfit) {
             return Err(NoRoom);
         }
         self.bag = bag;
-        for cancellation in aside {
-            self.lapsed.retain(|it| Slot::of(it) != Slot::of(&cancellation));
-            self.lapsed.push(cancellation);
-            self.lapsed_cancellations += 1;
-        }
+        aside.into_iter().for_each(|it| self.set_aside(it));
         mail.iter().for_each(|it| self.drawer.account_for(&self.bag, it));
-        self.on_posted(cx, mail.iter().map(Slot::of).collect());
+        self.on_posted(cx, slots);
         Ok(())
+    }
+
+    fn set_aside(&mut self, cancellation: Mail) {
+        self.lapsed.retain(|it| Slot::of(it) != Slot::of(&cancellation));
+        self.lapsed.push(cancellation);
+        self.lapsed_cancellations += 1;
     }
 
     /// Takes what is good in a courier's file.
@@ -304,7 +314,10 @@ impl PostOffice {
             (Archive, Archive | Analyst, Post::WantMail { parts, have }) => {
                 Exchange::on_want_mail(cx, &self.bag, conn, parts, have)
             }
-            (_, Archive, Post::BagDigest(digest)) => self.exchange.on_digest(cx, conn, digest),
+            (_, Archive, Post::BagDigest(digest)) => {
+                self.give_lapsed_cancellations(cx, conn);
+                self.exchange.on_digest(cx, conn, digest)
+            }
             (_, Archive, Post::BagsDiffer(parts)) => self.exchange.on_differing(cx, &self.bag, conn, parts),
             (_, Archive, Post::MailSent(lacked)) => {
                 let lacked = self.exchange.on_mail_sent(cx, &self.bag, conn, lacked);
@@ -314,7 +327,7 @@ impl PostOffice {
                 send(cx, conn, Post::Kept(number, false))
             }
             (Archive, Analyst, Post::WantKept(number)) => {
-                _ = self.askers.insert(conn, (self.bag.edition(), number))
+                _ = self.askers.insert(conn, (self.edition(), number))
             }
             (Analyst, Archive, Post::Kept(number, is_kept)) => self.posting.on_kept(conn, number, is_kept),
             (_, Archive | Analyst, Post::HasFiles(names)) => self.files.on_offer(conn, names),
@@ -330,6 +343,38 @@ impl PostOffice {
         }
         self.advance(cx);
         Ok(())
+    }
+
+    fn give_lapsed_cancellations(&mut self, cx: &mut Cx, conn: ConnId) {
+        if cx.role != Role::Analyst || !self.given_lapsed.insert(conn) {
+            return;
+        }
+        let own =
+            Vec::from_iter(self.lapsed.iter().filter(|it| it.author() == cx.me() && is_cancellation(it)));
+        if !own.is_empty() {
+            send_mail(cx, &[conn], own);
+            // That has it save them now. And an earlier release, which turns them away, will not hold it against later mail.
+            let number = cx.next_number();
+            send(cx, conn, Post::WantKept(number));
+        }
+    }
+
+    /// An archive keeps a cancellation for a gateway that is out, since a restatement may bring that back.
+    fn take_lapsed_cancellation(&mut self, cx: &Cx, mail: &Mail) -> Verdict {
+        let is_for_a_gateway = mail
+            .order()
+            .and_then(|it| cx.roster.machine(it.gateway))
+            .is_some_and(|it| it.role == Role::Gateway);
+        if self.lapsed.iter().any(|it| Slot::of(it) == Slot::of(mail) && is_cancellation(it)) {
+            Verdict::Old
+        } else if !is_for_a_gateway || !cx.roster.is_admin(mail.author()) || self.lapsed.len() >= LAPSED {
+            Verdict::Unfit
+        } else if !mail.is_signed(cx.roster.mesh()) {
+            Verdict::Forged
+        } else {
+            self.set_aside(mail.clone());
+            Verdict::New
+        }
     }
 
     /// An archive that may have an old disk says nothing, and is asked again.
@@ -380,6 +425,9 @@ impl PostOffice {
     }
 
     fn add(&mut self, cx: &mut Cx, mail: &Mail) -> Verdict {
+        if cx.role == Role::Archive && cancels_lapsed(cx, mail) {
+            return self.take_lapsed_cancellation(cx, mail);
+        }
         let verdict = self.drawer.add_to(cx, &mut self.bag, mail);
         if verdict != Verdict::New {
             return verdict;
@@ -403,6 +451,7 @@ impl PostOffice {
     pub fn on_closed(&mut self, conn: ConnId) {
         self.askers.remove(&conn);
         self.early.remove(&conn);
+        self.given_lapsed.remove(&conn);
         self.turned_away.remove(&conn);
         self.exchange.on_closed(conn);
         self.posting.on_closed(conn);
@@ -477,7 +526,8 @@ impl PostOffice {
         self.answer_the_early(cx);
         self.canvass.advance(cx);
         self.pass_on_news(cx);
-        self.posting.advance(cx, &self.bag);
+        let set_aside = |slot| self.lapsed.iter().find(|it| Slot::of(it) == slot && is_cancellation(it));
+        self.posting.advance(cx, |slot| self.bag.get(slot).or_else(|| set_aside(slot)));
         self.want_files();
         self.files.advance(cx, self.may_fetch(cx));
         self.offer_files(cx);

@@ -211,6 +211,38 @@ fn an_archive_says_that_it_keeps_mail_only_once_its_disk_has_it() {
 }
 
 #[test]
+fn a_cancellation_for_a_removed_gateway_reaches_an_archives_disk_though_its_laptop_has_restarted() {
+    let cancelled = Order { stage: Stage::Cancelled, ..*order(1).order().unwrap() };
+    let [genuine, forged] = [ADMIN, WEIR].map(|it| Mail::sign(&signer(it), Paper::Order(cancelled.clone())));
+    let [mut laptop, mut archive] = [ADMIN, ARCHIVES[0]].map(|name| {
+        let mut it = Machine::just_started(name, &[order(1)]);
+        it.kit.roster.remove(&signer(ADMIN), vec![Trust { machine: id(WEIR), tips: [].into() }]).unwrap();
+        it.office.on_roster_changed(&mut it.kit.cx());
+        // So the file's edition is ahead of the mailbag's.
+        let earlier = Order { id: order_id(2), ..cancelled.clone() };
+        it.office.post(&mut it.kit.cx(), &[Mail::sign(&signer(ADMIN), Paper::Order(earlier))]).unwrap();
+        (0..2).for_each(|_| it.finish_jobs());
+        it
+    });
+    laptop.office.post(&mut laptop.kit.cx(), std::slice::from_ref(&genuine)).unwrap();
+    laptop.finish_jobs();
+    laptop.office = PostOffice::open(&mut laptop.kit.cx());
+    let peer = laptop.kit.peer(ARCHIVES[0]);
+    assert!(laptop.hear(peer, Post::BagDigest(0)).contains(&genuine.hash()));
+    assert!(laptop.hear(peer, Post::BagDigest(0)).is_empty());
+
+    let peer = archive.kit.peer(ADMIN);
+    let refusal = archive.office.on_post(&mut archive.kit.cx(), peer, mail_of([&forged]));
+    assert!(matches!(refusal, Err(Refusal::BadStatement)));
+    archive.hear(peer, mail_of([&genuine]));
+    archive.office.on_post(&mut archive.kit.cx(), peer, Post::WantKept(7)).unwrap();
+    assert!(posts(&mut archive.kit, peer.conn).is_empty());
+    archive.finish_jobs();
+    assert!(matches!(posts(&mut archive.kit, peer.conn)[..], [Post::Kept(7, true)]));
+    assert!(PostOffice::open(&mut archive.kit.cx()).lapsed().any(|it| it.hash() == genuine.hash()));
+}
+
+#[test]
 fn a_liar_that_tells_an_honest_digest_and_gives_nothing_keeps_no_mail_away() {
     for liar_first in [true, false] {
         let mut honest = Machine::new(ARCHIVES[1], &[order(1), description(1, docket([]))]);
