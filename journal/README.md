@@ -1138,6 +1138,20 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [lock13](bug-lock13-bundle-of-undated-logs.md) | A follower printed a bundle of undated logs again |
 | [K10](bug-K10-write-on-the-small-side.md) | Readers miss a replicated write on the small side of a split |
 | [K54](bug-K54-two-failures-under-wine.md) | Two failures under wine |
+| [K90](bug-K90-swapped-ticket.md) | Whoever swaps a ticket or a request gets the data |
+| [K33](bug-K33-backdated-removal.md) | A removed admin backdates a removal |
+| [K34](bug-K34-thiefs-archives-sign.md) | A thief's archives sign for a write |
+| [K35](bug-K35-thiefs-gateway-is-a-station.md) | A thief's gateway is read as a station |
+| [K47](bug-K47-junk-records-stay.md) | A thief's junk records stay for good |
+| [K30](bug-K30-one-archive-hides-a-removal.md) | One archive keeps a removal from a gateway |
+| [K39](bug-K39-guest-beside-slow-clocks.md) | A guest reads past its expiry beside slow clocks |
+| [K61](bug-K61-honest-file-in-a-thiefs-batch.md) | An honest file shares a thief's batch |
+| [K65](bug-K65-trust-before-and-late-data.md) | `--trust-before` refuses honest data that came late |
+| [K66](bug-K66-thief-ends-an-admins-decisions.md) | A thief ends an honest admin's decisions |
+| [K57](bug-K57-lost-restatement.md) | A lost restatement stops a gateway |
+| [K60](bug-K60-conflict-outlasts-a-write.md) | A conflict outlasts the next write |
+| [K27](bug-K27-order-under-the-floor.md) | A restored laptop's order counts as ended |
+| [K70](bug-K70-envelopes-beyond-their-room.md) | Honest envelopes beyond their room do not spread |
 | [T48](bug-T48-old-card-repeats-an-order.md) | A card that is put back carries out an order again |
 | [bank1](bug-bank1-database-unread-while-it-waits.md) | A database was not read while its snapshot waited |
 | [bank2](bug-bank2-latest-values-listed-at-each-commit.md) | A long table of latest values is listed at each commit |

@@ -1,6 +1,6 @@
 # T12: an archive that has missed a removal serves the removed laptop
 
-**Who found it.** Its first finder is not recorded. A model that listed the recorded limits of `3246982c` found a part still open.
+**Who found it.** A model that tested an earlier release; no surviving report says which. A model that listed the recorded limits of `3246982c` found a part still open.
 
 **How it showed.** An archive was off while a laptop was removed and the old seals were erased. Until it had reached another archive, it
 gave that laptop its seals.
@@ -30,4 +30,4 @@ one, read nothing.
 **Attacked again.** A mesh of four was rebuilt from one archive that had restarted, and all was read again. Until then a read said that no archive "has an undamaged copy", which could make an operator give up on a sound disk. It now says that none gives one out with its key.
 The proof for a mesh of three stands: any message that would tell the two histories apart has to come from one of the two that cannot be reached.
 
-**Later.** Fixed with the lists: such an archive now gives out no key. The price is that it gives none if the other two are dead, either, except to an admin, who could force those out anyway. See [lists.md](lists.md). Its script is now an ordinary test, in `testing/known/settled/`.
+**Later.** Fixed with the lists: such an archive now gives out no key. The price is that it gives none if the other two are dead, either, except to an admin, who could force those out anyway. See [lists.md](lists.md). The closed case is an ordinary test, in `testing/known/settled/`. The admin's case is still open, and `T12` in `testing/known/bugs` shows it: to refuse admins too made a read after the loss of two archives fail.

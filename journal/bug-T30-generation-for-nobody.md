@@ -9,4 +9,4 @@ honest one, which matters once every laptop that has that key is lost. Nothing i
 From then on only the recovery seal opens that backlog. It is on the gateway alone while `recover keys` runs, and the phrase is never stored (P72), so the phrase is needed again when it comes.
 Archives that refused to sign for it would leave it just as closed, with one copy.
 
-**Later.** This is now in the threat model, as the safe default. See [lists.md](lists.md). Its script is now an ordinary test, in `testing/known/settled/`.
+**Test.** `T30` in `testing/known/bugs`, which is expected to fail.

@@ -349,6 +349,25 @@ fn a_thiefs_envelopes_take_bounded_room_and_neither_erase_earlier_ones_nor_keep_
     assert_eq!(digests.len(), 1);
 }
 
+/// The known issue K70.
+#[test]
+#[should_panic(expected = "honest envelopes do not spread")]
+fn every_envelope_that_an_honest_admin_has_granted_spreads() {
+    let (mut roster, admin, mut granted) = (Kit::new(ARCHIVES[0]).roster, signer(ADMIN), Vec::new());
+    let laptops = Vec::from_iter((0..120).map(|number| request(&format!("laptop-{number}"), Role::Analyst)));
+    laptops.chunks(10).for_each(|some| roster.admit(&admin, some, false).map(drop).unwrap());
+    let analysts = Vec::from_iter(roster.members().filter(|it| it.role == Role::Analyst).map(|it| it.id));
+    for number in 0..220 {
+        let generation = roster.mint(&admin, sealing_key(&format!("key {number}"))).unwrap().id();
+        granted.extend(analysts.iter().map(|&recipient| {
+            let subject = Subject::Envelope { recipient };
+            Note::sign(&admin, roster.heads(), generation, subject, &vec![0; subject.payload_len()]).unwrap()
+        }));
+    }
+    let left_out = granted.len() - room::those_that_fit(&roster, granted.iter().collect()).len();
+    assert!(left_out == 0, "{left_out} honest envelopes do not spread");
+}
+
 #[test]
 fn envelopes_that_name_a_thousand_heads_are_all_pulled_in_messages_that_fit_a_frame() {
     let mut roster = Kit::new(ARCHIVES[0]).roster;
