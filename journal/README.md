@@ -916,6 +916,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [left25](bug-left25-restored-founder-makes-a-second-mesh.md) | A restored founder makes a second mesh |
 | [left26](bug-left26-lost-log-is-not-saved-again.md) | A watched log that every archive lost is not saved again |
 | [left27](bug-left27-corrected-log-is-listed-twice.md) | A log with one corrected row is listed twice |
+| [left28](bug-left28-orphan-of-a-missing-file-is-forgotten.md) | An orphan whose file was leaving the folder was told of only once |
+| [left29](bug-left29-sync-blames-the-budget.md) | A `sync` blamed a budget that there was not |
 | [loss1](bug-loss1-held-orphan.md) | `--watch-delete` deleted an orphan that had been held |
 | [loss2](bug-loss2-orphan-left-before-the-sync.md) | `sync` exited 0 beside an orphan that had left before it began |
 | [loss3](bug-loss3-database-parted-from-its-wal.md) | A restart took commits from a database that had left its `-wal` |
@@ -1199,3 +1201,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [sluice6](bug-sluice6-forced-retirement-of-a-replacement.md) | `--not-stolen --force` trusts nothing of an honest replacement |
 | [spec8](bug-spec8-cold-store-ignores-the-proxy.md) | The cold store ignores the proxy and the rate limit |
 | [pool5](bug-pool5-bad-sector-under-the-shelf.md) | A bad sector under the watcher's index is read again at every look |
+| [brook1](bug-brook1-days-readings-pass-for-state.md) | A day's readings pass for a table of latest values |
+| [brook3](bug-brook3-merged-and-then-renamed.md) | A day that is merged and then renamed is listed twice |
+| [brook5](bug-brook5-copied-databases-swap-cursors.md) | Two databases on a copied card swap cursors |
+| [brook6](bug-brook6-new-database-takes-anothers-cursor.md) | A new database takes another's cursor |
+| [brook7](bug-brook7-false-alert-for-a-copied-log.md) | A false alert for rows that a copy has |

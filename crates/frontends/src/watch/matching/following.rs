@@ -116,7 +116,8 @@ impl Matcher {
             || cursor.has_grown && !cursor.is_gone && scan.presence.is_in_sight(scan.folder, name);
         // Two gauges' tables can have the same dated rows, and nothing is copied from a file that has gone.
         let was_seen_gone = cursor.is_gone && cursor.name.is_some() && !cursor.has_grown;
-        (cursor.may_recur() || was_seen_gone) && !cursor.fits_any_log() && !has_other_signs
+        cursor.was_put_aside
+            || (cursor.may_recur() || was_seen_gone) && !cursor.fits_any_log() && !has_other_signs
     }
 
     /// The move to make now. If that is of the file's forerunner, the next look finds the file's own.
@@ -139,14 +140,18 @@ impl Matcher {
     fn candidates<'a>(&self, scan: &'a Scan, stranger: &Stranger) -> Vec<(u64, &'a Cursor)> {
         let (stamp, former) = (stranger.found.stamp, stranger.former.as_ref().map(|(number, _)| *number));
         // Its own bytes are those of its last checkpoint, which another database may have had too.
-        let has_stayed_with_its_wal = scan.sides.wals.contains(stranger.name)
+        let has_a_wal = scan.sides.wals.contains(stranger.name);
+        let has_stayed_with_its_wal = has_a_wal
             && stranger.former.as_ref().is_some_and(|(own, it)| scan.is_surely_at(*own, it, stranger.found));
         let is_candidate = |number: u64, cursor: &Cursor| {
             if scan.may_be_at(number, cursor, stranger.found) {
                 return true;
             }
+            if has_stayed_with_its_wal || has_a_wal && self.replaced.contains(&number) {
+                return false;
+            }
             // Like bytes are no reason to move a file to where it will be overwritten.
-            if has_stayed_with_its_wal || scan.options.policy.is_overwritten(stranger.name) {
+            if scan.options.policy.is_overwritten(stranger.name) {
                 return false;
             }
             if cursor.fits_any_log()
@@ -348,7 +353,11 @@ impl Scan<'_> {
         });
         let begins_alike =
             |it: &Found| it.number.and_then(|own| opening(self.cursors.get(own)?)) == opening(cursor);
-        copies.sort_by_key(|&at| Reverse((begins_alike(kept[at].1), kept[at].1.stamp.changed())));
+        // The file itself comes before any copy of it.
+        copies.sort_by_key(|&at| {
+            let it = &*kept[at].1;
+            Reverse((self.may_be_at(number, cursor, it), begins_alike(it), it.stamp.changed()))
+        });
         copies.into_iter().take(MAX_CANDIDATES).find(|&at| {
             let (name, found) = (kept[at].0, &*kept[at].1);
             let is_its_copy = |file: Source| {

@@ -250,6 +250,8 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
     [stat.changed, stat.written] = [(i64::MAX, i64::MAX), (i64::MAX, 999_999_999)];
     let fullest = Cursor {
         written_before_its_wal: Some(u64::MAX),
+        last_part_from: Some(far),
+        was_put_aside: true,
         seen_at: None,
         tables: None,
         contents: Some(crate::watch::contents::Contents::none(false)),
@@ -302,6 +304,8 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
     assert_eq!(
         *kept,
         Cursor {
+            last_part_from: None,
+            was_put_aside: false,
             written_before_its_wal: None,
             contents: None,
             repeated_lens: None,
