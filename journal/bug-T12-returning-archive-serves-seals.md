@@ -1,6 +1,6 @@
 # T12: an archive that has missed a removal serves the removed laptop
 
-**Who found it.** A model that tested an earlier release; no surviving report says which. A model that listed the recorded limits of `3246982c` found a part still open.
+**Who found it.** Its first finder is not recorded, in the reports or in the history. A model that listed the recorded limits of `3246982c` found a part still open.
 
 **How it showed.** An archive was off while a laptop was removed and the old seals were erased. Until it had reached another archive, it
 gave that laptop its seals.
