@@ -1206,3 +1206,10 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [brook5](bug-brook5-copied-databases-swap-cursors.md) | Two databases on a copied card swap cursors |
 | [brook6](bug-brook6-new-database-takes-anothers-cursor.md) | A new database takes another's cursor |
 | [brook7](bug-brook7-false-alert-for-a-copied-log.md) | A false alert for rows that a copy has |
+| [brook11](bug-brook11-row-in-two-gzip-members.md) | A follower splits a row between two gzip members |
+| [brook13](bug-brook13-follower-repeats-an-images-rows.md) | A follower repeats an image's unsent rows |
+| [brook2](bug-brook2-short-log-stands-for-a-whole-day.md) | A short log stands for a whole compressed day |
+| [brook4](bug-brook4-follower-repeats-the-year.md) | A follower repeats the year at a merge by way of a new file |
+| [brook8](bug-brook8-odd-name-loses-the-seam.md) | A listing beside an odd name misses a moved file |
+| [brook9](bug-brook9-odd-name-hides-former-names.md) | An odd name hides the versions of renamed names |
+| [fleet1](bug-fleet1-one-object-comes-late.md) | An archive went without one object for nine minutes |

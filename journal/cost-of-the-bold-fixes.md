@@ -90,3 +90,26 @@ The median read was higher in two runs after the fixes than in any run before, a
 A busy host disturbed the first and third runs before the fixes, which may flatter the later commit.
 
 `churn` was not run on this commit, no read was by name, and no fix was measured by itself.
+
+## The last measurement of `churn`: commit `f25d6a48`
+
+Commit `3246982c` (before) and commit `f25d6a48` (after) took turns in the same way. In every run five promises held, two were untested and none was broken. In the later commit, an archive's threads share one heap.
+
+| Figure | Before | After |
+|---|---|---|
+| Longest wait for three copies, s | 40.0, 40.4, 41.4 | 39.7, 37.1, 37.1 |
+| Time until the mesh converged, s | 107.9, 106.2, 108.5 | 105.9, 105.7, 105.8 |
+| p99 wait, s | 26.7, 26.7, 27.5 | 26.4, 26.8, 27.0 |
+| p99 over floor | 1.132, 1.145, 1.164 | 1.118, 1.134, 1.138 |
+| Link bytes | 1.165, 1.168, 1.173 | 1.187, 1.166, 1.179 |
+| Reads; refused | 769; 0 each time | 769; 0 each time |
+| Median read, ms | 549, 531, 641 | 509, 453, 541 |
+| p99 read, s | 14.6, 7.2, 7.4 | 9.9, 11.4, 9.6 |
+| Slowest read, s | 44.3, 21.3, 32.8 | 20.6, 39.1, 19.4 |
+| Processor time for a copy, ms | 3.17, 3.12, 3.11 | 3.34, 3.24, 3.19 |
+| Peak memory of a gateway, MiB | 20.0, 20.0, 20.0 | 22.2, 22.4, 21.9 |
+| Peak memory of an archive, MiB | 67.5, 68.0, 73.4 | 63.6, 67.4, 65.0 |
+| Peak memory of an analyst, MiB | 83.0, 85.5, 87.3 | 93.4, 92.2, 93.1 |
+| Time the virtual processors waited for their host, s | 132, 14, 12 | 148, 25, 193 |
+
+The drain is no slower, and the ranges of the reads overlap. A copy costs about 4% more processor time, and gateways and analysts take about a tenth more memory.
