@@ -916,6 +916,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [left25](bug-left25-restored-founder-makes-a-second-mesh.md) | A restored founder makes a second mesh |
 | [left26](bug-left26-lost-log-is-not-saved-again.md) | A watched log that every archive lost is not saved again |
 | [left27](bug-left27-corrected-log-is-listed-twice.md) | A log with one corrected row is listed twice |
+| [well1](bug-well1-courier-never-mends-a-watched-file.md) | A courier never mends a watched file whose base is lost |
+| [well2](bug-well2-dark-archive-hides-a-last-copy.md) | One dark archive keeps a laptop from sending its last copy |
 | [left28](bug-left28-orphan-of-a-missing-file-is-forgotten.md) | An orphan whose file was leaving the folder was told of only once |
 | [left29](bug-left29-sync-blames-the-budget.md) | A `sync` blamed a budget that there was not |
 | [loss1](bug-loss1-held-orphan.md) | `--watch-delete` deleted an orphan that had been held |

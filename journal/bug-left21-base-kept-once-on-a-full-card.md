@@ -10,6 +10,7 @@
 
 **Cost.** A sixteenth of the base's size, and one reading of it.
 
-**Not fixed.** Parity mends four sectors in a row in each 256 KiB. Wider damage still costs the deltas. Outlasting any damage takes as much room again as the base has, so the only other choice is to refuse the save, which was loss9.
+**Why the rest has no fix.** Parity mends four sectors in a row in each 256 KiB, and wider damage still costs the deltas. To outlast the loss of any stretch of the base, the card must hold as many bytes again elsewhere, since the base is ciphertext and does not pack.
+This case is the one in which it has no such room. More parity would only move the bound. The other choice is to refuse the save, which was loss9: that loses the later files for certain, where this loses them only if the card rots before it is sent.
 
 **Tests.** Its script in `testing/known/settled` has one bad sector. The one in `bugs` has sixteen, and is expected to fail.

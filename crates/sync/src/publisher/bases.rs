@@ -162,6 +162,8 @@ impl Publisher {
             Vec::from_iter(bases.iter().copied().filter(|&base| lacking.contains(&self.in_log(base))));
         let deltas = self.flights.owed.deltas().filter(|&it| was_released(it)).collect();
         self.conclude(cx, &bases, &deltas, &lacking, are_lost);
+        // Lost or not, nothing more is to rest on it, and a watched file goes whole.
+        lacking.iter().for_each(|&base| self.note_gone(base));
         cx.commit_soon();
         lacking
     }
@@ -215,7 +217,7 @@ impl Publisher {
         self.flights.owed.on_bases_shown(&shown, deltas);
         for &base in lacking.iter().filter(|_| is_final) {
             self.flights.owed.on_base_lost(base);
-            self.flights.outboxes().at(base).inspect(|outbox| outbox.note_gone(base..base + 1));
+            self.note_gone(base);
         }
         self.flights.keep_owed(cx);
         self.flights.tell_of_deltas(cx);
@@ -237,6 +239,10 @@ impl Publisher {
             let in_log = needed.into_iter().map(|it| self.in_log(it.start)..self.in_log(it.end - 1) + 1);
             cx.store.writable(WRITES).keep_longest(in_log.collect());
         }
+    }
+
+    fn note_gone(&self, base: u64) {
+        self.flights.outboxes().at(base).inspect(|outbox| outbox.note_gone(base..base + 1));
     }
 
     fn in_log(&self, position: u64) -> u64 {

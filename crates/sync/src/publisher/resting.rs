@@ -26,6 +26,8 @@ pub(super) struct RestingDeltas {
     waiting: VecDeque<Waiting>,
     /// The positions of the logs that the last welcome called gone, while this machine may yet send them again.
     called_gone: Option<RangeSet<u64>>,
+    /// Since when each visit offers our copies unasked, by the engine's counter.
+    pub offers_since: Option<u64>,
 }
 
 struct Waiting {
@@ -139,6 +141,11 @@ impl Publisher {
     /// Whether the archives have lost something that this machine may yet send again.
     pub fn has_losses_to_mend(&self) -> bool {
         !self.flights.resting.mending().is_empty()
+    }
+
+    /// Has each visit offer this machine's copies, as a gateway's does. Says since which point of the engine's counter.
+    pub fn offer_copies(&mut self, cx: &mut Cx) -> u64 {
+        *self.flights.resting.offers_since.get_or_insert_with(|| cx.next_number())
     }
 
     /// Whether a visit has been welcomed since this point of the engine's counter, and its archive wants no more of us.
