@@ -111,6 +111,25 @@ fn only_the_removal_of_its_author_puts_off_the_end_of_a_rewraps_grace_period() {
     }
 }
 
+/// The known issue K44. No real mesh makes enough capsules in a test, so this counts the entries of the list in memory.
+#[test]
+#[should_panic(expected = "are listed in memory")]
+fn the_capsules_that_await_a_rewrap_take_no_more_memory_as_they_grow_more() {
+    let mut in_memory = [1, 2].map(|pages| pages * crate::limits::QUERY_DUE_CAPSULES);
+    for count in &mut in_memory {
+        let (mut kit, ..) = after_a_removal();
+        for first in 1..=*count as u64 {
+            let seed = *blake3::hash(&first.to_le_bytes()).as_bytes();
+            Sample::from_seed(GATEWAYS[0], first, 10, seed).put(&mut kit.store);
+        }
+        let mut keys = restart(&mut kit);
+        survey(&mut kit, &mut keys);
+        assert_eq!(keys.access(&mut kit.cx(), &Claims::default()).to_rewrap, *count as u64 + 1);
+        *count = keys.retirement.due_in_memory();
+    }
+    assert!(in_memory[1] <= in_memory[0], "{in_memory:?} capsules are listed in memory");
+}
+
 #[test]
 fn short_runs_add_up_to_a_grace_period() {
     let (mut kit, mut keys, capsule) = after_a_removal();
@@ -347,6 +366,25 @@ fn a_thiefs_envelopes_take_bounded_room_and_neither_erase_earlier_ones_nor_keep_
         flood.reverse();
     }
     assert_eq!(digests.len(), 1);
+}
+
+/// The known issue K70.
+#[test]
+#[should_panic(expected = "honest envelopes do not spread")]
+fn every_envelope_that_an_honest_admin_has_granted_spreads() {
+    let (mut roster, admin, mut granted) = (Kit::new(ARCHIVES[0]).roster, signer(ADMIN), Vec::new());
+    let laptops = Vec::from_iter((0..120).map(|number| request(&format!("laptop-{number}"), Role::Analyst)));
+    laptops.chunks(10).for_each(|some| roster.admit(&admin, some, false).map(drop).unwrap());
+    let analysts = Vec::from_iter(roster.members().filter(|it| it.role == Role::Analyst).map(|it| it.id));
+    for number in 0..220 {
+        let generation = roster.mint(&admin, sealing_key(&format!("key {number}"))).unwrap().id();
+        granted.extend(analysts.iter().map(|&recipient| {
+            let subject = Subject::Envelope { recipient };
+            Note::sign(&admin, roster.heads(), generation, subject, &vec![0; subject.payload_len()]).unwrap()
+        }));
+    }
+    let left_out = granted.len() - room::those_that_fit(&roster, granted.iter().collect()).len();
+    assert!(left_out == 0, "{left_out} honest envelopes do not spread");
 }
 
 #[test]
