@@ -1192,3 +1192,5 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [brook5](bug-brook5-copied-databases-swap-cursors.md) | Two databases on a copied card swap cursors |
 | [brook6](bug-brook6-new-database-takes-anothers-cursor.md) | A new database takes another's cursor |
 | [brook7](bug-brook7-false-alert-for-a-copied-log.md) | A false alert for rows that a copy has |
+| [brook10](bug-brook10-dry-day-passes-for-a-move.md) | One gauge's dry day passes for another's, moved |
+| [brook12](bug-brook12-half-row-that-grows.md) | Half a row loses its warning as it grows |
