@@ -6,6 +6,8 @@
 
 **Cause.** Saving the first half sets `ends_open`, and is no growth. So `is_written_whole` in `watch/tracker/cutting.rs` is true from then on, and `is_torn` false.
 
-**Fix.** A file whose last part ended in half a row is judged again when it is added to. The finder proposed that a torn piece should not set `ends_open`. But a file of state whose last line is short would then wait to be finished, and warn, at each version.
+**Not fixed, though a fix is known.** In `Tracker::cut`, let `is_torn` ignore `is_written_whole` if the piece follows a part whose mark says that it ends in half a row. That passed the script and the tests of records. It came too late to be attacked, so it was taken out again.
 
-**Test.** Its script in `testing/known/settled`.
+The finder proposed that a torn piece should not set `ends_open`. But a file of state whose last line is short would then wait to be finished, and warn, at each version.
+
+**Test.** Its script in `testing/known/bugs`.

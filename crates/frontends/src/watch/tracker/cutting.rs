@@ -216,12 +216,10 @@ impl Tracker {
             .then(|| Stretch::of(&file, len - zeros, (left - zeros).min(SAMPLE_BYTES)))
             .transpose()?;
         let (used, ends_open) = (shape.used, is_rows && *tail == Tail::Overwritten);
-        let was_torn = from.len > 0
-            && Marks { before: 0, after: cursor.mark, follows_unmarked: false }.ends_in_half_a_row();
         let is_torn = is_rows
             && !ends_a_line
             && end == Some(len)
-            && (was_torn || !uncut.is_written_whole())
+            && !uncut.is_written_whole()
             && shape.ends_in_half_a_row(&file)?;
         let is_unended = is_rows && left > 0 && uncut.must_be_finished_from(len - left)?;
         self.cursors.update(number, |cursor| {

@@ -1,6 +1,9 @@
-"""A log that was first seen with its rows ends in half a row, and reads warn. The logger then adds three more bytes of that row.
+"""A log that was first seen with its rows ends in half a row, and reads rightly warn. The logger then adds three more bytes of that row.
+It still ends in half a row, `9.` for 9.79, and now nothing warns.
 
-Right: reads still warn. With --control a look has seen the log gain a whole row.
+That breaks P59 and WATCHING.md's "reads warn if it is shorter than the rows before it". The cause is `is_written_whole` in
+frontends/src/watch/tracker/cutting.rs. Saving the first half sets `ends_open`, and is no growth, so the log passes for a file that is
+written whole, and `is_torn` is false. Right: it still warns, as it does if a look has seen the log gain a whole row (--control).
 """
 
 # Play: 20 s, steady
