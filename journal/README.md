@@ -1215,3 +1215,5 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [brook8](bug-brook8-odd-name-loses-the-seam.md) | A listing beside an odd name misses a moved file |
 | [brook9](bug-brook9-odd-name-hides-former-names.md) | An odd name hides the versions of renamed names |
 | [fleet1](bug-fleet1-one-object-comes-late.md) | An archive went without one object for nine minutes |
+| [brook10](bug-brook10-dry-day-passes-for-a-move.md) | One gauge's dry day passes for another's, moved |
+| [brook12](bug-brook12-half-row-that-grows.md) | Half a row loses its warning as it grows |
