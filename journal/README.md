@@ -1217,3 +1217,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [fleet1](bug-fleet1-one-object-comes-late.md) | An archive went without one object for nine minutes |
 | [brook10](bug-brook10-dry-day-passes-for-a-move.md) | One gauge's dry day passes for another's, moved |
 | [brook12](bug-brook12-half-row-that-grows.md) | Half a row loses its warning as it grows |
+| [brook15](bug-brook15-edited-while-it-waits.md) | A log that is edited while it waits is listed twice |
+| [brook16](bug-brook16-copied-database-with-a-reader.md) | A database that is put away by copying is listed twice |
+| [brook17](bug-brook17-next-log-is-lost-meanwhile.md) | The next log is lost while the last one's copy is packed |
+| [brook18](bug-brook18-merge-that-is-copied-back.md) | A merge that is copied back is listed twice |

@@ -10,10 +10,12 @@ use blindmesh_seal::{Displaces, ending_start};
 use super::departures::COPYING;
 use super::{Matcher, Scan, Stranger};
 use crate::watch::cursors::{Cursor, LONG_BYTES, Merge, Origin, hash_name};
+use crate::watch::database::has_a_commit;
 use crate::watch::files::Stamp;
 use crate::watch::found::Found;
 use crate::watch::landmarks::{Landmarks, Likeness};
 use crate::watch::records::{SAMPLE_BYTES, unrotated};
+use crate::watch::sides::Sides;
 use crate::watch::source::Source;
 
 /// How many files one is compared with.
@@ -143,11 +145,16 @@ impl Matcher {
         let has_a_wal = scan.sides.wals.contains(stranger.name);
         let has_stayed_with_its_wal = has_a_wal
             && stranger.former.as_ref().is_some_and(|(own, it)| scan.is_surely_at(*own, it, stranger.found));
+        // One who only reads it leaves an empty log.
+        let has_commits = || {
+            let wal = Sides::beside(scan.folder.place(stranger.name)).wal();
+            wal.and_then(|it| it.map_or(Ok(false), has_a_commit)).unwrap_or(true)
+        };
         let is_candidate = |number: u64, cursor: &Cursor| {
             if scan.may_be_at(number, cursor, stranger.found) {
                 return true;
             }
-            if has_stayed_with_its_wal || has_a_wal && self.replaced.contains(&number) {
+            if has_stayed_with_its_wal || has_a_wal && self.replaced.contains(&number) && has_commits() {
                 return false;
             }
             // Like bytes are no reason to move a file to where it will be overwritten.

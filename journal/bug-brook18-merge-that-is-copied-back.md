@@ -1,0 +1,11 @@
+# brook18: a merge that is copied back is listed twice
+
+**Who found it.** A model that tested the clients.
+
+**How it showed.** After `cat year today > year.new; cp year.new year; rm year.new today`, with looks between, all 200 rows were in two files, with no warning.
+
+**Cause.** By the code, `may_be_a_copy_of` in `watch/matching/following.rs` rules out an older log that grew, and nothing then calls the two twins.
+
+**Not fixed.** A file that goes while a log has just its bytes could be called that log's twin.
+
+**Test.** Its script in `testing/known/bugs`.
