@@ -1221,3 +1221,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [brook16](bug-brook16-copied-database-with-a-reader.md) | A database that is put away by copying is listed twice |
 | [brook17](bug-brook17-next-log-is-lost-meanwhile.md) | The next log is lost while the last one's copy is packed |
 | [brook18](bug-brook18-merge-that-is-copied-back.md) | A merge that is copied back is listed twice |
+| [long1](bug-long1-eight-seeds-of-the-long-run.md) | Eight seeds of the loggers' model fail |
