@@ -918,6 +918,10 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [left27](bug-left27-corrected-log-is-listed-twice.md) | A log with one corrected row is listed twice |
 | [well1](bug-well1-courier-never-mends-a-watched-file.md) | A courier never mends a watched file whose base is lost |
 | [well2](bug-well2-dark-archive-hides-a-last-copy.md) | One dark archive keeps a laptop from sending its last copy |
+| [well3](bug-well3-only-a-keeper-takes-a-last-copy.md) | Under shares, only a keeper takes a last copy |
+| [well4](bug-well4-retracted-part-is-saved-again.md) | A retracted part is saved again |
+| [well5](bug-well5-follower-repeats-a-log-that-is-saved-again.md) | A follower repeats a log that is saved again |
+| [well6](bug-well6-compressed-log-is-not-saved-again.md) | A compressed log is not saved again |
 | [left28](bug-left28-orphan-of-a-missing-file-is-forgotten.md) | An orphan whose file was leaving the folder was told of only once |
 | [left29](bug-left29-sync-blames-the-budget.md) | A `sync` blamed a budget that there was not |
 | [loss1](bug-loss1-held-orphan.md) | `--watch-delete` deleted an orphan that had been held |

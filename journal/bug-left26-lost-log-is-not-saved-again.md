@@ -25,5 +25,6 @@ One archive that lies could then have a whole folder sent at each visit, so it n
 **Cost of that.** An optional field of the ledger. A gateway whose archives already report an old loss sends the files that surround it once, after its upgrade.
 
 **Not fixed.** A second loss, of something saved after the first was told, still waits for a `write-off`. To tell it from a lie, the gateway would need the signed word of several archives.
+So does any loss once the roster has a retraction ([well4](bug-well4-retracted-part-is-saved-again.md)). See also [well5](bug-well5-follower-repeats-a-log-that-is-saved-again.md) and [well6](bug-well6-compressed-log-is-not-saved-again.md).
 
 **Tests.** Three scripts in `testing/known/settled`. The one in `bugs` has the second loss, and is expected to fail.

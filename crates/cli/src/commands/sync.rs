@@ -17,7 +17,7 @@ const GRACE: Duration = Duration::from_secs(5);
 /// The longest that the backlog waits for a look, so as to leave in one visit with what that finds.
 const SLOW_LOOK: Duration = Duration::from_millis(1500);
 pub const FORGOTTEN: &str = "every archive has lost some data of this machine's, as when all are put back from backups: put those \
-                         files again, unless they are still in a watched folder, and then run `blindmesh write-off` here";
+                         files again, and then run `blindmesh write-off` here, which sends again those that are in a watched folder";
 
 #[derive(clap::Args, Default, Serialize, Deserialize)]
 pub struct Args {

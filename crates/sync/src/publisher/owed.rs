@@ -89,7 +89,7 @@ impl Owed {
             chains.runs_at(positions).into_iter().for_each(|run| now.add(run, 0));
         }
         accounts.iter().filter(|it| !saved.landed.contains(&it.id())).for_each(|it| now.add(run_of(it), 0));
-        now.have_losses_saved_again(ranges, lineage);
+        now.have_losses_saved_again(cx.roster, ranges, lineage);
         Self { now, saved, has_changed: true, fresh: RangeSet::new() }
     }
 
@@ -98,7 +98,7 @@ impl Owed {
         if !std::mem::take(&mut self.has_changed) {
             return;
         }
-        self.now.have_losses_saved_again(ranges, lineage);
+        self.now.have_losses_saved_again(cx.roster, ranges, lineage);
         let (mut recovered, chains) = (self.saved.clone(), Chains::of(ranges, &self.saved));
         let unsaved = self.saved.landed_since(ranges, lineage).into_iter();
         unsaved.flat_map(|positions| chains.runs_at(positions)).for_each(|run| recovered.add(run, 0));

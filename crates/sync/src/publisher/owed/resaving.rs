@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use blindmesh_roster::Roster;
 use blindmesh_seal::Priority;
 
 use super::Ledger;
@@ -12,7 +13,12 @@ use crate::publisher::lineage::Lineage;
 use crate::publisher::ranges::SendRanges;
 
 impl Ledger {
-    pub(super) fn have_losses_saved_again(&mut self, ranges: &SendRanges, lineage: &Lineage) {
+    pub(super) fn have_losses_saved_again(
+        &mut self,
+        roster: &Roster,
+        ranges: &SendRanges,
+        lineage: &Lineage,
+    ) {
         let mut ends = Vec::new();
         for log in Priority::ALL.into_iter().filter(|&log| !ranges.of(log).is_empty()) {
             let (shifted, outbox) = (lineage.outbox(log), lineage.outbox(log).unshifted());
@@ -26,6 +32,8 @@ impl Ledger {
             let noted = self.ends_at_first_loss.iter().copied().find(|it| (start..=end).contains(it));
             let limit = noted.unwrap_or(end);
             let mut told = [own(&self.gone, limit), own(&self.forgotten, limit)].concat();
+            // A retraction names no position, so the lost part may be one that is meant to stay hidden.
+            told.retain(|_| roster.retracted().next().is_none());
             let mut lost = own(&self.written_off, end);
             told.retain(|it| !lost.iter().any(|known| known.start <= it.start && it.end <= known.end));
             ends.extend(noted.or((!told.is_empty()).then_some(end)));
