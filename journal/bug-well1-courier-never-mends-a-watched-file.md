@@ -6,7 +6,7 @@
 
 **Cause.** `Publisher::take_base_answer` took no answer as final, so the gateway went on making deltas from the lost base.
 
-**Fix.** With every archive heard, that of [ford6](bug-ford6-courier-tells-of-no-lost-base.md) gives the base up. With one dark, its deltas stay unconfirmed, but nothing more is built on it, and a watched file goes whole.
+**Fix.** The same model then found it beside a dead archive, as well7. With every archive heard, that of [ford6](bug-ford6-courier-tells-of-no-lost-base.md) gives the base up. With one dark, its deltas stay unconfirmed, but nothing more is built on it, and a watched file goes whole.
 
 **Cost.** One whole file, if the base was only out of reach.
 
