@@ -6,7 +6,7 @@
 
 **Cause.** Each read has its own window, and any number may run.
 
-**Partly fixed.** Only 48 reads work well ahead. Any more fetch and unpack one slice at a time, until a place comes free. With 800 clients a debug build peaked at 732 MiB, where 150 used to pass 512.
+**Partly fixed.** Only 48 reads work well ahead. Any more fetch and unpack one slice at a time, until a place comes free. In a debug build, 150 clients used to pass 512 MiB, and now take 376. With 800 it peaked at 732.
 
 **Why reads do not wait.** A stalled read holds at least one slice, so a bound needs a limit on their number. To wait for a place would hang a program that reads many pipes in step, as `sort -m` does. To refuse would break scripts that work today. A whole fix has a stalled read give its bytes back, and fetch them again.
 
