@@ -916,6 +916,10 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [left25](bug-left25-restored-founder-makes-a-second-mesh.md) | A restored founder makes a second mesh |
 | [left26](bug-left26-lost-log-is-not-saved-again.md) | A watched log that every archive lost is not saved again |
 | [left27](bug-left27-corrected-log-is-listed-twice.md) | A log with one corrected row is listed twice |
+| [well1](bug-well1-courier-never-mends-a-watched-file.md) | A courier never mends a watched file whose base is lost |
+| [well2](bug-well2-dark-archive-hides-a-last-copy.md) | One dark archive keeps a laptop from sending its last copy |
+| [left28](bug-left28-orphan-of-a-missing-file-is-forgotten.md) | An orphan whose file was leaving the folder was told of only once |
+| [left29](bug-left29-sync-blames-the-budget.md) | A `sync` blamed a budget that there was not |
 | [loss1](bug-loss1-held-orphan.md) | `--watch-delete` deleted an orphan that had been held |
 | [loss2](bug-loss2-orphan-left-before-the-sync.md) | `sync` exited 0 beside an orphan that had left before it began |
 | [loss3](bug-loss3-database-parted-from-its-wal.md) | A restart took commits from a database that had left its `-wal` |
@@ -1138,6 +1142,20 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [lock13](bug-lock13-bundle-of-undated-logs.md) | A follower printed a bundle of undated logs again |
 | [K10](bug-K10-write-on-the-small-side.md) | Readers miss a replicated write on the small side of a split |
 | [K54](bug-K54-two-failures-under-wine.md) | Two failures under wine |
+| [K90](bug-K90-swapped-ticket.md) | Whoever swaps a ticket or a request gets the data |
+| [K33](bug-K33-backdated-removal.md) | A removed admin backdates a removal |
+| [K34](bug-K34-thiefs-archives-sign.md) | A thief's archives sign for a write |
+| [K35](bug-K35-thiefs-gateway-is-a-station.md) | A thief's gateway is read as a station |
+| [K47](bug-K47-junk-records-stay.md) | A thief's junk records stay for good |
+| [K30](bug-K30-one-archive-hides-a-removal.md) | One archive keeps a removal from a gateway |
+| [K39](bug-K39-guest-beside-slow-clocks.md) | A guest reads past its expiry beside slow clocks |
+| [K61](bug-K61-honest-file-in-a-thiefs-batch.md) | An honest file shares a thief's batch |
+| [K65](bug-K65-trust-before-and-late-data.md) | `--trust-before` refuses honest data that came late |
+| [K66](bug-K66-thief-ends-an-admins-decisions.md) | A thief ends an honest admin's decisions |
+| [K57](bug-K57-lost-restatement.md) | A lost restatement stops a gateway |
+| [K60](bug-K60-conflict-outlasts-a-write.md) | A conflict outlasts the next write |
+| [K27](bug-K27-order-under-the-floor.md) | A restored laptop's order counts as ended |
+| [K70](bug-K70-envelopes-beyond-their-room.md) | Honest envelopes beyond their room do not spread |
 | [T48](bug-T48-old-card-repeats-an-order.md) | A card that is put back carries out an order again |
 | [bank1](bug-bank1-database-unread-while-it-waits.md) | A database was not read while its snapshot waited |
 | [bank2](bug-bank2-latest-values-listed-at-each-commit.md) | A long table of latest values is listed at each commit |
@@ -1185,3 +1203,17 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [sluice6](bug-sluice6-forced-retirement-of-a-replacement.md) | `--not-stolen --force` trusts nothing of an honest replacement |
 | [spec8](bug-spec8-cold-store-ignores-the-proxy.md) | The cold store ignores the proxy and the rate limit |
 | [pool5](bug-pool5-bad-sector-under-the-shelf.md) | A bad sector under the watcher's index is read again at every look |
+| [brook1](bug-brook1-days-readings-pass-for-state.md) | A day's readings pass for a table of latest values |
+| [brook3](bug-brook3-merged-and-then-renamed.md) | A day that is merged and then renamed is listed twice |
+| [brook5](bug-brook5-copied-databases-swap-cursors.md) | Two databases on a copied card swap cursors |
+| [brook6](bug-brook6-new-database-takes-anothers-cursor.md) | A new database takes another's cursor |
+| [brook7](bug-brook7-false-alert-for-a-copied-log.md) | A false alert for rows that a copy has |
+| [brook11](bug-brook11-row-in-two-gzip-members.md) | A follower splits a row between two gzip members |
+| [brook13](bug-brook13-follower-repeats-an-images-rows.md) | A follower repeats an image's unsent rows |
+| [brook2](bug-brook2-short-log-stands-for-a-whole-day.md) | A short log stands for a whole compressed day |
+| [brook4](bug-brook4-follower-repeats-the-year.md) | A follower repeats the year at a merge by way of a new file |
+| [brook8](bug-brook8-odd-name-loses-the-seam.md) | A listing beside an odd name misses a moved file |
+| [brook9](bug-brook9-odd-name-hides-former-names.md) | An odd name hides the versions of renamed names |
+| [fleet1](bug-fleet1-one-object-comes-late.md) | An archive went without one object for nine minutes |
+| [brook10](bug-brook10-dry-day-passes-for-a-move.md) | One gauge's dry day passes for another's, moved |
+| [brook12](bug-brook12-half-row-that-grows.md) | Half a row loses its warning as it grows |
