@@ -11,5 +11,6 @@
 Offering at every visit, as a gateway does, is simpler. But a laptop keeps no seals, so each outage of three holders could leave copies without keys on other archives.
 
 **Not fixed.** Only `sync` does so. A laptop that only runs `put --wait`, or is left running, and a gateway with `--keep all`, still wait for the dark archive to return or be removed.
+Under shares, the model that attacked this fix still saw the bug after a `sync` in 2 runs of 4. The cause may be [well3](bug-well3-only-a-keeper-takes-a-last-copy.md), and was not looked for.
 
 **Tests.** Its script in `testing/known/settled` has the `sync`. The one in `bugs` has only `put --wait`, and is expected to fail.
