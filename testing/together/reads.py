@@ -139,7 +139,10 @@ class Reads:
             said = _about(name, reply.error, names) if reply.code or name in reply.error else ""
             codes = ", ".join(doubts.get(name, []))
             answer = Answer("recover read", _read(folder / name), said, is_stale=True, aside=codes)
-            answer.is_refused = answer.data is None and name in reply.error and expected.may_refuse
+            # A warning about another file may name this one, which does not refuse it.
+            others = tuple(f"! {other} " for other in names if other != name)
+            is_told_of = any(name in line and not line.startswith(others) for line in reply.error.splitlines())
+            answer.is_refused = answer.data is None and is_told_of and expected.may_refuse
             expected.judge(answer)
             own_lines = "\n".join(line for line in said.splitlines() if name in _subjects(line, names))
             expected.judge_word(replace(answer, word=own_lines))
