@@ -1156,6 +1156,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [K60](bug-K60-conflict-outlasts-a-write.md) | A conflict outlasts the next write |
 | [K27](bug-K27-order-under-the-floor.md) | A restored laptop's order counts as ended |
 | [K70](bug-K70-envelopes-beyond-their-room.md) | Honest envelopes beyond their room do not spread |
+| [dyke1](bug-dyke1-log-compressed-during-an-upgrade.md) | A log that is compressed during an upgrade loses rows |
 | [T48](bug-T48-old-card-repeats-an-order.md) | A card that is put back carries out an order again |
 | [bank1](bug-bank1-database-unread-while-it-waits.md) | A database was not read while its snapshot waited |
 | [bank2](bug-bank2-latest-values-listed-at-each-commit.md) | A long table of latest values is listed at each commit |

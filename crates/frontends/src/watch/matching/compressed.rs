@@ -168,7 +168,7 @@ impl Matcher {
             it.landmarks.and_then(Landmarks::opening).is_none_or(|it| it.opens(&start, &mut hashes))
         }));
         logs.sort_by_key(|(_, it)| (it.was_put_aside, it.is_repeated, Reverse(it.saved.len)));
-        for (number, &Cursor { saved: from, .. }) in logs.into_iter().take(MAX_CANDIDATES) {
+        for (number, &Cursor { saved: from, landmarks, .. }) in logs.into_iter().take(MAX_CANDIDATES) {
             let (mut stream, mut unsaved) = (unpacked()?, Vec::new());
             if Fingerprint::of_stream(&mut stream, from.len)? != Some(from) {
                 continue;
@@ -180,7 +180,9 @@ impl Matcher {
             if more == MAX_UNSAVED_BYTES {
                 return Err(io::ErrorKind::OutOfMemory.into());
             }
-            if !has_another_log(scan, number, &unsaved)
+            // An earlier release's cursor has no landmarks, and no remnant can be saved without them.
+            if landmarks.is_some()
+                && !has_another_log(scan, number, &unsaved)
                 && let Some(to) = Fingerprint::of_stream(compression.unpack(copy, false)?, from.len + more)?
             {
                 let (name, copy) = (unrotated(stem).to_owned(), Bytes::Only(Scrap::of(unsaved)?));
