@@ -15,7 +15,7 @@ use object_store::{ClientConfigKey, GetOptions, MultipartId, ObjectStore, Object
 
 use crate::disk::RETRY_AFTER;
 use crate::pauses::HeedingPauses;
-use crate::{Error, Line, Options, credentials};
+use crate::{Error, Options, credentials};
 
 /// An object that is always there. A wrong endpoint, a wrong prefix and a bucket still being restored
 /// all say "not found" too, so that answer is believed only beside this one.
@@ -77,7 +77,6 @@ pub(crate) struct Unfinished {
 pub(crate) struct Bucket {
     client: AmazonS3,
     prefix: Path,
-    line: Line,
     /// Without them, every request fails before it is sent.
     pub has_keys: bool,
 }
@@ -119,7 +118,7 @@ impl Bucket {
         if !has_keys {
             builder = builder.with_credentials(credentials::none());
         }
-        Ok(Self { client: builder.build()?, prefix: location.prefix.clone(), line: line.clone(), has_keys })
+        Ok(Self { client: builder.build()?, prefix: location.prefix.clone(), has_keys })
     }
 
     pub async fn set_landmark(&self) -> Result<()> {
@@ -181,7 +180,6 @@ impl Bucket {
         let mut pieces = unless_silent(self.client.get_opts(&self.key(path), options)).await?.into_stream();
         while let Some(piece) = unless_silent(pieces.try_next()).await? {
             bytes.extend_from_slice(&piece);
-            self.line.receive(piece.len()).await;
         }
         Ok(())
     }

@@ -25,7 +25,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Line {
     /// The `HOST:PORT` of a SOCKS5 proxy. `AWS_PROXY_URL` takes its place, and `AWS_PROXY_EXCLUDES` applies to both.
     pub proxy: Option<String>,
-    /// The limit on its rate.
+    /// The limit on the rate of uploads.
     pub pace: Option<Arc<dyn Pace>>,
 }
 
@@ -36,8 +36,6 @@ pub type Turn<'a> = BoxFuture<'a, usize>;
 pub trait Pace: Debug + Send + Sync {
     /// For bytes that go to the bucket.
     fn send(&self, bytes: usize) -> Turn<'_>;
-    /// For bytes that come from it.
-    fn receive(&self, bytes: usize) -> Turn<'_>;
 }
 
 impl Line {
@@ -46,13 +44,6 @@ impl Line {
         let Some(proxy) = self.proxy.as_ref().filter(|_| given(ProxyUrl).is_none()) else { return builder };
         let excludes = given(ProxyExcludes).map_or(LINK_LOCAL.to_owned(), |it| format!("{it},{LINK_LOCAL}"));
         builder.with_proxy_url(format!("socks5h://{proxy}")).with_proxy_excludes(excludes)
-    }
-
-    /// Waits for as long as these bytes should have taken to come. TCP holds back the rest meanwhile.
-    pub(crate) async fn receive(&self, mut bytes: usize) {
-        while let Some(pace) = self.pace.as_ref().filter(|_| bytes > 0) {
-            bytes -= pace.receive(bytes).await;
-        }
     }
 }
 

@@ -141,15 +141,11 @@ impl Lane {
     }
 }
 
-/// A bucket's traffic takes turns with the connections. It is not counted, since no budget is for it.
+/// Uploads to a bucket take turns with the connections. They are not counted, since no budget is for them.
 #[cfg(feature = "full")]
 impl blindmesh_tier::Pace for Meter {
     fn send(&self, bytes: usize) -> blindmesh_tier::Turn<'_> {
         Box::pin(self.sent.take_turn(bytes))
-    }
-
-    fn receive(&self, bytes: usize) -> blindmesh_tier::Turn<'_> {
-        Box::pin(self.received.take_turn(bytes))
     }
 }
 
