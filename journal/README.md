@@ -1231,3 +1231,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [mead1](bug-mead1-death-just-after-newcomers-are-ready.md) | A death just after newcomers are ready stops confirmations |
 | [moat1](bug-moat1-slow-archive-and-stale-clock.md) | A slow archive and a stale clock end an order |
 | [moat2](bug-moat2-cancellation-is-not-copied-again.md) | A cancellation for a removed gateway is not copied again |
+| [leat1](bug-leat1-vouch-after-an-import.md) | `vouch` after an import trusts only its first batch |

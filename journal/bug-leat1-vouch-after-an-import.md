@@ -1,4 +1,4 @@
-# `vouch` after an `import` trusts only the first batch
+# leat1: `vouch` after an import trusts only its first batch
 
 **Who found it.** A model that tested the operator's tools, with random sequences of the handbook's procedures.
 
