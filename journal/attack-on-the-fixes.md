@@ -63,6 +63,20 @@ The finds were fixed quickly, each against its script, and a script shows only o
 - Undoing is a fix. It was the right one for [bank1 and bank4](bug-bank1-database-unread-while-it-waits.md), for gauge8, and for the first try at hub5.
 - Stop changing the code one attack before the end. The fixes of `ford`, `lock`, `sluice` and `bank` came last, and were attacked only briefly, or not at all. By the counts above, some of them probably have bugs.
 
+## The last attacks
+
+The last fixes were attacked for between a few minutes and half an hour each, by models that had not written them. Their finds have the ids `brook`, `well`, `mead`, `moat`, `dyke` and `leat`.
+
+| The fix of | Bred | What was done |
+|---|---|---|
+| brook5, two databases that swap cursors | brook16, a copied database that is listed twice | It was narrowed. |
+| left26, a lost log that is not saved again | well4, retracted rows that come back; well5, rows that a follower repeats | The first was narrowed. The second is open, since the old bug lost rows. |
+| pool4, reads that stop after a death | mead1, writes that are not confirmed | It is open. The old bug stopped reads in 2 of 24 random growths, and the fix in none of 60. |
+| spec8, a bucket that ignores the rate limit | mead2, reads that take minutes | That half was undone. |
+| bank7, rows behind a waiting piece | Some rows are now listed twice that were lost (brook15) | It is open. |
+
+Two more were bred by earlier fixes: brook2 by that of lock13, and dyke1, which lost rows at an upgrade. Neither loses rows now.
+
 ## Fixes that the first attack did not reach
 
 The later attacks covered some of these mechanisms, but nobody went through the list.

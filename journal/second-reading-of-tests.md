@@ -72,3 +72,16 @@ Another model, which had written none of them, read each older test that changed
 | `histories` | It is the same. | `--past-doubles` is off unless it is asked for, and only a new test asks. |
 | `crowds.rs`, `records.rs`, `mending.rs`, `notices.rs`, `librarians.rs` | They are stricter. | They only add tests. |
 | `K14`, `K51`, `back2`, `bank2`, `ford2`, `ford7`, `ford8`, `judge2`, `mill3`, `port19`, `stress4` | They are the same. | They were settled unchanged. `stress4` is heavy, so CI has only a unit test of that fix. |
+
+## The last changes
+
+A model that had written none of these read them, and did not run them.
+
+| Test | Verdict |
+|---|---|
+| The rescue's judge in `testing/together` | Acceptable. A file that is only mentioned must be rightly absent. A false mention now passes there, and [fleet2](bug-fleet2-warning-names-an-unlisted-file.md) has its own script. |
+| Unchecked pieces in `testing/recorded` | As strict. They must have the bytes that were written. Nothing checks that the label was needed. |
+| The fullest cursor | As strict. |
+| The scripts of K53 and ford6 | Stricter. |
+| Those of left2, left23, left26, bank10, quay6 and quay16 | The settled ones keep their verdicts, and what is left has new scripts. |
+| That of K46 | The bound is the same, but it now plays 800 clients. The mended case of 150 is played only by hand. |
