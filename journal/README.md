@@ -1232,3 +1232,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [moat1](bug-moat1-slow-archive-and-stale-clock.md) | A slow archive and a stale clock end an order |
 | [moat2](bug-moat2-cancellation-is-not-copied-again.md) | A cancellation for a removed gateway is not copied again |
 | [leat1](bug-leat1-vouch-after-an-import.md) | `vouch` after an import trusts only its first batch |
+| [leat2](bug-leat2-receipts-for-what-is-lost.md) | A courier carries receipts for what the archives have lost |
+| [leat3](bug-leat3-python-reader-after-a-removal.md) | The Python reader fails a whole archive after a removal |
+| [leat4](bug-leat4-wiped-card-that-has-not-saved.md) | A replaced card hides its unsent files until the new one saves |
+| [leat5](bug-leat5-lost-version-of-a-couriered-file.md) | A lost version of a couriered file gives no warning |
+| [leat6](bug-leat6-restored-card-ends-a-warning.md) | A restored card's file ends the warning of a lost one |

@@ -8,7 +8,7 @@ from tempfile import SpooledTemporaryFile
 from blake3 import blake3
 
 from . import deltas, labels, objects
-from .batches import AccountBatch, read_batch, read_head, Item
+from .batches import LOSS_LOG, AccountBatch, read_batch, read_head, Item
 from .capsules import Capsule, Dot
 from .conflicts import History
 from .conventions import Refused, derive
@@ -577,7 +577,8 @@ class Dataset:
         trusted = {batch.id for batch in batches.values() if batch.producer not in out}
         for machine in out:
             for start, end, next_id in self.roster.tips(machine):
-                behind = list(_walk_back(batches, machine, start, end, next_id))
+                log = self._accounts if start >= LOSS_LOG else batches
+                behind = list(_walk_back(log, machine, start, end, next_id))
                 trusted.update(batch.id for batch in behind)
                 end = behind[-1].first if behind else end
                 if end > start:
