@@ -1237,3 +1237,10 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [leat4](bug-leat4-wiped-card-that-has-not-saved.md) | A replaced card hides its unsent files until the new one saves |
 | [leat5](bug-leat5-lost-version-of-a-couriered-file.md) | A lost version of a couriered file gives no warning |
 | [leat6](bug-leat6-restored-card-ends-a-warning.md) | A restored card's file ends the warning of a lost one |
+| [sill1](bug-sill1-write-off-saves-a-retracted-part-again.md) | Write off saves a retracted part again |
+| [sill2](bug-sill2-copied-database-with-a-commit-is-listed-twice.md) | Copied database with a commit is listed twice |
+| [sill3](bug-sill3-one-dry-day-stands-for-a-dry-week.md) | One dry day stands for a dry week |
+| [sill4](bug-sill4-orphan-that-is-moved-back.md) | Orphan that is moved back |
+| [sill5](bug-sill5-sync-fails-for-a-replaced-orphan.md) | Sync fails for a replaced orphan |
+| [sill6](bug-sill6-bad-sector-under-the-shelfs-records.md) | Bad sector under the shelfs records |
+| [sill7](bug-sill7-part-that-was-saved-again-cannot-be-retracted.md) | Part that was saved again cannot be retracted |

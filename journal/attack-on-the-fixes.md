@@ -65,12 +65,13 @@ The finds were fixed quickly, each against its script, and a script shows only o
 
 ## The last attacks
 
-The last fixes were attacked for between a few minutes and half an hour each, by models that had not written them. Their finds have the ids `brook`, `well`, `mead`, `moat`, `dyke` and `leat`.
+The last fixes were attacked for between a few minutes and half an hour each, by models that had not written them. Their finds have the ids `brook`, `well`, `mead`, `moat`, `dyke`, `leat` and `sill`.
 
 | The fix of | Bred | What was done |
 |---|---|---|
-| brook5, two databases that swap cursors | brook16, a copied database that is listed twice | It was narrowed. |
-| left26, a lost log that is not saved again | well4, retracted rows that come back; well5, rows that a follower repeats | The first was narrowed. The second is open, since the old bug lost rows. |
+| brook5, two databases that swap cursors | brook16, a copied database that is listed twice | It was narrowed, which left sill2 open. |
+| left26, a lost log that is not saved again | well4, retracted rows that come back; well5, rows that a follower repeats | The first was narrowed, which left sill1 and sill7. Those and well5 are open, since the old bug lost rows. |
+| left28, an orphan that was told of once | One form of sill4, a file that is not saved again; sill5, a `sync` that fails for nothing | They came too late to mend. The old bug was a false success. |
 | pool4, reads that stop after a death | mead1, writes that are not confirmed | It is open. The old bug stopped reads in 2 of 24 random growths, and the fix in none of 60. |
 | spec8, a bucket that ignores the rate limit | mead2, reads that take minutes | That half was undone. |
 | bank7, rows behind a waiting piece | Some rows are now listed twice that were lost (brook15) | It is open. |

@@ -8,3 +8,5 @@ Before that, four archives were still catching up nearly five minutes after all 
 **Cause.** It was not traced. The run had three objects of 17.5 MB, and one archive in six sent at 2 Mbit/s while it claimed 100. A fetch stays with a holder that sends slowly for up to eight minutes, which would fit.
 
 **Not fixed.** It was seen in this one run, and has no script.
+
+**A second run,** with seed 92007 at `5d42ecbb`, converged in time. In it, five waits of three gateways timed out during the faults, where the judge saw no cause. The host's load was over 50, and those were not traced either.

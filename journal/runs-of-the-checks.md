@@ -348,3 +348,26 @@ That `sync` began 2 ms after its node was launched. It found no node, said that 
 
 Another language model tried the fixes for ten minutes, with one run of most cases. Rotations, chains of them and wipes held. `tail --follow` repeated a log's rows in one of three runs with a copy and a truncation.
 Beside 1,000 new files a second its script gave no result in 35 s. It also found that the reworked test no longer rotated a short log under a running watcher, which it does again. That test's other files are now `put`, and not watched.
+
+## After the last fixes, at `5d42ecbb`
+
+Each seed was new, and ran once with a release build. The runs shared a host with the whole suite, under a load of 50 to 100. The model that merged the fixes ran them.
+
+| Seed | Recording | Shares | Writes; reads | Faults | Breaches |
+|---|---|---|---|---|---|
+| 92001 | First | No | 2,590; 2,036 | 135 | 0 |
+| 92002 | First | Yes | 2,675; 2,297 | 148 | 0 |
+| 92003 | Second | No | | | 0 |
+| 92004 | Second | Yes | | | 0 |
+| 92007 | First, with 420 gateways, 30 archives and 8 laptops on real packets | No | 4,001; 1,036 | 181 | **5 waits that timed out** ([fleet1](bug-fleet1-one-object-comes-late.md)) |
+
+A third load, with a checker of its own that goes by the documents of `3246982c`, played seeds 92005 and 92006, with 198 faults. It saw no loss, and no old or doubled row. Its 22 breaches were two changes that the changelog has:
+18 were a `sync` that exits with 3 beside held-back files, and 4 were S3's 409 for a log that had been rotated since its listing.
+
+`blackout` and `blackout-shares` ran at full size. The longest waits were 19.6 and 18.2 s, all 81 reads of each were certain, and no promise was broken.
+
+Every script of `testing/known` was played with all its variants, the heavy ones too. Of 732 plays, 721 gave what was expected and six were skipped.
+Three were forms of port7 that pass while another fails, and one was left17's open form. One form of [gate13](bug-gate13-version-aimed-at-another.md) could not set up.
+
+The same recordings had run at `fc9f8a63`, with seeds from 91001. The four small ones had no breach. The one of 420 gateways showed K45 and fleet1, and a piece of a rescued file whose name the judge did not know.
+The third load there listed a merged log twice after a new card, and a follower repeated rows.
