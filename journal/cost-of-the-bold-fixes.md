@@ -113,3 +113,24 @@ Commit `3246982c` (before) and commit `f25d6a48` (after) took turns in the same 
 | Time the virtual processors waited for their host, s | 132, 14, 12 | 148, 25, 193 |
 
 The drain is no slower, and the ranges of the reads overlap. A copy costs about 4% more processor time, and gateways and analysts take about a tenth more memory.
+
+## The last measurement of `rough-storm`: commit `5d42ecbb`
+
+That commit has the last change to the program. In every run five promises held, two were untested and none was broken.
+
+| Figure | Before | After |
+|---|---|---|
+| Longest wait for three copies, s | 93.7, 89.6, 88.9 | 91.5, 90.1, 93.0 |
+| Time until the mesh converged, s | 109.2, 105.7, 106.8 | 105.7, 105.2, 110.6 |
+| p99 wait, s | 44.2, 43.6, 46.5 | 44.9, 43.4, 46.4 |
+| Link bytes | 1.174, 1.173, 1.175 | 1.177, 1.170, 1.181 |
+| Reads; refused | 198; 0 each time | 198; 0 each time |
+| Median read, ms | 232, 224, 351 | 244, 224, 409 |
+| p99 read, s | 5.4, 4.1, 11.7 | 6.9, 6.0, 14.7 |
+| Slowest read, s | 17.2, 16.9, 17.9 | 8.1, 9.5, 20.5 |
+| Peak memory of a gateway, MiB | 19.2, 19.0, 19.2 | 20.3, 21.2, 21.4 |
+| Peak memory of an archive, MiB | 63.2, 64.4, 65.2 | 58.2, 59.3, 60.5 |
+| Peak memory of an analyst, MiB | 94.6, 95.7, 93.5 | 101.4, 97.8, 102.2 |
+| Time the virtual processors waited for their host, s | 18, 46, 425 | 12, 14, 1,154 |
+
+A busy host disturbed the third run of each. The slower median reads of the earlier measurements did not come back in the other two, though their p99 was higher.
