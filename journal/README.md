@@ -193,7 +193,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 ## The bugs
 
 One page for each bug that has been worked on since `313f794`: how it showed, its cause, the fix, its test, and what the fix cost. A page says so if a part is still open.
-The open ones are in [the known issues](../README.md#known-issues).
+The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 
 ### Data that is lost
 

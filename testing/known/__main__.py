@@ -33,7 +33,7 @@ def parse_options():
     parser.add_argument("--variants", action="store_true", help="play every variant of each script")
     parser.add_argument("--heavy", action="store_true", help="also play those that need much time or much of a machine")
     parser.add_argument("--control", action="store_true", help="leave the faults out, and expect all to be well")
-    parser.add_argument("--check", action="store_true", help="play nothing, and only compare the README's list")
+    parser.add_argument("--check", action="store_true", help="play nothing, and only compare the list of known issues")
     parser.add_argument("--verbose", action="store_true", help="show all that each script prints")
     return parser.parse_args()
 

@@ -1,4 +1,4 @@
-"""Keeping the scripts, the README's list of known issues and the shared modules in step."""
+"""Keeping the scripts, the list of known issues and the shared modules in step."""
 
 import ast
 import re
@@ -15,20 +15,20 @@ USERS = [*SCRIPTS, *SETTLED, *HERE.glob("props/*.py"), REPOSITORY / "testing/rec
 RUNNERS = "listing", "results", "script", "test_results"
 SHARED = [path for path in sorted(HERE.glob("[a-z]*.py")) if path.stem not in RUNNERS]
 JUDGES = sorted((REPOSITORY / "testing/recorded").rglob("judge*.py"))
+LIST = "docs/KNOWN-ISSUES.md"
 UNTESTED = "Bugs with no test yet"
 
 
 def mismatches():
-    section = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    first, _, second = section.partition(f"\n### {UNTESTED}\n")
+    first, _, second = (REPOSITORY / LIST).read_text().partition(f"\n## {UNTESTED}\n")
     listed, untested = (set(re.findall(f"`({ID})`", part)) for part in (first, second))
     shown = {script.name.partition("_")[0] for script in SCRIPTS}
-    yield from (f"{id} is a known issue in README.md, and has no script in bugs/" for id in sorted(listed - shown))
-    yield from (f"{id} has a script, and is no known issue in README.md" for id in sorted(shown - listed - untested))
-    yield from (f'{id} has a script, and README.md has it under "{UNTESTED}"' for id in sorted(shown & untested))
+    yield from (f"{id} is a known issue in {LIST}, and has no script in bugs/" for id in sorted(listed - shown))
+    yield from (f"{id} has a script, and is no known issue in {LIST}" for id in sorted(shown - listed - untested))
+    yield from (f'{id} has a script, and {LIST} has it under "{UNTESTED}"' for id in sorted(shown & untested))
     for judge in JUDGES:
         for id in sorted(set(re.findall(r'\.known\("(\w+)"\)', judge.read_text())) - listed - untested):
-            yield f"{judge.relative_to(REPOSITORY)} passes over {id}, which is no known issue in README.md: delete that"
+            yield f"{judge.relative_to(REPOSITORY)} passes over {id}, which is no known issue in {LIST}: delete that"
 
 
 def unused():
