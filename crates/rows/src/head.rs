@@ -1,0 +1,224 @@
+//! Works out from a table's first lines how it is separated, and which of them are its header.
+
+use crate::cells::{Cells, Splitter};
+use crate::clock::names_a_time;
+use crate::layout::Header;
+use crate::time::{OfDay, Time};
+use crate::value::{Decimal, Value, is_a_number};
+
+const SEPARATORS: [u8; 4] = *b"\t;,|";
+/// So many of the last lines stand for the rows.
+const SAMPLE: usize = 9;
+/// The headings are at most so far above the first row.
+const HEADER_LINES: usize = 4;
+const UNITS: [&str; 16] =
+    ["m", "cm", "mm", "ft", "s", "%", "c", "°c", "degc", "deg c", "v", "volts", "hpa", "kpa", "m/s", "-"];
+
+pub struct Head {
+    pub separator: u8,
+    pub header: Header,
+    /// So many lines are the header and what stands above it.
+    pub lines: usize,
+}
+
+/// One line that is neither blank nor a comment.
+struct Seen {
+    at: usize,
+    cells: Cells,
+    /// The first cell that is a date.
+    date: Option<usize>,
+    values: usize,
+}
+
+impl Head {
+    /// `None` if the lines have no row yet, unless no more will come.
+    pub fn of(lines: &[&str], are_all: bool) -> Option<Self> {
+        let separator = separator(lines);
+        let mut splitter = Splitter::new(separator);
+        let texts = lines.iter().enumerate().filter(|it| !is_a_comment(it.1));
+        let seen = Vec::from_iter(texts.filter_map(|(at, line)| Seen::of(at, line, &mut splitter)));
+        if seen.first().is_some_and(|it| it.cells.get(0) == "TOA5") {
+            return (seen.len() > 4 || are_all).then(|| Self::of_toa5(separator, &seen));
+        }
+        let Some(first) = first_row(&seen) else { return are_all.then(|| Self::of_words(separator, &seen)) };
+        let (above, row) = (&seen[..first], &seen[first]);
+        let mut head = Self { separator, header: Header::of(Vec::new()), lines: 0 };
+        if let Some(names) = headings(above, row) {
+            let is_as_wide = |it: &&Seen| it.values == 0 && it.cells.len() >= row.cells.width().max(2);
+            let under = Vec::from_iter(above[names + 1..].iter().take_while(is_as_wide));
+            head.lines = under.last().map_or(above[names].at, |it| it.at) + 1;
+            head.header.headings = above[names].texts();
+            head.header.units =
+                under.first().filter(|it| !it.gives_rdb_widths()).map_or(Vec::new(), |it| it.texts());
+        } else {
+            // A title may stand above rows that have no headings, or a comment may have those.
+            head.lines = above.iter().take_while(|it| it.values == 0).last().map_or(0, |it| it.at + 1);
+            let comment =
+                lines[..row.at].last().and_then(|it| Seen::of(0, it.strip_prefix('#')?, &mut splitter));
+            let fits =
+                |it: &Seen| it.values == 0 && it.cells.width() == row.cells.width() && separator != b' ';
+            head.header.headings = comment.filter(fits).map_or(Vec::new(), |it| it.texts());
+        }
+        if let (b' ', Some(date)) = (separator, row.date)
+            && head.header.headings.len() + 1 == row.cells.len()
+            && date < head.header.headings.len()
+            && OfDay::of(row.cells.get(date + 1)).is_some()
+        {
+            head.header.headings.insert(date + 1, String::new());
+        }
+        let preamble = &lines[..head.lines.saturating_sub(1)];
+        head.header.instrument =
+            preamble.iter().find_map(|it| serial_number(it)).unwrap_or_default().to_owned();
+        head.header.decimal = decimal(separator, &seen[first..]);
+        Some(head)
+    }
+
+    fn of_toa5(separator: u8, seen: &[Seen]) -> Self {
+        let (about, header) = (&seen[0].cells, seen[1..].iter().take(3).take_while(|it| it.values == 0));
+        let texts = |at: usize| header.clone().nth(at).map_or(Vec::new(), Seen::texts);
+        // The line of processing is blank in a table that has none.
+        let lines = header.clone().last().map_or(seen[0].at, |it| it.at) + 1;
+        let header = Header {
+            headings: texts(0),
+            units: texts(1),
+            instrument: format!("{} {}", about.get(3), about.get(7)),
+            decimal: decimal(separator, seen.get(4..).unwrap_or_default()),
+            is_strict: true,
+        };
+        Self { separator, header, lines }
+    }
+
+    /// Of lines with no number and no date, which are a header that has no rows yet, or a table of words.
+    fn of_words(separator: u8, seen: &[Seen]) -> Self {
+        let widest = seen.iter().map(|it| it.cells.filled()).max().unwrap_or(0);
+        let has_a_time = |it: &&Seen| it.cells.filled() > 1 && it.cells.iter().any(names_a_time);
+        let timed = seen.iter().rev().take(HEADER_LINES).find(has_a_time);
+        let names = timed.or(seen.iter().find(|it| it.cells.filled() == widest));
+        let last = if timed.is_some() { seen.last() } else { names };
+        let header = Header::of(names.map_or(Vec::new(), Seen::texts));
+        Self { separator, header, lines: last.map_or(0, |it| it.at + 1) }
+    }
+}
+
+impl Seen {
+    fn of(at: usize, line: &str, splitter: &mut Splitter) -> Option<Self> {
+        let mut cells = Cells::default();
+        if !splitter.split(line, &mut cells) || cells.width() == 0 {
+            return None;
+        }
+        let date = cells.iter().position(|it| Time::of(it) != Time::None);
+        Some(Self { at, date, values: cells.iter().filter(|it| is_a_value(it)).count(), cells })
+    }
+
+    fn texts(&self) -> Vec<String> {
+        self.cells.iter().map(str::to_owned).collect()
+    }
+
+    /// What the rows of one table have in common, and a line of its preamble seldom has.
+    fn shape(&self) -> (Option<usize>, bool, bool) {
+        (self.date, is_a_value(self.cells.get(0)), self.cells.filled() > 1)
+    }
+
+    /// Such as `time,10,20,30`.
+    fn has_numbers_for_headings(&self, row: &Self) -> bool {
+        let at = row.date.unwrap_or(0);
+        self.date.is_none()
+            && names_a_time(self.cells.get(at))
+            && is_a_value(row.cells.get(at))
+            && self.cells.width() >= row.cells.width()
+    }
+
+    /// Such as `5s 15s 20d`.
+    fn gives_rdb_widths(&self) -> bool {
+        self.cells
+            .iter()
+            .all(|it| matches!(it.trim_start_matches(|it: char| it.is_ascii_digit()), "s" | "d" | "n"))
+    }
+
+    fn gives_units(&self) -> bool {
+        let is_a_unit = |cell: &str| cell.starts_with(['(', '[']) || UNITS.contains(&&*cell.to_lowercase());
+        self.gives_rdb_widths()
+            || self.cells.iter().filter(|it| is_a_unit(it)).count() * 2 >= self.cells.filled()
+    }
+}
+
+/// HOBO's first heading is a lone `#`.
+pub fn is_a_comment(line: &str) -> bool {
+    matches!(line.as_bytes(), [b'#', rest @ ..] if rest.first().is_none_or(|it| !SEPARATORS.contains(it)))
+}
+
+pub fn is_a_value(cell: &str) -> bool {
+    is_a_number(cell) || Time::of(cell) != Time::None || OfDay::of(cell).is_some()
+}
+
+/// The one that finds most values in the last lines.
+fn separator(lines: &[&str]) -> u8 {
+    let sample = Vec::from_iter(
+        lines.iter().rev().filter(|it| !is_a_comment(it) && !it.trim().is_empty()).take(SAMPLE),
+    );
+    let score = |separator: u8| {
+        let (mut splitter, mut cells) = (Splitter::new(separator), Cells::default());
+        let (mut values, mut splits) = (0, 0);
+        for line in sample.iter().filter(|it| it.as_bytes().contains(&separator)) {
+            splitter.split(line, &mut cells);
+            values += cells
+                .iter()
+                .filter(|it| {
+                    is_a_value(it) || Value::of(it, Decimal::Point) == Value::Empty && !it.is_empty()
+                })
+                .count();
+            splits += usize::from(cells.len() > 1);
+        }
+        (values, splits)
+    };
+    let scores = SEPARATORS.into_iter().rev().map(|it| (score(it), it));
+    let ((values, splits), best) = scores.max_by_key(|it| it.0).unwrap_or_default();
+    let is_one_column = sample.iter().any(|it| is_a_value(it.trim().trim_matches('"')));
+    match (values, splits) {
+        (0, _) if !is_one_column && splits * 2 < sample.len() && score(b' ').0 > 0 => b' ',
+        (_, 0) => b',',
+        _ => best,
+    }
+}
+
+fn first_row(seen: &[Seen]) -> Option<usize> {
+    let sample = Vec::from_iter(seen.iter().rev().filter(|it| it.values > 0).take(SAMPLE));
+    // A preamble may be longer than the table, so only the last run of lines with values counts.
+    let last_run = seen.iter().rev().skip_while(|it| it.values == 0).take_while(|it| it.values > 0).count();
+    let usual = sample.iter().take(last_run).rev().max_by_key(|it| {
+        (it.date.is_some(), sample.iter().take(last_run).filter(|other| other.shape() == it.shape()).count())
+    })?;
+    seen.iter().position(|it| {
+        let is_plainly_a_row = it.values > 1 && (it.values == it.cells.filled() || it.date == Some(0));
+        it.values > 0 && it.shape() == usual.shape() || is_plainly_a_row
+    })
+}
+
+/// Which of the lines above the first row names its columns.
+fn headings(above: &[Seen], row: &Seen) -> Option<usize> {
+    let may_name = |it: &Seen| it.values == 0 || it.has_numbers_for_headings(row);
+    let is_wide = |it: &Seen| it.cells.filled() >= row.cells.filled().min(2);
+    let last = above.iter().rposition(|it| may_name(it) && is_wide(it))?;
+    let near = (0..=last).rev().take(HEADER_LINES).take_while(|&at| may_name(&above[at]));
+    let near = Vec::from_iter(near.filter(|&at| is_wide(&above[at])));
+    let covers = |at: &&usize| above[**at].cells.len() >= row.cells.width();
+    let names_the_time = |at: &&usize| names_a_time(above[**at].cells.get(row.date.unwrap_or(0)));
+    let names = || near.iter().filter(|&&at| !above[at].gives_units());
+    let fullest = names().filter(covers).rev().max_by_key(|&&at| above[at].cells.filled());
+    names().filter(covers).find(names_the_time).or(fullest).copied().or(Some(last))
+}
+
+fn decimal(separator: u8, rows: &[Seen]) -> Decimal {
+    let shown = rows.iter().flat_map(|it| it.cells.iter()).find_map(Decimal::shown_by);
+    let has_commas =
+        || rows.iter().flat_map(|it| it.cells.iter()).any(|it| it.contains(',') && is_a_number(it));
+    shown.unwrap_or_else(|| if separator == b';' && has_commas() { Decimal::Comma } else { Decimal::Point })
+}
+
+/// As in `SN = 4D02-0001` or `Serial number: 2012345`.
+fn serial_number(line: &str) -> Option<&str> {
+    let words = line.split([' ', '\t', ':', '=', ',', ';', '"', '#']).filter(|it| !it.is_empty());
+    let is = |word: &str, any: &[&str]| any.iter().any(|it| it.eq_ignore_ascii_case(word));
+    let mut after = words.skip_while(|it| !is(it, &["sn", "s/n", "serial", "serial_number"])).skip(1);
+    after.find(|it| !is(it, &["number", "no", "no."])).filter(|it| it.bytes().any(|it| it.is_ascii_digit()))
+}

@@ -1,0 +1,106 @@
+//! One row, and what makes two rows the same.
+
+use std::sync::Arc;
+
+use jiff::tz::Offset;
+use twox_hash::XxHash3_128;
+
+use crate::cells::Cells;
+use crate::layout::{Column, Layout};
+use crate::time::Time;
+use crate::value::Value;
+
+/// A hash of what makes a row the row that it is. It is fast, and would not withstand someone who chose the rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RowId(pub u128);
+
+/// One reading. It borrows the parser's buffers.
+#[derive(Clone, Copy)]
+pub struct Row<'a> {
+    /// Rows under one header share one `Arc`.
+    pub layout: &'a Arc<Layout>,
+    /// When the logger says it was.
+    pub time: Time,
+    pub(crate) cells: &'a Cells,
+}
+
+impl<'a> Row<'a> {
+    /// Whether an equal row elsewhere is the same reading. An undated row may rightly come again.
+    pub fn is_dated(&self) -> bool {
+        self.time.is_dated()
+    }
+
+    /// Whether its line ended before the header's last column.
+    pub fn is_short(&self) -> bool {
+        self.cells.len() < self.layout.width
+    }
+
+    /// One for each of the layout's columns.
+    pub fn values(&self) -> impl Iterator<Item = Value<'a>> + use<'a> {
+        let row = *self;
+        self.layout.columns.iter().map(move |column| row.value(column))
+    }
+
+    /// The value in one of the layout's columns.
+    pub fn value(&self, column: &Column) -> Value<'a> {
+        Value::of(self.text(column), self.layout.header.decimal)
+    }
+
+    /// That cell as the logger wrote it, without quotes and padding.
+    pub fn text(&self, column: &Column) -> &'a str {
+        self.cells.get(column.cell)
+    }
+
+    /// Its instrument, its time and its values by name. Numbers are compared as numbers, and empty values are ignored.
+    pub fn id(&self) -> RowId {
+        let values = self.layout.columns.iter().map(|column| hash(column.seed, self.value(column)));
+        RowId(values.fold(self.hash_of_time(self.layout.seed, true), u128::wrapping_add))
+    }
+
+    /// What is left of its identity if its file loses the header: its clock's reading, and its values in order.
+    pub fn bare_id(&self) -> RowId {
+        let values = self.layout.columns.iter().map(|column| hash(column.cell as u64, self.value(column)));
+        RowId(values.fold(self.hash_of_time(0, false), u128::wrapping_add))
+    }
+
+    fn hash_of_time(&self, seed: u64, heeds_zone: bool) -> u128 {
+        let nanos = |offset: Option<Offset>| {
+            offset.filter(|_| heeds_zone).map_or(0, |it| i64::from(it.seconds()) * 1_000_000_000)
+        };
+        let (kind, date, nanos) = match self.time {
+            Time::None => (0, 0, 0),
+            Time::Known(it) => {
+                (1, it.civil_micros() - nanos(it.offset) / 1000, i64::from(it.civil.nanosecond()))
+            }
+            Time::Unordered(it) => {
+                let [first, second, third] = it.numbers.map(i64::from);
+                (
+                    2,
+                    first << 32 | second << 16 | (third % 100),
+                    it.of_day.map_or(0, |it| it.nanos - nanos(it.offset)),
+                )
+            }
+        };
+        let mut bytes = [kind; 17];
+        bytes[..8].copy_from_slice(&date.to_le_bytes());
+        bytes[8..16].copy_from_slice(&nanos.to_le_bytes());
+        XxHash3_128::oneshot_with_seed(seed, &bytes)
+    }
+}
+
+pub fn seed(name: &str) -> u64 {
+    XxHash3_128::oneshot(name.as_bytes()) as u64
+}
+
+fn hash(seed: u64, value: Value) -> u128 {
+    let of_value = match value {
+        Value::Empty => return 0,
+        Value::Number(number) => u128::from(number.to_bits()),
+        Value::Text(text) => XxHash3_128::oneshot(text.as_bytes()),
+    };
+    // The seed goes in as data, since XXH3 only adds its own seed to a short input.
+    let mut bytes = [0; 24];
+    bytes[..8].copy_from_slice(&seed.to_le_bytes());
+    bytes[8..].copy_from_slice(&of_value.to_le_bytes());
+    XxHash3_128::oneshot(&bytes)
+}
