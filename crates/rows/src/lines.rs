@@ -79,8 +79,13 @@ impl Lines {
         Self { packing: Packing::Unknown(Vec::new()), text }
     }
 
-    pub fn is_gzip(&self) -> bool {
-        matches!(self.packing, Packing::Gzip(_))
+    pub fn is_in_a_line(&self) -> bool {
+        !self.text.open.is_empty()
+    }
+
+    /// Whether a line ends in the file's bytes where it ends in its text.
+    pub fn has_plain_endings(&self) -> bool {
+        matches!(self.packing, Packing::Plain) && self.text.decoder.encoding().is_ascii_compatible()
     }
 
     pub fn feed(&mut self, mut bytes: &[u8], each: Each) -> Result<(), Unreadable> {
@@ -117,7 +122,7 @@ impl Lines {
         self.text.abandon_line(each);
         self.text.decoder = self.text.decoder.encoding().new_decoder_without_bom_handling();
         self.text.ending = if resumes_in_a_line { Ending::Torn } else { Ending::Whole };
-        if self.is_gzip() { Err(Unreadable::Gzip) } else { Ok(()) }
+        if matches!(self.packing, Packing::Gzip(_)) { Err(Unreadable::Gzip) } else { Ok(()) }
     }
 
     pub fn finish(&mut self, each: Each) -> Result<(), Unreadable> {

@@ -163,9 +163,19 @@ impl Parser {
         self.step(sink, |_, _| ended)
     }
 
-    /// Whether the file has turned out to be compressed.
-    pub fn is_gzip(&self) -> bool {
-        self.lines.is_gzip()
+    /// The number of the line that the next byte belongs to.
+    pub fn next_line(&self) -> u64 {
+        self.table.lines_seen + self.table.held.len() as u64 + 1
+    }
+
+    /// Whether some of that line has been fed.
+    pub fn is_in_a_line(&self) -> bool {
+        self.lines.is_in_a_line()
+    }
+
+    /// Whether every line so far has been told, and another parser that had read their headers could [`skip`](Self::skip) to here.
+    pub fn may_be_skipped_to(&self) -> bool {
+        self.table.held.is_empty() && !self.is_in_a_line() && self.lines.has_plain_endings()
     }
 
     fn step(

@@ -7,7 +7,7 @@ use twox_hash::XxHash3_128;
 
 use crate::cells::Cells;
 use crate::layout::{Column, Layout};
-use crate::time::Time;
+use crate::time::{DateOrder, Time};
 use crate::value::Value;
 
 /// A hash of what makes a row the row that it is. It is fast, and would not withstand someone who chose the rows.
@@ -28,6 +28,12 @@ impl<'a> Row<'a> {
     /// Whether an equal row elsewhere is the same reading. An undated row may rightly come again.
     pub fn is_dated(&self) -> bool {
         self.time.is_dated()
+    }
+
+    /// The same row with its date's numbers read in this order, if there is such a day.
+    pub fn in_order(self, order: DateOrder) -> Option<Self> {
+        let Time::Unordered(time) = self.time else { return Some(self) };
+        Some(Self { time: Time::Known(time.read(order)?), ..self })
     }
 
     /// Whether its line ended before the header's last column.

@@ -1,0 +1,175 @@
+//! The stretches of time in which a station has no rows, and why.
+
+use std::collections::VecDeque;
+
+use anyhow::Result;
+use blindmesh_rows::Value;
+
+use crate::columns::Columns;
+use crate::input::{Listing, Mesh};
+use crate::query::{Moment, Span, ZONE_SLACK};
+use crate::record::DATED;
+use crate::session::Session;
+use crate::table::Table;
+use crate::trouble::{Notes, What};
+use crate::write::Output;
+
+/// A step between two rows is compared with so many on each side, since a logger's interval may change.
+const NEIGHBOURS: usize = 8;
+
+/// The times of one station, as they pass.
+struct Walk<'a, 'o, 'w> {
+    table: &'a Table<'a>,
+    listing: &'a Listing,
+    output: &'o mut Output<'w>,
+    /// Each with its file.
+    times: VecDeque<(Moment, usize)>,
+    /// The place of the first whose step to the next has not been judged.
+    next: usize,
+    /// Whether the time before the first row has been.
+    has_begun: bool,
+}
+
+impl Session<'_> {
+    /// Writes a row for each gap, with the time and the file of the last row before it.
+    pub fn gaps(&mut self, listing: &Listing, mesh: &mut dyn Mesh, output: &mut Output) -> Result<Notes> {
+        let (table, mut notes) = (self.read_all(listing, mesh)?, Notes::default());
+        table.check_columns()?;
+        table.tell(|_| Span::ALWAYS, &mut notes);
+        let mut of_rows = Columns::default();
+        table.widen(&mut of_rows, |_, _| true, &mut notes)?;
+        let columns = Columns::of(&[("until", true), ("missing_rows", false), ("cause", true)]);
+        output.begin(Columns { zones: of_rows.zones, ..columns }, self.query, &mut notes)?;
+        let mut walk =
+            Walk { table: &table, listing, output, times: VecDeque::new(), next: 0, has_begun: false };
+        let mut silent =
+            std::collections::BTreeMap::from_iter(listing.files.iter().map(|it| (it.station(), it)));
+        table.each(&mut notes, |record| {
+            let Some(time) = record.time().filter(|_| record.is(DATED)) else { return Ok(()) };
+            if silent.remove(listing.files[record.file()].station()).is_some() {
+                walk.end_station()?;
+            }
+            walk.pass(time, record.file())
+        })?;
+        walk.end_station()?;
+        for file in silent.values() {
+            output.write_values(file, None, &[Value::Empty, Value::Empty, Value::Text("no_rows")])?;
+        }
+        Ok(notes)
+    }
+}
+
+impl Walk<'_, '_, '_> {
+    fn pass(&mut self, time: Moment, file: usize) -> Result<()> {
+        if self.times.back().is_none_or(|last| last.0.at < time.at) {
+            self.times.push_back((time, file));
+        }
+        self.judge_while(NEIGHBOURS + 1)
+    }
+
+    /// Judges the steps that have so many times after their start.
+    fn judge_while(&mut self, later: usize) -> Result<()> {
+        while self.next + later < self.times.len() {
+            let (before, after) = (self.times[self.next], self.times[self.next + 1]);
+            let usual =
+                self.usual_step(0..self.next).max(self.usual_step(self.next + 1..self.times.len() - 1));
+            let start = self.table.query.period(before.0.offset_s).0;
+            if !std::mem::replace(&mut self.has_begun, true) && start > i64::MIN {
+                let cause = self.cause(Span(start, before.0.at), [before.1, usize::MAX]);
+                self.tell(
+                    (Moment { at: start, ..before.0 }, before.1),
+                    before.0,
+                    usual.unwrap_or(after.0.at - before.0.at),
+                    cause,
+                )?;
+            }
+            if let Some(usual) = usual.filter(|&it| after.0.at - before.0.at > it + it / 2) {
+                self.tell(
+                    before,
+                    after.0,
+                    usual,
+                    self.cause(Span(before.0.at, after.0.at), [before.1, after.1]),
+                )?;
+            }
+            if self.next == NEIGHBOURS { _ = self.times.pop_front() } else { self.next += 1 }
+        }
+        Ok(())
+    }
+
+    fn end_station(&mut self) -> Result<()> {
+        self.judge_while(1)?;
+        if let Some((&last, usual)) = self.times.back().zip(self.usual_step(0..self.next)) {
+            // A clock with no zone may be hours behind UTC.
+            let now = jiff::Timestamp::now().as_microsecond()
+                - if last.0.offset_s.is_some() { 0 } else { ZONE_SLACK };
+            let end = now.min(self.table.query.period(last.0.offset_s).1.saturating_add(1));
+            let cause = self.cause(Span(last.0.at, end), [last.1, usize::MAX]);
+            self.tell(
+                last,
+                Moment { at: end, ..last.0 },
+                usual,
+                if end == now && cause == "never_recorded" { "unheard" } else { cause },
+            )?;
+        }
+        (self.next, self.has_begun) = (0, false);
+        self.times.clear();
+        Ok(())
+    }
+
+    /// The median of the steps that begin at these places.
+    fn usual_step(&self, places: std::ops::Range<usize>) -> Option<i64> {
+        let (mut steps, count) = ([0; NEIGHBOURS], places.len().min(NEIGHBOURS));
+        steps
+            .iter_mut()
+            .zip(places)
+            .for_each(|(step, at)| *step = self.times[at + 1].0.at - self.times[at].0.at);
+        steps[..count].sort_unstable();
+        count.checked_sub(1).map(|last| steps[last / 2])
+    }
+
+    /// `files` have the rows on either side.
+    fn cause(&self, gap: Span, files: [usize; 2]) -> &'static str {
+        let station = self.listing.files[files[0]].station();
+        let inside = Span(gap.0 + 1, gap.1 - 1);
+        let own = (0..self.listing.files.len()).filter(|&at| self.listing.files[at].station() == station);
+        let troubles =
+            Vec::from_iter(own.flat_map(|at| self.table.troubles(at)).filter(|it| it.span.meets(inside)));
+        let has = |is_it: fn(&What) -> bool| troubles.iter().any(|it| is_it(&it.what));
+        let is_missing = has(|it| matches!(it, What::Missing | What::Unfetched(_)));
+        // A whole file may be missing between two others.
+        let may_be_missing = is_missing || files[0] != files[1];
+        let (is_backlogged, has_losses) =
+            (self.listing.backlogged.contains(station), self.listing.with_losses.contains(station));
+        match () {
+            () if !is_missing && has(|it| *it == What::Retracted) => "retracted",
+            () if !is_missing
+                && has(|it| {
+                    matches!(
+                        it,
+                        What::NotUnderstood(_)
+                            | What::Unreadable(_)
+                            | What::Undated
+                            | What::UnsetClock
+                            | What::Unended
+                    )
+                }) =>
+            {
+                "not_understood"
+            }
+            () if may_be_missing && has_losses && is_backlogged => "waiting_or_lost",
+            () if may_be_missing && has_losses => "lost",
+            () if is_missing || may_be_missing && is_backlogged => "waiting",
+            () => "never_recorded",
+        }
+    }
+
+    fn tell(&mut self, (from, file): (Moment, usize), until: Moment, usual: i64, cause: &str) -> Result<()> {
+        let missing = (until.at - from.at + usual / 2) / usual - 1;
+        if missing < 1 {
+            return Ok(());
+        }
+        let until = until.words();
+        let values = [Value::Text(&until), Value::Number(missing as f64), Value::Text(cause)];
+        self.output.write_values(&self.listing.files[file], Some(from), &values)
+    }
+}

@@ -1,0 +1,125 @@
+//! Fetches what some jobs need, while threads scan one file each.
+
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+
+use anyhow::Result;
+use parking_lot::{Condvar, Mutex};
+
+use crate::input::{Mesh, Piece};
+use crate::scan::{Job, Records, Scan, Scanned};
+use crate::sorter::Sorter;
+
+const MAX_THREADS: usize = 8;
+/// So much may be fetched and not yet scanned.
+const WAITING_BYTES: usize = 48 << 20;
+
+#[derive(Default)]
+struct Budget {
+    used_bytes: Mutex<usize>,
+    freed: Condvar,
+}
+
+/// Bytes that count against the budget until they are dropped.
+struct Chunk<'a>(Vec<u8>, &'a Budget);
+
+enum Delivery<'a> {
+    Bytes(Chunk<'a>),
+    End(Result<(), String>),
+}
+
+/// One thread's records that have yet to be sorted.
+struct Unsorted<'a> {
+    records: Vec<u8>,
+    sorter: &'a Sorter,
+    outcome: Result<()>,
+}
+
+/// Returns each job's place in the listing, with what was found.
+pub fn gather(jobs: Vec<Job>, mesh: &mut dyn Mesh, sorter: &Sorter) -> Result<Vec<(usize, Scanned)>> {
+    let (jobs, idle): (Vec<_>, Vec<_>) = jobs.into_iter().partition(|it| !it.plan.steps.is_empty());
+    let wanted = Vec::from_iter(jobs.iter().map(|it| (it.place.0, it.plan.ranges())));
+    let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS).min(jobs.len());
+    let budget = Budget::default();
+    let (begin, begun) = mpsc::channel();
+    let begun = Mutex::new(begun);
+    thread::scope(|scope| {
+        let workers = Vec::from_iter((0..threads).map(|_| scope.spawn(|| work(&begun, sorter))));
+        let (mut jobs, mut open) = (jobs.into_iter(), None);
+        let fetched = mesh.read(&wanted, &mut |piece| {
+            let deliveries = open.get_or_insert_with(|| {
+                let (deliveries, delivered) = mpsc::channel();
+                jobs.next().into_iter().zip([delivered]).for_each(|it| _ = begin.send(it));
+                deliveries
+            });
+            // Only a thread that has panicked takes no more, and joining it tells of that.
+            match piece {
+                Piece::Bytes(bytes) => _ = deliveries.send(Delivery::Bytes(budget.take(bytes))),
+                Piece::End(outcome) => {
+                    _ = deliveries.send(Delivery::End(outcome));
+                    open = None;
+                }
+            }
+        });
+        drop((begin, open));
+        let mut nothing = Unsorted { records: Vec::new(), sorter, outcome: Ok(()) };
+        let mut all = Vec::from_iter(
+            idle.into_iter().map(|it| (it.place.0, Scan::new(it).finish(Ok(()), &mut nothing))),
+        );
+        for worker in workers {
+            all.extend(worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
+        }
+        fetched.map(|()| all)
+    })
+}
+
+fn work(
+    begun: &Mutex<Receiver<(Job, Receiver<Delivery>)>>,
+    sorter: &Sorter,
+) -> Result<Vec<(usize, Scanned)>> {
+    let (mut unsorted, mut all) = (Unsorted { records: Vec::new(), sorter, outcome: Ok(()) }, Vec::new());
+    let next = || begun.lock().recv().ok();
+    while let Some((job, delivered)) = next() {
+        let (place, mut scan) = (job.place.0, Scan::new(job));
+        for delivery in delivered {
+            match delivery {
+                Delivery::Bytes(chunk) if unsorted.outcome.is_ok() => scan.feed(&chunk.0, &mut unsorted),
+                Delivery::Bytes(_) => {}
+                Delivery::End(fetched) => {
+                    all.push((place, scan.finish(fetched, &mut unsorted)));
+                    break;
+                }
+            }
+        }
+    }
+    unsorted.outcome.and_then(|()| sorter.add(&mut unsorted.records)).map(|()| all)
+}
+
+impl Records for Unsorted<'_> {
+    fn buffer(&mut self) -> &mut Vec<u8> {
+        if self.records.len() >= self.sorter.run_bytes {
+            if self.outcome.is_ok() {
+                self.outcome = self.sorter.add(&mut self.records);
+            }
+            self.records.clear();
+        }
+        &mut self.records
+    }
+}
+
+impl Budget {
+    fn take(&self, bytes: &[u8]) -> Chunk<'_> {
+        let mut used_bytes = self.used_bytes.lock();
+        self.freed.wait_while(&mut used_bytes, |used| *used >= WAITING_BYTES);
+        *used_bytes += bytes.len();
+        drop(used_bytes);
+        Chunk(bytes.to_vec(), self)
+    }
+}
+
+impl Drop for Chunk<'_> {
+    fn drop(&mut self) {
+        *self.1.used_bytes.lock() -= self.0.len();
+        self.1.freed.notify_one();
+    }
+}

@@ -1,0 +1,126 @@
+//! The span of times in each stretch of each file. It is only a cache, and has nothing of a row but its time.
+
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+
+use blindmesh_platform::WholeFile;
+use serde::{Deserialize, Serialize};
+
+use crate::input::Version;
+use crate::query::Span;
+
+/// A stretch is ended at the first row after so many bytes.
+pub const STRETCH_BYTES: u64 = 32 << 10;
+/// The last stretches of a file stay as short as they came, so that its newest rows cost little to read again.
+const UNJOINED: usize = 4;
+/// The indexes of so many queries are kept.
+const KEPT_QUERIES: usize = 64;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Index {
+    pub version: Version,
+    /// From the file's start, and one after the other. Each but an open one ends with a row.
+    pub stretches: Vec<Stretch>,
+    /// Whether the last stretch holds only for this version.
+    pub is_open: bool,
+    pub orders: Option<Orders>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stretch {
+    pub end: u64,
+    /// The number of the line after it.
+    pub next_line: u64,
+    /// That of its rows.
+    pub times: Span,
+    /// The times at which it has anything to say, with those of the lines that are no rows.
+    pub reach: Span,
+    /// How many of its rows are later than all before them in it.
+    pub rising_rows: u64,
+    /// The time of the file's last dated row so far.
+    pub last: Span,
+    /// Whether the lines after it could be misread without it.
+    pub has_header: bool,
+}
+
+/// What a file shows of dates such as `03/04/2027`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Orders {
+    /// A bit for each order in which all of them can be read.
+    pub possible: u8,
+    /// Stands for the names of its columns.
+    pub family: u64,
+}
+
+impl Stretch {
+    pub fn after(last: Span) -> Self {
+        Self {
+            end: 0,
+            next_line: 1,
+            times: Span::NEVER,
+            reach: Span::NEVER,
+            rising_rows: 0,
+            last,
+            has_header: false,
+        }
+    }
+}
+
+impl Index {
+    /// What holds for a version that begins with its own.
+    pub fn for_version(mut self, version: &Version) -> Self {
+        if self.is_open && self.version != *version {
+            self.stretches.pop();
+            self.is_open = false;
+        }
+        Self { version: version.clone(), ..self }
+    }
+
+    pub fn end(&self) -> u64 {
+        self.stretches.last().map_or(0, |it| it.end)
+    }
+
+    /// Each stretch, with where it starts.
+    pub fn placed(&self) -> impl Iterator<Item = (u64, &Stretch)> {
+        [0].into_iter().chain(self.stretches.iter().map(|it| it.end)).zip(&self.stretches)
+    }
+
+    pub fn join_short_stretches(&mut self) {
+        let last = self.stretches.split_off(self.stretches.len().saturating_sub(UNJOINED));
+        let mut start = 0;
+        self.stretches.dedup_by(|next, joined| {
+            if next.has_header || joined.has_header || next.end - start > STRETCH_BYTES {
+                start = joined.end;
+                return false;
+            }
+            let is_later = joined.times.1 < next.times.0;
+            joined.rising_rows += if is_later { next.rising_rows } else { 0 };
+            joined.times.widen(next.times);
+            joined.reach.widen(next.reach);
+            (joined.end, joined.next_line, joined.last) = (next.end, next.next_line, next.last);
+            true
+        });
+        self.stretches.extend(last);
+    }
+}
+
+/// None, if the file is missing or damaged.
+pub fn load(path: &Path) -> Vec<Index> {
+    let bytes = fs::read(path).unwrap_or_default();
+    let checked = bytes.split_first_chunk().filter(|(hash, json)| blake3::hash(json) == **hash);
+    checked.and_then(|(_, json)| serde_json::from_slice(json).ok()).unwrap_or_default()
+}
+
+pub fn save(path: &Path, indexes: &[Index]) -> std::io::Result<()> {
+    let (folder, json) = (path.parent().unwrap_or(path), serde_json::to_vec(indexes)?);
+    fs::create_dir_all(folder)?;
+    let mut file = WholeFile::create(path)?;
+    file.write_all(blake3::hash(&json).as_bytes())?;
+    file.write_all(&json)?;
+    file.commit()?;
+    let dated = |it: fs::DirEntry| Some((it.metadata().ok()?.modified().ok()?, it.path()));
+    let mut kept = Vec::from_iter(fs::read_dir(folder)?.flatten().filter_map(dated));
+    kept.sort();
+    kept.iter().rev().skip(KEPT_QUERIES).try_for_each(|(_, path)| fs::remove_file(path))
+}

@@ -1,0 +1,31 @@
+//! Makes one table of many loggers' files, with each dated row once. It knows of the mesh only through [`Mesh`].
+//!
+//! - `index` remembers the span of times in each stretch of a file, and `plan` picks the stretches that a query needs.
+//! - `gather` fetches those, and has threads `scan` each file into `record`s and `trouble`s.
+//! - `sorter` puts the records in order of station and time, in bounded memory. `once` drops those that repeat.
+//! - `table` is the result, which `write` spells out. `session` has each kind of query, with `gaps` and `dataset`.
+
+mod columns;
+mod dataset;
+mod gaps;
+mod gather;
+mod index;
+mod input;
+mod once;
+mod plan;
+mod query;
+mod record;
+mod scan;
+mod session;
+mod sorter;
+mod table;
+mod trouble;
+mod write;
+
+pub use blindmesh_rows::{DateOrder, Encoding};
+pub use dataset::Dataset;
+pub use input::{Gap, Listing, LoggerFile, Mesh, Piece, Version};
+pub use query::{Bound, Query, Zone};
+pub use session::{Follower, Session};
+pub use trouble::Notes;
+pub use write::{Format, Output};

@@ -1,0 +1,210 @@
+//! The rule for rows: which of a station's records, in order of time, are readings.
+//!
+//! A dated row comes once if it has a record number, and otherwise as often as the file with most of it has it. An
+//! undated row is never dropped. A follower gets only what the table has gained.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Result, ensure};
+
+use crate::record::{DATED, OLD, RETRACTED, Record};
+use crate::table::Table;
+use crate::trouble::Notes;
+
+/// The rows of one station and time are compared in memory.
+const MAX_GROUP_BYTES: usize = 64 << 20;
+/// So many of a station's rows with no time are remembered, to see whether another file has them.
+const MAX_UNDATED: usize = 1 << 20;
+
+type Emit<'a> = &'a mut dyn FnMut(Record) -> Result<()>;
+
+pub struct Once<'a> {
+    table: &'a Table<'a>,
+    /// The records of one station and time.
+    group: Vec<u8>,
+    /// By identity.
+    tallies: HashMap<u64, Tally>,
+    /// The station whose rows with no time are being read, and the first file that has each of them.
+    undated: (u32, HashMap<u64, usize>),
+    /// By station: how often, and the words for the first time.
+    found: BTreeMap<(u32, Finding), (u64, String)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Finding {
+    Rivals,
+    Retracted,
+    UndatedRepeats,
+}
+
+#[derive(Default)]
+struct Tally {
+    /// How often the table has it so far.
+    given: u32,
+    /// The file whose records are being counted, and how many of it that has.
+    in_file: (usize, u32),
+    is_retracted: bool,
+}
+
+impl<'a> Once<'a> {
+    pub fn new(table: &'a Table) -> Self {
+        Self {
+            table,
+            group: Vec::new(),
+            tallies: HashMap::new(),
+            undated: Default::default(),
+            found: BTreeMap::new(),
+        }
+    }
+
+    pub fn take(&mut self, record: Record, emit: Emit) -> Result<()> {
+        let key = record.key();
+        if Record::first_of(&self.group)
+            .map(Record::key)
+            .is_some_and(|it| (it.station, it.at) != (key.station, key.at))
+        {
+            self.end_group(emit)?;
+        }
+        let Some(time) = record.time() else { return self.take_undated(record, emit) };
+        let station = self.table.files[record.file()].station();
+        ensure!(
+            self.group.len() < MAX_GROUP_BYTES,
+            "{station} has over 64 MiB of rows at {}, which are too many to compare",
+            time.words()
+        );
+        self.group.extend_from_slice(record.0);
+        Ok(())
+    }
+
+    fn take_undated(&mut self, record: Record, emit: Emit) -> Result<()> {
+        if self.undated.0 != record.key().station {
+            self.undated = (record.key().station, HashMap::new());
+        }
+        let known = &mut self.undated.1;
+        // Once there is no room for more, any row of a later file may repeat one that was not remembered.
+        let is_full = known.len() >= MAX_UNDATED;
+        let first = if is_full {
+            known.values().next().copied()
+        } else {
+            Some(*known.entry(record.id()).or_insert(record.file()))
+        };
+        if let Some(first) = first.filter(|&it| it != record.file()) {
+            self.note_repeat(first, record);
+        }
+        if record.is(OLD | RETRACTED) { Ok(()) } else { emit(record) }
+    }
+
+    fn end_group(&mut self, emit: Emit) -> Result<()> {
+        let group = std::mem::take(&mut self.group);
+        match Record::first_of(&group) {
+            Some(only) if only.0.len() == group.len() && !only.is(OLD | RETRACTED) => emit(only)?,
+            Some(_) => self.judge(&group, emit)?,
+            None => {}
+        }
+        self.group = group;
+        self.group.clear();
+        Ok(())
+    }
+
+    fn judge(&mut self, group: &[u8], emit: Emit) -> Result<()> {
+        let (table, records) = (self.table, Record::each_of(group));
+        let layout = |it: Record| &table.source_of(it).layout;
+        // A copy that has lost its header is known by its values alone.
+        let mut named = HashMap::new();
+        if records.clone().any(|it| !layout(it).has_header()) {
+            records
+                .clone()
+                .filter(|&it| layout(it).has_header())
+                .for_each(|it| _ = named.entry(it.values()).or_insert(it.id()));
+        }
+        let is_a_copy = |it: Record| !layout(it).has_header() && named.contains_key(it.values());
+        let id = |it: Record| if is_a_copy(it) { named[it.values()] } else { it.id() };
+        self.tallies.clear();
+        self.tallies.shrink_to(64);
+        for record in records.clone().filter(|it| it.is(OLD | RETRACTED) && it.is(DATED)) {
+            let tally = self.tallies.entry(id(record)).or_default();
+            tally.is_retracted |= record.is(RETRACTED);
+            tally.count(record, layout(record).is_numbered);
+        }
+        self.tallies.values_mut().for_each(|it| it.in_file = (0, 0));
+        let (mut first, mut is_contested) = (None::<Record>, false);
+        let shown = records.filter(|it| !it.is(RETRACTED));
+        for record in shown.clone().filter(|&it| !is_a_copy(it)).chain(shown.filter(|&it| is_a_copy(it))) {
+            let tally = self.tallies.entry(id(record)).or_default();
+            let (is_retracted, earlier) = (tally.is_retracted, tally.in_file);
+            let is_news = tally.count(record, layout(record).is_numbered);
+            if is_retracted {
+                self.note(Finding::Retracted, record, || table.files[record.file()].name.clone());
+                continue;
+            } else if !record.is(DATED) && earlier.1 > 0 && earlier.0 != record.file() {
+                self.note_repeat(earlier.0, record);
+            }
+            let first = *first.get_or_insert(record);
+            // A day's rows in one file are simply that day's.
+            let is_one_day = first.file() == record.file() && record.time().is_some_and(|it| it.is_a_day);
+            if !is_contested && id(first) != id(record) && record.is(DATED) && !is_one_day && earlier.1 == 0 {
+                is_contested = true;
+                let names = [first, record].map(|it| &table.files[it.file()].name);
+                let time = record.time().map(|it| it.words()).unwrap_or_default();
+                let files = if names[0] == names[1] {
+                    names[0].clone()
+                } else {
+                    format!("{} and {}", names[0], names[1])
+                };
+                self.note(Finding::Rivals, record, || format!("{time}, in {files}"));
+            }
+            if if record.is(DATED) { is_news } else { !record.is(OLD) } {
+                emit(record)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn note_repeat(&mut self, first: usize, record: Record) {
+        let files = self.table.files;
+        self.note(Finding::UndatedRepeats, record, || {
+            format!("{} and {}", files[first].name, files[record.file()].name)
+        });
+    }
+
+    fn note(&mut self, finding: Finding, record: Record, words: impl FnOnce() -> String) {
+        self.found.entry((record.key().station, finding)).or_insert_with(|| (0, words())).0 += 1;
+    }
+
+    pub fn finish(mut self, emit: Emit, notes: &mut Notes) -> Result<()> {
+        self.end_group(emit)?;
+        for ((_, finding), (count, first)) in self.found {
+            let more = if count > 1 {
+                format!(" There are {} more such cases at that station.", count - 1)
+            } else {
+                String::new()
+            };
+            match finding {
+                Finding::Rivals => notes.warn(
+                    "rivals",
+                    format!("Rows differ at {first}. All are kept, since they are a correction, or two instruments.{more}"),
+                ),
+                Finding::Retracted => notes.warn(
+                    "retracted",
+                    format!("A row of {first} was left out, since it equals a retracted one. `blindmesh settle` on the retracted part ends that.{more}"),
+                ),
+                Finding::UndatedRepeats => notes.warn(
+                    "repeats",
+                    format!("{first} may have one row twice, or a retracted one. It has no sure date, so it is kept.{more}"),
+                ),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Tally {
+    /// Counts one more record of it. Says whether the table gains a row by that.
+    fn count(&mut self, record: Record, is_numbered: bool) -> bool {
+        let earlier = if self.in_file.0 == record.file() { self.in_file.1 } else { 0 };
+        self.in_file = (record.file(), if is_numbered { 1 } else { earlier + 1 });
+        let is_news = self.in_file.1 > self.given;
+        self.given = self.given.max(self.in_file.1);
+        is_news
+    }
+}

@@ -1,0 +1,460 @@
+//! Turns the bytes of one file into records, troubles and an index.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use blindmesh_rows::{DateOrder, Kind, Layout, Line, Parser, Row, Time, Value, Why};
+
+use crate::index::{Index, Orders, STRETCH_BYTES, Stretch};
+use crate::input::LoggerFile;
+use crate::plan::{Plan, Role, Window};
+use crate::query::{Query, Span, ZONE_SLACK};
+use crate::record::{DATED, Head, OLD, RETRACTED};
+use crate::trouble::{Trouble, What};
+
+/// Beyond this many, a file's troubles are joined with earlier ones of their kind.
+const MAX_TROUBLES: usize = 1000;
+const MAX_SKIPPED: usize = 10_000;
+/// A new layout is compared with so many earlier ones.
+const RECENT_SOURCES: usize = 64;
+/// So few lines before a file's first row are taken to be of its time.
+const FEW_LINES: u64 = 2;
+
+/// What is asked of one file.
+pub struct Job<'a> {
+    pub query: &'a Query,
+    pub file: &'a LoggerFile,
+    /// Its place in the listing, and that of its station.
+    pub place: (usize, u32),
+    pub plan: Plan,
+    pub window: Window,
+    pub index: Index,
+    pub keeps_skipped: bool,
+}
+
+/// What was found in one file, beside its records.
+#[derive(Default)]
+pub struct Scanned {
+    pub index: Index,
+    pub sources: Vec<Source>,
+    /// Those of its new lines.
+    pub troubles: Vec<Trouble>,
+    /// That of its new rows, in the window or not.
+    pub new_times: Option<Span>,
+    /// The lines that are no rows, each with its number and what it is.
+    pub skipped: Vec<(u64, String, String)>,
+    /// A date whose order the file does not show.
+    pub unordered: Option<(u64, String)>,
+    /// That of its last row.
+    pub offset_s: Option<i32>,
+}
+
+/// The rows of one file under one header. If their dates can be read in several orders, there is a source for each.
+pub struct Source {
+    pub layout: Arc<Layout>,
+    pub order: Option<DateOrder>,
+    /// Whether it has a column that is asked for.
+    is_wanted: bool,
+    /// The rest is of its new rows in the window.
+    pub rows: u64,
+    /// For each column, whether it has had a number, and whether it has had text.
+    pub kinds: Vec<[bool; 2]>,
+    /// Whether a time has had no zone, and whether one has had a zone.
+    pub zones: [bool; 2],
+}
+
+pub struct Scan<'a> {
+    parser: Parser,
+    /// The offset of the next byte.
+    at: u64,
+    steps_done: usize,
+    lines: Lines<'a>,
+}
+
+struct Lines<'a> {
+    job: Job<'a>,
+    out: Scanned,
+    /// The role of the lines from each number on, as the parser counts them.
+    roles: VecDeque<(u64, Role)>,
+    /// How many lines the parser has not seen, since they were skipped.
+    lines_skipped: u64,
+    /// The stretch that is being read.
+    stretch: Stretch,
+    ends_with_a_row: bool,
+    /// The troubles since the last dated row, each with whether it is to be told.
+    open: Vec<(Trouble, bool)>,
+    layout: Option<Arc<Layout>>,
+    is_unreadable: bool,
+    /// The sources of that layout: one for no order, and one for each.
+    sources: [Option<usize>; 4],
+}
+
+impl<'a> Scan<'a> {
+    pub fn new(mut job: Job<'a>) -> Self {
+        let out = Scanned { index: std::mem::take(&mut job.index), ..Scanned::default() };
+        let (roles, lines_skipped, ends_with_a_row, open, layout, is_unreadable, sources) =
+            Default::default();
+        let (parser, stretch) = (Parser::new(job.query.options()), Stretch::after(Span::NEVER));
+        let lines = Lines {
+            job,
+            out,
+            roles,
+            lines_skipped,
+            stretch,
+            ends_with_a_row,
+            open,
+            layout,
+            is_unreadable,
+            sources,
+        };
+        Self { parser, at: 0, steps_done: 0, lines }
+    }
+
+    /// Takes the next bytes of its plan.
+    pub fn feed(&mut self, mut bytes: &[u8], records: &mut dyn Records) {
+        while let Some((step, role)) =
+            self.lines.job.plan.steps.get(self.steps_done).cloned().filter(|_| !bytes.is_empty())
+        {
+            if self.at == self.lines.out.index.end() && self.at >= step.start {
+                self.lines.stretch = Stretch::after(self.lines.stretch.last);
+            }
+            if self.at <= step.start {
+                self.skip_to(step.start, records);
+                self.lines.begin(role, self.parser.next_line(), self.parser.is_in_a_line());
+            }
+            // It stops at the first line's end at which a stretch could be closed.
+            let (index, is_first) = (&self.lines.out.index, self.lines.out.index.stretches.is_empty());
+            let until = if self.at < index.end() { step.end.min(index.end()) } else { step.end };
+            let most = bytes.len().min(usize::try_from(until - self.at).unwrap_or(usize::MAX));
+            let least = (index.end() + if is_first { 0 } else { STRETCH_BYTES })
+                .saturating_sub(self.at)
+                .min(most as u64) as usize;
+            let line_end = bytes[least..most].iter().position(|&it| it == b'\n').map(|at| least + at + 1);
+            let piece = bytes.split_off(..line_end.unwrap_or(most)).expect("it is no longer than the bytes");
+            let fed = self.parser.feed(piece, &mut |line| self.lines.take(line, records));
+            self.lines.note_failure(fed);
+            self.at += piece.len() as u64;
+            self.steps_done += usize::from(self.at == step.end);
+            if self.at == self.lines.out.index.end() {
+                // The rows of the first stretch may be held back still, and belong to no later one.
+                self.parser.flush(&mut |line| self.lines.take(line, records));
+            } else if line_end.is_some() {
+                self.close_stretch();
+            }
+        }
+    }
+
+    fn skip_to(&mut self, start: u64, records: &mut dyn Records) {
+        if self.at == start {
+            return;
+        }
+        let gaps = &self.lines.job.file.gaps;
+        let gap = gaps.iter().rfind(|it| self.at <= it.bytes.start && it.bytes.start < start).cloned();
+        self.parser.flush(&mut |line| self.lines.take(line, records));
+        let resumes_in_a_line = gap.as_ref().is_some_and(|it| it.bytes.end == start && it.ends_in_a_line);
+        let skipped = self.parser.skip(resumes_in_a_line, &mut |line| self.lines.take(line, records));
+        self.lines.note_failure(skipped);
+        let stretches = &self.lines.out.index.stretches;
+        let before = stretches[..stretches.partition_point(|it| it.end <= start)].last();
+        if let Some(before) = before.filter(|it| self.at < it.end) {
+            self.lines.lines_skipped = before.next_line.saturating_sub(self.parser.next_line());
+            self.lines.stretch = Stretch::after(before.last);
+        }
+        if gap.is_some() {
+            self.lines.note(What::Missing, self.parser.next_line() + self.lines.lines_skipped, "", true);
+        }
+        self.at = start;
+    }
+
+    fn close_stretch(&mut self) {
+        if self.is_beyond_the_index() && self.lines.ends_with_a_row && self.parser.may_be_skipped_to() {
+            self.lines.close_stretch(self.at, self.parser.next_line());
+        }
+    }
+
+    /// An index ends at a file's first gap.
+    fn is_beyond_the_index(&self) -> bool {
+        self.lines.out.index.end() < self.at
+            && self.lines.job.file.gaps.iter().all(|it| self.at <= it.bytes.start)
+    }
+
+    pub fn finish(mut self, fetched: Result<(), String>, records: &mut dyn Records) -> Scanned {
+        self.parser.flush(&mut |line| self.lines.take(line, records));
+        self.close_stretch();
+        let (file, next_line) = (self.lines.job.file, self.parser.next_line());
+        let (is_open, Self { parser, at, mut lines, .. }) =
+            (self.is_beyond_the_index() && self.at == file.version.size, self);
+        match fetched {
+            Ok(()) if at == file.version.size => {
+                let ended = parser.finish(&mut |line| lines.take(line, records));
+                lines.note_failure(ended);
+            }
+            Ok(()) => {
+                if let Some(gap) = file.gaps.iter().find(|it| at <= it.bytes.start) {
+                    let line = if gap.bytes.start == 0 { 0 } else { next_line + lines.lines_skipped };
+                    lines.note(What::Missing, line, "", true);
+                }
+            }
+            Err(why) => lines
+                .out
+                .troubles
+                .push(Trouble { span: Span::ALWAYS, ..Trouble::new(What::Unfetched(why), 0, "") }),
+        }
+        // Lines after the last row may be of any time up to the file's last writing.
+        let (last, written) =
+            (lines.stretch.last, (file.time_ns / 1000).cast_signed().saturating_add(ZONE_SLACK));
+        let is_believed = !last.is_empty() && last.1 <= written;
+        lines.close_troubles(if last.is_empty() {
+            Span::ALWAYS
+        } else {
+            Span::of(if is_believed { written } else { i64::MAX })
+        });
+        if is_open {
+            lines.close_stretch(at, next_line);
+            lines.out.index.is_open = true;
+        }
+        lines.out.index.join_short_stretches();
+        lines.out
+    }
+}
+
+/// Where a thread's records go.
+pub trait Records {
+    fn buffer(&mut self) -> &mut Vec<u8>;
+}
+
+impl Lines<'_> {
+    /// Notes that the next bytes have this role.
+    fn begin(&mut self, role: Role, next_line: u64, is_in_a_line: bool) {
+        let of_line = self
+            .roles
+            .iter()
+            .rfind(|it| it.0 <= next_line)
+            .filter(|_| is_in_a_line)
+            .map_or(role, |it| it.1.max(role));
+        self.roles.retain(|it| it.0 < next_line);
+        self.roles.extend([(next_line, of_line), (next_line + 1, role)]);
+    }
+
+    fn take(&mut self, line: Line, records: &mut dyn Records) {
+        while self.roles.get(1).is_some_and(|next| next.0 <= line.number) {
+            self.roles.pop_front();
+        }
+        let (role, number) =
+            (self.roles.front().map_or(Role::Hidden, |it| it.1), line.number + self.lines_skipped);
+        let is_new = role == Role::New;
+        let what = match line.kind {
+            Kind::Row(row) => (!self.take_row(row, (number, line.text), role, records))
+                .then_some(What::NotUnderstood(Why::NoSuchDate)),
+            Kind::Blank => return,
+            Kind::Header => None,
+            Kind::Unended => Some(What::Unended),
+            Kind::NotUnderstood(why) => Some(What::NotUnderstood(why)),
+        };
+        let is_a_header = matches!(line.kind, Kind::Header);
+        self.stretch.has_header |= is_a_header;
+        self.ends_with_a_row =
+            what.is_none() && !is_a_header && (self.open.is_empty() || self.stretch.last.is_empty());
+        if self.job.keeps_skipped
+            && is_new
+            && (what.is_some() || is_a_header)
+            && self.out.skipped.len() <= MAX_SKIPPED
+        {
+            let kind = match &what {
+                _ if self.out.skipped.len() == MAX_SKIPPED => {
+                    "no more of this file's lines are listed".to_owned()
+                }
+                Some(What::NotUnderstood(why)) => why.to_string(),
+                Some(_) => "it has no line ending".to_owned(),
+                None => "it is a header".to_owned(),
+            };
+            self.out.skipped.push((number, kind, line.text.chars().take(1000).collect()));
+        }
+        if let Some(what) = what {
+            self.note(what, number, line.text, is_new);
+        } else if is_a_header && line.text.contains('\u{fffd}') {
+            self.note(What::Miscoded, number, line.text, is_new);
+        }
+    }
+
+    /// Says false if its date cannot be in any order that the file's other dates can.
+    fn take_row(
+        &mut self,
+        row: Row,
+        (line, text): (u64, &str),
+        role: Role,
+        records: &mut dyn Records,
+    ) -> bool {
+        if self.layout.as_ref().is_none_or(|it| !Arc::ptr_eq(it, row.layout)) {
+            (self.layout, self.sources, self.stretch.has_header) =
+                (Some(row.layout.clone()), [None; 4], true);
+        }
+        let (mut times, is_new) = (Span::NEVER, role == Role::New);
+        if let Time::Unordered(_) = row.time {
+            let orders = self
+                .out
+                .index
+                .orders
+                .unwrap_or_else(|| Orders { possible: u8::MAX, family: family_of(row.layout) });
+            let mut possible = 0;
+            for (at, order) in
+                DateOrder::ALL.into_iter().enumerate().filter(|it| orders.possible & 1 << it.0 != 0)
+            {
+                let Some(row) = row.in_order(order) else { continue };
+                possible |= 1 << at;
+                times.widen(self.record(row, (at + 1, Some(order)), line, role, records));
+            }
+            if possible == 0 {
+                return false;
+            }
+            self.out.index.orders = Some(Orders { possible, ..orders });
+            if self.out.unordered.is_none() {
+                self.out.unordered = Some((line, text.chars().take(60).collect()));
+            }
+        } else {
+            times = self.record(row, (0, None), line, role, records);
+        }
+        let oddities = [
+            (row.is_short(), What::Short),
+            (!text.is_ascii() && text.contains('\u{fffd}'), What::Miscoded),
+            (role == Role::Hidden, What::Retracted),
+        ];
+        oddities
+            .into_iter()
+            .filter(|it| it.0)
+            .for_each(|(_, what)| self.note(what, line, text, is_new || role == Role::Hidden));
+        if is_new {
+            self.out.new_times.get_or_insert(Span::NEVER).widen(times);
+        }
+        self.stretch.rising_rows += u64::from(row.is_dated() && self.stretch.times.1 < times.0);
+        self.stretch.times.widen(times);
+        self.stretch.reach.widen(times);
+        if !row.is_dated() {
+            let what = if times.is_empty() { What::Undated } else { What::UnsetClock };
+            // That is where the table has the rows with no time.
+            self.stretch.reach.widen(if times.is_empty() { Span::of(i64::MAX) } else { times });
+            self.note(what, line, text, is_new && self.job.query.has_period());
+        } else {
+            self.close_troubles(times);
+            self.stretch.last = times;
+        }
+        true
+    }
+
+    /// Returns its time.
+    fn record(
+        &mut self,
+        row: Row,
+        (slot, order): (usize, Option<DateOrder>),
+        line: u64,
+        role: Role,
+        records: &mut dyn Records,
+    ) -> Span {
+        let Job { query, window, place: (file, station), .. } = self.job;
+        let time = if let Time::Known(stamp) = row.time { Some(query.moment(stamp)) } else { None };
+        self.out.offset_s = time.and_then(|it| it.offset_s);
+        let is_within = match time {
+            Some(it) => window.times.has(it.at) && query.period(it.offset_s).has(it.at),
+            None => !query.has_period() && (window.follows || window.times.has(i64::MAX)),
+        };
+        let times = time.map_or(Span::NEVER, |it| Span::of(it.at));
+        if !is_within || role == Role::Hidden {
+            return times;
+        }
+        let at = self.sources[slot].unwrap_or_else(|| self.source_for(row.layout, order));
+        self.sources[slot] = Some(at);
+        let source = &mut self.out.sources[at];
+        if !source.is_wanted {
+            return times;
+        }
+        let is_new = role == Role::New;
+        source.rows += u64::from(is_new);
+        time.inspect(|it| source.zones[usize::from(it.offset_s.is_some())] |= is_new);
+        let values = row.values().zip(&mut source.kinds).map(|(value, kinds)| {
+            kinds[usize::from(matches!(value, Value::Text(_)))] |= is_new && value != Value::Empty;
+            value
+        });
+        let flags = match role {
+            Role::Old => OLD,
+            Role::Retracted => RETRACTED,
+            Role::New | Role::Hidden => 0,
+        };
+        let flags = flags | if row.is_dated() { DATED } else { 0 };
+        Head { station, file: file as u32, line, source: at as u32, id: row.id().0 as u64, time, flags }
+            .write(values, records.buffer());
+        times
+    }
+
+    fn source_for(&mut self, layout: &Arc<Layout>, order: Option<DateOrder>) -> usize {
+        let (sources, asked) = (&mut self.out.sources, &self.job.query.columns);
+        let known = (0..sources.len())
+            .rev()
+            .take(RECENT_SOURCES)
+            .find(|&at| sources[at].order == order && sources[at].layout == *layout);
+        known.unwrap_or_else(|| {
+            let is_wanted = asked.is_empty() || layout.columns.iter().any(|it| asked.contains(&it.name));
+            let kinds = vec![[false; 2]; layout.columns.len()];
+            sources.push(Source {
+                layout: layout.clone(),
+                order,
+                is_wanted,
+                rows: 0,
+                kinds,
+                zones: [false; 2],
+            });
+            sources.len() - 1
+        })
+    }
+
+    fn note(&mut self, what: What, line: u64, text: &str, is_told: bool) {
+        match self.open.iter_mut().find(|it| it.0.what == what && it.1 == is_told) {
+            Some((known, _)) => known.count += 1,
+            None => self.open.push((Trouble::new(what, line, text), is_told)),
+        }
+    }
+
+    fn note_failure(&mut self, outcome: Result<(), blindmesh_rows::Unreadable>) {
+        if let Some(why) = outcome.err().filter(|_| !self.is_unreadable) {
+            self.is_unreadable = true;
+            self.ends_with_a_row = false;
+            self.note(What::Unreadable(why), 0, "", true);
+        }
+    }
+
+    /// Gives the troubles since the last dated row the times from that one to the next.
+    fn close_troubles(&mut self, next: Span) {
+        for (mut trouble, is_told) in self.open.drain(..) {
+            let is_of_one_row = matches!(trouble.what, What::Short | What::Miscoded | What::Retracted);
+            let is_long = !is_of_one_row && (trouble.count > FEW_LINES || trouble.what == What::Missing);
+            trouble.span =
+                if self.stretch.last.is_empty() && is_long { Span::of(i64::MIN) } else { self.stretch.last };
+            trouble.span.widen(next);
+            self.stretch.reach.widen(trouble.span);
+            let (troubles, window) = (&mut self.out.troubles, self.job.window);
+            if !is_told || self.job.file.is_retracted || !(window.follows || window.times.meets(trouble.span))
+            {
+                continue;
+            }
+            let is_full = troubles.len() >= MAX_TROUBLES;
+            let last = troubles.iter_mut().rfind(|it| it.what == trouble.what);
+            match last.filter(|it| is_full || it.span.meets(trouble.span)) {
+                Some(last) => last.absorb(&trouble),
+                None => troubles.push(trouble),
+            }
+        }
+    }
+
+    fn close_stretch(&mut self, end: u64, next_line: u64) {
+        // Only a file that has had no dated row yet gets here with any open.
+        self.close_troubles(Span::ALWAYS);
+        let next = Stretch::after(self.stretch.last);
+        let stretch = std::mem::replace(&mut self.stretch, next);
+        self.out.index.stretches.push(Stretch { end, next_line: next_line + self.lines_skipped, ..stretch });
+    }
+}
+
+fn family_of(layout: &Layout) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    layout.columns.iter().for_each(|it| _ = hasher.update(it.name.as_bytes()).update(b"\0"));
+    u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer"))
+}

@@ -1,0 +1,182 @@
+//! The rows of some files, gathered and sorted.
+
+use std::collections::{BTreeSet, HashMap};
+
+use anyhow::{Result, bail};
+use blindmesh_rows::DateOrder;
+
+use crate::columns::Columns;
+use crate::index::Orders;
+use crate::input::LoggerFile;
+use crate::once::Once;
+use crate::query::{Query, Span};
+use crate::record::Record;
+use crate::scan::{Scanned, Source};
+use crate::sorter::Sorter;
+use crate::trouble::{Notes, Trouble, What};
+use crate::write::Reading;
+
+pub struct Table<'a> {
+    pub query: &'a Query,
+    pub files: &'a [LoggerFile],
+    /// One for each file.
+    pub scans: Vec<Scanned>,
+    /// That of each file's dates, if they need one and it is known.
+    pub orders: Vec<Option<DateOrder>>,
+    /// The files whose rows are left out.
+    pub omitted: BTreeSet<usize>,
+    pub sorter: Sorter,
+}
+
+/// Where the columns of each source are in the table, by its file and its place there.
+pub struct Places(Vec<Vec<Vec<Option<usize>>>>);
+
+/// The order of each file's dates: the only one that they allow, or the only one that all files of its station and columns do.
+pub fn date_orders(files: &[LoggerFile], shown: &[Option<Orders>]) -> Vec<Option<DateOrder>> {
+    let mut of_families = HashMap::new();
+    for (file, orders) in files.iter().zip(shown).filter_map(|(file, it)| Some((file, (*it)?))) {
+        *of_families.entry((file.station(), orders.family)).or_insert(u8::MAX) &= orders.possible;
+    }
+    let only =
+        |possible: u8| possible.is_power_of_two().then(|| DateOrder::ALL[possible.trailing_zeros() as usize]);
+    let order = |file: &LoggerFile, it: Orders| {
+        only(it.possible).or_else(|| only(of_families[&(file.station(), it.family)]))
+    };
+    files.iter().zip(shown).map(|(file, it)| order(file, (*it)?)).collect()
+}
+
+impl Table<'_> {
+    pub fn source_of(&self, record: Record) -> &Source {
+        &self.scans[record.file()].sources[record.source()]
+    }
+
+    fn is_live(&self, file: usize, source: &Source) -> bool {
+        (source.order.is_none() || source.order == self.orders[file]) && !self.omitted.contains(&file)
+    }
+
+    /// Fails if a row that may be wanted has a date that can be read in two ways.
+    pub fn check_dates(&self) -> Result<()> {
+        for ((file, scan), order) in self.files.iter().zip(&self.scans).zip(&self.orders) {
+            if let (Some((line, text)), None) = (&scan.unordered, order)
+                && scan.sources.iter().any(|it| it.order.is_some())
+            {
+                bail!(
+                    "day and month cannot be told apart in line {line} of {}: {text}\nSay which comes first, with --dates dmy, mdy or ymd.",
+                    file.name
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes in the columns of the sources that have new rows, and that `is_used`.
+    pub fn widen(
+        &self,
+        columns: &mut Columns,
+        is_used: impl Fn(usize, usize) -> bool,
+        notes: &mut Notes,
+    ) -> Result<Places> {
+        let mut places = Vec::from_iter(self.scans.iter().map(|it| vec![Vec::new(); it.sources.len()]));
+        let all = self
+            .scans
+            .iter()
+            .enumerate()
+            .flat_map(|(file, it)| it.sources.iter().enumerate().map(move |(at, it)| (file, at, it)));
+        let used = Vec::from_iter(
+            all.filter(|&(file, at, it)| it.rows > 0 && self.is_live(file, it) && is_used(file, at)),
+        );
+        let maps = columns.widen(&Vec::from_iter(used.iter().map(|it| it.2)), &self.query.columns)?;
+        used.iter().zip(maps).for_each(|(&(file, at, _), map)| places[file][at] = map);
+        for file in BTreeSet::from_iter(used.iter().filter(|it| !it.2.layout.has_header()).map(|it| it.0)) {
+            notes.warn(
+                "headerless",
+                format!(
+                    "{} has no header, so its columns are known only by their places.",
+                    self.files[file].name
+                ),
+            );
+        }
+        if self.query.has_instant_bound() && used.iter().any(|it| it.2.zones[0]) {
+            notes.warn(
+                "zone",
+                "Some times have no zone, and were taken for UTC to choose the period. --zone gives theirs."
+                    .to_owned(),
+            );
+        }
+        Ok(Places(places))
+    }
+
+    /// Fails if the period has rows, and none of their headers has a column that is asked for.
+    pub fn check_columns(&self) -> Result<()> {
+        let sources = self.scans.iter().flat_map(|it| &it.sources);
+        let names = BTreeSet::from_iter(sources.flat_map(|it| &it.layout.columns).map(|it| it.name.as_str()));
+        if let Some(unknown) =
+            self.query.columns.iter().find(|it| !names.is_empty() && !names.contains(it.as_str()))
+        {
+            bail!(
+                "these rows have no column {unknown:?}. They have: {}",
+                Vec::from_iter(names.into_iter().take(100)).join(", ")
+            );
+        }
+        Ok(())
+    }
+
+    /// Those of one file that bear on the query's period.
+    pub fn troubles(&self, file: usize) -> impl Iterator<Item = &Trouble> {
+        let period = self.query.period(self.scans[file].offset_s);
+        self.scans[file].troubles.iter().filter(move |it| it.span.meets(period))
+    }
+
+    pub fn has_failed(&self, file: usize) -> bool {
+        self.scans[file].troubles.iter().any(|it| matches!(it.what, What::Unfetched(_)))
+    }
+
+    /// Tells of each file's troubles within some times, once for each kind.
+    pub fn tell(&self, within: impl Fn(&LoggerFile) -> Span, notes: &mut Notes) {
+        for (place, file) in self.files.iter().enumerate() {
+            let mut kinds = Vec::<Trouble>::new();
+            for trouble in self.troubles(place).filter(|it| it.span.meets(within(file))) {
+                match kinds.iter_mut().find(|it| it.what == trouble.what) {
+                    Some(first) => first.absorb(trouble),
+                    None => kinds.push(trouble.clone()),
+                }
+            }
+            let name = if file.is_retracted {
+                format!("What is retracted of {}", file.name)
+            } else {
+                file.name.clone()
+            };
+            kinds.iter().for_each(|it| it.tell(&name, notes));
+        }
+    }
+
+    /// Visits each reading, by station and then by time.
+    pub fn each(&self, notes: &mut Notes, mut visit: impl FnMut(Record) -> Result<()>) -> Result<()> {
+        let mut once = Once::new(self);
+        self.sorter.each(|it| {
+            if self.is_live(it.file(), self.source_of(it)) { once.take(it, &mut visit) } else { Ok(()) }
+        })?;
+        once.finish(&mut visit, notes)
+    }
+
+    /// Tells of what [`each`](Self::each) would, from some time of each station on.
+    pub fn tell_of_rows_since(&self, first: impl Fn(&LoggerFile) -> i64, notes: &mut Notes) -> Result<()> {
+        let (mut once, firsts) = (Once::new(self), Vec::from_iter(self.files.iter().map(first)));
+        let counts =
+            |it: Record| it.key().at >= firsts[it.file()] && self.is_live(it.file(), self.source_of(it));
+        self.sorter.each(|it| if counts(it) { once.take(it, &mut |_| Ok(())) } else { Ok(()) })?;
+        once.finish(&mut |_| Ok(()), notes)
+    }
+
+    pub fn reading<'a>(&'a self, record: Record<'a>, places: &'a Places) -> Reading<'a> {
+        let file = &self.files[record.file()];
+        let places = &places.0[record.file()][record.source()];
+        Reading {
+            station: file.station(),
+            time: record.time(),
+            file: file.own_name(),
+            values: record.values(),
+            places,
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! What is wrong in a file, and how a user is told.
+
+use std::collections::BTreeMap;
+
+use blindmesh_rows::{Unreadable, Why};
+
+use crate::query::Span;
+
+/// Of one kind of note, no more are spelled out.
+const SPELLED_OUT: usize = 10;
+const SAMPLE_CHARS: usize = 80;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum What {
+    NotUnderstood(Why),
+    Unended,
+    /// Rows with no time, of which a period cannot be asked.
+    Undated,
+    /// Rows whose clock had begun again, so that a period may wrongly leave them out.
+    UnsetClock,
+    Short,
+    Miscoded,
+    /// A gap.
+    Missing,
+    Retracted,
+    Unreadable(Unreadable),
+    Unfetched(String),
+}
+
+/// Some lines of one file.
+#[derive(Clone, Debug)]
+pub struct Trouble {
+    pub what: What,
+    pub count: u64,
+    /// The first of them.
+    pub line: u64,
+    pub text: String,
+    /// When they may have been written, to judge by the rows around them.
+    pub span: Span,
+}
+
+/// What a user must be told beside a table.
+#[derive(Debug, Default)]
+pub struct Notes {
+    /// By their kind.
+    said: BTreeMap<&'static str, Vec<String>>,
+    /// Whether the table lacks rows, or may.
+    pub is_short: bool,
+}
+
+impl Notes {
+    /// One sentence or two for each.
+    pub fn lines(&self) -> Vec<String> {
+        let of_kind = |all: &Vec<String>| {
+            let more = all
+                .len()
+                .checked_sub(SPELLED_OUT + 1)
+                .map(|it| format!("There are {} more like that.", it + 1));
+            Vec::from_iter(all.iter().take(SPELLED_OUT).cloned().chain(more))
+        };
+        self.said.values().flat_map(of_kind).collect()
+    }
+
+    pub(crate) fn warn(&mut self, kind: &'static str, words: String) {
+        self.said.entry(kind).or_default().push(words);
+    }
+
+    pub(crate) fn lack(&mut self, kind: &'static str, words: String) {
+        self.is_short = true;
+        self.warn(kind, words);
+    }
+}
+
+impl Trouble {
+    pub fn new(what: What, line: u64, text: &str) -> Self {
+        Self { what, count: 1, line, text: text.chars().take(SAMPLE_CHARS).collect(), span: Span::NEVER }
+    }
+
+    pub fn absorb(&mut self, other: &Self) {
+        self.count += other.count;
+        self.span.widen(other.span);
+    }
+
+    /// Whether rows are, or may be, missing from the table for it.
+    pub fn is_a_lack(&self) -> bool {
+        !matches!(
+            self.what,
+            What::Unended | What::UnsetClock | What::Short | What::Miscoded | What::Retracted
+        )
+    }
+
+    pub fn tell(&self, name: &str, notes: &mut Notes) {
+        let Self { line, text, .. } = self;
+        let lines = match self.count {
+            1 => format!("Line {line} of {name}"),
+            count => format!("Line {line} of {name}, like {} more,", count - 1),
+        };
+        let (kind, words) = match &self.what {
+            What::NotUnderstood(why) => ("lines", format!("{lines} was left out, since {why}: {text}")),
+            What::Unended => (
+                "unended",
+                format!(
+                    "{lines} was left out, since it has no line ending and may be cut short: {text}  If it is whole, add --unended."
+                ),
+            ),
+            What::Undated => {
+                ("undated", format!("{lines} has no date, so --since and --until cannot place it: {text}"))
+            }
+            What::UnsetClock => (
+                "clock",
+                format!(
+                    "{lines} is dated 2000 or before. If its clock was not set, it may belong in this period: {text}"
+                ),
+            ),
+            What::Short => (
+                "short",
+                format!("{lines} has fewer values than the header, so its last columns are empty: {text}"),
+            ),
+            What::Miscoded => (
+                "encoding",
+                format!(
+                    "{lines} has bytes that are not of its encoding. Name that, as in --encoding windows-1252: {text}"
+                ),
+            ),
+            What::Missing if *line == 0 => (
+                "missing",
+                format!("{name} was left out, since its start, with its header, has not arrived."),
+            ),
+            What::Missing => {
+                ("missing", format!("{name} lacks rows after line {}, which have not arrived.", line - 1))
+            }
+            What::Retracted => return,
+            What::Unreadable(why) => {
+                ("unreadable", format!("{name} cannot be read as rows to its end, since {why}."))
+            }
+            What::Unfetched(why) => ("unfetched", format!("{name} could not be read to its end: {why}")),
+        };
+        notes.is_short |= self.is_a_lack();
+        notes.warn(kind, words);
+    }
+}

@@ -1,0 +1,162 @@
+//! Spelling a table out.
+
+mod arrow;
+mod text;
+
+use std::io::Write;
+
+use anyhow::{Result, ensure};
+use blindmesh_rows::Value;
+
+pub(crate) use self::arrow::Parquet;
+use self::arrow::Stream;
+use self::text::Text;
+use crate::columns::Columns;
+use crate::input::LoggerFile;
+use crate::query::{Moment, Query};
+use crate::record::{split_value, write_values};
+use crate::trouble::Notes;
+
+type Sink<'a> = Box<dyn Write + Send + 'a>;
+
+/// How a table is spelled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// With a header. Text that a spreadsheet would run has a `'` before it.
+    Csv,
+    /// The same, and no character of it can steer a terminal.
+    CsvOnScreen,
+    /// An object on each line.
+    Json,
+    /// One file.
+    Parquet,
+    /// Arrow's stream.
+    Arrow,
+}
+
+/// Where a table goes. As text, it can gain rows and columns after it has begun.
+pub struct Output<'a> {
+    format: Format,
+    columns: Columns,
+    writer: Option<Writer<'a>>,
+}
+
+enum Writer<'a> {
+    Unbegun(Sink<'a>),
+    Text(Box<Text<Sink<'a>>>),
+    Parquet(Box<Parquet<Sink<'a>>>),
+    Arrow(Box<Stream<Sink<'a>>>),
+}
+
+/// One row of the table.
+#[derive(Clone, Copy)]
+pub(crate) struct Reading<'a> {
+    pub station: &'a str,
+    pub time: Option<Moment>,
+    pub file: &'a str,
+    pub values: &'a [u8],
+    /// The column of each of those, if it is shown.
+    pub places: &'a [Option<usize>],
+}
+
+impl<'a> Reading<'a> {
+    /// One for each column. `starts` has as many places, and is only to spare an allocation.
+    fn by_column(self, starts: &mut [usize]) -> impl Iterator<Item = Value<'a>> {
+        starts.fill(self.values.len());
+        let mut rest = self.values;
+        for place in self.places {
+            place.inspect(|&at| starts[at] = self.values.len() - rest.len());
+            rest = split_value(rest).1;
+        }
+        starts.iter().map(move |&start| split_value(&self.values[start..]).0)
+    }
+}
+
+impl<'a> Output<'a> {
+    /// Nothing is written until a query begins its table.
+    pub fn new(format: Format, sink: impl Write + Send + 'a) -> Self {
+        Self { format, columns: Columns::default(), writer: Some(Writer::Unbegun(Box::new(sink))) }
+    }
+
+    pub(crate) fn columns(&self) -> &Columns {
+        &self.columns
+    }
+
+    /// Begins the table, or goes on with it under columns that include those so far.
+    pub(crate) fn begin(&mut self, columns: Columns, query: &Query, notes: &mut Notes) -> Result<()> {
+        if columns != self.columns {
+            columns.tell(notes);
+        }
+        let mut writer = match (self.writer.take().expect("it is put back"), self.format) {
+            (Writer::Unbegun(sink), Format::Parquet) => {
+                Writer::Parquet(Box::new(Parquet::new(sink, &columns, query)?))
+            }
+            (Writer::Unbegun(sink), Format::Arrow) => {
+                Writer::Arrow(Box::new(Stream::new(sink, &columns, query)?))
+            }
+            (Writer::Unbegun(sink), format) => Writer::Text(Box::new(Text::new(sink, format))),
+            (begun, _) => begun,
+        };
+        if let Writer::Text(text) = &mut writer {
+            text.set_titles(columns.titles(), notes)?;
+            if columns.zones == [true; 2] && self.columns.zones != [true; 2] {
+                notes.warn("zone", "Some times have a zone and some have none, so they may be out of order. --zone gives theirs.".to_owned());
+            }
+        } else {
+            ensure!(self.columns == Columns::default(), "only CSV and JSON can gain columns");
+        }
+        (self.writer, self.columns) = (Some(writer), columns);
+        Ok(())
+    }
+
+    pub(crate) fn write(&mut self, reading: Reading) -> Result<()> {
+        match &mut self.writer {
+            Some(Writer::Text(text)) => text.write(reading),
+            Some(Writer::Parquet(parquet)) => parquet.write(reading),
+            Some(Writer::Arrow(stream)) => stream.write(reading),
+            Some(Writer::Unbegun(_)) | None => unreachable!("a table is begun before it has rows"),
+        }
+    }
+
+    /// Writes a row that has a value for each column.
+    pub(crate) fn write_values(
+        &mut self,
+        file: &LoggerFile,
+        time: Option<Moment>,
+        values: &[Value],
+    ) -> Result<()> {
+        let (mut bytes, places) = (Vec::new(), Vec::from_iter((0..values.len()).map(Some)));
+        write_values(values.iter().copied(), &mut bytes);
+        self.write(Reading {
+            station: file.station(),
+            time,
+            file: file.own_name(),
+            values: &bytes,
+            places: &places,
+        })
+    }
+
+    /// Passes on the text that has been written.
+    pub fn flush(&mut self) -> Result<()> {
+        if let Some(Writer::Text(text)) = &mut self.writer { text.flush() } else { Ok(()) }
+    }
+
+    /// Ends the table.
+    pub fn finish(mut self) -> Result<()> {
+        self.flush()?;
+        match self.writer {
+            Some(Writer::Parquet(parquet)) => Ok(parquet.finish()?.flush()?),
+            Some(Writer::Arrow(stream)) => Ok(stream.finish()?.flush()?),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The shortest spelling that reads back as the same number.
+fn spell_number(number: f64, out: &mut Vec<u8>) {
+    if number.fract() == 0.0 && number.abs() < 1e15 {
+        out.extend_from_slice(itoa::Buffer::new().format(number as i64).as_bytes());
+    } else {
+        out.extend_from_slice(ryu::Buffer::new().format(number).as_bytes());
+    }
+}
