@@ -1,59 +1,101 @@
 #!/usr/bin/env bash
 # Installs what the tests need, then checks formatting, lints, and runs every test.
-# Arguments go to `cargo nextest run`: `scripts/test.sh --test demo` runs one file.
+# With arguments, it runs the lints and only the Rust tests that they name: `scripts/test.sh --test demo` runs one file.
+#
+# The checks are in lanes. With 16 cores or more the lanes run side by side, and otherwise in turn. A lane that fails
+# stops no other, and fails this script. Each lane's output is printed whole when it ends, and is kept in target/logs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/install-test-tools.sh
-export PATH="$PWD/.venv/bin:$PATH"
+# Incremental builds would take 7 GB more, and save no time here.
+export PATH="$PWD/.venv/bin:$PATH" CARGO_INCREMENTAL=0
 
-# Some tests start meshes of many processes. More of them at once would only make each one slower.
-cores=$(nproc)
-export RUST_TEST_THREADS="${RUST_TEST_THREADS:-$((cores < 8 ? cores : 8))}"
+cores=$(nproc) target=${CARGO_TARGET_DIR:-target} lanes=()
+logs=$target/logs
+rm -rf "$logs"
+mkdir -p "$logs"
+# Most tests start meshes and wait for them, so both of the long lanes can have most of the cores.
+jobs=$((cores < 16 ? (cores < 8 ? cores : 8) : cores * 3 / 4))
+export RUST_TEST_THREADS="${RUST_TEST_THREADS:-$jobs}"
 
-# Only the last steps need the earlier releases, so they are built meanwhile, on processors that nothing else wants.
-if [ $# = 0 ] && [ -z "${BLINDMESH_OLDS:-}" ]; then
+# Runs a command, and reports it under a name.
+step() {
+    local name=$1 began=$SECONDS result=passed
+    shift
+    "$@" </dev/null >"$logs/$name.log" 2>&1 || result=FAILED
+    echo "$result: $name, from $began s to $SECONDS s" | tee -a "$logs/$name.log" >>"$logs/summary"
+    flock "$logs" cat "$logs/$name.log"
+    [ $result = passed ]
+}
+
+lane() {
+    # Each lane has a process group, so that all of it ends with this script.
     set -m
-    nice -n 19 scripts/build-earlier-releases.sh </dev/null >/dev/null &
+    step "$@" &
     set +m
-    trap "kill -- -$! 2>/dev/null || true" EXIT
+    lanes+=($!)
+    ((cores >= 16)) || wait $! || true
+}
+
+finish() {
+    wait
+    lanes=()
+    cat "$logs/summary"
+    ! grep -q ^FAILED "$logs/summary" || exit 1
+    exit 0
+}
+trap 'for it in "${lanes[@]}"; do kill -- "-$it" 2>/dev/null || true; done' EXIT
+
+# Lints run no code, so they need no optimised dependencies. In a folder of their own, they wait for no build.
+lints() {
+    local -x CARGO_TARGET_DIR=$target/lint
+    local plain=(--config 'profile.dev.opt-level=0' --config 'profile.dev.package."*".opt-level=0' --locked)
+    scripts/lint-python.sh && python3 -m testing.known --check && cargo fmt --all --check &&
+        cargo clippy "${plain[@]}" --workspace --all-targets -- -D warnings &&
+        cargo clippy "${plain[@]}" -p blindmesh --no-default-features -- -D warnings &&
+        RUSTDOCFLAGS="-D warnings" cargo doc "${plain[@]}" --workspace --no-deps
+}
+
+build() {
+    cargo nextest list --workspace --locked --list-type binaries-only --message-format json >"$target/tests.json"
+}
+
+# It takes the programs as they were built, and so does not wait while cargo builds the planted ones.
+rust_tests() {
+    cargo nextest run --binaries-metadata "$target/tests.json" --test-threads="$RUST_TEST_THREADS" --filterset "$1"
+}
+
+needs_planted='binary(planted) | binary(histories) | binary(package)'
+planted_tests() {
+    scripts/build-planted.py && BLINDMESH_PLANTED_IS_BUILT=1 rust_tests "$needs_planted"
+}
+
+lane lints lints
+if [ $# != 0 ]; then
+    lane rust cargo nextest run --workspace --locked --test-threads="$RUST_TEST_THREADS" "$@"
+    finish
 fi
+lane earlier-releases scripts/build-earlier-releases.sh
+step build build || finish
 
-scripts/lint-python.sh
-python3 -m testing.known --check
-cargo fmt --all --check
-cargo clippy --workspace --all-targets --locked -- -D warnings
-cargo clippy -p blindmesh --no-default-features --locked -- -D warnings
-RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked
-scripts/build-planted.py
-export BLINDMESH_PLANTED_IS_BUILT=1
-cargo nextest run --workspace --locked --test-threads="$RUST_TEST_THREADS" "$@"
+lane rust rust_tests "not ($needs_planted)"
+lane planted planted_tests
 
-[ $# = 0 ] || exit 0
+# These wait for the lane that builds the earlier releases, and give their paths.
+BLINDMESH_OLDS=$(scripts/build-earlier-releases.sh)
+BLINDMESH_OLD=${BLINDMESH_OLD:-$(scripts/build-first-release.sh)}
+export BLINDMESH_OLDS BLINDMESH_OLD BLINDMESH_PROGRAMS=$target/debug
 
-cargo test --workspace --locked --doc
-wait
-trap - EXIT
-BLINDMESH_OLDS="${BLINDMESH_OLDS:-$(scripts/build-earlier-releases.sh)}"
-export BLINDMESH_OLDS
-BLINDMESH_OLD="${BLINDMESH_OLD:-$(scripts/build-first-release.sh)}"
-export BLINDMESH_OLD BLINDMESH_PROGRAMS="${CARGO_TARGET_DIR:-target}/debug"
-scripts/test-first-release.sh
-
-# The rest use the programs that were just built. They mostly wait, so one runs for every eight cores. The longest are first.
-steps=(
-    "testing.known"
-    "unittest testing.recorded.test_run"
-    "unittest testing.together.test_oracle testing.together.test_coverage testing.together.test_histories"
-    "unittest testing.recorded.features.test_run testing.recorded.features.test_judge"
-    "unittest testing.recorded.test_judge testing.recorded.test_rows testing.recorded.test_weather testing.known.test_results"
-    "unittest discover --start-directory python/tests"
-    "unittest discover --start-directory tools/reader"
-    "unittest discover --start-directory testing/drivers"
-    "unittest testing.fleet.test_fleet"
-)
-# A step's output is printed whole when it ends. One that fails stops no other, and fails this script.
-printf '%s\n' "${steps[@]}" | xargs --max-lines=1 --max-procs="$(((cores + 7) / 8))" bash -c '
-    output=$(python3 -m "$@" 2>&1) && result=passed || result=FAILED
-    printf "%s\n%s after %d s: python3 -m %s\n\n" "$output" "$result" "$SECONDS" "$*"
-    [ "$result" = passed ]' step
+lane known python3 -m testing.known --jobs $((jobs < 4 ? 4 : jobs))
+lane recorded python3 -m unittest testing.recorded.test_run
+lane together python3 -m unittest testing.together.test_{oracle,coverage,histories}
+lane features python3 -m unittest testing.recorded.features.test_{run,judge}
+lane judges python3 -m unittest testing.recorded.test_{judge,rows,weather} testing.known.test_results
+lane python python3 -m unittest discover --start-directory python/tests
+lane reader python3 -m unittest discover --start-directory tools/reader
+lane drivers python3 -m unittest discover --start-directory testing/drivers
+lane fleet python3 -m unittest testing.fleet.test_fleet
+lane doctests cargo test --workspace --locked --doc
+lane first-release scripts/test-first-release.sh
+finish
