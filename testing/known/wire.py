@@ -249,7 +249,7 @@ class Line:
     def greet(self):
         """Claims whatever roster the other end has."""
         self.heads = self.until("Hello")[1][2]
-        self.say("Hello", 1, self.key.mesh, self.heads, 4)
+        self.say("Hello", 1, self.key.mesh, self.heads, 5)
         return self
 
     def close(self):

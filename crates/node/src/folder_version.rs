@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Folder, IdentityFile, Profile, Result};
 
 /// Raise it with any change that the last release would misread, whatever file that is in.
-const VERSION: u32 = 6;
+const VERSION: u32 = 7;
 pub(crate) const KEYS: &str = "keys";
 const MARKER_PREFIX: &str = "version-";
 

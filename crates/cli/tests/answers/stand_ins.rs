@@ -184,9 +184,9 @@ fn a_folder_is_closed_to_the_third_version_even_if_its_disk_is_full() -> Result<
     let gateway = &fleet["gateway-0"];
     gateway.put("level", b"1.42")?;
     let (profile, marker) =
-        (gateway.dir().join("identity/profile.json"), gateway.data_dir().join("version-6"));
+        (gateway.dir().join("identity/profile.json"), gateway.data_dir().join("version-7"));
     fs::rename(&marker, gateway.data_dir().join("version-3"))?;
-    fs::write(&profile, fs::read_to_string(&profile)?.replace("version\": 5", "version\": 3"))?;
+    fs::write(&profile, fs::read_to_string(&profile)?.replace("version\": 7", "version\": 3"))?;
     let Some(_card) = move_to_card(gateway, 24 * MIB, 4096)? else { return Ok(()) };
     fill_to_the_last_block(&gateway.dir().join("other"))?;
     gateway.start()?;

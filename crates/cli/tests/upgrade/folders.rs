@@ -68,6 +68,11 @@ fn the_folders_of_3246982c_open_with_their_history_their_backlog_and_a_half_save
     opens_and_sends_its_backlog("at-3246982c.tar.gz")
 }
 
+#[test]
+fn the_folders_of_412e7ab7_open_with_their_history_their_backlog_and_a_half_saved_file() -> Result<()> {
+    opens_and_sends_its_backlog("at-412e7ab7.tar.gz")
+}
+
 fn opens_and_sends_its_backlog(name: &str) -> Result<()> {
     let fleet = upgraded(name)?;
     let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
@@ -121,6 +126,11 @@ fn a_gateway_of_3246982c_that_is_upgraded_on_a_full_card_sends_its_backlog() -> 
     sends_its_backlog_from_a_full_card("at-3246982c.tar.gz")
 }
 
+#[test]
+fn a_gateway_of_412e7ab7_that_is_upgraded_on_a_full_card_sends_its_backlog() -> Result<()> {
+    sends_its_backlog_from_a_full_card("at-412e7ab7.tar.gz")
+}
+
 fn sends_its_backlog_from_a_full_card(name: &str) -> Result<()> {
     let fleet = upgraded(name)?;
     let (gateway, old) = (&fleet["gateway-0"], unpack(name)?);
@@ -147,12 +157,13 @@ fn a_laptop_that_is_upgraded_on_a_full_disk_reads() -> Result<()> {
         "at-313f794.tar.gz",
         "at-090a275.tar.gz",
         "at-3246982c.tar.gz",
+        "at-412e7ab7.tar.gz",
     ] {
         let (fleet, old) = (upgraded(name)?, unpack(name)?);
         let analyst = &fleet["analyst-0"];
         analyst.sync()?;
-        // A laptop that 3246982c made holds only the batches that it has read.
-        if name == "at-3246982c.tar.gz" {
+        // A laptop that 3246982c or a later program made holds only the batches that it has read.
+        if matches!(name, "at-3246982c.tar.gz" | "at-412e7ab7.tar.gz") {
             analyst.ls()?;
         }
         let catalog = analyst.data_dir().join("catalog");
@@ -192,6 +203,11 @@ fn a_couriers_file_of_090a275_is_delivered() -> Result<()> {
 #[test]
 fn a_couriers_file_of_3246982c_is_delivered() -> Result<()> {
     delivers_its_couriers_file("at-3246982c.tar.gz")
+}
+
+#[test]
+fn a_couriers_file_of_412e7ab7_is_delivered() -> Result<()> {
+    delivers_its_couriers_file("at-412e7ab7.tar.gz")
 }
 
 fn delivers_its_couriers_file(name: &str) -> Result<()> {
@@ -271,12 +287,12 @@ fn a_folder_of_a_later_version_is_refused_untouched_whichever_half_of_it_says_so
     let node = &fleet["analyst-0"];
     node.put("unsent", b"waiting")?;
 
-    let marker = node.data_dir().join("version-7");
+    let marker = node.data_dir().join("version-8");
     fs::write(&marker, [])?;
     assert_refuses_its_folder(node, "newer blindmesh")?;
     fs::remove_file(marker)?;
 
-    fs::write(node.dir().join("identity/profile.json"), r#"{"folder_version": 7}"#)?;
+    fs::write(node.dir().join("identity/profile.json"), r#"{"folder_version": 8}"#)?;
     assert_refuses_its_folder(node, "newer blindmesh")
 }
 

@@ -39,7 +39,8 @@ watch_briefly
 printf second | on gateway-0 put --name rewritten -
 printf waiting | on gateway-0 put --name unsent -
 cp -a gateway-0 exporter
-on exporter export courier-file
+# Later programs exit with 3, since the watched folder was not looked at. The file is written all the same.
+on exporter export courier-file || [ $? = 3 ]
 head -c 270000 /dev/zero | on gateway-0 put --name large -
 printf '5\nrow 6\n' >>logger/level.csv
 
