@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant, SystemTime};
 
+use blindmesh_links::Link;
 use serde::Serialize;
 
-use super::{Wait, Waits};
+use super::{Backlog, Busy, Phases, Sample, Shares, Wait, Waits};
+use crate::harness::Role;
 use crate::workload::Name;
 
 /// How many of the worst waits of each kind are given singly.
@@ -22,6 +24,62 @@ pub struct Trace {
     pub slowest_fresh: Group,
     /// The last objects of the 1% of gateways that were furthest over their floors.
     pub worst_gateways: Group,
+    /// The gateways that had a backlog, if any did.
+    pub drain: Option<Drain>,
+}
+
+/// Where the time went while the backlogs drained.
+#[derive(Debug, Serialize)]
+pub struct Drain {
+    /// When the gateways got through each step.
+    pub phases: Phases,
+    /// The mean gateway's activities, until it had drained or 90% had.
+    pub until_p90: Spent,
+    /// How busy those gateways were meanwhile.
+    pub gateways: Busy,
+    /// How busy the archives were, from the first `connect` until 90% of the gateways had drained.
+    pub archives: Busy,
+    /// The same for the laptops.
+    pub analysts: Busy,
+    /// The tenth of the gateways that took longest.
+    pub last_tenth: Group,
+}
+
+/// A machine, and what it was seen to use.
+pub struct Sampled<'a> {
+    /// Which it is.
+    pub name: Name,
+    /// Its line.
+    pub link: Link,
+    /// In the order of their times.
+    pub samples: &'a [Sample],
+}
+
+impl Drain {
+    fn new(waits: &Waits, activities: &[Activities], machines: &[Sampled]) -> Option<Self> {
+        let backlogs = Backlog::all(waits);
+        let phases = Phases::new(&backlogs, activities)?;
+        let p90_s = phases.drained.p90;
+        let spans = BTreeMap::from_iter(backlogs.iter().map(|it| (it.gateway, it.span(p90_s))));
+        let whole = spans.values().map(|it| it.start).min()?..spans.values().map(|it| it.end).max()?;
+        let busy = |role: Role| {
+            let shares = |it: &Sampled| {
+                let span = if role == Role::Gateway { spans.get(&it.name.number)? } else { &whole };
+                Shares::of(it.samples, span, it.link)
+            };
+            machines.iter().filter(|it| it.name.role == role).filter_map(shares).collect()
+        };
+        let cut = Vec::from_iter(backlogs.iter().map(|it| (it.gateway, it.last.cut_at(p90_s))));
+        let lasts = backlogs.iter().map(|it| (it.gateway, it.last));
+        Some(Self {
+            phases,
+            until_p90: Spent::mean(activities, &Vec::from_iter(cut.iter().map(|(number, it)| (*number, it)))),
+            gateways: busy(Role::Gateway),
+            archives: busy(Role::Archive),
+            analysts: busy(Role::Analyst),
+            last_tenth: Group::worst(activities, lasts, 10, |wait| wait.wait_s),
+        })
+    }
 }
 
 /// Some waits.
@@ -70,6 +128,16 @@ impl Activities {
         Self(changes)
     }
 
+    /// The seconds for which a wait began with nothing but these activities.
+    pub(super) fn lead_s(&self, wait: &Wait, only: &[&str]) -> f64 {
+        let from = wall_time(wait.start());
+        let mut changes = self.0.iter().zip(self.0.iter().skip(1).map(|(at, _)| Some(*at)).chain([None]));
+        let other = changes.find(|((_, activity), end)| {
+            end.is_none_or(|end| end > from) && !only.contains(&activity.as_str())
+        });
+        other.map_or(wait.wait_s, |((at, _), _)| at.duration_since(from).unwrap_or_default().as_secs_f64())
+    }
+
     fn between(&self, from: SystemTime, to: SystemTime) -> impl Iterator<Item = (&str, Duration)> {
         let ends = self.0.iter().skip(1).map(|(at, _)| *at).chain([to]);
         self.0.iter().zip(ends).filter_map(move |((start, activity), end)| {
@@ -86,7 +154,7 @@ fn parse_line(line: &str) -> Option<(SystemTime, &str)> {
 
 impl Trace {
     /// `activities` are those of each gateway, by its number.
-    pub fn new(waits: &Waits, activities: &[Activities]) -> Self {
+    pub fn new(waits: &Waits, activities: &[Activities], machines: &[Sampled]) -> Self {
         let all = || waits.by_gateway().flat_map(|(number, waits)| waits.iter().map(move |it| (number, it)));
         let fresh = all().filter(|(_, wait)| wait.fresh_wait_s.is_some());
         let last = waits.by_gateway().filter_map(|(number, waits)| Some((number, waits.last()?)));
@@ -95,6 +163,7 @@ impl Trace {
             slowest: Group::worst(activities, all(), 100, |wait| wait.wait_s),
             slowest_fresh: Group::worst(activities, fresh, 100, |wait| wait.fresh_wait_s.unwrap_or(0.0)),
             worst_gateways: Group::worst(activities, last, 100, |wait| wait.wait_s / wait.floor_s),
+            drain: Drain::new(waits, activities, machines),
         }
     }
 }

@@ -34,6 +34,11 @@ impl Wait {
     pub fn start(&self) -> Instant {
         self.start
     }
+
+    /// Its first `most_s` seconds.
+    pub fn cut_at(&self, most_s: f64) -> Self {
+        Self { wait_s: self.wait_s.min(most_s), floor_s: self.floor_s.min(most_s), ..*self }
+    }
 }
 
 /// The waits of each gateway, in the order in which its objects were replicated.

@@ -6,7 +6,7 @@ use super::stage::Stage;
 use super::watch::{Metered, Repairs, RosterNews};
 use crate::dataset::Phase;
 use crate::harness::{Role, side_by_side};
-use crate::measure::{Activities, DiskFloor, Spread, Trace, Waits, disk_bytes, own_cpu};
+use crate::measure::{Activities, DiskFloor, Sample, Sampled, Spread, Trace, Waits, disk_bytes, own_cpu};
 use crate::record::{Answer, Fate};
 use crate::report::{ByRole, Counts, Curve, IdleBytes, LabCost, LiveWait, Moment, Report};
 use crate::workload::Name;
@@ -15,6 +15,7 @@ use crate::workload::Name;
 pub struct Played {
     pub clock: Instant,
     pub metered: Metered,
+    pub samples: Vec<Vec<Sample>>,
     pub converged_at: Option<Instant>,
     pub catalog_at: Option<Instant>,
     pub cost: Cost,
@@ -126,13 +127,18 @@ impl Stage {
             lab: lab_cost(setup, *self.record.slowest_nudge.lock(), &played),
             timeline: self.timeline(&played),
             curve: Curve::new(waits.iter().map(|wait| wait.wait_s), waits.iter().map(|wait| wait.floor_s)),
-            trace: self.options.trace.then(|| self.trace(&waits)),
+            trace: self.options.trace.then(|| self.trace(&waits, &played)),
         }
     }
 
-    fn trace(&self, waits: &Waits) -> Trace {
+    fn trace(&self, waits: &Waits, played: &Played) -> Trace {
         let logs = self.of(Role::Gateway).map(|gateway| Activities::parse(&gateway.node.log()));
-        Trace::new(waits, &Vec::from_iter(logs))
+        let machines = self.machines().zip(&played.samples).map(|(machine, samples)| Sampled {
+            name: machine.name,
+            link: self.workload.link_of(machine.name),
+            samples,
+        });
+        Trace::new(waits, &Vec::from_iter(logs), &Vec::from_iter(machines))
     }
 
     fn link_kind(&self) -> &'static str {

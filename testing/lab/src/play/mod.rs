@@ -154,6 +154,7 @@ impl Stage {
     fn perform<'s>(&'s self, scope: &'s Scope<'s, '_>, calls: &'s Calls) -> Result<Played> {
         let (cost_before, bytes_before) = (Cost::of(self), self.gateway_bytes());
         let meter = scope.spawn(move || self.watch_meter(&bytes_before, &calls.drained));
+        let samples = scope.spawn(|| self.watch_samples(&calls.drained));
         let alarms = scope.spawn(|| self.watch_alarms(&calls.faults_over));
         let repairs = scope.spawn(|| self.watch_repairs(&calls.faults_over));
         let roster = scope.spawn(|| self.watch_roster(&calls.converged));
@@ -186,7 +187,17 @@ impl Stage {
         calls.converged.give();
         let (metered, roster) = (joined(meter), joined(roster)?);
         self.write_off_rot();
-        Ok(Played { clock, metered, converged_at, catalog_at, cost, alarm, repairs, roster })
+        Ok(Played {
+            clock,
+            metered,
+            samples: joined(samples),
+            converged_at,
+            catalog_at,
+            cost,
+            alarm,
+            repairs,
+            roster,
+        })
     }
 
     /// Once every fault is healed, each live operation must end, one way or the other.

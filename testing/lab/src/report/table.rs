@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::{ByRole, Census, Counts, LabCost, Report};
-use crate::measure::{Group, Spent, Spread, Trace};
+use crate::measure::{Busy, Drain, Finish, Group, Shares, Spent, Spread, Trace};
 use crate::workload::FleetSize;
 
 const LABEL_WIDTH: usize = 28;
@@ -142,14 +142,41 @@ fn write_trace(f: &mut fmt::Formatter<'_>, trace: &Trace) -> fmt::Result {
         ("The slowest 1% of fresh readings", &trace.slowest_fresh),
         ("The worst 1% of gateways", &trace.worst_gateways),
     ];
-    for (title, Group { mean, examples }) in groups {
+    let last_tenth = trace.drain.iter().map(|it| ("The last tenth of the backlogs", &it.last_tenth));
+    for (title, Group { mean, examples }) in groups.into_iter().chain(last_tenth) {
         writeln!(f, "\n{title}\n  {:<LABEL_WIDTH$}{}", "mean", spent(mean))?;
         for it in examples {
             let time_of_day = it.from.split_once('T').map_or("", |(_, time)| time);
             writeln!(f, "  {:<LABEL_WIDTH$}{}", format!("{} {time_of_day}", it.gateway), spent(&it.spent))?;
         }
     }
-    Ok(())
+    trace.drain.iter().try_for_each(|drain| write_drain(f, drain))
+}
+
+fn write_drain(f: &mut fmt::Formatter<'_>, drain: &Drain) -> fmt::Result {
+    let Drain { phases, until_p90, gateways, archives, analysts, .. } = drain;
+    let finish = |Finish { p50, p90, last }| Some(format!("half {p50:.2}, 90% {p90:.2}, last {last:.2} s"));
+    let steps = [
+        ("connected", finish(phases.connected)),
+        ("checked", finish(phases.checked)),
+        ("first receipt", finish(phases.first_receipt)),
+        ("drained", finish(phases.drained)),
+        ("floor", finish(phases.floor)),
+    ];
+    section(f, "The gateways that had a backlog", &steps)?;
+    let shares = |Shares { computing, on_disk, sending, receiving }| {
+        let [computing, on_disk, sending, receiving] =
+            [computing, on_disk, sending, receiving].map(|it| it * 100.0);
+        Some(format!("computing {computing:.1}%, disk {on_disk:.1}%, up {sending:.1}%, down {receiving:.1}%"))
+    };
+    let busy = |mean, most, it: &Busy| [(mean, shares(it.mean)), (most, shares(it.most))];
+    let rows = [
+        &[("a gateway's activities", Some(spent(until_p90)))][..],
+        &busy("gateways, mean", "gateways, most", gateways),
+        &busy("archives, mean", "archives, most", archives),
+        &busy("analysts, mean", "analysts, most", analysts),
+    ];
+    section(f, "Until 90% had drained", &rows.concat())
 }
 
 /// The longest activities come first, and those under 1% are left out.

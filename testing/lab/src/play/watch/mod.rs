@@ -6,6 +6,7 @@ mod alarm;
 mod meter;
 mod repair;
 mod roster;
+mod samples;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
