@@ -8,4 +8,9 @@ Another laptop then read the older version in silence, and no archive or gateway
 
 **Cause.** `Export::write_proofs` writes every kept proof whose signers are members, whether or not they still have the batch.
 
-**Not fixed.** The test is `testing/known/bugs/leat2_courier_carries_receipts_for_what_the_archives_have_lost.py`.
+**Fix.** A `sync`, and an `export` on a node that hears the archives, drop each proof whose batch no archive claims, after asking for their lists afresh.
+A laptop that has just started knows no claims of dark archives, so it also drops a proof whose three holders are dark. That costs one more trip, and no radio.
+
+**What stays.** A file that was written before the loss still has the receipts, as a link would have had them.
+
+**Test.** `testing/known/settled/leat2_courier_carries_receipts_for_what_the_archives_have_lost.py`.

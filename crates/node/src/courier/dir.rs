@@ -75,7 +75,11 @@ impl CourierDir {
             })
         };
         let mut spent = self.names()?.into_iter().filter(is_spent);
-        Ok(spent.try_for_each(|name| self.0.remove(&format!("{DIR}/{name}")))?)
+        spent.try_for_each(|name| self.drop_proof(&name))
+    }
+
+    pub fn drop_proof(&self, name: &str) -> Result<()> {
+        Ok(self.0.remove(&format!("{DIR}/{name}"))?)
     }
 
     /// Begins the copy in which a large object is checked, and from which it is sent.

@@ -7,6 +7,7 @@ mod frontiers;
 mod import;
 mod orders;
 mod report;
+mod stale;
 
 use std::sync::Arc;
 

@@ -32,6 +32,12 @@ impl Follower {
         }
     }
 
+    /// The same of every live archive.
+    pub fn ask_all_afresh(&mut self, cx: &mut Cx) {
+        let others = self.claims.iter().filter(|&(archive, it)| it.is_live && archive != cx.me());
+        Vec::from_iter(others.map(|(archive, _)| archive)).into_iter().for_each(|it| self.ask_afresh(cx, it));
+    }
+
     /// An archive has lost something, which may be what it has only pledged.
     pub fn doubt_pledges_by(&mut self, cx: &mut Cx, archive: MachineId) {
         if self.claims.get(archive).is_some_and(Claimant::has_unconfirmed_pledges) {

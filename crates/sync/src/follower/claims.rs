@@ -339,6 +339,11 @@ impl Claims {
         self.get(archive).is_some_and(|holder| holder.listed_at >= Some(since))
     }
 
+    /// The same of every live archive but ourselves.
+    pub fn are_all_fresh(&self, me: MachineId, since: Now) -> bool {
+        self.iter().all(|(archive, it)| archive == me || !it.is_live || self.is_fresh(archive, since))
+    }
+
     /// Whether archives may be about to claim more of a producer, since we have only just asked them.
     pub fn is_asking_about(&self, producer: MachineId) -> bool {
         self.asking_until.contains_key(&producer)

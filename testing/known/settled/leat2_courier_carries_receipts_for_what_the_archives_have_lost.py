@@ -3,11 +3,11 @@ still has the files. The laptop knows that the archives have lost them: its own 
 `export` carries the old receipts. So the gateway lets the last copies go, and `watch-delete` deletes the logger's original.
 Every command of the trip exits with 0. Afterwards no archive or gateway has an alert, and other laptops read the older version in silence.
 
-`Export::write_proofs` (node/src/courier/export.rs) writes each kept proof whose signers are members. It does not ask whether
+`Export::write_proofs` (node/src/courier/export.rs) wrote each kept proof whose signers are members. It did not ask whether
 they still claim the batch. Nor does `import` compare where the gateway's log ends with what the archives have.
 A gateway with a link sends such files again.
 
-That breaks B16, P40 and P63, and the changelog's "Reads exit with 3 if every archive has lost a write". Right: the laptop leaves
+That broke B16, P40 and P63, and the changelog's "Reads exit with 3 if every archive has lost a write". Right: the laptop leaves
 out the receipts of what it knows to be lost, so that the files come again. With --control the archives keep their disks.
 """
 
