@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,11 +16,14 @@ use object_store::{ClientConfigKey, GetOptions, MultipartId, ObjectStore, Object
 
 use crate::disk::RETRY_AFTER;
 use crate::pauses::HeedingPauses;
-use crate::{Error, Options, credentials};
+use crate::{Error, Options, Pace, credentials};
 
 /// An object that is always there. A wrong endpoint, a wrong prefix and a bucket still being restored
 /// all say "not found" too, so that answer is believed only beside this one.
 const LANDMARK: &str = "blindmesh";
+
+/// How Amazon's own tools are told to send no checksum.
+const CHECKSUM_VARIABLE: &str = "AWS_REQUEST_CHECKSUM_CALCULATION";
 
 /// How long the bucket may say nothing, when nothing is on its way there.
 const SILENCE: Duration = Duration::from_secs(30);
@@ -77,6 +81,7 @@ pub(crate) struct Unfinished {
 pub(crate) struct Bucket {
     client: AmazonS3,
     prefix: Path,
+    pace: Option<Arc<dyn Pace>>,
     /// Without them, every request fails before it is sent.
     pub has_keys: bool,
 }
@@ -100,8 +105,10 @@ impl Bucket {
         for (key, value) in settings {
             builder = builder.with_config(key.parse()?, value);
         }
-        // A bucket with Object Lock takes nothing without one.
-        if builder.get_config_value(&AmazonS3ConfigKey::Checksum).is_none() {
+        // A bucket with Object Lock takes nothing without one, and some others take nothing with one.
+        let is_unwanted =
+            std::env::var(CHECKSUM_VARIABLE).is_ok_and(|it| it.eq_ignore_ascii_case("when_required"));
+        if !is_unwanted && builder.get_config_value(&AmazonS3ConfigKey::Checksum).is_none() {
             builder = builder.with_checksum_algorithm(Checksum::SHA256);
         }
         // Whoever writes `http://` means it. All that is sent is sealed, and a request is signed without its secret.
@@ -118,7 +125,12 @@ impl Bucket {
         if !has_keys {
             builder = builder.with_credentials(credentials::none());
         }
-        Ok(Self { client: builder.build()?, prefix: location.prefix.clone(), has_keys })
+        Ok(Self {
+            client: builder.build()?,
+            prefix: location.prefix.clone(),
+            pace: line.pace.clone(),
+            has_keys,
+        })
     }
 
     pub async fn set_landmark(&self) -> Result<()> {
@@ -129,9 +141,9 @@ impl Bucket {
         .await
     }
 
-    /// Succeeds if this is the place to which files have moved, and it answers.
+    /// Succeeds if this is the place to which files have moved, and it answers the kind of read that they need.
     pub async fn check_landmark(&self) -> Result<()> {
-        self.size(LANDMARK).await.map(drop)
+        self.get(LANDMARK, 0..1, &mut Vec::new(), None).await
     }
 
     /// Whether the server answers at all, even if only to say that it has nothing.
@@ -148,7 +160,7 @@ impl Bucket {
         loop {
             let had = bytes.len();
             let rest = range.start + had as u64..range.end;
-            let Err(error) = self.get(path, rest.clone(), &mut bytes).await else { break };
+            let Err(error) = self.get(path, rest.clone(), &mut bytes, None).await else { break };
             if bytes.len() as u64 >= range.end - range.start {
                 break;
             }
@@ -157,7 +169,7 @@ impl Bucket {
                 vain_tries = 0;
                 continue;
             }
-            self.get(LANDMARK, 0..1, &mut Vec::new()).await?;
+            self.check_landmark().await?;
             if self.size_if_there(path).await?.is_none_or(|size| size <= rest.start) {
                 break;
             }
@@ -174,24 +186,45 @@ impl Bucket {
         Ok(bytes.into())
     }
 
+    /// Reads a range for which nobody waits, within the limit on the rate. It makes no guess at rot.
+    pub async fn read_at_pace(&self, path: &str, range: Range<u64>) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        loop {
+            let had = bytes.len();
+            match self.get(path, range.start + had as u64..range.end, &mut bytes, self.pace.as_deref()).await
+            {
+                Err(error) if bytes.len() == had => return Err(error),
+                // The line cuts long answers.
+                Err(_) if (bytes.len() as u64) < range.end - range.start => {}
+                _ => return Ok(bytes),
+            }
+        }
+    }
+
     /// Adds what arrives to `bytes`, even if it then fails.
-    async fn get(&self, path: &str, range: Range<u64>, bytes: &mut Vec<u8>) -> Result<()> {
+    async fn get(
+        &self,
+        path: &str,
+        range: Range<u64>,
+        bytes: &mut Vec<u8>,
+        pace: Option<&dyn Pace>,
+    ) -> Result<()> {
         let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
         let mut pieces = unless_silent(self.client.get_opts(&self.key(path), options)).await?.into_stream();
         while let Some(piece) = unless_silent(pieces.try_next()).await? {
             bytes.extend_from_slice(&piece);
+            let mut unpaid = piece.len();
+            while let Some(pace) = pace.filter(|_| unpaid > 0) {
+                unpaid -= pace.receive(unpaid).await;
+            }
         }
         Ok(())
     }
 
-    pub async fn size(&self, path: &str) -> Result<u64> {
-        Ok(unless_silent(self.client.head(&self.key(path))).await?.size)
-    }
-
     pub async fn size_if_there(&self, path: &str) -> Result<Option<u64>> {
-        match self.size(path).await {
+        match unless_silent(self.client.head(&self.key(path))).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
-            size => size.map(Some),
+            found => Ok(Some(found?.size)),
         }
     }
 

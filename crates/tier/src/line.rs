@@ -25,7 +25,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Line {
     /// The `HOST:PORT` of a SOCKS5 proxy. `AWS_PROXY_URL` takes its place, and `AWS_PROXY_EXCLUDES` applies to both.
     pub proxy: Option<String>,
-    /// The limit on the rate of uploads.
+    /// The limit on the rate of uploads, and of reading them back.
     pub pace: Option<Arc<dyn Pace>>,
 }
 
@@ -36,6 +36,8 @@ pub type Turn<'a> = BoxFuture<'a, usize>;
 pub trait Pace: Debug + Send + Sync {
     /// For bytes that go to the bucket.
     fn send(&self, bytes: usize) -> Turn<'_>;
+    /// For bytes that come from it.
+    fn receive(&self, bytes: usize) -> Turn<'_>;
 }
 
 impl Line {

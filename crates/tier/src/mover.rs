@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use blindmesh_seal::saturating_usize;
 use blindmesh_store::File;
+use blindmesh_wait::Backoff;
 use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -15,16 +16,23 @@ use crate::disk::{RETRY_AFTER, Tier};
 use crate::stubs;
 
 const PART_BYTES: u64 = 8 << 20;
+const READ_BACK_BYTES: u64 = 4 << 20;
 /// S3's limit.
 const MAX_PARTS: u64 = 10_000;
 /// With less free space than this, files move although they are within their allowance.
 const LOW_DISK_BYTES: u64 = 1 << 30;
 /// How often an idle archive makes sure that its bucket answers.
 const PROBE_INTERVAL: Duration = Duration::from_secs(60);
-/// The longest between two tries at a file that fails to move.
-const MAX_BACKOFF: Duration = Duration::from_secs(6 * 3600);
-/// The longest between two uploads that the bucket refuses. Each may cost a whole file of the archive's line.
-const MAX_PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(3600);
+/// Between tries to reach a bucket that is down.
+const IN_AN_OUTAGE: Backoff = Backoff::new(RETRY_AFTER, Duration::from_secs(8));
+/// Between tries at a file that fails to move. Each uploads all that lies before the bad place.
+const WHILE_STUCK: Backoff = Backoff::new(RETRY_AFTER, Duration::from_secs(6 * 3600));
+/// Between uploads that the bucket refuses, or does not give back. Each may cost a whole file of the archive's line.
+const WHILE_REFUSED: Backoff = Backoff::new(RETRY_AFTER, Duration::from_secs(3600)).growing_by(4);
+/// Between reads of an upload that does not show yet, as behind a cache that remembers a miss.
+const WHILE_UNSEEN: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
+/// How long that may last before it counts as a refusal.
+const UNSEEN_FOR: Duration = Duration::from_secs(75);
 
 /// The finished files that are still local, oldest first.
 #[derive(Default)]
@@ -42,8 +50,14 @@ pub(crate) struct Queue {
 
 struct Stuck {
     why: String,
-    backoff: Duration,
+    backoff: Backoff,
     retry_at: Instant,
+}
+
+impl Stuck {
+    fn new(why: String, mut backoff: Backoff) -> Self {
+        Self { why, retry_at: Instant::now() + backoff.fail(), backoff }
+    }
 }
 
 impl Queue {
@@ -77,22 +91,17 @@ impl Queue {
     }
 
     /// A full bucket may take all of a file before it says so. So the tries soon grow rare.
-    fn pause(&mut self, error: &object_store::Error) {
-        let longer = |last: &Stuck| MAX_PAUSE_AFTER_REFUSAL.min(4 * last.backoff);
-        let backoff = self.refused.as_ref().map_or(RETRY_AFTER, longer);
-        let why = format!(
-            "the bucket did not take an upload, so the tries grow rarer, down to one an hour: {error}"
-        );
-        self.refused = Some(Stuck { why, backoff, retry_at: Instant::now() + backoff });
+    fn pause(&mut self, failure: &Failure) {
+        let backoff = self.refused.as_ref().map_or(WHILE_REFUSED, |last| last.backoff);
+        let why = format!("nothing moves, and the tries grow rarer, down to one an hour: {failure}");
+        self.refused = Some(Stuck::new(why, backoff));
     }
 
-    /// A read error may pass, or may be a bad sector that the scrub will mend. Each try uploads all that
-    /// lies before it, so the tries grow rare.
+    /// A read error may pass, or may be a bad sector that the scrub will mend.
     fn put_off(&mut self, path: String, error: &io::Error) {
-        let backoff = self.stuck.get(&path).map_or(RETRY_AFTER, |stuck| MAX_BACKOFF.min(2 * stuck.backoff));
+        let backoff = self.stuck.get(&path).map_or(WHILE_STUCK, |last| last.backoff);
         if self.sizes.contains_key(&path) {
-            self.stuck
-                .insert(path, Stuck { why: error.to_string(), backoff, retry_at: Instant::now() + backoff });
+            self.stuck.insert(path, Stuck::new(error.to_string(), backoff));
         }
     }
 
@@ -121,13 +130,22 @@ enum Failure {
     #[error(transparent)]
     Bucket(#[from] object_store::Error),
     /// The bucket had answered just before.
-    #[error(transparent)]
+    #[error("the bucket did not take an upload: {0}")]
     Upload(object_store::Error),
+    #[error("the bucket took an upload, and does not give it back: {0}")]
+    Unreadable(String),
+}
+
+/// Proof that the bucket has given back every byte of a local file. Only that lets the file go.
+struct ReadBack {
+    path: String,
+    /// That of the bucket's object, which may be longer.
+    size: u64,
 }
 
 /// Moves files, and does the tier's other chores, for ever.
 pub(crate) async fn run(tier: Arc<Tier>) {
-    let mut next_probe = Instant::now();
+    let (mut next_probe, mut outage) = (Instant::now(), IN_AN_OUTAGE);
     loop {
         tier.cache.lock().expire();
         let next = allowance(&tier).and_then(|allowance| tier.queue.lock().next(allowance));
@@ -147,8 +165,8 @@ pub(crate) async fn run(tier: Arc<Tier>) {
                 tier.queue.lock().put_off(path, &error);
                 None
             }
-            (Err(Failure::Upload(error)), _) => {
-                tracing::warn!(%error, "the bucket did not take a file, so it stays on this disk and is tried again later");
+            (Err(error @ (Failure::Upload(_) | Failure::Unreadable(_))), _) => {
+                tracing::warn!(%error, "a file stays on this disk, and is tried again later");
                 tier.queue.lock().pause(&error);
                 // The next look tells a refusal from an outage.
                 next_probe = Instant::now();
@@ -157,8 +175,8 @@ pub(crate) async fn run(tier: Arc<Tier>) {
             (Err(error), _) => tier.note(Err(error)),
         };
         match succeeded {
-            Some(()) => next_probe = Instant::now() + PROBE_INTERVAL,
-            None => sleep(RETRY_AFTER).await,
+            Some(()) => (next_probe, outage) = (Instant::now() + PROBE_INTERVAL, IN_AN_OUTAGE),
+            None => sleep(outage.fail()).await,
         }
     }
 }
@@ -180,6 +198,8 @@ async fn reach(tier: &Arc<Tier>) -> Result<(), Failure> {
         return Ok(abort_unfinished(tier).await?);
     }
     tier.bucket.set_landmark().await?;
+    // Until a bucket has shown that it can be read, the operator is free to name another.
+    tier.bucket.check_landmark().await?;
     Ok(on_disk(tier, |tier| stubs::set_in_use(&*tier.local)).await?)
 }
 
@@ -219,29 +239,31 @@ async fn note_unfinished(tier: &Arc<Tier>, upload: Option<Unfinished>) {
 /// A crash at any point leaves the file local, or in the bucket with its stub, or both.
 async fn move_file(tier: &Arc<Tier>, path: String) -> Result<(), Failure> {
     reach(tier).await?;
-    let size = match upload(tier, &path).await {
+    let file = match tier.local.open(&path) {
         // What is gone is for the scrub to report, and is queued again once it is repaired.
-        Err(Failure::Local(error)) if error.kind() == ErrorKind::NotFound => {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
             tier.queue.lock().withdraw(&path);
             return Ok(());
         }
+        file => file?,
+    };
+    let moved = match upload(tier, path, &file).await {
         Err(Failure::Bucket(error)) => return Err(Failure::Upload(error)),
-        size => size?,
+        moved => moved?,
     };
     tier.queue.lock().refused = None;
-    if tier.bucket.size(&path).await? != size {
-        return Err(io::Error::other("the bucket has not kept all of an upload").into());
-    }
-    Ok(on_disk(tier, move |tier| leave_stub(tier, &path, size)).await?)
+    // The handle goes there too, since freeing a big file's blocks is slow, and must come after the lock is let go.
+    Ok(on_disk(tier, move |tier| leave_stub(tier, &moved, file)).await?)
 }
 
-fn leave_stub(tier: &Tier, path: &str, size: u64) -> io::Result<()> {
-    match stubs::write(&*tier.local, path, size) {
+fn leave_stub(tier: &Tier, ReadBack { path, size }: &ReadBack, file: Arc<dyn File>) -> io::Result<()> {
+    match stubs::write(&*tier.local, path, *size) {
         Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
-            stubs::write_hollow(&*tier.local, path, size)?;
+            stubs::write_hollow(&*tier.local, path, *size)?;
             remove_moved(tier, path)?;
+            drop(file);
             // Some backups would copy a hole as so many zeros. If the room has gone again, it still serves.
-            stubs::write(&*tier.local, path, size).ok();
+            stubs::write(&*tier.local, path, *size).ok();
             Ok(())
         }
         written => written.and_then(|()| remove_moved(tier, path)),
@@ -249,8 +271,6 @@ fn leave_stub(tier: &Tier, path: &str, size: u64) -> io::Result<()> {
 }
 
 fn remove_moved(tier: &Tier, path: &str) -> io::Result<()> {
-    // Freeing a big file's blocks is slow. With a handle open, that happens after the lock is let go.
-    let _handle = tier.local.open(path)?;
     let _naming = tier.naming.lock();
     if tier.queue.lock().moving.as_deref() == Some(path) {
         tier.cache.lock().forget(path);
@@ -260,40 +280,61 @@ fn remove_moved(tier: &Tier, path: &str) -> io::Result<()> {
     Ok(())
 }
 
-/// Returns the length of the bucket's object, which has all of the file.
-async fn upload(tier: &Arc<Tier>, path: &str) -> Result<u64, Failure> {
-    let file = tier.local.open(path)?;
+async fn upload(tier: &Arc<Tier>, path: String, file: &Arc<dyn File>) -> Result<ReadBack, Failure> {
     let size = file.size()?;
     // Ours is then from a backup, and the rest of the bucket's may be nowhere else.
-    if let Some(longer) = tier.bucket.size_if_there(path).await?.filter(|&there| there > size) {
-        return check_is_start(tier, path, &file, size).await.map(|()| longer);
+    if let Some(longer) = tier.bucket.size_if_there(&path).await?.filter(|&there| there > size) {
+        return match read_back(tier, path, file, Duration::ZERO).await {
+            Err(Failure::Unreadable(why)) => {
+                Err(io::Error::other(format!("the bucket has a longer file of this name: {why}")).into())
+            }
+            outcome => Ok(ReadBack { size: longer, ..outcome? }),
+        };
     }
     if size <= PART_BYTES {
-        tier.bucket.put(path, read(tier, &file, 0, size).await?).await?;
-        return Ok(size);
+        tier.bucket.put(&path, read(tier, file, 0, size).await?).await?;
+    } else {
+        let upload = tier.bucket.begin_parts(&path).await?;
+        note_unfinished(tier, Some(upload.clone())).await;
+        let sent = send_parts(tier, file, size, &upload).await;
+        if sent.is_ok() || tier.bucket.abort_parts(&upload).await.is_ok() {
+            note_unfinished(tier, None).await;
+        }
+        sent?;
     }
-    let upload = tier.bucket.begin_parts(path).await?;
-    note_unfinished(tier, Some(upload.clone())).await;
-    let sent = send_parts(tier, &file, size, &upload).await;
-    if sent.is_ok() || tier.bucket.abort_parts(&upload).await.is_ok() {
-        note_unfinished(tier, None).await;
-    }
-    sent.map(|()| size)
+    read_back(tier, path, file, UNSEEN_FOR).await
 }
 
-async fn check_is_start(
+/// Compares the whole file with what the ranged reads give on which every later reader depends.
+/// Nothing else moves while it waits for a range to show.
+async fn read_back(
     tier: &Arc<Tier>,
-    path: &str,
+    path: String,
     file: &Arc<dyn File>,
-    size: u64,
-) -> Result<(), Failure> {
-    for offset in (0..size).step_by(saturating_usize(PART_BYTES)) {
-        let theirs = tier.bucket.read(path, offset..size.min(offset + PART_BYTES)).await?;
-        if theirs != read(tier, file, offset, PART_BYTES).await? {
-            return Err(io::Error::other("the bucket has a longer file of this name, which differs").into());
+    patience: Duration,
+) -> Result<ReadBack, Failure> {
+    let size = file.size()?;
+    for offset in (0..size).step_by(saturating_usize(READ_BACK_BYTES)) {
+        let range = offset..size.min(offset + READ_BACK_BYTES);
+        let ours = read(tier, file, offset, range.end - offset).await?;
+        let (mut backoff, mut waited) = (WHILE_UNSEEN, Duration::ZERO);
+        loop {
+            let why = match tier.bucket.read_at_pace(&path, range.clone()).await {
+                Ok(theirs) if theirs == ours => break,
+                Ok(_) => "its bytes differ".to_owned(),
+                Err(error) => error.to_string(),
+            };
+            if waited >= patience {
+                return Err(Failure::Unreadable(why));
+            }
+            // If nothing at all can be read, that is an outage, and is told at once.
+            tier.note(tier.bucket.check_landmark().await);
+            let pause = backoff.fail();
+            sleep(pause).await;
+            waited += pause;
         }
     }
-    Ok(())
+    Ok(ReadBack { path, size })
 }
 
 async fn send_parts(

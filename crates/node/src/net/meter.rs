@@ -147,6 +147,10 @@ impl blindmesh_tier::Pace for Meter {
     fn send(&self, bytes: usize) -> blindmesh_tier::Turn<'_> {
         Box::pin(self.sent.take_turn(bytes))
     }
+
+    fn receive(&self, bytes: usize) -> blindmesh_tier::Turn<'_> {
+        Box::pin(self.received.take_turn(bytes))
+    }
 }
 
 impl Metered {

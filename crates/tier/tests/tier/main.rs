@@ -165,16 +165,19 @@ fn a_bucket_that_takes_files_and_gives_none_back_is_down_until_it_does() {
     assert_eq!(moved.read_at(0, 1).unwrap_err().kind(), ErrorKind::WouldBlock);
     wait_until(|| disk.status().outage.is_some());
 
-    // The second moves only once the first one's success has been noted.
     for path in ["large/first", "large/second"] {
         disk.create(path).unwrap().write_at(0, &[b"more"]).unwrap();
         disk.finish(path);
     }
-    wait_until(|| archive.local.list("large").unwrap().is_empty());
-    assert!(disk.status().outage.is_some());
+    // Long enough for a move to be tried again.
+    let queued = Instant::now();
+    wait_until(|| {
+        assert!(disk.status().outage.is_some() && archive.local.list("large").unwrap().len() == 2);
+        queued.elapsed() > Duration::from_secs(4)
+    });
 
     refuses.store(false, SeqCst);
-    wait_until(|| disk.status().outage.is_none());
+    wait_until(|| disk.status().outage.is_none() && archive.local.list("large").unwrap().is_empty());
 }
 
 #[test]
