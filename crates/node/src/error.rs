@@ -98,7 +98,7 @@ pub enum Error {
     )]
     Unfinished,
     #[error(
-        "not saved: it has a machine's secret key in it, which every analyst could then read for ever. Leave out the `identity` of any node's folder"
+        "not saved or sent: it has a machine's secret key in it, which every analyst could then read for ever. Leave out the `identity` of any node's folder"
     )]
     HasKey,
     #[error("this node does not hold {0}")]

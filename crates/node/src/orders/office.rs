@@ -21,6 +21,7 @@ use crate::admin::AdminError;
 use crate::driver::Driver;
 use crate::local_store::LocalStore;
 use crate::read::LazyReader;
+use crate::save::Secrets;
 use crate::threads::blocking;
 use crate::{Error, Result, Role};
 
@@ -126,8 +127,12 @@ impl Office {
         if contents.len() as u64 > MAX_FILE_BYTES {
             return Err(OrderError::TooLarge.into());
         }
-        let signer = self.driver.cx().signer.clone();
-        let (file, attachment, pieces) = blocking(move || attachment::seal(&signer, name, &contents)).await?;
+        let cx = self.driver.cx().clone();
+        let (file, attachment, pieces) = blocking(move || {
+            Secrets::of(&cx.folder).refuse_in(&contents, &mut Default::default())?;
+            attachment::seal(&cx.signer, name, &contents)
+        })
+        .await?;
         self.give(gateways, Task::Send(file), Some((attachment, pieces))).await
     }
 

@@ -23,6 +23,7 @@ pub use held::Gatherer;
 pub use looks::{Look, Looked, Looks};
 pub use marks::{OutboxMarks, Unreleased};
 pub use saver::{Saver, Saving, Tally, Unsaved};
+pub(crate) use secrets::Secrets;
 pub use secrets::is_key_file;
 pub use upload::Upload;
 

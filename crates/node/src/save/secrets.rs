@@ -15,13 +15,13 @@ pub fn is_key_file(name: &str) -> bool {
     steps.next() == Some("identity") && secret.iter().any(|it| it.name() == file)
 }
 
-/// This machine's own keys, which no object may have in it under any name.
-pub(super) struct Secrets(Vec<Zeroizing<Vec<u8>>>);
+/// This machine's own keys, which no object or order may have in it under any name.
+pub(crate) struct Secrets(Vec<Zeroizing<Vec<u8>>>);
 
 /// A key may lie across two writes. For each key, bit `n` says that the bytes so far end with its first `n + 1`.
 /// The bytes themselves must not stay in a gateway's memory.
 #[derive(Default)]
-pub(super) struct Seam([u32; 2]);
+pub(crate) struct Seam([u32; 2]);
 
 impl Secrets {
     /// A key that this machine lacks, or cannot read, is in nothing that it saves.

@@ -2,13 +2,13 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::path::PathBuf;
+use std::path::{MAIN_SEPARATOR, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use blindmesh_frontends::words::some_of;
-use blindmesh_node::Node;
 use blindmesh_node::orders::{Errand, Given, MAX_FILE_BYTES, OrderError, Setting, check_file_name};
+use blindmesh_node::{Node, is_key_file};
 use serde::{Deserialize, Serialize};
 
 use super::{Reaching, gateways};
@@ -100,6 +100,13 @@ impl Send {
         let name = self.file.file_name().and_then(|it| it.to_str()).unwrap_or_default().to_owned();
         check_file_name(&name).map_err(|problem| usage(&format!("{}: {problem}", self.file.display())))?;
         let read = || {
+            // The node looks for its own keys in the bytes, but cannot know another machine's, or a locked one.
+            let whole_name =
+                std::fs::canonicalize(&self.file)?.to_string_lossy().replace(MAIN_SEPARATOR, "/");
+            ensure!(
+                !is_key_file(&whole_name),
+                "it is a machine's secret key, and every analyst can read what is sent"
+            );
             let (file, mut contents) = (File::open(&self.file)?, Vec::new());
             ensure!(
                 !file.metadata()?.is_dir(),
