@@ -78,7 +78,9 @@ impl Admin {
         self.check_quorum(&archives[..archives.len().min(COPIES - 1)], timeout).await?;
         self.check_unheard(&archives, &unheard)?;
         // Those that only dial are heard through one that listens.
-        let listening = Vec::from_iter(roster.archives().filter(|it| it.address.is_some()).map(|it| it.id));
+        let listening = self.driver.with_engine(|engine, _| {
+            Vec::from_iter(roster.archives().map(|it| it.id).filter(|&it| engine.can_be_dialled(it)))
+        });
         if listening.iter().all(|it| archives.contains(it) || unheard.contains(it)) {
             return Err(AdminError::LastAddress.into());
         }

@@ -105,6 +105,11 @@ impl Link {
         self.keeper.as_mut().map_or(Ok(true), |keeper| keeper.open_into(&mut self.inbox))
     }
 
+    /// Whether the caller wanted only the handshake.
+    pub fn is_knock(&self) -> bool {
+        tls::is_knock(&self.tls)
+    }
+
     /// If the handshake shows a radio, sends only what that can carry from now on.
     pub fn look_for_radio(&mut self, handshake: Handshake) {
         // A head start had it otherwise.

@@ -5,6 +5,7 @@ mod early;
 mod head_start;
 mod holes;
 mod intake;
+mod knocks;
 mod link;
 mod meter;
 mod radio;
@@ -20,6 +21,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use blindmesh_platform::process::file_limit;
@@ -35,6 +37,7 @@ use tokio_socks::tcp::Socks5Stream;
 
 pub use connection::Bell;
 use intake::Intake;
+pub use knocks::{expect_callers, knock};
 use link::Link;
 pub use meter::Meter;
 use meter::Metered;
@@ -66,15 +69,28 @@ pub struct Network {
     intake: Arc<Intake>,
     /// Archives whose last dial failed. Only the first failure in a row is worth a line in the log.
     unreachable: Mutex<BTreeSet<MachineId>>,
+    /// Whether a member has reached our listener since anyone last asked.
+    was_dialled: AtomicBool,
 }
 
 /// Whoever a dial is made for.
 trait Caller {
     /// The other host has answered, and the handshake has yet to end.
-    fn on_answer(&self);
-    fn wants_head_start(&self) -> bool;
+    fn on_answer(&self) {}
+
+    /// Whether it wants only the handshake.
+    fn is_knock(&self) -> bool {
+        false
+    }
+
+    fn wants_head_start(&self) -> bool {
+        false
+    }
+
     /// Frames that may be sent meanwhile, if there are any just now.
-    fn early_frames(&self, room_bytes: usize) -> Vec<u8>;
+    fn early_frames(&self, _room_bytes: usize) -> Vec<u8> {
+        Vec::new()
+    }
 }
 
 impl Caller for (&Arc<Driver>, DialId) {
@@ -96,7 +112,7 @@ impl Caller for (&Arc<Driver>, DialId) {
 impl Network {
     pub fn new(key: &MachineKey, role: Role, options: &NetOptions) -> Result<Self> {
         let meter = Arc::new(Meter::new(options.bytes_per_s));
-        let (resolver, intake, unreachable) = Default::default();
+        let (resolver, intake, unreachable, was_dialled) = Default::default();
         Ok(Self {
             role,
             tls: Tls::new(key)?,
@@ -105,7 +121,12 @@ impl Network {
             meter,
             intake,
             unreachable,
+            was_dialled,
         })
+    }
+
+    fn take_was_dialled(&self) -> bool {
+        self.was_dialled.swap(false, Relaxed)
     }
 
     async fn connect(
@@ -119,7 +140,8 @@ impl Network {
         let (first_hop, queue) =
             self.proxy.as_deref().map_or((address, queue), |proxy| (proxy, Queue::Senior));
         let addresses = self.resolver.resolve(first_hop, queue).await?;
-        let mut tls = self.tls.client(peer).map_err(io::Error::other)?;
+        let mut tls = if caller.is_knock() { self.tls.knock(peer) } else { self.tls.client(peer) }
+            .map_err(io::Error::other)?;
         let mut hello = Vec::new();
         if fast_open && self.proxy.is_none() {
             tls.write_tls(&mut hello)?;
@@ -210,8 +232,13 @@ async fn answer(driver: Arc<Driver>, stream: TcpStream, from: SocketAddr, place:
     let network = driver.network().await;
     match in_time(network.answer(stream)).await {
         Ok((mut link, peer)) => {
+            let role = driver.roster().member(peer).map(|member| member.role);
+            network.was_dialled.fetch_or(role.is_some(), Relaxed);
+            if link.is_knock() {
+                return;
+            }
             // The others are few, and what they bring, such as a removal, must not queue behind a storm.
-            if driver.roster().member(peer).is_some_and(|member| member.role == Role::Gateway) {
+            if role == Some(Role::Gateway) {
                 link.share = Some(network.intake.share());
             }
             // In a task of its own, which no newer handshake can push out.

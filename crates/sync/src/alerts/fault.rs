@@ -161,6 +161,9 @@ faults! {
     CannotAccept = 12, "cannot_accept",
         "other machines cannot connect to this one",
         "Raise the node's limit on open files, or free some memory.";
+    NotDialled = 50, "not_dialled",
+        "no machine reaches this archive at its address, so gateways and laptops cannot use it",
+        "Open its port in the firewall, and check `listen`. If it has moved, run `blindmesh request --address HOST:PORT` on it, and admit that.";
     KeysLost = 43, "keys_lost",
         "every archive has lost the keys to some data, which only the recovery phrase opens now",
         "Run `blindmesh recover keys` on an admin's laptop.";

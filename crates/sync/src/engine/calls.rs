@@ -104,7 +104,9 @@ impl Engine {
     pub fn spare_archives(&mut self, now: Now) -> Option<usize> {
         self.now = now;
         let tally = self.tally_of_the_live();
-        self.roll_calls.knowledge.lists.spare(&tally)
+        // A laptop reaches all the others through one that it can dial.
+        let ways_in = tally.keys().filter(|&&archive| self.can_be_dialled(archive)).count();
+        Some(self.roll_calls.knowledge.lists.spare(&tally)?.min(ways_in.saturating_sub(1)))
     }
 
     /// What a roll call would find, if every archive that is live answered it.

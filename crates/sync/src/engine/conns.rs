@@ -10,7 +10,7 @@ use super::{Engine, Side};
 use crate::limits::BACKLOG_PAUSE_BYTES;
 use crate::peers::{self, Conn, role_of};
 use crate::wire::{self, Message};
-use crate::{Action, ConnId, DialId, Event, Now, Refusal};
+use crate::{Action, ConnId, DialId, Event, Fault, Now, Refusal};
 
 impl Engine {
     /// A dial has reached the peer's host, and the handshake comes next. A driver that cannot tell need not.
@@ -56,6 +56,18 @@ impl Engine {
         if let Some((archive, took)) = self.dialler.step_of(self.now, dial) {
             self.conns.line_delay.note(self.now, archive, took);
         }
+    }
+
+    /// Each archive that we are connected to, that connection, and whether we dialled it.
+    pub fn connected_archives(&self) -> Vec<(MachineId, ConnId, bool)> {
+        self.conns.archives().map(|(id, conn)| (conn.peer, id, conn.dialled)).collect()
+    }
+
+    /// Whether an archive has an address, and has not said that nobody reaches it there.
+    pub fn can_be_dialled(&self, archive: MachineId) -> bool {
+        let is_missed =
+            self.follower.claims().get(archive).is_some_and(|it| it.faults.contains(Fault::NotDialled));
+        peers::listens(&self.roster, archive) && !is_missed
     }
 
     /// A dial came to nothing.
