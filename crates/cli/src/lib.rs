@@ -59,7 +59,7 @@ use crate::settings::Settings;
 const HINT: &str = if cfg!(feature = "full") {
     "New here? Try `blindmesh demo`."
 } else {
-    "This is the gateway build. It leaves out S3, the dashboard, messages, the cold store and the demo."
+    "This is the gateway build. It leaves out `rows`, S3, the dashboard, messages, the cold store and the demo."
 };
 
 const EXIT_FAILED: u8 = 1;

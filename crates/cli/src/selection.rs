@@ -61,6 +61,12 @@ impl Selection {
         Ok(Self { glob, period, ..Self::of_prefix(pattern) })
     }
 
+    /// All that a pattern has.
+    #[cfg(feature = "full")]
+    pub fn of_all_time(pattern: &str) -> Result<Self> {
+        Self::new(pattern, Period { since: None, until: None, arrived_since: None })
+    }
+
     /// All that starts with `prefix`, in which no character is a wildcard.
     pub fn of_prefix(prefix: &str) -> Self {
         let period = Period { since: None, until: None, arrived_since: None };

@@ -105,6 +105,10 @@ impl File {
         &self.reader
     }
 
+    pub(crate) fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
     pub(crate) fn is_same_as(&self, other: &Self) -> bool {
         self.stat().fingerprint == other.stat().fingerprint && self.layout.pieces == other.layout.pieces
     }

@@ -70,6 +70,16 @@ impl Layout {
         self.pieces.iter().filter(|piece| piece.content == Content::Gap).map(|piece| piece.start..piece.end())
     }
 
+    /// The bytes of the logger's file that are cut out.
+    pub fn cuts(&self) -> impl Iterator<Item = Range<u64>> {
+        self.cuts.iter().map(|(_, bytes)| bytes.clone())
+    }
+
+    /// `None` unless it is a file that grew.
+    pub fn last_part(&self) -> Option<Arc<Object>> {
+        self.last.clone()
+    }
+
     /// The indexes of the pieces that hold a range. It fails if that touches a gap.
     pub fn pieces_within(&self, range: &Range<u64>) -> Result<Range<usize>> {
         if range.start > range.end || range.end > self.stat.size {

@@ -27,6 +27,7 @@
 #![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
 
 mod answer;
+mod as_written;
 mod bases;
 mod cache;
 mod catalog;
@@ -84,6 +85,7 @@ mod whole;
 mod window;
 
 pub use answer::{Answer, Warn};
+pub use as_written::Written;
 pub use bases::Dependents;
 #[cfg(feature = "testing")]
 #[doc(hidden)]

@@ -156,7 +156,6 @@ impl Walk<'_, '_, '_> {
             {
                 "not_understood"
             }
-            () if may_be_missing && has_losses && is_backlogged => "waiting_or_lost",
             () if may_be_missing && has_losses => "lost",
             () if is_missing || may_be_missing && is_backlogged => "waiting",
             () => "never_recorded",

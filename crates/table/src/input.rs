@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// The files that a pattern has, at one moment.
 #[derive(Clone, Default)]
 pub struct Listing {
-    /// Each station's are together. Where two have one row, it is said to be the first's.
+    /// Where two have one row, it is said to be the first's.
     pub files: Vec<LoggerFile>,
     /// The stations that have sent something while they had earlier things still to send.
     pub backlogged: BTreeSet<String>,

@@ -46,6 +46,8 @@ pub struct Notes {
     said: BTreeMap<&'static str, Vec<String>>,
     /// Whether the table lacks rows, or may.
     pub is_short: bool,
+    /// Whether a fetch has failed, so that another try at the same files may give more.
+    pub may_mend: bool,
 }
 
 impl Notes {
@@ -135,6 +137,7 @@ impl Trouble {
             }
             What::Unfetched(why) => ("unfetched", format!("{name} could not be read to its end: {why}")),
         };
+        notes.may_mend |= matches!(self.what, What::Unfetched(_));
         notes.is_short |= self.is_a_lack();
         notes.warn(kind, words);
     }

@@ -17,6 +17,8 @@ mod passphrase;
 mod pin;
 mod put;
 mod relay;
+#[cfg(feature = "full")]
+mod rows;
 mod run;
 #[cfg(feature = "full")]
 mod s3_credentials;
@@ -57,6 +59,9 @@ pub enum Command {
     Du(du::Args),
     /// Read a file, or keep a folder current
     Get(get::Args),
+    /// Print the readings of every file that matches as one table, with each dated row once
+    #[cfg(feature = "full")]
+    Rows(Box<rows::Args>),
     /// Print the last rows of every file that matches, or follow them as they arrive
     Tail(tail::Args),
     /// Keep a folder's files on this laptop, to read with no network, or list what is kept
@@ -129,7 +134,7 @@ pub enum Command {
     #[command(hide = true)]
     ManPages(manual::ManPages),
     #[cfg(not(feature = "full"))]
-    #[command(hide = true, name = "demo", aliases = ["stations", "expect", "test-notify", "s3-credentials"])]
+    #[command(hide = true, name = "demo", aliases = ["rows", "stations", "expect", "test-notify", "s3-credentials"])]
     LeftOut(crate::left_out::Command),
 }
 
@@ -159,6 +164,8 @@ impl Command {
             Self::Ls(args) => args.run(context),
             Self::Du(args) => args.run(context),
             Self::Get(args) => args.run(context),
+            #[cfg(feature = "full")]
+            Self::Rows(args) => args.run(context),
             Self::Tail(args) => args.run(context),
             Self::Pin(args) => args.run(context),
             Self::Unpin(args) => args.run(context),
@@ -243,6 +250,8 @@ macro_rules! with_every_call {
             put::Save,
             relay::Open,
             relay::Trace,
+            #[cfg(feature = "full")]
+            rows::Files,
             #[cfg(feature = "full")]
             s3_credentials::S3Credentials,
             status::Report,

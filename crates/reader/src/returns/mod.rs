@@ -170,7 +170,7 @@ impl Files<'_> {
     }
 
     /// One retracted part of each such file, by the file's id.
-    fn files_with_retractions(&self, station: &str) -> Result<BTreeMap<ObjectId, Object>> {
+    pub(crate) fn files_with_retractions(&self, station: &str) -> Result<BTreeMap<ObjectId, Object>> {
         let (roster, mut files) = (&self.visibility.roster, BTreeMap::new());
         let note = |it: Object| {
             let is_within = it.key.name.starts_with(station);

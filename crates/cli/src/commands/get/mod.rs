@@ -15,6 +15,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::folder::Mirror;
+#[cfg(feature = "full")]
+pub use self::serve::wait_for_news;
 use super::{Context, usage};
 use crate::byte_range::ByteRange;
 use crate::local::{Call, Caller, Client, Receiver};

@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use blindmesh_node::{
-    Answer, Browse, Doubt, Doubts, Entry, File, Hint, Node, ReadError, Reader, Stat, Step, Want, Warn,
-    Whereabouts,
+    Answer, Browse, Doubt, Doubts, Entry, File, Hint, KeptUp, Node, ReadError, Reader, Stat, Step, Want,
+    Warn, Whereabouts,
 };
 use blindmesh_seal::{ObjectId, name_before_aside};
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
+use tokio::sync::watch::Receiver;
 
 use super::folder::{Heading, Mirror, Offer, PAGE_FILES, Reply, Traced, Wanted};
 use super::{length, ranges_to_read};
@@ -113,14 +114,19 @@ impl Call for Mirror {
             if !doubts.is_cut_off() {
                 kept_up.note_pass(&source.reader);
             }
-            tokio::time::sleep(SHORTEST_PAUSE.max(began.elapsed() * PAUSE_FACTOR).min(LONGEST_PAUSE)).await;
-            tokio::select! {
-                _ = changes.changed() => {}
-                () = kept_up.news() => {}
-                // With no news it looks again all the same.
-                () = tokio::time::sleep(LONGEST_PAUSE) => {}
-            }
+            wait_for_news(began, &mut changes, &mut kept_up).await;
         }
+    }
+}
+
+/// Waits between two passes, of which the last `began` then.
+pub async fn wait_for_news<T>(began: Instant, changes: &mut Receiver<T>, kept_up: &mut KeptUp) {
+    tokio::time::sleep(SHORTEST_PAUSE.max(began.elapsed() * PAUSE_FACTOR).min(LONGEST_PAUSE)).await;
+    tokio::select! {
+        _ = changes.changed() => {}
+        () = kept_up.news() => {}
+        // With no news it looks again all the same.
+        () = tokio::time::sleep(LONGEST_PAUSE) => {}
     }
 }
 

@@ -1,0 +1,343 @@
+//! `rows`: the readings of every file that matches, as one table.
+//!
+//! This is the command's side, which has the table made in its own process. `serve` is the node's, and only lists files
+//! and sends their bytes.
+
+mod serve;
+
+use std::collections::BTreeSet;
+use std::io::{self, IsTerminal};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result, ensure};
+use blindmesh_node::Shortcuts;
+use blindmesh_platform::WholeFile;
+use blindmesh_table::{
+    Bound, Dataset, DateOrder, Encoding, Follower, Format, Listing, Mesh, Notes, Output, Piece, Query,
+    Session, Version, Zone,
+};
+use indicatif::ProgressBar;
+
+pub use self::serve::Files;
+use self::serve::{Ask, PAGE_FILES, Reply};
+use super::{Context, usage};
+use crate::local::{Client, Failure, Receiver, Sender};
+use crate::output::{self, count, printable, remark, say};
+use crate::selection::Selection;
+use crate::stale::StaleFlags;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The start of some names, or a glob such as '*/level*'. A station's matching files are taken to belong together
+    pattern: String,
+    /// Write to this file, in the format of its ending. With a FOLDER/, keep Parquet files there, by station and month
+    #[arg(short, long, value_name = "PATH")]
+    output: Option<PathBuf>,
+    /// How to spell the table [default: csv]
+    #[arg(long, value_enum)]
+    format: Option<Spelling>,
+    /// Only rows from then on: a day or a time as the rows show it, such as 2027-01-04 or 2027-01-04T18:30, or an age such as 7d
+    #[arg(long, value_name = "WHEN")]
+    since: Option<Bound>,
+    /// Only rows before then. A day includes all of that day
+    #[arg(long, value_name = "WHEN")]
+    until: Option<Bound>,
+    /// Only these columns, parted by commas, and only the rows that have one. Put \ before a comma within a name
+    #[arg(long, value_name = "NAMES")]
+    columns: Vec<String>,
+    /// Only so many of each station's latest rows
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    last: Option<u32>,
+    /// List the times at which each station has no rows, and why
+    #[arg(long, conflicts_with_all = ["last", "follow"])]
+    gaps: bool,
+    /// List the lines that are no rows: headers, units, and those that are unended or not understood
+    #[arg(long, conflicts_with_all = ["last", "follow", "gaps", "since", "until", "columns"])]
+    skipped: bool,
+    /// Go on with each new row, until interrupted
+    #[arg(short, long)]
+    follow: bool,
+    /// The zone of times whose files give none, such as UTC, -05:00 or America/Denver. All times are shown in it
+    #[arg(long, allow_hyphen_values = true)]
+    zone: Option<Zone>,
+    /// The order of day, month and year in such a date as 03/04/2027
+    #[arg(long, value_enum, value_name = "ORDER")]
+    dates: Option<Order>,
+    /// That of files with no byte-order mark, such as windows-1252 [default: utf-8]
+    #[arg(long, value_parser = |label: &str| Encoding::for_label_no_replacement(label.as_bytes()).context("no encoding has that name"))]
+    encoding: Option<&'static Encoding>,
+    /// Take a file's last line for a row even if it has no line ending, and so may be cut short
+    #[arg(long, conflicts_with = "follow")]
+    unended: bool,
+    #[command(flatten)]
+    stale: StaleFlags,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Spelling {
+    Csv,
+    Json,
+    Parquet,
+    Arrow,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Order {
+    Dmy,
+    Mdy,
+    Ymd,
+}
+
+/// The node, for the length of one call.
+struct Remote {
+    asks: Sender,
+    replies: Receiver<Reply>,
+    shows_progress: bool,
+}
+
+/// What a user has been told, so that a follower says each thing once for as long as it stays true.
+#[derive(Default)]
+struct Told(BTreeSet<String>);
+
+impl Args {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let (query, path) = (self.query()?, self.output.as_deref().filter(|path| path.as_os_str() != "-"));
+        let mut session = Session::new(&query, &self.pattern, context.folder.path());
+        if let Some(folder) =
+            path.filter(|it| it.is_dir() || it.to_string_lossy().ends_with(std::path::is_separator))
+        {
+            return self.keep_dataset(folder, &mut session, context);
+        }
+        let format = self.format_of(path, context.json)?;
+        let Some(path) = path else {
+            return self.write(Output::new(format, io::stdout()), &mut session, context)?;
+        };
+        let cannot_write = || format!("cannot write {}", path.display());
+        let mut file = WholeFile::create(path).with_context(cannot_write)?;
+        let verdict = self.write(Output::new(format, &mut file), &mut session, context)?;
+        file.commit().with_context(cannot_write)?;
+        verdict
+    }
+
+    fn query(&self) -> Result<Query> {
+        Selection::of_all_time(&self.pattern).map_err(|error| usage(&error.to_string()))?;
+        let names = self.columns.iter().flat_map(|list| {
+            Vec::from_iter(list.replace("\\,", "\0").split(',').map(|it| it.trim().replace('\0', ",")))
+        });
+        // Every table has these three.
+        let columns = names.filter(|it| !["", "station", "time", "file"].contains(&it.as_str())).collect();
+        let order = self.dates.map(|it| match it {
+            Order::Dmy => DateOrder::DayFirst,
+            Order::Mdy => DateOrder::MonthFirst,
+            Order::Ymd => DateOrder::YearFirst,
+        });
+        let (since, until, zone) = (self.since, self.until.map(Bound::to_its_end), self.zone.clone());
+        let query = Query {
+            since,
+            until,
+            columns,
+            zone,
+            order,
+            encoding: self.encoding,
+            takes_unended: self.unended,
+        };
+        if query.is_in_order() { Ok(query) } else { Err(usage("--since must be before --until")) }
+    }
+
+    fn format_of(&self, path: Option<&Path>, json: bool) -> Result<Format> {
+        let ending = path.and_then(Path::extension).map(|it| it.to_string_lossy().to_lowercase());
+        let spelling = match (self.format, ending.as_deref()) {
+            (Some(given), _) => given,
+            (None, Some("parquet")) => Spelling::Parquet,
+            (None, Some("arrows")) => Spelling::Arrow,
+            (None, Some("json" | "jsonl" | "ndjson")) => Spelling::Json,
+            (None, None) if json => Spelling::Json,
+            (None, None | Some("csv" | "txt")) => Spelling::Csv,
+            (None, Some(_)) => {
+                return Err(usage(
+                    "-o takes a .csv, .jsonl or .parquet file, or a FOLDER/. For another name, add --format",
+                ));
+            }
+        };
+        let is_on_screen = path.is_none() && io::stdout().is_terminal();
+        match spelling {
+            _ if self.follow && path.is_some() => {
+                Err(usage("--follow prints its rows, or keeps a FOLDER/ current"))
+            }
+            Spelling::Csv => Ok(if is_on_screen { Format::CsvOnScreen } else { Format::Csv }),
+            Spelling::Json => Ok(Format::Json),
+            _ if self.follow => Err(usage("--follow prints CSV or JSON. For Parquet, add -o FOLDER/")),
+            _ if is_on_screen => Err(usage("that format is no text: add -o FILE")),
+            Spelling::Parquet => Ok(Format::Parquet),
+            Spelling::Arrow => Ok(Format::Arrow),
+        }
+    }
+
+    /// Once a table has been written, it returns whether that is whole.
+    fn write(&self, mut output: Output, session: &mut Session, context: &Context) -> Result<Result<()>> {
+        let mut follower = None::<Follower>;
+        let verdict = self.each_listing(context, |listing, mesh| {
+            let notes = match (&mut follower, self.last) {
+                (Some(follower), _) => session.news(follower, listing, mesh, &mut output),
+                (None, _) if self.gaps => session.gaps(listing, mesh, &mut output),
+                (None, _) if self.skipped => session.skipped(listing, mesh, &mut output),
+                (None, Some(count)) => session.last(count as usize, listing, mesh, &mut output),
+                (None, None) if self.follow => {
+                    session.news(follower.insert(Follower::default()), listing, mesh, &mut output)
+                }
+                (None, None) => session.rows(listing, mesh, &mut output),
+            };
+            session.remember();
+            follower.get_or_insert_with(|| Follower::of(&listing.files));
+            output.flush().and(notes)
+        })?;
+        output.finish().map(|()| verdict)
+    }
+
+    fn keep_dataset(&self, folder: &Path, session: &mut Session, context: &Context) -> Result<()> {
+        if self.gaps
+            || self.skipped
+            || self.last.is_some()
+            || self.format.is_some_and(|it| it != Spelling::Parquet)
+        {
+            return Err(usage("-o FOLDER/ keeps every row, as Parquet. For anything else, give -o a file"));
+        }
+        let mut dataset = Dataset::open(folder, &self.pattern)?;
+        self.each_listing(context, |listing, mesh| {
+            let (changed, notes) =
+                dataset.update(session, listing, mesh, self.stale.demand().takes_what_is_at_hand())?;
+            session.remember();
+            if context.json {
+                output::say_json(&serde_json::json!({"changed_files": changed}))?;
+            } else if changed > 0 || !self.follow {
+                say!("Changed {} under {}", count(changed, "file"), folder.display())?;
+            }
+            Ok(notes)
+        })?
+    }
+
+    /// Does something with the files that match, and with --follow again whenever they change. It fails within if that was
+    /// done, and is not whole.
+    fn each_listing(
+        &self,
+        context: &Context,
+        mut take: impl FnMut(&Listing, &mut Remote) -> Result<Notes>,
+    ) -> Result<Result<()>> {
+        let (demand, mut told, mut last) =
+            (self.stale.demand(), Told::default(), None::<(Listing, Vec<String>)>);
+        // Only a station's own batches show whether it has a backlog.
+        let shortcuts = if self.gaps { Shortcuts::None } else { self.stale.shortcuts() };
+        let files = Files { pattern: self.pattern.clone(), demand, shortcuts, follow: self.follow };
+        let mut run = |client: &Client| {
+            client.go_online()?;
+            let (asks, replies) = client.converse(&files)?;
+            let mut remote = Remote { asks, replies, shows_progress: !self.follow };
+            loop {
+                let (listing, mut said, refusal) = remote.listing()?;
+                let mut is_short = false;
+                if let Some(listing) = listing {
+                    match &last {
+                        Some((earlier, its_notes)) if earlier.files == listing.files => {
+                            said.extend(its_notes.clone())
+                        }
+                        _ => {
+                            let notes = take(&listing, &mut remote)?;
+                            said.extend(notes.lines());
+                            (is_short, last) =
+                                (notes.is_short, (!notes.may_mend).then(|| (listing, notes.lines())));
+                        }
+                    }
+                }
+                remote.ask(&Ask::Done)?;
+                told.tell(said.into_iter().chain(refusal.clone().filter(|_| self.follow)))?;
+                if !self.follow {
+                    remote.replies.next()?;
+                    let lacks_rows = (is_short && !demand.takes_what_is_at_hand())
+                        .then(|| "the table lacks some rows. To take it as it is, add --stale".to_owned());
+                    return Ok(refusal
+                        .or(lacks_rows)
+                        .map_or(Ok(()), |message| Err(Failure { message, is_lack: true }.into())));
+                }
+            }
+        };
+        let mut client = context.client()?;
+        if self.follow { client.giving_way(&context.folder, run) } else { run(&client) }
+    }
+}
+
+impl Remote {
+    /// The next listing if there can be one, what must be said of it, and why it is not whole.
+    fn listing(&mut self) -> Result<(Option<Listing>, Vec<String>, Option<String>)> {
+        let mut files = Vec::new();
+        loop {
+            match self.replies.expect()? {
+                Reply::Page(page) => files.extend(page),
+                Reply::Listed { is_listed, backlogged, with_losses, warnings, refusal } => {
+                    return Ok((
+                        is_listed.then_some(Listing { files, backlogged, with_losses }),
+                        warnings,
+                        refusal,
+                    ));
+                }
+                Reply::GoOn(_) => anyhow::bail!("the node answered what was not asked"),
+            }
+        }
+    }
+
+    fn ask(&mut self, ask: &Ask) -> io::Result<()> {
+        self.asks.message(ask).and_then(|()| self.asks.flush())
+    }
+}
+
+impl Mesh for Remote {
+    fn go_on_from(&mut self, asked: &[(usize, Version)]) -> Result<Vec<bool>> {
+        let mut all = Vec::new();
+        for page in asked.chunks(PAGE_FILES) {
+            self.ask(&Ask::GoOn(page.to_vec()))?;
+            let Reply::GoOn(answers) = self.replies.expect()? else { break };
+            all.extend(answers);
+        }
+        ensure!(all.len() == asked.len(), "the node answered what was not asked");
+        Ok(all)
+    }
+
+    fn read(&mut self, wanted: &[(usize, Vec<Range<u64>>)], take: &mut dyn FnMut(Piece)) -> Result<()> {
+        let total_bytes = wanted.iter().flat_map(|it| &it.1).map(|it| it.end - it.start).sum();
+        let bar = if self.shows_progress {
+            output::byte_bar("Reading", Some(total_bytes))
+        } else {
+            ProgressBar::hidden()
+        };
+        for page in wanted.chunks(PAGE_FILES) {
+            self.ask(&Ask::Read(page.to_vec()))?;
+            let mut left = page.len();
+            while left > 0 {
+                let outcome = match self.replies.data() {
+                    Ok(Some(bytes)) => {
+                        bar.inc(bytes.len() as u64);
+                        take(Piece::Bytes(bytes));
+                        continue;
+                    }
+                    Ok(None) => Ok(()),
+                    Err(error) => Err(error.downcast::<Failure>()?.message.replace('\n', " ")),
+                };
+                take(Piece::End(outcome));
+                left -= 1;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Told {
+    fn tell(&mut self, all: impl Iterator<Item = String>) -> io::Result<()> {
+        let earlier = std::mem::take(&mut self.0);
+        for words in all {
+            if self.0.insert(words.clone()) && !earlier.contains(&words) {
+                words.lines().try_for_each(|line| remark(printable(line)))?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,206 @@
+//! `rows`, the node's side: listing every file that has ever matched, and sending what the command wants of those.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Instant;
+
+use anyhow::{Context as _, Result, ensure};
+use blindmesh_node::{Demand, Doubt, Doubts, File, Flaw, Node, Reader, Shortcuts, Step, Want, Written};
+use blindmesh_table::{Gap, LoggerFile, Version};
+use futures_util::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use crate::commands::get::wait_for_news;
+use crate::local::{Call, Caller, Output};
+use crate::output::count;
+use crate::selection::Selection;
+
+pub const PAGE_FILES: usize = 16_384;
+/// Files with these endings are not fetched, since a camera's could be most of a station's bytes.
+const NO_TEXT: [&str; 11] =
+    ["jpg", "jpeg", "png", "tif", "tiff", "mp4", "avi", "wav", "db", "sqlite", "sqlite3"];
+
+#[derive(Serialize, Deserialize)]
+pub struct Files {
+    pub pattern: String,
+    pub demand: Demand,
+    pub shortcuts: Shortcuts,
+    pub follow: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Page(Vec<LoggerFile>),
+    /// That was all. The command now asks what it likes.
+    Listed {
+        /// False if a follower has no archive in reach, say.
+        is_listed: bool,
+        backlogged: BTreeSet<String>,
+        with_losses: BTreeSet<String>,
+        warnings: Vec<String>,
+        /// Why the answer is not whole.
+        refusal: Option<String>,
+    },
+    GoOn(Vec<bool>),
+}
+
+/// A file is known by its place in the last listing.
+#[derive(Serialize, Deserialize)]
+pub enum Ask {
+    GoOn(Vec<(usize, Version)>),
+    /// A stream of bytes follows for each file. One can fail, and the rest go on.
+    Read(Vec<(usize, Vec<Range<u64>>)>),
+    /// A follower is then sent the next listing.
+    Done,
+}
+
+/// What one pass has found.
+#[derive(Default)]
+struct Found {
+    files: Vec<(LoggerFile, File)>,
+    doubts: Doubts,
+    /// The names of the pictures and databases.
+    no_text: BTreeSet<String>,
+}
+
+impl Call for Files {
+    const NAME: &str = "rows";
+    type Reply = Reply;
+
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        let mut reader = node.reader()?.demanding(self.demand).taking(self.shortcuts);
+        let mut selection = Selection::of_all_time(&self.pattern)?;
+        let (mut kept_up, mut changes) = (selection.keep_up(&reader), node.changes());
+        loop {
+            changes.mark_unchanged();
+            let known;
+            (reader, known) =
+                selection.check(&reader, |prefix| Want::Listing { prefix, since_ns: None }).await?;
+            let (demand, began) = (reader.demand(), Instant::now());
+            let is_listed = !demand.refuses_any(&known.of_the_mesh());
+            let found = if is_listed { find(&reader, &selection, &known).await? } else { Found::default() };
+            if found.files.is_empty() && !self.follow {
+                demand.accept(known.clone())?;
+                demand.accept(found.doubts.clone())?;
+                ensure!(
+                    found.no_text.is_empty(),
+                    "only pictures or databases match {:?}, and `get` reads those",
+                    self.pattern
+                );
+                demand.accept_absence(&self.pattern, &known)?;
+                anyhow::bail!("no name matches {:?}: see `blindmesh ls`", self.pattern);
+            }
+            for page in found.files.chunks(PAGE_FILES) {
+                caller.output.message(&Reply::Page(page.iter().map(|it| it.0.clone()).collect())).await?;
+            }
+            caller.output.message(&found.verdict(&reader, &known, is_listed)).await?;
+            found.answer(&reader, caller).await?;
+            if !self.follow {
+                return Ok(());
+            } else if !known.is_cut_off() {
+                kept_up.note_pass(&reader);
+            }
+            wait_for_news(began, &mut changes, &mut kept_up).await;
+        }
+    }
+}
+
+async fn find(reader: &Reader, selection: &Selection, known: &Doubts) -> Result<Found> {
+    let mut found = Found::default();
+    for prefix in selection.prefixes(reader) {
+        for file in
+            reader.every_file(&prefix, |name| selection.has_name(name), known).await?.tell(&mut found.doubts)
+        {
+            let mut doubts = Doubts::default();
+            let file = file.tell(&mut doubts);
+            let name = &file.stat().name;
+            if name.rsplit_once('.').is_some_and(|(_, ending)| NO_TEXT.contains(&&*ending.to_lowercase())) {
+                found.no_text.insert(name.clone());
+            } else if !file.stat().is_folder_marker() {
+                // The table tells of these itself, if they fall in its period.
+                found
+                    .doubts
+                    .extend(doubts.only(|it| !matches!(it, Doubt::Flaw(_, Flaw::Gap(_) | Flaw::HalfRow(_)))));
+                found.files.push(describe(name.clone(), file.as_written().await?, false));
+            }
+        }
+    }
+    for station in found.stations() {
+        let retracted = reader.retracted_files(&format!("{station}/")).await?;
+        found.files.extend(retracted.into_iter().map(|it| describe(it.file.stat().name.clone(), it, true)));
+    }
+    Ok(found)
+}
+
+fn describe(name: String, Written { file, cuts, gaps }: Written, is_retracted: bool) -> (LoggerFile, File) {
+    let stat = file.stat();
+    let (key, fingerprint) = (stat.file.unwrap_or(stat.id).to_string(), hex::encode(stat.fingerprint));
+    let gaps = gaps.into_iter().map(|(bytes, ends_in_a_line)| Gap { bytes, ends_in_a_line }).collect();
+    let version = Version { key, fingerprint, size: stat.size };
+    (LoggerFile { name, version, time_ns: stat.time_ns, gaps, cuts, is_retracted }, file)
+}
+
+impl Found {
+    fn stations(&self) -> BTreeSet<String> {
+        self.files.iter().filter_map(|it| Some(it.0.name.split_once('/')?.0.to_owned())).collect()
+    }
+
+    fn verdict(&self, reader: &Reader, known: &Doubts, is_listed: bool) -> Reply {
+        let mut doubts = known.for_listing();
+        doubts.extend(self.doubts.clone());
+        let refusal = reader.demand().accept(doubts.clone()).err().map(|it| it.to_string());
+        // A refusal says them all.
+        let mut warnings =
+            Vec::from_iter(Some(doubts.to_string()).filter(|it| refusal.is_none() && !it.is_empty()));
+        if let Some(name) = self.no_text.first() {
+            let names = count(self.no_text.len() as u64, "name");
+            warnings.push(format!("Left out {names} of pictures or databases, such as {name}."));
+        }
+        let stations_that = |have: &dyn Fn(String) -> bool| {
+            self.stations().into_iter().filter(|it| have(format!("{it}/"))).collect()
+        };
+        let has_losses = |prefix: String| known.under(&[prefix]).iter().any(|it| it.code() == "lost");
+        let backlogged = stations_that(&|prefix| reader.has_holes_under(&prefix) && !has_losses(prefix));
+        Reply::Listed { is_listed, backlogged, with_losses: stations_that(&has_losses), warnings, refusal }
+    }
+
+    async fn answer(&self, reader: &Reader, Caller { input, output, .. }: &mut Caller) -> Result<()> {
+        let file =
+            |place: usize| self.files.get(place).map(|it| it.1.clone()).context("no such file was listed");
+        loop {
+            output.flush().await?;
+            match input.message().await? {
+                Some(Ask::GoOn(asked)) => {
+                    let mut answers = Vec::new();
+                    for (place, Version { fingerprint, size, .. }) in asked {
+                        let is_it = |it: &_, _| hex::encode(it) == fingerprint;
+                        answers.push(file(place)?.has_ended_at(size, is_it).await?);
+                    }
+                    output.message(&Reply::GoOn(answers)).await?;
+                }
+                Some(Ask::Read(wanted)) => {
+                    let wanted = wanted.into_iter().map(|(place, ranges)| Ok((file(place)?, ranges)));
+                    send(reader, wanted.collect::<Result<_>>()?, output).await?;
+                }
+                Some(Ask::Done) | None => return Ok(()),
+            }
+        }
+    }
+}
+
+async fn send(reader: &Reader, wanted: Vec<(File, Vec<Range<u64>>)>, output: &mut Output) -> Result<()> {
+    let wanted = Vec::from_iter(wanted.into_iter().map(|it| ((), Ok(it))));
+    let (mut steps, mut is_open) = (reader.read_many(stream::iter(wanted)), false);
+    while let Some(step) = output.flush_unless_ready(steps.next()).await? {
+        match step {
+            Step::Begin(()) if is_open => output.end(Ok(())).await?,
+            Step::Begin(()) => is_open = true,
+            Step::More(Ok(bytes)) => output.data(&bytes).await?,
+            Step::More(Err(error)) => {
+                is_open = false;
+                output.end(Err(error.into())).await?;
+            }
+        }
+    }
+    if is_open { output.end(Ok(())).await } else { Ok(()) }
+}
