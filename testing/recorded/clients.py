@@ -377,6 +377,9 @@ class Clients:
                     Bucket="blindmesh", Prefix=f"{station}/", PaginationConfig={"PageSize": 50}
                 )
                 lines = [[item["Key"], None, item["Size"], None] for page in pages for item in page.get("Contents", [])]
+                # The key for a listed name's folded files is a warning, which excuses nothing.
+                keys = {line[0] for line in lines}
+                lines = [it for it in lines if "~earlier" not in it[0] or it[0].replace("~earlier", "") not in keys]
                 return self.record.add(
                     "list",
                     who=m.name,

@@ -22,7 +22,7 @@ DRAWS = [
 TICKS = "ticks"
 # Times are compared this roughly. The histories move them by days.
 HOUR_S = 3600
-GUESSED = r"! Earlier files are not listed under (.*), because the gateway guessed .*\n?"
+GUESSED = r"! Earlier files are not listed under (.*), because they were overwritten.*\n?"
 
 
 class Reads:

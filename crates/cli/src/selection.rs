@@ -47,6 +47,8 @@ pub struct Selection {
 }
 
 impl Period {
+    pub const ALL_TIME: Self = Self { since: None, until: None, arrived_since: None };
+
     pub fn is_all_time(self) -> bool {
         self.since.is_none() && self.until.is_none() && self.arrived_since.is_none()
     }
@@ -63,11 +65,10 @@ impl Selection {
 
     /// All that starts with `prefix`, in which no character is a wildcard.
     pub fn of_prefix(prefix: &str) -> Self {
-        let period = Period { since: None, until: None, arrived_since: None };
         Self {
             pattern: prefix.to_owned(),
             glob: None,
-            period,
+            period: Period::ALL_TIME,
             wrong_clocks: 0,
             arrived: HashSet::new(),
             undated: BTreeMap::new(),

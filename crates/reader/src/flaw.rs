@@ -5,6 +5,8 @@ use std::ops::Range;
 
 use blindmesh_seal::ObjectId;
 
+use crate::Fold;
+
 /// Why what a name reads as is not simply the last thing that was written under it, whole.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Flaw {
@@ -36,8 +38,10 @@ pub enum Flaw {
     SaidMerged(ObjectId),
     /// This file has its bytes too, and may be its copy, or its original. The id ends the warning.
     Twin(String, ObjectId),
-    /// Its last line has no ending, and is shorter than its rows are. The id ends the warning.
+    /// Its last line has no ending, and may have been cut short. The id ends the warning.
     HalfRow(ObjectId),
+    /// It is no file, and stands for the folded files of another name.
+    Folded(Fold),
     /// Its producer had more of it, which has not arrived.
     Unfinished,
     /// This later version has not all arrived, so the one before it was read.
@@ -77,6 +81,7 @@ impl Flaw {
             Self::SaidMerged(_) => "conflict",
             Self::Twin(..) => "twin",
             Self::HalfRow(_) => "torn",
+            Self::Folded(_) => "folded",
             Self::Hidden { .. } => "hidden",
             Self::OnePart(_) => "part",
             Self::StaleSideFile => "leftover",
@@ -149,9 +154,12 @@ impl Flaw {
             ),
             Self::HalfRow(id) => write!(
                 f,
-                "{name} may end in half a row: its logger left the last line unended, and shorter than those before it. \
+                "{name} may end in half a row: its logger left the last line unended. \
                  An admin can end this warning with `blindmesh settle {id}`."
             ),
+            Self::Folded(fold) => {
+                write!(f, "{name} is no file. {}", crate::Doubt::Folded(vec![fold.clone()]))
+            }
             Self::Unfinished => {
                 write!(
                     f,

@@ -16,7 +16,7 @@ use crate::resolve::{Resolved, Which, resolve};
 use crate::returns::{Returns, station_of};
 use crate::visibility::Visibility;
 use crate::whole::{contest_over, producers_under};
-use crate::{Answer, Doubt, Doubts, Error, Flaw, Guess, Reader, Result, Stat};
+use crate::{Answer, Doubt, Doubts, Error, Flaw, Fold, Reader, Result, Stat};
 
 const OBJECTS_PER_PAGE: usize = 4096;
 const CONFIRMED_AT_ONCE: usize = 16;
@@ -70,6 +70,8 @@ pub struct Browse {
     pub since_ns: Option<u64>,
     /// Also the names that their last files have left, which read as nothing and still have versions.
     pub with_former_names: bool,
+    /// Also one further name for each that has folded files, such as `latest~earlier.jpg`. It is for a client that shows no warning.
+    pub with_earlier_names: bool,
     /// The [`Page::seam`] of the page before.
     pub seam: Option<u32>,
 }
@@ -373,8 +375,8 @@ impl Browse {
             let query = evidence.query(move |snapshot, visibility| {
                 request.answer(&within, &known, Files { snapshot, visibility })
             });
-            let (mut page, overlaps, guesses) = query.await?;
-            doubts.extend(Doubt::of_guesses(guesses));
+            let (mut page, overlaps, folds) = query.await?;
+            doubts.extend(Doubt::of_folds(folds));
             let (mut findings, files_before) = (BTreeMap::new(), page.files.len());
             for some in overlaps.chunks(CONFIRMED_AT_ONCE) {
                 let found = join_all(Vec::from_iter(some.iter().map(|it| it.judge(evidence)))).await;
@@ -402,8 +404,9 @@ impl Browse {
     }
 
     /// Seeks from name to name, so the cost follows the page, and not the versions or the folders' sizes.
-    fn answer(&self, within: &str, known: &Doubts, files: Files) -> Result<(Page, Vec<Overlap>, Vec<Guess>)> {
-        let (mut names, mut overlaps, mut guesses) = (Names::new(files, within), Vec::new(), Vec::new());
+    fn answer(&self, within: &str, known: &Doubts, files: Files) -> Result<(Page, Vec<Overlap>, Vec<Fold>)> {
+        let (mut names, mut overlaps, mut folds) = (Names::new(files, within), Vec::new(), Vec::new());
+        names.with_earlier = self.with_earlier_names;
         let (mut page, mut last, mut shown) = (Page::default(), self.after.clone().unwrap_or_default(), 0);
         let mut from = self.after.as_deref().map(just_after).unwrap_or_default().max(within.to_owned());
         if let Some(seam) = self.seam
@@ -428,19 +431,20 @@ impl Browse {
                 last = passed.to_owned();
             }
             if folder.is_none() {
-                guesses.extend(files.guess_under(&name, self.since_ns)?);
+                folds.extend(files.fold_under(&name, self.since_ns)?);
             }
             let resolved = resolve(&name, Which::Latest, files.snapshot, files.visibility)?;
-            let is_former = matches!(resolved, Resolved::Absent);
+            let folded = if self.with_earlier_names { files.stand_in_for_folded(&name)? } else { None };
+            let is_former = matches!(resolved, Resolved::Absent) && folded.is_none();
             if is_former && (!self.with_former_names || name.split('/').nth(1) == Some(".merged")) {
                 continue;
             }
-            let is_shown = is_former || matches!(resolved, Resolved::Found(_));
+            let is_shown = is_former || folded.is_some() || matches!(resolved, Resolved::Found(_));
             if is_shown && shown >= self.limit || page.files.len() + page.folders.len() >= MAX_FILES_PER_PAGE
             {
                 page.seam = self.seam_at(&last, within, files.snapshot)?;
                 page.next = Some(last);
-                return Ok((page, overlaps, guesses));
+                return Ok((page, overlaps, folds));
             }
             shown += usize::from(is_shown);
             let is_in_folder = |entry: &Entry| folder.is_some_and(|folder| entry.name.starts_with(folder));
@@ -453,14 +457,14 @@ impl Browse {
                     overlaps.extend(choice.overlap(Reach::Station)?);
                 }
                 let nothing = is_former.then(|| Answer { value: None, doubts: Doubts::default() });
-                let answer = resolved.listed(&name, known)?.or(nothing);
+                let answer = folded.map(|it| it.map(Some)).or(resolved.listed(&name, known)?).or(nothing);
                 page.files.extend(answer.map(|answer| Entry { name: name.clone(), answer }));
                 if folder.is_none() {
                     last = name;
                 }
             }
         }
-        Ok((page, overlaps, guesses))
+        Ok((page, overlaps, folds))
     }
 
     fn folder_of<'a>(&self, name: &'a str) -> Option<&'a str> {

@@ -27,16 +27,7 @@ impl Answer<Reading> {
     pub(crate) async fn without_repeats(self, evidence: &impl Evidence) -> Result<Answer<Layout>> {
         let Reading { mut layout, overlap, may_have_returns } = self.value;
         layout.is_branch = overlap.as_ref().is_some_and(Overlap::is_branch);
-        let (mut doubts, mut conflicts) = (Doubts::default(), 0);
-        for doubt in self.doubts {
-            if let Doubt::Conflict(conflict) = &doubt {
-                if conflicts == MAX_CONFLICTS || layout.repeats(conflict, evidence).await == Some(true) {
-                    continue;
-                }
-                conflicts += 1;
-            }
-            doubts.extend([doubt]);
-        }
+        let mut doubts = layout.confirmed(self.doubts, evidence).await;
         if let Some(overlap) = overlap
             && let Finding::Shared(conflict) = overlap.judge(evidence).await
         {
@@ -51,6 +42,21 @@ impl Answer<Reading> {
 }
 
 impl Layout {
+    /// Its doubts, less the conflicts that only repeat its bytes.
+    pub(crate) async fn confirmed(&self, all: Doubts, evidence: &impl Evidence) -> Doubts {
+        let (mut doubts, mut conflicts) = (Doubts::default(), 0);
+        for doubt in all {
+            if let Doubt::Conflict(conflict) = &doubt {
+                if conflicts == MAX_CONFLICTS || self.repeats(conflict, evidence).await == Some(true) {
+                    continue;
+                }
+                conflicts += 1;
+            }
+            doubts.extend([doubt]);
+        }
+        doubts
+    }
+
     async fn repeats(&self, conflict: &Conflict, evidence: &impl Evidence) -> Option<bool> {
         // Only the parts of a file that grew have digests.
         self.stat.file.filter(|_| conflict.cause != Cause::SharedRows)?;

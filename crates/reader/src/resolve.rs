@@ -158,18 +158,22 @@ fn aside<'a>(name: &str, files: Files<'a>) -> Result<Option<Resolved<Choice<'a>>
     let Some(end) = files.aside(name)? else {
         return Ok(files.suspect_aside(name)?.map(|_| Resolved::Hidden { is_suspect: true }));
     };
-    let Some(mut last) = files.shown_end(&end)? else {
+    let Some(mut choice) = unlisted(&end, files)? else {
         return Ok(Some(Resolved::Hidden { is_suspect: false }));
     };
-    let mut flaws = Vec::new();
+    name.clone_into(&mut choice.parts.last.key.name);
+    Ok(Some(Resolved::Found(Choice { which: Which::Latest, is_alone: true, aside: Some(end), ..choice })))
+}
+
+/// What is shown of a file that no longer has the name of its last trusted part.
+pub(crate) fn unlisted<'a>(end: &Object, files: Files<'a>) -> Result<Option<Choice<'a>>> {
+    let Some(last) = files.shown_end(end)? else { return Ok(None) };
+    let (mut flaws, which) = (Vec::new(), Which::Version(last.key.id));
     if last.key.id != end.key.id {
-        flaws.extend(files.visibility.lapse(&end).into_iter().chain([Flaw::RetractedParts]));
+        flaws.extend(files.visibility.lapse(end).into_iter().chain([Flaw::RetractedParts]));
     }
-    flaws.extend(files.has_undecided_rows_after(&end, end.part_end())?.then_some(Flaw::LaterSuspect));
-    name.clone_into(&mut last.key.name);
-    let choice =
-        Choice { flaws, is_alone: true, aside: Some(end), ..Choice::new(last, Which::Latest, files) };
-    Ok(Some(Resolved::Found(choice)))
+    flaws.extend(files.has_undecided_rows_after(end, end.part_end())?.then_some(Flaw::LaterSuspect));
+    Ok(Some(Choice { flaws, ..Choice::new(last, which, files) }))
 }
 
 /// A version of an aside name is any that the file had under the name that it has lost.
@@ -270,6 +274,10 @@ impl<'a> Choice<'a> {
     }
 
     /// The object that it is, or ends with.
+    pub fn last(&self) -> &Object {
+        &self.parts.last
+    }
+
     pub fn into_last(self) -> Object {
         self.parts.last
     }
@@ -424,7 +432,13 @@ impl<'a> Choice<'a> {
         }
         let unfinished = last.is_unfinished().then_some(Flaw::Unfinished);
         let flaws = self.flaws.iter().cloned().chain(unfinished).chain(self.parts.flaws());
-        let mut is_torn = last.details.part.and_then(|it| it.marks).is_some_and(|it| it.ends_in_half_a_row());
+        let mut is_torn = match last.details.part.filter(|it| !it.more_follows).and_then(|it| it.marks) {
+            Some(marks) if marks.ends_in_half_a_row() => true,
+            Some(marks) if marks.ends_in_mid_row() => {
+                Files { snapshot, visibility }.had_grown_before(last)?
+            }
+            _ => false,
+        };
         if is_torn {
             // Each rename is a part with no bytes, and says so again.
             is_torn = !visibility.is_settled(last.key.id);

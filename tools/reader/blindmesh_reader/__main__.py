@@ -80,7 +80,7 @@ def main():
             for first, last, pieces in () if isinstance(reason, OSError) else dataset.intact_stretches(latest):
                 write_piece(f"{name}@bytes-{first}-{last}", pieces)
     for name, id in sorted(dataset.guesses().items()):
-        print(name, f"had earlier files, which its gateway guessed were overwritten: {id.hex()}", file=sys.stderr)
+        print(name, f"had earlier files, which were overwritten: {id.hex()}", file=sys.stderr)
     hidden = sum(o.hidden for o in dataset.objects)
     print(f"Wrote {sum(map(len, written.values()))} of {len(files)} files. Left out {hidden} suspect or retracted objects.")
     return 3 if problems else 0

@@ -253,7 +253,7 @@ class Dataset:
             least = 0 if latest.bases is None else gap_end or latest.size() + 1
             if is_version and earlier.size() >= least and self._is_whole(earlier):
                 latest = earlier
-        if _ends_in_half_a_row(latest) and not any(
+        if _ends_in_half_a_row(latest, self._parts) and not any(
             it.end() == latest.end() and self._is_id_settled(it.id)
             for it in [latest, *self._parts[latest.producer, latest.label.part.file]]
         ):
@@ -621,8 +621,13 @@ def _is_joined(last):
     return bool(last.label.part and not last.label.part.displaces and _has_marks(last) and last.label.part.after >> 40 == 0xFFFFFF)
 
 
-def _ends_in_half_a_row(last):
-    return bool(last.label.part and _has_marks(last) and last.label.part.after % 2**39 == 2**39 - 1)
+def _ends_in_half_a_row(last, parts):
+    if not (last.label.part and _has_marks(last)) or last.label.part.more_follows:
+        return False
+    saves = (it for it in parts[last.producer, last.label.part.file] if not it.label.part.more_follows)
+    ends = {it.end() for it in saves if it.label.part.offset < it.end() < last.end()}
+    bits = 16 if len(ends) >= 2 else 39
+    return last.label.part.after % 2**bits == 2**bits - 1
 
 
 def _is_unfinished(last):

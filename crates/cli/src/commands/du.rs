@@ -106,7 +106,7 @@ impl Call for Measure {
                 }
             }
         }
-        flaws.warn_of(&of_pages.with_guesses_under(|name| selection.has_name(name)));
+        flaws.warn_of(&of_pages.with_folds_under(|name| selection.has_name(name)));
         let spoilers = mem::take(&mut flaws.spoilers);
         output.warn(&flaws.into_text()).await?;
         output.warn(&selection.take_warning()).await?;

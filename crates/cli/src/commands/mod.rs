@@ -100,7 +100,7 @@ pub enum Command {
     Vouch(admin::trust::Vouch),
     /// Hide a wrong object from reads by name, or undo that
     Retract(admin::retract::Retract),
-    /// End the warning of a conflict or a join that you have looked into, and hide nothing
+    /// End a warning that you have looked into, such as that of a conflict or of overwritten files
     Settle(admin::settle::Settle),
     /// Have a laptop keep manifests, so that a long history is quick to list and to read
     #[command(subcommand)]

@@ -116,7 +116,7 @@ impl Station {
     /// The same, but the one warning must be of a guess under just this name.
     pub fn wait_to_list_with_a_guess(&self, expected: &[(&str, &str)], name: &str) -> Result<()> {
         let said = self.warnings_once_it_lists(expected)?;
-        let warning = format!("not listed under gateway-0/{name}, because the gateway guessed");
+        let warning = format!("not listed under gateway-0/{name}, because they were overwritten");
         assert!(said.lines().count() == 1 && said.contains(&warning), "{said}");
         Ok(())
     }

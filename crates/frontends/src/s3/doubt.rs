@@ -13,9 +13,10 @@ use s3s::{S3Error, S3ErrorCode, S3Response, S3Result};
 const HEADER: HeaderName = HeaderName::from_static("x-blindmesh-doubt");
 
 /// The kinds of doubt for which a request can be refused, and so those that an operator can choose to accept.
-pub const REFUSED_DOUBTS: [&str; 11] = [
+pub const REFUSED_DOUBTS: [&str; 12] = [
     "behind",
     "conflict",
+    "folded",
     "joined",
     "lapsed",
     "leftover",
@@ -63,7 +64,12 @@ impl Warnings {
 
     /// Whether a read by name is refused for this doubt.
     pub fn refuses(&self, doubt: &Doubt) -> bool {
-        is_grave(doubt) && !self.accepted.iter().any(|code| code == kind_of(doubt))
+        is_grave(doubt) && !self.accepts(kind_of(doubt))
+    }
+
+    /// Whether the operator has accepted this kind.
+    pub fn accepts(&self, kind: &str) -> bool {
+        self.accepted.iter().any(|code| code == kind)
     }
 
     /// Whether it is refused for any of these.
@@ -77,7 +83,9 @@ impl Warnings {
         if self.grave.is_empty() {
             return None;
         }
-        let cure = file.map(|file| format!(" To read the file as it is, ask for VersionId {}.", file.id));
+        let is_folded = |doubt: &Doubt| matches!(doubt, Doubt::Flaw(_, Flaw::Folded(_)));
+        let cure = file.filter(|_| !self.grave.iter().any(is_folded));
+        let cure = cure.map(|file| format!(" To read the file as it is, ask for VersionId {}.", file.id));
         let message = explain(&self.grave, &cure.unwrap_or_default());
         let may_pass = |doubt: &Doubt| {
             matches!(doubt, Doubt::Uncertain(_) | Doubt::NoList(_) | Doubt::Flaw(_, Flaw::Unfinished))

@@ -59,6 +59,7 @@ impl Bucket {
         let (prefix, limit) = (input.prefix.unwrap_or_default(), page_size(input.max_keys)?);
         let delimiter = input.delimiter.filter(|delimiter| !delimiter.is_empty());
         let mut request = browse_request(&prefix, delimiter.as_deref(), input.start_after.as_deref(), limit);
+        request.with_earlier_names = !warnings.accepts("folded");
         if let Some(token) = token {
             let (last, seam) = from_token(token)?;
             (request.after, request.seam) = (Some(last), seam);

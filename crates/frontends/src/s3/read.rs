@@ -80,6 +80,7 @@ struct IsAttributes;
 
 impl Bucket {
     pub(super) async fn open(&self, target: &Target, warnings: &mut Warnings) -> S3Result<Opened> {
+        self.refusal_of_folded(target, warnings).await?.map_or(Ok(()), Err)?;
         let opened = self.open_even_if_doubtful(target, warnings).await?;
         opened.doubt(target, warnings).map_or(Ok(opened), Err)
     }
@@ -88,6 +89,16 @@ impl Bucket {
         let reader = self.reader()?;
         let file = look_up(target, warnings, reader.open(target).await)?;
         Opened::new(&reader, file).await
+    }
+
+    /// The refusal of a key that stands for folded files, if this is one.
+    async fn refusal_of_folded(&self, target: &Target, warnings: &mut Warnings) -> S3Result<Option<S3Error>> {
+        let Target::Name(name) = target else { return Ok(None) };
+        let stand_in = self.reader()?.stand_in_for_folded(name).await.map_err(to_s3)?;
+        Ok(stand_in.and_then(|it| {
+            let stat = it.tell(warnings);
+            warnings.refusal(Some(&stat))
+        }))
     }
 
     /// See [`super::growing`].
@@ -150,6 +161,14 @@ impl Bucket {
     ) -> Answer<HeadObjectOutput> {
         let (target, asked) =
             (target(&request.input.key, request.input.version_id.as_deref())?, asked!(self, request));
+        if let Some(refusal) = self.refusal_of_folded(&target, warnings).await? {
+            if asked.conditions.may_be_known() {
+                return Err(refusal);
+            }
+            let headers = HeaderMap::from_iter([(CONTENT_LENGTH, HeaderValue::from(1))]);
+            let headers = unrecognisable(&headers, doubtful_date(&request.headers));
+            return Ok(S3Response::with_headers(HeadObjectOutput::default(), headers));
+        }
         let opened = self.steady(self.open_even_if_doubtful(&target, warnings).await?, &asked).await?;
         self.reader()?.note_described(opened.file.stat());
         let will_get_follow = opened.file.stat().size > 0 && !asked.conditions.may_be_known();
@@ -175,6 +194,7 @@ impl Bucket {
         warnings: &mut Warnings,
     ) -> Answer<GetObjectOutput> {
         let target = target(&request.input.key, request.input.version_id.as_deref())?;
+        self.refusal_of_folded(&target, warnings).await?.map_or(Ok(()), Err)?;
         let (mut asked, if_range) = (asked!(self, request), request.headers.get(IF_RANGE));
         let (expected, replying) = self.leased_tag(&asked).unzip();
         // The bytes are fetched while the archives are asked, unless it takes the label to tell which are wanted.

@@ -1,4 +1,4 @@
-//! Where to look for the files that an overwriting may not hide, or hides only by a guess.
+//! Where to look for the files that an overwriting may not hide, or only folds.
 
 use blindmesh_seal::{Extent, Lineage, Part, Warrant};
 use rusqlite::{Connection, OptionalExtension, params};
@@ -8,10 +8,18 @@ use super::row::{Key, Object};
 use crate::Result;
 use crate::versions::Rank;
 
+/// Whether a part of this size says that its file is a database which has every row of the one before.
+///
+/// Earlier gateways were sure of documents too, by rules that are gone. Every database's size is a multiple of 512.
+pub(crate) fn has_every_row(part: Part, size: u64) -> bool {
+    matches!(part.warrant, Some(Warrant::Over(Lineage { is_sure: true, .. })))
+        && part.offset.saturating_add(size).is_multiple_of(512)
+}
+
 /// Takes in a part that says that its file has overwritten another.
-pub(super) fn note_version(db: &Connection, key: &Key, part: Part, may_take_the_name: bool) -> Result<()> {
-    let (lineage, is_a_guess) = match part.warrant {
-        Some(Warrant::Over(Lineage { first, is_sure })) => (first, !is_sure),
+pub(super) fn note_version(db: &Connection, key: &Key, part: Part, size: u64, is_new: bool) -> Result<()> {
+    let (lineage, is_a_fold) = match part.warrant {
+        Some(Warrant::Over(Lineage { first, .. })) => (first, !has_every_row(part, size)),
         // A label with no warrant hides no file that grew, so each of those stands alone.
         None if part.offset > 0 => (part.file, true),
         warrant => (0, warrant != Some(Warrant::Declared)),
@@ -22,8 +30,9 @@ pub(super) fn note_version(db: &Connection, key: &Key, part: Part, may_take_the_
         ON CONFLICT DO UPDATE SET ordinal = ?6, file = ?7 WHERE ordinal < ?6",
     )?
     .execute(params![key.name, lineage.cast_signed(), tier, major, minor, key.ordinal, file])?;
-    if is_a_guess && may_take_the_name {
-        db.prepare_cached("INSERT OR IGNORE INTO guesses VALUES (?, ?, ?, ?, ?, ?)")?.execute(params![
+    // A file that comes back to a name has its span already, and says so by an empty part.
+    if is_a_fold && (is_new || size == 0) {
+        db.prepare_cached("INSERT OR IGNORE INTO folds VALUES (?, ?, ?, ?, ?, ?)")?.execute(params![
             key.name,
             tier,
             major,
@@ -72,9 +81,10 @@ impl Snapshot<'_> {
         Ok(files.collect::<Result<_, _>>()?)
     }
 
-    /// The key of the last file that is only guessed to have overwritten another under this name.
-    pub fn last_guess(&self, name: &str) -> Result<Option<u64>> {
-        let select = "SELECT file FROM guesses WHERE name = ? ORDER BY tier DESC, major DESC, minor DESC, ordinal DESC";
+    /// The key of the last file that may have folded another under this name.
+    pub fn last_fold(&self, name: &str) -> Result<Option<u64>> {
+        let select =
+            "SELECT file FROM folds WHERE name = ? ORDER BY tier DESC, major DESC, minor DESC, ordinal DESC";
         Ok(self
             .db
             .prepare_cached(select)?
@@ -82,13 +92,23 @@ impl Snapshot<'_> {
             .optional()?)
     }
 
-    /// The first answer that `ask` gives for the keys of this name's guesses, the earliest first.
-    pub fn find_among_guesses<T>(
+    /// The names with this prefix under which a file may have folded another.
+    pub fn names_with_folds(&self, prefix: &str) -> Result<Vec<String>> {
+        let select = "SELECT DISTINCT name FROM folds WHERE name >= ?1 AND name < ?1 || char(1114111)";
+        Ok(self
+            .db
+            .prepare_cached(select)?
+            .query_map([prefix], |row| row.get(0))?
+            .collect::<Result<_, _>>()?)
+    }
+
+    /// The first answer that `ask` gives for the keys of this name's folds, the earliest first.
+    pub fn find_among_folds<T>(
         &self,
         name: &str,
         ask: impl Fn(u64) -> Result<Option<T>>,
     ) -> Result<Option<T>> {
-        let select = "SELECT file FROM guesses WHERE name = ? ORDER BY tier, major, minor, ordinal";
+        let select = "SELECT file FROM folds WHERE name = ? ORDER BY tier, major, minor, ordinal";
         let mut select = self.db.prepare_cached(select)?;
         for file in select.query_map([name], |row| row.get(0).map(i64::cast_unsigned))? {
             if let Some(answer) = ask(file?)? {

@@ -58,8 +58,7 @@ pub(super) fn note(db: &Connection, key: &Key, details: &Details) -> Result<()> 
         let keeps = "INSERT OR IGNORE INTO keepers VALUES (?, ?)";
         db.prepare_cached(keeps)?.execute(params![name, file])?;
     } else {
-        // A file that comes back to a name has its span already, and says so by an empty part.
-        overwriting::note_version(db, key, part, is_new || details.size == 0)?;
+        overwriting::note_version(db, key, part, details.size, is_new)?;
     }
     if part.offset == 0 && part.displaces == Some(Displaces::Unknown) {
         db.prepare_cached("INSERT OR IGNORE INTO unknowns VALUES (?2, ?3, ?4, ?5, ?6, ?1)")?.execute(span)?;

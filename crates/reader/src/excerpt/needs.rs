@@ -175,8 +175,8 @@ impl Knowledge {
         for labelled in labelled_names(name) {
             grounds.add_name(&labelled, files)?;
         }
-        // A merge counts only once the other file has arrived, and the warning of a name's guesses goes by the first of them.
-        let mut has_no_horizon = reach == Reach::Station && files.snapshot.last_guess(name)?.is_some();
+        // A merge counts only once the other file has arrived, and the warning of a name's folds goes by the first of them.
+        let mut has_no_horizon = reach == Reach::Station && files.snapshot.last_fold(name)?.is_some();
         for file in grounds.files.clone() {
             for marker in files.markers_of(file)?.iter().filter(|it| !other_files_of(it).is_empty()) {
                 if !files.merge_counts(marker)? {

@@ -249,7 +249,7 @@ impl Given {
     fn warn_of(&mut self, doubts: &Doubts) {
         for doubt in doubts.iter() {
             match doubt {
-                crate::Doubt::Guessed(all) => self.warnings.extend(all.iter().map(|it| format!("{it:?}"))),
+                crate::Doubt::Folded(all) => self.warnings.extend(all.iter().map(|it| format!("{it:?}"))),
                 _ => _ = self.warnings.insert(doubt.to_string()),
             }
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_seal::{aside_name, name_before_aside};
+use blindmesh_seal::{aside_name, earlier_name, name_before_aside};
 
 use super::place::{branch_tag, tag_of};
 use super::{Files, Place};
@@ -128,11 +128,14 @@ pub(crate) struct Names<'a> {
     gone_through: BTreeSet<String>,
     /// The next family that has not been, once that has been looked up.
     next_family: Option<Option<String>>,
+    /// Whether each name that may have folded files has its [`earlier_name`] among them too.
+    pub with_earlier: bool,
 }
 
 impl<'a> Names<'a> {
     pub fn new(files: Files<'a>, prefix: &'a str) -> Self {
-        Self { files, prefix, asides: BTreeSet::new(), gone_through: BTreeSet::new(), next_family: None }
+        let (asides, gone_through) = Default::default();
+        Self { files, prefix, asides, gone_through, next_family: None, with_earlier: false }
     }
 
     /// The first name that is not below `from`, which must never go back. It may stand for nothing.
@@ -168,6 +171,7 @@ impl<'a> Names<'a> {
             for name in self.files.snapshot.family(start)? {
                 self.asides.extend(self.files.possible_asides(&name)?);
                 self.asides.extend(self.files.possible_suspect_asides(&name)?);
+                self.asides.extend(self.with_earlier.then(|| earlier_name(&name)));
             }
         }
         Ok(())

@@ -1,25 +1,26 @@
 //! The one place that lets a file leave a listing on what a label says. It reads no bytes.
 //!
-//! A file leaves in silence only on a person's word, or on proof that has arrived. A guess hides only a file that never grew,
-//! behind a later one of its own name, and the listing then warns of that name.
+//! A file leaves in silence only on a person's word, or on proof that has arrived. Any other that is overwritten is *folded*
+//! behind the later one of its own name, and the listing warns of that name.
 
 use blindmesh_seal::{Extent, ObjectId, Warrant, key_of_twin_note};
 
 use super::place::is_merged;
 use super::{Files, Place};
-use crate::catalog::Object;
+use crate::catalog::{Object, has_every_row};
 use crate::conflict::Conflict;
 use crate::versions::Cause;
-use crate::{Doubt, Flaw, Guess, Result, is_time_doubtful};
+use crate::{Doubt, Flaw, Fold, Result, is_time_doubtful};
 
 /// Why a file counts as overwritten.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Ground {
     /// A person has declared its name overwritten, or has put one file over another.
     Word,
-    /// The later one is the same database, or the same document with more in it.
+    /// The later one is a database that has every row of it.
     Proof,
-    Guess,
+    /// Neither, so the listing warns.
+    Fold,
 }
 
 impl Files<'_> {
@@ -36,15 +37,15 @@ impl Files<'_> {
             (Some(part), Some(Some(Warrant::Over(lineage)))) => {
                 let is_meant = part.file == lineage.first
                     || matches!(part.warrant, Some(Warrant::Over(own)) if own.first == lineage.first);
-                if lineage.is_sure {
+                if next.details.part.is_some_and(|it| has_every_row(it, next.details.size)) {
                     (is_meant && self.is_on_disk_of(end, next)?).then_some(Ground::Proof)
                 } else {
-                    is_meant.then_some(Ground::Guess)
+                    is_meant.then_some(Ground::Fold)
                 }
             }
             // An earlier release did not say that a name was declared.
             (Some(_), Some(None)) if self.is_declared(&next.key.name)? => Some(Ground::Word),
-            (Some(_), Some(_)) => self.was_saved_in_one_go(end)?.then_some(Ground::Guess),
+            (Some(_), Some(_)) => self.was_saved_in_one_go(end)?.then_some(Ground::Fold),
         })
     }
 
@@ -66,13 +67,10 @@ impl Files<'_> {
         Ok(has_its_start)
     }
 
-    /// What a listing says of this name, if a guess has hidden a file under it. One of the files since some time lacks
-    /// nothing if the last guess is older.
-    pub fn guess_under(&self, name: &str, since_ns: Option<u64>) -> Result<Option<Guess>> {
-        let Some(last) = self.snapshot.last_guess(name)? else { return Ok(None) };
-        if self.is_declared(name)? {
-            return Ok(None);
-        }
+    /// What a listing says of this name, if it has folded files. One of the files since some time lacks nothing if the
+    /// last fold is older.
+    pub fn fold_under(&self, name: &str, since_ns: Option<u64>) -> Result<Option<Fold>> {
+        let Some(last) = self.snapshot.last_fold(name)? else { return Ok(None) };
         if let Some(since_ns) = since_ns {
             let span = self.snapshot.spans_of(last)?.into_iter().rfind(|it| it.name == name);
             let part = span.map(|it| self.last_in(&it)).transpose()?.flatten();
@@ -80,14 +78,22 @@ impl Files<'_> {
                 return Ok(None);
             }
         }
-        let first_hidden = self.snapshot.find_among_guesses(name, |file| {
+        Ok(self.first_fold(name)?.filter(|it| !self.visibility.is_settled(it.id)))
+    }
+
+    /// The same, whether or not an admin has settled it.
+    pub fn first_fold(&self, name: &str) -> Result<Option<Fold>> {
+        if self.is_declared(name)? {
+            return Ok(None);
+        }
+        let first_hidden = self.snapshot.find_among_folds(name, |file| {
             let spans = self.snapshot.spans_of(file)?;
             for span in spans.iter().filter(|span| span.name == name) {
                 for end in self.displaced_in(span, &spans)? {
                     if end.part_end() > Some(0)
                         && matches!(self.place_of(&end)?, Place::Overwritten)
                         && let Some((next, _)) = self.successor(&end)?
-                        && self.ground_to_overwrite(&end, &next)? == Some(Ground::Guess)
+                        && self.ground_to_overwrite(&end, &next)? == Some(Ground::Fold)
                     {
                         return Ok(Some(end.key.id.as_join()));
                     }
@@ -95,8 +101,7 @@ impl Files<'_> {
             }
             Ok(None)
         })?;
-        let Some(id) = first_hidden.filter(|&id| !self.visibility.is_settled(id)) else { return Ok(None) };
-        Ok(Some(Guess { name: name.to_owned(), id }))
+        Ok(first_hidden.map(|id| Fold { name: name.to_owned(), id }))
     }
 
     /// Whether the part that says that its file was merged counts yet. Until it does, it says nothing.

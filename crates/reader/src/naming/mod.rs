@@ -20,7 +20,7 @@ mod suspects;
 pub(crate) use asides::Names;
 pub(crate) use heirs::{Heir, Kinship, Reach};
 pub(crate) use leaving::other_files_of;
-pub(crate) use place::{Place, is_old, possible_tags};
+pub(crate) use place::{Place, is_merged, is_old, possible_tags};
 
 use crate::catalog::Snapshot;
 use crate::visibility::Visibility;

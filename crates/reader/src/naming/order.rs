@@ -1,5 +1,7 @@
 //! Which of two objects is the later, and what came just before or after one under its name.
 
+use std::collections::BTreeSet;
+
 use super::Files;
 use crate::Result;
 use crate::catalog::{Key, Object, Span};
@@ -167,6 +169,18 @@ impl Files<'_> {
             })?;
         }
         Ok(found)
+    }
+
+    /// Whether its logger had added to this part's file before the last save. A file that is written whole may be saved
+    /// in two goes as well, since a last line with no ending has to wait.
+    pub fn had_grown_before(&self, last: &Object) -> Result<bool> {
+        let mut ends = BTreeSet::new();
+        self.snapshot.parts_backwards(last, |it| {
+            let is_a_save = it.details.size > 0 && it.details.part.is_some_and(|it| !it.more_follows);
+            ends.extend(it.part_end().filter(|_| is_a_save && it.part_end() < last.part_end()));
+            ends.len() < 2
+        })?;
+        Ok(ends.len() == 2)
     }
 
     /// Whether bytes had been added to this part's file by its end. It may itself have none.

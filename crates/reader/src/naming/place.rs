@@ -278,7 +278,7 @@ pub(crate) fn is_old(object: &Object) -> bool {
     object.details.part.is_some_and(|part| part.displaces.is_none())
 }
 
-pub(super) fn is_merged(end: &Object) -> bool {
+pub(crate) fn is_merged(end: &Object) -> bool {
     let name = end.key.name.split_once('/').map_or("", |(_, name)| name);
     name.starts_with('.') && end.key_of_file().is_some_and(|file| name == merged_name(file))
 }

@@ -89,8 +89,8 @@ pub enum Salvaged<'a> {
     Earlier(ObjectId),
     /// A version that is suspect or retracted.
     Hidden,
-    /// The warning that some of its earlier versions are so only by a guess.
-    Guessed(Doubt),
+    /// The warning that some of its earlier versions are so only by a fold.
+    Folded(Doubt),
 }
 
 /// What a walk through the folders has found.
@@ -273,8 +273,8 @@ impl Salvage {
         };
         let visibility = self.visibility();
         self.catalog.read(|snapshot| {
-            let guess = Files { snapshot, visibility: &visibility }.guess_under(name, None)?;
-            found.extend(guess.map(|it| Salvaged::Guessed(Doubt::Guessed(vec![it]))));
+            let fold = Files { snapshot, visibility: &visibility }.fold_under(name, None)?;
+            found.extend(fold.map(|it| Salvaged::Folded(Doubt::Folded(vec![it]))));
             each_version(name, snapshot, &visibility, |last| {
                 if visibility.is_hidden(&last) {
                     found.push(Salvaged::Hidden);

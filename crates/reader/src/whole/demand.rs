@@ -55,7 +55,7 @@ impl Doubt {
             // The admin who forced those archives out was told of that.
             Self::Unaccounted { is_unannounced: true, .. } => Weight::Accepted,
             Self::Unaccounted { is_unannounced: false, .. } => Weight::Real,
-            Self::Dark(_) | Self::Guessed(_) => Weight::Note,
+            Self::Dark(_) | Self::Folded(_) => Weight::Note,
             Self::Absent(absent) => absent.why.weight(),
             Self::Flaw(_, flaw) => flaw.weight(),
         }
@@ -118,6 +118,8 @@ impl Flaw {
             Self::Twin(..) => Weight::Note,
             // The logger's own file is so too, and nothing is missing. But a row may be false.
             Self::HalfRow(_) => Weight::Accepted,
+            // A pattern that takes it in would miss those files.
+            Self::Folded(_) => Weight::Accepted,
             // It may be the original of a needless copy, or another sensor's.
             Self::CopyOfRetracted(_) => Weight::Note,
             Self::RetractedParts | Self::Retracted | Self::SaidMerged(_) | Self::StaleSideFile => {

@@ -48,8 +48,8 @@ pub enum Doubt {
     Flaw(String, Flaw),
     /// The latest version is not known to have replaced this other one.
     Conflict(Conflict),
-    /// A listing leaves out earlier files of these names, which their gateways took for overwritten.
-    Guessed(Vec<Guess>),
+    /// A listing leaves out earlier files of these names, which were overwritten.
+    Folded(Vec<Fold>),
     /// Two machines were given one name at once, so their objects are under these names instead.
     Contested {
         /// The name.
@@ -75,12 +75,12 @@ pub enum Doubt {
     },
 }
 
-/// A name under which a guess has hidden a file.
+/// A name whose earlier files are only versions of it, though nobody has said that it is meant to be overwritten.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Guess {
+pub struct Fold {
     /// The full name.
     pub name: String,
-    /// What an admin settles, to accept all such guesses under it.
+    /// What an admin settles, to accept all such folds under it.
     pub id: ObjectId,
 }
 
@@ -191,8 +191,8 @@ impl Doubt {
     }
 
     /// The doubt about these names, if there are any.
-    pub(crate) fn of_guesses(guesses: Vec<Guess>) -> Option<Self> {
-        (!guesses.is_empty()).then_some(Self::Guessed(guesses))
+    pub(crate) fn of_folds(folds: Vec<Fold>) -> Option<Self> {
+        (!folds.is_empty()).then_some(Self::Folded(folds))
     }
 
     /// The only station that it bears on.
@@ -230,6 +230,12 @@ impl Doubt {
         Some(Self::Unaccounted { station: roster.station_of(producer).name, is_unannounced })
     }
 
+    /// Whether it says only that another file may have some of one file's rows.
+    pub(crate) fn is_of_repeated_rows(&self) -> bool {
+        matches!(self, Self::Flaw(_, Flaw::Twin(..) | Flaw::SaidMerged(_)))
+            || matches!(self, Self::Conflict(it) if it.cause == crate::Cause::SharedRows)
+    }
+
     /// Whether it says that no archive was heard at all.
     pub fn is_cut_off(&self) -> bool {
         matches!(self, Self::Removed | Self::Offline | Self::Unasked)
@@ -252,7 +258,7 @@ impl Doubt {
             Self::Uninvited(_) => "uninvited",
             Self::Flaw(_, flaw) => flaw.code(),
             Self::Conflict(_) => "conflict",
-            Self::Guessed(_) => "guessed",
+            Self::Folded(_) => "guessed",
             Self::Damaged(_) => "damaged",
             Self::Unaccounted { .. } => "lost",
             Self::Absent(absent) => match absent.why {
@@ -433,12 +439,10 @@ impl Doubts {
         self.iter().filter(|doubt| bears(doubt)).cloned().collect()
     }
 
-    /// Leaves out the guesses under names that are not wanted.
-    pub fn with_guesses_under(self, is_wanted: impl Fn(&str) -> bool) -> Self {
+    /// Leaves out the folds under names that are not wanted.
+    pub fn with_folds_under(self, is_wanted: impl Fn(&str) -> bool) -> Self {
         let narrowed = |doubt| match doubt {
-            Doubt::Guessed(all) => {
-                Doubt::of_guesses(all.into_iter().filter(|it| is_wanted(&it.name)).collect())
-            }
+            Doubt::Folded(all) => Doubt::of_folds(all.into_iter().filter(|it| is_wanted(&it.name)).collect()),
             other => Some(other),
         };
         self.into_iter().filter_map(narrowed).collect()
@@ -503,14 +507,13 @@ impl FromIterator<Doubt> for Doubts {
 impl Extend<Doubt> for Doubts {
     fn extend<I: IntoIterator<Item = Doubt>>(&mut self, doubts: I) {
         for doubt in doubts {
-            // A listing has one warning of guesses, however many pages it has.
-            if let Doubt::Guessed(more) = &doubt
-                && let Some(Doubt::Guessed(all)) =
-                    self.0.iter_mut().find(|it| matches!(it, Doubt::Guessed(_)))
+            // A listing has one warning of folds, however many pages it has.
+            if let Doubt::Folded(more) = &doubt
+                && let Some(Doubt::Folded(all)) = self.0.iter_mut().find(|it| matches!(it, Doubt::Folded(_)))
             {
-                for guess in more {
-                    if let Err(at) = all.binary_search(guess) {
-                        all.insert(at, guess.clone());
+                for fold in more {
+                    if let Err(at) = all.binary_search(fold) {
+                        all.insert(at, fold.clone());
                     }
                 }
             } else if !self.0.contains(&doubt) {
@@ -577,13 +580,13 @@ impl Display for Doubt {
             Self::Absent(absent) => absent.fmt(f),
             Self::Conflict(conflict) => conflict.fmt(f),
             Self::Flaw(name, flaw) => flaw.describe(name, f),
-            Self::Guessed(guesses) => write!(
+            Self::Folded(folds) => write!(
                 f,
-                "Earlier files are not listed under {}, because the gateway guessed that they were overwritten. \
-                 `ls --versions NAME` has them. If such a name is a log, declare it in `watch-logs`. If not, declare it in \
-                 `watch-overwritten`, or have an admin end this warning with `blindmesh settle {}`.",
-                spell_out(&Vec::from_iter(guesses.iter().map(|it| &it.name)), ", "),
-                Vec::from_iter(guesses.iter().take(SPELLED_OUT).map(|it| it.id.to_string())).join(" ")
+                "Earlier files are not listed under {}, because they were overwritten. `ls --versions NAME` has them, and \
+                 `rows` has their rows. If such a name is a log, declare it in `watch-logs`. To leave its earlier files and rows \
+                 out with no warning, declare it in `watch-overwritten`, or have an admin settle its name, or run `blindmesh settle {}`.",
+                spell_out(&Vec::from_iter(folds.iter().map(|it| &it.name)), ", "),
+                Vec::from_iter(folds.iter().take(SPELLED_OUT).map(|it| it.id.to_string())).join(" ")
             ),
             Self::Unasked => f.write_str("No archive was asked, so this machine may be behind, and lack newer data."),
             Self::Contested { name, machines } => write!(

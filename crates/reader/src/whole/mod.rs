@@ -36,7 +36,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 pub use self::demand::{Demand, Weight};
-pub use self::doubt::{Absence, Absent, Doubt, Doubts, Guess};
+pub use self::doubt::{Absence, Absent, Doubt, Doubts, Fold};
 pub(crate) use self::fetch::Unanswered;
 use self::fetch::{Fetcher, Missed};
 use self::holes::Losses;

@@ -13,8 +13,8 @@ pub use cipher::LabelCipher;
 pub use delta::{Base, Delta, MAX_DELTA_BYTES};
 pub use filing::Filing;
 pub use name::{
-    MAX_NAME_BYTES, aside_name, ending_start, escape_name, key_of_twin_note, merged_name, name_before_aside,
-    unescape_name,
+    MAX_NAME_BYTES, aside_name, earlier_name, ending_start, escape_name, key_of_twin_note, merged_name,
+    name_before_aside, name_before_earlier, unescape_name,
 };
 pub use warrant::{Extent, Lineage, Warrant};
 
@@ -232,6 +232,11 @@ impl Marks {
     /// Whether its part is said to end so.
     pub fn ends_in_half_a_row(self) -> bool {
         self.after & IN_HALF_A_ROW == IN_HALF_A_ROW
+    }
+
+    /// Whether its part's last line has no ending.
+    pub fn ends_in_mid_row(self) -> bool {
+        self.after & IN_MID_ROW == IN_MID_ROW
     }
 
     /// Whether its part is said to begin with the rest of a row.

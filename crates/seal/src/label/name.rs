@@ -67,8 +67,24 @@ pub fn unescape_name(name: &str) -> Option<Vec<u8>> {
 ///
 /// The key goes before the first dot of the last step, so that any pattern for an ending still matches.
 pub fn aside_name(name: &str, file: u64) -> String {
+    with_tag(name, &format!("{file:016x}"))
+}
+
+/// What stands for all the folded files of a name, where a listing cannot warn of them: `latest~earlier.jpg`.
+pub fn earlier_name(name: &str) -> String {
+    with_tag(name, "earlier")
+}
+
+fn with_tag(name: &str, tag: &str) -> String {
     let (stem, ending) = name.split_at(ending_start(name));
-    format!("{stem}~{file:016x}{ending}")
+    format!("{stem}~{tag}{ending}")
+}
+
+/// The name and the tag that [`with_tag`] could have been given.
+fn without_tag(tagged: &str) -> Option<(String, &str)> {
+    let (stem, ending) = tagged.split_at(ending_start(tagged));
+    let (stem, tag) = stem.rsplit_once('~')?;
+    Some((format!("{stem}{ending}"), tag))
 }
 
 /// Where a file is moved to once another has all its rows. No reader lists it there, and no watched file has such a name.
@@ -84,10 +100,14 @@ pub fn key_of_twin_note(file: u64) -> u64 {
 
 /// The name and key that [`aside_name`] gives this name for, if there are any.
 pub fn name_before_aside(aside: &str) -> Option<(String, u64)> {
-    let (stem, ending) = aside.split_at(ending_start(aside));
-    let (stem, key) = stem.rsplit_once('~')?;
-    let (name, file) = (format!("{stem}{ending}"), u64::from_str_radix(key, 16).ok()?);
+    let (name, tag) = without_tag(aside)?;
+    let file = u64::from_str_radix(tag, 16).ok()?;
     (aside_name(&name, file) == aside).then_some((name, file))
+}
+
+/// The name that [`earlier_name`] gives this one for, if there is any.
+pub fn name_before_earlier(earlier: &str) -> Option<String> {
+    without_tag(earlier).map(|(name, _)| name).filter(|name| earlier_name(name) == earlier)
 }
 
 /// Where a name's ending begins, which is at the first dot of its last step. A dot that begins a step begins no ending.

@@ -71,7 +71,7 @@ impl Read {
         let (files, bytes, hidden, failed, is_damaged) = Default::default();
         let mut rescue =
             Rescue { destination, bar, json, of_folder: &doubts, files, bytes, hidden, failed, is_damaged };
-        let (mut earlier, mut guesses) = (0, Doubts::default());
+        let (mut earlier, mut folds) = (0, Doubts::default());
         salvage.each_name(&self.prefix, |name, found| match found {
             Salvaged::File(file) => rescue.write(name, file),
             Salvaged::Earlier(id) if self.versions => {
@@ -81,8 +81,8 @@ impl Read {
                 earlier += 1;
                 Ok(())
             }
-            Salvaged::Guessed(doubt) => {
-                guesses.extend((!self.versions).then_some(doubt));
+            Salvaged::Folded(doubt) => {
+                folds.extend((!self.versions).then_some(doubt));
                 Ok(())
             }
             Salvaged::Hidden => {
@@ -111,7 +111,7 @@ impl Read {
         if earlier > 0 {
             remark(format!("Left out {}: see --versions.", count(earlier, "earlier version")))?;
         }
-        guesses.iter().try_for_each(|doubt| remark(printable(&doubt.to_string())))?;
+        folds.iter().try_for_each(|doubt| remark(printable(&doubt.to_string())))?;
         if hidden > 0 {
             remark(format!(
                 "Left out {}. To read such data too, add --suspect or --retracted.",

@@ -147,7 +147,7 @@ impl Source {
                 caller.output.message(&Reply::Page(mem::take(&mut offers))).await?;
             }
         }
-        self.warnings.warn_of(&of_pages.with_guesses_under(|name| self.selection.has_name(name)));
+        self.warnings.warn_of(&of_pages.with_folds_under(|name| self.selection.has_name(name)));
         self.warnings.say(&mut caller.output).await?;
         let mut question = Reply::Listed(self.selection.prefixes(&self.reader));
         while let Some(copies) = ask(&question, caller).await? {

@@ -68,7 +68,7 @@ pub async fn list(
             found = next;
         }
     }
-    flaws.warn_of(&of_pages.with_guesses_under(|name| selection.has_name(name)));
+    flaws.warn_of(&of_pages.with_folds_under(|name| selection.has_name(name)));
     Ok(())
 }
 

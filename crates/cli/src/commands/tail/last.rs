@@ -153,7 +153,7 @@ impl Sender<'_> {
                 }
             }
         }
-        self.output.warn_of(&of_pages.with_guesses_under(|name| selection.has_name(name)));
+        self.output.warn_of(&of_pages.with_folds_under(|name| selection.has_name(name)));
         let mut last_bytes = (self.tail.lines + 1) * ROW_BYTES;
         while !names.is_empty() {
             names = self.send(&reader, names, &doubts, last_bytes).await?;
