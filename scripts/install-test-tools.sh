@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the real clients and tools that the tests drive, on Debian. Does nothing if they are there.
-# Python packages, from scripts/requirements.txt, promtool, nextest and two S3 servers go into .venv.
+# Python packages, from scripts/requirements.txt, promtool, nextest, Mosquitto and two S3 servers go into .venv.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -19,6 +19,8 @@ tools=(
     "xz xz-utils"
     "zstd zstd"
     "chromium chromium"
+    "jq jq"
+    "Rscript r-base-core"
     "dpkg-shlibdeps dpkg-dev"
     "systemd-analyze systemd"
 )
@@ -75,11 +77,22 @@ install_bucket_servers() {
         echo "Bugs with real buckets will not be played: they need micromamba to install Garage and MinIO." >&2
 }
 
+# Debian's package starts a server too, so it is only for a machine with no micromamba.
+install_mosquitto() {
+    PATH="$PATH:/usr/sbin:.venv/mqtt/sbin" command -v mosquitto >/dev/null && return
+    if command -v micromamba >/dev/null; then
+        micromamba create --yes --quiet --prefix "$PWD/.venv/mqtt" --channel conda-forge mosquitto
+    else
+        as_root env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq mosquitto mosquitto-clients
+    fi
+}
+
 command -v cargo >/dev/null || { echo "Install Rust first: https://rustup.rs" >&2; exit 1; }
 install_debian_packages
 install_python_packages
 install_promtool
 install_nextest
 install_bucket_servers
+install_mosquitto
 cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 cargo clippy --version >/dev/null 2>&1 || rustup component add clippy

@@ -27,7 +27,7 @@ def rows(
     encoding: str | None = None,
     unended: bool = False,
     stale: bool = False,
-    folder: str | os.PathLike[str] | None = None,
+    dir: str | os.PathLike[str] | None = None,
 ) -> Any:
     """What `blindmesh rows` gives, as a `pyarrow.Table`. Each argument is the flag of the same name.
 
@@ -42,7 +42,7 @@ def rows(
     flags = [f"--{name}={value}" for name, value in values.items() if value is not None]
     flags += ["--columns=" + name.replace(",", "\\,") for name in ([columns] if isinstance(columns, str) else columns)]
     flags += [f"--{name}" for name, is_set in {"gaps": gaps, "unended": unended, "stale": stale}.items() if is_set]
-    command = [*Program(folder).command, "rows", "--format=arrow", *flags, "--", pattern]
+    command = [*Program(dir).command, "rows", "--format=arrow", *flags, "--", pattern]
     run = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, check=False)
     said = run.stderr.decode(errors="replace").strip()
     if run.returncode != 0:

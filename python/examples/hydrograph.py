@@ -6,19 +6,13 @@
 
 import sys
 
-import fsspec
 import matplotlib.pyplot as plt
-import pandas as pd
 
-mesh = fsspec.filesystem("blindmesh")
+import blindmesh
 
 
 def last_week(station):
-    """`since` chooses files by when they were saved. The demo's rows are from 2014, so they are cut by their own times."""
-    names = mesh.glob(f"{station}/**/*.csv", since="7d")
-    days = [pd.read_csv(f"blindmesh://{name}", index_col="time", parse_dates=True) for name in names]
-    rows = pd.concat(days).sort_index()
-    return rows[rows.index > rows.index[-1] - pd.Timedelta(days=7)]
+    return blindmesh.rows(f"{station}/2014/", since="2014-07-25").to_pandas().set_index("time")
 
 
 rain, well = last_week("rain-gauge"), last_week("well")

@@ -116,6 +116,26 @@ class Reading(unittest.TestCase):
         found = database.sql("select count(*), max(gwhead_m) from read_csv('blindmesh://well/2014/*/*.csv')")
         self.assertEqual(found.fetchone(), (len(ROWS), max(float(row["gwhead_m"]) for row in ROWS)))
 
+    def test_rows(self):
+        import duckdb
+        import polars
+
+        import blindmesh
+
+        table = blindmesh.rows("*/2014/", since=datetime(2014, 7, 24), until="2014-07-24", columns=["rain_mmday"])
+        self.assertEqual(list(table.to_pandas()["rain_mmday"]), STORM_RAIN)
+        self.assertEqual(polars.from_arrow(table)["time"][0], datetime(2014, 7, 24))
+        folder = self.temporary / "dataset"
+        run(self.program, "rows", "well/2014/", "-o", f"{folder}/")
+        found = duckdb.execute("select count(*), max(gwhead_m) from read_parquet(?)", [f"{folder}/*/*.parquet"])
+        self.assertEqual(found.fetchone(), (len(ROWS), max(float(row["gwhead_m"]) for row in ROWS)))
+
+        name = self.put("-odd.csv", b'"Time, GMT-04:00","Temp, C"\n2027-01-04 10:00,1\nwatchdog\n')
+        self.assertRaises(blindmesh.NotWhole, blindmesh.rows, name)
+        with self.assertWarnsRegex(blindmesh.Doubt, "watchdog"):
+            (row,) = blindmesh.rows(name, columns=["Temp, C"], stale=True).to_pylist()
+        self.assertEqual((row["time"].isoformat(), row["Temp, C"]), ("2027-01-04T14:00:00+00:00", 1))
+
     def test_the_example_plots_the_last_seven_days(self):
         picture = self.temporary / "hydrograph.png"
         said = run(sys.executable, "-W", "ignore", REPOSITORY / "python/examples/hydrograph.py", picture).decode()

@@ -48,6 +48,7 @@ fn it_reads_the_storm_back_after_two_archives_die() {
     assert!(output.status.success(), "{story}{}", String::from_utf8_lossy(&output.stderr));
     assert!(story.lines().next().unwrap().contains("http://127.0.0.1:"), "{story}");
     assert!(story.contains("All 72 files came back"), "{story}");
+    assert!(story.contains("station,time,file,rain_mmday,gwhead_m"), "{story}");
     assert_eq!((processes_in(temp.path()), fs::read_dir(&temp).unwrap().count()), (0, 0));
 }
 

@@ -17,8 +17,15 @@ const HOSTS: [&str; 4] = ["north", "south", "east", "west"];
 /// News takes time to travel, so these may be asked again.
 const NEWS: [&str; 2] = ["blindmesh status", "blindmesh orders"];
 /// A gateway takes time to notice a file in a watched folder, so reads of it may be repeated too.
-const WATCHED: [&str; 4] =
-    ["blindmesh status", "blindmesh tail", "blindmesh get gauge/camera", "blindmesh ls"];
+const WATCHED: [&str; 7] = [
+    "blindmesh status",
+    "blindmesh tail",
+    "blindmesh get gauge/camera",
+    "blindmesh ls",
+    "mosquitto_pub",
+    "rows '*/weather",
+    "cat /tmp/practice/alarms",
+];
 
 #[derive(Debug)]
 struct Step {

@@ -1,6 +1,7 @@
 # What a real machine would have around blindmesh, and the person who types into its prompts.
 
 export BLINDMESH_PASSPHRASE_FILE=$WORLD/passphrase
+PATH=$PATH:$REPOSITORY/.venv/bin:$REPOSITORY/.venv/mqtt/bin:$REPOSITORY/.venv/mqtt/sbin
 
 blindmesh() {
     case $1 in

@@ -43,6 +43,8 @@ struct State {
     columns: Columns,
     /// The files that its months were made from.
     files: Vec<LoggerFile>,
+    /// Each station's files here, so that one which someone has deleted is written again.
+    months: BTreeMap<String, BTreeSet<String>>,
     /// The stations that lacked rows then.
     short: BTreeSet<String>,
 }
@@ -122,7 +124,9 @@ impl Dataset {
                     .cloned(),
             );
             self.note_lacks(&table, &windows, &mut notes);
-            if is_afresh || made_from != self.state.files {
+            let months = BTreeMap::from_iter(windows.keys().map(|&it| (it.to_owned(), self.months_of(it))));
+            self.state.months.extend(months);
+            if is_afresh || written > 0 || made_from != self.state.files {
                 (self.state.query, self.state.columns, self.state.files) = (asked, columns, made_from);
                 self.save()?;
             }
@@ -170,7 +174,14 @@ impl Dataset {
         let all = BTreeSet::from_iter(
             unmatched.iter().map(|&at| before[at]).chain(differing).chain(holed).map(LoggerFile::station),
         );
-        windows.extend(everywhere(files, Span::ALWAYS).into_iter().filter(|it| all.contains(it.0)));
+        let lacks_a_month = |station: &str| {
+            self.state.months.get(station).is_some_and(|it| !it.is_subset(&self.months_of(station)))
+        };
+        windows.extend(
+            everywhere(files, Span::ALWAYS)
+                .into_iter()
+                .filter(|it| all.contains(it.0) || lacks_a_month(it.0)),
+        );
         Ok(windows)
     }
 
@@ -226,6 +237,14 @@ impl Dataset {
             }
         }
         Ok(changed)
+    }
+
+    fn months_of(&self, station: &str) -> BTreeSet<String> {
+        let files = fs::read_dir(self.folder.join(&*file_name(station))).into_iter().flatten().flatten();
+        files
+            .filter(|it| start_of(&it.path()).is_some())
+            .map(|it| it.file_name().to_string_lossy().into_owned())
+            .collect()
     }
 
     /// A month that is not written again still lacks what it lacked.

@@ -51,6 +51,7 @@ pub fn run(args: Args) -> Result<()> {
     demo.drain()?;
     demo.search_an_archive()?;
     demo.lose_two_archives()?;
+    demo.ask_for_rows()?;
     if args.stay || (!args.exit && io::stdin().is_terminal() && io::stdout().is_terminal()) {
         demo.stay()?;
     }
@@ -182,6 +183,20 @@ impl Demo {
         note(&format!("{:<12} {}", "July 2014", days.trim_end()))
     }
 
+    fn ask_for_rows(&mut self) -> Result<()> {
+        self.step("Ben asks for the storm's worst hours, as one table")?;
+        let (since, until) = ("2014-07-24T17:00", "2014-07-24T20:00");
+        let asked = ["rows", "{rain-gauge,well}/", "--since", since, "--until", until];
+        show(COLLEAGUE, &[&["rows", "'{rain-gauge,well}/'"], &asked[2..]].concat())?;
+        let table = String::from_utf8(self.mesh.output(COLLEAGUE, &asked)?)?;
+        table.lines().try_for_each(|line| say!("   {line}"))?;
+        ensure!(
+            table.lines().count() == 7 && table.contains("18:00:00,2014/07/24.csv,2056.549"),
+            "the table is wrong"
+        );
+        found("Each reading is there once, under its logger's name for it.")
+    }
+
     fn stay(&mut self) -> Result<()> {
         self.step("The mesh is still up. Try it from another terminal")?;
         let commands = [
@@ -189,6 +204,7 @@ impl Demo {
             format!("blindmesh --dir {COLLEAGUE} status"),
             format!("blindmesh --dir {COLLEAGUE} ls well/"),
             format!("blindmesh --dir {COLLEAGUE} get {STORM_FILE}"),
+            format!("blindmesh --dir {COLLEAGUE} rows '*/2014/' --last 1"),
             "echo 238.1 | blindmesh --dir well put --wait --name note.txt -".to_owned(),
             format!("blindmesh --dir {ADMIN} remove rain-gauge"),
         ];

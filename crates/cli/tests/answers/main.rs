@@ -17,6 +17,7 @@ mod order;
 mod pins;
 mod priorities;
 mod proof;
+mod readings;
 mod reported;
 mod rescues;
 mod retractions;
