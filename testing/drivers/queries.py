@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times a DuckDB query over thousands of small files: through our S3, through fsspec, and beside `rclone serve s3`.
+"""Times a DuckDB query over thousands of small files: through `rows`, our S3 and fsspec, and beside `rclone serve s3`.
 
     cargo build --release --workspace --bins
     .venv/bin/python testing/drivers/queries.py --rclone PATH
@@ -128,6 +128,19 @@ class Queries:
         self.time("fsspec", "blindmesh://", lambda database: database.register_filesystem(mesh), [laptop])
         laptop.stop()
 
+    def rows(self) -> None:
+        laptop, seconds = self.new_laptop(), []
+        for _ in range(2):
+            with duckdb.connect(config={"threads": self.settings.threads}) as database:
+                began = time.monotonic()
+                database.register("readings", blindmesh.rows("gauge-*/**/*.csv", columns=["level"], dir=laptop.folder))
+                found = database.execute("SELECT count(*), sum(level) FROM readings").fetchall()
+                seconds.append(round(time.monotonic() - began, 2))
+            if found != [self.expected]:
+                raise SystemExit(f"rows gave {found}, and not {self.expected}")
+        print(json.dumps({"way": "rows", "seconds": seconds}), flush=True)
+        laptop.stop()
+
 
 def is_listening(port: int) -> bool:
     with socket.socket() as probe:
@@ -143,7 +156,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--days", type=int, default=332, help="each gateway has a file for each")
     parser.add_argument("--rows", type=int, default=96, help="of each file")
     parser.add_argument("--threads", type=int, default=8, help="DuckDB's")
-    ways = ["disk", "rclone", "s3", "fsspec"]
+    ways = ["disk", "rclone", "s3", "fsspec", "rows"]
     parser.add_argument("--ways", nargs="+", default=ways, choices=ways, help="in turn; one can be given several times")
     return parser.parse_args()
 

@@ -24,11 +24,11 @@ const TIME_WORDS: [&str; 16] = [
     "day",
 ];
 const PARTS: [&[&str]; 6] = [
-    &["year", "yr", "yyyy"],
-    &["month", "mon", "mo"],
+    &["year", "yr", "yyyy", "yy"],
+    &["month", "mon", "mo", "mm"],
     &["day", "dy", "dd"],
     &["hour", "hr", "hh"],
-    &["minute", "min", "mn"],
+    &["minute", "min", "mn", "mm"],
     &["second", "sec", "ss"],
 ];
 
@@ -48,8 +48,17 @@ pub enum Clock {
 
 /// Whether a heading has a word such as `time`.
 pub fn names_a_time(heading: &str) -> bool {
-    let mut words = heading.split(|it: char| !it.is_alphabetic());
-    words.any(|word| TIME_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word)))
+    time_words(heading).any(|is_one| is_one)
+}
+
+/// Whether it has no other word, as a message such as `time out` has.
+pub fn names_only_a_time(heading: &str) -> bool {
+    names_a_time(heading) && time_words(heading).all(|is_one| is_one)
+}
+
+fn time_words(heading: &str) -> impl Iterator<Item = bool> {
+    let words = heading.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty());
+    words.map(|word| TIME_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word)))
 }
 
 impl Clock {
@@ -83,10 +92,21 @@ impl Clock {
     }
 
     fn find_parts(headings: &[String], row: &Cells) -> Option<Self> {
-        let column = |names: &&[&str]| {
-            headings.iter().position(|it| names.iter().any(|name| name.eq_ignore_ascii_case(it)))
-        };
-        let mut columns = Vec::from_iter(PARTS.iter().map_while(column));
+        let mut columns = Vec::<usize>::new();
+        for names in PARTS {
+            // Elsewhere `mm` is rain.
+            let is_terse = headings
+                .iter()
+                .any(|it| it.eq_ignore_ascii_case(if columns.len() > 3 { "hh" } else { "dd" }));
+            let is_it = |heading: &str| {
+                names.iter().any(|it| it.eq_ignore_ascii_case(heading) && (*it != "mm" || is_terse))
+            };
+            let Some(at) = (0..headings.len()).find(|at| !columns.contains(at) && is_it(&headings[*at]))
+            else {
+                break;
+            };
+            columns.push(at);
+        }
         // A column called `min` that stands apart is a least value.
         let together =
             (3..columns.len()).find(|&at| columns[at] > columns[..at].iter().max().map_or(0, |it| it + 1));

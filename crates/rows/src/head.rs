@@ -37,15 +37,18 @@ impl Head {
         let mut splitter = Splitter::new(separator);
         let texts = lines.iter().enumerate().filter(|it| !is_a_comment(it.1));
         let seen = Vec::from_iter(texts.filter_map(|(at, line)| Seen::of(at, line, &mut splitter)));
-        if seen.first().is_some_and(|it| it.cells.get(0) == "TOA5") {
-            return (seen.len() > 4 || are_all).then(|| Self::of_toa5(separator, &seen));
+        let mut titles = seen.iter().take(HEADER_LINES).take_while(|it| !it.is_plainly_a_row());
+        if let Some(at) = titles.position(|it| it.cells.get(0) == "TOA5") {
+            return (seen.len() > at + 4 || are_all).then(|| Self::of_toa5(separator, &seen[at..]));
         }
         let Some(first) = first_row(&seen) else { return are_all.then(|| Self::of_words(separator, &seen)) };
         let (above, row) = (&seen[..first], &seen[first]);
         let mut head = Self { separator, header: Header::of(Vec::new()), lines: 0 };
-        if let Some(names) = headings(above, row) {
+        // What stands between two copies of the headings is no preamble, though it may not look like the later rows.
+        let first_copy = |at: usize| above.iter().position(|it| lines[it.at] == lines[above[at].at]);
+        if let Some(names) = headings(above, row).and_then(first_copy) {
             let is_as_wide = |it: &&Seen| it.values == 0 && it.cells.len() >= row.cells.width().max(2);
-            let under = Vec::from_iter(above[names + 1..].iter().take_while(is_as_wide));
+            let under = Vec::from_iter(above[names + 1..].iter().take(HEADER_LINES).take_while(is_as_wide));
             head.lines = under.last().map_or(above[names].at, |it| it.at) + 1;
             head.header.headings = above[names].texts();
             head.header.units =
@@ -53,11 +56,24 @@ impl Head {
         } else {
             // A title may stand above rows that have no headings, or a comment may have those.
             head.lines = above.iter().take_while(|it| it.values == 0).last().map_or(0, |it| it.at + 1);
-            let comment =
-                lines[..row.at].last().and_then(|it| Seen::of(0, it.strip_prefix('#')?, &mut splitter));
-            let fits =
-                |it: &Seen| it.values == 0 && it.cells.width() == row.cells.width() && separator != b' ';
-            head.header.headings = comment.filter(fits).map_or(Vec::new(), |it| it.texts());
+            let comments = lines[..row.at]
+                .iter()
+                .rev()
+                .map_while(|it| Seen::of(0, it.strip_prefix('#')?, &mut splitter));
+            let fitting = comments.take_while(|it| it.values == 0 && it.cells.width() == row.cells.width());
+            let fitting = Vec::from_iter(fitting.take(2));
+            // Any sentence may have as many words as a row has values.
+            let is_timed =
+                |it: &Seen| it.cells.iter().any(|it| names_a_time(it) || it.eq_ignore_ascii_case("dd"));
+            if let Some(names) = fitting.last().filter(|it| separator != b' ' || is_timed(it)) {
+                head.header.headings = names.texts();
+                head.header.units =
+                    fitting.first().filter(|_| fitting.len() > 1).map_or(Vec::new(), Seen::texts);
+            }
+        }
+        // One of HOBO's formats has its title on the line of its headings.
+        if head.header.headings.first().is_some_and(|it| it.starts_with("Plot Title:")) {
+            head.header.headings.remove(0);
         }
         if let (b' ', Some(date)) = (separator, row.date)
             && head.header.headings.len() + 1 == row.cells.len()
@@ -67,8 +83,11 @@ impl Head {
             head.header.headings.insert(date + 1, String::new());
         }
         let preamble = &lines[..head.lines.saturating_sub(1)];
-        head.header.instrument =
-            preamble.iter().find_map(|it| serial_number(it)).unwrap_or_default().to_owned();
+        head.header.instrument = serial_number(preamble).unwrap_or_default().to_owned();
+        if head.header.units.is_empty() {
+            head.header.units =
+                head.header.headings.iter().map(|it| unit_above(it, preamble).to_owned()).collect();
+        }
         head.header.decimal = decimal(separator, &seen[first..]);
         Some(head)
     }
@@ -92,7 +111,7 @@ impl Head {
     fn of_words(separator: u8, seen: &[Seen]) -> Self {
         let widest = seen.iter().map(|it| it.cells.filled()).max().unwrap_or(0);
         let has_a_time = |it: &&Seen| it.cells.filled() > 1 && it.cells.iter().any(names_a_time);
-        let timed = seen.iter().rev().take(HEADER_LINES).find(has_a_time);
+        let timed = seen.iter().rev().take(HEADER_LINES).rfind(has_a_time);
         let names = timed.or(seen.iter().find(|it| it.cells.filled() == widest));
         let last = if timed.is_some() { seen.last() } else { names };
         let header = Header::of(names.map_or(Vec::new(), Seen::texts));
@@ -119,6 +138,10 @@ impl Seen {
         (self.date, is_a_value(self.cells.get(0)), self.cells.filled() > 1)
     }
 
+    fn is_plainly_a_row(&self) -> bool {
+        self.values > 1 && (self.values == self.cells.filled() || self.date == Some(0))
+    }
+
     /// Such as `time,10,20,30`.
     fn has_numbers_for_headings(&self, row: &Self) -> bool {
         let at = row.date.unwrap_or(0);
@@ -138,6 +161,7 @@ impl Seen {
     fn gives_units(&self) -> bool {
         let is_a_unit = |cell: &str| cell.starts_with(['(', '[']) || UNITS.contains(&&*cell.to_lowercase());
         self.gives_rdb_widths()
+            || [self.cells.get(0), self.cells.get(1)] == ["TS", "RN"]
             || self.cells.iter().filter(|it| is_a_unit(it)).count() * 2 >= self.cells.filled()
     }
 }
@@ -188,10 +212,7 @@ fn first_row(seen: &[Seen]) -> Option<usize> {
     let usual = sample.iter().take(last_run).rev().max_by_key(|it| {
         (it.date.is_some(), sample.iter().take(last_run).filter(|other| other.shape() == it.shape()).count())
     })?;
-    seen.iter().position(|it| {
-        let is_plainly_a_row = it.values > 1 && (it.values == it.cells.filled() || it.date == Some(0));
-        it.values > 0 && it.shape() == usual.shape() || is_plainly_a_row
-    })
+    seen.iter().position(|it| it.values > 0 && it.shape() == usual.shape() || it.is_plainly_a_row())
 }
 
 /// Which of the lines above the first row names its columns.
@@ -215,10 +236,20 @@ fn decimal(separator: u8, rows: &[Seen]) -> Decimal {
     shown.unwrap_or_else(|| if separator == b';' && has_commas() { Decimal::Comma } else { Decimal::Point })
 }
 
-/// As in `SN = 4D02-0001` or `Serial number: 2012345`.
-fn serial_number(line: &str) -> Option<&str> {
-    let words = line.split([' ', '\t', ':', '=', ',', ';', '"', '#']).filter(|it| !it.is_empty());
+/// As in `SN = 4D02-0001`, or in `Serial_number:` with the number on the next line.
+fn serial_number<'a>(preamble: &[&'a str]) -> Option<&'a str> {
+    let words = preamble
+        .iter()
+        .flat_map(|it| it.split([' ', '\t', ':', '=', ',', ';', '"', '#']))
+        .filter(|it| !it.is_empty());
     let is = |word: &str, any: &[&str]| any.iter().any(|it| it.eq_ignore_ascii_case(word));
     let mut after = words.skip_while(|it| !is(it, &["sn", "s/n", "serial", "serial_number"])).skip(1);
     after.find(|it| !is(it, &["number", "no", "no."])).filter(|it| it.bytes().any(|it| it.is_ascii_digit()))
+}
+
+/// Solinst's preamble has each heading on a line of its own, and under that such a line as `UNIT: m`.
+fn unit_above<'a>(heading: &str, preamble: &[&'a str]) -> &'a str {
+    let bare = |line: &'a str| line.trim_end_matches([',', ';']).trim();
+    let mut pairs = preamble.windows(2).filter(|it| bare(it[0]) == heading);
+    pairs.find_map(|it| bare(it[1]).strip_prefix("UNIT:")).map_or("", str::trim)
 }

@@ -14,9 +14,33 @@ const MAX_KEY_BYTES: usize = 1024;
 
 /// Says false if the line is not one whole object.
 pub fn split(line: &str, keys: &mut Cells, cells: &mut Cells) -> bool {
-    keys.clear();
-    cells.clear();
-    Object { path: &mut String::new(), depth: 0, keys, cells }.read(line).is_ok()
+    let mut read = |line: &str| {
+        keys.clear();
+        cells.clear();
+        Object { path: &mut String::new(), depth: 0, keys, cells }.read(line).is_ok()
+    };
+    read(line) || read(&with_words_quoted(line))
+}
+
+/// Python writes `NaN` and `Infinity` bare, which JSON does not allow.
+fn with_words_quoted(line: &str) -> String {
+    const WORDS: [(&str, &str); 4] =
+        [("NaN", "null"), ("nan", "null"), ("-Infinity", "\"-inf\""), ("Infinity", "\"inf\"")];
+    let (mut mended, mut rest, mut is_quoted) = (String::new(), line, false);
+    while let Some(letter) = rest.chars().next() {
+        let taken = match WORDS.iter().find(|it| !is_quoted && rest.starts_with(it.0)) {
+            Some(&word) => word,
+            None => {
+                let letters = if is_quoted && letter == '\\' { 2 } else { 1 };
+                let same = &rest[..rest.char_indices().nth(letters).map_or(rest.len(), |it| it.0)];
+                (same, same)
+            }
+        };
+        is_quoted ^= letter == '"';
+        mended.push_str(taken.1);
+        rest = &rest[taken.0.len()..];
+    }
+    mended
 }
 
 struct Object<'a> {

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use crate::cells::Cells;
-use crate::clock::Clock;
+use crate::clock::{Clock, names_a_time};
 use crate::row::seed;
 use crate::value::Decimal;
 
@@ -64,6 +64,11 @@ impl Layout {
     /// Whether the file names its columns.
     pub fn has_header(&self) -> bool {
         !self.header.headings.is_empty()
+    }
+
+    /// The heading of a column that sounds like the time, if no date was found in any.
+    pub fn unread_time(&self) -> Option<&str> {
+        self.header.headings.iter().find(|it| self.clock.is_none() && names_a_time(it)).map(String::as_str)
     }
 
     pub(crate) fn new(header: Header, row: &Cells) -> Self {

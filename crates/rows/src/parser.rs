@@ -6,7 +6,7 @@ use std::sync::Arc;
 use encoding_rs::Encoding;
 
 use crate::cells::{Cells, MAX_COLUMNS, Splitter};
-use crate::clock::{Clock, names_a_time};
+use crate::clock::{Clock, names_only_a_time};
 use crate::head::{Head, is_a_comment, is_a_value};
 use crate::json;
 use crate::layout::{Header, Layout};
@@ -227,7 +227,12 @@ impl Table {
             self.is_binary = true;
             self.held.clear();
             return;
-        } else if filled.clone().filter(|it| it.trim_start().starts_with('{')).count() * 2 > filled.count() {
+        } else if must && filled.clone().next().is_none() && self.body.is_none() {
+            // Comments may go on for longer than lines are held, and the header is still to come.
+            header_lines = texts.len();
+        } else if filled.clone().filter(|it| it.trim_start().starts_with('{')).count() * 2
+            >= filled.count().max(1)
+        {
             self.body = Some(Body::Json { keys: Cells::default(), layouts: Vec::new() });
         } else {
             let Some(Head { separator, mut header, lines }) = Head::of(&texts, must) else { return };
@@ -343,12 +348,15 @@ impl Separated {
 
     fn begins_a_header(&self, text: &str, cells: &Cells) -> bool {
         let headings = &self.header.headings;
-        let is_a_heading = |cell: &str| {
-            names_a_time(cell) && cell.len() < 40
-                || !cell.is_empty() && headings.first().is_some_and(|it| it == cell)
+        let are_names = || {
+            let known = cells.iter().filter(|cell| !cell.is_empty() && headings.iter().any(|it| it == cell));
+            let is_like_a_header = || {
+                headings.first().is_some_and(|it| !it.is_empty() && it == cells.get(0))
+                    || cells.iter().take(3).any(names_only_a_time)
+                    || known.take(2).count() == 2
+            };
+            cells.filled() > 1 && !cells.iter().any(is_a_value) && is_like_a_header()
         };
-        let are_names =
-            || cells.filled() > 1 && !cells.iter().any(is_a_value) && cells.iter().take(3).any(is_a_heading);
         // TOA5's line of units has `TS`, which is no new name for the time.
         cells.get(0) == "TOA5" || are_names() && !(self.header.is_strict && self.known.contains(text))
     }

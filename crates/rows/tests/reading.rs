@@ -104,6 +104,10 @@ fn the_makers_formats_are_read() {
         rows(toa5("Level", "\"T(1,2)\"", "\"2027-01-04 24:00:00\",7,0.42\r\n\"2027-01-05 00:15:00\",8\r\n")),
         ["2027-01-05T00:00:00 RECORD=7 T(1,2)=0.42", "TooFewValues"]
     );
+    assert_eq!(
+        rows(format!("sep=,\n{}", toa5("Level", "a", "\"2027-01-04\",7,1\n"))),
+        ["2027-01-04T00:00:00 RECORD=7 a=1"]
+    );
     let hobo = "\"Plot Title: Creek\"\n\"#\",\"Date Time, GMT-04:00\",\"Temp, °C (LGR S/N: 102, SEN S/N: 102)\",\
                 \"Stopped (LGR S/N: 102)\"\n1,2027/01/04 01:00:00 PM,19.282\n2,2027/01/04 01:30:00 PM,,Logged\n";
     assert_eq!(
@@ -122,6 +126,31 @@ fn the_makers_formats_are_read() {
 }
 
 #[test]
+fn preambles_give_instruments_units_and_headings() {
+    let solinst = |serial: u32| {
+        format!("Serial_number:\n{serial}\nLEVEL\nUNIT: ft\nDate,Time,ms,LEVEL\n2027/01/04,10:00:00,0,1.5\n")
+    };
+    assert_eq!(rows(solinst(1)), ["2027-01-04T10:00:00 ms=0 LEVEL=1.5"]);
+    assert_eq!(
+        shared(&RowSet::of(solinst(1).as_bytes()), &RowSet::of(solinst(2).as_bytes())),
+        Shared::Nothing
+    );
+    let (mut parser, mut unit) = (Parser::new(Options::default()), String::new());
+    parser.feed(solinst(1).as_bytes(), &mut |_| {}).unwrap();
+    parser.flush(&mut |line| {
+        unit.extend(if let Kind::Row(row) = line.kind { Some(&*row.layout.columns[1].unit) } else { None })
+    });
+    assert_eq!(unit, "ft");
+    for text in [
+        "#YY  MM DD hh mm level\n#yr  mo dy hr mn m\n2027 01 04 10 30 1.5\n".to_owned(),
+        "\"Plot Title: 9\",\"Date\",\"Time\",\"level\"\n2027-01-04,10:30:00 AM,1.5\n".to_owned(),
+        "# a site\n".repeat(2500) + "time\tlevel\n2027-01-04 10:30\t1.5\n",
+    ] {
+        assert_eq!(rows(text), ["2027-01-04T10:30:00 level=1.5"]);
+    }
+}
+
+#[test]
 fn a_new_header_in_the_middle_names_the_rows_under_it() {
     let first = toa5("Level", "\"Level\"", "\"2027-01-04 10:00:00\",0,0.42\r\n");
     let second = toa5("Level", "\"WaterT\",\"Level\"", "\"2027-01-04 10:15:00\",0,19,0.44\r\n");
@@ -137,11 +166,13 @@ fn a_new_header_in_the_middle_names_the_rows_under_it() {
 
 #[test]
 fn a_line_that_is_no_row_is_told_and_spoils_no_other() {
-    let text = "time,a\n2027-01-04,1\nrestart,watchdog\n2027-01-05,\"2\n2027-01-06,32027-01-07,4\n2027-01-08,5\n2027-01-09,6";
+    let text = "time,a\n2027-01-04,1\ntime out,watchdog\n2027-01-05,\"2\n2027-01-06,32027-01-07,4\n2027-01-08,5\n2027-01-09,6";
     let (first, last) = ("2027-01-04T00:00:00 a=1", "2027-01-08T00:00:00 a=5");
     assert_eq!(read(text), ["header", first, "NoTime", "OpenQuote", "TooManyValues", last, "unended"]);
     let long = format!("time,a\n2027-01-04,1\n{}\n2027-01-08,5\n", "x".repeat(2 << 20));
     assert_eq!(read_with(Options::default(), long.as_bytes(), 5000), ["header", first, "TooLong", last]);
+    assert_eq!(rows("time,a\n2165/165/165,9\ntime,a\n2027-01-04,1\n").len(), 2);
+    assert_eq!(rows("```\n{\"a\":NaN,\"b\":\"\\\"NaN\"}\n"), ["NotJson", "undated b='\"NaN'"]);
     assert_eq!(rows("1,2\n3,4\ntime,a\n2027-01-04,1\n").len(), 3);
 }
 

@@ -155,12 +155,9 @@ impl Dataset {
             }
         }
         let mut windows = session.times_of_news(files, &old, mesh)?;
+        windows.retain(|_, it| !it.times.is_empty());
         for window in windows.values_mut() {
-            let is_dated = !window.times.is_empty();
-            *window = Window {
-                times: if is_dated { Span(month_of(window.times.0).0, i64::MAX) } else { Span::ALWAYS },
-                follows: false,
-            };
+            *window = Window { times: Span(month_of(window.times.0).0, i64::MAX), follows: false };
         }
         let retracted =
             |files: &[LoggerFile]| Vec::from_iter(files.iter().filter(|it| it.is_retracted).cloned());
@@ -268,7 +265,7 @@ impl Dataset {
 }
 
 fn month_of(at: i64) -> Span {
-    if at == i64::MAX {
+    if at == i64::MAX || at == i64::MIN {
         return Span::of(at);
     }
     let date = civil(at).date();

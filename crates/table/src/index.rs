@@ -86,6 +86,18 @@ impl Index {
         [0].into_iter().chain(self.stretches.iter().map(|it| it.end)).zip(&self.stretches)
     }
 
+    /// A time in a period from which on it has so many rows.
+    pub fn start_of_last(&self, count: usize, period: Span) -> Option<i64> {
+        let (mut rows, mut start) = (0, i64::MAX);
+        let mut stretches =
+            self.stretches.iter().rev().filter(|it| !it.times.is_empty() && it.times.1 <= period.1);
+        let has_enough = stretches.any(|it| {
+            (rows, start) = (rows + it.rising_rows, start.min(it.times.0));
+            rows >= count as u64
+        });
+        Some(start).filter(|&it| has_enough && period.0 < it)
+    }
+
     pub fn join_short_stretches(&mut self) {
         let last = self.stretches.split_off(self.stretches.len().saturating_sub(UNJOINED));
         let mut start = 0;

@@ -19,6 +19,8 @@ const MAX_SKIPPED: usize = 10_000;
 const RECENT_SOURCES: usize = 64;
 /// So few lines before a file's first row are taken to be of its time.
 const FEW_LINES: u64 = 2;
+/// A user is told of a longer header, comments apart.
+const HEADER_LINES: u64 = 24;
 
 /// What is asked of one file.
 pub struct Job<'a> {
@@ -39,7 +41,7 @@ pub struct Scanned {
     pub sources: Vec<Source>,
     /// Those of its new lines.
     pub troubles: Vec<Trouble>,
-    /// That of its new rows, in the window or not.
+    /// That of its new rows, in the window or not. Those with no time are at the end of time.
     pub new_times: Option<Span>,
     /// The lines that are no rows, each with its number and what it is.
     pub skipped: Vec<(u64, String, String)>,
@@ -274,6 +276,8 @@ impl Lines<'_> {
             self.note(what, number, line.text, is_new);
         } else if is_a_header && line.text.contains('\u{fffd}') {
             self.note(What::Miscoded, number, line.text, is_new);
+        } else if is_a_header && !line.text.starts_with('#') {
+            self.note(What::LongHeader, number, line.text, is_new);
         }
     }
 
@@ -324,7 +328,11 @@ impl Lines<'_> {
             .filter(|it| it.0)
             .for_each(|(_, what)| self.note(what, line, text, is_new || role == Role::Hidden));
         if is_new {
-            self.out.new_times.get_or_insert(Span::NEVER).widen(times);
+            self.out.new_times.get_or_insert(Span::NEVER).widen(if times.is_empty() {
+                Span::of(i64::MAX)
+            } else {
+                times
+            });
         }
         self.stretch.rising_rows += u64::from(row.is_dated() && self.stretch.times.1 < times.0);
         self.stretch.times.widen(times);
@@ -423,8 +431,11 @@ impl Lines<'_> {
 
     /// Gives the troubles since the last dated row the times from that one to the next.
     fn close_troubles(&mut self, next: Span) {
-        for (mut trouble, is_told) in self.open.drain(..) {
-            let is_of_one_row = matches!(trouble.what, What::Short | What::Miscoded | What::Retracted);
+        for (mut trouble, is_told) in
+            self.open.drain(..).filter(|it| it.0.what != What::LongHeader || it.0.count > HEADER_LINES)
+        {
+            let is_of_one_row =
+                matches!(trouble.what, What::Short | What::Miscoded | What::LongHeader | What::Retracted);
             let is_long = !is_of_one_row && (trouble.count > FEW_LINES || trouble.what == What::Missing);
             trouble.span =
                 if self.stretch.last.is_empty() && is_long { Span::of(i64::MIN) } else { self.stretch.last };

@@ -17,10 +17,11 @@ use crate::record::Record;
 use crate::scan::{Job, Scanned};
 use crate::sorter::Sorter;
 use crate::table::{Table, date_orders};
-use crate::trouble::Notes;
+use crate::trouble::{Notes, What};
 use crate::write::Output;
 
 const RUN_BYTES: usize = 8 << 20;
+const TRIES_AT_LAST_ROWS: usize = 6;
 
 /// What is wanted of each station. Nothing is read of one that is left out.
 pub(crate) type Windows<'a> = BTreeMap<&'a str, Window>;
@@ -89,19 +90,17 @@ impl<'a> Session<'a> {
     ) -> Result<Notes> {
         let (files, period) = (&listing.files, self.query.widest_period());
         self.take_up(files, mesh)?;
-        let mut windows = everywhere(files, period);
+        // Each file most likely has enough rows from one of these times on. If the latest gives too few, the next is tried.
+        let mut starts = BTreeMap::<_, BTreeSet<_>>::new();
         for (file, index) in files.iter().zip(&self.indexes).filter(|it| !it.0.is_retracted) {
-            // Most likely these stretches have enough rows. If not, the station is read again.
-            let (mut rows, mut from) = (0, i64::MAX);
-            let mut stretches =
-                index.stretches.iter().rev().filter(|it| !it.times.is_empty() && it.times.1 <= period.1);
-            let has_enough = stretches.any(|it| {
-                (rows, from) = (rows + it.rising_rows, from.min(it.times.0));
-                rows >= count as u64
-            });
-            let times = &mut windows.get_mut(file.station()).expect("each station has one").times;
-            times.0 = if has_enough { times.0.max(from) } else { times.0 };
+            starts.entry(file.station()).or_default().extend(index.start_of_last(count, period));
         }
+        starts.values_mut().for_each(|it| *it = it.iter().copied().rev().take(TRIES_AT_LAST_ROWS).collect());
+        let mut next_times = |station: &str| {
+            Span(starts.get_mut(station).and_then(BTreeSet::pop_last).unwrap_or(period.0), period.1)
+        };
+        let mut windows = everywhere(files, period);
+        windows.iter_mut().for_each(|(station, window)| window.times = next_times(station));
         loop {
             let (table, mut last) =
                 (self.read(files, mesh, &windows, &[], false)?, BTreeMap::<_, VecDeque<Vec<u8>>>::new());
@@ -124,7 +123,7 @@ impl<'a> Session<'a> {
                 .filter(|(station, it)| it.times != period && timed(station).count() < count)
                 .peekable();
             if short.peek().is_some() {
-                short.for_each(|(_, window)| window.times = period);
+                short.for_each(|(station, window)| window.times = next_times(station));
                 continue;
             }
             let mut notes = Notes::default();
@@ -191,11 +190,14 @@ impl<'a> Session<'a> {
         let is_held_up = |&at: &usize| table.has_failed(at) && !files[at].is_retracted;
         table.omitted = (0..files.len()).filter(is_held_up).collect();
         table.check_dates()?;
+        if follower.had.is_empty() {
+            table.check_columns()?;
+        }
         table.tell(|_| Span::ALWAYS, &mut notes);
         for (place, file) in
             files.iter().enumerate().filter(|it| earlier[it.0].is_none() && !it.1.is_retracted)
         {
-            let is_undated = table.scans[place].new_times.is_some_and(Span::is_empty);
+            let is_undated = table.scans[place].new_times.is_some_and(|it| it.has(i64::MAX));
             if is_undated
                 && files.iter().zip(&earlier).any(|(it, at)| at.is_some() && it.station() == file.station())
             {
@@ -217,7 +219,7 @@ impl<'a> Session<'a> {
         Ok(notes)
     }
 
-    /// The times of the rows that are not among the `old` bytes, for each station that has any other bytes.
+    /// The times of the lines that are not among the `old` bytes, for each station that has any other bytes.
     pub(crate) fn times_of_news<'f>(
         &mut self,
         files: &'f [LoggerFile],
@@ -234,10 +236,16 @@ impl<'a> Session<'a> {
         let mut windows =
             Windows::from_iter(files.iter().zip(old).filter(has_news).map(|it| (it.0.station(), window)));
         let table = self.read(files, mesh, &windows, old, false)?;
-        for (file, times) in
-            files.iter().zip(&table.scans).filter_map(|(file, scan)| Some((file, scan.new_times?)))
-        {
-            windows.get_mut(file.station()).expect("only those were read").times.widen(times);
+        for (file, scan) in files.iter().zip(&table.scans) {
+            for times in scan
+                .troubles
+                .iter()
+                .filter(|it| it.what != What::Retracted)
+                .map(|it| it.span)
+                .chain(scan.new_times)
+            {
+                windows.get_mut(file.station()).expect("only those were read").times.widen(times);
+            }
         }
         Ok(windows)
     }

@@ -96,6 +96,17 @@ impl Table<'_> {
                 ),
             );
         }
+        for (file, heading) in
+            BTreeSet::from_iter(used.iter().filter_map(|it| Some((it.0, it.2.layout.unread_time()?))))
+        {
+            notes.warn(
+                "timeless",
+                format!(
+                    "No date was found in the column {heading} of {}, so its rows have no time.",
+                    self.files[file].name
+                ),
+            );
+        }
         if self.query.has_instant_bound() && used.iter().any(|it| it.2.zones[0]) {
             notes.warn(
                 "zone",

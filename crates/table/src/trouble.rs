@@ -20,6 +20,8 @@ pub enum What {
     UnsetClock,
     Short,
     Miscoded,
+    /// So many lines were taken for a header that some may be rows.
+    LongHeader,
     /// A gap.
     Missing,
     Retracted,
@@ -75,7 +77,14 @@ impl Notes {
 
 impl Trouble {
     pub fn new(what: What, line: u64, text: &str) -> Self {
-        Self { what, count: 1, line, text: text.chars().take(SAMPLE_CHARS).collect(), span: Span::NEVER }
+        let more = text.chars().nth(SAMPLE_CHARS).map(|_| '…');
+        Self {
+            what,
+            count: 1,
+            line,
+            text: text.chars().take(SAMPLE_CHARS).chain(more).collect(),
+            span: Span::NEVER,
+        }
     }
 
     pub fn absorb(&mut self, other: &Self) {
@@ -87,7 +96,12 @@ impl Trouble {
     pub fn is_a_lack(&self) -> bool {
         !matches!(
             self.what,
-            What::Unended | What::UnsetClock | What::Short | What::Miscoded | What::Retracted
+            What::Unended
+                | What::UnsetClock
+                | What::Short
+                | What::Miscoded
+                | What::LongHeader
+                | What::Retracted
         )
     }
 
@@ -131,6 +145,7 @@ impl Trouble {
             What::Missing => {
                 ("missing", format!("{name} lacks rows after line {}, which have not arrived.", line - 1))
             }
+            What::LongHeader => ("headers", format!("{lines} was taken for a header. --skipped lists them.")),
             What::Retracted => return,
             What::Unreadable(why) => {
                 ("unreadable", format!("{name} cannot be read as rows to its end, since {why}."))

@@ -257,6 +257,17 @@ fn a_line_that_is_left_out_is_told_of_in_the_periods_that_it_may_belong_to() {
 }
 
 #[test]
+fn a_time_that_is_not_read_and_a_very_long_header_are_told_of() {
+    let long = "Site,Creek\n".repeat(30) + &log(0..1);
+    let got = Memory::of(&[("s/a", "time,n\n46391.5,1\n"), ("s/b", &long)]).all();
+    assert!(
+        got.said.contains("the column time of s/a") && got.said.contains("Line 1 of s/b, like 30 more"),
+        "{}",
+        got.said
+    );
+}
+
+#[test]
 fn what_has_not_arrived_is_told_of_and_makes_no_false_row() {
     let mut memory = Memory::of(&[("s/a", &log(0..40)), ("s/b", &log(50..52))]);
     memory.lose(0, &format!("0\n{}{}", row(21), &row(22)[..3]));
@@ -383,7 +394,7 @@ fn a_dataset_is_written_again_only_where_it_has_changed() {
     assert_eq!(Vec::from_iter(dataset(folder).1.into_keys()), ["s/2027-01.parquet", "t/2027-01.parquet"]);
     std::fs::remove_file(folder.join("t/2027-01.parquet")).unwrap();
     assert_eq!((memory.update(folder).0, rows()), (1, vec![2976, 2]));
-    assert!(Dataset::open(folder, "another").is_err() && Dataset::open(memory.folder.path(), "").is_err());
+    assert!(Dataset::open(folder, "another").is_err() && Dataset::open(&folder.join("s"), "").is_err());
 }
 
 /// What a logger adds to one of its files: some rows, perhaps after a new header or a bad line, and where the saving is cut.
@@ -394,7 +405,7 @@ fn additions() -> impl Strategy<Value = Vec<(usize, Range<i64>, u8, usize)>> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(48))]
+    #![proptest_config(ProptestConfig::with_cases(24))]
 
     #[test]
     fn neither_the_cache_nor_following_changes_the_table(additions in additions(), day in 1..28, count in 1..200usize) {

@@ -13,6 +13,7 @@ mod network;
 pub mod numbers;
 mod objects;
 mod packing;
+mod readings;
 mod rosters;
 mod samples;
 mod shaped;
@@ -37,6 +38,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "index", run: index::rows, seeds: index::row_seeds },
     Target { name: "store", run: disks::store, seeds: disks::seeds },
     Target { name: "pack", run: packing::text, seeds: packing::text_seeds },
+    Target { name: "rows", run: readings::parse, seeds: readings::seeds },
     Target { name: "deeds", run: rosters::deeds, seeds: rosters::deed_seeds },
     Target { name: "catalog", run: catalog::rows, seeds: catalog::seeds },
     Target { name: "table", run: index::table, seeds: index::table_seeds },

@@ -1,0 +1,45 @@
+# Rows are a query
+
+Status: current
+
+## The problem
+
+Analysts want the level at some stations between two dates, and we gave them only files. The manual's own query named
+columns by position. After a logger's new program inserted one, it gave 19 m for a river that stood at 0.45 m (`user31`).
+Meanwhile the gateway and the reader guessed what a logger meant, so that a pattern of files would have each row once.
+That cannot be decided for files: trimmed and corrected logs overlap in part, so no choice of whole files will do.
+It can be decided for dated rows. [ROWS.md](../docs/ROWS.md) has the rule. It costs the radio nothing, since no gateway runs any of this.
+
+## The parser
+
+| Question | What we chose | What lost, and why |
+|---|---|---|
+| Where does the header end? | Hold lines until 24 in a row begin with a value, or 1,000 are held. The last lines then show what a row looks like, and the first such line ends the header. | The first line with a number. Solinst's serial number and a launch date both stand above the header. |
+| Which separator? | The one that finds most numbers and dates in those last lines. | The most frequent. In `1,5;2,3` that is the comma. |
+| May a quoted cell span lines? | No. Such a line is not understood, and says so. | Whole CSV. One row that a power cut tore inside its quotes would swallow all the rest, and no read could begin in the middle of a file. |
+| Is `03/04/2027` in March? | Each row is recorded in every order that its file still allows, and the wrong ones are dropped in the merge. | Reading such a file twice, which would fetch it twice. Guessing by the dots in `03.04.2027`, which a logger may be set to write either way. |
+| What of a copy that has lost its header? | It is known by its time and its values in order. | Columns by name alone, by which `tail -n 100` of a log repeats it in silence. |
+
+These were argued, and not measured.
+
+## The table
+
+The node only lists files and sends bytes. The command parses them, so a running node's memory does not depend on a query.
+Each thread takes one file, so one very long file is parsed on one core, beside its fetch.
+
+Rows must be in order of time to be compared, and a table can be larger than memory. A set of identities would take 1.6 GB for a
+hundred million rows, and would not give `--last` or `--gaps`. So sorted runs go to a file, and are merged. A laptop keeps no readings on its
+disk, so that file has no name, and a key that is only in memory.
+
+**The cache** has the span of times in each 32 KiB of a file. A stretch with a header is read whenever a later one is.
+A line that is left out is given the times of the rows around it. Otherwise one torn line of years ago would fail every
+flood alarm for good, or else the answer would depend on whether the cache was there. A property test compares both answers after every addition.
+
+**A follower remembers no row,** only how much of each file it has had. It parses the new bytes to learn their times, reads the old
+rows of just those times, and prints what the table has gained. A window of recent rows would have been simpler, and would print a
+year again at the first merge that reached beyond it. The Parquet dataset is the same thing, with its memory in a file.
+
+## What is not done
+
+- A new laptop fetches all that matches once, even for one week. A librarian's manifest does not carry the spans yet.
+- `tail --follow` does not use any of this yet.
