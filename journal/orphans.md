@@ -46,7 +46,7 @@ A session can last an hour between two visits, so a delta also waits for the wel
 ## Retractions
 
 We built the simplest cure first: a retraction hides only what it names, and a delta is rebuilt from a retracted base. That deleted a warning, `spared` ids and the resending, and both of the tester's scripts then read every file.
-It was taken out again, because the design promises that a delta is retracted with its base, whose bytes it has. `experiments/deltas/retract-only-what-is-named.patch` has the readers' side.
+It was taken out again, because the design promised that a delta is retracted with its base, whose bytes it has. [It has since come back](retract-what-is-named.md), and the rest of this section is history.
 
 So the rule stays, and each way to be surprised by it is closed:
 

@@ -56,7 +56,7 @@ NOT_DRAWN = {
     "members --sync-timeout": "It only bounds a wait.",
     "allow --sync-timeout": "It only bounds a wait.",
     "vouch --sync-timeout": "It only bounds a wait.",
-    "retract --keep-later": "It matters only to deltas. See crates/cli/tests/deltas.",
+    "retract --with-later": "It only names more ids. See crates/cli/tests/deltas.",
     "retract --sync-timeout": "It only bounds a wait.",
     "settle --sync-timeout": "It only bounds a wait.",
     "write-off --dry-run --sync-timeout": "Neither changes anything. See crates/cli/tests/answers/reported.rs.",

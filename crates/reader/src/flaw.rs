@@ -16,13 +16,8 @@ pub enum Flaw {
     RetractedParts,
     /// It has a row that this retracted part of its station has too.
     CopyOfRetracted(ObjectId),
-    /// A later version, or a part, was left out only because something that it rests on is retracted.
-    RestsOnRetracted {
-        /// What was left out.
-        delta: ObjectId,
-        /// What is retracted.
-        base: ObjectId,
-    },
+    /// It was asked for by its id, which has stood for more rows than are left since some were retracted.
+    CutVersion,
     /// It, or a part of it, was retracted under this id by an admin who is out, and is read again.
     LapsedRetraction(ObjectId),
     /// A later version, or a part, was brought back under this id by an admin who is out, and is hidden again.
@@ -66,10 +61,9 @@ impl Flaw {
         match self {
             Self::Gap(_) => "gap",
             Self::SuspectParts | Self::LaterSuspect | Self::Suspect => "suspect",
-            Self::RetractedParts
-            | Self::CopyOfRetracted(_)
-            | Self::Retracted
-            | Self::RestsOnRetracted { .. } => "retracted",
+            Self::RetractedParts | Self::CopyOfRetracted(_) | Self::Retracted | Self::CutVersion => {
+                "retracted"
+            }
             Self::Unfinished | Self::LaterUnfinished(_) => "unfinished",
             Self::LapsedRetraction(_) | Self::LapsedRestoration(_) | Self::PastCutoff => "lapsed",
             Self::LaterNotKept => "behind",
@@ -109,11 +103,10 @@ impl Flaw {
                 "{name} has rows that are equal to retracted ones, so it may be a copy of those. An admin who has looked \
                  can end this warning with `blindmesh settle {part}`."
             ),
-            Self::RestsOnRetracted { delta, base } => write!(
+            Self::CutVersion => write!(
                 f,
-                "The latest of {name} was saved as a change to {base}, which is retracted, so it counts as retracted too. \
-                 Its gateway sends a watched file again once it hears of that, and any other at its next `put`. \
-                 An admin can show it now with `blindmesh retract --undo {delta}`, or hide it too with `blindmesh retract {delta}`."
+                "This version of {name} had rows that an admin has since retracted, so its id no longer gives the same bytes. \
+                 Read the name without a version, or add --stale, for the rows that are left."
             ),
             Self::LapsedRetraction(id) => write!(
                 f,

@@ -320,7 +320,7 @@ impl<'a> Parts<'a> {
         };
         let (mut stitcher, mut first_suspect) = (Stitcher::new(), u64::MAX);
         let (mut is_unsent, mut was_ever_cut, mut last_join) = (true, false, 0);
-        let (mut settled_until, mut undermined, mut anchors) = (0, Vec::new(), BTreeSet::new());
+        let (mut settled_until, mut anchors) = (0, BTreeSet::new());
         self.each_part(0..=end.end(), |row, part| {
             let offset = row.details.part.map_or(0, |part| part.offset);
             let Some(part) = part else {
@@ -333,7 +333,6 @@ impl<'a> Parts<'a> {
                     lapse = visibility.lapse(row);
                 }
                 was_ever_cut |= visibility.was_ever_retracted(row);
-                undermined.extend(visibility.undermined(row).map(|flaw| (offset, flaw)));
             }
             if part.part.follows_a_join() && offset <= end.part.offset {
                 last_join = last_join.max(offset);
@@ -354,7 +353,6 @@ impl<'a> Parts<'a> {
         }
         let Stitched { pieces, cuts, ambiguous } = file;
         let size = size_of(&pieces);
-        undermined.retain(|(offset, _)| cuts.iter().any(|(_, cut)| cut.contains(offset)));
         let stat = Stat { size, fingerprint: fingerprint(stat.id, size, &cuts), ..stat };
         let cut_before_join: u64 =
             cuts.iter().map(|(_, it)| it.end.min(last_join).saturating_sub(it.start)).sum();
@@ -373,7 +371,6 @@ impl<'a> Parts<'a> {
         let mut flaws = Vec::from_iter(layout.gaps().map(Flaw::Gap));
         layout.is_unsent &= flaws.is_empty();
         flaws.extend(lapse.into_iter().chain(joined));
-        flaws.extend(undermined.pop().map(|(_, flaw)| flaw));
         if layout.gaps().any(|gap| first_suspect < gap.end) {
             flaws.push(Flaw::SuspectParts);
         }

@@ -45,6 +45,7 @@ mod host;
 mod indexer;
 mod keys;
 mod labels;
+mod later;
 mod layout;
 mod library;
 mod list;
@@ -84,7 +85,6 @@ mod whole;
 mod window;
 
 pub use answer::{Answer, Warn};
-pub use bases::Dependents;
 #[cfg(feature = "testing")]
 #[doc(hidden)]
 pub use catalog::fuzz;
@@ -98,6 +98,7 @@ pub use guest::Uninvited;
 pub use host::{Host, KeyStore, Logs, Member, Network, Store};
 pub use keys::{Rewrapped, envelope_for};
 pub use labels::Attributes;
+pub use later::Later;
 pub use layout::Fingerprint;
 pub use library::{Checked, Desk, Round, SheetLock};
 pub use list::{Browse, Entry, Listed, Listing, Page, Version};

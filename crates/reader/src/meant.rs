@@ -31,7 +31,7 @@ pub struct Meant {
 }
 
 impl Placed {
-    fn object(it: &Object) -> Self {
+    pub(crate) fn object(it: &Object) -> Self {
         let (id, producer) = (it.key.id, it.producer());
         Self { id, to_retract: id.as_listed_by(producer), place: (producer, it.position()) }
     }

@@ -285,13 +285,10 @@ impl Reader {
         {
             flaws.push(Flaw::Suspect);
         }
-        if visibility.is_id_retracted(object.id, object.producer, part)
-            || visibility.retracted_base(object.id, object.producer, bases).is_some()
-        {
+        if visibility.is_id_retracted(object.id, object.producer, part) {
             flaws.push(Flaw::Retracted);
         }
         flaws.extend(visibility.lapse_of_id(object.id, object.producer, part));
-        flaws.extend(visibility.lapse_of_bases(object.producer, bases));
         if part.is_some_and(|part| part.offset > 0 || part.more_follows) {
             flaws.push(Flaw::OnePart(object.id));
         }

@@ -93,7 +93,6 @@ fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>
     let (mut objects_seen, mut later_lapse, mut stand_in) = (0, None, None);
     // A log that is retracted does not give its name back: the file before it has one of its own.
     let mut retracted_log = None;
-    let mut undermined = None;
     snapshot.versions(name, |object| {
         objects_seen += 1;
         let is_earlier_file = retracted_log.is_some() && retracted_log != object.file_id();
@@ -104,9 +103,6 @@ fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>
             return Ok(true);
         }
         if visibility.is_retracted(&object) {
-            if retracted_files.is_empty() {
-                undermined = visibility.undermined(&object);
-            }
             if later_lapse.is_none() {
                 later_lapse = visibility.lapse(&object);
             }
@@ -124,11 +120,6 @@ fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>
         }
         Ok(true)
     })?;
-    // No admin has asked that the name should go, so it stays listed, with what is wrong with it.
-    if let (None, Some(flaw @ Flaw::RestsOnRetracted { delta, .. })) = (&shown, &undermined) {
-        let flaws = vec![flaw.clone()];
-        return version(name, *delta, files)?.try_map(|it| Ok(Choice { flaws, which: Which::Latest, ..it }));
-    }
     let Some(mut last) = shown else {
         let is_hidden = has_suspect || !retracted_files.is_empty();
         return Ok(if is_hidden { Resolved::Hidden { is_suspect: has_suspect } } else { Resolved::Absent });
@@ -143,7 +134,7 @@ fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>
         };
         last = put;
     }
-    let mut flaws = Vec::from_iter(later_lapse.into_iter().chain(undermined));
+    let mut flaws = Vec::from_iter(later_lapse);
     if has_suspect || (Rivals { latest: &last, is_alone, snapshot, visibility }).has_suspect_rival()? {
         flaws.push(Flaw::LaterSuspect);
     }

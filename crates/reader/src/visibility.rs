@@ -92,26 +92,9 @@ impl<'a> Visibility<'a> {
         suspect.into_iter().chain(self.is_retracted(object).then_some(Flaw::Retracted)).collect()
     }
 
+    /// What a delta rests on does not count. An admin retracts a version, and not the bytes that others share with it.
     pub fn is_retracted(&self, object: &Object) -> bool {
-        self.is_itself_retracted(object)
-            || self.retracted_base(object.key.id, object.producer(), &object.bases).is_some()
-    }
-
-    /// Whether it is retracted, and not only for what it rests on.
-    pub fn is_itself_retracted(&self, object: &Object) -> bool {
         self.is_id_retracted(object.key.id, object.producer(), object.details.part)
-    }
-
-    /// The flaw of a read that leaves out this object, if no admin has asked for that.
-    pub fn undermined(&self, object: &Object) -> Option<Flaw> {
-        let base = self.retracted_base(object.key.id, object.producer(), &object.bases)?;
-        (!self.is_itself_retracted(object)).then_some(Flaw::RestsOnRetracted { delta: object.key.id, base })
-    }
-
-    /// The nearest of a delta's bases that is retracted, and so hides it.
-    pub fn retracted_base(&self, delta: ObjectId, producer: MachineId, bases: &Bases) -> Option<ObjectId> {
-        let bases = bases.iter().map(|it| &it.base).filter(|_| self.heeds_retractions);
-        self.roster.retracted_base(delta, producer, bases)
     }
 
     pub fn has_suspect_base(&self, producer: MachineId, bases: &Bases) -> bool {
@@ -137,13 +120,7 @@ impl<'a> Visibility<'a> {
 
     /// The doubt about an object, or its file, of which only a former admin has said otherwise.
     pub fn lapse(&self, object: &Object) -> Option<Flaw> {
-        let own = self.lapse_of_id(object.key.id, object.producer(), object.details.part);
-        own.or_else(|| self.lapse_of_bases(object.producer(), &object.bases))
-    }
-
-    pub fn lapse_of_bases(&self, producer: MachineId, bases: &Bases) -> Option<Flaw> {
-        let part_of = |file| Part { file, ..Part::default() };
-        bases.iter().find_map(|it| self.lapse_of_id(it.base.id, producer, it.base.file.map(part_of)))
+        self.lapse_of_id(object.key.id, object.producer(), object.details.part)
     }
 
     pub fn lapse_of_id(&self, id: ObjectId, producer: MachineId, part: Option<Part>) -> Option<Flaw> {

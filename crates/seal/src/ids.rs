@@ -169,11 +169,6 @@ impl ObjectId {
         Self(blake3::derive_key("blindmesh/7 write-offs", &material))
     }
 
-    /// What a retraction names to show this delta again, though something that it rests on is retracted.
-    pub fn as_spared(self) -> Self {
-        Self(blake3::derive_key("blindmesh/7 spared", self.as_bytes()))
-    }
-
     /// What stands for all the merges that a gateway announced without saying where the rows went.
     pub fn of_bare_merges(producer: MachineId) -> Self {
         Self(blake3::derive_key("blindmesh/4 bare merges", producer.as_bytes()))

@@ -35,7 +35,7 @@ pub enum Lack {
     Vanished,
     /// It has rotted here, or every archive may have lost it.
     Lost,
-    /// It is a delta, and one of its bases is retracted, or no archive could give it.
+    /// It is a delta, and no archive could give one of its bases.
     Orphaned,
 }
 
@@ -78,13 +78,6 @@ impl Confirmed {
     pub fn owed(&self) -> Option<Lack> {
         let is_owed = |lack: &Lack| matches!(lack, Lack::Unannounced | Lack::Unfounded | Lack::Vanished);
         self.lacks.iter().map(|&(_, lack)| lack).filter(is_owed).max()
-    }
-
-    /// Adds the deltas that rest on what is retracted. Only their maker knows the ids of their bases.
-    #[must_use]
-    pub fn with_undermined(mut self, deltas: impl IntoIterator<Item = u64>) -> Self {
-        self.lacks.extend(deltas.into_iter().map(|delta| (delta..delta + 1, Lack::Orphaned)));
-        self
     }
 
     /// Leaves out what was saved after the outboxes had these ends.

@@ -54,7 +54,6 @@ class Object:
     places: list = field(default_factory=list)
     # Of a delta: all that it rests on, the nearest first, or None if any is missing.
     bases: list | None = field(default_factory=list, compare=False, repr=False)
-    undermined: bool = False
 
     @property
     def id(self):
@@ -149,8 +148,6 @@ class Dataset:
                 listed[name] = end, *self._choose([end, shown] if end.hidden else [end])
         for name, versions in named.items():
             latest, doubts = self._choose(versions) if _has_a_version_to_read(versions) else (None, [])
-            if not latest and versions[0].undermined:
-                self._report(name, "rests on a retracted version, and was left out")
             if latest and not (latest.label.part and self._places.has_left_name(latest)):
                 listed[name] = latest, latest, doubts
         files, returns = {}, self._returns()
@@ -180,14 +177,14 @@ class Dataset:
         if not part or not 0 < part.offset == latest.end():
             return False
         hidden = [o for o in self._parts[file_of(latest)] if o.hidden]
-        return bool(hidden) and not any(o.undermined for o in hidden) and self._text(latest, False) == b""
+        return bool(hidden) and self._text(latest, False) == b""
 
     def _returns(self) -> dict[bytes, list[bytes]]:
         """The ids of the retracted parts whose rows each later file has, by the id of its last part."""
         found = defaultdict(list)
         for (producer, key), parts in self._parts.items():
             with_bytes = [o for o in parts if o.label.part.offset < o.end()]
-            retracted = [o for o in with_bytes if o.hidden and not o.undermined]
+            retracted = [o for o in with_bytes if o.hidden]
             is_whole = derive("blindmesh/2 file", producer + key.to_bytes(8, "little")) in self._retracted
             for part in retracted[-1:] if is_whole else retracted:
                 if not self._is_settled(part) and (place := part.sound_place()):
@@ -239,8 +236,6 @@ class Dataset:
         passed_over = latest_first[: latest_first.index(latest)]
         if any(o.suspect for o in passed_over):
             doubts.append("has a later version that is suspect, and was left out")
-        if passed_over and passed_over[0].undermined:
-            doubts.append("has a later version that rests on a retracted one, and was left out")
         history, own = self._histories[latest.producer], [o for o in shown if o.producer == latest.producer]
         while later := next((o for o in own if history.is_proved_later(o, latest)), None):
             latest = later
@@ -332,7 +327,6 @@ class Dataset:
         last, retracted = latest, []
         while last and last.label.part:
             parts = [o for o in self._parts[last.producer, last.label.part.file] if o.hidden and o.label.part.offset < o.end()]
-            parts = [o for o in parts if not o.undermined]
             file = derive("blindmesh/2 file", last.producer + last.label.part.file.to_bytes(8, "little"))
             retracted += parts[-1:] if file in self._retracted else parts
             start = said(last) == "unknown" and self._start_of(last)
@@ -541,19 +535,16 @@ class Dataset:
     def _find_bases(self, found):
         suspects = {key for key, known in found.items() if known.suspect}
         for delta in (o for o in found.values() if o.label.delta):
-            last, bases, is_spared, is_retracted = delta, [], self._with_hidden, False
+            last, bases = delta, []
             while last and last.label.delta and len(bases) < deltas.MOST_BASES:
                 base, producer = last.label.delta.base, delta.producer
-                is_spared = is_spared or derive("blindmesh/7 spared", last.id) in self._retracted
-                is_retracted = is_retracted or not is_spared and bool(_ids(producer, base.id, base.file) & self._retracted)
                 last = found.get((producer, base.id))
                 if last and base.rests_on != (last.label.delta and last.label.delta.base_hash):
                     last = None
                 bases.append(last)
             delta.bases = bases if last and not last.label.delta else None
             delta.suspect = delta.suspect or any(o and (o.producer, o.id) in suspects for o in bases)
-            delta.undermined = is_retracted and not self._retracted & delta.ids()
-            delta.hidden = delta.hidden or delta.suspect or is_retracted
+            delta.hidden = delta.hidden or delta.suspect
 
     def _open(self, batch, chains):
         try:

@@ -112,17 +112,8 @@ impl Call for Follow {
                     None
                 }
             };
-            while let Some(mut event) = next {
+            while let Some(event) = next {
                 next = events.try_next();
-                if let Event::Replicated { ids, .. } = &mut event
-                    && let Some(memos) = node.saver().ok().and_then(|it| it.memos())
-                    && !ids.is_empty()
-                {
-                    *ids = memos.without_undermined(std::mem::take(ids)).await;
-                    if ids.is_empty() {
-                        continue;
-                    }
-                }
                 caller.output.message(&event).await?;
                 if let Event::Replicated { ids, .. } = &event
                     && !self.no_announced

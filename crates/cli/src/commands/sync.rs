@@ -55,7 +55,7 @@ pub struct Synced {
     pub is_caught_up: bool,
     /// How many deltas have been found to rest on what no archive can give, and no command has told of.
     pub bereft: u64,
-    /// The files that went as deltas of what is retracted, or no archive could give, and have not been put again.
+    /// The files that went as deltas of what no archive could give, and have not been put again.
     pub orphans: Vec<blindmesh_node::ObjectId>,
     /// What came of the look at the watched folders.
     #[serde(default)]
@@ -94,7 +94,7 @@ pub fn explain(lack: Lack) -> String {
 /// What to say of deltas that nobody can read.
 pub fn explain_orphans(orphans: u64) -> String {
     format!(
-        "{} went as a change to what is retracted, or every archive may have lost, and the rest are replicated. \
+        "{} went as a change to what every archive may have lost, and the rest are replicated. \
          Files that are still in a watched folder go again by themselves: put the others again, and they go whole. \
          To do without them, run `blindmesh write-off` here",
         count(orphans, "file")

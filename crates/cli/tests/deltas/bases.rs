@@ -68,31 +68,22 @@ fn rot_in_one_unsent_file_costs_none_of_those_that_are_like_it() -> Result {
 
 #[test]
 fn every_sync_fails_for_an_orphan_whose_file_has_left_the_folder() -> Result {
-    for is_retracted in [true, false] {
-        let site = Site::new()?;
-        let (gateway, monday) = (site.gateway(), site.record("monday.bin", 300_000)?);
-        site.wait_to_read("monday.bin", &monday)?;
-        if !is_retracted {
-            site.lose_large_objects()?;
-        }
-        site.restart(false)?;
-        fs::write(site.fleet.root().join("next"), with_insertion(&monday, 290_000))?;
-        fs::rename(site.fleet.root().join("next"), site.folder.join("tuesday.bin"))?;
-        gateway.wait_for("a save", |status| status.objects.unreplicated > 0)?;
-        fs::remove_file(site.folder.join("tuesday.bin"))?;
-        if is_retracted {
-            site.ask(&["retract", "gateway-0/monday.bin"])?;
-        }
-        site.restart(true)?;
-        gateway.wait_for("receipts", |status| status.objects.unreplicated == 0)?;
-        gateway.kill();
-        gateway.start()?;
-        let said = gateway.sync().expect_err("it cannot be read").to_string();
-        assert!(said.contains("1 file went as a change"), "{said}");
-        site.fails_until_written_off()?;
-        site.sync_after_rot()?;
-    }
-    Ok(())
+    let site = Site::new()?;
+    let (gateway, monday) = (site.gateway(), site.record("monday.bin", 300_000)?);
+    site.wait_to_read("monday.bin", &monday)?;
+    site.lose_large_objects()?;
+    site.restart(false)?;
+    site.drop_in("tuesday.bin", &with_insertion(&monday, 290_000))?;
+    gateway.wait_for("a save", |status| status.objects.unreplicated > 0)?;
+    fs::remove_file(site.folder.join("tuesday.bin"))?;
+    site.restart(true)?;
+    gateway.wait_for("receipts", |status| status.objects.unreplicated == 0)?;
+    gateway.kill();
+    gateway.start()?;
+    let said = gateway.sync().expect_err("it cannot be read").to_string();
+    assert!(said.contains("1 file went as a change"), "{said}");
+    site.fails_until_written_off()?;
+    site.sync_after_rot()
 }
 
 #[test]
@@ -100,52 +91,36 @@ fn every_sync_fails_for_an_orphan_whose_file_went_while_the_node_was_stopped() -
     let site = Site::new()?;
     let (gateway, monday) = (site.gateway(), site.record("monday.bin", 300_000)?);
     site.wait_to_read("monday.bin", &monday)?;
-    let tuesday = with_insertion(&monday, 290_000);
-    fs::write(site.fleet.root().join("next"), &tuesday)?;
-    fs::rename(site.fleet.root().join("next"), site.folder.join("tuesday.bin"))?;
-    site.wait_to_read("tuesday.bin", &tuesday)?;
-    gateway.wait_for("receipts", |status| status.objects.unreplicated == 0)?;
+    site.lose_large_objects()?;
+    site.restart(false)?;
+    site.drop_in("tuesday.bin", &with_insertion(&monday, 290_000))?;
+    gateway.wait_for("a save", |status| status.objects.unreplicated > 0)?;
     gateway.stop();
     fs::remove_file(site.folder.join("tuesday.bin"))?;
-    site.ask(&["retract", "gateway-0/monday.bin"])?;
-    gateway.start()?;
-    wait_until("a sync to tell of it", || Ok(gateway.sync().is_err()))?;
+    site.restart(true)?;
+    wait_until("a sync to tell of it", || {
+        Ok(gateway.sync().is_err_and(|it| it.to_string().contains("as a change")))
+    })?;
     site.fails_until_written_off()?;
-    Ok(gateway.sync().map(drop)?)
+    site.sync_after_rot()
 }
 
 #[test]
-fn every_sync_fails_for_an_orphan_that_was_put_and_had_left_before_it_began() -> Result {
+fn rows_that_were_held_as_a_delta_of_a_lost_file_are_sent_again_whole() -> Result {
     let site = Site::new()?;
-    let (gateway, file) = (site.gateway(), noise_bytes(0, 300_000));
-    let wrong = gateway.put_replicated("a.db", &file)?.id;
+    let noise = noise_bytes(0, 400_000);
+    let row = |(row, it): (usize, &[u8])| {
+        format!("{row},{}\n", String::from_iter(it.iter().map(|it| format!("{it:02x}"))))
+    };
+    let monday = String::from_iter(noise.chunks(20).enumerate().map(row));
+    let right = monday.replace("\n19900,", "\n19900,1");
+    site.deliver("monday.csv", monday.as_bytes())?;
+    site.lose_large_objects()?;
     site.restart(false)?;
-    site.ask(&["retract", &wrong.to_string()])?;
-    gateway.put("a.db", &with_insertion(&file, 10))?;
-    site.restart(true)?;
-    gateway.wait_for("receipts", |status| status.objects.unreplicated == 0)?;
-    site.restart(true)?;
-    let said = gateway.sync().expect_err("it cannot be read").to_string();
-    assert!(said.contains("1 file went as a change"), "{said}");
-    site.fails_until_written_off()?;
-    Ok(gateway.sync().map(drop)?)
-}
-
-#[test]
-fn rows_that_were_held_as_a_delta_of_a_retracted_file_are_sent_again_whole() -> Result {
-    let site = Site::new()?;
-    let wrong = String::from_iter((0..3000u64).map(|row| format!("{row},{}\n", row * row * 7919 % 100_003)));
-    let (right, draft) = (wrong.replace("\n2900,", "\n2900,1"), site.fleet.root().join("next"));
-    let deliver =
-        |name, text| fs::write(&draft, text).and_then(|()| fs::rename(&draft, site.folder.join(name)));
-    deliver("monday.csv", &wrong)?;
-    site.wait_to_read("monday.csv", wrong.as_bytes())?;
-    site.restart(false)?;
-    deliver("corrected.csv", &right)?;
+    site.drop_in("corrected.csv", right.as_bytes())?;
     site.gateway().wait_for("a save", |status| status.objects.unreplicated > 0)?;
-    site.ask(&["retract", "gateway-0/monday.csv"])?;
     site.restart(true)?;
-    site.wait_to_read("corrected.csv", right.as_bytes())
+    site.wait_to_read_despite_a_loss("corrected.csv", right.as_bytes())
 }
 
 #[test]
@@ -155,6 +130,7 @@ fn an_orphan_is_sent_again_though_it_was_rotated_and_another_file_took_its_name(
     let (draft, table) = (site.fleet.root().join("next"), site.folder.join("table.bin"));
     let deliver = |bytes: &[u8]| fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, &table));
     site.wait_to_read("monday.bin", &monday)?;
+    site.lose_large_objects()?;
     site.restart(false)?;
     let tuesday = with_insertion(&monday, 290_000);
     deliver(&tuesday)?;
@@ -162,7 +138,6 @@ fn an_orphan_is_sent_again_though_it_was_rotated_and_another_file_took_its_name(
     fs::rename(&table, site.folder.join("tuesday.bin"))?;
     deliver(&noise_bytes(1, 300_000))?;
     gateway.wait_for("the rotation", |status| status.objects.unreplicated >= 3)?;
-    site.ask(&["retract", "gateway-0/monday.bin"])?;
     site.restart(true)?;
-    site.wait_to_read("tuesday.bin", &tuesday)
+    site.wait_to_read_despite_a_loss("tuesday.bin", &tuesday)
 }

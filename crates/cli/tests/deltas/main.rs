@@ -3,6 +3,7 @@
 mod bases;
 mod model;
 mod put;
+mod retraction;
 mod watched;
 
 use std::fs;
@@ -82,6 +83,21 @@ impl Site {
         })?)
     }
 
+    /// Moves a file into the watched folder, whole.
+    fn drop_in(&self, name: &str, bytes: &[u8]) -> Result {
+        let (draft, path) = (self.fleet.root().join("next"), self.folder.join(name));
+        fs::create_dir_all(path.parent().expect("it is in the folder"))?;
+        fs::write(&draft, bytes)?;
+        Ok(fs::rename(draft, path)?)
+    }
+
+    /// The same, and waits until it reads. Gives the version's id.
+    fn deliver(&self, name: &str, bytes: &[u8]) -> Result<String> {
+        self.drop_in(name, bytes)?;
+        self.wait_to_read(name, bytes)?;
+        Ok(self.versions(name)?.remove(0))
+    }
+
     /// The ids of a name's versions, the latest first.
     fn versions(&self, name: &str) -> Result<Vec<String>> {
         let mut ids = Vec::new();
@@ -146,6 +162,14 @@ impl Site {
         self.sync_after_rot()?;
         Ok(wait_until(name, || {
             Ok(self.analyst().get(format!("gateway-0/{name}")).is_ok_and(|it| it == bytes))
+        })?)
+    }
+
+    /// Until the loss is written off, a `sync` may fail, and reads are in doubt.
+    fn wait_to_read_despite_a_loss(&self, name: &str, bytes: &[u8]) -> Result {
+        Ok(wait_until(name, || {
+            self.gateway().sync().ok();
+            Ok(self.analyst().get_stale(format!("gateway-0/{name}")).is_ok_and(|it| it == bytes))
         })?)
     }
 

@@ -29,32 +29,7 @@ fn a_reading_costs_little_and_the_memo_goes_with_the_file() -> Result {
 }
 
 #[test]
-fn a_live_file_is_sent_whole_when_an_old_version_is_retracted_and_not_when_its_latest_is() -> Result {
-    let site = Site::new()?;
-    site.wait_to_read("a.nc", &site.record("a.nc", 300_000)?)?;
-    let first = site.versions("a.nc")?.remove(0);
-    let second = site.record("a.nc", 20)?;
-    site.wait_to_read("a.nc", &second)?;
-    site.gateway().stop();
-    site.ask(&["retract", &first])?;
-    assert!(site.analyst().get("gateway-0/a.nc").is_err());
-    site.gateway().start()?;
-    site.wait_to_read("a.nc", &second)?;
-    assert_eq!(site.analyst().get_with_warnings("gateway-0/a.nc")?.1, "");
-
-    site.wait_to_read("a.nc", &site.record("a.nc", 20)?)?;
-    site.ask(&["retract", "gateway-0/a.nc"])?;
-    site.gateway().sync()?;
-    let count = site.analyst().ls()?.len();
-    fs::write(site.folder.join("later.csv"), "1,2\n")?;
-    site.wait_to_read("later.csv", b"1,2\n")?;
-    assert_eq!(site.analyst().ls()?.len(), count + 1);
-    Ok(())
-}
-
-#[test]
-fn a_copy_is_sent_whole_when_its_original_is_retracted_though_photographs_have_crowded_out_its_memo() -> Result
-{
+fn a_copy_is_sent_whole_when_its_original_is_lost_though_photographs_have_crowded_out_its_memo() -> Result {
     let site = Site::new()?;
     let original = noise_bytes(0, 300_000);
     for name in ["a.bin", "b.bin"] {
@@ -64,9 +39,9 @@ fn a_copy_is_sent_whole_when_its_original_is_retracted_though_photographs_have_c
     }
     assert!(site.cost_of(&site.versions("b.bin")?[0])? < CHANGE_BYTES);
     site.gateway().put_many(&[], (1..=18).map(|n| (format!("{n}.jpg"), noise_bytes(n, 100_000))), drop)?;
+    site.lose_large_objects()?;
     site.restart(true)?;
-    site.ask(&["retract", "gateway-0/a.bin"])?;
-    site.wait_to_read("b.bin", &original)
+    site.wait_to_read_despite_a_loss("b.bin", &original)
 }
 
 #[test]

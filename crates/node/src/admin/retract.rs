@@ -2,8 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindmesh_reader::{Dependents, Doubt, Doubts, File, Flaw, Placed, Stat};
-use blindmesh_roster::Role;
+use blindmesh_reader::{Doubt, Doubts, File, Flaw, Later, Placed, Stat};
 use blindmesh_seal::{MachineId, ObjectId};
 
 use super::{Admin, AdminError};
@@ -11,8 +10,8 @@ use crate::{Demand, ReadError, Result, Target, Warn};
 
 /// A retraction that is yet to be signed.
 pub struct Retraction {
-    /// What it hides beyond what was asked for, unless that is spared.
-    pub dependents: Dependents,
+    /// What may have the same bytes, and is not named.
+    pub later: Later,
     objects: Vec<ObjectId>,
     named: Vec<(ObjectId, Option<(MachineId, u64)>)>,
     unplaced: Vec<ObjectId>,
@@ -72,13 +71,10 @@ impl Admin {
             objects.push(id);
             named.push((to_retract, Some(place)));
         }
-        // Only a gateway saves deltas.
-        let is_gateway =
-            |id: &MachineId| roster.machines().any(|it| it.id == *id && it.role == Role::Gateway);
-        let producers = named.iter().filter_map(|&(_, place)| Some(place?.0)).filter(is_gateway).collect();
+        let producers = named.iter().filter_map(|&(_, place)| Some(place?.0)).collect();
         let ids = named.iter().map(|&(id, _)| id).collect();
-        let dependents = self.reader.get()?.demanding(Demand::AtHand).dependents(ids, producers).await?;
-        Ok(Retraction { dependents, objects, named, unplaced })
+        let later = self.reader.get()?.demanding(Demand::AtHand).later_than(ids, producers).await?;
+        Ok(Retraction { later, objects, named, unplaced })
     }
 
     /// What a name reads as, on facts that leave no later version unknown, and none passed over.
@@ -95,18 +91,14 @@ impl Admin {
         Ok(file)
     }
 
-    /// Signs it. If it `keeps_later`, what rests on its objects goes on being shown.
-    pub async fn retract(&self, retraction: Retraction, keeps_later: bool) -> Result<Vec<ObjectId>> {
-        let Retraction { dependents, objects, mut named, unplaced } = retraction;
-        let mut no_longer_spared = Vec::new();
-        if keeps_later {
-            named.extend(dependents.nearest.iter().map(|delta| (delta.as_spared(), None)));
-        } else {
-            named.extend(dependents.copies.keys().map(|delta| (delta.as_spared(), None)));
-            no_longer_spared.extend(dependents.spared.iter().map(|delta| delta.as_spared()));
+    /// Signs it. It hides what is [later](Retraction::later) too only if it is `with_later`.
+    pub async fn retract(&self, retraction: Retraction, with_later: bool) -> Result<Vec<ObjectId>> {
+        let Retraction { later, mut objects, mut named, unplaced } = retraction;
+        for Placed { id, to_retract, place } in later.into_values().flatten().filter(|_| with_later) {
+            objects.push(id);
+            named.push((to_retract, Some(place)));
         }
         self.sign(self.authority.roster()?, |roster, signer| {
-            roster.restore(signer, &no_longer_spared)?;
             roster.retract(signer, &unplaced)?;
             roster.retract_at(signer, &named)
         })
@@ -138,7 +130,7 @@ impl Admin {
     /// Undoes retractions: of an id, or of every version of a name. Those that have lapsed count too.
     pub async fn restore(&self, targets: &[String]) -> Result<Vec<ObjectId>> {
         let roster = self.authority.roster()?;
-        let (mut objects, mut named, mut spared) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut objects, mut named) = (Vec::new(), Vec::new());
         for target in targets {
             let mut found = match target.parse() {
                 Ok(id) => [id].into_iter().chain(self.retracted_with(id).await).collect(),
@@ -151,18 +143,11 @@ impl Admin {
                 named.len() > before
             });
             if found.is_empty() {
-                let delta = self.hidden_by_its_base(target).await;
-                let delta = delta.ok_or_else(|| AdminError::NotRetracted(target.clone()))?;
-                spared.push(delta.as_spared());
-                objects.push(delta);
+                return Err(AdminError::NotRetracted(target.clone()).into());
             }
             objects.append(&mut found);
         }
-        self.sign(roster, |roster, signer| {
-            roster.restore(signer, &named)?;
-            roster.retract_at(signer, &placeless(&spared))
-        })
-        .await?;
+        self.sign(roster, |roster, signer| roster.restore(signer, &named)).await?;
         Ok(objects)
     }
 
@@ -174,13 +159,6 @@ impl Admin {
             reader.meant_by(&file.stat().name, [id].into()).await.ok()
         };
         meant.await.unwrap_or_default().more.iter().map(|it| it.id).collect()
-    }
-
-    /// The id that this is, if that is not retracted itself and yet reads as retracted.
-    async fn hidden_by_its_base(&self, target: &str) -> Option<ObjectId> {
-        let (id, reader, mut doubts) = (target.parse().ok()?, self.reader.get().ok()?, Doubts::default());
-        reader.demanding(Demand::AtHand).open(&Target::Id(id)).await.ok()?.tell(&mut doubts);
-        doubts.iter().any(|doubt| matches!(doubt, Doubt::Flaw(_, Flaw::Retracted))).then_some(id)
     }
 
     /// Ends the warnings that name these versions or joins, or with `undo` brings them back. Nothing is hidden.
@@ -274,13 +252,9 @@ impl Admin {
 /// Fails if the name may have a later version than the one at hand. A doubt about that one itself is a reason to retract it.
 fn insist_on(name: &str, doubts: &Doubts) -> Result<()> {
     let bearing = doubts.only(|doubt| match doubt {
-        Doubt::Flaw(_, flaw) => matches!(
-            flaw,
-            Flaw::LaterSuspect
-                | Flaw::LaterUnfinished(_)
-                | Flaw::LaterNotKept
-                | Flaw::RestsOnRetracted { .. }
-        ),
+        Doubt::Flaw(_, flaw) => {
+            matches!(flaw, Flaw::LaterSuspect | Flaw::LaterUnfinished(_) | Flaw::LaterNotKept)
+        }
         Doubt::Conflict(_) => false,
         _ => doubt.is_real(),
     });

@@ -10,8 +10,7 @@ use crate::{Asker, Confirmed, Error, Memos, ObjectId, OutboxMarks, Priority, Res
 impl Node {
     /// What is known to be confirmed. It asks nobody, and a restart forgets none of it.
     pub fn confirmed(&self) -> Confirmed {
-        let undermined = self.memos().into_iter().flat_map(|memos| memos.undermined());
-        self.0.driver.with_engine(|engine, _| engine.confirmed()).with_undermined(undermined)
+        self.0.driver.with_engine(|engine, _| engine.confirmed())
     }
 
     /// The same, of what had been saved by these marks.

@@ -236,14 +236,9 @@ impl Feed {
     pub async fn read(&self, arrived: &Arrived, range: std::ops::Range<u64>) -> Result<Bytes> {
         let (object, mut bases) =
             (self.reader.open_unlisted(&self.remote, &arrived.object).await?, Vec::new());
-        let mut named = Vec::new();
         while let Some(Delta { base, .. }) =
             bases.last().unwrap_or(&object).label.delta.filter(|_| bases.len() < MAX_BASES)
         {
-            named.push(base);
-            if self.remote.roster().retracted_base(object.id, object.producer, named.iter()).is_some() {
-                return Err(Error::Hidden(arrived.name.clone()));
-            }
             let located = self.locate(object.producer, base).await.map_err(unfollowed)?;
             let located = located.ok_or(Error::NoBase { delta: object.id, base: base.id })?;
             bases.push(self.reader.open_unlisted(&self.remote, &located).await?);

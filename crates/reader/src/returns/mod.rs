@@ -152,7 +152,7 @@ impl Files<'_> {
             }
             let (is_whole, mut parts) = (visibility.roster.is_retracted(&file), Vec::new());
             snapshot.parts_backwards(&any, |it| {
-                if it.details.size > 0 && visibility.is_itself_retracted(&it) && self.is_trusted(&it) {
+                if it.details.size > 0 && visibility.is_retracted(&it) && self.is_trusted(&it) {
                     parts.push(it);
                 }
                 !is_whole || parts.is_empty()
@@ -174,7 +174,7 @@ impl Files<'_> {
         let (roster, mut files) = (&self.visibility.roster, BTreeMap::new());
         let note = |it: Object| {
             let is_within = it.key.name.starts_with(station);
-            if is_within && self.visibility.is_itself_retracted(&it) {
+            if is_within && self.visibility.is_retracted(&it) {
                 files.extend(it.file_id().map(|file| (file, it)));
             }
             Ok(is_within)

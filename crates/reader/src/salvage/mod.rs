@@ -44,7 +44,7 @@ use crate::seeds::Seeds;
 use crate::slices::{Joiner, plannable};
 use crate::tasks::at_once;
 use crate::visibility::Visibility;
-use crate::{Answer, Doubt, Doubts, Error, Flaw, Result};
+use crate::{Answer, Doubt, Doubts, Error, Result};
 
 /// Objects that share one transaction of the catalog.
 const PAGE_OBJECTS: usize = 1 << 16;
@@ -266,7 +266,6 @@ impl Salvage {
 
     fn versions(&self, name: &str) -> Result<Vec<Salvaged<'_>>> {
         let (id, mut found) = match self.find(name, Which::Latest)? {
-            Resolved::Found(file) if has_retracted_bytes(&file) => return Ok(vec![Salvaged::Hidden]),
             Resolved::Found(file) => (Some(file.value.stat().id), vec![Salvaged::File(file)]),
             Resolved::Hidden { .. } => return Ok(vec![Salvaged::Hidden]),
             Resolved::Absent => (None, Vec::new()),
@@ -475,14 +474,6 @@ impl Salvage {
         let seeds = seeds.of(batch).ok_or(Error::NotIntact(id))?;
         Opened::new(self.roster.mesh(), id, (batch, index), seeds, body)
     }
-}
-
-/// A laptop lists a name whose only version rests on a retracted object, and refuses to read it.
-fn has_retracted_bytes(file: &Answer<SalvagedFile>) -> bool {
-    let id = file.value.stat().id;
-    file.doubts
-        .iter()
-        .any(|it| matches!(it, Doubt::Flaw(_, Flaw::RestsOnRetracted { delta, .. }) if *delta == id))
 }
 
 impl Lookup for Salvage {

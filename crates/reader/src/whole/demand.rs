@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Absence, Doubt, Doubts};
-use crate::{Cause, Error, Flaw, Hint, Result};
+use crate::{Answer, Cause, Error, Flaw, Hint, Result};
 
 /// How much a doubt matters. The lightest comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -126,10 +126,10 @@ impl Flaw {
             // Only an earlier build joined files. No row is missing, and no gateway can end the doubt any more.
             Self::Joined(..) => Weight::Accepted,
             Self::Hidden { is_suspect: true }
-            | Self::RestsOnRetracted { .. }
             | Self::LapsedRetraction(_)
             | Self::LapsedRestoration(_)
             | Self::PastCutoff
+            | Self::CutVersion
             | Self::Unfinished
             | Self::LaterUnfinished(_)
             | Self::LaterNotKept
@@ -161,6 +161,15 @@ impl Demand {
         } else {
             Ok(doubts)
         }
+    }
+
+    /// For a user who names a version by its id alone. That gives the same bytes for ever, or none.
+    pub fn accept_as_cited<T>(self, answer: Answer<T>) -> Result<Answer<T>> {
+        let cut = answer.doubts.iter().find_map(|doubt| match doubt {
+            Doubt::Flaw(name, Flaw::RetractedParts) => Some(Doubt::Flaw(name.clone(), Flaw::CutVersion)),
+            _ => None,
+        });
+        cut.map_or(Ok(()), |doubt| self.accept(doubt.into()).map(drop)).map(|()| answer)
     }
 
     /// Whether any of these is more than it allows.

@@ -19,8 +19,11 @@ pub struct Retract {
     /// Bring retracted objects back, or accept those that a removed admin had retracted
     #[arg(long)]
     undo: bool,
-    /// Go on showing the later versions that were sent as changes to these. Without this, they are hidden too
+    /// Hide their later versions too, and any file that went as a change to one. Without this, those are only listed
     #[arg(long, conflicts_with_all = ["undo", "dismiss"])]
+    with_later: bool,
+    /// Does nothing, since later versions stay unless they are named
+    #[arg(long, hide = true, conflicts_with = "with_later")]
     keep_later: bool,
     /// Decide that all which this removed admin retracted, brought back or chose not to trust was a thief's doing, so that reads stop warning of it
     #[arg(long, value_name = "ADMIN", conflicts_with_all = ["objects", "undo"])]
@@ -73,23 +76,17 @@ impl Call for Retract {
             (node.admin().restore(&self.objects).await?, false)
         } else {
             let retraction = node.admin().plan_retraction(&self.objects, &mut caller.output).await?;
-            for (name, &(versions, latest)) in
-                retraction.dependents.by_name.iter().filter(|_| !self.keep_later)
-            {
+            for (name, objects) in retraction.later.iter().filter(|_| !self.with_later) {
+                let Some(latest) = objects.last() else { continue };
                 let warning = format!(
-                    "This hides {} of {name} too, which went as a change to it. Its gateway sends a watched file again. \
-                     To show the latest now, run `blindmesh retract --undo {latest}`.",
-                    count(versions, "later version")
+                    "{name} is still shown: it has {} that may repeat what is retracted, the latest being {}. \
+                     To hide all such, run this again by id with --with-later.",
+                    count(objects.len() as u64, "later save"),
+                    latest.id
                 );
                 caller.output.warn(&warning).await?;
             }
-            for (id, name) in &retraction.dependents.copies {
-                let warning = format!(
-                    "{name} has some of the same bytes, and is still shown. To hide it too, run `blindmesh retract {id}`."
-                );
-                caller.output.warn(&warning).await?;
-            }
-            (node.admin().retract(retraction, self.keep_later).await?, true)
+            (node.admin().retract(retraction, self.with_later).await?, true)
         };
         let report = change.deliver(Changed { ids, retracted }).await;
         caller.output.message(&report).await

@@ -164,7 +164,11 @@ impl Call for Read {
         let wanted =
             |file: &File| self.range.map_or(0..file.stat().size, |range| range.within(file.stat().size));
         let choose = |file: &File| ranges_to_read(&reader, file, wanted(file)).into_iter().next();
-        let (file, first) = reader.read(&target, choose).await?.tell(output);
+        let mut answer = reader.read(&target, choose).await?;
+        if self.version.is_some() && self.fingerprint.is_none() {
+            answer = self.demand.accept_as_cited(answer)?;
+        }
+        let (file, first) = answer.tell(output);
         if self.fingerprint.is_some_and(|expected| expected != hex::encode(file.stat().fingerprint)) {
             return Err(ReadError::Changed(self.target).into());
         }

@@ -103,7 +103,10 @@ async fn send_page(
 /// Opens the name as `get` does, so nothing is said that concerns only its neighbours.
 pub async fn list_one(reader: &Reader, target: &Target, output: &mut Output) -> Result<()> {
     match reader.open(target).await {
-        Ok(answer) => {
+        Ok(mut answer) => {
+            if matches!(target, Target::Version(..)) {
+                answer = reader.demand().accept_as_cited(answer)?;
+            }
             let file = answer.tell(output);
             output.message(&Line::of(file.stat().clone())).await
         }

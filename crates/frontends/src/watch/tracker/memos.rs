@@ -11,7 +11,7 @@ use crate::watch::cursors::{Cursor, NameHash, Origin};
 use crate::watch::matching::random;
 
 impl Tracker {
-    /// Forgets the memos of the files that have gone. Any file that rests on what is lost or retracted is saved again.
+    /// Forgets the memos of the files that have gone. Any file that rests on what is lost is saved again.
     pub(in crate::watch) fn tend(&mut self, memos: &Memos) {
         let cursors = &mut self.cursors;
         let present = cursors.iter().filter(|(_, cursor)| !cursor.is_gone);

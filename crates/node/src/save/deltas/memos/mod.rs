@@ -2,10 +2,9 @@
 
 mod orphans;
 
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use blindmesh_roster::Roster;
 use blindmesh_seal::{MachineId, Priority};
 use blindmesh_store::{Outbox, Outboxes};
 use parking_lot::Mutex;
@@ -49,8 +48,6 @@ pub struct Memos {
     left_queue: Notify,
     /// Those of the objects that are held. Nothing may rest on one until it is let go, since it may be replaced instead.
     held: Mutex<Vec<(Memo, Vec<u8>)>>,
-    /// The roster by which the watched files were last judged.
-    judged_by: Mutex<Weak<Roster>>,
     /// How far the outboxes had come when the last `sync` of this process ended.
     synced: Mutex<OutboxMarks>,
     /// The folder `data/`. It is held while the list of the deltas that a wait has answered for is changed.
@@ -96,7 +93,6 @@ impl Memos {
             seed: u64::from_le_bytes(std::array::from_fn(|index| seed[index])),
             room: Arc::new(Semaphore::new(ROOM_BYTES)),
             shelf: Shelf { folder: cx.folder.data_dir().join("memos"), secret: derive("blindmesh/7 memos") },
-            judged_by: Mutex::default(),
             synced: Mutex::default(),
             answering: Mutex::new(cx.folder.data_dir()),
             me: cx.signer.id(),
@@ -194,17 +190,10 @@ impl Memos {
         let its_log =
             if is_priority_fixed { Priority::at(memo.latest().position) } else { memo.subject.priority };
         let would_change_logs = its_log != subject.priority && !self.is_released(memo.latest().position);
-        let roster = self.roster.get();
-        let is_hidden = roster.is_base_retracted(self.me, memo.latest()) || self.is_undermined(memo, &roster);
         let begins_a_chain = memo.chain.len() == 1 || memo.subject.name_hash != subject.name_hash;
         let could_not_be_followed = begins_a_chain
             && self.entries().lock().iter().filter(|it| it.memo.is_stub()).count() >= MAX_STUBS;
-        !(memo.is_stub()
-            || could_not_be_followed
-            || may_be_lost
-            || is_hidden
-            || may_be_an_old_card
-            || would_change_logs)
+        !(memo.is_stub() || could_not_be_followed || may_be_lost || may_be_an_old_card || would_change_logs)
     }
 
     /// The memos of this name, and those that any of these windows fits, the newest first. It waits for any of those that
@@ -283,11 +272,10 @@ impl Memos {
     /// A delta that no `sync` has answered for leaves a stub with no name, since it may yet turn out to be an orphan.
     pub fn forget_files(&self, has_gone: impl Fn(u64, [u8; 32]) -> bool) {
         self.add_those_let_go();
-        let (synced, roster, mut stubs) = (*self.synced.lock(), self.roster.get(), Vec::new());
+        let (synced, mut stubs) = (*self.synced.lock(), Vec::new());
         self.retain(|Entry { memo, .. }| {
             let has_gone = memo.watched_file().is_some_and(|file| has_gone(file, memo.subject.name_hash));
-            let is_owed =
-                || !synced.is_released_through(memo.latest().position + 1) || self.is_orphan(memo, &roster);
+            let is_owed = || !synced.is_released_through(memo.latest().position + 1) || memo.is_bereft;
             if has_gone && memo.chain.len() > 1 && is_owed() {
                 let subject = Subject { name_hash: [0; 32], ..memo.subject };
                 stubs.push(Memo { subject, locks: Vec::new(), has_left: true, ..Memo::clone(memo) });
@@ -352,12 +340,12 @@ impl Memos {
 
     fn add(&self, mut memo: Memo, sealed: Vec<u8>) {
         let (subject, size, is_whole) = (memo.subject, memo.size, memo.chain.len() == 1);
-        let (roster, file, mut rotated) = (self.roster.get(), memo.watched_file(), Vec::new());
+        let (file, mut rotated) = (memo.watched_file(), Vec::new());
         // The file that had this name may live on under another, and is sent again if it is an orphan.
         let may_be_rotated_orphan = |old: &Memo| {
             old.chain.len() > 1
                 && old.watched_file().is_some_and(|it| Some(it) != file)
-                && (!self.is_released(old.latest().position) || self.is_orphan(old, &roster))
+                && (!self.is_released(old.latest().position) || old.is_bereft)
         };
         self.retain(|Entry { memo: old, .. }| {
             // The start of a file that is slowly written again must leave the old memo for the rest.
@@ -385,22 +373,20 @@ impl Memos {
         }
         let unwritten = Some(sealed).filter(|_| !is_worth_a_write);
         self.entries().lock().push(Entry { memo: Arc::new(memo), bytes, unwritten });
-
-        *self.judged_by.lock() = Weak::new();
         self.make_room(prospect);
     }
 
-    /// A delta that is crowded out leaves a stub, so that its file is still sent again if a base is lost or retracted.
+    /// A delta that is crowded out leaves a stub, so that its file is still sent again if a base is lost.
     fn make_room(&self, prospect: Prospect) {
         let ((most, most_bytes), mut count, mut bytes) = (prospect.room(), 0, 0);
-        let (mut crowded_deltas, mut stubs_of_puts, roster) = (Vec::new(), 0, self.roster.get());
+        let (mut crowded_deltas, mut stubs_of_puts) = (Vec::new(), 0);
         self.retain(|entry| {
             let memo = &entry.memo;
             if memo.is_stub() {
                 // `MAX_STUBS` bounds the others.
                 let is_spare = memo.watched_file().is_none()
                     && self.is_released(memo.latest().position)
-                    && !self.is_orphan(memo, &roster);
+                    && !memo.is_bereft;
                 stubs_of_puts += usize::from(is_spare);
                 return !is_spare || stubs_of_puts <= MAX_STUBS_OF_PUTS;
             }

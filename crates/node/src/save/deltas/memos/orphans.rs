@@ -1,10 +1,9 @@
-//! An *orphan* is a delta that cannot be read by name, since something that it rests on is lost or retracted.
+//! An *orphan* is a delta that cannot be read by name, since something that it rests on is lost.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use blindmesh_roster::Roster;
-use blindmesh_seal::{Base, ObjectId};
+use blindmesh_seal::ObjectId;
 use blindmesh_store::{FsDisk, files};
 
 use super::{Entry, Memo, Memos};
@@ -33,22 +32,13 @@ impl Memos {
     /// since a `sync` must tell of it if it has gone for good. It may wait for the disk.
     pub fn take_orphaned_files(&self, is_missing: impl Fn(u64) -> bool) -> Vec<u64> {
         self.add_those_let_go();
-        let (roster, mut files) = (self.roster.get(), Vec::new());
-        let before = std::mem::replace(&mut *self.judged_by.lock(), Arc::downgrade(&roster));
-        if before.ptr_eq(&Arc::downgrade(&roster)) && self.gone().is_empty() {
-            return files;
-        }
+        let mut files = Vec::new();
         self.note_the_bereft();
-        let mut is_any_left = false;
         self.retain(|Entry { memo, .. }| {
-            let mut file = memo.watched_file().filter(|_| self.is_orphan(memo, &roster));
-            is_any_left |= file.take_if(|file| is_missing(*file)).is_some();
+            let file = memo.watched_file().filter(|&file| memo.is_bereft && !is_missing(file));
             files.extend(file);
             file.is_none()
         });
-        if is_any_left {
-            *self.judged_by.lock() = std::sync::Weak::new();
-        }
         files
     }
 
@@ -61,8 +51,7 @@ impl Memos {
 
     fn answer_for_deltas(&self, confirmed: &Confirmed, asker: Asker) -> Vec<ObjectId> {
         let data = self.answering.lock();
-        let (marks, roster, disk) =
-            (OutboxMarks::of_all(&self.outboxes), self.roster.get(), FsDisk::new(&*data));
+        let (marks, disk) = (OutboxMarks::of_all(&self.outboxes), FsDisk::new(&*data));
         self.add_those_let_go();
         self.note_the_bereft();
         let is_sent = |memo: &Memo| marks.is_released_through(memo.latest().position + 1);
@@ -74,7 +63,7 @@ impl Memos {
         let before: Vec<u64> = saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default();
         let (mut orphans, mut answered) = (Vec::new(), Vec::new());
         for delta in deltas.iter().map(|memo| memo.latest()) {
-            let was_answered = before.contains(&delta.position) || roster.is_base_retracted(self.me, delta);
+            let was_answered = before.contains(&delta.position);
             let lack = confirmed.lack_of(delta.position..delta.position + 1);
             let is_orphan = lack == Some(Lack::Orphaned);
             orphans.extend((is_orphan && !was_answered).then_some(delta.id));
@@ -88,53 +77,9 @@ impl Memos {
         if asker == Asker::Sync {
             *self.synced.lock() = marks;
         }
-        let is_spent = |memo: &Memo| memo.has_left || memo.is_stub() && self.is_orphan(memo, &roster);
+        let is_spent = |memo: &Memo| memo.has_left || memo.is_bereft;
         self.retain(|Entry { memo, .. }| !(is_spent(memo) && answered.contains(&memo.latest().position)));
         orphans
-    }
-
-    /// The positions of the deltas that rest on what is retracted, as far as the memos go back.
-    pub(crate) fn undermined(&self) -> Vec<u64> {
-        let roster = self.roster.get();
-        let deltas = self.undermined_in(&roster).into_iter();
-        deltas.filter(|it| !roster.is_base_retracted(self.me, it)).map(|it| it.position).collect()
-    }
-
-    fn undermined_in(&self, roster: &Roster) -> Vec<Base> {
-        if roster.retracted().next().is_none() {
-            return Vec::new();
-        }
-        let mut chains = Vec::from_iter(self.held.lock().iter().map(|(memo, _)| memo.chain.clone()));
-        chains.extend(self.entries().lock().iter().map(|it| it.memo.chain.clone()));
-        chains.retain(|chain| chain.iter().any(|it| roster.is_base_retracted(self.me, &it.base)));
-        let mut undermined = Vec::new();
-        for (chain, at) in chains.iter().flat_map(|chain| (1..chain.len()).map(move |at| (chain, at))) {
-            let (delta, bases) = (chain[at].base, chain[..at].iter().rev().map(|it| &it.base));
-            undermined.extend(roster.retracted_base(delta.id, self.me, bases).map(|_| delta));
-        }
-        undermined
-    }
-
-    /// Leaves out of these the deltas that rest on what is retracted, as far as the memos go back.
-    pub async fn without_undermined(self: &Arc<Self>, mut ids: Vec<ObjectId>) -> Vec<ObjectId> {
-        let (memos, roster) = (self.clone(), self.roster.get());
-        if roster.retracted().next().is_none() {
-            return ids;
-        }
-        let undermined = blocking(move || memos.undermined_in(&roster)).await;
-        ids.retain(|&id| undermined.iter().all(|it| it.id != id));
-        ids
-    }
-
-    /// One that is retracted itself is meant to be hidden.
-    pub(super) fn is_orphan(&self, memo: &Memo, roster: &Roster) -> bool {
-        (memo.is_bereft || self.is_undermined(memo, roster))
-            && !roster.is_base_retracted(self.me, memo.latest())
-    }
-
-    pub(super) fn is_undermined(&self, memo: &Memo, roster: &Roster) -> bool {
-        let bases = memo.chain.iter().rev().skip(1).map(|it| &it.base);
-        roster.retracted_base(memo.latest().id, self.me, bases).is_some()
     }
 
     /// Writes down what is [`gone`](Self::gone), since the next process may save before it meets an archive.
