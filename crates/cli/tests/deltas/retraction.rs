@@ -43,7 +43,8 @@ fn later_versions_are_listed_and_stay_until_they_are_named() -> Result {
 
 #[test]
 fn a_copy_that_went_as_a_change_is_listed_and_stays() -> Result {
-    let (site, [file, changed, _]) = (Site::new()?, three_versions());
+    let (site, file) = (Site::new()?, noise_bytes(0, 300_000));
+    let changed = with_insertion(&file, 290_000);
     site.deliver("wrong.db", &file)?;
     let copy = site.deliver("right.db", &changed)?;
     assert!(site.cost_of(&copy)? < CHANGE_BYTES);
