@@ -125,7 +125,8 @@ fn a_retracted_part_is_cut_out_with_a_warning_and_a_copy_follows_whichever_it_is
     assert_reads(&fleet, Some("1\n2\n3\n"), None)?;
 
     admin(&fleet, &["retract", &ids[1]])?;
-    let by_version = run(&fleet, &["get", NAME, "--version", &ids[2]])?;
+    assert_eq!(run(&fleet, &["get", NAME, "--version", &ids[2]])?.status.code(), Some(3));
+    let by_version = run(&fleet, &["get", NAME, "--version", &ids[2], "--stale"])?;
     assert!(String::from_utf8_lossy(&by_version.stderr).contains("retracted parts"), "{by_version:?}");
     let by_id = run(&fleet, &["get", &ids[2]])?;
     assert!(String::from_utf8_lossy(&by_id.stderr).contains("only one part"), "{by_id:?}");
