@@ -921,7 +921,7 @@ print(db.execute('select * from r').fetchall())";
     ];
     // The one warning is of that build's versions of the database.
     let said = station.warnings_once_it_lists(&files)?;
-    assert!(said.lines().count() == 1 && said.contains("guessed"), "{said}");
+    assert!(said.lines().count() == 1 && said.contains("they were overwritten"), "{said}");
     assert!(files.iter().all(|(name, _)| said.contains(name) == (*name == "station.db")), "{said}");
     Ok(())
 }
