@@ -6,6 +6,7 @@ Right: the read warns. With --control the row is ended.
 # Play: 20 s, steady
 
 from _known import *
+
 mesh = Mesh()
 mesh.gauge.watch(mesh.logger, "--watch-finished-after", "2s")
 row = lambda n: f"2026-06-01 00:{n:02}:00,{n},9.50,{950 + n % 2 * 100 + n}\n".encode()

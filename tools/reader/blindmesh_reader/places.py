@@ -298,7 +298,9 @@ class Places:
         lineage = end.label.warrant.key if _warrant(end) in ("guessed", "sure") else None
         if after.label.warrant.key not in (end.label.part.file, lineage):
             return None
-        return "guess" if kind == "guessed" or after.end() % 512 else "proof" if self._is.is_on_disk_of(end, after) else None
+        if kind == "guessed" or after.end() % 512:
+            return "guess"
+        return "proof" if self._is.is_on_disk_of(end, after) else None
 
     def _is_anothers_copy(self, first: Part, end: Part) -> bool:
         """Whether this file begins with the one whose name it took, which `end`'s disk had beside its own."""

@@ -167,7 +167,7 @@ fn a_file_that_is_saved_again_reads_as_before_until_it_has_caught_up() -> Result
     let listing = run(&fleet, &["ls", "--names", "--json"])?;
     let [listed, said] = [listing.stdout, listing.stderr].map(|it| String::from_utf8_lossy(&it).into_owned());
     assert!(
-        listed.lines().count() == 1 && said.lines().count() == 1 && said.contains("guessed"),
+        listed.lines().count() == 1 && said.lines().count() == 1 && said.contains("they were overwritten"),
         "{listed}{said}"
     );
     Ok(())
