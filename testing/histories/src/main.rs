@@ -68,6 +68,9 @@ struct Args {
     /// Cursors rest beyond this many, and a scan takes up half as many files, as in a very large folder
     #[arg(long, value_name = "COUNT")]
     many_cursors: Option<usize>,
+    /// Most pieces wait in the spool, as large ones do, and the packer falls behind
+    #[arg(long)]
+    spool: bool,
     /// The watcher always deletes, and the logger pauses often
     #[arg(long)]
     deleting: bool,
@@ -107,7 +110,7 @@ fn main() -> ExitCode {
             record.awaits_confirmation = args.once_confirmed;
             (record.many_cursors, record.is_deleting) = (args.many_cursors, args.deleting);
             (record.has_real_loggers, record.goes_past_doubles) = (args.rows, args.past_doubles);
-            record.is_read_lazily = args.lazy;
+            (record.is_read_lazily, record.spools) = (args.lazy, args.spool);
             let play = if args.arrivals {
                 Arrivals::play
             } else if args.rows {

@@ -73,7 +73,9 @@ impl Station {
     /// The loggers may write in the middle of it, or a kill end it.
     fn look(&mut self, after: Duration) {
         self.gateway.now += after;
+        self.gateway.is_packer_behind = true;
         self.gateway.watch(self.record.one_in(4), &mut self.record);
+        self.gateway.is_packer_behind = false;
         if self.gateway.process.is_none() {
             self.note_crash();
             self.note_stop();
@@ -149,7 +151,9 @@ impl Station {
     fn harm(&mut self) -> Result<()> {
         let fault = self.record.pick(&["a kill", "a kill", "a power cut"]);
         self.record.tell(format_args!("{fault}"));
-        self.gateway.process = None;
+        if self.gateway.process.take().is_some_and(|it| it.is_packing()) {
+            self.note_crash();
+        }
         if fault == "a power cut" {
             self.note_crash();
             self.gateway.disk.crash(self.record.dice.u64(..));

@@ -34,6 +34,12 @@ fn all_that_is_listed_has_each_of_the_loggers_rows_once() {
 }
 
 #[test]
+fn so_it_has_while_pieces_wait_in_the_spool() {
+    let played = play_with(&["--rows", "--spool"], 300, "");
+    assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+}
+
+#[test]
 fn no_row_that_has_arrived_is_hidden_in_any_order_of_arrival() {
     for (flags, seeds) in [(&["--arrivals"][..], 60), (&["--arrivals", "--lazy"], 6)] {
         let played = play_with(flags, seeds, "");

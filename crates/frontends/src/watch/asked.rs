@@ -58,7 +58,7 @@ impl Asked {
             return looks.prolong(self.taken);
         }
         // Files that are left for the next round are newer than any request for which all had been seen.
-        let is_all_seen = !tracker.has_more_to_save();
+        let is_all_seen = !tracker.has_more_to_take_up();
         if let Some(swept) = self.sweeping.take_if(|_| is_all_seen || tracker.has_swept()) {
             self.seen = if is_all_seen { self.taken } else { swept };
             self.waiting.push((self.seen, Instant::now()));
@@ -83,5 +83,5 @@ fn is_over(left: &Left, seen_at: Instant, round_began: Instant) -> bool {
     let may_settle = left.may_settle && waited < SETTLING;
     // A round takes only so many snapshots, and only one step of a file that was both moved and changed.
     let is_under_way = left.changing > 0 && left.stillest_saved.is_some_and(|still_for| still_for >= waited);
-    !may_settle && !is_under_way && left.put_off_since.is_none_or(|since| since > seen_at)
+    !may_settle && !is_under_way && left.unpacked_since.is_none_or(|since| since > seen_at)
 }

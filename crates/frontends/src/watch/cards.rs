@@ -47,6 +47,10 @@ struct State {
     /// When the call began that is under way.
     busy_since: Option<Instant>,
     patience: Duration,
+    /// How many have not ended. The packer may make one beside the look's.
+    calls: usize,
+    /// Whether one of those has been given up.
+    is_late: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -145,7 +149,15 @@ impl Card {
         thread::Builder::new()
             .name("card".into())
             .spawn(move || queue.into_iter().for_each(|call| call()))?;
-        Ok(Self { calls, state: Arc::new(Mutex::new(State { busy_since: None, patience: LEAST_PATIENCE })) })
+        Ok(Self {
+            calls,
+            state: Arc::new(Mutex::new(State {
+                busy_since: None,
+                patience: LEAST_PATIENCE,
+                calls: 0,
+                is_late: false,
+            })),
+        })
     }
 
     pub fn run<T: Send + 'static>(
@@ -154,20 +166,26 @@ impl Card {
     ) -> io::Result<T> {
         let patience = {
             let mut state = self.state.lock();
-            if state.busy_since.is_some() {
+            if state.is_late {
                 return Err(io::Error::other(Silence));
             }
-            state.busy_since = Some(Instant::now());
+            state.calls += 1;
+            state.busy_since.get_or_insert_with(Instant::now);
             state.patience
         };
         let ((answer, answered), state) = (mpsc::channel(), self.state.clone());
         self.leave_to(move || {
             let outcome = work();
-            state.lock().busy_since = None;
+            let mut state = state.lock();
+            state.calls -= 1;
+            state.is_late &= state.calls > 0;
+            state.busy_since = (state.calls > 0).then(Instant::now);
+            drop(state);
             let _ = answer.send(outcome);
         });
         answered.recv_timeout(patience).unwrap_or_else(|_| {
-            self.state.lock().patience = (patience * 2).min(MOST_PATIENCE);
+            let mut state = self.state.lock();
+            (state.patience, state.is_late) = ((patience * 2).min(MOST_PATIENCE), state.calls > 0);
             Err(io::Error::other(Silence))
         })
     }

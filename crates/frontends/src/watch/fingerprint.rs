@@ -1,12 +1,11 @@
 //! Recognising a file by how it begins, without reading a year of it again at every append.
 
 use std::io::{self, Read};
-use std::path::Path;
 
 use blindmesh_seal::{leaving_no_plaintext, saturating_usize};
 use minicbor::{Decode, Encode};
 
-use super::source::{Copy, Source};
+use super::source::Source;
 
 const BLOCK_BYTES: u64 = 64 << 10;
 
@@ -71,19 +70,6 @@ impl Fingerprint {
             }
         }
         Ok(Some(walk.reached))
-    }
-
-    /// A private copy of as much of a file as a walk from here reads, if the file still leads `to` there.
-    pub fn copy_on(&self, to: Self, file: &Source, scratch: &Path) -> io::Result<Option<Source>> {
-        let (mut walk, mut copy) = (Walk::new(*self, to.len), Copy::begin(scratch)?);
-        while !walk.is_done() {
-            let block = file.read(walk.offset, walk.next_size())?;
-            copy.add(block.clone())?;
-            if walk.take_in(block).is_none() {
-                return Ok(None);
-            }
-        }
-        Ok((walk.reached == to).then(|| copy.finish_at(self.anchor())))
     }
 
     /// That of the first `len` bytes of a stream, if it has so many.

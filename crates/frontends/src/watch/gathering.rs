@@ -71,10 +71,15 @@ impl Cursor {
         let so_far = self.held_among(held).unwrap_or(first);
         self.held =
             held.contains(&position).then_some(Held { parts: so_far.parts + 1, written_ns, ..so_far });
-        self.mark = piece.after;
         self.note_unsent(position);
+        self.move_past(piece);
+    }
+
+    /// Has its next piece go on from this one.
+    pub fn move_past(&mut self, piece: &Piece) {
+        self.mark = piece.after;
         self.origin = if piece.from.len == 0 { Origin::Marked } else { self.origin };
-        self.is_announced = self.name == Some(name);
+        self.is_announced = self.name == Some(hash_name(&piece.name));
         self.is_arriving &= !self.is_announced;
         self.forerunner = None;
         self.saved = piece.to;

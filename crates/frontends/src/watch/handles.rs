@@ -41,17 +41,12 @@ impl Handles {
     }
 
     /// Opens the files that a look has found, as far as there is room.
-    pub fn keep_open(
-        &mut self,
-        folder: &Folder,
-        found: &BTreeMap<String, Found>,
-        is_put_off: impl Fn(u64) -> bool,
-    ) {
+    pub fn keep_open(&mut self, folder: &Folder, found: &BTreeMap<String, Found>) {
         let mut latest_first =
             Vec::from_iter(found.iter().filter_map(|(name, it)| Some((name, it.number?, it))));
         latest_first.sort_by_key(|(.., it)| std::cmp::Reverse(it.stamp.changed()));
         for (name, number, found) in latest_first {
-            let is_idle = found.departed.is_none() && found.still_for() >= ON_A_CARD && !is_put_off(number);
+            let is_idle = found.departed.is_none() && found.still_for() >= ON_A_CARD;
             if is_idle && folder.may_be_unmounted(name) {
                 self.close(number);
             } else {

@@ -12,7 +12,6 @@ const MAX_KEPT: usize = 16;
 pub struct Missed(VecDeque<(String, &'static str, Instant)>);
 
 impl Missed {
-    pub const LAST_ROW: &str = "it was begun again while its last line had no ending. That may have been half a row, so it is not saved";
     pub const ROWS: &str = "it was begun again before its last rows could be packed. They are not saved, unless it was copied first";
 
     pub fn note(&mut self, name: &str, what: &'static str, now: Instant) {

@@ -31,6 +31,7 @@ mod matching;
 mod missed;
 mod outlet;
 mod overtaking;
+mod packer;
 mod piece;
 mod policy;
 mod presence;
@@ -40,6 +41,7 @@ mod roots;
 mod round;
 mod sides;
 mod source;
+mod spool;
 mod succession;
 mod tables;
 #[cfg(test)]
@@ -53,7 +55,7 @@ mod upgrade;
 #[doc(hidden)]
 pub mod model {
     pub use super::piece::Piece;
-    pub use super::round::{Outlet, gather, round};
+    pub use super::round::{Outlet, Packed, gather, note_packed, round};
     pub use super::tracker::{Surroundings, Tracker};
     pub use super::trouble::Trouble;
 }
@@ -75,9 +77,10 @@ use tokio::time::{sleep, timeout};
 use self::asked::Asked;
 pub use self::claimed::{NameIsWatched, WatchedNames};
 use self::outlet::NodeOutlet;
+use self::packer::Packer;
 pub use self::policy::Policy;
 use self::pulse::Pulse;
-use self::round::{gather, round};
+use self::round::{gather, note_packed, round};
 use self::tracker::{CURSORS, Surroundings, Tracker};
 use self::trouble::Trouble;
 pub use self::unpacking::Compression;
@@ -240,7 +243,7 @@ pub fn stand_in(node: &Node) {
         node.spawn(async move {
             gatherer.wanted().await;
             blocking(move || {
-                finish(&outlet, gather(&NodeOutlet::new(outlet.clone(), Arc::default()), &mut tracker))
+                finish(&outlet, gather(&NodeOutlet::new(outlet.clone(), Arc::default(), None), &mut tracker))
             })
             .await;
         });
@@ -284,16 +287,24 @@ fn own_folders(node: &Node) -> Vec<PathBuf> {
     vec![node.folder().identity_dir(), node.folder().data_dir()]
 }
 
-/// What the node can ask of the watcher between its rounds.
+/// What the node and the packer can ask of the watcher between its rounds.
 enum Request {
     Gather,
     Look,
+    NotePacked,
 }
 
 /// The watcher keeps a thread, and sleeps on it. So a scan that finds nothing wakes a gateway only once.
 async fn watch(node: Node, tracker: Tracker) {
     let Ok(saver) = node.saver() else { return };
     let (looks, gatherer, (ask, requests)) = (saver.looks(), node.gatherer(), mpsc::channel());
+    let packer = loop {
+        match Packer::start(node.clone(), ask.clone()) {
+            Ok(packer) => break packer,
+            Err(error) => _ = node.alerts().track(Fault::WatchUnsaved, Err::<(), _>(error)),
+        }
+        sleep(LEAST_RETRY_PAUSE).await;
+    };
     let pass_on_requests = async {
         let mut passed_on = 0;
         loop {
@@ -310,9 +321,9 @@ async fn watch(node: Node, tracker: Tracker) {
         }
     };
     let (handle, options, proof_wanted) = (node.clone(), tracker.options().clone(), Arc::new(Notify::new()));
-    let outlet = NodeOutlet::new(node.clone(), proof_wanted.clone());
+    let outlet = NodeOutlet::new(node.clone(), proof_wanted.clone(), Some(packer));
     tokio::join!(
-        blocking(move || make_rounds(&handle, outlet, tracker, &requests)),
+        blocking(move || make_rounds(&handle, &outlet, tracker, &requests)),
         confirm_when_wanted(&node, &proof_wanted),
         pass_on_requests,
         fail_looks_if_hung(looks, &options.folders),
@@ -363,17 +374,16 @@ async fn raise_if_hung(node: Node, Options { folders, interval, .. }: Options) {
 }
 
 /// Makes a round at every interval, and gathers or looks whenever it is asked to, until the node shuts down.
-fn make_rounds(node: &Node, mut outlet: NodeOutlet, mut tracker: Tracker, requests: &Receiver<Request>) {
+fn make_rounds(node: &Node, outlet: &NodeOutlet, mut tracker: Tracker, requests: &Receiver<Request>) {
     let Ok(saver) = node.saver() else { return };
     let (looks, mut asked, mut last_outcome) = (saver.looks(), Asked::default(), None);
     let own_timing = tracker.options().timing();
     loop {
         tracker.set_timing(node.watch_timing(own_timing));
-        outlet.set_interval(tracker.options().interval);
         asked.take_up(looks, &mut tracker);
         let began = Instant::now();
         // A row that is saved and not yet in its cursor would keep all held rows from being gathered.
-        if !finish(node, node.unbroken(round(&outlet, &mut tracker))) {
+        if !finish(node, node.unbroken(round(outlet, &mut tracker))) {
             return;
         }
         let trouble = std::mem::take(tracker.trouble());
@@ -386,11 +396,15 @@ fn make_rounds(node: &Node, mut outlet: NodeOutlet, mut tracker: Tracker, reques
         }
         asked.answer(looks, &tracker, &trouble, began);
         last_outcome = Some((trouble, marks));
-        let (ended_at, own_pause) = (Instant::now(), tracker.pause());
+        let ended_at = Instant::now();
         loop {
+            let own_pause = tracker.pause();
             let pause = if asked.wants_a_round(looks) { own_pause.min(LEAST_PAUSE) } else { own_pause };
             match requests.recv_timeout(pause.saturating_sub(ended_at.elapsed())) {
-                Ok(Request::Gather) => _ = finish(node, gather(&outlet, &mut tracker)),
+                Ok(Request::Gather) => _ = finish(node, gather(outlet, &mut tracker)),
+                // A busy packer must not put the next look off, which notes the same.
+                Ok(Request::NotePacked) if ended_at.elapsed() >= pause => {}
+                Ok(Request::NotePacked) => _ = finish(node, node.unbroken(note_packed(outlet, &mut tracker))),
                 Ok(Request::Look) => {}
                 Err(RecvTimeoutError::Timeout) => break,
                 Err(RecvTimeoutError::Disconnected) => return,

@@ -13,6 +13,7 @@ use super::cursors::{Earlier, Origin};
 use super::files;
 use super::fingerprint::{DigestKey, Fingerprint, Walk};
 use super::source::{Scrap, Source};
+use super::spool::Spooled;
 
 /// The most of a file of rows that one part takes.
 pub const MAX_PART_BYTES: u64 = 16 << 20;
@@ -39,10 +40,6 @@ pub struct Piece {
     pub(super) is_of_a_stream: bool,
     /// Whether its size was taken from the allowance.
     pub(super) is_on_allowance: bool,
-    /// Whether the next scan could find it again at little cost.
-    pub(super) may_be_put_off: bool,
-    /// Whether a turn has ended in the midst of packing it.
-    pub(super) is_begun: bool,
     /// Since when its file has had something to save.
     pub(super) waiting_since: Option<Instant>,
     /// Once it is saved: how much of it is copied from an earlier object.
@@ -61,6 +58,7 @@ pub enum Bytes {
     In(Source),
     /// A private copy of just the piece.
     Only(Scrap),
+    Spooled(Spooled),
 }
 
 /// Reads a piece a block at a time, and only if its bytes are still the ones that the scan saw.
@@ -76,7 +74,7 @@ impl Bytes {
         match self {
             Self::At(place) => Source::open(place),
             Self::In(source) => Ok(source.clone()),
-            Self::Only(_) => Err(io::ErrorKind::NotFound.into()),
+            Self::Only(_) | Self::Spooled(_) => Err(io::ErrorKind::NotFound.into()),
         }
     }
 }
@@ -85,6 +83,16 @@ impl Piece {
     /// How many bytes it has.
     pub fn size(&self) -> u64 {
         self.to.len - self.from.len
+    }
+
+    /// Whether only the logger's own file has its bytes.
+    pub(super) fn is_read_in_place(&self) -> bool {
+        self.size() > 0
+            && match &self.bytes {
+                Bytes::At(_) => true,
+                Bytes::In(source) => !source.is_private(),
+                Bytes::Only(_) | Bytes::Spooled(_) => false,
+            }
     }
 
     /// What to say of its object.
@@ -148,6 +156,11 @@ impl PieceReader {
         if let Bytes::Only(copy) = &self.bytes {
             self.walk = None;
             return copy.read().map(Some);
+        }
+        if let Bytes::Spooled(rest) = &mut self.bytes {
+            let block = rest.next_block();
+            self.walk.take_if(|_| rest.is_empty());
+            return block;
         }
         let Some(walk) = &mut self.walk else { return Ok(None) };
         let file = self.bytes.open()?;

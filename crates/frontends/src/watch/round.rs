@@ -48,14 +48,25 @@ pub trait Outlet {
     }
     /// Has the archives asked to confirm what they have. It does not wait.
     fn ask_to_confirm(&self) {}
-    /// The pieces that the last [`save`](Self::save) had no time for.
-    fn take_put_off(&self) -> Vec<Piece> {
-        Vec::new()
-    }
+    /// Has these pieces saved in any order, after the rows that are held by then. It does not wait.
+    fn pack(&self, pieces: Vec<Piece>);
+    /// Those that have come to an end since this was last asked.
+    fn take_packed(&self) -> impl Future<Output = Vec<(Piece, Packed)>>;
+}
+
+/// What has become of a piece that was left to be packed.
+pub enum Packed {
+    /// It is durable, at this position.
+    At(u64),
+    /// It could not be saved, and may be tried again.
+    Failed(String),
+    /// Its bytes have changed or gone, or reading them gave this error.
+    Unreadable(Option<String>),
 }
 
 /// Saves what is new. The tracker then has whatever trouble there was.
 pub async fn round(outlet: &impl Outlet, tracker: &mut Tracker) {
+    note_packed(outlet, tracker).await;
     if tracker.needs_proof() {
         tracker.note_confirmed(outlet.confirmed());
     }
@@ -65,10 +76,18 @@ pub async fn round(outlet: &impl Outlet, tracker: &mut Tracker) {
     }
     let (now, marks) = (outlet.now(), outlet.marks());
     let pieces = outlet.step(|| tracker.scan(now, marks)).await;
+    let (pieces, later) = tracker.sort_out(pieces);
+    if !later.is_empty() {
+        let later = outlet.step(|| tracker.spool(later)).await;
+        if tracker.has_held_rows_before(&later, &outlet.marks().held()) {
+            replace_held(outlet, tracker).await;
+        }
+        tracker.enqueue(later, now);
+    }
     let saved = if pieces.is_empty() { Vec::new() } else { save(outlet, tracker, pieces).await };
     let held = outlet.marks().held();
     outlet.step(|| tracker.settle(&saved, held)).await;
-    tracker.note_put_off(outlet.take_put_off(), now);
+    outlet.pack(tracker.take_for_the_packer(true));
     // These keep their files open, and an open file is not deleted.
     drop(saved);
     if tracker.is_deletion_due() {
@@ -79,6 +98,15 @@ pub async fn round(outlet: &impl Outlet, tracker: &mut Tracker) {
         outlet.ask_to_confirm();
     }
     tend(outlet, tracker).await;
+}
+
+/// Moves the cursors of the pieces that have been packed, and lets those follow that waited for them.
+pub async fn note_packed(outlet: &impl Outlet, tracker: &mut Tracker) {
+    let (packed, now) = (outlet.take_packed().await, outlet.now());
+    if !packed.is_empty() {
+        outlet.step(|| tracker.note_packed(packed, now)).await;
+        outlet.pack(tracker.take_for_the_packer(false));
+    }
 }
 
 async fn tend(outlet: &impl Outlet, tracker: &mut Tracker) {

@@ -22,8 +22,6 @@ struct Open {
     card: Option<Card>,
     /// That of a private copy.
     key: Option<[u8; 32]>,
-    /// Where in its file a private copy begins. It has nothing before that.
-    start: u64,
 }
 
 /// A private copy as it is written. It has no name, and its key is only in memory, so the gateway's disk opens nothing.
@@ -59,7 +57,7 @@ impl Source {
     }
 
     pub fn of(file: File, card: Option<Card>) -> Self {
-        Self(Arc::new(Open { file: Some(Arc::new(file)), card, key: None, start: 0 }))
+        Self(Arc::new(Open { file: Some(Arc::new(file)), card, key: None }))
     }
 
     /// Makes a call on the file, in the way that its card needs.
@@ -74,6 +72,14 @@ impl Source {
         };
         pulse::note_answer();
         outcome
+    }
+
+    pub fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    pub fn is_private(&self) -> bool {
+        self.0.key.is_some()
     }
 
     pub fn card(&self) -> Option<Card> {
@@ -91,7 +97,6 @@ impl Source {
 
     /// There are fewer only if the file ends.
     pub fn read(&self, offset: u64, len: u64) -> io::Result<Vec<u8>> {
-        let Some(offset) = offset.checked_sub(self.0.start) else { return Ok(Vec::new()) };
         let mut bytes = self.with(move |file| {
             let (mut bytes, mut filled) = (vec![0; saturating_usize(len)], 0);
             while filled < bytes.len() {
@@ -114,7 +119,7 @@ impl Source {
     /// Adds to a private copy that ends at this offset, and returns its new end. No offset is ever written twice.
     pub fn add_at(&self, offset: u64, mut bytes: Vec<u8>) -> io::Result<u64> {
         let (end, own) = (offset + bytes.len() as u64, self.stat()?.len);
-        let key = self.0.key.as_ref().filter(|_| self.0.start + own == offset);
+        let key = self.0.key.as_ref().filter(|_| own == offset);
         apply_key(key.ok_or(io::ErrorKind::InvalidInput)?, own, &mut bytes)?;
         self.with(move |file| file.write_all_at(&bytes, own)).map(|()| end)
     }
@@ -144,12 +149,7 @@ impl Copy {
     }
 
     pub fn finish(self) -> Source {
-        self.finish_at(0)
-    }
-
-    /// As the bytes of a file from this offset on.
-    pub fn finish_at(self, start: u64) -> Source {
-        Source(Arc::new(Open { file: Some(Arc::new(self.file)), card: None, key: Some(self.key), start }))
+        Source(Arc::new(Open { file: Some(Arc::new(self.file)), card: None, key: Some(self.key) }))
     }
 }
 

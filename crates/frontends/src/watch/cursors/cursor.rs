@@ -163,6 +163,22 @@ pub struct Cursor {
     /// When a look first found its file as it was last written. `None` if that was before this process began.
     #[cbor(skip)]
     pub seen_at: Option<Instant>,
+    /// How far it had come before the pieces that wait to be packed, if there are any. The disk has only that.
+    #[cbor(skip)]
+    pub durable: Option<Box<Progress>>,
+}
+
+/// All of a cursor that a piece changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    saved: Fingerprint,
+    mark: Mark,
+    origin: Origin,
+    forerunner: Option<Forerunner>,
+    is_announced: bool,
+    pub is_arriving: bool,
+    /// Whether it has overwritten a file that waits too, and that did not overwrite the one before.
+    pub follows_an_unsaved_file: bool,
 }
 
 /// How the start of a file was saved.
@@ -253,6 +269,26 @@ pub struct Unended {
 
 fn is_false(flag: &bool) -> bool {
     !flag
+}
+
+impl Progress {
+    pub fn of(cursor: &Cursor) -> Self {
+        let &Cursor { saved, mark, origin, forerunner, is_announced, is_arriving, .. } = cursor;
+        Self { saved, mark, origin, forerunner, is_announced, is_arriving, follows_an_unsaved_file: false }
+    }
+
+    /// The same, with whatever a `later` one had still to tell readers.
+    pub fn and_then(self, later: Self) -> Self {
+        let is_lost = later.origin == Origin::Lost;
+        Self {
+            origin: if is_lost { Origin::Lost } else { self.origin },
+            mark: if is_lost { later.mark } else { self.mark },
+            is_announced: self.is_announced && later.is_announced,
+            is_arriving: self.is_arriving || later.is_arriving,
+            follows_an_unsaved_file: self.follows_an_unsaved_file || later.follows_an_unsaved_file,
+            ..self
+        }
+    }
 }
 
 impl Merge {
@@ -359,6 +395,7 @@ impl Cursor {
             last_part_from: None,
             was_put_aside: false,
             seen_at: None,
+            durable: None,
         }
     }
 
@@ -379,14 +416,35 @@ impl Cursor {
         is_possible.then_some(self)
     }
 
+    /// As it would be if the pieces that wait had only been offered.
+    pub fn as_far_as_durable(&self) -> Self {
+        let Some(durable) = &self.durable else { return self.clone() };
+        let Progress { saved, mark, origin, forerunner, is_announced, is_arriving, follows_an_unsaved_file } =
+            durable.and_then(Progress::of(self));
+        let is_ahead = self.saved.len > saved.len;
+        Self {
+            saved,
+            mark,
+            origin,
+            forerunner,
+            is_announced,
+            is_arriving,
+            displaces: if follows_an_unsaved_file { Some(Displaces::Unknown) } else { self.displaces },
+            offered: self.offered.or(is_ahead.then(|| Offered::of(self.saved))),
+            durable: None,
+            ..self.clone()
+        }
+    }
+
     /// Once its file has gone, the disk keeps nothing against which a thief could check a guess at a few bytes.
     pub(super) fn for_the_disk(&self) -> Self {
-        if !self.is_gone {
-            return self.clone();
+        let it = self.as_far_as_durable();
+        if !it.is_gone {
+            return it;
         }
-        let saved = if self.saved.len < LONG_BYTES { Fingerprint::blank(self.saved.len) } else { self.saved };
+        let saved = if it.saved.len < LONG_BYTES { Fingerprint::blank(it.saved.len) } else { it.saved };
         let (held, landmarks, tables, contents, offered, unended) = Default::default();
-        Self { saved, held, landmarks, tables, contents, offered, unended, ..self.clone() }
+        Self { saved, held, landmarks, tables, contents, offered, unended, ..it }
     }
 
     /// The same, without the hint that is cheapest to lose. A last line then waits afresh, or the landmarks are hashed again,

@@ -45,6 +45,8 @@ pub struct Rest {
     /// The end of its file's inode number.
     pub inode: u32,
     stamp_digest: u16,
+    /// The end of the length of what is saved.
+    len: u32,
     /// `None` if its file is to be looked at as soon as may be.
     pub stillness: Option<Stillness>,
     /// If its file has gone: when that last changed, in seconds.
@@ -53,6 +55,11 @@ pub struct Rest {
 
 pub fn key_of(name: NameHash) -> Key {
     u64::from_le_bytes(std::array::from_fn(|index| name[index]))
+}
+
+#[expect(clippy::cast_possible_truncation, reason = "it is only a hint")]
+fn short_len(cursor: &Cursor) -> u32 {
+    cursor.saved.len as u32
 }
 
 impl Rest {
@@ -66,6 +73,7 @@ impl Rest {
             unsent_until: cursor.unsent_end().and_then(NonZero::new),
             inode: cursor.stamp.short_inode(),
             stamp_digest: cursor.stamp.short_digest(),
+            len: short_len(cursor),
             stillness,
             gone: cursor.is_gone.then(|| changed_s.unwrap_or(NonZero::<u32>::MIN)),
         })
@@ -82,7 +90,8 @@ impl Rest {
 
     pub(super) fn encode(&self, epoch: Instant) -> [u8; REST_BYTES] {
         let halves = u64::from(self.gone.map_or(0, NonZero::get)) << 32 | u64::from(self.inode);
-        let own = [self.key, self.number, self.unsent_until().unwrap_or(0), halves, self.stamp_digest.into()];
+        let hints = u64::from(self.len) << 32 | u64::from(self.stamp_digest);
+        let own = [self.key, self.number, self.unsent_until().unwrap_or(0), halves, hints];
         let words = own.into_iter().chain(self.stillness.map_or([0; 4], |it| it.to_words(epoch)));
         let mut bytes = [0; REST_BYTES];
         bytes.as_chunks_mut().0.iter_mut().zip(words).for_each(|(place, word)| *place = word.to_le_bytes());
@@ -91,7 +100,7 @@ impl Rest {
 
     #[expect(clippy::cast_possible_truncation, reason = "each was as narrow before")]
     pub(super) fn decode(slot: u32, bytes: &[u8; REST_BYTES], epoch: Instant) -> Self {
-        let [key, number, unsent_until, halves, stamp_digest, stillness @ ..]: [u64; 9] =
+        let [key, number, unsent_until, halves, hints, stillness @ ..]: [u64; 9] =
             std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
         Self {
             key,
@@ -99,7 +108,8 @@ impl Rest {
             slot,
             unsent_until: NonZero::new(unsent_until),
             inode: halves as u32,
-            stamp_digest: stamp_digest as u16,
+            stamp_digest: hints as u16,
+            len: (hints >> 32) as u32,
             stillness: Stillness::from_words(stillness, epoch),
             gone: NonZero::new((halves >> 32) as u32),
         }
@@ -173,7 +183,7 @@ impl Cursors {
     /// Leaves a cursor on the disk, if it is there and has a name. Says whether it did.
     pub fn rest(&mut self, number: u64, stillness: Option<Stillness>) -> bool {
         let Some((slot, cursor)) = self.all.get(&number) else { return false };
-        let is_written = !self.dirty.contains_key(slot) && !self.is_unsound;
+        let is_written = !self.dirty.contains_key(slot) && !self.is_unsound && cursor.durable.is_none();
         let rest = u32::try_from(*slot).ok().and_then(|slot| Rest::of(number, slot, cursor, stillness));
         let Some(rest) = rest.filter(|it| is_written && self.resting.get(it.key).is_none()) else {
             return false;
@@ -202,6 +212,18 @@ impl Cursors {
         for (_, key) in oldest {
             self.wake(key).into_iter().for_each(|number| self.remove(number));
         }
+    }
+
+    /// Wakes the first that is wanted, of the cursors whose files are there and have just the bytes of this one's.
+    pub fn wake_equal(&mut self, number: u64, is_wanted: impl Fn(&Cursor, &Cursor) -> bool) -> Option<u64> {
+        let (own, Resting { shelf, gone, .. }) = (self.get(number)?, &self.resting);
+        let is_equal = |rest: &Rest| match read_slot(&self.file, rest.slot.into()) {
+            Ok(Some(Slot::Cursor(_, it))) => it.saved == own.saved && is_wanted(own, &it),
+            _ => false,
+        };
+        let equal =
+            shelf.among(&shelf.live.without(gone)).filter(|it| it.len == short_len(own)).find(is_equal)?;
+        self.wake(equal.key)
     }
 
     /// Reads a cursor back, and returns its number. One that cannot be read is lost, as it would be at a start.

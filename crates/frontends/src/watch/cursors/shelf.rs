@@ -166,7 +166,7 @@ impl Shelf {
         }
     }
 
-    /// Leaves files that could not be read, since a card may take long over each failure.
+    /// Leaves files that could not be read.
     pub fn mend(&mut self) {
         if *self.has_failed.get_mut() {
             self.move_to_memory();
@@ -179,6 +179,10 @@ impl Shelf {
     }
 
     fn read(&self, store: &Store, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        // A card may take long over each failure.
+        if self.has_failed.load(Ordering::Relaxed) {
+            return Err(io::ErrorKind::Other.into());
+        }
         store.read(offset, bytes).inspect_err(|_| self.has_failed.store(true, Ordering::Relaxed))
     }
 

@@ -210,7 +210,10 @@ impl Scan<'_> {
             return Ok(Some(taken.clone()));
         }
         let is_at_rest = found.holds_still() && !self.sides.wals.contains(name);
-        if self.snapshots == MAX_SNAPSHOTS || !(is_at_rest || self.has_allowance || found.is_overdue()) {
+        if self.snapshots == MAX_SNAPSHOTS
+            || self.queue.has_enough_of(name, found)
+            || !(is_at_rest || self.has_allowance || found.is_overdue())
+        {
             return Ok(None);
         }
         self.snapshots += 1;

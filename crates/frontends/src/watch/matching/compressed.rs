@@ -53,7 +53,9 @@ impl Matcher {
             // A compressor can write nothing for long, and deletes its original only once it has closed the copy.
             let is_open = || scan.open(name, file).is_ok_and(|it| it.has_a_writer() == Some(true));
             let is_whole = if has_original { file.has_paused() } else { file.holds_still() } && !is_open();
-            if !is_whole && !file.is_overdue() {
+            // Until its log is durable, it may be the only copy of some rows.
+            let is_log_waiting = self.lately_gone(scan, stem).any(|(_, it)| it.durable.is_some());
+            if !is_whole && !file.is_overdue() || is_log_waiting {
                 self.awaited.extend(Vec::from_iter(self.lately_gone(scan, stem).map(|(number, _)| number)));
                 file.to_save = ToSave::Nothing;
                 continue;

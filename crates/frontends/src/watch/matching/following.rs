@@ -190,6 +190,7 @@ impl Matcher {
             };
             let Some(at) = scan.copy_of(number, cursor, kept) else {
                 self.follow_into_lost_copy(scan, number);
+                self.follow_into_resting_copy(scan, number);
                 continue;
             };
             let (name, found) = &mut kept[at];
@@ -253,6 +254,20 @@ impl Matcher {
             let checked = scan.still_fits(number, name, found);
             scan.trouble.attempt(name, checked);
         }
+    }
+
+    /// In a crowded folder, the copy's cursor may rest by the time that its log is truncated.
+    fn follow_into_resting_copy(&self, scan: &mut Scan, number: u64) {
+        let is_carried = |it: &&Cursor| it.has_grown && it.merge.is_none() && it.has_parts_of_its_own();
+        let Some(len) = scan.cursors.get(number).filter(is_carried).map(Cursor::known_len) else { return };
+        let is_made_of_it = |log: &Cursor, it: &Cursor| {
+            !it.has_grown && !it.is_rotated && it.stamp.is_no_older_than(log.stamp)
+        };
+        let Some(copy) = scan.cursors.wake_equal(number, is_made_of_it) else { return };
+        let is_emptied = self.replaced.contains(&number);
+        let merge = if is_emptied { Merge::at_start_of(copy, len) } else { Merge::twin(copy) };
+        scan.cursors.update(number, |log| log.merge = Some(merge));
+        scan.cursors.update(copy, |copy| copy.is_rotated = is_emptied);
     }
 
     /// A rotation that compresses at once may have deleted the copy too, before or during the look that finds the log truncated.

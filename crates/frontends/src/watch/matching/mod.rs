@@ -42,6 +42,7 @@ use super::records::{Shape, is_named_for_rows};
 use super::sides::SideFiles;
 use super::source::Source;
 use super::succession::{Successor, Verdict, judge};
+use super::tracker::Queue;
 use super::trouble::Trouble;
 
 #[derive(Default)]
@@ -73,6 +74,7 @@ pub struct Scan<'a> {
     pub scratch: &'a Path,
     pub presence: &'a Presence,
     pub sides: &'a SideFiles,
+    pub queue: &'a Queue,
     pub cursors: &'a mut Cursors,
     pub handles: &'a mut Handles,
     pub trouble: &'a mut Trouble,

@@ -25,9 +25,8 @@ pub struct Remnant {
     pub(super) from: Fingerprint,
     pub(super) to: Fingerprint,
     pub(super) copy: Bytes,
-    /// Otherwise they may be half a row, and are taken for whole only if their logger has put the file away.
+    /// Otherwise they may be half a row, and are saved only once no copy of their file has turned up.
     pub(super) is_whole: bool,
-    pub(super) has_each_word: bool,
     pub(super) is_closed: bool,
     /// Whether readers are to be told that it looks like half a row.
     is_torn: bool,
@@ -36,7 +35,7 @@ pub struct Remnant {
 impl Remnant {
     /// That of whole rows, which are in this copy.
     pub fn of_rows(name: String, from: Fingerprint, to: Fingerprint, copy: Bytes) -> Self {
-        Self { name, from, to, copy, is_whole: true, has_each_word: true, is_closed: true, is_torn: false }
+        Self { name, from, to, copy, is_whole: true, is_closed: true, is_torn: false }
     }
 
     fn to_save(&self) -> ToSave {
@@ -63,9 +62,6 @@ impl Remnant {
         let signs = [last_len(&bytes) >= last_len(line), is_closed, was_whole];
         let has_each_word = words(&bytes).count() >= words(line).count();
         let is_whole = has_each_word && signs.into_iter().filter(|&it| it).count() >= 2;
-        if !has_each_word && !is_closed {
-            return Ok(None);
-        }
         let ends = saved.extend(file, row.start)?.zip(saved.extend(file, row.end)?);
         let is_unchanged = file.read(row.start, row.end - row.start + 1)? == bytes;
         let Some((from, to)) = ends.filter(|_| is_unchanged) else { return Ok(None) };
@@ -75,7 +71,6 @@ impl Remnant {
             to,
             copy: Bytes::Only(Scrap::of(bytes)?),
             is_whole,
-            has_each_word,
             is_closed,
             is_torn: Shape::of(file, row.end)?.ends_in_half_a_row(file)?,
         }))
@@ -108,9 +103,8 @@ impl Matcher {
                     || self.missing.get(&number).is_none_or(|&since| scan.now - since < SETTLING);
                 if remnant.is_whole {
                     found.extend(self.save_remnant(scan, number, remnant));
-                } else if remnant.has_each_word && !may_turn_up {
-                    scan.missed.note(&remnant.name, Missed::LAST_ROW, scan.now);
-                    self.remnants.remove(&number);
+                } else if !may_turn_up {
+                    found.extend(self.save_remnant(scan, number, Remnant { is_torn: true, ..remnant }));
                 }
             } else if (remnant.is_whole || remnant.is_closed) && cursor.name == Some(hash_name(&remnant.name))
                 && cursor.stamp.len == remnant.to.len

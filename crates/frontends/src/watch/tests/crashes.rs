@@ -253,6 +253,7 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
         last_part_from: Some(far),
         was_put_aside: true,
         seen_at: None,
+        durable: None,
         tables: None,
         contents: Some(crate::watch::contents::Contents::none(false)),
         torn_at: None,

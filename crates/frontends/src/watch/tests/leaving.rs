@@ -150,29 +150,3 @@ fn a_wide_log_that_is_added_to_another_is_listed_only_there() {
         assert_eq!(Vec::from_iter(logger.listed().into_iter().map(|it| it.0)), ["year.txt"]);
     }
 }
-
-#[test]
-fn a_file_that_awaits_its_turn_is_saved_before_the_one_that_takes_its_name() {
-    for (is_declared, has_a_look_between) in [(false, false), (false, true), (true, false), (true, true)] {
-        let mut logger =
-            Logger::with(|it| it.policy.overwritten.extend(is_declared.then(|| "a.raw".parse().unwrap())));
-        let (first, next) = (samples(0..40_000), samples(50_000..50_100));
-        logger.write("a.raw", &first);
-        logger.round();
-        let pieces = logger.scan();
-        assert_eq!(pieces.len(), 1);
-        logger.settle(Vec::new());
-        logger.tracker.note_put_off(pieces, logger.now);
-        logger.remove("a.raw");
-        for look in 0..8 {
-            if look == usize::from(has_a_look_between) {
-                logger.write("a.raw", &next);
-            }
-            let bytes = logger.round();
-            logger.tracker.note_put_off(Vec::new(), logger.now);
-            assert!(bytes != first.len() || logger.tracker.has_backlog(), "a sync must wait for the next");
-        }
-        let saved = logger.saved.iter().map(|it| &it.2).filter(|it| !it.is_empty());
-        assert!(saved.eq([&first, &next]) && logger.read_bytes("a.raw") == next);
-    }
-}

@@ -9,8 +9,8 @@ mod merging;
 mod moves;
 mod records;
 mod settings;
+mod spool;
 mod succession;
-mod turns;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -37,6 +37,8 @@ struct Logger {
     now: Instant,
     saved: Vec<(String, Part, Vec<u8>)>,
     outbox: OutboxMarks,
+    /// What the packer has been given.
+    packing: Vec<Piece>,
 }
 
 impl Logger {
@@ -53,7 +55,15 @@ impl Logger {
         options.delete_unsent = true;
         change(&mut options);
         let tracker = open(&dir, &options, OutboxMarks::default());
-        Self { dir, options, tracker, now: Instant::now(), saved: Vec::new(), outbox: OutboxMarks::default() }
+        Self {
+            dir,
+            options,
+            tracker,
+            now: Instant::now(),
+            saved: Vec::new(),
+            outbox: OutboxMarks::default(),
+            packing: Vec::new(),
+        }
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -75,6 +85,7 @@ impl Logger {
     }
 
     fn restart(&mut self) {
+        self.packing.clear();
         self.tracker = open(&self.dir, &self.options, self.outbox);
     }
 

@@ -1,5 +1,6 @@
 //! Choosing how much of each file to save now, so that every read is a state that the file had, in whole records.
 
+use std::cmp::Reverse;
 use std::fs::File;
 use std::io;
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -23,6 +24,9 @@ use crate::watch::tables::Tables;
 
 /// The most files that one scan saves parts of.
 const MAX_PIECES: usize = 16_384;
+/// Once a scan has taken this much, it leaves the files that have more than a little for the next, which comes at once.
+const SCAN_BYTES: u64 = 2 * MAX_PART_BYTES;
+const LITTLE_BYTES: u64 = 256 << 10;
 
 /// The time of day. It is read once, so it can jump only between two runs.
 #[derive(Default)]
@@ -81,7 +85,12 @@ impl Tracker {
     pub(in crate::watch) fn new_pieces(&mut self, now: Instant) -> Vec<Piece> {
         let (mut pieces, now_s) = (Vec::new(), self.clock.seconds(now));
         let mut all = std::mem::take(&mut self.found);
-        for (name, found) in &mut all {
+        let (mut files, mut taken_bytes) = (Vec::from_iter(&mut all), 0);
+        // A log may soon be begun again, so of those that have much, the last to be changed come first.
+        files.sort_by_cached_key(|(_, it)| {
+            (self.unsaved_bytes(it) > LITTLE_BYTES).then(|| Reverse(it.stamp.changed()))
+        });
+        for (name, found) in files {
             let Some((number, cursor)) = self.cursor_of(found).filter(|_| !self.is_saved(found)) else {
                 continue;
             };
@@ -90,7 +99,9 @@ impl Tracker {
                     .update(number, |it| if it.has_unsaved() { it.start_over() } else { it.note_repeat() });
                 continue;
             }
-            let cursor = cursor.clone();
+            let (cursor, unsaved_bytes) = (cursor.clone(), self.unsaved_bytes(found));
+            let has_taken_enough = unsaved_bytes > LITTLE_BYTES && taken_bytes >= SCAN_BYTES;
+            let must_wait = has_taken_enough || unsaved_bytes > 0 && self.queue.has_enough_of(name, found);
             // A move is a part of its own, so that retracting a row does not take it back.
             let has_moved = cursor.is_arriving && cursor.saved.len > 0 && cursor.origin != Origin::Lost;
             let needs_a_name = !cursor.is_announced && cursor.origin != Origin::Lost;
@@ -110,6 +121,11 @@ impl Tracker {
                         .for_each(|it| it.after = Marks::of_half_a_row(it.after));
                     Ok(piece)
                 }
+                ToSave::Bytes if must_wait => {
+                    self.has_backlog |= has_taken_enough;
+                    pieces.extend(has_moved.then_some(name_alone));
+                    continue;
+                }
                 ToSave::Bytes => self.cut(name, number, &cursor, found, now_s),
                 ToSave::Snapshot(it) => self.whole_snapshot(name, number, &cursor, found, it.source, it.len),
             };
@@ -119,6 +135,7 @@ impl Tracker {
             if has_moved || is_rewritten && self.is_unchanged(name, number, found) {
                 pieces.push(name_alone);
             }
+            taken_bytes += more.as_ref().map_or(0, Piece::size);
             pieces.extend(more);
             if pieces.len() >= MAX_PIECES {
                 self.has_backlog = true;
@@ -127,6 +144,10 @@ impl Tracker {
         }
         self.found = all;
         pieces
+    }
+
+    fn unsaved_bytes(&self, found: &Found) -> u64 {
+        self.cursor_of(found).map_or(0, |(_, it)| found.stamp.len.saturating_sub(it.next_from().0.len))
     }
 
     /// The listing may have seen a write's time and not yet its bytes. That is no write that added nothing.
@@ -180,11 +201,6 @@ impl Tracker {
             return Ok(None);
         }
         let file = self.bytes_of(name, number).open()?;
-        if let Some(landmarks) = cursor.landmarks
-            && let Some(piece) = self.begun_piece(name, number, found, &file)?
-        {
-            return Ok(Some(self.offer(piece, landmarks)));
-        }
         let waited_s = cursor.unended.map_or(0, |it| now_s.saturating_sub(it.since_s));
         let shape = Shape::of(&file, len)?;
         let uncut = Uncut {
@@ -239,15 +255,13 @@ impl Tracker {
         // Few loggers do this, and a power cut would otherwise take rows from the file that readers have had. The rows
         // are worth saving even if it fails.
         let _ = file.with(File::sync_data);
-        let known = self.put_off.get(&number).and_then(|it| it.end_if(found.stamp, from, end));
-        let to = known.map_or_else(|| from.extend(&file, end), |to| Ok(Some(to)))?;
+        let to = from.extend(&file, end)?;
         let landmarks = if is_rows {
             Landmarks::of_rows(&file, end.min(used))
         } else {
             Landmarks::of_bytes(&file, used)
         }?;
-        let so_far =
-            cursor.contents.filter(|it| it.are_rows == is_rows && (it.end <= from.len || known.is_some()));
+        let so_far = cursor.contents.filter(|it| it.are_rows == is_rows && it.end <= from.len);
         let contents = so_far.unwrap_or(Contents::none(is_rows)).extend(&file, end.min(used))?;
         let now = Stamp::of(&file)?;
         let has_only_grown = only_grows && now.inode == found.stamp.inode && now.len >= len;
@@ -267,7 +281,6 @@ impl Tracker {
         let piece = Piece {
             more_follows,
             is_of_a_stream,
-            may_be_put_off: !is_on_allowance,
             is_on_allowance,
             ..self.piece(name, number, cursor, found, to)
         };
@@ -304,8 +317,6 @@ impl Tracker {
             more_follows: false,
             is_of_a_stream: false,
             is_on_allowance: false,
-            may_be_put_off: false,
-            is_begun: false,
             waiting_since: found.waiting_since(),
             copied_bytes: 0,
             displaces: cursor.displaces(),

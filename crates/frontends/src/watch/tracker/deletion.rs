@@ -69,7 +69,8 @@ impl Tracker {
 
     pub(super) fn is_done_with(&self, name: &str) -> bool {
         let Some(found) = self.found.get(name) else { return false };
-        let is_safe = self.cursor_of(found).is_some_and(|(_, it)| self.may_delete_file_of(it));
+        let is_safe =
+            self.cursor_of(found).is_some_and(|(_, it)| it.durable.is_none() && self.may_delete_file_of(it));
         is_safe && found.is_finished() && self.is_saved(found) && found.departed.is_none()
     }
 

@@ -156,10 +156,9 @@ impl Tracker {
         self.cursors.many.div_ceil(2).saturating_sub(self.unsaved_pieces)
     }
 
-    /// Large files that await their turn take no room from live logs.
+    /// Pieces that wait to be packed take no room from live logs.
     fn room_for(&self, urgency: Urgency) -> usize {
-        let spared = if urgency == Urgency::Changed { self.put_off.len() } else { 0 };
-        self.cursors.many.div_ceil(2).saturating_sub(self.unsaved_pieces.saturating_sub(spared))
+        self.room().saturating_sub(if urgency == Urgency::Changed { 0 } else { self.queue.len() })
     }
 
     fn consider(&mut self, intake: &mut Intake, name: &str, stamp: Stamp) {
@@ -210,12 +209,7 @@ impl Tracker {
         let before = before.or_else(|| rest?.stillness?.recall(stamp, now, finished_after));
         let woken = self.cursors.wake(key).and_then(|number| self.cursors.get(number));
         let may_have_unsaved = woken.is_none_or(Cursor::has_unsaved);
-        // A file keeps its name until it has had its turn, and the one that has taken that is left for a later scan.
-        let (waiting, own) = before.as_ref().and_then(|it| self.deleted_in_waiting(it)).unzip();
-        self.has_backlog |= waiting.is_some();
-        self.has_deferred |= waiting.is_some();
-        let mut found = Found::new(own.unwrap_or(stamp), before.as_ref(), now, finished_after);
-        found.departed = waiting;
+        let mut found = Found::new(stamp, before.as_ref(), now, finished_after);
         // A gateway that is never up for long would otherwise wait for ever for such a file to hold still.
         if is_unseen && may_have_unsaved {
             found.make_overdue();

@@ -14,20 +14,15 @@ pub struct Left {
     pub may_settle: bool,
     /// The longest that any file had been still of which the round saved something, or checked a snapshot.
     pub stillest_saved: Option<Duration>,
-    /// Since when the first of the large files that await their turn has waited.
-    pub put_off_since: Option<Instant>,
+    /// Since when the first piece has waited to be packed.
+    pub unpacked_since: Option<Instant>,
 }
 
 impl Tracker {
     /// Call it straight after a round.
     pub(in crate::watch) fn left(&self) -> Left {
-        let put_off =
-            self.found.values().filter(|it| it.number.is_some_and(|it| self.put_off.contains_key(&it)));
         let mut left = Left {
-            put_off_since: put_off
-                .filter_map(|it| it.waiting_since())
-                .min()
-                .filter(|_| self.has_turns_to_give),
+            unpacked_since: self.queue.waiting_since(|name| self.found.get(name)),
             unended: self.cursors.resting.unended(),
             stillest_saved: self.stillest_saved,
             ..Left::default()

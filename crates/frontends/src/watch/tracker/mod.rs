@@ -1,14 +1,13 @@
 //! The steps of a round: deciding what to save, noting what was saved, and deleting what is done with.
 
-mod copies;
 mod cutting;
 mod deletion;
 mod intake;
 mod left;
 mod memos;
 mod proof;
+mod queue;
 mod sweep;
-mod waiting;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
@@ -20,11 +19,10 @@ use std::time::{Duration, Instant};
 use blindmesh_node::OutboxMarks;
 use blindmesh_seal::{Displaces, Entropy, OsEntropy};
 
-use self::copies::CopiedRows;
 use self::cutting::WallClock;
 pub(super) use self::left::Left;
 use self::proof::Proof;
-use self::waiting::PutOff;
+pub(super) use self::queue::Queue;
 use super::cards::{Folder, is_silence};
 use super::cursors::resting::{Key, key_of};
 use super::cursors::{Cursor, Cursors, Fsync, NameHash};
@@ -54,6 +52,10 @@ pub struct Surroundings {
     pub own_folders: Vec<PathBuf>,
     /// No cursor rests while there are no more than this, and a scan takes up half as many more.
     pub many_cursors: usize,
+    /// A look saves so many bytes itself, in pieces of up to half as many. It leaves the rest to the packer.
+    pub at_once_bytes: u64,
+    /// The most that the spool takes.
+    pub most_spooled_bytes: u64,
 }
 
 impl Default for Surroundings {
@@ -63,6 +65,8 @@ impl Default for Surroundings {
             sync: Box::new(File::sync_data),
             own_folders: Vec::new(),
             many_cursors: MANY_CURSORS,
+            at_once_bytes: 512 << 10,
+            most_spooled_bytes: 2 << 30,
         }
     }
 }
@@ -98,14 +102,12 @@ pub struct Tracker {
     sweep: sweep::Sweep,
     /// When the last `sync` was taken up.
     asked_at: Option<Instant>,
-    /// How many of the last scan's pieces have not been saved.
+    /// How many pieces the last scan found, and how many of those are neither saved nor wait to be.
+    scanned_pieces: usize,
     unsaved_pieces: usize,
-    /// Those of them that only await their turn, by the numbers of their files.
-    put_off: HashMap<u64, PutOff>,
-    /// The rows of those files, until they are saved.
-    copies: HashMap<u64, CopiedRows>,
-    /// Whether the last round had no time for one of those.
-    has_turns_to_give: bool,
+    queue: Queue,
+    at_once_bytes: u64,
+    most_spooled_bytes: u64,
     /// Whether the last look found a file in the place of another.
     has_displaced: bool,
     rows_saved_at: Option<Instant>,
@@ -120,7 +122,7 @@ impl Tracker {
         state: &Path,
         options: Options,
         outbox: OutboxMarks,
-        Surroundings { entropy, sync, own_folders, many_cursors }: Surroundings,
+        Surroundings { entropy, sync, own_folders, many_cursors, at_once_bytes, most_spooled_bytes }: Surroundings,
     ) -> io::Result<Self> {
         let mut cursors = Cursors::load(state, sync, many_cursors, &outbox.held())?;
         upgrade::take_over(state, &mut cursors)?;
@@ -153,10 +155,11 @@ impl Tracker {
             has_deferred: false,
             sweep: Default::default(),
             asked_at: None,
+            scanned_pieces: 0,
             unsaved_pieces: 0,
-            put_off: HashMap::new(),
-            copies: HashMap::new(),
-            has_turns_to_give: false,
+            queue: Queue::default(),
+            at_once_bytes,
+            most_spooled_bytes,
             has_displaced,
             rows_saved_at: None,
             stillest_saved: None,
@@ -176,7 +179,7 @@ impl Tracker {
         self.has_backlog = false;
         self.look(now);
         let pieces = self.new_pieces(now);
-        self.unsaved_pieces = pieces.len();
+        (self.scanned_pieces, self.unsaved_pieces) = (pieces.len(), pieces.len());
         self.stillest_saved = None;
         if self.commit() { pieces } else { Vec::new() }
     }
@@ -195,33 +198,37 @@ impl Tracker {
             && gathering::has_room(with_cursors, self.cursors.iter().map(|(_, cursor)| cursor), &held)
     }
 
-    /// Records some pieces that were saved, each with its position.
-    pub(super) fn note_saved(&mut self, saved: &[(Piece, u64)], held: &Range<u64>) {
-        for (piece, position) in saved {
-            self.cursors.update(piece.number, |cursor| {
-                cursor.note_saved(piece, *position, held);
-                if piece.size() > 0 {
-                    cursor.last_part_from = Some(piece.from.len).filter(|&it| it > 0);
-                }
-            });
-            if piece.is_on_allowance {
-                self.allowance.refund(piece.size(), piece.copied_bytes);
-            }
-            if let Some(found) = self.found.get_mut(&piece.name) {
-                found.note_saved(piece);
-                self.stillest_saved = self.stillest_saved.max(Some(found.still_for()));
-            }
+    /// Notes a piece that is saved, or waits to be.
+    fn note_taken(&mut self, piece: &Piece) {
+        if piece.size() > 0 {
+            self.cursors
+                .update(piece.number, |it| it.last_part_from = Some(piece.from.len).filter(|&it| it > 0));
         }
-        // A power cut that took back both a cursor and its file, on a share, would leave no sign that rows had gone.
-        if saved.iter().any(|(piece, _)| piece.size() > 0) {
-            self.cursors.sync_soon();
+        if let Some(found) = self.found.get_mut(&piece.name) {
+            found.note_saved(piece);
+            self.stillest_saved = self.stillest_saved.max(Some(found.still_for()));
         }
-        self.unsaved_pieces = self.unsaved_pieces.saturating_sub(saved.len());
+        self.unsaved_pieces = self.unsaved_pieces.saturating_sub(1);
     }
 
-    /// Records the last pieces of a round.
+    fn note_durable(&mut self, piece: &Piece) {
+        if piece.is_on_allowance {
+            self.allowance.refund(piece.size(), piece.copied_bytes);
+        }
+        // A power cut that took back both a cursor and its file, on a share, would leave no sign that rows had gone.
+        if piece.size() > 0 {
+            self.cursors.sync_soon();
+        }
+    }
+
+    /// Ends a round, which has saved these pieces, each at its position.
     pub(super) fn settle(&mut self, saved: &[(Piece, u64)], held: Range<u64>) {
-        self.note_saved(saved, &held);
+        for (piece, position) in saved {
+            self.cursors.update(piece.number, |cursor| cursor.note_saved(piece, *position, &held));
+            self.note_taken(piece);
+            self.note_durable(piece);
+        }
+        self.note_faults_of_packing();
         for number in std::mem::take(&mut self.offered) {
             self.cursors.update(number, |cursor| cursor.offered = None);
         }
@@ -239,7 +246,8 @@ impl Tracker {
             }
         }
         self.missed.report(&mut self.trouble);
-        self.has_backlog &= !saved.is_empty();
+        self.note_a_full_spool();
+        self.has_backlog &= self.unsaved_pieces < self.scanned_pieces;
         self.note_held_names();
         self.commit();
     }
@@ -285,8 +293,6 @@ impl Tracker {
                 more_follows: false,
                 is_of_a_stream: true,
                 is_on_allowance: false,
-                may_be_put_off: false,
-                is_begun: false,
                 waiting_since: None,
                 copied_bytes: 0,
                 displaces: rows.displaces.unwrap_or(Displaces::Log),
@@ -334,19 +340,24 @@ impl Tracker {
         (self.options.interval, self.options.gather_for) = (timing.interval, timing.gather_for);
     }
 
-    /// Whether the last scan left bytes of the files that it took up, only because it had enough to do. Those that await their turn do not count.
+    /// Whether the last scan left bytes of the files that it took up, only because it or the packer had enough to do.
     pub(super) fn has_backlog(&self) -> bool {
-        self.has_backlog
+        self.has_backlog || self.queue.has_more_behind()
     }
 
-    /// Whether the last scan left something only because it had enough to do.
-    pub(super) fn has_more_to_save(&self) -> bool {
-        self.has_backlog || self.has_turns_to_give || self.has_deferred && self.room() > 0
+    /// Whether the last scan left files that it will have room for.
+    pub(super) fn has_more_to_take_up(&self) -> bool {
+        self.has_deferred && self.room() > 0
     }
 
     /// How long to wait before the next scan.
     pub fn pause(&self) -> Duration {
-        if self.has_more_to_save() { Duration::ZERO } else { self.options.interval }
+        let is_packer_busy = self.queue.len() > self.cursors.many / 8;
+        if self.has_backlog || self.has_more_to_take_up() && !is_packer_busy {
+            Duration::ZERO
+        } else {
+            self.options.interval
+        }
     }
 
     /// How long to hold further rows once some have left. One of them may have waited for a scan already.
@@ -400,7 +411,7 @@ impl Tracker {
             );
             self.left_alone = left_alone;
         }
-        self.note_missed_turns(now);
+        self.missed.forget_old(now);
         self.allowance.refill(now, self.options.finished_after);
         let mut scan = Scan {
             folder: &self.folder,
@@ -408,6 +419,7 @@ impl Tracker {
             scratch: &self.state,
             presence: &self.presence,
             sides: &self.sides,
+            queue: &self.queue,
             cursors: &mut self.cursors,
             handles: &mut self.handles,
             trouble: &mut self.trouble,
@@ -451,7 +463,7 @@ impl Tracker {
     }
 
     fn keep_open(&mut self) {
-        self.handles.keep_open(&self.folder, &self.found, |number| self.put_off.contains_key(&number));
+        self.handles.keep_open(&self.folder, &self.found);
     }
 
     /// Where the bytes of a file are. Its handle has them even if it is moved before they are read.
