@@ -224,7 +224,12 @@ impl Station {
             ));
             let rows = rows_of(&bytes);
             let mut rest = bytes.rsplit(|&byte| byte == b'\n').next().unwrap_or_default().iter();
-            let is_whole = rest.all(|&byte| byte == 0)
+            let is_flagged = self.record.objects[index_of(&answer.id)]
+                .label
+                .part
+                .and_then(|it| it.marks)
+                .is_some_and(|it| it.ends_in_half_a_row());
+            let is_whole = (is_flagged || rest.all(|&byte| byte == 0))
                 && rows.iter().all(|it| self.record.ledger.written.contains_key(it));
             ensure!(is_whole, "{name}: torn: it has part of a row, in {}", brief(&bytes));
             ensure!(

@@ -1,10 +1,11 @@
 //! The thread that packs and saves what a look has left in the spool.
 //!
-//! It works on two pieces at most, a block of each in turn: the one that has waited longest, and a much smaller one.
+//! It works on two pieces at most, in turns: the one that has waited longest, and one that is much smaller or more urgent.
 //! So no piece starves, and rows do not wait for a recording.
 
 use std::cell::Cell;
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use blindmesh_node::{Node, Saving};
@@ -19,6 +20,7 @@ use super::{Error, Request};
 
 /// Pieces of about one size may be copies of each other, and the second is a delta only if it follows the first.
 const MUCH_SMALLER: u64 = 4;
+const TURN: Duration = Duration::from_millis(250);
 
 pub struct Packer {
     node: Node,
@@ -50,14 +52,18 @@ impl Packer {
 
     async fn work(self: &Arc<Self>) {
         // Packing a block takes several megabytes.
-        let (turn, first_size) = (tokio::sync::Mutex::new(()), Cell::new(0));
+        let (turn, first) = (tokio::sync::Mutex::new(()), Cell::new(None));
         let oldest = |waiting: &[Piece]| {
-            first_size.set(waiting.first().map_or(0, Piece::size));
-            waiting.first().map(|_| 0).inspect(|_| self.has_news.notify_waiters())
+            first.set(waiting.first().map(|it| (it.size(), it.is_of_a_stream)));
+            first.get().map(|_| 0).inspect(|_| self.has_news.notify_waiters())
         };
         let smallest = |waiting: &[Piece]| {
-            let most = MAX_PART_BYTES.min(first_size.get() / MUCH_SMALLER);
-            (0..waiting.len()).min_by_key(|&at| waiting[at].size()).filter(|&at| waiting[at].size() <= most)
+            let (size, is_of_a_stream) = first.get()?;
+            let may_overtake = |it: &Piece| {
+                it.size() <= MAX_PART_BYTES
+                    && (it.size() <= size / MUCH_SMALLER || it.is_of_a_stream && !is_of_a_stream)
+            };
+            (0..waiting.len()).filter(|&at| may_overtake(&waiting[at])).min_by_key(|&at| waiting[at].size())
         };
         tokio::join!(self.work_through(oldest, &turn), self.work_through(smallest, &turn));
     }
@@ -99,17 +105,19 @@ impl Packer {
     async fn pack(&self, piece: &mut Piece, turn: &tokio::sync::Mutex<()>) -> Result<Option<Saving>, Error> {
         let meta = piece.meta(&self.node.digest_key());
         let (mut upload, mut reader) = (self.node.upload()?.of(&meta), piece.reader());
+        let (mut own_turn, mut began) = (turn.lock().await, Instant::now());
         while !reader.is_done() {
-            // Bytes that do not shrink would never let the other piece have a turn, or a shutdown end this.
+            // Bytes that do not shrink would never let the other piece ask for a turn, or a shutdown end this.
             tokio::task::yield_now().await;
-            let _turn = turn.lock().await;
+            if began.elapsed() >= TURN {
+                drop(own_turn);
+                (own_turn, began) = (turn.lock().await, Instant::now());
+            }
             let Some(bytes) = reader.next_block()? else { return Ok(None) };
             upload.write(&bytes).await?;
         }
-        let part = {
-            let _turn = turn.lock().await;
-            upload.seal(meta).await?
-        };
+        let part = upload.seal(meta).await?;
+        drop(own_turn);
         piece.copied_bytes = piece.size().saturating_sub(part.own_bytes());
         Ok(Some(self.node.saver()?.queue(part).await?))
     }

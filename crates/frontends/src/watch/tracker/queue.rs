@@ -3,7 +3,7 @@
 //! To a look, such a piece is saved: its cursor has moved in memory, and the file's next piece goes on from it. The
 //! cursor's slot on the card moves only once the piece is durable. So after a crash, it is read from the file again.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -16,6 +16,7 @@ use crate::watch::files::Stamp;
 use crate::watch::found::Found;
 use crate::watch::missed::Missed;
 use crate::watch::piece::{Bytes, MAX_PART_BYTES, Piece};
+use crate::watch::policy::Kind;
 use crate::watch::round::Packed;
 use crate::watch::spool::Spool;
 
@@ -24,6 +25,7 @@ const AMPLE_BYTES: u64 = 64 << 20;
 const LATELY: Duration = Duration::from_secs(600);
 /// Copying a longer piece would itself hold up the look.
 const LONGEST_COPY_BYTES: u64 = 256 << 20;
+const MAX_RESTLESS: usize = 64;
 const MAX_WAITING: usize = 2048;
 /// Each is an open file.
 const MAX_SNAPSHOTS: usize = 32;
@@ -37,8 +39,10 @@ pub struct Queue {
     spool: Spool,
     /// A log whose piece there was no room to copy.
     unguarded: Option<String>,
-    /// The names of those that have been given up since the last round, each with any error in reading it.
-    given_up: Vec<(String, Option<String>)>,
+    /// The last names whose files changed while they were packed in place.
+    restless: VecDeque<String>,
+    /// The errors in reading since the last round, each with its file's name.
+    read_faults: Vec<(String, String)>,
 }
 
 struct Waiting {
@@ -154,8 +158,14 @@ impl Tracker {
                 spooled.push(piece);
                 continue;
             }
+            // A long recording is seldom touched again, and would be written to the card twice.
+            let may_change = piece.is_of_a_stream
+                || piece.size() <= MAX_PART_BYTES
+                || self.options.policy.kind_of(&piece.name) == Some(Kind::Log)
+                || self.queue.restless.contains(&piece.name);
+            let stamp = self.found.get(&piece.name).map(|it| it.stamp);
             let is_wanted = !piece.is_read_in_place()
-                || self.found.get(&piece.name).is_some_and(|it| is_worth_copying(it.stamp, copied_bytes));
+                || may_change && stamp.is_some_and(|it| is_worth_copying(it, copied_bytes));
             // The card must still have room for all of it once it is packed.
             let total = copied_bytes + piece.size();
             let has_room = piece.size() <= LONGEST_COPY_BYTES
@@ -243,7 +253,9 @@ impl Tracker {
                 }
                 Packed::Unreadable(error) => {
                     self.give_up(at, now);
-                    self.queue.given_up.push((piece.name, error));
+                    self.queue.read_faults.extend(error.map(|it| (piece.name.clone(), it)));
+                    self.queue.restless.push_front(piece.name);
+                    self.queue.restless.truncate(MAX_RESTLESS);
                 }
             }
         }
@@ -291,9 +303,8 @@ impl Tracker {
     /// Those that hinder saving.
     pub(super) fn note_faults_of_packing(&mut self) {
         let failed = self.queue.waiting.iter().filter_map(|it| Some((&it.piece.name, it.fault.as_ref()?)));
-        let given_up = std::mem::take(&mut self.queue.given_up);
-        let unread = given_up.iter().filter_map(|(name, fault)| Some((name, fault.as_ref()?)));
-        for (name, fault) in failed.chain(unread) {
+        let unread = std::mem::take(&mut self.queue.read_faults);
+        for (name, fault) in failed.chain(unread.iter().map(|(name, fault)| (name, fault))) {
             self.trouble.note(name, fault);
         }
     }
