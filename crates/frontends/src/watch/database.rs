@@ -42,6 +42,8 @@ pub const SIDE_FILES: [&str; 3] = [WAL, JOURNAL, "-shm"];
 pub struct Snapshot {
     pub source: Source,
     pub len: u64,
+    /// Whether it may have pages of a transaction that has not ended, since no journal or lock could show one.
+    pub may_be_torn: bool,
 }
 
 pub struct Database<'a> {
@@ -51,6 +53,8 @@ pub struct Database<'a> {
     pub saved_commits: Option<u32>,
     /// Whether it has not changed for so long that a lock on it is no sign of a commit.
     pub is_long_still: bool,
+    /// Whether it may be copied though its writer has the lock, as some have between their commits too.
+    pub may_pass_the_lock: bool,
 }
 
 /// The write-ahead log, up to some frame.
@@ -123,16 +127,48 @@ pub fn is_torn(file: &Source, sides: &Sides) -> io::Result<bool> {
     Ok(is_hot()? && !file.with(|file| Ok(is_locked_to_write(file, RESERVED_BYTE)))? && is_hot()?)
 }
 
-/// How long the header says that its database is, which it goes on saying until a commit ends.
-pub fn len_at_last_commit(file: &Source) -> io::Result<u64> {
-    Ok(claimed_len(&file.read(0, HEADER_BYTES)?))
+/// What a journal that is still to be rolled back shows of its database, which it does not name.
+pub struct HotJournal {
+    database_len: u64,
+    stamp: Stamp,
+    /// The page that its writer had last begun to change: where it is, how long, and its hash as it was before.
+    last_page: Option<(u64, u64, blake3::Hash)>,
 }
 
-/// The same, as a journal says it, if that is still to be rolled back.
-pub fn len_before_journal(journal: &Source) -> io::Result<Option<u64>> {
-    let header = journal.read(0, JOURNAL_HEADER_BYTES)?;
-    let is_hot = header.len() as u64 == JOURNAL_HEADER_BYTES && header.starts_with(&JOURNAL_MAGIC);
-    Ok(is_hot.then(|| u64::from(word(&header, 16)) * u64::from(word(&header, 24))))
+impl HotJournal {
+    pub fn of(journal: &Source) -> io::Result<Option<Self>> {
+        let (header, stamp) = (journal.read(0, JOURNAL_HEADER_BYTES)?, Stamp::of(journal)?);
+        if header.len() as u64 != JOURNAL_HEADER_BYTES || !header.starts_with(&JOURNAL_MAGIC) {
+            return Ok(None);
+        }
+        // Each record has a page between its number and a checksum.
+        let page_bytes = u64::from(word(&header, 24)).min(BLOCK_BYTES);
+        let record = journal.read(stamp.len.saturating_sub(page_bytes + 8), page_bytes + 4)?;
+        let pages = u64::from(word(&header, 16));
+        let last_page = record.split_first_chunk().and_then(|(&number, page)| {
+            // The first is changed only by a commit, which writes every page.
+            let number = Some(u64::from(u32::from_be_bytes(number))).filter(|it| (2..=pages).contains(it))?;
+            Some(((number - 1) * page_bytes, page_bytes, leaving_no_plaintext(|| blake3::hash(page))))
+        });
+        Ok(Some(Self { database_len: pages * page_bytes, stamp, last_page }))
+    }
+
+    /// A database that was made later can only be a copy of its own. That would still have the last page as it was, since
+    /// a writer keeps a page in memory while it changes it.
+    pub fn may_be_that_of(&self, database: &Source) -> io::Result<bool> {
+        // A header goes on giving the old length until a commit ends.
+        if claimed_len(&database.read(0, HEADER_BYTES)?) != self.database_len {
+            return Ok(false);
+        }
+        let stat = database.stat()?;
+        let is_later = stat.born.is_some_and(|born| self.stamp.was_written_by(born));
+        let Some((offset, len, hash)) = self.last_page.filter(|_| is_later && stat.len == self.database_len)
+        else {
+            return Ok(true);
+        };
+        let page = database.read(offset, len)?;
+        Ok(leaving_no_plaintext(|| blake3::hash(&page)) == hash)
+    }
 }
 
 /// Whether a write-ahead log has any commit.
@@ -230,7 +266,10 @@ impl Database<'_> {
             && self.wal(header)?.is_none()
             && self.file.read(0, HEADER_BYTES)? == header
             && Stamp::of(self.file)? == stamp;
-        Ok(is_untouched.then(|| Snapshot { source: copy.finish(), len: stamp.len }))
+        let may_be_torn = !uses_a_wal(header)
+            && (self.sides.is_deleted()
+                || !self.is_long_still && self.sides.journal()?.is_none() && self.is_locked(SHARED_BYTE)?);
+        Ok(is_untouched.then(|| Snapshot { source: copy.finish(), len: stamp.len, may_be_torn }))
     }
 
     fn is_in_mid_commit(&self, header: &[u8]) -> io::Result<bool> {
@@ -241,16 +280,22 @@ impl Database<'_> {
         if is_parted || self.sides.is_deleted() && !self.shows_a_new_commit(header)? {
             return Ok(true);
         }
-        let is_locked = |byte| self.file.with(move |file| Ok(is_locked_to_write(file, byte)));
         let journal = self.sides.journal()?.map(|it| it.read(0, JOURNAL_MAGIC.len() as u64)).transpose()?;
-        let is_overwriting = is_locked(SHARED_BYTE)?;
+        let is_overwriting = self.is_locked(SHARED_BYTE)?;
         Ok(match journal {
             // A writer that has only reserved the file has not touched it. One that has died may have.
-            Some(start) if start == JOURNAL_MAGIC => is_overwriting || !is_locked(RESERVED_BYTE)?,
+            Some(start) if start == JOURNAL_MAGIC => is_overwriting || !self.is_locked(RESERVED_BYTE)?,
             Some(_) => false,
             // It keeps no journal on the disk. With `locking_mode=exclusive` it keeps the lock between commits too.
-            None => is_overwriting && !self.is_long_still,
+            None => {
+                let may_pass = self.may_pass_the_lock && claimed_len(header) == Stamp::of(self.file)?.len;
+                is_overwriting && !self.is_long_still && !may_pass
+            }
         })
+    }
+
+    fn is_locked(&self, byte: u64) -> io::Result<bool> {
+        self.file.with(move |file| Ok(is_locked_to_write(file, byte)))
     }
 
     /// Commits only add to the log. So the copy is spoilt only if a checkpoint brings a later one into the file, or if
@@ -293,7 +338,7 @@ impl Database<'_> {
         let is_shrunk = Stamp::of(self.file)?.len < file_len.min(len);
         let header = self.sides.wal()?.map(|it| it.read(0, WAL_HEADER_BYTES)).transpose()?;
         let is_sound = !is_shrunk && header == Some(wal.header);
-        Ok(is_sound.then(|| Snapshot { source: copy.finish(), len }))
+        Ok(is_sound.then(|| Snapshot { source: copy.finish(), len, may_be_torn: false }))
     }
 
     fn wal(&self, header: &[u8]) -> io::Result<Option<Wal>> {

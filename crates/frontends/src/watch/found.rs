@@ -32,6 +32,8 @@ pub struct Found {
     pub is_database: bool,
     /// Whether it is a database of which this scan could take no snapshot.
     pub is_refused: bool,
+    /// Whether a snapshot of it as it now is has been thrown away, since that may have been torn.
+    pub was_doubted: bool,
     /// Its cursor's number.
     pub number: Option<u64>,
     /// What this scan may save of it, if it has a cursor.
@@ -196,6 +198,7 @@ impl Found {
             has_rows: before.is_some_and(|before| before.has_rows),
             is_database: false,
             is_refused: false,
+            was_doubted: unchanged.is_some_and(|before| before.was_doubted),
             number: None,
             to_save: ToSave::Nothing,
             departed: None,

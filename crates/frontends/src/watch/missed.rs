@@ -12,6 +12,7 @@ const MAX_KEPT: usize = 16;
 pub struct Missed(VecDeque<(String, &'static str, Instant)>);
 
 impl Missed {
+    pub const COMMITS: &str = "the database was deleted with rows changed, perhaps in the midst of a commit, so its last commits are not saved";
     pub const ROWS: &str = "it was begun again before its last rows could be packed. They are not saved, unless it was copied first";
 
     pub fn note(&mut self, name: &str, what: &'static str, now: Instant) {

@@ -9,7 +9,7 @@ use std::io;
 use blindmesh_platform::files::{present_path, sync_dir};
 
 use super::cards::{Folder, Place};
-use super::database::{self, JOURNAL, WAL};
+use super::database::{self, HotJournal, JOURNAL, WAL};
 use super::files::{Stamp, unless_gone};
 use super::found::Found;
 use super::handles::Handles;
@@ -26,8 +26,8 @@ pub struct SideFiles {
     pub wals: HashSet<String>,
     /// Those of them whose log has commits, and has had no database beside it since it was first listed.
     strays: Vec<String>,
-    /// For each journal that is still to be rolled back, and has no database beside it: how long that one says it is.
-    stray_journals: Vec<u64>,
+    /// Those that have no database beside them.
+    stray_journals: Vec<HotJournal>,
     /// The databases that are kept open, by their inodes.
     seen: HashMap<u64, Seen>,
 }
@@ -110,15 +110,14 @@ impl SideFiles {
         let of_stray = |place: Place| {
             let is_alone = place.run(Stamp::at).map(|it| it.len).or_else(unless_gone)? == 0;
             let journal = if is_alone { Sides::beside(place).journal()? } else { None };
-            journal.map_or(Ok(None), |it| database::len_before_journal(&it))
+            journal.map_or(Ok(None), |it| HotJournal::of(&it))
         };
         self.stray_journals =
             names.iter().filter_map(|it| trouble.attempt(it, of_stray(folder.place(it)))).collect();
     }
 
     pub fn has_a_stray_journal_for(&self, database: &Source) -> io::Result<bool> {
-        Ok(!self.stray_journals.is_empty()
-            && self.stray_journals.contains(&database::len_at_last_commit(database)?))
+        self.stray_journals.iter().try_fold(false, |has, it| Ok(has || it.may_be_that_of(database)?))
     }
 
     /// Whether any database that has no write-ahead log beside it may have been parted from one.

@@ -142,6 +142,10 @@ impl Tables {
         Ok(is_sound.then(|| (Self { largest: tables.into(), others: sum(others.iter()) }, fate)))
     }
 
+    pub fn have_rows(&self) -> bool {
+        !self.largest.is_empty()
+    }
+
     /// The same in less room, unless only the few largest are left.
     pub fn shorter(&self) -> Option<Self> {
         let kept = self.largest.len().saturating_sub(1).clamp(LEAST_TABLES, 2 * LEAST_TABLES);

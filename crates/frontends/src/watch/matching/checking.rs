@@ -14,8 +14,10 @@ use crate::watch::database::{
 use crate::watch::files::Stamp;
 use crate::watch::found::{Found, ToSave};
 use crate::watch::landmarks::Landmarks;
+use crate::watch::missed::Missed;
 use crate::watch::records::{Shape, is_named_for_rows};
 use crate::watch::source::Source;
+use crate::watch::tables::{Fate, Tables};
 
 /// The most snapshots that one scan takes, since each is an open file until it is saved.
 const MAX_SNAPSHOTS: usize = 32;
@@ -194,6 +196,7 @@ impl Scan<'_> {
             sides,
             saved_commits: cursor.saved_commits(),
             is_long_still: found.is_finished(),
+            may_pass_the_lock: found.holds_still() && (!found.was_doubted || found.is_overdue()),
         })
     }
 
@@ -218,7 +221,20 @@ impl Scan<'_> {
         }
         self.snapshots += 1;
         let database = self.database(name, file, found, cursor)?;
-        let snapshot = database.snapshot(self.scratch)?;
+        let mut snapshot = database.snapshot(self.scratch)?;
+        if let Some(doubtful) = snapshot.as_ref().filter(|it| it.may_be_torn)
+            && !cursor.has_all_its_rows_in(&doubtful.source)?
+        {
+            if database.sides.is_deleted() {
+                self.missed.note(name, Missed::COMMITS, self.now);
+                self.handles.close(number);
+                found.departed = None;
+                return Ok(None);
+            }
+            // Some of its rows change at each commit, it seems, and a late snapshot is better than none.
+            found.was_doubted = true;
+            snapshot.take_if(|_| !found.is_overdue());
+        }
         found.is_refused = snapshot.is_none();
         // Its journal may be gone by the next start.
         if found.is_refused && found.holds_still() && database.is_left_torn()? {
@@ -249,8 +265,8 @@ impl Scan<'_> {
         }
         if found.is_refused && found.is_overdue() {
             return Err(io::Error::other(
-                "the database has been in the midst of a commit at each look. If its logger has stopped, open it \
-                 once with SQLite. If that never pauses, have it use `journal_mode=wal`",
+                "the database has been locked, or in the midst of a commit, at each look. If its logger has stopped, open it \
+                 once with SQLite. If that never pauses, or keeps its lock, have it use `journal_mode=wal`",
             ));
         }
         Ok(snapshot)
@@ -287,6 +303,11 @@ impl Cursor {
         let shape = Shape::of(file, stamp.len)?;
         Ok(shape.is_text()
             && Landmarks::of_rows(file, shape.used)?.rows().is_some_and(|it| it.time != RowTime::Date))
+    }
+
+    /// Whether a snapshot is sound, and has every row of its last one, if it has had any.
+    pub(super) fn has_all_its_rows_in(&self, snapshot: &Source) -> io::Result<bool> {
+        Ok(Tables::of(snapshot, self.tables.as_ref())?.is_some_and(|(_, fate)| fate == Fate::Kept))
     }
 
     /// The count of commits in its database, if that keeps one and is saved.

@@ -17,6 +17,7 @@ use crate::watch::landmarks::{Landmarks, Likeness};
 use crate::watch::records::{SAMPLE_BYTES, unrotated};
 use crate::watch::sides::Sides;
 use crate::watch::source::Source;
+use crate::watch::tables::Tables;
 
 /// How many files one is compared with.
 pub(super) const MAX_CANDIDATES: usize = 16;
@@ -154,7 +155,10 @@ impl Matcher {
             if scan.may_be_at(number, cursor, stranger.found) {
                 return true;
             }
-            if has_stayed_with_its_wal || has_a_wal && self.replaced.contains(&number) && has_commits() {
+            let is_put_away = former.is_none() && cursor.tables.as_ref().is_some_and(Tables::have_rows);
+            if has_stayed_with_its_wal
+                || has_a_wal && self.replaced.contains(&number) && !is_put_away && has_commits()
+            {
                 return false;
             }
             // Like bytes are no reason to move a file to where it will be overwritten.

@@ -480,7 +480,7 @@ fn a_database_that_is_parted_from_its_journal_is_not_saved_torn_after_a_restart(
 }
 
 #[test]
-fn a_database_that_is_deleted_with_its_journal_hides_no_row_of_its_last_snapshot() {
+fn a_database_that_is_deleted_with_its_journal_stays_as_its_last_snapshot() {
     let mut logger = Logger::new();
     let mut sqlite = logger.database(MODES[2]);
     logger.rest();
@@ -489,8 +489,34 @@ fn a_database_that_is_deleted_with_its_journal_hides_no_row_of_its_last_snapshot
     );
     sqlite.die();
     logger.shell("rm a.db*");
+    let count = logger.saved.len();
+    assert!((0..5).map(|_| logger.alert()).last().unwrap().contains("its last commits are not saved"));
+    assert_eq!((logger.saved.len(), logger.commits("a.db")), (count, 0));
+}
+
+#[test]
+fn a_database_whose_logger_keeps_its_lock_is_saved_at_each_commit_but_not_in_the_midst_of_one() {
+    let mut logger = Logger::new();
+    let mut sqlite = logger.database("pragma locking_mode=exclusive; pragma journal_mode=memory");
+    for count in 1..3 {
+        sqlite.run("insert into r values (0, 0, 'more')");
+        logger.rest();
+        assert_eq!(logger.commits("a.db"), count);
+    }
+    sqlite.run("pragma cache_size=2; begin; update r set level = 1");
+    assert_eq!(logger.rest(), 0);
+}
+
+#[test]
+fn a_stray_journal_holds_up_a_later_copy_of_its_own_database_and_no_other() {
+    let mut logger = Logger::new();
+    let mut sqlite = logger.database(MODES[2]);
+    sqlite.run("pragma cache_size=2; begin; update r set t = 300 where t > 200");
+    sqlite.die();
+    logger.shell("sleep 0.02; cp a.db torn.db; rm a.db");
+    Sqlite::open(logger.path("b.db")).run(&format!("pragma synchronous=off; {SCHEMA}"));
     logger.rest();
-    assert_eq!(Vec::from_iter(logger.listed().into_iter().map(|it| it.0)), ["a.db~", "a.db"]);
+    assert_eq!(Vec::from_iter(logger.listed().into_iter().map(|it| it.0)), ["b.db"]);
 }
 
 #[test]
