@@ -1,10 +1,6 @@
-"""A log of 13 MB is being packed for the first time, and `sed -i` corrects its header. All its rows are then listed twice, in silence.
-With --trim it is cut to its last ten rows in place, and those are listed twice, in silence.
+"""A log of 13 MB is being packed for the first time, and `sed -i` corrects its header. With --trim it is cut to its last ten rows.
 
-It breaks P58 and Q224, and READING.md promises a warning that the two share rows. A log that has saved rows already does the same. The likely
-cause, which was not traced, is `Matcher::save_remnant` in frontends/src/watch/matching/remnants.rs. It moves the old file to its lasting
-name, so that no reader compares it with the new one.
-Right: each row once, or a warning. With --control the log is saved before it is changed.
+Right: each row is listed once, or reads warn. With --control the log is saved before it is changed.
 """
 
 # Play: 40 s, race

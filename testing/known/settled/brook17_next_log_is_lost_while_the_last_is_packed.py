@@ -1,8 +1,5 @@
-"""A log of 13 MB is begun again while it is being packed. Its successor gains 4 MB, and is begun again five seconds later, though a
-look is due every 200 ms. Those rows are in no file and no version, and there is no alert.
+"""A log of 13 MB is begun again while it is being packed. Its successor gains 4 MB, and is begun again five seconds later.
 
-It breaks P58 and P64, and WATCHING.md's "rows do not wait" for a large file. By the code, the cause is the arm for `ToSave::Remnant` in
-frontends/src/watch/tracker/cutting.rs. Its piece may not be put off, so the kept copy is packed in one go, with no look meanwhile.
 Right: the rows are saved, or there is an alert. With --control the first log is saved before the second begins.
 """
 

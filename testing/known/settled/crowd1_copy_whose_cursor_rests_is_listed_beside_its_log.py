@@ -1,7 +1,6 @@
-"""In a folder of thousands of files, a log that is copied, and truncated only later, is listed twice with no warning.
+"""In a folder of thousands of files, a log is copied, and is truncated only once the cursor of the copy rests.
 
-It breaks P58. The cause is `follow_into_copies` in frontends/src/watch/matching/following.rs, which seeks a copy only among the files
-whose cursors do not rest. Right: each row once, or a warning. With --control the folder has no other files.
+Right: each row is listed once, or reads warn. With --control the folder has no other files.
 """
 
 # Play: 40 s, race

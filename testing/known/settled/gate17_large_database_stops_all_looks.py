@@ -1,7 +1,6 @@
-"""While a snapshot of a large database is packed, the gateway makes no look at all. A file that is in the folder for
-fifteen looks' time is never saved, and nothing says so.
+"""Three files are each in the folder for fifteen looks, while a snapshot of a large database is packed.
 
-It breaks P58 and P64. Right: that file is saved. With --control there is no database.
+Right: they are saved. With --control there is no database.
 """
 
 # Play: 30 s, race

@@ -1,7 +1,6 @@
-"""A large file that is edited between two of its turns is then packed in one go, and the gateway makes no look meanwhile.
-A file that is in the folder for fifteen looks' time is never saved, and nothing says so.
+"""Three files are each in the folder for fifteen looks, while a large file that keeps being edited is packed.
 
-It breaks P58 and P64. Right: that file is saved. With --control the large file is not edited.
+Right: they are saved. With --control the large file is not edited.
 """
 
 # Play: 40 s, race

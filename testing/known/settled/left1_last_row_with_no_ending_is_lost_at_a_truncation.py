@@ -1,6 +1,4 @@
-"""A logger's last row is whole but has no line ending, and the logger keeps the file open. The gateway sees that row at
-many looks. The log is then truncated, and the row is in no file and no version. The gateway raises `watch_unsaved`,
-which a restart ends, and no read says anything. It is what the fix of K7 leaves, and breaks P58 and P60.
+"""A logger's last row is whole but has no line ending, and the logger keeps the file open. The log is then truncated.
 
 Right: the row's bytes can be read somewhere. With --control the logger closes the file.
 """

@@ -1,7 +1,6 @@
-"""Over 64 MiB of rows wait behind a large recording, and their logger begins the file again. Only so much of them
-had been copied, so the rest are lost. The gateway raises `watch_unsaved`.
+"""Over 64 MiB of rows wait behind a large recording, and their logger begins the file again.
 
-It breaks P58. Right: the rows are saved. With --control the file is not begun again.
+Right: the rows are saved. With --control the file is not begun again.
 """
 
 # Play: 60 s, race

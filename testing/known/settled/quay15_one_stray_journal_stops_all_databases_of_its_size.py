@@ -1,11 +1,7 @@
-"""One `-journal` file that a power cut left behind keeps every later day's database of that size from being saved.
+"""A logger makes a database for each day, with the same number of rows. It dies in a commit, and a script later clears that
+day's database away, but not its journal.
 
-A logger makes a database for each day, with the same number of rows. It dies in a commit, and a script later clears that
-day's database away, but not its journal. The later days are whole and closed, and none is saved. `sync` exits 0 until
-`watch-finished-after`. The alert then wrongly says that they were parted from a journal, and advises putting that beside them.
-
-It breaks Q216 and Q239. The cause is `has_a_stray_journal_for` in frontends/src/watch/sides.rs, which compares only lengths.
-Right: a database that was made after the journal's last write is saved. With --control the journal is cleared away too.
+Right: the later days are saved. With --control the journal is cleared away too.
 """
 
 # Play: 15 s, steady

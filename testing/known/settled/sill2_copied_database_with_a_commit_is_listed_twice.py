@@ -1,8 +1,5 @@
 """A day's database in WAL mode is closed, copied to old.db and deleted, and the next day's is begun, all between two looks. A program
-has the copy open, and has made one commit in it. The first day is then listed twice, in silence.
-
-That breaks Q224. The cause: `Matcher::candidates` (frontends/src/watch/matching/following.rs) rules out a move to any file whose
-`-wal` has a commit, even if its own bytes are those of the database that has gone, with all of its rows.
+has the copy open, and has made one commit in it.
 
 Right: each reading is listed once. With --control the program only reads the copy.
 """

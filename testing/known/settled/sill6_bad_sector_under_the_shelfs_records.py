@@ -1,10 +1,6 @@
-"""In a watched folder of over 16,384 files, one bad sector under the shelf's records is read some 60 times in one look.
-On a card that takes a quarter of a second to report each failure, a file that stays for 8 seconds is lost in silence.
+"""A watched folder has over 16,384 files, and one sector under the shelf's records takes a quarter of a second to fail.
 
-That breaks P64, and is pool5 in the shelf's other file. The cause: as the shelf moves to memory, `Shelf::among`
-(frontends/src/watch/cursors/shelf.rs) falls back on `Shelf::at`, which tries the bad sector again for each record in it.
-
-Right: after a failed read, those records come from the cursors' own slots. With --control no sector is bad.
+Right: a file that stays for 8 seconds is saved. With --control no sector is bad.
 """
 
 # Play: 100 s, race, heavy

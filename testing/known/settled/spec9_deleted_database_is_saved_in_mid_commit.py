@@ -1,8 +1,7 @@
 """A logger commits, and dies in its next transaction. Its database and journal are then deleted, all between two looks.
-The gateway saves the half-changed pages under the database's name, and a read gives them with no warning.
 
-It breaks the rule of a snapshot at one commit. Right: the name reads as a state that was committed.
-The case `sound_snapshot_stays` checks only that the last sound snapshot is still listed. With --control the logger commits.
+Right: the name reads as a state that was committed. The case `sound_snapshot_stays` checks only that the last sound snapshot is
+still listed. With --control the logger commits.
 """
 
 # Play: 10 s, race, name_reads_as_a_commit

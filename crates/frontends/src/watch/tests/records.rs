@@ -480,29 +480,26 @@ fn half_of_a_first_row_is_not_saved_whatever_the_files_ending() {
 }
 
 #[test]
-fn a_last_row_with_no_ending_is_saved_though_it_is_truncated_away_and_half_a_row_is_not() {
+fn a_last_row_with_no_ending_is_saved_though_it_is_truncated_away_and_flagged_unless_it_looks_whole() {
     let (all, ended, next) = (readings(0..9), readings(0..8), readings(20..22));
     let (whole, half) = (all.trim_end(), &all[..ended.len() + 12]);
     // Its second row ends at 31, so a look there shows that this logger writes each ending late.
-    for (text, is_kept_open, seen, saved) in [
-        (whole, false, 32, whole),
-        (whole, true, 31, whole),
-        (whole, true, 32, &ended),
-        (half, false, 31, &ended),
-        (&whole[..whole.len() - 1], false, 32, &ended),
+    for (text, is_kept_open, seen, is_flagged) in [
+        (whole, false, 32, false),
+        (whole, true, 31, false),
+        (whole, true, 32, true),
+        (half, false, 31, true),
+        (half, true, 31, true),
+        (&whole[..whole.len() - 1], false, 32, true),
     ] {
         let mut logger = Logger::new();
         let _writer = is_kept_open.then(|| File::create(logger.path("a.csv")).unwrap());
         logger.log("a.csv", &[&text[..seen], &text[seen..]]);
         logger.write("a.csv", &next);
-        let alerts = Vec::from_iter((0..6).map(|_| logger.alert()));
-        assert_eq!(
-            alerts[5].contains("may have been half a row"),
-            saved != text && text != half,
-            "{alerts:?}"
-        );
-        assert!(alerts.iter().all(|it| it.is_empty() || it.contains("may have been half a row")));
-        logger.assert_lists(&[("a.csv~", saved), ("a.csv", &next)]);
+        (0..2).for_each(|_| _ = logger.rest());
+        logger.assert_lists(&[("a.csv~", text), ("a.csv", &next)]);
+        let last = logger.saved.iter().rfind(|it| it.0 != "a.csv").unwrap();
+        assert_eq!(last.1.marks.unwrap().ends_in_half_a_row(), is_flagged, "{text}");
     }
 }
 
