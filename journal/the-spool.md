@@ -25,6 +25,14 @@ so recovery needed nothing new. A second thread packs the spool. It saves as `pu
 **New state.** The queue and `Cursor::durable` replace `PutOff`, `CopiedRows` and the outlet's turns. No message and no timer was added.
 
 **What it costs.** The parts are the same, so the radio's bytes are too. Rows that come while their own file waits are joined into one part.
-MEASURED
+
+These are from one run each of a debug build, on a crowded machine, with a look every 200 ms.
+
+| | Before | After |
+|---|--:|--:|
+| Written to the card for a lone row | 21.7 kB | 21.9 kB |
+| The longest that a row took to be read, beside a new database of 6 MB and a table of 1 MB | 43.5 s | 0.7 s |
+| The gateway's peak of memory meanwhile | 29.5 MB | 29.3 MB |
+| The most of that which was not code | 6.4 MB | 7.7 MB |
 
 **What is left.** A look still reads a file to hash it, to compare it, or to take a snapshot. That goes at the card's speed, and not at the packer's, but a file of gigabytes delays a look.

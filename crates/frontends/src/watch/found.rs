@@ -253,7 +253,7 @@ impl Found {
         self.announced = (piece.size() == 0).then_some((piece.number, self.now));
         if piece.size() > 0 {
             self.long_parts.retain(|LongPart { bytes: it, .. }| {
-                it.start > 0 && it.end <= piece.from.len && it.end - it.start > piece.size()
+                it.start > 0 && it.end <= piece.from.len && it.end.saturating_sub(it.start) > piece.size()
             });
             self.long_parts.drain(..self.long_parts.len().saturating_sub(MAX_LONG_PARTS));
             let seen_at = piece.waiting_since.or(Some(self.now));

@@ -431,6 +431,7 @@ impl Cursor {
             is_arriving,
             displaces: if follows_an_unsaved_file { Some(Displaces::Unknown) } else { self.displaces },
             offered: self.offered.or(is_ahead.then(|| Offered::of(self.saved))),
+            last_part_from: self.last_part_from.filter(|&it| it < saved.len),
             durable: None,
             ..self.clone()
         }
