@@ -31,6 +31,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A cheaper failover](cheaper-failover.md) | Resuming any batch, TCP Fast Open, and what each rule buys |
 | [A standby that watches](watching-standby.md) | A second connection that is told when the first archive stops, and what else was tried |
 | [Bodies before the check](bodies-before-the-check.md) | Where `churn` lost its time, parking, and the wait that has to stay |
+| [Where the time goes](where-the-time-goes.md) | Each step of four storms beside its limit, how busy the machines were, and why the last were last |
 | [Earlier runs of the drain](earlier-runs.md) | Each release's figures |
 | [What the fixes cost](cost-of-the-fixes.md) | The price of mending 400 bugs one by one |
 | [What the bold fixes cost](cost-of-the-bold-fixes.md) | Two storms, before and after the first fixes since `3246982c` |
