@@ -47,7 +47,7 @@ Times are in seconds. A gateway's count from its own first connection. Three fig
 
 The lab looks at every process five times a second. *Computing* is a share of one core. *Disk* is the share of looks in which some thread was in the kernel's uninterruptible sleep.
 *Up* and *down* are whole packets over the line's rate. These overlap, and the rest of the time is waiting. Each cell has the mean machine, and the busiest in brackets.
-`rough-storm` has its first run. The means of the other two are within two points of it.
+`rough-storm` has its first run. The means of the other two are within about two points of it.
 
 | Per cent of the time | `rough-storm` | `churn` | `national-small` | `flood` |
 |---|--:|--:|--:|--:|
@@ -76,7 +76,7 @@ This is what the mean gateway says that it was doing in that time, in seconds. I
 
 | The last tenth of the gateways | Took | Its limit | Why |
 |---|--:|--:|---|
-| `rough-storm` | 59.7, 59.4, 59.1 | 50.2 to 50.7 | **More work, and a fault.** The three slowest in every run are gateways 249, 224 and 201. They have the thinnest radio, 120 kbit/s, and the workload cuts it for 8 s. They spend 47 to 67 s sending, and 10 to 14 s in silence and failover. |
+| `rough-storm` | 59.7, 59.4, 59.1 | 50.2 to 50.7 | **More work, and a fault.** The three slowest in every run are gateways 249, 224 and 201. They have the thinnest radio, 120 kbit/s, and the workload cuts it for 8 s. They spend 47 to 67 s sending, and 8 to 14 s in silence and failover. |
 | `churn` | 28.7 | 23.2 | **More work.** The slowest three send for 26 to 27 s, after 5 to 8 s of the check at a start. |
 | `national-small` | 20.4 | 18.2 | **More work.** The last has 42.5 s of bytes for its radio, and takes 45.3. |
 | `flood` | 4.4 | 1.5 | **More work, and waiting for others.** Gateways 0 to 2 have most objects. They wait 5 to 6 s for receipts, while the archives wait for the one disk that all 30 share. |
@@ -93,5 +93,3 @@ and 3.3 of 6.9 s in `churn`. In `rough-storm` that check took 6.1 of their 10.2 
    A large backlog hides that, since bodies go meanwhile. A fresh reading does not. That needs a change in how they coordinate.
 4. **Reads have the worst tail:** their slowest 1% take 18 to 45 times as long as the typical one, while laptops compute for a fifth of the time at most.
 5. **Without radios, the drain is over four times its limit,** and the archives are on disk for 82% of the time. Here they share one disk, so separate machines must confirm that before it is tuned.
-
-We had guessed that the long tail of `rough-storm` came from its failing archives. Of its 40 to 48 s, 38 are in the limit.
