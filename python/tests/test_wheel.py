@@ -130,7 +130,7 @@ class Reading(unittest.TestCase):
         found = duckdb.execute("select count(*), max(gwhead_m) from read_parquet(?)", [f"{folder}/*/*.parquet"])
         self.assertEqual(found.fetchone(), (len(ROWS), max(float(row["gwhead_m"]) for row in ROWS)))
 
-        name = self.put("-odd.csv", b'"Time, GMT-04:00","Temp, C"\n2027-01-04 10:00,1\nwatchdog\n')
+        name = self.put("odd.csv", b'"Time, GMT-04:00","Temp, C"\n2027-01-04 10:00,1\nwatchdog\n')
         self.assertRaises(blindmesh.NotWhole, blindmesh.rows, name)
         with self.assertWarnsRegex(blindmesh.Doubt, "watchdog"):
             (row,) = blindmesh.rows(name, columns=["Temp, C"], stale=True).to_pylist()

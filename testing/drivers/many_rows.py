@@ -30,7 +30,8 @@ FILES_AT_ONCE = 30
 
 def build(settings: argparse.Namespace, root: Path, running: ExitStack) -> Node:
     """Returns the laptop. The first day is saved twice, under two names."""
-    admin, gauge, *archives = (Node(settings.programs / "blindmesh", root / it) for it in ["admin", "gauge", "a0", "a1", "a2"])
+    machines = ["admin", "gauge", "archive-0", "archive-1", "archive-2"]
+    admin, gauge, *archives = (Node(settings.programs / "blindmesh", root / it) for it in machines)
     ports, ticket, dice = free_ports(), root / "ticket", random.Random(0)
     admin.output("init", "--name", "admin")
     admit(admin, "archive", [(it, ["--address", f"127.0.0.1:{next(ports)}"]) for it in archives], ticket)
@@ -41,7 +42,8 @@ def build(settings: argparse.Namespace, root: Path, running: ExitStack) -> Node:
         archive.start(root / f"{archive.name}.log", "--uplink", "10000mbit")
         running.callback(archive.stop)
     clocks = (f"{s // 3600:02}:{s // 60 % 60:02}:{s % 60:02}" for s in range(DAY_S))
-    text = "time,level,volts\n" + "".join(f"DAY {it},{dice.uniform(1, 2):.3f},{dice.uniform(12, 13):.1f}\n" for it in clocks)
+    rows = (f"DAY {it},{dice.uniform(1, 2):.3f},{dice.uniform(12, 13):.1f}\n" for it in clocks)
+    text = "time,level,volts\n" + "".join(rows)
     days = [str(FIRST_DAY + datetime.timedelta(number)) for number in range(settings.days)]
     names = [(f"{day}.csv", day) for day in days] + [("copy.csv", days[0])]
     for first in range(0, len(names), FILES_AT_ONCE):
@@ -74,7 +76,8 @@ def main() -> None:
     parser.add_argument("--days", type=int, default=116)
     settings = parser.parse_args()
     with ExitStack() as running:
-        laptop = build(settings, Path(running.enter_context(tempfile.TemporaryDirectory(dir=settings.workdir))), running)
+        root = Path(running.enter_context(tempfile.TemporaryDirectory(dir=settings.workdir)))
+        laptop = build(settings, root, running)
         measure(laptop, settings.days * DAY_S)
         measure(laptop, 3600, "--since", f"{FIRST_DAY}T10:00", "--until", f"{FIRST_DAY}T11:00")
 

@@ -45,17 +45,19 @@ impl Reader {
         let opener = reader.clone();
         let found = reader.query(move |snapshot, visibility| {
             let (files, mut all) = (Files { snapshot, visibility }, Vec::new());
-            for any in files.files_with_retractions(&station)?.into_values() {
-                let (mut last, mut cuts) = (None, Vec::new());
+            for (file, any) in files.files_with_retractions(&station)? {
+                let (mut last, mut cuts, is_whole) =
+                    (None, Vec::new(), visibility.roster.is_retracted(&file));
                 snapshot.parts_backwards(&any, |it| {
-                    let is_wrong = visibility.is_itself_retracted(&it) && !visibility.is_settled(it.key.id);
-                    if let Some(end) =
-                        it.part_end().filter(|_| is_wrong && it.details.size > 0 && files.is_trusted(&it))
-                    {
-                        cuts.push(end - it.details.size..end);
+                    let is_wrong =
+                        it.details.size > 0 && visibility.is_retracted(&it) && files.is_trusted(&it);
+                    let Some(end) = it.part_end().filter(|_| is_wrong) else { return true };
+                    if !visibility.is_settled(it.key.id) {
+                        // The last part of a file that is retracted whole stands for all of it.
+                        cuts.push(if is_whole { 0 } else { end - it.details.size }..end);
                         last.get_or_insert(it);
                     }
-                    true
+                    !is_whole
                 })?;
                 all.extend(
                     last.map(|it| opener.written(Parts::new(it, snapshot, visibility), cuts)).transpose()?,

@@ -186,7 +186,7 @@ impl<'a> Once<'a> {
                 ),
                 Finding::Retracted => notes.warn(
                     "retracted",
-                    format!("A row of {first} was left out, since it equals a retracted one. `blindmesh settle` on the retracted part ends that.{more}"),
+                    format!("A row of {first} was left out, since it equals a retracted one. `get` of that file says how to end that.{more}"),
                 ),
                 Finding::UndatedRepeats => notes.warn(
                     "repeats",
