@@ -56,9 +56,40 @@ impl Presence {
     }
 }
 
+/// Counts the time that the engine's clock misses, since that stands still while the machine is suspended.
+pub(crate) struct LostTime {
+    /// The engine's clock, the time since boot, and the time of day, as they last stood.
+    clocks: [Duration; 3],
+}
+
+impl LostTime {
+    pub fn new(now: Duration) -> Self {
+        Self { clocks: [now, uptime(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()] }
+    }
+
+    /// How much has been missed since this was last asked.
+    pub fn take(&mut self, now: Duration) -> Duration {
+        let last = std::mem::replace(self, Self::new(now));
+        self.since(&last)
+    }
+
+    /// The clock that has gone furthest is believed. A virtual machine that was paused shows that only in its time of day.
+    fn since(&self, last: &Self) -> Duration {
+        let [counted, since_boot, of_day] = [0, 1, 2].map(|n| self.clocks[n].saturating_sub(last.clocks[n]));
+        since_boot.max(of_day).saturating_sub(counted)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn time_is_lost_in_a_suspend_whatever_the_time_of_day_does() {
+        let at = |clocks: [u64; 3]| LostTime { clocks: clocks.map(Duration::from_secs) };
+        let later = [[5, 5, 905], [5, 35, 935], [5, 35, 0], [5, 5, 965], [5, 5, 0]];
+        assert_eq!(later.map(|it| at(it).since(&at([0, 0, 900])).as_secs()), [0, 30, 30, 60, 0]);
+    }
 
     #[test]
     fn a_clock_that_is_put_forward_or_a_long_standstill_is_an_absence() {

@@ -66,6 +66,7 @@ static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
 /// One machine's surroundings. A test may change any of the public fields between calls.
 pub struct Kit {
     pub now: Now,
+    pub lost_time: Duration,
     pub lateness: Lateness,
     pub has_quorum: bool,
     pub embargo: Option<Embargo>,
@@ -95,6 +96,7 @@ impl Kit {
         out.sleep_until(Now::MAX);
         Self {
             now: Now::ZERO,
+            lost_time: Duration::ZERO,
             lateness: Lateness::default(),
             has_quorum: true,
             embargo: None,
@@ -130,6 +132,7 @@ impl Kit {
         Cx {
             now: self.now,
             started_at: Now::ZERO,
+            lost_time: self.lost_time,
             lateness: self.lateness,
             role: self.role,
             has_quorum: self.has_quorum,

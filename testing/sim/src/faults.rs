@@ -56,13 +56,20 @@ impl World {
         let Some(machine) = self.pick(|machine| machine.role == role && machine.paused_until <= now) else {
             return Ok(());
         };
-        let Some(process) = self.process(machine) else { return Ok(()) };
+        if self.process(machine).is_none() {
+            return Ok(());
+        }
         let (count, sizes) =
             [(20, 0..300), (20, 0..300), (4, 0..40_000), (1, 250_000..500_000)][self.dice.usize(..4)].clone();
         let plaintexts: Vec<_> = (0..self.dice.usize(1..=count))
             .map(|_| vec![self.dice.u8(..); self.dice.usize(sizes.clone())])
             .collect();
-        let saved = self.machines[machine].save(&plaintexts, &mut self.dice).unwrap_or_else(|_| {
+        self.save_these(machine, &plaintexts)
+    }
+
+    pub fn save_these(&mut self, machine: usize, plaintexts: &[Vec<u8>]) -> Result<(), Violation> {
+        let (Some(process), now) = (self.process(machine), self.now) else { return Ok(()) };
+        let saved = self.machines[machine].save(plaintexts, &mut self.dice).unwrap_or_else(|_| {
             self.ledger.unacknowledged.extend(plaintexts.iter().map(|plaintext| blake3::hash(plaintext)));
             Vec::new()
         });
@@ -71,8 +78,19 @@ impl World {
         saved
             .into_iter()
             .zip(plaintexts)
-            .for_each(|(id, plaintext)| self.ledger.save(id, machine, &plaintext, now));
+            .for_each(|(id, plaintext)| self.ledger.save(id, machine, plaintext, now));
         self.drive(process, Engine::saved)
+    }
+
+    /// Its clock stands still meanwhile, and its driver then says for how long.
+    pub fn suspend(&mut self, machine: usize, time: Duration) -> Result<(), Violation> {
+        let Some(process) = self.process(machine) else { return Ok(()) };
+        self.fault(machine, format!("is suspended for {time:?}"));
+        self.machines[machine].paused_until = self.now + time + Duration::from_micros(1);
+        self.run_for(time)?;
+        self.machines[machine].lose_time(time);
+        self.call(process, |engine, _| engine.note_lost_time(time));
+        self.run_for(Duration::from_micros(1))
     }
 
     pub fn nudge(&mut self, machine: usize) -> Result<(), Violation> {

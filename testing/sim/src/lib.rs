@@ -8,6 +8,7 @@ mod cast;
 mod confirming;
 mod erasure;
 mod faults;
+mod hiding;
 #[cfg(test)]
 mod idle;
 mod ledger;
@@ -43,6 +44,7 @@ use std::time::Duration;
 
 pub use confirming::run_confirming;
 pub use erasure::run_erasure;
+pub use hiding::run_hiding;
 pub use ledger::Violation;
 pub use lists::run_lists;
 pub use mishaps::run_mishaps;

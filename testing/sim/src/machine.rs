@@ -94,6 +94,11 @@ impl Machine {
         self.node.as_ref().map_or(Now::ZERO, |node| (now - node.started_at) * self.clock_rate / 1000)
     }
 
+    /// Its clock has stood still for the last `time`.
+    pub fn lose_time(&mut self, time: Duration) {
+        self.node.iter_mut().for_each(|node| node.started_at += time);
+    }
+
     /// When its clock will show at least `shown`.
     pub fn when(&self, shown: Now) -> Now {
         self.node.as_ref().map_or(Now::ZERO, |node| {

@@ -66,6 +66,9 @@ struct Args {
     /// Play writes and reads while a mesh grows from nothing, forces an archive out, and has its founder restored.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "shares", "priorities", "crowd", "region"])]
     lists: bool,
+    /// Have one or two archives keep away from a removal, and cut a running publisher off from the others.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "shares", "priorities", "crowd", "region"])]
+    hiding: bool,
     /// Instead, start this many archives, and say how long they take to meet, to count copies, and to miss one.
     #[arg(long, exclusive = true, value_parser = clap::value_parser!(u16).range(4..=300))]
     archives: Option<u16>,
@@ -80,6 +83,8 @@ impl Args {
             blindmesh_sim::run_theft(seed, verbose)
         } else if self.eclipse {
             blindmesh_sim::run_eclipse(seed, verbose)
+        } else if self.hiding {
+            blindmesh_sim::run_hiding(seed, verbose)
         } else if self.siege {
             blindmesh_sim::run_siege(seed, verbose)
         } else if self.erasure {

@@ -108,6 +108,15 @@ fn no_page_opens_to_a_thief_once_its_gateway_should_know_of_the_response() {
 }
 
 #[test]
+fn archives_that_cut_a_publisher_off_hide_a_removal_for_at_most_ninety_seconds() {
+    for seed in 0..30 {
+        if let Err(violation) = blindmesh_sim::run_hiding(seed, false) {
+            panic!("seed {seed}: {violation}\nreplay it with --hiding --replay {seed}");
+        }
+    }
+}
+
+#[test]
 fn every_gateway_that_can_reach_an_honest_archive_hears_the_response_to_a_theft() {
     // These found archives that hung up on each other over a recast role, a sync that ended before its turn was
     // on the disk, a round of dials that never came to an archive's true address, and an archive that hung up

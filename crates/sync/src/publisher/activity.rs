@@ -62,7 +62,7 @@ impl Publisher {
         let Some(session) = &self.session else { return Activity::Dialling };
         if let Some(Hedge::Silent(_)) = session.hedge(cx) {
             Activity::Failover
-        } else if !session.has_fresh_roster() {
+        } else if !session.has_fresh_roster() || !session.check.holds(cx) {
             Activity::RosterCheck
         } else if !session.is_cleared() {
             Activity::StartCheck

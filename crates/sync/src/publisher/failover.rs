@@ -42,7 +42,7 @@ impl Publisher {
         if is_stopped(cx) && !cx.is_due(heard_at + PARCEL_SILENCE) {
             return;
         }
-        let pending = session.pending(is_publishing.then_some(&self.flights));
+        let pending = session.pending(cx, is_publishing.then_some(&self.flights));
         match session.judge(cx, pending, self.route.backoff()) {
             Verdict::Unchanged => {}
             Verdict::Recovered => {
@@ -115,8 +115,8 @@ impl Publisher {
     fn on_timeout(&mut self, cx: &mut Cx, pending: Pending) {
         let Some(session) = &mut self.session else { return };
         match pending {
-            // One copy is better than none. An archive that we left went to the back of the line, so if
-            // we are with it again, no other did better.
+            // An archive that we left went to the back of the line, so if we are with it again, no other did better.
+            // It gets no page, but a gateway that has none to send can stop dialling.
             Pending::Roster if self.route.is_last_resort(session.archive()) && session.settle(cx) => {
                 self.recount(cx);
             }

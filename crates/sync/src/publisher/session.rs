@@ -7,6 +7,8 @@ use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId};
 use blindmesh_store::Shelf;
 
+use super::check::Check;
+use super::flight::Flight;
 use super::flights::Flights;
 use super::grant::Grant;
 use super::pace::Pace;
@@ -49,6 +51,7 @@ pub(super) struct Session {
     nonce: Nonce,
     challenged_at: Now,
     freshness: Freshness,
+    pub check: Check,
     /// When the roster should be fresh. `None` once that has passed in vain.
     check_due: Option<Now>,
     /// Heads that an archive signed and we have not been given.
@@ -104,6 +107,7 @@ impl Session {
             nonce: Nonce([0; 16]),
             challenged_at: cx.now,
             freshness: Freshness::default(),
+            check: Check::new(cx, archive),
             check_due: Some(cx.now + rtt + CHECK_SLACK),
             withheld: Heads::default(),
             is_held: true,
@@ -156,6 +160,7 @@ impl Session {
         if is_first || witnesses.is_some() {
             (self.nonce, self.challenged_at) = (cx.nonce(), cx.now);
             challenge = Some(self.nonce);
+            self.check.on_challenge(cx);
         }
         let witnesses = witnesses.map(|named| named.into_iter().take(WITNESSES).map(key_prefix).collect());
         self.visits.push_back(cx.next_number());
@@ -237,7 +242,11 @@ pub(super) fn always_offers(cx: &Cx) -> bool {
 
 /// Catching up on the roster.
 impl Session {
-    /// Whether pages may leave.
+    pub fn may_send_pages(&self, cx: &Cx) -> bool {
+        self.is_cleared() && self.check.holds(cx)
+    }
+
+    /// Whether pages may leave for as long as the check of the roster holds.
     pub fn is_cleared(&self) -> bool {
         self.has_fresh_roster() && !self.is_held
     }
@@ -293,6 +302,7 @@ impl Session {
     pub fn on_answer(&mut self, roster: &Roster, archive: MachineId, heads: Heads) {
         self.expect_heads(roster, &heads);
         self.freshness.add(archive, heads);
+        self.check.on_answer(archive);
     }
 
     /// An archive signed these heads. Nothing more is published until we have them, and all before them:
@@ -305,12 +315,14 @@ impl Session {
     /// Says whether we have the roster of three archives.
     pub fn recount(&mut self, roster: &Roster) -> bool {
         self.expect_heads(roster, &Heads::default());
+        self.check.recount(roster);
         self.freshness.recount(roster)
     }
 
-    /// Makes do with this one archive's roster, if we have caught up since our start. Says whether we did.
+    /// Makes do with this one archive's roster for all but pages, if we have caught up since our start. Says whether that is news.
     pub fn settle(&mut self, cx: &Cx) -> bool {
-        let may_settle = cx.has_quorum && self.is_welcomed() && !self.is_withholding();
+        let may_settle =
+            cx.has_quorum && self.is_welcomed() && !self.is_withholding() && !self.freshness.is_reached();
         if may_settle {
             self.freshness.set_reached();
         }
@@ -448,14 +460,16 @@ impl Session {
     }
 
     /// What we wait for first. `flights` count only while we are publishing.
-    pub fn pending(&self, flights: Option<&Flights>) -> Option<Pending> {
+    pub fn pending(&self, cx: &Cx, flights: Option<&Flights>) -> Option<Pending> {
         let for_flights = match flights {
             // It owes no receipts yet, but must go on saying that it has our bodies.
             Some(flights) if self.is_held => flights.is_sending(self.received).then_some(Pending::Bytes),
             Some(flights) => flights.pending(self.received),
             None => None,
         };
-        let roster = (!self.freshness.is_reached() || self.is_withholding()).then_some(Pending::Roster);
+        let is_page_waiting = flights.is_some_and(|it| it.iter().any(Flight::lacks_only_its_page));
+        let lacks_roster = !self.freshness.is_reached() || self.is_withholding();
+        let roster = (lacks_roster || is_page_waiting && !self.check.holds(cx)).then_some(Pending::Roster);
         roster.or(for_flights).or(self.visits.front().copied().map(Pending::Reply))
     }
 

@@ -49,13 +49,13 @@ impl Upload<'_> {
             wire::put_message(self.out, &Message::Attest(batch.reference()));
         }
         // Readers are to hear of a loss before they have all that came after it.
-        if let Some(index) = self.flights.next_account().filter(|_| self.session.is_cleared()) {
+        if let Some(index) = self.flights.next_account().filter(|_| self.session.may_send_pages(cx)) {
             self.advance(cx, index, Lane::Urgent);
         }
         if cx.frugal {
             return;
         }
-        if let Some(index) = self.next_held_page() {
+        if let Some(index) = self.next_held_page(cx) {
             let lane = self.flights.get_mut(index).lane;
             return self.advance(cx, index, lane);
         }
@@ -95,10 +95,10 @@ impl Upload<'_> {
     }
 
     /// A flight whose page had to wait, and may now leave.
-    fn next_held_page(&self) -> Option<usize> {
+    fn next_held_page(&self, cx: &Cx) -> Option<usize> {
         let can_leave = |&index: &usize| {
             let is_whole = self.flights.iter().nth(index).is_some_and(Flight::lacks_only_its_page);
-            is_whole && self.session.is_cleared() && self.flights.may_sign(index)
+            is_whole && self.session.may_send_pages(cx) && self.flights.may_sign(index)
         };
         (0..self.flights.ranges().all().len())
             .rev()
@@ -176,7 +176,7 @@ impl Upload<'_> {
         let (start, is_unoffered) = (self.out.len(), self.flights.get_mut(index).stage == Stage::Queued);
         let has_lane = match self.flights.get_mut(index).stage {
             Stage::Queued => self.offer(cx, index, small_lane),
-            Stage::Parked(offset) => self.unpark(index, offset),
+            Stage::Parked(offset) => self.unpark(cx, index, offset),
             _ => true,
         };
         if !has_lane {
@@ -198,7 +198,7 @@ impl Upload<'_> {
                 let log = flight.log();
                 self.cutter.of(log).read(cx, self.flights, index);
             }
-        } else if self.session.is_cleared() && self.flights.may_sign(index) {
+        } else if self.session.may_send_pages(cx) && self.flights.may_sign(index) {
             self.publish(cx, index, is_unoffered.then_some(start));
         } else {
             // A grant takes a round trip, which the other lanes can fill.
@@ -224,11 +224,11 @@ impl Upload<'_> {
     }
 
     /// Gives a parked flight its lane back. Only a page is worth taking that from another.
-    fn unpark(&mut self, index: usize, offset: u64) -> bool {
+    fn unpark(&mut self, cx: &Cx, index: usize, offset: u64) -> bool {
         let flight = self.flights.get_mut(index);
         let (lane, is_page) = (flight.lane, flight.lacks_only_its_page());
         match self.occupant_of(lane) {
-            _ if !self.session.is_cleared() || !self.flights.may_sign(index) => return false,
+            _ if !self.session.may_send_pages(cx) || !self.flights.may_sign(index) => return false,
             Some(occupant) if is_page => self.flights.get_mut(occupant).park(self.session.sent()),
             Some(_) => return false,
             None => {}

@@ -1,5 +1,6 @@
 //! The publisher alone. The tests play its archives.
 
+mod checks;
 mod crawls;
 mod grants;
 mod head_starts;
