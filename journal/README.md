@@ -45,7 +45,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Orders and old disks](orders-and-old-disks.md) | Gaps under a floor, vouchers against a lying archive, a lapse that can be undone, and an import that reads all first |
 | [Witnesses](witnesses.md) | Why neither a thief nor its archives can keep a removal from a gateway |
 | [Long uploads](long-uploads.md) | Resuming a large object after an outage, or at another archive |
-| [The last resort](last-resort.md) | When a gateway publishes on one archive's roster |
+| [The last resort](last-resort.md) | When a gateway published on one archive's roster |
+| [A check grows old](a-check-grows-old.md) | No page leaves more than 90 s after other archives signed their rosters |
 | [Transport](transport.md) | TCP and TLS 1.3 with raw keys and a window of our own on radios, and not QUIC |
 | [A log for each priority](priorities.md) | Readings before photographs, with order still proved, and a reserve of the budget |
 | [What a lone row costs the radio](lone-row.md) | A batch that follows the last, and two signatures for three receipts |

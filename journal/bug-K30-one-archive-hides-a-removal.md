@@ -4,8 +4,8 @@
 
 **How it showed.** One archive that cuts a running gateway off has it publish to a removed laptop.
 
-**Cause.** A running gateway that reaches only one archive in the end publishes on that one's roster.
+**Cause.** A running gateway that reached only one archive in the end published on that one's roster. And a connection's check of the roster never ended.
 
-**Not fixed.** It is [the last resort](last-resort.md). To send bodies and hold back keys needs a receipt that does not cover the seal, which is a new protocol. Sending nothing would end the copy that a gateway with one archive in reach can make. No fix was built.
+**Fix.** [A check grows old](a-check-grows-old.md), so the leak lasts at most 90 s.
 
-**Test.** `K30` in `testing/known/bugs`, which is expected to fail.
+**Test.** `K30` in `testing/known/settled`.

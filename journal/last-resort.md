@@ -1,5 +1,7 @@
 # A gateway settles for one archive's roster only as a last resort
 
+Status: replaced by [A check grows old](a-check-grows-old.md)
+
 **The problem.** A gateway wants the roster heads of three archives in every session. In a partition it may reach
 only one, and its disk is the likeliest to be stolen or drowned, so it used to settle for that one "after two more
 had been tried". What the code counted was failures of any kind. Reading it showed that two hang-ups by one archive
