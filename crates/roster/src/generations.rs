@@ -16,6 +16,8 @@ pub(crate) struct Generations {
     /// includes them all.
     pub barriers: Vec<Index>,
     usable: BTreeSet<GenerationId>,
+    /// Those that no machine which is out can have been granted. The usable ones are among them.
+    closed: BTreeSet<GenerationId>,
     deepest: Option<GenerationId>,
     /// The keys that have signed a record that is, or had seen, each barrier.
     aware_authors: BTreeSet<MachineId>,
@@ -24,25 +26,31 @@ pub(crate) struct Generations {
 impl Generations {
     pub(crate) fn of(view: &View<'_>) -> Self {
         let graph = view.graph;
-        let removals = graph.removals.keys().flat_map(|&target| view.standing_removals(target));
-        let needed: BTreeSet<Index> = removals.chain(graph.restatements.iter().copied()).collect();
-        let barriers = latest(graph, needed);
+        let barriers_for = |is_target: &dyn Fn(MachineId) -> bool| {
+            let targets = graph.removals.keys().copied().filter(|&target| is_target(target));
+            let removals = targets.flat_map(|target| view.standing_removals(target));
+            latest(graph, removals.chain(graph.restatements.iter().copied()).collect())
+        };
         let all = || graph.records().filter(|(_, record)| matches!(record.deed(), Deed::Generation { .. }));
-        let usable = all()
-            .filter(|&(index, _)| barriers.iter().all(|&barrier| graph.saw(index, barrier)))
-            .map(|(_, record)| record.id())
-            .collect();
+        let minted_after = |barriers: &[Index]| {
+            let aware = all().filter(|&(index, _)| barriers.iter().all(|&barrier| graph.saw(index, barrier)));
+            aware.map(|(_, record)| record.id()).collect()
+        };
+        let barriers = barriers_for(&|_| true);
+        let usable = minted_after(&barriers);
+        // An analyst loses its place only by its own removal, an admin's or a restatement, and every admin is an analyst.
+        let closed = minted_after(&barriers_for(&|target| graph.could_read(target)));
         let deepest = all().max_by_key(|&(index, _)| graph.rank(index)).map(|(_, record)| record.id());
         let is_aware = |index: Index| barriers.iter().all(|&it| it == index || graph.saw(index, it));
         let aware_authors =
             graph.records().filter(|&(index, _)| is_aware(index)).map(|(_, it)| it.author()).collect();
-        Self { barriers, usable, deepest, aware_authors }
+        Self { barriers, usable, closed, deepest, aware_authors }
     }
 }
 
 impl Graph {
-    /// Whether a machine was ever admitted as an analyst.
-    pub(crate) fn could_read(&self, machine: MachineId) -> bool {
+    /// Whether a machine was ever admitted as an analyst, even in vain. No other is granted a generation.
+    fn could_read(&self, machine: MachineId) -> bool {
         self.grants_to(machine).any(|grant| self.profile(grant).role == Role::Analyst)
     }
 }
@@ -110,16 +118,15 @@ impl Roster {
             .any(|id| matches!(then.standing(id), Standing::Member | Standing::Stranger))
     }
 
-    /// Whether a generation is usable, or only gateways and archives have been removed since it was minted.
+    /// Whether only gateways, archives and guests have been removed since a generation was minted, if any machine has.
+    /// What is sealed to it then needs no rewrap.
     pub fn is_closed_to_those_out(&self, generation: GenerationId) -> bool {
-        if self.is_usable_generation(generation) {
-            return true;
-        }
-        let graph = self.graph();
-        let Ok(seen) = graph.closure_of([generation].into_iter()) else { return false };
-        let of_analysts =
-            graph.removals.iter().filter(|(target, _)| graph.could_read(**target)).flat_map(|(_, all)| all);
-        of_analysts.chain(&graph.restatements).all(|&record| seen.contains(record))
+        self.state().generations.closed.contains(&generation)
+    }
+
+    /// The first such generation that this copy had. It stays the same until another rewrap is needed.
+    pub fn first_closed_generation(&self) -> Option<(GenerationId, &SealingKey)> {
+        self.generations().find(|&(id, _)| self.is_closed_to_those_out(id))
     }
 
     /// The current analysts whose admission a generation had seen.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use blindmesh_roster::{Request, Role, Roster, Trust};
-use blindmesh_seal::{Encryptor, Entropy, Label, MachineKey, Sealed, SeededEntropy, Signer};
+use blindmesh_seal::{Encryptor, Entropy, GenerationId, Label, MachineKey, Sealed, SeededEntropy, Signer};
 use blindmesh_unseal::{OpeningKey, RecoveryKey};
 
 /// A machine, by its place in the cast.
@@ -92,4 +92,14 @@ pub(crate) fn encrypt_as(producer: &Signer, size: usize, entropy: &mut dyn Entro
 /// For a removal that trusts none of a machine's batches.
 pub fn distrust(who: Who) -> Trust {
     Trust { machine: CAST.signers[who].id(), tips: [].into() }
+}
+
+/// The roster once [`COLLEAGUE`] has come and gone, which calls for a rewrap, and the generation that was then minted.
+pub fn roster_after_a_laptops_removal() -> (Roster, GenerationId) {
+    let (mut roster, admin) = (CAST.roster.clone(), &CAST.signers[ADMIN]);
+    roster.admit(admin, &CAST.requests[COLLEAGUE..=COLLEAGUE], false).unwrap();
+    roster.remove(admin, vec![distrust(COLLEAGUE)]).unwrap();
+    let key = OpeningKey::generate(&mut SeededEntropy::new([9; 32])).sealing_key();
+    let generation = roster.mint(admin, key).unwrap().id();
+    (roster, generation)
 }

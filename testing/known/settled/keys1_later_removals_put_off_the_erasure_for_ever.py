@@ -1,13 +1,13 @@
-"""Each later removal, even of a gateway or a guest, starts `retire-after` again for the seals that a stolen laptop
+"""Each later removal of a laptop starts `retire-after` again for the seals that a stolen laptop
 opens.
 
-A laptop is stolen and removed, and the rewrap ends. Spare gateways are then retired one by one, a little more often
+A laptop is stolen and removed, and the rewrap ends. Spare laptops are then retired one by one, a little more often
 than `retire-after`, and each rewrap ends too. Four times `retire-after` later, the stolen laptop still opens all the
 history with an honest archive's disk. With the default of a week, one removal a week keeps that so for ever.
 
 That breaks P93: "After the rewrap and `retire-after`, the removed laptop with an honest archive's whole disk opens
 nothing but what it had pinned", and the handbook's "A week later, the archives erase the old keys". It would be right
-to erase the stolen laptop's seals `retire-after` after the first rewrap that replaced them. With --control no gateway
+to erase the stolen laptop's seals `retire-after` after the first rewrap that replaced them. With --control no other
 is removed.
 """
 
@@ -18,7 +18,8 @@ from _keys import *
 GRACE = 12
 ada, archives = mesh(3, "--retire-after", f"{GRACE}s")
 ben = enrol(ada, "analyst", [Node("ben")])
-gauge, *spares = enrol(ada, "gateway", [Node("gauge")] + [Node(f"spare-{n}") for n in range(6)])
+gauge = enrol(ada, "gateway", [Node("gauge")])
+spares = enrol(ada, "analyst", [Node(f"spare-{n}") for n in range(6)])
 saved = {f"day-{n}.csv": f"secret reading {n}\n".encode() for n in range(5)}
 for name, data in saved.items():
     gauge.put(name, data, "--wait")

@@ -6,8 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{Capsule, CapsuleId, GenerationId, MachineId, MeshId, Note, Subject};
+use blindmesh_roster::{Request, Role, Roster, Trust};
+use blindmesh_seal::{
+    Capsule, CapsuleId, GenerationId, MachineId, MachineKey, MeshId, Note, Signer, Subject,
+};
 use blindmesh_store::{Disk, MemDisk, Run, scan};
 use blindmesh_sync::limits::QUERY_CAPSULES;
 use blindmesh_sync::{Engine, Query, QueryId, Reply};
@@ -31,6 +33,21 @@ pub struct Erasure {
     last_looks: BTreeMap<usize, Look>,
     /// The machines that were stopped with failing fsyncs since their last look. A restart ends that fault.
     pub stopped_failing: BTreeSet<usize>,
+    /// Of 256 removals, how many take a laptop too, so that they call for a rewrap.
+    laptop_odds: u16,
+}
+
+/// From this seed on, every other one has removals that call for no rewrap among those that do.
+const FIRST_MIXED: u64 = 5_000_000;
+
+/// Calls for a rewrap, with a laptop that has no machine.
+pub fn admit_and_remove_a_laptop(admin: &Signer, roster: &mut Roster) {
+    let seed = blake3::keyed_hash(&roster.digest(), admin.id().as_bytes());
+    let (key, name) = (MachineKey::from_seed(seed.into()), format!("laptop-{}", &seed.to_hex()[..8]));
+    let sealing_key = OpeningKey::from_seed(seed.into()).sealing_key();
+    let request = Request::new(&key, Role::Analyst, &name, None, None, Some(sealing_key));
+    roster.admit(admin, &[request.expect("a valid request")], false).expect("an admin may admit");
+    roster.remove(admin, vec![Trust { machine: key.id(), tips: [].into() }]).expect("an admin may remove");
 }
 
 /// What an archive had durably at one moment.
@@ -59,6 +76,10 @@ impl Look {
 }
 
 impl Erasure {
+    pub fn takes_a_laptop(&self, removed: MachineId) -> bool {
+        u16::from(removed.as_bytes()[0]) < self.laptop_odds
+    }
+
     pub fn witness(&mut self, capsule: &Capsule) {
         let trace = capsule.reader_seal().and_then(|seal| seal.last_chunk().copied());
         self.traces.extend(trace.map(|trace| (trace, (capsule.id(), capsule.generation()))));
@@ -68,6 +89,7 @@ impl Erasure {
 /// Plays one seed with removals, rewraps and a short grace period.
 pub fn run_erasure(seed: u64, verbose: bool) -> Result<Tally, Violation> {
     let mut world = World::found(seed, verbose);
+    world.erasure.laptop_odds = if seed >= FIRST_MIXED && seed % 2 == 1 { 128 } else { 256 };
     world.shorten_grace()?;
     for _ in 0..world.dice.usize(20..80) {
         world.act_with_rewraps()?;
@@ -281,7 +303,8 @@ impl World {
     ) -> Option<(String, CapsuleId)> {
         let mut stale = self.erasure.traces.clone();
         stale.retain(|_, (id, generation)| {
-            keys.capsules.contains_key(id) && !generation.is_some_and(|it| roster.is_usable_generation(it))
+            keys.capsules.contains_key(id)
+                && generation.is_none_or(|it| self.ledger.is_open_to_one_out(it, roster))
         });
         disk.files().into_iter().find_map(|(path, len)| {
             let bytes =

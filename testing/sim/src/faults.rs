@@ -10,6 +10,7 @@ use blindmesh_unseal::OpeningKey;
 
 use crate::Violation;
 use crate::cast::{ADMINS, entropy};
+use crate::erasure::admit_and_remove_a_laptop;
 use crate::liar::{Liar, Lie};
 use crate::machine::Machine;
 use crate::network::Process;
@@ -264,7 +265,11 @@ impl World {
         }
         self.fault(admin, format!("removes {}", self.machines[target].name));
         self.ledger.removed.insert(id);
+        let takes_a_laptop = self.erasure.takes_a_laptop(id);
         self.mint_after(process, |engine, roster| {
+            if takes_a_laptop {
+                admit_and_remove_a_laptop(engine.signer(), roster);
+            }
             let holdings = engine.holdings();
             let runs = holdings.runs(Shelf::Listed, id).iter();
             let tips = runs.map(|run| Tip { start: run.start, end: run.end, id: run.tip }).collect();

@@ -75,6 +75,8 @@ pub struct Ledger {
     pub due_at_sync: BTreeMap<usize, Vec<BatchRef>>,
     /// Who was given each generation's secret.
     readers: BTreeMap<GenerationId, Vec<MachineId>>,
+    /// The laptops that each generation's minter knew to be out. Any other may have been granted it.
+    shut_out: BTreeMap<GenerationId, BTreeSet<MachineId>>,
     capsules: BTreeMap<CapsuleId, Target>,
 }
 
@@ -85,6 +87,11 @@ pub struct Object {
     pub is_replicated: bool,
     /// The disk that it was saved on is gone.
     pub is_forgiven: bool,
+}
+
+fn laptops_out(roster: &Roster) -> impl Iterator<Item = MachineId> {
+    let laptops = roster.machines().filter(|it| it.role == Role::Analyst);
+    laptops.map(|it| it.id).filter(|&id| roster.member(id).is_none())
 }
 
 impl Ledger {
@@ -98,6 +105,11 @@ impl Ledger {
     pub fn mint(&mut self, roster: &Roster) {
         let generation = roster.current_generation().expect("one has just been minted");
         self.readers.insert(generation, roster.analysts().map(|analyst| analyst.id).collect());
+        self.shut_out.insert(generation, laptops_out(roster).collect());
+    }
+
+    pub fn is_open_to_one_out(&self, generation: GenerationId, roster: &Roster) -> bool {
+        laptops_out(roster).any(|laptop| !self.shut_out[&generation].contains(&laptop))
     }
 
     pub fn save(&mut self, id: ObjectId, machine: usize, plaintext: &[u8], saved_at: Now) {

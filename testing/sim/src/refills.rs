@@ -9,6 +9,7 @@ use fastrand::Rng;
 
 use crate::Violation;
 use crate::cast::Cast;
+use crate::erasure::admit_and_remove_a_laptop;
 use crate::line::Line;
 use crate::world::World;
 
@@ -106,6 +107,7 @@ fn an_archive_that_has_only_stale_rewraps_of_a_backlog_is_brought_its_seal_and_s
         let (id, admin) = (world.machines[machine].id(), world.process(admin).expect("it runs"));
         world.ledger.removed.insert(id);
         world.mint_after(admin, |engine, roster| {
+            admit_and_remove_a_laptop(engine.signer(), roster);
             roster.remove(engine.signer(), vec![Trust { machine: id, tips: [].into() }]).unwrap();
         })?;
         world.run_for(5 * SECOND)

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindmesh_roster::{Role, Trust};
+use blindmesh_roster::Role;
 use blindmesh_seal::{Chain, SeededEntropy};
 use blindmesh_store::{MemDisk, Options, Store};
 use blindmesh_sync::{Engine, Fault};
 
 use crate::Violation;
+use crate::erasure::admit_and_remove_a_laptop;
 use crate::line::Line;
 use crate::world::World;
 
@@ -64,9 +65,8 @@ fn a_capsule_that_only_a_home_server_has_is_rewrapped_and_its_old_seal_erased() 
     store.put_capsule(chain.capsule()).and_then(|()| store.commit()).unwrap();
     world.start(home_server);
 
-    world.ledger.removed.insert(id);
     world.mint_after(world.process(ANALYST).unwrap(), |engine, roster| {
-        roster.remove(engine.signer(), vec![Trust { machine: id, tips: [].into() }]).unwrap();
+        admit_and_remove_a_laptop(engine.signer(), roster)
     })?;
     world.run_for(Duration::from_secs(5))?;
     assert_eq!(world.call(world.process(home_server).unwrap(), Engine::status).access.to_rewrap, 1);

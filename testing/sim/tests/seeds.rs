@@ -50,9 +50,11 @@ fn archives_that_tell_each_other_little_keep_every_promise() {
 fn erasure_leaves_a_way_in_and_nothing_for_a_thief() {
     // These found torn and rotten seals that were left in the files. The last found a rotten rewrap that was not fetched again.
     let once_failed = [15, 61, 65, 69, 118, 175, 276, 382, 479, 495, 550, 4_321_580];
-    let rewraps = (0..15).chain(once_failed).map(|seed| match blindmesh_sim::run_erasure(seed, false) {
-        Ok(tally) => tally.rewraps,
-        Err(violation) => panic!("seed {seed}: {violation}\nreplay it with --erasure --replay {seed}"),
+    let rewraps = (0..15).chain(5_000_001..5_000_011).chain(once_failed).map(|seed| {
+        match blindmesh_sim::run_erasure(seed, false) {
+            Ok(tally) => tally.rewraps,
+            Err(violation) => panic!("seed {seed}: {violation}\nreplay it with --erasure --replay {seed}"),
+        }
     });
     assert!(rewraps.sum::<u64>() > 0);
 }

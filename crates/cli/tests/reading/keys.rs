@@ -25,13 +25,20 @@ fn wait_for_openers(archive: &Node, expected: (usize, usize)) -> Result {
     Ok(())
 }
 
-/// Four archives and one analyst, with three capsules of history, and two spare gateways to remove.
+/// Starts a rewrap, by removing a laptop that has never run.
+fn remove_a_laptop(fleet: &mut Fleet) -> Result {
+    let laptop = fleet.enrol(Role::Analyst, 1)?.remove(0);
+    fleet["analyst-0"].remove(laptop.name(), &[])?;
+    Ok(())
+}
+
+/// Four archives and one analyst, with three capsules of history.
 fn mesh_with_history(retire_after: &str) -> Result<Fleet> {
     let mut fleet = Fleet::found(BINARY)?;
     for archive in fleet.enrol(Role::Archive, 4)? {
         archive.add_flags(["--retire-after", retire_after]);
     }
-    fleet.enrol(Role::Gateway, 3)?;
+    fleet.enrol(Role::Gateway, 1)?;
     for name in ["a", "b", "c"] {
         // Each process starts a chain of its own.
         fleet["gateway-0"].put(name, name.as_bytes())?;
@@ -45,7 +52,7 @@ fn mesh_with_history(retire_after: &str) -> Result<Fleet> {
 #[test]
 fn an_archive_that_was_away_gets_more_than_a_page_of_rewraps_from_its_peers() -> Result {
     const CAPSULES: usize = 3 + QUERY_DUE_CAPSULES;
-    let fleet = mesh_with_history("1h")?;
+    let mut fleet = mesh_with_history("1h")?;
     fleet["gateway-0"].stop();
     for number in 3..CAPSULES {
         fleet["gateway-0"].put(&number.to_string(), b"")?;
@@ -53,7 +60,7 @@ fn an_archive_that_was_away_gets_more_than_a_page_of_rewraps_from_its_peers() ->
     fleet["gateway-0"].start()?;
     fleet.converge()?;
     fleet["archive-3"].stop();
-    fleet["analyst-0"].remove("gateway-1", &[])?;
+    remove_a_laptop(&mut fleet)?;
     wait_for_openers(&fleet["archive-0"], (CAPSULES, CAPSULES))?;
     fleet["analyst-0"].kill();
 
@@ -65,13 +72,13 @@ fn an_archive_that_was_away_gets_more_than_a_page_of_rewraps_from_its_peers() ->
 
 #[test]
 fn an_archive_restored_from_an_old_image_brings_back_nothing_that_was_erased() -> Result {
-    let fleet = mesh_with_history("0s")?;
-    let (restored, image) = (&fleet["archive-3"], fleet.root().join("image"));
+    let mut fleet = mesh_with_history("0s")?;
+    let (restored, image) = (&fleet.nodes()[4].clone(), fleet.root().join("image"));
     restored.stop();
     copy_folder(&restored.data_dir(), &image)?;
     restored.start()?;
-    for removed in ["gateway-1", "gateway-2"] {
-        fleet["analyst-0"].remove(removed, &[])?;
+    for _ in 0..2 {
+        remove_a_laptop(&mut fleet)?;
         fleet.converge()?;
         for archive in fleet.of(Role::Archive) {
             archive
@@ -97,11 +104,11 @@ fn an_archive_restored_from_an_old_image_brings_back_nothing_that_was_erased() -
 
 #[test]
 fn only_what_has_been_rewrapped_is_erased() -> Result {
-    let fleet = mesh_with_history("0s")?;
+    let mut fleet = mesh_with_history("0s")?;
     fleet["analyst-0"].stop();
     fleet["analyst-0"].set_env("BLINDMESH_PLANT", "stall-rewrap");
     fleet["analyst-0"].start()?;
-    fleet["analyst-0"].remove("gateway-1", &[])?;
+    remove_a_laptop(&mut fleet)?;
     fleet["analyst-0"].wait_for("the archives' counts", |status| status.access.to_rewrap == 2)?;
     fleet["gateway-0"].put_replicated("d", b"d")?;
     fleet.converge()?;
@@ -114,9 +121,9 @@ fn only_what_has_been_rewrapped_is_erased() -> Result {
 
 #[test]
 fn an_archive_that_keeps_restarting_still_reaches_the_end_of_a_grace_period() -> Result {
-    let fleet = mesh_with_history("8s")?;
+    let mut fleet = mesh_with_history("8s")?;
+    remove_a_laptop(&mut fleet)?;
     let archive = &fleet["archive-0"];
-    fleet["analyst-0"].remove("gateway-1", &[])?;
     wait_for_openers(archive, (3, 3))?;
     wait_until("the erasure", || {
         archive.kill();
@@ -154,4 +161,20 @@ fn an_analyst_admitted_without_a_generation_lists_by_id_until_another_grants_it(
     wait_until("the grant", || Ok(names(&newcomer).is_ok_and(|names| names == both)))?;
     assert_eq!(newcomer.get("gateway-0/level.csv")?, b"1.42");
     Ok(())
+}
+
+#[test]
+fn removing_a_gateway_or_an_archive_makes_a_generation_and_no_rewrap() -> Result {
+    let mut fleet = mesh_with_history("0s")?;
+    for machine in ["gateway-0", "archive-3"] {
+        let before = fleet["analyst-0"].status()?.roster.generation;
+        fleet["analyst-0"].remove(machine, &[])?;
+        let status = fleet["analyst-0"].sync()?;
+        assert!(status.roster.generation.is_some() && status.roster.generation != before);
+        assert_eq!((status.access.to_rewrap, openers(&fleet["archive-0"])?), (0, (3, 0)));
+    }
+    let newcomer = fleet.enrol(Role::Analyst, 1)?.remove(0);
+    assert_eq!(newcomer.get("gateway-0/b")?, b"b");
+    fleet["analyst-0"].remove(newcomer.name(), &[])?;
+    wait_for_openers(&fleet["archive-0"], (0, 3))
 }

@@ -107,7 +107,7 @@ impl KeyDuties {
             |note: &&Note| roster.member(note.author()).is_some() || note.author() == roster.recovery_id();
         let granted: BTreeSet<_> =
             envelopes.iter().filter(is_trusted).map(|note| (note.generation(), note.subject())).collect();
-        let (mut grants, mut room) = (Vec::new(), room_for_grants(roster, &envelopes));
+        let (mut grants, mut rooms) = (Vec::new(), room_for_grants(roster, &envelopes));
         // In the order in which they came, so that a thief's thousands come after those from before the theft.
         for (generation, _) in roster.generations() {
             let Some(secret) = self.keyring.key(generation) else { continue };
@@ -116,10 +116,12 @@ impl KeyDuties {
                 roster.member(it.author()).is_none() && it.author() != roster.recovery_id()
             });
             let kept_free = if is_minter_out { ENVELOPE_BYTES / 2 } else { 0 };
+            let room = &mut rooms[usize::from(!roster.is_closed_to_those_out(generation))];
             for recipient in roster.analysts().map(|analyst| analyst.id).chain([roster.recovery_id()]) {
-                let fits = room >= kept_free + GRANT_BYTES || roster.current_generation() == Some(generation);
+                let fits =
+                    *room >= kept_free + GRANT_BYTES || roster.current_generation() == Some(generation);
                 if fits && !granted.contains(&(generation, Subject::Envelope { recipient })) {
-                    room = room.saturating_sub(GRANT_BYTES);
+                    *room = room.saturating_sub(GRANT_BYTES);
                     grants.push(Grant { generation, secret: secret.clone(), recipient });
                 }
             }

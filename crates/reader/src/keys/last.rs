@@ -55,8 +55,8 @@ impl KeyDuties {
         {
             return true;
         }
-        // No archive lists the capsules of a generation that is still in use.
-        !leaving.generations.iter().any(|&it| roster.is_usable_generation(it))
+        // No archive lists the capsules of a generation that no removed laptop has.
+        !leaving.generations.iter().any(|&it| roster.is_closed_to_those_out(it))
             && timeout(patience, self.none_due_is_stranded(&leaving)).await.unwrap_or(false)
     }
 

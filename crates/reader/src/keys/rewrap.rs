@@ -212,8 +212,8 @@ impl KeyDuties {
         count
     }
 
-    /// The capsules of these batches that were not `seen` before, less those known to be under a usable generation
-    /// that is held here.
+    /// The capsules of these batches that were not `seen` before, less those known to be under a generation
+    /// that is held here, and by no machine that is out.
     fn stale_capsules_of(
         &self,
         batches_here: &dyn Store,
@@ -221,7 +221,7 @@ impl KeyDuties {
         seen: &mut BTreeSet<CapsuleId>,
     ) -> Result<Vec<CapsuleId>> {
         let (roster, mut stale) = (self.store.roster(), Vec::new());
-        let is_open = |id| roster.is_usable_generation(id) && self.keyring.key(id).is_some();
+        let is_open = |id| roster.is_closed_to_those_out(id) && self.keyring.key(id).is_some();
         for batch in batches {
             for id in batches_here.batch(batch)?.capsules() {
                 if !seen.insert(id) {

@@ -92,6 +92,32 @@ fn with_no_generation_a_capsule_goes_to_the_remaining_analysts_until_the_next_re
 }
 
 #[test]
+fn a_generation_stays_closed_until_a_machine_is_out_that_may_have_been_granted_it() {
+    let start = founded().enrols("a", Role::Gateway, "gauge").enrols("a", Role::Archive, "vault");
+    let start = start.enrols("a", Role::Guest, "guest");
+    let first = start.current_generation().unwrap();
+    let churned =
+        ["gauge", "vault", "guest"].iter().fold(start.clone(), |it, name| it.removes("a", name).mints("a"));
+    assert!(churned.is_closed_to_those_out(first) && !churned.is_usable_generation(first));
+    let concurrent = start.removes("a", "gauge").mints("a").and(&start.removes("c", "vault").mints("c"));
+    assert!(concurrent.current_generation().is_none() && concurrent.is_closed_to_those_out(first));
+
+    let is_any_closed = |roster: Roster| roster.first_closed_generation().is_some();
+    assert!(!is_any_closed(churned.admits("a", "late").removes("a", "late")), "it was granted them all");
+    assert!(!is_any_closed(churned.and(&start.removes("c", "b"))), "no generation had seen that removal");
+    assert!(!is_any_closed(churned.restates("a b c d")), "it leaves out laptops that it does not know of");
+
+    // The thief's own laptop is never removed. It is only void, and that may take a second removal of the thief.
+    let kept = start.admits("b", "x").removes("a", "b").mints("a");
+    assert!(is_any_closed(kept.clone()) && !is_any_closed(kept.and(&start.removes("c", "b"))));
+    // A key that is a gateway on one side is a laptop on the other.
+    let removed = start.enrols("a", Role::Gateway, "both").removes("a", "both").mints("a");
+    let merged = removed.and(&start.admits("b", "both"));
+    assert!(removed.is_closed_to_those_out(first) && !merged.is_closed_to_those_out(first));
+    assert_eq!(merged.first_closed_generation().map(|(id, _)| id), removed.current_generation());
+}
+
+#[test]
 fn the_lowest_usable_generation_is_current() {
     let start = founded().removes("a", "b");
     let (one, other) = (start.mints("a"), start.mints("c"));

@@ -12,6 +12,7 @@ use blindmesh_store::Run;
 use rangemap::RangeSet;
 
 use super::Keys;
+use super::report::round;
 use crate::Now;
 use crate::cx::Cx;
 use crate::follower::Claims;
@@ -37,7 +38,7 @@ impl Default for Reading {
 impl Keys {
     /// The generation to which this analyst has yet to see everything rewrapped.
     fn unfinished_generation(&self, cx: &Cx) -> Option<GenerationId> {
-        let generation = cx.roster.current_generation().filter(|&it| self.ended != Some(it))?;
+        let generation = round(cx).filter(|&it| self.ended != Some(it))?;
         (cx.role == Role::Analyst && self.has_stale_generation(cx)).then_some(generation)
     }
 

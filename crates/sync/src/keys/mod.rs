@@ -68,9 +68,9 @@ pub(crate) struct Keys {
     lacks_envelopes: bool,
     /// See [`Self::spread_records`].
     spread: Vec<RecordId>,
-    /// What an analyst last heard was left to rewrap and to erase, and the generation that was current then.
+    /// What an analyst last heard was left to rewrap and to erase, and the first closed generation then.
     heard: Option<(GenerationId, u64, u64)>,
-    /// The generation under which archives that hold all the data between them have had nothing left to rewrap.
+    /// The first closed generation, when archives that hold all the data between them have had nothing left to rewrap.
     ended: Option<GenerationId>,
     reading: ending::Reading,
     rounds: Rounds,
@@ -124,7 +124,9 @@ fn is_live(roster: &Roster, note: &Note) -> bool {
     match note.subject() {
         Subject::Envelope { recipient } => roster.contains(&note.generation()) && is_trusted(recipient),
         Subject::Rewrap { .. } if note.is_reseal() => false,
-        Subject::Rewrap { .. } => roster.is_usable_generation(note.generation()) && is_trusted(note.author()),
+        Subject::Rewrap { .. } => {
+            roster.is_closed_to_those_out(note.generation()) && is_trusted(note.author())
+        }
     }
 }
 

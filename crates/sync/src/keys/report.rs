@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{MachineId, RecordId};
+use blindmesh_seal::{GenerationId, MachineId, RecordId};
 
 use crate::cx::Cx;
 use crate::follower::Claims;
@@ -106,7 +106,7 @@ impl Keys {
         }
         self.note_if_ended(cx, claims);
         let last = self.heard.filter(|(generation, ..)| {
-            cx.conns.archives().next().is_none() && cx.roster.current_generation() == Some(*generation)
+            cx.conns.archives().next().is_none() && round(cx) == Some(*generation)
         });
         // Archives that have yet to speak of our roster may well have work to do.
         let unheard = || Access { to_rewrap: self.has_stale_generation(cx).into(), to_erase: 0 };
@@ -117,7 +117,7 @@ impl Keys {
     fn reported_access(&self, cx: &Cx) -> Option<Access> {
         let reports = self.rewrap_reports(cx);
         let most = |count: fn(&RewrapReport) -> u64| reports.iter().map(|(_, report)| count(report)).max();
-        let may_be_left = self.has_stale_generation(cx) && self.ended != cx.roster.current_generation();
+        let may_be_left = self.has_stale_generation(cx) && self.ended != round(cx);
         Some(Access {
             to_rewrap: most(|it| it.to_rewrap)?.max(may_be_left.into()),
             to_erase: most(|it| it.to_erase)?,
@@ -128,7 +128,7 @@ impl Keys {
     pub(super) fn note_access(&mut self, cx: &mut Cx) {
         if cx.role == Role::Analyst
             && self.has_stale_generation(cx)
-            && let Some((generation, access)) = cx.roster.current_generation().zip(self.reported_access(cx))
+            && let Some((generation, access)) = round(cx).zip(self.reported_access(cx))
         {
             let before = self.heard.replace((generation, access.to_rewrap, access.to_erase));
             if before.is_none_or(|it| (it.0, it.1 == 0) != (generation, access.to_rewrap == 0)) {
@@ -142,7 +142,7 @@ impl Keys {
     }
 
     pub(super) fn has_stale_generation(&self, cx: &Cx) -> bool {
-        cx.roster.generations().any(|(generation, _)| !cx.roster.is_usable_generation(generation))
+        cx.roster.generations().any(|(generation, _)| !cx.roster.is_closed_to_those_out(generation))
     }
 
     pub fn on_greeted(&mut self, cx: &mut Cx, conn: ConnId) {
@@ -201,6 +201,11 @@ impl Keys {
         self.start_pull(cx);
         cx.wake_by(cx.now);
     }
+}
+
+/// Tells one rewrap from the next.
+pub(super) fn round(cx: &Cx) -> Option<GenerationId> {
+    cx.roster.first_closed_generation().map(|(id, _)| id)
 }
 
 fn only_dials(cx: &Cx, archive: MachineId) -> bool {

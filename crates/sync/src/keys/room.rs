@@ -39,11 +39,14 @@ pub(super) fn surplus(me: MachineId, stored: &[Note], spreading: &BTreeSet<NoteI
     later.map(|(_, note)| note.id()).filter(|id| !spreading.contains(id)).collect()
 }
 
-/// How many bytes members can still grant, without pushing out what members have granted.
-pub fn room_for_grants(roster: &Roster, stored: &[Note]) -> usize {
-    let granted =
-        stored.iter().filter(|note| super::is_live(roster, note) && rank(roster, note) <= Rank::ByAMember);
-    ENVELOPE_BYTES.saturating_sub(granted.map(|note| note.bytes().len()).sum())
+/// How many bytes members can still grant, without pushing out what members have granted that ranks as high.
+/// That is first for the generations that need no rewrap, and then for the others.
+pub fn room_for_grants(roster: &Roster, stored: &[Note]) -> [usize; 2] {
+    [Rank::Closed, Rank::ByAMember].map(|lowest| {
+        let granted =
+            stored.iter().filter(|note| super::is_live(roster, note) && rank(roster, note) <= lowest);
+        ENVELOPE_BYTES.saturating_sub(granted.map(|note| note.bytes().len()).sum())
+    })
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -51,6 +54,8 @@ enum Rank {
     Current,
     /// There is one for each generation, so the phrase opens them all, whatever a thief signs.
     ForThePhrase,
+    /// No rewrap will ever stand in for these.
+    Closed,
     ByAMember,
     /// The latest generation first. A thief's flood stays for good, and must not push out what came after its removal.
     ByOneOut(Reverse<Option<usize>>),
@@ -65,6 +70,8 @@ fn rank(roster: &Roster, note: &Note) -> Rank {
         Rank::Current
     } else if note.subject() == (Subject::Envelope { recipient: roster.recovery_id() }) && is_by_minter() {
         Rank::ForThePhrase
+    } else if is_by_a_member && roster.is_closed_to_those_out(note.generation()) {
+        Rank::Closed
     } else if is_by_a_member {
         Rank::ByAMember
     } else {

@@ -145,15 +145,18 @@ impl Keys {
     ) -> Handled {
         let id = capsule.id();
         let (is_stale, is_missing) = (self.is_stale(cx, capsule.generation()), !cx.store.has_capsule(&id));
+        // Earlier releases rewrapped after any removal, so a capsule that is not stale may have lost its seal.
+        let is_old = capsule.generation().is_none_or(|it| !cx.roster.is_usable_generation(it));
+        let may_be_erased = is_stale || is_old && !capsule.has_reader_seal();
         let reseal =
-            rewraps.last().filter(|_| is_stale && is_missing).and_then(|last| reseal_of(cx, id, last));
+            rewraps.last().filter(|_| may_be_erased && is_missing).and_then(|last| reseal_of(cx, id, last));
         let mut rewraps = if is_stale || !capsule.has_reader_seal() {
             verify(cx.roster.mesh(), self.sift_notes(cx, rewraps, Some(id))?)?
         } else {
             Vec::new()
         };
-        // One that is not stale is rewrapped only with the phrase. Any other rewrap could only be a way to drop its seal.
-        if !is_stale {
+        // Any other is rewrapped only with the phrase. Another's rewrap could only be a way to drop its seal.
+        if !may_be_erased {
             rewraps.retain(|note| is_live(cx.roster, note) && cx.roster.is_admin(note.author()));
         }
         rewraps.retain(|note| {

@@ -87,16 +87,49 @@ fn survey(kit: &mut Kit, keys: &mut Keys) {
 }
 
 #[test]
+fn only_a_laptops_removal_makes_a_rewrap_due() {
+    let (mut kit, mut keys) = (Kit::new(ARCHIVES[0]), Keys::default());
+    let sample = Sample::new(GATEWAYS[0], 0, 10);
+    sample.put(&mut kit.store);
+    kit.roster.admit(&signer(ADMIN), &[request("ben", Role::Analyst)], false).unwrap();
+    keys.start(&mut kit.cx());
+    for (machine, to_rewrap) in [(GATEWAYS[0], 0), (ARCHIVES[4], 0), ("ben", 1)] {
+        remove(&mut kit, &mut keys, machine);
+        assert_eq!(keys.access(&mut kit.cx(), &Claims::default()), Access { to_rewrap, to_erase: 0 });
+    }
+    push_rewrap(&mut kit, &mut keys, ADMIN, sample.capsule.id()).unwrap();
+    serve(&mut kit, &mut keys, 0.6);
+    remove(&mut kit, &mut keys, GATEWAYS[1]);
+    assert_eq!(keys.access(&mut kit.cx(), &Claims::default()), Access { to_rewrap: 0, to_erase: 1 });
+    serve(&mut kit, &mut keys, 0.5);
+    assert!(!has_old_seal(&kit, sample.capsule.id()));
+}
+
+#[test]
+fn a_capsule_whose_seal_an_earlier_release_erased_after_a_gateways_removal_keeps_its_rewrap() {
+    let (mut kit, mut keys) = (Kit::new(ARCHIVES[0]), Keys::default());
+    kit.roster.admit(&signer(ADMIN), &[request("ben", Role::Analyst)], false).unwrap();
+    remove(&mut kit, &mut keys, GATEWAYS[1]);
+    let capsule = Sample::new(GATEWAYS[0], 0, 10).capsule.without_reader_seal();
+    let (subject, generation) = (Subject::Rewrap { capsule: capsule.id() }, kit.roster.current_generation());
+    let rewrap =
+        Note::sign(&signer("ben"), kit.roster.heads(), generation.unwrap(), subject, &[1; 48]).unwrap();
+    keys.take_capsule(&mut kit.cx(), &capsule, vec![rewrap.bytes().clone()], false).unwrap();
+    assert!(kit.store.has_note(&rewrap.id()));
+}
+
+#[test]
 fn only_the_removal_of_its_author_puts_off_the_end_of_a_rewraps_grace_period() {
     for case in 0..8 {
         let [removes_author, restarts, rewraps_again] = [1, 2, 4].map(|bit| case & bit != 0);
         let (mut kit, mut keys, capsule) = after_a_removal();
-        kit.roster.admit(&signer(ADMIN), &[request("author", Role::Analyst)], true).unwrap();
+        let laptops = ["author", "another"].map(|name| request(name, Role::Analyst));
+        kit.roster.admit(&signer(ADMIN), &laptops, true).unwrap();
         keys.access(&mut kit.cx(), &Claims::default());
         push_rewrap(&mut kit, &mut keys, "author", capsule).unwrap();
         let first = kit.store.rewraps(&capsule).unwrap()[0].id();
         serve(&mut kit, &mut keys, 0.6);
-        remove(&mut kit, &mut keys, if removes_author { "author" } else { GATEWAYS[0] });
+        remove(&mut kit, &mut keys, if removes_author { "author" } else { "another" });
         if rewraps_again {
             push_rewrap(&mut kit, &mut keys, ADMIN, capsule).unwrap();
         }

@@ -467,7 +467,8 @@ impl Session {
             Some(flights) => flights.pending(self.received),
             None => None,
         };
-        let is_page_waiting = !self.is_held && flights.is_some_and(|it| it.iter().any(Flight::lacks_only_its_page));
+        let is_page_waiting =
+            !self.is_held && flights.is_some_and(|it| it.iter().any(Flight::lacks_only_its_page));
         let lacks_roster = !self.freshness.is_reached() || self.is_withholding();
         let roster = (lacks_roster || is_page_waiting && !self.check.holds(cx)).then_some(Pending::Roster);
         roster.or(for_flights).or(self.visits.front().copied().map(Pending::Reply))

@@ -1,8 +1,7 @@
 //! What an honest archive says of a large object or a rewrap when its own disk lets it down.
 
-use blindmesh_seal::{Note, SeededEntropy, Subject};
+use blindmesh_seal::{Note, Subject};
 use blindmesh_sync::wire::{Lane, Message, NoteMessage};
-use blindmesh_unseal::OpeningKey;
 
 use crate::*;
 
@@ -64,17 +63,15 @@ fn an_upload_that_a_full_disk_turned_away_at_its_end_can_be_resumed_from_there()
 
 #[test]
 fn a_rewrap_that_a_read_finds_rotten_is_counted_and_fetched_again() {
-    let (mut ring, mut roster, admin) = (archives(), CAST.roster.clone(), &CAST.signers[ADMIN]);
+    let (mut ring, admin) = (archives(), &CAST.signers[ADMIN]);
     let forged = Thief::of(STOLEN_GATEWAY).forge(0, None, 10);
     let line = ring.break_in(STOLEN_GATEWAY, ARCHIVE);
     ring.write(line, &forged.parcel(Lane::Urgent));
-    let removal = roster.remove(admin, vec![distrust(GATEWAY)]).unwrap();
-    let key = OpeningKey::generate(&mut SeededEntropy::new([9; 32])).sealing_key();
-    let (mint, now) = (roster.mint(admin, key).unwrap(), ring.now);
-    ring.engine(ARCHIVE).add_records(now, &[removal.bytes().clone(), mint.bytes().clone()]).unwrap();
+    let ((roster, generation), now) = (roster_after_a_laptops_removal(), ring.now);
+    ring.engine(ARCHIVE).add_roster(now, &roster).unwrap();
     ring.run_for(10 * SECOND);
     let subject = Subject::Rewrap { capsule: forged.capsule.id() };
-    let rewrap = Note::sign(admin, roster.heads(), mint.id(), subject, &[0; 48]).unwrap();
+    let rewrap = Note::sign(admin, roster.heads(), generation, subject, &[0; 48]).unwrap();
     let line = ring.break_in(ADMIN, ARCHIVE);
     ring.say(line, &Message::Notes(NoteMessage::Push(vec![rewrap.bytes().clone()])));
     ring.run_for(10 * SECOND);

@@ -83,16 +83,14 @@ fn archives_that_a_thief_removed_claim_their_copies_again_once_restated() {
 /// An analyst asks only for what changed after its last page, so what a page leaves out is never checked.
 #[test]
 fn a_garbage_rewrap_is_not_left_off_the_list_to_check_while_an_archive_recounts() {
-    let (mut ring, mut roster, admin) = (archives(), CAST.roster.clone(), &CAST.signers[ADMIN]);
+    let (mut ring, admin) = (archives(), &CAST.signers[ADMIN]);
     let (archive, forged) = (ARCHIVES[0], Thief::of(STOLEN_GATEWAY).forge(0, None, 10));
     let line = ring.break_in(STOLEN_GATEWAY, archive);
     ring.write(line, &forged.parcel(Lane::Urgent));
-    let removal = roster.remove(admin, vec![distrust(GATEWAY)]).unwrap();
-    let key = OpeningKey::generate(&mut SeededEntropy::new([9; 32])).sealing_key();
-    let (mint, now) = (roster.mint(admin, key).unwrap(), ring.now);
-    ring.engine(archive).add_records(now, &[removal.bytes().clone(), mint.bytes().clone()]).unwrap();
+    let ((roster, generation), now) = (roster_after_a_laptops_removal(), ring.now);
+    ring.engine(archive).add_roster(now, &roster).unwrap();
     let subject = Subject::Rewrap { capsule: forged.capsule.id() };
-    let garbage = Note::sign(admin, roster.heads(), mint.id(), subject, &[0; 48]).unwrap();
+    let garbage = Note::sign(admin, roster.heads(), generation, subject, &[0; 48]).unwrap();
     let line = ring.break_in(ADMIN, archive);
     ring.say(line, &Message::Notes(NoteMessage::Push(vec![garbage.bytes().clone()])));
     ring.run_for(SECOND);
@@ -129,16 +127,13 @@ fn an_envelope_for_a_machine_that_can_open_none_is_not_kept() {
 
 #[test]
 fn a_rewrap_that_came_before_its_capsule_is_pulled_after_it() {
-    let (mut ring, mut roster, admin) = (archives(), CAST.roster.clone(), &CAST.signers[ADMIN]);
-    let removal = roster.remove(admin, vec![distrust(GATEWAY)]).unwrap();
-    let minted =
-        roster.mint(admin, OpeningKey::generate(&mut SeededEntropy::new([9; 32])).sealing_key()).unwrap();
-    let now = ring.now;
-    ring.engine(ARCHIVES[0]).add_records(now, &[removal.bytes().clone(), minted.bytes().clone()]).unwrap();
+    let mut ring = archives();
+    let ((roster, generation), now) = (roster_after_a_laptops_removal(), ring.now);
+    ring.engine(ARCHIVES[0]).add_roster(now, &roster).unwrap();
     ring.run_for(SECOND);
 
     let forged = Thief::of(STOLEN_GATEWAY).forge(0, None, 10);
-    let rewrap = garbage(Subject::Rewrap { capsule: forged.capsule.id() }, minted.id(), roster.heads());
+    let rewrap = garbage(Subject::Rewrap { capsule: forged.capsule.id() }, generation, roster.heads());
     ring.engine(ARCHIVES[0]).tamper().put_capsule(&forged.capsule).unwrap();
     let laptop = ring.break_in(ADMIN, ARCHIVES[0]);
     ring.say(laptop, &Message::Notes(NoteMessage::Push(vec![rewrap.bytes().clone()])));

@@ -3,7 +3,8 @@
 //! A capsule is *exposed* while the archive holds a stale seal or rewrap of it. It first awaits a live
 //! rewrap, then waits out the grace period, in which analysts check that rewrap, and then loses all
 //! that is stale. That lives on only in its [reseal], for the members. The recovery seal is never touched.
-//! A later removal calls for another rewrap, but the period of the first [runs on](outdated).
+//! Only a laptop's removal or a restatement makes anything stale. A later one calls for another rewrap,
+//! but the period of the first [runs on](outdated).
 
 mod grace;
 mod outdated;
@@ -101,7 +102,7 @@ impl Openers {
 impl Keys {
     /// A seal straight to analysts is stale from the start: no later analyst could open it.
     pub(super) fn is_stale(&self, cx: &Cx, sealed_to: Option<GenerationId>) -> bool {
-        sealed_to.is_none_or(|generation| !cx.roster.is_usable_generation(generation))
+        sealed_to.is_none_or(|generation| !cx.roster.is_closed_to_those_out(generation))
     }
 
     /// `None` if they cannot be read just now. The capsule is then reviewed when they can.

@@ -1,6 +1,6 @@
 //! The grace periods of rewraps that a later removal has made stale.
 //!
-//! Machines are removed often, and that must not put off the erasure of what a stolen laptop opens. So such a period runs on,
+//! Laptops may be removed often, and that must not put off the erasure of what a stolen laptop opens. So such a period runs on,
 //! unless the rewrap's own author is out. At its end only what that rewrap replaced is erased, since a later one may not
 //! have been checked yet.
 
@@ -35,8 +35,8 @@ impl Retirement {
 
 impl Keys {
     pub(super) fn erase_under_outdated(&mut self, cx: &mut Cx) {
-        // What is erased is resealed first, which takes a usable generation.
-        if cx.now < self.retirement.outdated_due || cx.roster.current_generation().is_none() {
+        // What is erased is resealed first, which takes a generation that no removed laptop has.
+        if cx.now < self.retirement.outdated_due || cx.roster.first_closed_generation().is_none() {
             return;
         }
         let expired = self.retirement.outdated.iter().filter(|(_, at)| **at <= cx.now);

@@ -20,7 +20,7 @@ pub(super) fn retire(cx: &mut Cx, capsule: CapsuleId, openers: Openers) -> Resul
     cx.store.writable(WRITES).erase(has_stale_seal.then_some(capsule).as_slice(), &stale).map(drop)
 }
 
-/// Each makes the capsule larger for good, and gateways are removed often. So rewraps that are doubly replaced just go.
+/// Each makes the capsule larger for good. So rewraps that are doubly replaced just go.
 fn needs_new_reseal(cx: &Cx, openers: &Openers) -> bool {
     openers.has_stale_seal
         || openers.closed.is_empty()
@@ -33,7 +33,6 @@ fn reseal(cx: &mut Cx, capsule: CapsuleId, with_seal: bool, notes: &[Note]) -> R
     let mut notes = Vec::from_iter(notes.iter().filter(|note| !note.is_blank()).cloned());
     notes.sort_by_key(|note| !note.is_reseal());
     // The first, which came with the removal. A thief can mint a later one that becomes the current one.
-    let generation = cx.roster.generations().find(|(id, _)| cx.roster.is_usable_generation(*id));
-    let generation = generation.ok_or(Error::Missing)?;
+    let generation = cx.roster.first_closed_generation().ok_or(Error::Missing)?;
     Ok(Retired { seal, notes }.reseal(cx.signer, cx.roster.heads(), generation, capsule, cx.entropy))
 }

@@ -31,8 +31,8 @@ enum Step {
 type Basis = (Vec<GenerationId>, Vec<(MachineId, bool)>);
 
 fn basis(roster: &Roster) -> Basis {
-    let usable = roster.generations().map(|(id, _)| id).filter(|id| roster.is_usable_generation(*id));
-    (usable.collect(), roster.analysts().map(|analyst| (analyst.id, analyst.admin)).collect())
+    let stale = roster.generations().map(|(id, _)| id).filter(|id| !roster.is_closed_to_those_out(*id));
+    (stale.collect(), roster.analysts().map(|analyst| (analyst.id, analyst.admin)).collect())
 }
 
 impl Keys {
