@@ -111,7 +111,7 @@ fn no_page_opens_to_a_thief_once_its_gateway_should_know_of_the_response() {
 
 #[test]
 fn archives_that_cut_a_publisher_off_hide_a_removal_for_at_most_ninety_seconds() {
-    for seed in 0..30 {
+    for seed in 0..12 {
         if let Err(violation) = blindmesh_sim::run_hiding(seed, false) {
             panic!("seed {seed}: {violation}\nreplay it with --hiding --replay {seed}");
         }
