@@ -148,6 +148,14 @@ class Node:
     def watch(self, folder, *flags):
         self.restart("--watch", folder, "--watch-interval", "200ms", "--watch-gather-for", "0s", *flags)
 
+    def deliver(self, path, data):
+        """Moves a file into a watched folder, and says whether the gateway saves it."""
+        saved = lambda: {it["id"] for it in self.j("ls", ok=False)}
+        before, draft = saved(), TOP / "draft"
+        draft.write_bytes(data)
+        draft.rename(path)
+        return within(30, lambda: saved() - before)
+
     def settle(self, pause=0.8):
         """Lets the watcher look a few times, and then syncs."""
         time.sleep(pause)

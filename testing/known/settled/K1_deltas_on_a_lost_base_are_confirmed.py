@@ -1,5 +1,5 @@
-"""Every copy of a file's first version is lost. The gateway saves the next version as a delta of it, and `put --wait`
-and `sync` confirm that, though nobody can ever read it. That breaks B16, P3, P5 and P30: the new write met no fault.
+"""Every copy of a file's first version is lost. The gateway saves the next version as a delta of it, and `sync`
+confirms that, though nobody can ever read it. That breaks B16, P3, P5 and P30: the new write met no fault.
 
 Right: the new version is sent whole, or is not confirmed.
 """
@@ -11,11 +11,11 @@ from _known import *
 
 def first(mesh):
     mesh.gauge.configure('disk-budget = "1kB"')
-    file = mesh.root / "table.bin"
+    file = mesh.logger / "table.bin"
     file.write_bytes(os.urandom(3_000_000))
-    mesh.gauge.start()
-    mesh.gauge("put", "--wait", file)
-    mesh.gauge.restart()
+    mesh.gauge.watch(mesh.logger)
+    mesh.gauge.settle()
+    mesh.gauge.watch(mesh.logger)
     until(
         lambda: (
             mesh.gauge.put("battery.txt", os.urandom(2000), "--wait") and not list(mesh.gauge.dir.glob("data/large/*"))
@@ -28,14 +28,15 @@ def first(mesh):
 
 
 def second(mesh, file):
-    overwrite(file, 100_000, b"a new reading")
-    mesh.gauge.start()
+    mesh.gauge.watch(mesh.logger)
     mesh.gauge.may("sync", "--timeout", "30s")
-    put, sync = mesh.gauge.may("put", "--wait", file), mesh.gauge.may("sync", "--timeout", "30s")
+    overwrite(file, 100_000, b"a new reading")
+    time.sleep(2)
+    sync = mesh.gauge.may("sync", "--timeout", "30s")
     read = mesh.ada.may("get", "--stale", "gauge/table.bin", limit=200)
     return (
-        put.rc == 0 and read.out != file.read_bytes(),
-        f"put --wait exits {put.rc}, sync {sync.rc}; get --stale: {said(read)}",
+        sync.rc == 0 and read.out != file.read_bytes(),
+        f"sync exits {sync.rc}; get --stale: {said(read)}",
     )
 
 

@@ -18,17 +18,19 @@ radio, folder = Firewall([gauge], []), gauge.image()
 sp.run(["mount", "-t", "tmpfs", "-o", "size=100m", "card", gauge.dir], check=True)
 MOUNTS.append(gauge.dir)
 shutil.copytree(folder, gauge.dir, dirs_exist_ok=True)
-gauge.start().put("day-0.bin", bytes(table))
+gauge.watch(mesh.logger)
+assert gauge.deliver(mesh.logger / "day-0.bin", table)
 first = max((it for it in gauge.dir.glob("data/**/*") if it.is_file()), key=lambda it: it.stat().st_size)
 (gauge.dir / "ballast").write_bytes(bytes((shutil.disk_usage(gauge.dir).free - 7_000_000) * FAULT))
 flip(first)
 for day in range(1, 6):
     table[50_000 + day * 1000 : 50_100 + day * 1000] = os.urandom(100)
-    (mesh.root / f"day-{day}.bin").write_bytes(table)
-    if gauge.may("put", mesh.root / f"day-{day}.bin").rc == 0:
+    # With no room for a file, the watcher saves none.
+    if len(files) == day - 1 and gauge.deliver(mesh.logger / f"day-{day}.bin", table):
         files[f"day-{day}.bin"] = bytes(table)
 gauge.stop()
 (gauge.dir / "ballast").unlink()
+shutil.rmtree(mesh.logger)
 radio.allow(mesh.A)
 gauge.start().may("sync", "--timeout", "30s")
 gauge.may("write-off"), gauge.may("sync", "--timeout", "30s")

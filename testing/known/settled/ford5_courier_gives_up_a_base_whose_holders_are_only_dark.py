@@ -1,12 +1,9 @@
 """Under shares, one courier's trip with a third of the archives dark has a gateway give up a delta for good, though nothing is lost.
 
-The holders of the delta's base are off while the laptop imports the gateway's question. Most archives answer, so
-`Holder::seek_bases` (sync/src/holder/bases.rs) is not "cut off", and calls the base lacking. `Publisher::take_base_answer`
-(sync/src/publisher/bases.rs) takes that one answer as final, and never asks again. The holders come back, and the file reads.
-But once the gateway has a link, each `sync` exits 3, and says that every archive may have lost it, until it is put again or
-written off. A watched file goes whole once more. That breaks B14 and P20, and came with the fix of left22.
+The holders of the delta's base are off while the laptop imports it. They come back, and the file reads. But once the gateway
+had a link, each `sync` exited 3, until the delta was written off. That broke B14 and P20.
 
-Right: no base is called lacking while a dark archive may have it, and the next trip asks again. With --control none is dark.
+Right: `sync` succeeds again. With --control none is dark.
 """
 
 # Play: 40 s, race
@@ -19,7 +16,7 @@ mesh.ada("copies", "3", "--yes")
 mesh.settle()
 gauge("sync")
 radio = Firewall([gauge], [])
-gauge.start()
+gauge.watch(mesh.logger)
 
 
 def trip():
@@ -30,12 +27,11 @@ def trip():
     gauge.may("import", mesh.root / "back")
 
 
-gauge.put("table.bin", bytes(table))
+gauge.deliver(mesh.logger / "table.bin", table)
 trip()
 mesh.spread()
 table[1000:1100] = os.urandom(100)
-gauge.put("table.bin", bytes(table))
-trip()
+gauge.deliver(mesh.logger / "table.bin", table)
 holders = [it for it in mesh.A if list(it.dir.glob("data/large/*"))]
 assert 3 <= len(holders) <= 4
 for archive in holders * FAULT:

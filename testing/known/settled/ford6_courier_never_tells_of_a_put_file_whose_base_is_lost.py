@@ -1,7 +1,7 @@
-"""A gateway that only couriers reach learns that nobody can read a file that was put. The file went as a delta, and its
+"""A gateway that only couriers reach learns that nobody can read a version of a file. That went as a delta, and its
 base has rotted on every archive. It once told nobody, against P98.
 
-Right: `import` exits 3 and says to put it again, after which the file reads and `import` exits 0. With --control nothing rots.
+Right: `import` exits 3, the file goes whole, and `import` then exits 0. With --control nothing rots.
 """
 
 # Play: 15 s, race
@@ -12,7 +12,7 @@ mesh = Mesh()
 gauge, table = mesh.gauge, bytearray(os.urandom(300_000))
 gauge("sync")
 Firewall([gauge], [])
-gauge.start()
+gauge.watch(mesh.logger)
 
 
 def trip():
@@ -25,17 +25,14 @@ def trip():
     return not is_silent(export) or not is_silent(back) or bool(gauge.alerts())
 
 
-gauge.put("table.bin", bytes(table))
+gauge.deliver(mesh.logger / "table.bin", table)
 trip()
 mesh.spread()
 for large in list(mesh.root.glob("a[0-9]/data/large/*")) * FAULT:
     flip(large)
 table[1000:1100] = os.urandom(100)
-gauge.put("table.bin", bytes(table))
+gauge.deliver(mesh.logger / "table.bin", table)
 is_told = any([trip() for _ in range(4)])
-if is_told:
-    gauge.put("table.bin", bytes(table))
-    trip()
 read, goes_on = mesh.ada.may("get", "--stale", "gauge/table.bin"), trip()
 verdict(
     read.out != table or is_told != FAULT or goes_on,

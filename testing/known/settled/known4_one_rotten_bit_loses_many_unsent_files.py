@@ -12,14 +12,15 @@ from _known import *
 mesh = Mesh()
 gauge, table, files = mesh.gauge, bytearray(os.urandom(300_000)), {}
 radio = Firewall([gauge], [])
-gauge.start(*["--no-compress"] * (not FAULT))
+gauge.watch(mesh.logger, *["--no-compress"] * (not FAULT))
 for day in range(20):
     table[50_000 + day * 1000 : 50_100 + day * 1000] = os.urandom(100)
     files[f"day-{day}.bin"] = bytes(table)
-    gauge.put(f"day-{day}.bin", bytes(table))
+    assert gauge.deliver(mesh.logger / f"day-{day}.bin", table)
     if day == 0:
         first = max((gauge.dir / "data/outbox").iterdir(), key=lambda it: it.stat().st_size)
 gauge.stop()
+shutil.rmtree(mesh.logger)
 flip(first, 150_000)
 radio.allow(mesh.A)
 sync = gauge.start().may("sync", "--timeout", "30s")

@@ -25,11 +25,14 @@ def trip(name):
 
 
 watch()
-gauge.put("table.bin", bytes(table))
+gauge.deliver(mesh.logger / "table.bin", table)
+# A file that is open is not deleted, so the next can rest on it.
+held = open(mesh.logger / "table.bin")
 trip("first")
-table[1000:1100] = os.urandom(100)
-gauge.put("table.bin", bytes(table) if FAULT else os.urandom(300_000))
+table[-100:] = os.urandom(100)
+gauge.deliver(second := mesh.logger / "second.bin", table if FAULT else os.urandom(300_000))
 trip("second")
+within(30, lambda: not second.exists()) or verdict(True, "a delta is not confirmed by its own trip")
 watch()
 file = mesh.logger / "survey.bin"
 file.write_bytes(os.urandom(30_000))

@@ -1,11 +1,8 @@
-"""After a gateway's card was put back from an image, `put --wait` and `sync` confirm deltas that nobody can read.
+"""After a gateway's card was put back from an image, `sync` confirms deltas that nobody can read.
 
-This is K1 again. One bit has rotted in each archive's copy of three files, and the gateway, which has good copies, puts
-new versions. The archives are asked for the bases by position, and read back the old card's batches at those positions
+This is K1 again. One bit has rotted in each archive's copy of three files, and the gateway, which has good copies, saves
+new versions. The archives were told of the bases only by position, and read back the old card's batches at those positions
 instead. So nothing is sent again, and the card may be thrown away. That breaks B16, P3, P4, P5 and Q146.
-
-The cause: `WantBases` and `ReadBase` name only a position, and `Holder::read_base` (sync/src/holder/bases.rs) takes the
-first batch that the store has there, which may be of a fork's other side.
 
 Right: each confirmed version reads, as it does if the card was not put back (--control).
 """
@@ -23,17 +20,19 @@ for _ in range(7):
     for n in range(3):
         gauge.put(f"old{n}.bin", os.urandom(100_000), "--wait")
     FAULT and gauge.restore(image)
-gauge.start()("sync")
+gauge.watch(mesh.logger), gauge("sync")
 earlier, tables = copies(), {f"table{n}.bin": os.urandom(2_000_000) for n in range(3)}
 for name, data in tables.items():
-    gauge.put(name, data, "--wait")
+    gauge.deliver(mesh.logger / name, data), gauge("sync")
 for large in copies() - earlier:
     flip(large)
-confirmed = [it for it in tables if gauge.may("put", "--wait", "--name", it, "-", data=tables[it] + b"new").rc == 0]
-sync = gauge.may("sync", "--timeout", "30s")
+for name, data in tables.items():
+    tables[name] = data[:-3] + b"new" + data[-3:]
+    gauge.deliver(mesh.logger / name, tables[name])
+is_confirmed = within(60, lambda: gauge.may("sync", "--timeout", "30s").rc == 0)
 gauge.stop()
-for name in confirmed:
-    read = mesh.ada.may("get", f"gauge/{name}")
-    if read.out != tables[name] + b"new":
-        verdict(True, f"`put --wait` of {name} exits 0, and `sync` {sync.rc}; `get`: {said(read)}")
-verdict(False, f"{len(confirmed)} versions were confirmed, and they read")
+for name in list(tables) * is_confirmed:
+    read = mesh.ada.may("get", "--stale", f"gauge/{name}")
+    if read.out != tables[name]:
+        verdict(True, f"`sync` exits 0; `get` of {name}: {said(read)}")
+verdict(False, f"the versions were confirmed, and they read: {is_confirmed}")

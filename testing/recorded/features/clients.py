@@ -66,6 +66,13 @@ class Station:
         self.commits += 1
         self.record.add("commit", who=self.name, n=self.commits)
 
+    def change_survey(self, dice: random.Random) -> None:
+        """Only a watched file goes as a delta."""
+        self.table[-16:] = dice.randbytes(16)
+        (self.folder / "survey.bak").write_bytes(self.table)
+        (self.folder / "survey.bak").rename(self.folder / "survey.bin")
+        self.sync(limit_s=60)
+
     def put(self, dice: random.Random, name: str, wait: bool) -> None:
         if name == "table.bin":
             at = dice.randrange(len(self.table) - 16)

@@ -254,9 +254,9 @@ class Run:
     def radio(self) -> None:
         station = self.stations[0]
         gateway = station.gateway
-        station.put(self.dice, "table.bin", wait=True)
-        before = gateway.must("status")[0]["link"]["sent"]
-        station.put(self.dice, "table.bin", wait=True)
+        for _ in range(2):
+            before = gateway.must("status")[0]["link"]["sent"]
+            station.change_survey(self.dice)
         self.record.add("delta", sent=gateway.must("status")[0]["link"]["sent"] - before, size=SIZES["table.bin"])
         self.fleet.links.cut("backlog", [gateway.name], None, "reset")
         t0 = self.record.now()

@@ -92,12 +92,15 @@ class Watched(unittest.TestCase):
     def test_a_file_that_is_saved_as_deltas_is_rebuilt(self):
         self.start_archives()
         rows = b"".join(b"%d,%d\n" % (number, number**3 % 99991) for number in range(40_000))
-        for change in range(12):
-            rows = rows[:1000] + b"%d\n" % change + rows[1000:]
-            self.log.write_bytes(rows)
-            saved = subprocess.run(self.mesh.command("gauge", "put", self.log), capture_output=True, check=True)
+        with self.watching("--watch-overwritten", "level.csv"):
+            for change in range(12):
+                rows = rows[:1000] + b"%d\n" % change + rows[1000:]
+                (self.root / "draft").write_bytes(rows)
+                (self.root / "draft").rename(self.log)
+                wait_until(lambda rows=rows: self.get().stdout == rows)
+        listing = subprocess.run(self.mesh.command("ada", "ls", "--names", "gauge/"), capture_output=True, check=True)
         raw = self.root / "raw"
-        subprocess.run(self.mesh.command("gauge", "get", "--raw", json.loads(saved.stdout)["id"], "-o", raw), check=True)
+        subprocess.run(self.mesh.command("gauge", "get", "--raw", json.loads(listing.stdout)["id"], "-o", raw), check=True)
         self.assertLess(raw.stat().st_size, 4000)
         self.assert_both_read(rows)
 

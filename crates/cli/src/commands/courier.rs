@@ -354,7 +354,8 @@ impl Unpack {
         };
         let (mut imported, ()) = tokio::try_join!(importing, asking)?;
         if node.role() == Role::Gateway {
-            imported.orphans = node.take_orphans(|_| true).max(node.orphans(Asker::Put).await.len() as u64);
+            imported.orphans =
+                node.take_orphans(|_| true).max(node.orphans(Asker::Import).await.len() as u64);
         }
         output.message(&Unpacking::Done(imported)).await?;
         output.flush().await

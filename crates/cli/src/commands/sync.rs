@@ -34,10 +34,6 @@ pub struct Args {
     #[arg(skip)]
     #[serde(default)]
     pub follows_write: Option<Priority>,
-    /// And to the positions that it answers for, so that no `sync` need tell of an orphan there.
-    #[arg(skip)]
-    #[serde(default)]
-    pub own: Vec<u64>,
     /// Whether an `on-receive` command has run it.
     #[arg(skip = std::env::var_os("BLINDMESH_FILE").is_some())]
     #[serde(default)]
@@ -55,7 +51,7 @@ pub struct Synced {
     pub is_caught_up: bool,
     /// How many deltas have been found to rest on what no archive can give, and no command has told of.
     pub bereft: u64,
-    /// The files that went as deltas of what no archive could give, and have not been put again.
+    /// The files that went as deltas of what no archive could give, and have left the watched folder.
     pub orphans: Vec<blindmesh_node::ObjectId>,
     /// What came of the look at the watched folders.
     #[serde(default)]
@@ -95,7 +91,7 @@ pub fn explain(lack: Lack) -> String {
 pub fn explain_orphans(orphans: u64) -> String {
     format!(
         "{} went as a change to what every archive may have lost, and the rest are replicated. \
-         Files that are still in a watched folder go again by themselves: put the others again, and they go whole. \
+         Files that are still in a watched folder go again by themselves: put the others back there. \
          To do without them, run `blindmesh write-off` here",
         count(orphans, "file")
     )
@@ -335,10 +331,11 @@ impl Call for Args {
         let (confirmed, passed_over) =
             (node.confirmed_before(saved), node.outbox_marks().still_waiting_of(saved));
         let looked = looked.clone().ok_or_else(|| timed_out(&status))?;
-        let bereft =
-            node.take_orphans(|position| self.follows_write.is_none() || self.own.contains(&position));
-        // A `put` picks out its own.
-        let orphans = node.orphans(if self.follows_write.is_none() { Asker::Sync } else { Asker::Put }).await;
+        // What is put is never a delta.
+        let (bereft, orphans) = match self.follows_write {
+            Some(_) => Default::default(),
+            None => (node.take_orphans(|_| true), node.orphans(Asker::Sync).await),
+        };
         caller
             .output
             .message(&Synced { status, confirmed, passed_over, is_caught_up, bereft, orphans, looked })

@@ -15,15 +15,16 @@ fn rot_on_every_archive(site: &Site) -> Result {
 }
 
 #[test]
-fn a_base_that_has_rotted_unnoticed_on_every_archive_is_sent_again_before_its_delta_is_confirmed() -> Result {
+fn a_change_to_a_base_that_has_rotted_unnoticed_on_every_archive_reads_once_a_sync_succeeds() -> Result {
     let site = Site::new()?;
     let (gateway, file) = (site.gateway(), noise_bytes(0, 300_000));
-    gateway.put_replicated("a.db", &file)?;
+    site.deliver("a.db", &file)?;
     rot_on_every_archive(&site)?;
-    site.restart(true)?;
+    site.restart(false)?;
     let changed = with_insertion(&file, 10);
-    assert!(site.cost_of(gateway.put("a.db", &changed)?.id)? < CHANGE_BYTES);
-    site.sync_after_rot()?;
+    assert!(site.cost_of(site.save("a.db", &changed)?)? < CHANGE_BYTES);
+    site.restart(true)?;
+    wait_until("a sync to succeed", || Ok(gateway.sync().is_ok()))?;
     gateway.stop();
     assert!(site.analyst().get_stale("gateway-0/a.db")? == changed);
     Ok(())
@@ -33,15 +34,16 @@ fn a_base_that_has_rotted_unnoticed_on_every_archive_is_sent_again_before_its_de
 fn a_file_goes_whole_if_the_gateway_has_no_copy_of_its_base() -> Result {
     let site = Site::new()?;
     let (gateway, file) = (site.gateway(), noise_bytes(0, 300_000));
-    gateway.put_replicated("a.db", &file)?;
+    site.deliver("a.db", &file)?;
     gateway.stop();
-    gateway.set_flags(["--disk-budget=1kB"]);
+    gateway.add_flags(["--disk-budget=1kB"]);
     gateway.start()?;
     wait_until("the copy to be dropped", || {
         gateway.put_replicated("level", b"1")?;
         Ok(files_under(&gateway.data_dir().join("large")).is_empty())
     })?;
-    let id = gateway.put_replicated("a.db", &with_insertion(&file, 10))?.id;
+    let id = site.deliver("a.db", &with_insertion(&file, 10))?;
+    site.fleet.converge()?;
     assert!(site.fleet["archive-0"].get_raw(id)?.len() > file.len());
     Ok(())
 }
@@ -54,9 +56,10 @@ fn rot_in_one_unsent_file_costs_none_of_those_that_are_like_it() -> Result {
         (0..5).map(|day| (format!("day-{day}"), with_insertion(&noise_bytes(0, 300_000), 290_000 + day))),
     );
     for (day, (name, bytes)) in files.iter().enumerate() {
-        assert_eq!(site.cost_of(site.gateway().put(name, bytes)?.id)? < CHANGE_BYTES, day > 0);
+        assert_eq!(site.cost_of(site.save(name, bytes)?)? < CHANGE_BYTES, day > 0);
     }
     site.gateway().stop();
+    files.iter().try_for_each(|(name, _)| fs::remove_file(site.folder.join(name)))?;
     let bodies = files_under(&site.gateway().data_dir().join("outbox")).into_iter();
     rot(&bodies
         .filter(|path| path.to_string_lossy().contains("/large-"))
@@ -103,6 +106,26 @@ fn every_sync_fails_for_an_orphan_whose_file_went_while_the_node_was_stopped() -
     })?;
     site.fails_until_written_off()?;
     site.sync_after_rot()
+}
+
+#[test]
+fn an_orphan_is_sent_again_once_its_file_is_moved_back() -> Result {
+    let site = Site::new()?;
+    let (monday, away) = (site.record("monday.bin", 300_000)?, site.fleet.root().join("away"));
+    let (tuesday, path) = (with_insertion(&monday, 290_000), site.folder.join("tuesday.bin"));
+    site.wait_to_read("monday.bin", &monday)?;
+    site.lose_large_objects()?;
+    site.restart(false)?;
+    site.save("tuesday.bin", &tuesday)?;
+    fs::rename(&path, &away)?;
+    site.restart(true)?;
+    for _ in 0..2 {
+        wait_until("a sync to tell of it", || {
+            Ok(site.gateway().sync().is_err_and(|it| it.to_string().contains("as a change")))
+        })?;
+    }
+    fs::rename(&away, &path)?;
+    site.wait_to_read_despite_a_loss("tuesday.bin", &tuesday)
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Only what has changed crosses the radio, and every way of reading gives the whole file.
 
 mod bases;
+mod changes;
 mod model;
 mod put;
 mod retraction;
@@ -89,6 +90,18 @@ impl Site {
         fs::create_dir_all(path.parent().expect("it is in the folder"))?;
         fs::write(&draft, bytes)?;
         Ok(fs::rename(draft, path)?)
+    }
+
+    /// The same, and waits only until the gateway has saved an object. Gives its id.
+    fn save(&self, name: &str, bytes: &[u8]) -> Result<String> {
+        let ids = || self.gateway().ls().map(|all| Vec::from_iter(all.iter().map(|it| it.id.to_string())));
+        let (before, mut new) = (ids()?, None);
+        self.drop_in(name, bytes)?;
+        wait_until("a save", || {
+            new = ids()?.into_iter().find(|id| !before.contains(id));
+            Ok(new.is_some())
+        })?;
+        Ok(new.expect("it was waited for"))
     }
 
     /// The same, and waits until it reads. Gives the version's id.

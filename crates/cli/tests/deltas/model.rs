@@ -9,7 +9,7 @@ use std::fs;
 use anyhow::{Context, ensure};
 use blindmesh_lab::harness::{at_most, copy_folder, noise_bytes, wait_until};
 
-use crate::{Result, Site};
+use crate::{Result, Site, with_insertion};
 
 const NAMES: [&str; 3] = ["a.db", "b.db", "copy.db"];
 const STEPS: usize = 50;
@@ -18,8 +18,9 @@ struct Life {
     site: Site,
     draws: std::vec::IntoIter<u8>,
     files: BTreeMap<&'static str, Vec<u8>>,
-    /// What is saved and not yet checked, by id.
-    unchecked: Vec<(String, Vec<u8>)>,
+    /// Every state that a file has had, and the versions that have been compared with those.
+    states: Vec<Vec<u8>>,
+    checked: Vec<String>,
     /// Whether an object has been spoilt, and the gateway may not know yet.
     has_rot: bool,
     image_has_rot: bool,
@@ -32,7 +33,8 @@ impl Life {
     }
 
     fn put(&mut self, name: &'static str, file: Vec<u8>) -> Result {
-        self.unchecked.push((self.site.gateway().put(name, &file)?.id.to_string(), file.clone()));
+        self.site.save(name, &file)?;
+        self.states.push(file.clone());
         self.files.insert(name, file);
         Ok(())
     }
@@ -51,7 +53,11 @@ impl Life {
         match choice {
             0..8 => return self.edit(name).map(|()| "edit"),
             8..12 => return self.site.record("w.nc", 20).map(|_| "record"),
-            12 => return self.put("copy.db", self.files["a.db"].clone()).map(|()| "copy"),
+            12 => {
+                return self
+                    .put("copy.db", with_insertion(&self.files["a.db"], 300_000 + self.states.len()))
+                    .map(|()| "copy");
+            }
             13 | 14 => {
                 self.files.remove(name);
                 return self.edit(name).map(|()| "replace");
@@ -75,7 +81,7 @@ impl Life {
             20 | 21 if image.exists() => {
                 fs::remove_dir_all(&data)?;
                 fs::rename(&image, &data)?;
-                (self.unchecked, self.has_rot) = (Vec::new(), self.image_has_rot);
+                self.has_rot |= self.image_has_rot;
                 "old card"
             }
             20 | 21 => {
@@ -95,11 +101,9 @@ impl Life {
         self.has_rot = false;
         NAMES.into_iter().try_for_each(|name| self.edit(name))?;
         self.read_back()?;
-        let (site, watched) = (&self.site, fs::read(self.site.folder.join("w.nc"))?);
-        Ok(wait_until("the watched file to read as it is", || {
-            site.gateway().sync().ok();
-            Ok(site.analyst().get_stale("gateway-0/w.nc").is_ok_and(|read| read == watched))
-        })?)
+        let (site, record) = (&self.site, fs::read(self.site.folder.join("w.nc"))?);
+        let mut files = self.files.iter().map(|(name, bytes)| (*name, bytes)).chain([("w.nc", &record)]);
+        files.try_for_each(|(name, bytes)| site.wait_to_read_despite_a_loss(name, bytes))
     }
 
     fn read_back(&mut self) -> Result {
@@ -109,9 +113,14 @@ impl Life {
             gateway.output(gateway.command(["write-off"])).ok();
             Ok(gateway.sync().is_ok())
         })?;
-        for (id, bytes) in self.unchecked.drain(..) {
+        let versions = NAMES.into_iter().map(|name| self.site.versions(name)).collect::<Result<Vec<_>>>()?;
+        for id in versions.concat() {
+            if self.checked.contains(&id) {
+                continue;
+            }
+            self.checked.push(id.clone());
             match self.site.analyst().get(&id) {
-                Ok(read) => ensure!(read == bytes, "{id} has other bytes than were saved"),
+                Ok(read) => ensure!(self.states.contains(&read), "{id} has other bytes than were saved"),
                 Err(error) => ensure!(self.has_rot, "{id} cannot be read, though nothing was lost: {error}"),
             }
         }
@@ -120,9 +129,9 @@ impl Life {
 }
 
 fn live(seed: u64) -> Result {
-    let (files, unchecked, has_rot, image_has_rot, story) = Default::default();
+    let (files, states, checked, has_rot, image_has_rot, story) = Default::default();
     let draws = noise_bytes(seed, 1 << 16).into_iter();
-    let mut life = Life { site: Site::new()?, draws, files, unchecked, has_rot, image_has_rot, story };
+    let mut life = Life { site: Site::new()?, draws, files, states, checked, has_rot, image_has_rot, story };
     life.site.restart(seed.is_multiple_of(2))?;
     life.site.record("w.nc", 300_000)?;
     life.edit("a.db")?;

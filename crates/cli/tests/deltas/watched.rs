@@ -38,7 +38,7 @@ fn a_copy_is_sent_whole_when_its_original_is_lost_though_photographs_have_crowde
         site.wait_to_read(name, &original)?;
     }
     assert!(site.cost_of(&site.versions("b.bin")?[0])? < CHANGE_BYTES);
-    site.gateway().put_many(&[], (1..=18).map(|n| (format!("{n}.jpg"), noise_bytes(n, 100_000))), drop)?;
+    (1..=18).try_for_each(|n| site.save(&format!("{n}.jpg"), &noise_bytes(n, 100_000)).map(drop))?;
     site.lose_large_objects()?;
     site.restart(true)?;
     site.wait_to_read_despite_a_loss("b.bin", &original)
@@ -96,14 +96,16 @@ fn a_file_is_saved_again_before_it_is_deleted_if_its_base_has_rotted_and_its_mem
     gateway.add_flags(["--watch-delete-unsent", "--watch-finished-after=1s"]);
     gateway.start()?;
     // A file is not deleted while it is open.
-    let keep =
-        |path, bytes| saving(&site, || Ok(fs::write(path, bytes).and_then(|()| fs::File::open(path))?));
+    let keep = |path: std::path::PathBuf, bytes: &[u8]| {
+        saving(&site, || Ok(fs::write(&path, bytes).and_then(|()| fs::File::open(&path))?))
+    };
     let original = site.folder.join("a.bin");
-    let (open_original, open) = (keep(&original, &base)?, keep(&path, &file)?);
+    let (open_original, open) = (keep(original.clone(), &base)?, keep(path.clone(), &file)?);
     drop(open_original);
     wait_until("the original to go", || Ok(!original.exists()))?;
+    let mut photos = Vec::new();
     for photo in 1..=18 {
-        gateway.put(&format!("{photo}.jpg"), &noise_bytes(photo, 100_000))?;
+        photos.push(keep(site.folder.join(format!("{photo}.jpg")), &noise_bytes(photo, 100_000))?);
     }
     assert!(site.rot_outbox()?);
     drop(open);

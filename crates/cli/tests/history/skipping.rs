@@ -99,14 +99,23 @@ fn versions_in_two_logs_and_deltas_read_the_same_by_every_way() -> Result {
     };
     let table =
         String::from_iter((0..8_000_u32).map(|row| format!("{}\n", blake3::hash(&row.to_le_bytes()))));
-    let longer = format!("{table}one more\n");
-    gateway.put_replicated("grows", b"short\n")?;
+    let longer = format!("one more\n{table}one more\n");
+    let (logger, draft) = (fleet.root().join("logger"), fleet.root().join("draft"));
+    std::fs::create_dir(&logger)?;
+    gateway.stop();
+    gateway.add_flags([format!("--watch={}", logger.display()), "--watch-overwritten=grows".into()]);
+    gateway.start()?;
+    let grow = |text: &str| -> Result {
+        std::fs::write(&draft, text).and_then(|()| std::fs::rename(&draft, logger.join("grows")))?;
+        Ok(gateway.sync().map(drop)?)
+    };
+    grow("brief\n")?;
     gateway.put_replicated("shrinks", table.to_uppercase().as_bytes())?;
     others("a")?;
-    gateway.put_replicated("grows", table.as_bytes())?;
+    grow(&table)?;
     gateway.put_replicated("shrinks", b"short\n")?;
     others("b")?;
-    gateway.put_replicated("grows", longer.as_bytes())?;
+    grow(&longer)?;
     others("c")?;
     gateway.sync()?;
     run(&admin, &["librarian", "appoint", admin.name()])?;

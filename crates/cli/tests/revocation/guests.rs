@@ -160,11 +160,21 @@ fn a_guest_reads_deltas_each_prioritys_log_and_a_replacement_after_the_old_seals
     mesh["gateway-0"].add_flags(["--priority-high", "alarm"]);
     mesh.start_all()?;
     let (alarm, mut table) = (publish(&mesh["gateway-0"], "alarm")?, noise_bytes(1, 200_000));
-    mesh["gateway-0"].put_replicated("table", &table)?;
-    mesh["gateway-0"].stop();
-    table[100_000] ^= 1;
-    let delta = mesh["gateway-0"].put_replicated("table", &table)?;
-    assert!(mesh["gateway-0"].get_raw(delta.id)?.len() < table.len() / 4);
+    let (gateway, logger, draft) =
+        (&mesh["gateway-0"], mesh.root().join("logger"), mesh.root().join("draft"));
+    std::fs::create_dir(&logger)?;
+    gateway.stop();
+    gateway.add_flags([format!("--watch={}", logger.display())]);
+    gateway.start()?;
+    let mut sent = 0;
+    for _ in 0..2 {
+        table[100_000] ^= 1;
+        std::fs::write(&draft, &table).and_then(|()| std::fs::rename(&draft, logger.join("table")))?;
+        sent = gateway.status()?.link.sent;
+        gateway.sync()?;
+    }
+    assert!(gateway.status()?.link.sent - sent < table.len() as u64 / 4);
+    gateway.stop();
 
     mesh["analyst-0"].remove("gateway-0", &["--not-stolen"])?;
     let spare = mesh.add(Role::Gateway);

@@ -71,9 +71,9 @@ impl Drop for Waiting<'_> {
 }
 
 impl Writer {
-    pub fn new(node: &Node, meta: &Meta, turns: &Turns, spools: &Spools) -> S3Result<Self> {
+    pub fn new(node: &Node, turns: &Turns, spools: &Spools) -> S3Result<Self> {
         Ok(Self {
-            upload: node.upload().map_err(to_s3)?.of(meta).into(),
+            upload: node.upload().map_err(to_s3)?.into(),
             turns: turns.clone(),
             spools: spools.clone(),
             turn: turns.try_take(),

@@ -74,15 +74,15 @@ impl Bucket {
 
     /// Saves nothing once the client has gone, since that may have written the key again.
     pub(super) async fn write(&self, heading: Heading, mut body: Body, client: Client) -> S3Result<Written> {
-        let mut upload = self.writer(&heading)?;
+        let mut upload = self.writer()?;
         while let Some(bytes) = upload.wait_for(body.next()).await? {
             upload.write(bytes).await?;
         }
         heading.save(&self.node, upload, body.finish()?, Vec::new(), || client.has_gone()).await
     }
 
-    pub(super) fn writer(&self, heading: &Heading) -> S3Result<Writer> {
-        Writer::new(&self.node, &heading.meta, &self.turns, &self.spools)
+    pub(super) fn writer(&self) -> S3Result<Writer> {
+        Writer::new(&self.node, &self.turns, &self.spools)
     }
 }
 
@@ -104,6 +104,9 @@ impl Heading {
         is_free.map_err(|error| s3s::s3_error!(AccessDenied, "{error}"))?;
         let saving = upload.finish(details.add_to(self.meta), is_abandoned).await?;
         let saved = saving.await.map_err(to_s3)?;
+        if node.is_sent_whole_again(&saved).await {
+            node.alerts().raise(blindmesh_node::Fault::SentWhole, format_args!("{:?}", saved.name));
+        }
         Ok(Written { version: saved.id.to_string(), md5: sums.md5, checksum: details.checksum })
     }
 }

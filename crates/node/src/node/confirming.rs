@@ -48,7 +48,7 @@ impl Node {
         }
     }
 
-    fn memos(&self) -> Option<&Arc<Memos>> {
+    pub(super) fn memos(&self) -> Option<&Arc<Memos>> {
         self.0.saver.as_ref()?.memos()
     }
 

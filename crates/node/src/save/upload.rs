@@ -63,12 +63,13 @@ impl Upload {
         }
     }
 
-    /// Lets a gateway save only what it has not saved before. Of `meta`, only the name, the part and the priority need be known yet.
+    /// Lets a gateway save only what it has not saved before, if this is a part of a watched file. Only that can be read again
+    /// if a base is lost, and only its memo can go when it does. Of `meta`, only the name, the part and the priority need be known yet.
     #[must_use]
     pub fn of(self, meta: &Meta) -> Self {
         assert_eq!(self.size, 0, "it comes before the first write");
         let differ = |memos: &Arc<_>| Box::new(Differ::new(self.saver.clone(), Arc::clone(memos), meta));
-        Self { differ: self.saver.memos().map(differ), ..self }
+        Self { differ: self.saver.memos().filter(|_| meta.part.is_some()).map(differ), ..self }
     }
 
     /// Adds to the plaintext. After an error, the object cannot be finished.

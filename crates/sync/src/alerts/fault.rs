@@ -203,6 +203,9 @@ faults! {
     BudgetKept = 15, "budget_kept",
         "bulky files are not being sent, since the rest of this month's budget is kept for small ones",
         "Saving goes on, and sending them resumes next month at the latest. To send them sooner, use a courier, or raise `monthly-budget` and restart the node.";
+    SentWhole = 14, "sent_whole",
+        "a large file was uploaded again through S3, and each such upload crosses the radio whole",
+        "Have its program write it to a watched folder, from which only changes are sent. This ends at a restart, or with `blindmesh write-off`.";
     ColdStoreDown = 23, "cold_store_down",
         "objects cannot be moved to the bucket, or read from it",
         "Check the bucket and its credentials, or this disk if a file is named. Nothing is lost meanwhile.";

@@ -181,6 +181,7 @@ impl WriteOff {
         }
         // The count of copies is not kept by station.
         if prefix.is_empty() {
+            node.alerts().clear(blindmesh_node::Fault::SentWhole);
             let (before, was_cloned) = (node.status().objects.lost, node.write_off_clone());
             ensure!(
                 node.write_off()

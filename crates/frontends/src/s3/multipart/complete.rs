@@ -109,7 +109,7 @@ impl Bucket {
         let mut digests = Digests::claimed_in(&headers)?;
         digests.keep(wanted.filter(|it| !it.is_composite).map(|it| it.algorithm));
 
-        let mut whole = self.writer(&heading)?;
+        let mut whole = self.writer()?;
         for part in &parts {
             part.copy_to(&mut whole, &mut digests).await?;
         }

@@ -1,12 +1,11 @@
 //! The memos' files, each named for its object's position: `length u32 ‖ memo ‖ its keyed hash ‖ encrypted part`.
 //!
-//! A delta's is made durable, since only that has its file sent again if a base is retracted. Any other that is missing or
+//! A delta's is made durable, since only that has its file sent again if a base is lost. Any other that is missing or
 //! torn costs only radio bytes. The object is saved by then, so no failure here is an error.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
-use std::time::Duration;
 
 use blindmesh_platform::files::{open_private, sync_dir};
 use blindmesh_seal::{saturating_u32, saturating_usize};
@@ -39,12 +38,6 @@ impl Shelf {
         }
         all.sort_by_key(|(time, memo, _)| (*time, memo.latest().position));
         all.into_iter().map(|(_, memo, len)| (memo, len)).collect()
-    }
-
-    /// The positions of those that were written longer ago than this.
-    pub fn older_than(&self, age: Duration) -> Vec<u64> {
-        let age_of = |position| fs::metadata(self.path(position)).ok()?.modified().ok()?.elapsed().ok();
-        self.positions().into_iter().filter(|&position| age_of(position).is_some_and(|it| it > age)).collect()
     }
 
     pub fn sealed_part(&self, position: u64) -> io::Result<Vec<u8>> {

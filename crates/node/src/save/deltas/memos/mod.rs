@@ -3,7 +3,6 @@
 mod orphans;
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use blindmesh_seal::{MachineId, Priority};
 use blindmesh_store::{Outbox, Outboxes};
@@ -11,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 pub use self::orphans::Asker;
+use super::large_names::LargeNames;
 use super::locks::{Key, Window};
 use super::memo::{Losses, Memo, Prospect, Subject, Version};
 use super::shelf::Shelf;
@@ -25,13 +25,8 @@ const ROOM_BYTES: usize = 6 << 20;
 const HELD_BYTES: usize = 1 << 20;
 /// The memo of a new file that is smaller than this is written only when the node stops. Thousands may come each second.
 const WORTH_A_WRITE_BYTES: u64 = 256 << 10;
-/// Once there are this many stubs, no further watched file begins a chain of deltas.
+/// Once there are this many stubs, no further file begins a chain of deltas.
 const MAX_STUBS: usize = 1024;
-/// No more are kept of files that were put, are sent, and are no orphans.
-const MAX_STUBS_OF_PUTS: usize = 256;
-const DAY: Duration = Duration::from_secs(86_400);
-/// How long the memo of a file that was put is kept, unless it is put again. A weekly file stays within this.
-const KEPT_FOR: Duration = DAY.saturating_mul(8);
 
 /// What a gateway remembers of its recent objects.
 pub struct Memos {
@@ -40,6 +35,7 @@ pub struct Memos {
     /// Under which blocks are.
     pub(super) seed: u64,
     pub(super) room: Arc<Semaphore>,
+    pub(crate) large_names: LargeNames,
     shelf: Shelf,
     /// The oldest first. They are read when they are first needed.
     entries: OnceLock<Mutex<Vec<Entry>>>,
@@ -50,8 +46,6 @@ pub struct Memos {
     held: Mutex<Vec<(Memo, Vec<u8>)>>,
     /// How far the outboxes had come when the last `sync` of this process ended.
     synced: Mutex<OutboxMarks>,
-    /// The folder `data/`. It is held while the list of the deltas that a wait has answered for is changed.
-    answering: Mutex<std::path::PathBuf>,
     me: MachineId,
     outboxes: Arc<Outboxes>,
     roster: Arc<RosterCopy>,
@@ -94,7 +88,7 @@ impl Memos {
             room: Arc::new(Semaphore::new(ROOM_BYTES)),
             shelf: Shelf { folder: cx.folder.data_dir().join("memos"), secret: derive("blindmesh/7 memos") },
             synced: Mutex::default(),
-            answering: Mutex::new(cx.folder.data_dir()),
+            large_names: LargeNames(cx.folder.data_dir().join("large-names")),
             me: cx.signer.id(),
             entries,
             queued,
@@ -115,9 +109,19 @@ impl Memos {
             strange.into_iter().for_each(|position| memos.shelf.remove(position));
             memos.shelf.sync();
         }
-        memos.forget_unused();
+        memos.forget_puts(&cx.folder.data_dir());
         memos.recall_bases();
         memos
+    }
+
+    /// Earlier releases kept the memos of files that were put, which confirm guesses at those. They never made `large-names`.
+    fn forget_puts(&self, data: &std::path::Path) {
+        if !self.large_names.0.exists() && self.shelf.folder.exists() {
+            self.retain(|Entry { memo, .. }| memo.latest().file.is_some());
+            self.shelf.sync();
+            std::fs::remove_file(data.join("answered-deltas")).ok();
+        }
+        blindmesh_platform::files::open_private(&self.large_names.0).ok();
     }
 
     /// Has the store keep what the deltas rest on that an earlier process left unsent.
@@ -269,45 +273,22 @@ impl Memos {
     }
 
     /// Forgets the memos of the parts whose files have gone, given a file's key and the hash of its name.
-    /// A delta that no `sync` has answered for leaves a stub with no name, since it may yet turn out to be an orphan.
+    /// A delta that no `sync` has answered for leaves a stub, since it may yet turn out to be an orphan, and its file come back.
     pub fn forget_files(&self, has_gone: impl Fn(u64, [u8; 32]) -> bool) {
         self.add_those_let_go();
+        self.note_the_bereft();
         let (synced, mut stubs) = (*self.synced.lock(), Vec::new());
         self.retain(|Entry { memo, .. }| {
-            let has_gone = memo.watched_file().is_some_and(|file| has_gone(file, memo.subject.name_hash));
-            let is_owed = || !synced.is_released_through(memo.latest().position + 1) || memo.is_bereft;
-            if has_gone && memo.chain.len() > 1 && is_owed() {
-                let subject = Subject { name_hash: [0; 32], ..memo.subject };
-                stubs.push(Memo { subject, locks: Vec::new(), has_left: true, ..Memo::clone(memo) });
+            let has_left = memo.latest().file.is_none_or(|file| has_gone(file, memo.subject.name_hash));
+            let is_owed = memo.is_bereft || !synced.is_released_through(memo.latest().position + 1);
+            if has_left != memo.has_left && memo.chain.len() > 1 && is_owed {
+                stubs.push(Memo { locks: Vec::new(), has_left, ..Memo::clone(memo) });
             }
-            !has_gone
+            has_left == memo.has_left
         });
         for stub in stubs {
             self.shelf.write(&stub, &[]);
-            let prospect = stub.prospect;
             self.entries().lock().push(Entry { memo: Arc::new(stub), bytes: 0, unwritten: None });
-            self.make_room(prospect);
-        }
-    }
-
-    /// Nothing tells a gateway that a file which was put has gone, so its memo goes once it has not been put for long.
-    fn forget_unused(&self) {
-        let old = self.shelf.older_than(KEPT_FOR);
-        if !old.is_empty() {
-            let is_unused = |it: &Memo| it.watched_file().is_none() && old.contains(&it.latest().position);
-            // One that is unsent may yet turn out to be an orphan.
-            self.make_stubs(|memo| is_unused(memo) && !self.is_released(memo.latest().position), false);
-            self.retain(|Entry { memo, .. }| !is_unused(memo) || !self.is_released(memo.latest().position));
-        }
-    }
-
-    /// Does that daily, for as long as the node runs.
-    pub(crate) async fn keep_forgetting(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(DAY).await;
-            let memos = self.clone();
-            // A memo's age is that of its file.
-            blocking(move || (memos.write_all(), memos.forget_unused())).await;
         }
     }
 
@@ -379,18 +360,11 @@ impl Memos {
     /// A delta that is crowded out leaves a stub, so that its file is still sent again if a base is lost.
     fn make_room(&self, prospect: Prospect) {
         let ((most, most_bytes), mut count, mut bytes) = (prospect.room(), 0, 0);
-        let (mut crowded_deltas, mut stubs_of_puts) = (Vec::new(), 0);
+        let mut crowded_deltas = Vec::new();
         self.retain(|entry| {
             let memo = &entry.memo;
-            if memo.is_stub() {
-                // `MAX_STUBS` bounds the others.
-                let is_spare = memo.watched_file().is_none()
-                    && self.is_released(memo.latest().position)
-                    && !memo.is_bereft;
-                stubs_of_puts += usize::from(is_spare);
-                return !is_spare || stubs_of_puts <= MAX_STUBS_OF_PUTS;
-            }
-            if memo.prospect != prospect {
+            // `MAX_STUBS` bounds the stubs.
+            if memo.is_stub() || memo.prospect != prospect {
                 return true;
             }
             (count, bytes) = (count + 1, bytes + entry.bytes);

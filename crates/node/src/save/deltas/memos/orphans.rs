@@ -4,20 +4,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use blindmesh_seal::ObjectId;
-use blindmesh_store::{FsDisk, files};
 
 use super::{Entry, Memo, Memos};
 use crate::threads::blocking;
 use crate::{Confirmed, Lack, OutboxMarks};
 
-/// The positions of the deltas that were put, and that a wait has found confirmed, or are written off. If it is lost, a `sync` may fail needlessly.
-const ANSWERED_FILE: &str = "answered-deltas";
-
 /// The command that asks for the orphans.
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each is named for its command")]
 pub enum Asker {
-    Put,
+    Import,
     Sync,
     WriteOff,
 }
@@ -42,43 +38,29 @@ impl Memos {
         files
     }
 
-    /// The orphans that were put, and have not been put again or written off. A watched file needs nobody's help, unless it has
-    /// left the folder. Call it as a wait ends. It gives none that an earlier wait found confirmed.
+    /// The orphans whose files have left the folder, and that are not written off. Call it as a wait ends.
     pub async fn orphans_to_tell(self: &Arc<Self>, confirmed: Confirmed, asker: Asker) -> Vec<ObjectId> {
         let memos = self.clone();
         blocking(move || memos.answer_for_deltas(&confirmed, asker)).await
     }
 
     fn answer_for_deltas(&self, confirmed: &Confirmed, asker: Asker) -> Vec<ObjectId> {
-        let data = self.answering.lock();
-        let (marks, disk) = (OutboxMarks::of_all(&self.outboxes), FsDisk::new(&*data));
+        let (marks, mut orphans) = (OutboxMarks::of_all(&self.outboxes), Vec::new());
         self.add_those_let_go();
         self.note_the_bereft();
-        let is_sent = |memo: &Memo| marks.is_released_through(memo.latest().position + 1);
-        let is_ours = |memo: &Memo| memo.chain.len() > 1 && memo.watched_file().is_none() && is_sent(memo);
-        let deltas = Vec::from_iter(
-            self.entries().lock().iter().map(|it| it.memo.clone()).filter(|memo| is_ours(memo)),
-        );
-        let saved = files::load(&disk, ANSWERED_FILE).ok().flatten();
-        let before: Vec<u64> = saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default();
-        let (mut orphans, mut answered) = (Vec::new(), Vec::new());
-        for delta in deltas.iter().map(|memo| memo.latest()) {
-            let was_answered = before.contains(&delta.position);
+        self.retain(|Entry { memo, .. }| {
+            let delta = memo.latest();
+            if !memo.has_left || !marks.is_released_through(delta.position + 1) {
+                return true;
+            }
             let lack = confirmed.lack_of(delta.position..delta.position + 1);
             let is_orphan = lack == Some(Lack::Orphaned);
-            orphans.extend((is_orphan && !was_answered).then_some(delta.id));
-            let is_settled = matches!(lack, None | Some(Lack::Lost)) || is_orphan && asker == Asker::WriteOff;
-            answered.extend((was_answered || is_settled).then_some(delta.position));
-        }
-        if answered.iter().any(|position| !before.contains(position)) && data.is_dir() {
-            files::save(&disk, ANSWERED_FILE, &minicbor::to_vec(&answered).expect("a Vec takes any write"))
-                .ok();
-        }
+            orphans.extend(is_orphan.then_some(delta.id));
+            !(matches!(lack, None | Some(Lack::Lost)) || is_orphan && asker == Asker::WriteOff)
+        });
         if asker == Asker::Sync {
             *self.synced.lock() = marks;
         }
-        let is_spent = |memo: &Memo| memo.has_left || memo.is_bereft;
-        self.retain(|Entry { memo, .. }| !(is_spent(memo) && answered.contains(&memo.latest().position)));
         orphans
     }
 

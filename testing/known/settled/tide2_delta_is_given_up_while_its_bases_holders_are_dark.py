@@ -5,10 +5,6 @@ one does that runs only to sync. It has just heard from a live archive, and stil
 `put --wait` stands still for 40 s and fails. The next `sync` exits 0 in silence, though that write was never confirmed
 and nobody can read it. The whole file would have been confirmed and read at once. That breaks Q5, Q46, P4 and P34.
 
-The cause: `Memos::secure` (node/src/save/deltas/memos/mod.rs) takes `has_copy` for "can be sent again". But that copy
-has no keys once its capsule has left memory (`Landed::keep`), so no archive can take it. `Publisher::on_bases`
-(sync/src/publisher/bases.rs) then takes dark holders for a loss, and `Confirmed::owed` leaves out `Lack::Orphaned`.
-
 Right: `put --wait` succeeds and the file reads, as when the new version shares nothing with the old (--control).
 """
 
