@@ -1,5 +1,7 @@
 # Orphans
 
+Status: replaced by [receipts that cover bases](receipts-cover-bases.md)
+
 The gateway has since come to [ask about its bases](safe-deltas.md) too.
 
 ## The problem

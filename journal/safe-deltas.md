@@ -1,5 +1,7 @@
 # Safe deltas
 
+Status: replaced by [receipts that cover bases](receipts-cover-bases.md), but for the second copy of an unsent base
+
 ## The problem
 
 A delta saves radio by depending on something else, and two testers showed what that had cost. One flipped bit in an unsent base [lost twenty files](bug-known4-one-bit-twenty-files.md).

@@ -1,7 +1,7 @@
 //! Telling those who follow a node what happens, without ever waiting for them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 use blindmesh_seal::ObjectId;
 use parking_lot::Mutex;
@@ -40,11 +40,9 @@ pub struct Events {
 }
 
 /// All who follow a node.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Default)]
 pub(crate) struct Subscribers {
     all: Mutex<Vec<(UnboundedSender<Event>, Arc<Unread>)>>,
-    /// Shared with the engine. It is cleared at the first event after the last has gone.
-    are_any: Arc<AtomicBool>,
 }
 
 #[derive(Debug, Default)]
@@ -77,23 +75,17 @@ impl Events {
 }
 
 impl Subscribers {
-    pub fn new(are_any: Arc<AtomicBool>) -> Self {
-        Self { all: Mutex::default(), are_any }
-    }
-
     pub fn subscribe(&self) -> Events {
         let ((sender, queue), unread) = (unbounded_channel(), Arc::<Unread>::default());
         let mut subscribers = self.all.lock();
         subscribers.retain(|(sender, _)| !sender.is_closed());
         subscribers.push((sender, unread.clone()));
-        self.are_any.store(true, SeqCst);
         Events { queue, unread }
     }
 
     pub fn tell(&self, event: Event) {
         event.log();
         let subscribers = self.all.lock();
-        self.are_any.store(subscribers.iter().any(|(sender, _)| !sender.is_closed()), SeqCst);
         // Sending fails only if the subscriber has gone.
         for (sender, unread) in subscribers.iter() {
             if unread.bytes.load(SeqCst) < MAX_UNREAD_BYTES {

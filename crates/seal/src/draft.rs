@@ -1,10 +1,10 @@
 //! A batch before it is signed, which happens only at the moment that it leaves.
 
 use crate::{
-    AccessRecord, Batch, BatchId, CapsuleId, Chain, Era, Item, LabelVersion, MachineId, MeshId, ObjectId,
-    Priority, SUITE, Signature, Signer,
+    AccessRecord, BaseRef, Batch, BatchId, CapsuleId, Chain, Era, Item, LabelVersion, MachineId, MeshId,
+    ObjectId, PerPriority, Priority, SUITE, Signature, Signer,
     batch::header::{
-        BATCH_VERSION, HAS_COVER, HAS_OLD_LABELS, HAS_OPTIONAL_FIELDS, HAS_OUTBOX_START, HAS_PREV,
+        BATCH_VERSION, HAS_BASES, HAS_COVER, HAS_OLD_LABELS, HAS_OPTIONAL_FIELDS, HAS_OUTBOX_START, HAS_PREV,
         IS_BEFORE_LIVES,
     },
     batch::id_of,
@@ -48,10 +48,25 @@ impl OwnedItem {
 /// The objects that must be replicated for a delta to be, by their positions in their outboxes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Awaited {
-    /// All of them. It is empty if an earlier build saved the delta.
-    pub bases: Vec<u64>,
+    /// All of them, the oldest first. It is empty if an earlier build saved the delta.
+    pub bases: Vec<BaseRef>,
     /// The first that was not replicated when the delta was saved. That is in the delta's own outbox.
     pub first_unsent: Option<u64>,
+}
+
+impl Awaited {
+    /// Those that were replicated when the delta was saved, which its batch names. A batch's id is foretold, so what it
+    /// names must not depend on when it is signed.
+    pub fn named(&self) -> impl Iterator<Item = BaseRef> {
+        self.bases.iter().copied().take_while(|it| Some(it.position) != self.first_unsent)
+    }
+
+    /// The positions of the others, whose own receipts stand for them.
+    pub fn unsent(&self) -> impl Iterator<Item = u64> {
+        self.first_unsent
+            .into_iter()
+            .chain(self.bases.iter().skip(self.named().count() + 1).map(|it| it.position))
+    }
 }
 
 /// Objects at consecutive positions, wrapped by consecutive links of one chain.
@@ -67,8 +82,10 @@ pub struct Draft {
     pub items: Vec<OwnedItem>,
     /// An access record for each.
     pub records: Vec<AccessRecord>,
-    /// Those that are deltas, each with what it rests on. It is not signed.
+    /// Those that are deltas, each with what it rests on.
     pub awaits: Vec<(ObjectId, Awaited)>,
+    /// How much greater a position is in each log than in its outbox.
+    pub shifts: PerPriority<i64>,
     /// Their era, which the publisher settles just before it signs.
     pub era: Era,
     /// See [`Batch::outbox_start`]. It is no greater than `first`.
@@ -87,6 +104,7 @@ impl Draft {
         let (items, records, era, outbox_start, is_before_lives, priority, lead) = Default::default();
         Self {
             awaits: Vec::new(),
+            shifts: PerPriority::default(),
             first,
             capsule,
             first_link,
@@ -103,6 +121,22 @@ impl Draft {
     /// See [`Batch::ordinal`].
     pub fn ordinal(&self) -> u64 {
         self.first.saturating_add_signed(self.lead)
+    }
+
+    /// A base as its batch names it.
+    pub fn in_log(&self, base: BaseRef) -> BaseRef {
+        BaseRef {
+            position: base.position.saturating_add_signed(self.shifts[Priority::at(base.position)]),
+            ..base
+        }
+    }
+
+    fn bases(&self) -> Vec<BaseRef> {
+        let mut bases =
+            Vec::from_iter(self.awaits.iter().flat_map(|(_, it)| it.named()).map(|it| self.in_log(it)));
+        bases.sort_unstable_by_key(|it| (it.distance_from(self.first), it.tag));
+        bases.dedup();
+        bases
     }
 
     /// Signs the batch. A `cover` seals the records a second time, under its next link, so that a
@@ -130,20 +164,28 @@ impl Draft {
     ) -> (Vec<u8>, BatchId) {
         let items_len: usize = self.items.iter().map(OwnedItem::batch_bytes).sum();
         let mut out = Vec::with_capacity(BATCH_OVERHEAD_BYTES + items_len);
-        self.put_head_fields(&mut out, producer, prev, self.items.len(), cover.is_some());
+        let bases = self.bases();
+        let flags = flag(HAS_COVER, cover.is_some()) | flag(HAS_BASES, !bases.is_empty());
+        self.put_head_fields(&mut out, producer, prev, self.items.len(), flags);
         let contents_at = out.len();
-        self.put_contents(&mut out, cover);
+        self.put_contents(&mut out, cover, &bases);
         let (head_fields, contents) = out.split_at(contents_at);
         let id = id_of(mesh, head_fields, blake3::hash(contents).as_bytes());
         (out, id)
     }
 
-    /// What comes before the items, in a batch of `count` objects with no cover. The draft must have none.
-    pub(crate) fn plain_header(&self, producer: MachineId, prev: BatchId, count: usize) -> Vec<u8> {
+    /// What comes before the bases and the items, in a batch of `count` objects with no cover. The draft must have none.
+    pub(crate) fn plain_header(
+        &self,
+        producer: MachineId,
+        prev: BatchId,
+        count: usize,
+        has_bases: bool,
+    ) -> Vec<u8> {
         assert!(self.items.is_empty());
         let mut out = Vec::new();
-        self.put_head_fields(&mut out, producer, Some(prev), count, false);
-        self.put_contents(&mut out, None);
+        self.put_head_fields(&mut out, producer, Some(prev), count, flag(HAS_BASES, has_bases));
+        self.put_contents(&mut out, None, &[]);
         out
     }
 
@@ -153,13 +195,13 @@ impl Draft {
         producer: MachineId,
         prev: Option<BatchId>,
         count: usize,
-        has_cover: bool,
+        flags_of_contents: u64,
     ) {
         let has_old_labels = self.items.iter().any(|item| item.label_version == LabelVersion::One);
         let optional = Optional { priority: self.priority, ordinal: self.ordinal() };
         let has_optional = optional != Optional::none(self.first);
         let flags = flag(HAS_PREV, prev.is_some())
-            | flag(HAS_COVER, has_cover)
+            | flags_of_contents
             | flag(HAS_OLD_LABELS, has_old_labels)
             | flag(HAS_OUTBOX_START, self.outbox_start.is_some())
             | flag(IS_BEFORE_LIVES, self.is_before_lives && !has_old_labels)
@@ -180,7 +222,7 @@ impl Draft {
         }
     }
 
-    fn put_contents(&self, out: &mut Vec<u8>, cover: Option<&mut Chain>) {
+    fn put_contents(&self, out: &mut Vec<u8>, cover: Option<&mut Chain>, bases: &[BaseRef]) {
         out.extend_from_slice(self.capsule.as_bytes());
         put_u16(out, self.first_link);
         let covered = cover.map(|chain| {
@@ -192,6 +234,9 @@ impl Draft {
             put_u16(out, number);
             covered
         });
+        if !bases.is_empty() {
+            crate::batch::bases::put(out, self.first, bases);
+        }
         for (item, record) in self.items.iter().zip(covered.as_ref().unwrap_or(&self.records)) {
             put_entry(out, item, record);
         }

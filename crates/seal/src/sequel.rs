@@ -6,6 +6,9 @@
 use crate::layout::{Fields, put_varint};
 use crate::{Batch, BatchId, Draft, Error, MachineId};
 
+/// Added to the count of a batch that names bases.
+const WITH_BASES: u16 = 2048;
+
 /// What a batch implies of the next in its log.
 #[derive(Clone, Debug)]
 pub struct Sequel {
@@ -36,7 +39,8 @@ impl Sequel {
     /// What [`Batch::without_ids`] gives, with no header. `None` if this batch's header is not implied.
     pub fn shorten(&self, batch: &Batch) -> Option<Vec<u8>> {
         let links = batch.first_link().checked_sub(self.draft.first_link)?.into();
-        let numbers = [batch.count().into(), links, batch.ordinal().checked_sub(self.draft.ordinal())?];
+        let count = u64::from(batch.count()) + u64::from(!batch.bases().is_empty()) * u64::from(WITH_BASES);
+        let numbers = [count, links, batch.ordinal().checked_sub(self.draft.ordinal())?];
         let mut short = Vec::new();
         numbers.into_iter().for_each(|number| put_varint(&mut short, number));
         short.extend_from_slice(batch.without_ids().strip_prefix(&self.header(numbers)?[..])?);
@@ -56,6 +60,11 @@ impl Sequel {
         let [count, links, ordinals] = numbers.map(|number| u16::try_from(number).ok());
         let first_link = u16::try_from(self.draft.first_link).ok()?.checked_add(links?)?.into();
         let draft = Draft { first_link, lead: self.draft.lead + i64::from(ordinals?), ..self.draft.clone() };
-        Some(draft.plain_header(self.producer, self.prev, count?.into()))
+        Some(draft.plain_header(
+            self.producer,
+            self.prev,
+            (count? & !WITH_BASES).into(),
+            count? & WITH_BASES != 0,
+        ))
     }
 }

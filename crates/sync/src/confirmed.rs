@@ -27,15 +27,13 @@ pub struct Confirmed {
 pub enum Lack {
     /// Three archives have it, and it is not known to be announced.
     Unannounced,
-    /// It is a delta, and the archives have yet to show that they can give what it rests on.
-    Unfounded,
     /// It, or something that it rests on, has fewer than three receipts.
     Unsent,
     /// Three archives had it, and lost it before it was known to be announced. That lasts until it is written off.
     Vanished,
     /// It has rotted here, or every archive may have lost it.
     Lost,
-    /// It is a delta, and no archive could give one of its bases.
+    /// It is a delta, and one of its bases has rotted here, or could not be read by an archive that signed for it.
     Orphaned,
 }
 
@@ -76,8 +74,13 @@ impl Confirmed {
 
     /// What the archives have yet to show of the writes that they have signed for, and of the accounts of losses.
     pub fn owed(&self) -> Option<Lack> {
-        let is_owed = |lack: &Lack| matches!(lack, Lack::Unannounced | Lack::Unfounded | Lack::Vanished);
+        let is_owed = |lack: &Lack| matches!(lack, Lack::Unannounced | Lack::Vanished);
         self.lacks.iter().map(|&(_, lack)| lack).filter(is_owed).max()
+    }
+
+    pub(crate) fn with(mut self, lacks: impl Iterator<Item = (u64, Lack)>) -> Self {
+        self.lacks.extend(lacks.map(|(position, lack)| (position..position + 1, lack)));
+        self
     }
 
     /// Leaves out what was saved after the outboxes had these ends.

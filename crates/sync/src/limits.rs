@@ -297,8 +297,6 @@ pub const ANSWER_BYTES: usize = 8 * MIB;
 pub const CALLS_PER_CONN: usize = 256;
 /// The most runs that a publisher asks about at once.
 pub const AWAITED_RUNS: usize = 16;
-/// How many bases of its deltas a gateway asks about at once.
-pub const ASKED_BASES: usize = 256;
 /// How long an archive waits for the announcement of a run that it is asked about.
 pub const ANNOUNCING: Duration = millis(8_000);
 

@@ -11,7 +11,7 @@ use minicbor::{Decode, Encode};
 #[cbor(transparent)]
 pub struct Nonce(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 16]);
 
-/// An archive's word that it has a batch, its bodies and its capsules, verified and synced.
+/// An archive's word that it has a batch, its bodies and its capsules, verified and synced, and has read back the bases that it names.
 ///
 /// Three of these cross the radio for every batch, so whatever the reader knows is left out.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -19,7 +19,7 @@ pub struct Receipt {
     /// The first bytes of the signer's key. The signature settles any doubt.
     #[n(0)]
     pub signer: u32,
-    /// The signature, over the batch's id and the signer's heads.
+    /// The signature, over the batch's id, what is unread and the signer's heads.
     #[n(1)]
     pub signature: Signature,
     /// The signer's heads, unless they are those that the sender last declared.
@@ -28,6 +28,38 @@ pub struct Receipt {
     /// A number that the signer draws afresh whenever it may have lost something: at a start, and at rot. It is not signed.
     #[n(3)]
     pub life: Option<u32>,
+    /// The bases that the signer could not read, if there are any.
+    #[n(4)]
+    pub unread: Option<Unread>,
+}
+
+/// Some of the bases that a batch names. Each has the bit of its index, modulo 64, so a long list may blame a sound one too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Unread(#[n(0)] u64);
+
+impl Unread {
+    pub(crate) fn by_any(receipts: &[VerifiedReceipt]) -> Self {
+        Self(receipts.iter().fold(0, |all, it| all | it.unread.0))
+    }
+
+    pub(crate) fn add(&mut self, index: usize) {
+        self.0 |= 1 << (index % 64);
+    }
+
+    pub(crate) fn may_have(self, index: usize) -> bool {
+        self.0 & 1 << (index % 64) != 0
+    }
+
+    pub(crate) fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    /// What a receipt signs. Heads have 32 bytes each, so the length shows whether this is there.
+    fn signed_with(self, batch: BatchId, heads: &Heads) -> Vec<u8> {
+        let own = self.0.to_le_bytes();
+        with_heads(&[&batch.as_bytes()[..], if self.is_empty() { &[] } else { &own }].concat(), heads)
+    }
 }
 
 /// A receipt whose signature has been checked, that we signed, or that is its sender's word.
@@ -36,6 +68,7 @@ pub(crate) struct VerifiedReceipt {
     signer: MachineId,
     heads: Heads,
     signature: Signature,
+    unread: Unread,
     pub life: Option<u32>,
 }
 
@@ -43,7 +76,13 @@ impl Receipt {
     /// Stands for the sender's own receipt, under the heads that it last declared. Its connection proves who says so.
     /// That convinces nobody else, so only a batch's producer is given it.
     pub(crate) fn senders_word() -> Self {
-        Self { signer: 0, signature: Signature::from_bytes([0; Signature::BYTES]), heads: None, life: None }
+        Self {
+            signer: 0,
+            signature: Signature::from_bytes([0; Signature::BYTES]),
+            heads: None,
+            life: None,
+            unread: None,
+        }
     }
 
     pub(crate) fn is_senders_word(&self) -> bool {
@@ -62,6 +101,7 @@ impl Receipt {
             signer: sender,
             heads: declared.clone(),
             signature: self.signature,
+            unread: self.unread.unwrap_or_default(),
             life: None,
         };
         (is_archive && self.is_senders_word()).then(word)
@@ -81,11 +121,14 @@ impl Receipt {
         declared: &Heads,
     ) -> Option<VerifiedReceipt> {
         let heads = self.heads.as_ref().unwrap_or(declared);
-        let is_signed = self.is_by(signer, mesh, Domain::Receipt, || with_heads(batch.as_bytes(), heads));
+        let is_signed = self.is_by(signer, mesh, Domain::Receipt, || {
+            self.unread.unwrap_or_default().signed_with(batch, heads)
+        });
         is_signed.then(|| VerifiedReceipt {
             signer,
             heads: heads.clone(),
             signature: self.signature,
+            unread: self.unread.unwrap_or_default(),
             life: self.life,
         })
     }
@@ -96,6 +139,7 @@ impl Receipt {
             signature,
             heads: (heads != declared).then(|| heads.clone()),
             life: None,
+            unread: None,
         }
     }
 
@@ -105,9 +149,14 @@ impl Receipt {
 }
 
 impl VerifiedReceipt {
+    #[cfg(test)]
     pub fn sign(signer: &Signer, batch: BatchId, heads: &Heads) -> Self {
-        let signature = signer.sign(Domain::Receipt, &with_heads(batch.as_bytes(), heads));
-        Self { signer: signer.id(), heads: heads.clone(), signature, life: None }
+        Self::sign_but_for(Unread::default(), signer, batch, heads)
+    }
+
+    pub fn sign_but_for(unread: Unread, signer: &Signer, batch: BatchId, heads: &Heads) -> Self {
+        let signature = signer.sign(Domain::Receipt, &unread.signed_with(batch, heads));
+        Self { signer: signer.id(), heads: heads.clone(), signature, unread, life: None }
     }
 
     pub fn is_word(&self) -> bool {
@@ -124,7 +173,8 @@ impl VerifiedReceipt {
 
     /// The wire form, for a peer to whom we last declared these heads.
     pub fn to_wire(&self, declared: &Heads) -> Receipt {
-        Receipt::new(self.signer, self.signature, &self.heads, declared)
+        let unread = Some(self.unread).filter(|it| !it.is_empty());
+        Receipt { unread, ..Receipt::new(self.signer, self.signature, &self.heads, declared) }
     }
 }
 

@@ -1,7 +1,8 @@
 //! Whenever a gateway first calls a write confirmed, a new reader with any quorum could read it.
 //!
 //! So a quorum has its announcement, and its bytes and those of its bases are intact on some archive. The gateway writes files
-//! and deltas at every priority, on either side of a split, and is killed at any moment. Bases rot on every archive unnoticed.
+//! and deltas at every priority, on either side of a split, and is killed at any moment. Bases rot unnoticed, on every
+//! archive or on all but one, and a third of the archives go dark. A base that had rotted must be intact on three again.
 //!
 //! Each seed is played twice. The second time, the real reader also reads each write and its bases as soon as it is confirmed.
 
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use blindmesh_reader::{Doubts, Error, Target};
 use blindmesh_roster::Role;
-use blindmesh_seal::{Awaited, ObjectId, Priority};
+use blindmesh_seal::{Awaited, BaseRef, ObjectId, Priority};
 use blindmesh_store::{Disk, MemDisk};
 use blindmesh_sync::Lack;
 use blindmesh_sync::quorum::quorum_of;
@@ -32,6 +33,8 @@ struct Write {
     ciphertext: Vec<u8>,
     /// Earlier writes, by their places in the list.
     bases: Vec<usize>,
+    /// Whether copies of it have been made to rot.
+    has_rotted: bool,
     is_confirmed: bool,
 }
 
@@ -73,8 +76,12 @@ fn play(seed: u64, verbose: bool, has_reader: bool) -> Result<Tally, Violation> 
     story.world.readings = readings;
     for _ in 0..4 {
         story.settle()?;
-        if story.world.dice.bool() { story.split()? } else { story.rot_a_base()? }
+        if story.world.dice.bool() { story.split()? } else { story.rot_a_base(false)? }
     }
+    story.settle()?;
+    story.rot_a_base(true)?;
+    story.settle()?;
+    story.darken_a_third()?;
     story.settle()?;
     Ok(story.world.tally)
 }
@@ -123,13 +130,46 @@ impl Story {
         self.wait()
     }
 
-    fn rot_a_base(&mut self) -> Result<(), Violation> {
+    /// The keepers may be among them, so that others must fetch the base. While one holder is left, the delta is confirmed.
+    fn darken_a_third(&mut self) -> Result<(), Violation> {
+        let (base, mut lit) = (self.writes.len() - 1, self.archives.clone());
+        self.world.dice.shuffle(&mut lit);
+        lit.sort_by_key(|&it| !self.has_intact(it, base));
+        let dark = Vec::from_iter(lit.drain(..lit.len() / 3));
+        self.world.fault(self.gateway, format_args!("== writes while {dark:?} are dark"));
+        let is_readable = lit.iter().any(|&it| self.has_intact(it, base));
+        self.side = lit;
+        self.world.keep_links(|a, b| !dark.contains(&a) && !dark.contains(&b))?;
+        self.save(Some(base))?;
+        let position = self.writes[base + 1].position;
+        let lack = |it: &Self| it.confirmed().lack_of(position..position + 1);
+        self.run_while(120 * SECOND, |it| lack(it) == Some(Lack::Unsent))?;
+        match lack(self) {
+            Some(Lack::Unsent) => Err(Violation::Converges(format!("{position} gets no receipts"))),
+            Some(Lack::Orphaned) if is_readable => {
+                Err(Violation::Converges(format!("{position} is an orphan for nothing")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn has_intact(&self, archive: usize, write: usize) -> bool {
+        !places_of(&self.writes[write].ciphertext, &self.world.machines[archive].disk).is_empty()
+    }
+
+    fn rot_a_base(&mut self, spares_one: bool) -> Result<(), Violation> {
         // It is the whole file that was saved last, so no delta has rested on it yet.
         let base = self.writes.len() - 1;
         let is_lost = self.world.dice.bool();
-        self.world
-            .fault(self.gateway, format_args!("== has a base rot on every archive, and here too: {is_lost}"));
-        for &machine in self.archives.iter().chain(is_lost.then_some(&self.gateway)) {
+        let spared = self.archives.iter().copied().find(|&it| spares_one && self.has_intact(it, base));
+        self.world.fault(
+            self.gateway,
+            format_args!("== has a base rot on every archive but {spared:?}, and here too: {is_lost}"),
+        );
+        self.writes[base].has_rotted = true;
+        for &machine in
+            self.archives.iter().filter(|&&it| Some(it) != spared).chain(is_lost.then_some(&self.gateway))
+        {
             let disk = &self.world.machines[machine].disk;
             for (path, offset) in places_of(&self.writes[base].ciphertext, disk) {
                 disk.flip_bit(&path, 8 * offset);
@@ -176,8 +216,9 @@ impl Story {
                 if !bases.iter().all(|&base| is_secured(&writes[base].position)) {
                     bases.clear();
                 }
-                let positions = Vec::from_iter(bases.iter().map(|&base| writes[base].position));
-                let first_unsent = positions.iter().copied().find(is_unsent);
+                let positions =
+                    Vec::from_iter(bases.iter().map(|&it| BaseRef::new(writes[it].position, writes[it].id)));
+                let first_unsent = positions.iter().map(|it| it.position).find(is_unsent);
                 let mut object = objects.into_iter().next().expect("one was sealed");
                 object.awaits = (!bases.is_empty()).then_some(Awaited { bases: positions, first_unsent });
                 let ciphertext = object.body.inline().to_vec();
@@ -189,7 +230,14 @@ impl Story {
         let (ids, (position, ciphertext)) = outcome.ok().zip(saved).expect("its card is sound");
         world.tell(*gateway, format_args!("saves {position} on the writes {bases:?}"));
         world.tally.objects += 1;
-        writes.push(Write { id: ids[0], position, ciphertext, bases, is_confirmed: false });
+        writes.push(Write {
+            id: ids[0],
+            position,
+            ciphertext,
+            bases,
+            has_rotted: false,
+            is_confirmed: false,
+        });
         world.drive(world.process(*gateway).expect("it runs"), |engine, now| {
             engine.saved(now);
             engine.replicate(now);
@@ -288,11 +336,13 @@ impl Story {
                 "{position} is confirmed, and only {knowing} have its announcement"
             )));
         }
-        for needed in bases.iter().chain([&index]).map(|&it| &self.writes[it]) {
-            if archives().all(|archive| places_of(&needed.ciphertext, &archive.disk).is_empty()) {
+        for &needed in bases.iter().chain([&index]) {
+            let intact = self.archives.iter().filter(|&&it| self.has_intact(it, needed)).count();
+            let is_due_three = needed == index || self.writes[needed].has_rotted;
+            if intact < if is_due_three { 3 } else { 1 } {
                 return Err(Violation::Read(format!(
-                    "{position} is confirmed, and no archive has {} intact",
-                    needed.position
+                    "{position} is confirmed, and only {intact} have {} intact",
+                    self.writes[needed].position
                 )));
             }
         }

@@ -68,7 +68,7 @@ pub struct Tally {
     pub syncs_to_hear: u64,
     /// Waits that ended with three signatures.
     pub announced: u64,
-    /// Deltas that were confirmed once their gateway had sent a base again.
+    /// Deltas that were confirmed once a base that had rotted was mended.
     pub mended_bases: u64,
     /// Reads that were certain, and so were checked.
     pub certain_reads: u64,

@@ -424,11 +424,16 @@ impl World {
                     (&self.machines[liar].signer, Awaited::of(self.machines[to].id(), runs));
                 let prefix =
                     u32::from_be_bytes(*signer.id().as_bytes().first_chunk().expect("a key is longer"));
-                *signatures =
-                    vec![
-                        Receipt { signer: prefix, signature: awaited.sign(signer), heads: None, life: None };
-                        3
-                    ];
+                *signatures = vec![
+                    Receipt {
+                        signer: prefix,
+                        signature: awaited.sign(signer),
+                        heads: None,
+                        life: None,
+                        unread: None
+                    };
+                    3
+                ];
             }
             _ => {}
         }

@@ -192,7 +192,7 @@ fn whatever_is_confirmed_could_be_read_with_any_quorum() {
             Err(violation) => panic!("seed {seed}: {violation}\nreplay it with --confirming --replay {seed}"),
         }
     }
-    assert!(confirmed > 400 && mended > 20, "{confirmed} confirmed, {mended} on a base that was sent again");
+    assert!(confirmed > 400 && mended > 20, "{confirmed} confirmed, {mended} on a base that was mended");
 }
 
 #[test]

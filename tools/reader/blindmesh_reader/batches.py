@@ -8,7 +8,7 @@ from .conventions import Fields, hashed, keyed, require, signed_id
 from .objects import payload_length
 
 MOST_BYTES = 262144
-FLAGS_BELOW = {1: 4, 2: 64, 3: 32, 4: 512}
+FLAGS_BELOW = {1: 4, 2: 64, 3: 32, 4: 1024}
 LOSS_LOG = 2**61
 
 
@@ -64,7 +64,7 @@ class Head:
 
     def _read_place(self, fields: Fields, flags: int) -> None:
         """Reads the rest of a head's fields, in version 4."""
-        require(not flags & 128 or self.first >= LOSS_LOG and self.count == 1 and not flags & 6, "malformed")
+        require(not flags & 128 or self.first >= LOSS_LOG and self.count == 1 and not flags & 518, "malformed")
         self.prev = fields.take(32) if flags & 1 else None
         self.era = _era(fields, flags)
         self.outbox_start = self.first - fields.varint() if flags & 32 else None
@@ -79,7 +79,7 @@ def read_head(mesh: bytes, data: bytes) -> Head:
 
 def read_batch(mesh: bytes, data: bytes) -> "Batch | AccountBatch":
     """The flag of an account is the first that takes a second byte."""
-    is_account = data[:1] == b"\x00" or data[:1] == b"\x04" and data[2:3] >= b"\x80" and data[3:4] == b"\x01"
+    is_account = data[:1] == b"\x00" or data[:1] == b"\x04" and data[2:3] >= b"\x80" and data[3:4] in (b"\x01", b"\x05")
     return AccountBatch(mesh, data) if is_account else Batch(mesh, data)
 
 
@@ -109,6 +109,14 @@ class AccountBatch(Head):
         signature = fields.take(64)
         fields.end()
         self.id = signed_id("loss", mesh, self.producer, cbor2.dumps([position, [life, link], False]), signature)
+
+
+def _skip_bases(fields: Fields) -> None:
+    """Only an archive needs them. A reader goes by the labels."""
+    count = fields.varint()
+    require(1 <= count <= 1024, "out-of-bounds")
+    for _ in range(count):
+        fields.varint(), fields.take(2)
 
 
 def _stretches(fields: Fields) -> list[tuple[int, int]]:
@@ -147,6 +155,8 @@ class Batch(Head):
         if self.version < 4:
             self.prev = fields.take(32) if flags & 1 else None
         self.cover, self.cover_link = (fields.take(32), fields.uint(16)) if flags & 2 else (None, None)
+        if self.version == 4 and flags & 512:
+            _skip_bases(fields)
         if self.version < 4:
             read_era = {2: _era_of_version_2, 3: _era}.get(self.version)
             self.era, self.outbox_start = read_era and read_era(fields, flags), None

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use blindmesh_node::{Asker, Exported, Imported, Imports, Looked, Node, Role};
+use blindmesh_node::{Exported, Imported, Imports, Looked, Node, Role};
 use blindmesh_platform::WholeFile;
 use blindmesh_platform::files::BAD_SECTOR;
 use blindmesh_platform::process::stdin_as_file;
@@ -245,7 +245,7 @@ fn describe(imported: &Imported, path: &Path) -> io::Result<()> {
         unreplicated,
         out_of_turn,
         orders,
-        unshown,
+        unshown: _,
         orphans,
         problems,
     } = imported;
@@ -268,13 +268,6 @@ fn describe(imported: &Imported, path: &Path) -> io::Result<()> {
         let (objects, next) = (count(*out_of_turn, "object"), paint(COMMAND, "blindmesh export FILE"));
         say!(
             "  Three archives have {objects} that will be kept here too, until earlier ones have receipts. Carry those with: {next}"
-        )?;
-    }
-    if *unshown > 0 {
-        say!(
-            "  {} {} went as a change to what the archives in reach could not give. Keep your own copies: the next trip asks again.",
-            paint(BAD, "Not confirmed:"),
-            count(*unshown, "file")
         )?;
     }
     if *orphans > 0 {
@@ -354,8 +347,7 @@ impl Unpack {
         };
         let (mut imported, ()) = tokio::try_join!(importing, asking)?;
         if node.role() == Role::Gateway {
-            imported.orphans =
-                node.take_orphans(|_| true).max(node.orphans(Asker::Import).await.len() as u64);
+            imported.orphans = node.take_orphans().max(node.orphans(false).await.len() as u64);
         }
         output.message(&Unpacking::Done(imported)).await?;
         output.flush().await

@@ -4,7 +4,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use blindmesh_node::{Asker, Confirmed, Fault, Folder, Lack, Looked, Node, Priority, Role, State, Status};
+use blindmesh_node::{Confirmed, Fault, Folder, Lack, Looked, Node, Priority, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, status};
@@ -75,10 +75,6 @@ pub fn explain(lack: Lack) -> String {
             "the archives have lost some data of this machine's before it was announced: put those files again, and then run \
              `blindmesh write-off` here"
         }
-        Lack::Unfounded => {
-            "three archives have the data, but readers may not see it yet: some of it is a change to earlier files, which the \
-             archives in reach have yet to show. Keep your own copies until `blindmesh sync` succeeds"
-        }
         _ => {
             "the data is safe, since three archives have it, but readers may not see it yet: too few archives are in \
              reach to announce it. That ends by itself when they are back, and `blindmesh sync` then succeeds"
@@ -90,7 +86,7 @@ pub fn explain(lack: Lack) -> String {
 /// What to say of deltas that nobody can read.
 pub fn explain_orphans(orphans: u64) -> String {
     format!(
-        "{} went as a change to what every archive may have lost, and the rest are replicated. \
+        "{} went as a change to what the archives in reach could not give, and the rest are replicated. \
          Files that are still in a watched folder go again by themselves: put the others back there. \
          To do without them, run `blindmesh write-off` here",
         count(orphans, "file")
@@ -334,7 +330,7 @@ impl Call for Args {
         // What is put is never a delta.
         let (bereft, orphans) = match self.follows_write {
             Some(_) => Default::default(),
-            None => (node.take_orphans(|_| true), node.orphans(Asker::Sync).await),
+            None => (node.take_orphans(), node.orphans(false).await),
         };
         caller
             .output

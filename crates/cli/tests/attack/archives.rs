@@ -403,6 +403,7 @@ fn receipt(named: &Signer, signer: &Signer, batch: BatchId, heads: &Heads) -> Re
         signature,
         heads: None,
         life: None,
+        unread: None,
     }
 }
 

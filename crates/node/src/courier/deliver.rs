@@ -95,9 +95,6 @@ impl Deliverer {
 
     /// Says whether all that has been delivered is announced, once that is known or the time is up.
     pub async fn announce(&mut self) -> Result<bool> {
-        if self.driver.with_engine(|engine, _| engine.has_carried_questions()) {
-            self.go_online();
-        }
         let (mut changes, began) = (self.driver.changes(), Instant::now());
         loop {
             let is_late = self.has_given_up || began.elapsed() > self.stall_timeout;

@@ -88,9 +88,7 @@ impl Import {
         self.tally.is_loss_untold = !self.deliverer.accounts.is_empty()
             || self.tells_of_loss && !self.deliverer.pass_on_report().await?;
         for letter in self.letters.values() {
-            let unshown =
-                self.courier.driver.with_engine(|engine, now| engine.take_announcements(now, letter));
-            self.tally.unshown = self.tally.unshown.max(unshown);
+            self.courier.driver.with_engine(|engine, now| engine.take_announcements(now, letter));
         }
         self.tally.is_unannounced = !self.deliverer.announce().await?;
         let status = self.courier.driver.with_engine(|engine, now| engine.status(now));

@@ -31,10 +31,10 @@ pub struct Imported {
     /// Orders to this gateway that were new here.
     #[serde(default)]
     pub orders: u64,
-    /// This gateway's deltas that rest on what the archives in reach could not give. The next trip asks again.
+    /// Always 0. It stays for the programs that read it.
     #[serde(default)]
     pub unshown: u64,
-    /// Its deltas that rest on what is lost or retracted, and whose files have to be saved again.
+    /// Its deltas that rest on what the archives could not give, and whose files have to be saved again.
     #[serde(default)]
     pub orphans: u64,
     /// Empty if all of it was taken.
@@ -59,7 +59,6 @@ pub(super) struct Tally {
     pub replicated: u64,
     pub out_of_turn: u64,
     pub orders: u64,
-    pub unshown: u64,
     pub is_loss_untold: bool,
     pub is_unannounced: bool,
     has_entries: bool,
@@ -161,7 +160,7 @@ impl Tally {
         let Self { records, replicated, out_of_turn, .. } = *self;
         let from = self.from.clone();
         Ok(Imported {
-            unshown: self.unshown,
+            unshown: 0,
             orphans: 0,
             orders: self.orders,
             from,

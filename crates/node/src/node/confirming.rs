@@ -5,7 +5,7 @@ use std::sync::Arc;
 use blindmesh_sync::Engine;
 
 use super::Node;
-use crate::{Asker, Confirmed, Error, Memos, ObjectId, OutboxMarks, Priority, Result};
+use crate::{Confirmed, Error, Memos, ObjectId, OutboxMarks, Priority, Result};
 
 impl Node {
     /// What is known to be confirmed. It asks nobody, and a restart forgets none of it.
@@ -35,15 +35,15 @@ impl Node {
         Ok(())
     }
 
-    /// How many of the deltas at the positions that this picks are orphans. Each is counted once, so tell the user.
-    pub fn take_orphans(&self, is_picked: impl Fn(u64) -> bool) -> u64 {
-        self.0.driver.with_engine(|engine, _| engine.take_orphans(is_picked))
+    /// How many deltas have turned out to be orphans. Each is counted once, so tell the user.
+    pub fn take_orphans(&self) -> u64 {
+        self.0.driver.with_engine(|engine, _| engine.take_orphans())
     }
 
     /// See [`Memos::orphans_to_tell`].
-    pub async fn orphans(&self, asker: Asker) -> Vec<ObjectId> {
+    pub async fn orphans(&self, writes_off: bool) -> Vec<ObjectId> {
         match self.memos() {
-            Some(memos) => memos.orphans_to_tell(self.confirmed(), asker).await,
+            Some(memos) => memos.orphans_to_tell(self.confirmed(), writes_off).await,
             None => Vec::new(),
         }
     }

@@ -18,7 +18,7 @@ mod upload;
 use blindmesh_seal::{ObjectId, Part, Priority};
 use serde::{Deserialize, Serialize};
 
-pub use deltas::{Asker, Memos, hash_name};
+pub use deltas::{Memos, hash_name};
 pub use held::Gatherer;
 pub use looks::{Look, Looked, Looks};
 pub use marks::{OutboxMarks, Unreleased};

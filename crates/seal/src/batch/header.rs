@@ -1,7 +1,7 @@
 //! The fields before a batch's items, in each version of the format.
 
 use super::optional::Optional;
-use super::{Account, LOSS_LOG, MAX_BATCH_OBJECTS, Missed};
+use super::{Account, BaseRef, LOSS_LOG, MAX_BATCH_OBJECTS, Missed};
 use crate::layout::Fields;
 use crate::{BatchId, CapsuleId, Era, Error, LabelVersion, MAX_LINKS, MAX_POSITION, MachineId, SUITE, era};
 
@@ -17,6 +17,7 @@ pub(crate) const HAS_OUTBOX_START: u64 = 32;
 pub(crate) const HAS_OPTIONAL_FIELDS: u64 = 64;
 pub(super) const IS_ACCOUNT: u64 = 128;
 pub(crate) const IS_BEFORE_LIVES: u64 = 256;
+pub(crate) const HAS_BASES: u64 = 512;
 
 /// Where a batch is in its producer's log. This is what its head says.
 #[derive(Clone, Copy)]
@@ -37,6 +38,7 @@ pub(super) struct Keying {
     pub cover: Option<(CapsuleId, u16)>,
     pub label_version: LabelVersion,
     pub has_life: bool,
+    pub bases: Vec<BaseRef>,
 }
 
 pub(super) struct Header {
@@ -55,11 +57,12 @@ impl Keying {
         cover: None,
         label_version: LabelVersion::Two,
         has_life: false,
+        bases: Vec::new(),
     };
 
     fn new((capsule, first_link): (CapsuleId, u16), cover: Option<(CapsuleId, u16)>, flags: u64) -> Self {
         let has_life = has_life(flags);
-        Self { capsule, first_link, cover, label_version: label_version(flags), has_life }
+        Self { capsule, first_link, cover, label_version: label_version(flags), has_life, bases: Vec::new() }
     }
 }
 
@@ -79,7 +82,10 @@ impl Header {
             let account = Some(Account::read(fields)?.into());
             return Ok(Self { place, keying: Keying::NONE, contents_at, account });
         }
-        let keying = Keying::new(read_chain(fields, place.count)?, read_cover(fields, flags)?, flags);
+        let mut keying = Keying::new(read_chain(fields, place.count)?, read_cover(fields, flags)?, flags);
+        if flags & HAS_BASES != 0 {
+            keying.bases = super::bases::read(fields, place.first)?;
+        }
         Ok(Self { place, keying, contents_at, account: None })
     }
 
@@ -135,7 +141,8 @@ impl Place {
     /// Reads a head of the present version, from after its flags to before its hash.
     pub fn read(fields: &mut Fields, flags: u64) -> Result<Self, Error> {
         let (producer, first, count) = read_positions(fields)?;
-        let is_fit_for_account = first >= LOSS_LOG && count == 1 && flags & (HAS_COVER | HAS_OLD_LABELS) == 0;
+        let is_fit_for_account =
+            first >= LOSS_LOG && count == 1 && flags & (HAS_COVER | HAS_OLD_LABELS | HAS_BASES) == 0;
         if flags & IS_ACCOUNT != 0 && !is_fit_for_account {
             return Err(Error::Malformed("account"));
         }
@@ -158,7 +165,7 @@ pub(super) fn read_flags(fields: &mut Fields) -> Result<(u8, u64), Error> {
     const OF_VERSION_1: u64 = HAS_PREV | HAS_COVER;
     const OF_VERSION_3: u64 = OF_VERSION_1 | HAS_OLD_LABELS | era::ERA_FLAGS;
     const OF_VERSION_4: u64 =
-        OF_VERSION_3 | HAS_OUTBOX_START | HAS_OPTIONAL_FIELDS | IS_ACCOUNT | IS_BEFORE_LIVES;
+        OF_VERSION_3 | HAS_OUTBOX_START | HAS_OPTIONAL_FIELDS | IS_ACCOUNT | IS_BEFORE_LIVES | HAS_BASES;
     let [version, suite] = fields.array()?;
     let (known, implied) = match version {
         EARLIER_LOSS => (0, 0),

@@ -1,6 +1,7 @@
 //! A run of objects under one signature, read in place from the bytes that were signed.
 
 mod account;
+pub(crate) mod bases;
 mod head;
 pub(crate) mod header;
 pub(crate) mod optional;
@@ -8,6 +9,7 @@ pub(crate) mod optional;
 use std::{fmt, sync::Arc};
 
 pub use account::{Account, LOSS_LOG, MAX_STRETCHES, Missed};
+pub use bases::{BaseRef, MAX_NAMED_BASES, NAMED_BASE_BYTES};
 use bytes::Bytes;
 pub use head::Head;
 pub(crate) use head::id_of;
@@ -244,6 +246,11 @@ impl Batch {
     /// The capsule whose chain wrapped its keys. An account has [`CapsuleId::NONE`].
     pub fn capsule(&self) -> CapsuleId {
         self.0.keying.capsule
+    }
+
+    /// What its deltas rest on, as far as that was replicated when they were saved.
+    pub fn bases(&self) -> &[BaseRef] {
+        &self.0.keying.bases
     }
 
     /// The link that wrapped its first key. The others follow in order.

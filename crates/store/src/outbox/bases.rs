@@ -14,6 +14,8 @@ pub struct Bases {
     needed_by: u64,
     /// This outbox's positions of which the store has an intact copy.
     copies: Vec<Range<u64>>,
+    /// See [`Outbox::unreadable_bases`].
+    unreadable: Vec<u64>,
     /// See [`Outbox::to_save_again`].
     to_save_again: Vec<Range<u64>>,
 }
@@ -33,6 +35,16 @@ impl Outbox {
             bases.needed.clear();
         }
         bases.needed.clone()
+    }
+
+    /// Replaces the [`unreadable_bases`](Self::unreadable_bases).
+    pub fn set_unreadable_bases(&self, positions: Vec<u64>) {
+        self.bases.lock().unreadable = positions;
+    }
+
+    /// The positions, in any log, of the bases that made orphans of their deltas. Only the normal outbox has them.
+    pub fn unreadable_bases(&self) -> Vec<u64> {
+        self.bases.lock().unreadable.clone()
     }
 
     /// Says of which positions the store has copies now.

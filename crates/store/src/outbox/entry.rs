@@ -13,12 +13,14 @@
 //!
 //! The top bit of a label's length is set unless the label is of version 1. The next bit is set if an ordinal follows,
 //! and the third if it is a delta. What that awaits is the position of its first unsent base, or else its own (8). If the
-//! top bit of that is set, a count (1) and the positions of all its bases (8 each) follow.
+//! top bit of that is set, a count (1) and the positions of all its bases (8 each) follow. If the next bit is set too, each
+//! position is followed by the start of that base's id (2).
 //!
 //! The commit record is how a restart tells a last object that rotted from one that was never written.
 
 use blindmesh_seal::{
-    AccessRecord, Awaited, LARGE_OBJECT_BYTES, LabelVersion, MAX_LINKS, MAX_POSITION, ObjectId, OwnedItem,
+    AccessRecord, Awaited, BaseRef, LARGE_OBJECT_BYTES, LabelVersion, MAX_LINKS, MAX_POSITION, ObjectId,
+    OwnedItem,
 };
 use bytes::{Buf, BufMut, Bytes};
 
@@ -40,6 +42,7 @@ const NEW_LABEL: u16 = 1 << 15;
 const HAS_ORDINAL: u16 = 1 << 14;
 const AWAITS: u16 = 1 << 13;
 const LISTS_BASES: u64 = 1 << 63;
+const HAS_TAGS: u64 = 1 << 62;
 
 const OBJECT_FIELDS_BYTES: usize = 8 + 8 + 4 + 4 + 32 + 8 + AccessRecord::BYTES + 2;
 /// No object takes less of a log than this.
@@ -115,9 +118,12 @@ pub fn encode(
         out.put_u64_le(ordinal);
     }
     if let Some(Awaited { bases, first_unsent }) = awaits {
-        out.put_u64_le(first_unsent.unwrap_or(position) | LISTS_BASES);
+        out.put_u64_le(first_unsent.unwrap_or(position) | LISTS_BASES | HAS_TAGS);
         out.put_u8(bases.len().try_into().expect("it has been checked"));
-        bases.iter().for_each(|&base| out.put_u64_le(base));
+        for base in bases {
+            out.put_u64_le(base.position);
+            out.put_u16_le(base.tag);
+        }
     }
     out.put_slice(&item.label);
     out.put_slice(body.inline());
@@ -135,8 +141,15 @@ pub fn position(record: &Record) -> Option<u64> {
 fn decode_awaited(payload: &mut Bytes, position: u64) -> Option<Awaited> {
     let first = payload.try_get_u64_le().ok()?;
     let count = if first & LISTS_BASES == 0 { 0 } else { payload.try_get_u8().ok()? };
-    let bases = (0..count).map(|_| payload.try_get_u64_le().ok()).collect::<Option<_>>()?;
-    Some(Awaited { bases, first_unsent: Some(first & !LISTS_BASES).filter(|&first| first != position) })
+    let base = |_| {
+        let position = payload.try_get_u64_le().ok()?;
+        Some(BaseRef {
+            position,
+            tag: if first & HAS_TAGS == 0 { 0 } else { payload.try_get_u16_le().ok()? },
+        })
+    };
+    let first_unsent = Some(first & !(LISTS_BASES | HAS_TAGS)).filter(|&first| first != position);
+    Some(Awaited { bases: (0..count).map(base).collect::<Option<_>>()?, first_unsent })
 }
 
 impl Entry {

@@ -9,7 +9,6 @@ use blindmesh_seal::{Batch, BatchId, BatchRef};
 
 use super::Proof;
 use super::announcing::{Announcing, Gathered};
-use super::bases::CarriedBases;
 use crate::cx::Cx;
 use crate::limits::{COPIES, DELIVERIES, DELIVERY_BYTES};
 use crate::statement::VerifiedReceipt;
@@ -21,7 +20,6 @@ pub(crate) struct Deliveries {
     proofs: Vec<(BatchRef, Proof)>,
     pub announcing: Announcing,
     pub gathered: Gathered,
-    pub bases: CarriedBases,
 }
 
 /// How the deliveries stand.
@@ -52,7 +50,6 @@ impl Deliveries {
     /// Returns those that were open.
     pub fn abandon(&mut self) -> Vec<BatchId> {
         (self.proofs, self.announcing) = Default::default();
-        self.bases.drop_questions();
         std::mem::take(&mut self.open).into_keys().collect()
     }
 

@@ -14,7 +14,6 @@ use minicbor::{Decode, Encode};
 
 use super::Parcel;
 use super::Rejection;
-use super::bases::{Answer, Question, Signed};
 use crate::Fault;
 use crate::alerts::EarlierReport;
 use crate::wire::{Alarm, RelayedReport, blob};
@@ -60,12 +59,7 @@ pub struct Letter {
     /// The archives' word on such runs of others. Each has signatures of its own.
     #[n(13)]
     pub(crate) announced: Option<Box<[super::AnnouncedRuns]>>,
-    /// Whether the archives can give what its author's deltas rest on.
-    #[n(14)]
-    pub(crate) base_questions: Option<Box<[Signed<Question>]>>,
-    /// The answers to such questions of others.
-    #[n(15)]
-    pub(crate) base_answers: Option<Box<[Signed<Answer>]>>,
+    // Earlier releases wrote fields 14 and 15.
 }
 
 /// The generations that a laptop leaves out of its letter's roster, for a machine that can keep their envelopes too.
@@ -129,8 +123,6 @@ impl Letter {
             description: None,
             unannounced: None,
             announced: None,
-            base_questions: None,
-            base_answers: None,
             other_waiting: Some(others).filter(|it| !it.is_empty()),
         }
     }

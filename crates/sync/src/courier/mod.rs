@@ -2,7 +2,7 @@
 //!
 //! 1. A producer with no link exports: a [`Letter`] with its roster, and a [`Parcel`] for each batch.
 //! 2. A member with a link imports that, and `delivery` gets three receipts for each: a [`Proof`].
-//!    `announcing` then gets three archives' word that they are announced, and `bases` asks about what earlier deltas rest on.
+//!    `announcing` then gets three archives' word that they are announced.
 //! 3. That member exports in turn: its letter, the proofs, and each producer's last batches.
 //! 4. The producer imports those, checks the receipts itself, and lets go of the objects.
 //!
@@ -10,7 +10,6 @@
 //! `file` is the framing, which keeps damage to the entries that it touches.
 
 mod announcing;
-pub(crate) mod bases;
 mod delivery;
 mod file;
 mod letter;
@@ -29,8 +28,8 @@ pub(crate) use proof::check_receipts;
 
 pub use crate::holder::{last_batches, proofs_of};
 
-/// The answers that wait for the way back. A producer that misses one asks again.
-pub(crate) const ANSWER_FILES: [&str; 2] = [announcing::FILE, bases::FILE];
+/// The answers that wait for the way back. A producer that misses one asks again. Only earlier releases wrote the second.
+pub(crate) const ANSWER_FILES: [&str; 2] = [announcing::FILE, "carried-bases"];
 
 /// Why an entry that arrived intact was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]

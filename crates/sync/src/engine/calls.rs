@@ -77,11 +77,7 @@ impl Engine {
                 if saved_ends.as_ref().and_then(|ends| publisher.landed_through(cx!(self), ends)).is_none() {
                     return;
                 }
-                match publisher.settle_bases(cx!(self), saved_ends.as_deref().unwrap_or_default(), wait.0) {
-                    None => return,
-                    Some(true) => publisher.await_announced(cx!(self), *wait),
-                    Some(false) => publisher.give_up_wait(cx!(self), *wait),
-                }
+                publisher.await_announced(cx!(self), *wait);
             } else {
                 cx!(self).emit(crate::Event::Announced { wait: *wait, is_announced: true });
             }

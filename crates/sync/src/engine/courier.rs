@@ -31,10 +31,6 @@ impl Engine {
         letter.unannounced = Some(unannounced.into_boxed_slice()).filter(|it| !it.is_empty());
         let announced = self.deliveries.gathered.all(cx!(self)).clone();
         letter.announced = Some(announced.into_boxed_slice()).filter(|it| !it.is_empty());
-        let questions = self.side.with_publisher(|it| it.base_questions(cx!(self)));
-        letter.base_questions = Some(questions.into_boxed_slice()).filter(|it| !it.is_empty());
-        let answers = self.deliveries.bases.answers(cx!(self)).clone();
-        letter.base_answers = Some(answers.into_boxed_slice()).filter(|it| !it.is_empty());
         let held_back = self.roster.beyond(roster.ids());
         // If they cannot be read, the generations stay behind too.
         let mut envelopes = self.side.with_keys(|it| it.envelopes_at_hand(cx!(self)));
@@ -85,10 +81,8 @@ impl Engine {
         }
     }
 
-    /// Takes what a letter asks and tells of announcements and bases. The receipts of its file must have been taken.
-    ///
-    /// Says how many of our deltas wait for a base that the archives in reach could not give.
-    pub fn take_announcements(&mut self, now: Now, letter: &Letter) -> u64 {
+    /// Takes what a letter asks and tells of announcements. The receipts of its file must have been taken.
+    pub fn take_announcements(&mut self, now: Now, letter: &Letter) {
         self.begin_activity(now);
         let runs = letter.unannounced.as_deref().unwrap_or_default();
         self.deliveries.announcing.on_letter(cx!(self), letter.author, runs);
@@ -99,16 +93,6 @@ impl Engine {
         for announced in ours.iter().chain(&ours) {
             self.side.with_publisher(|it| it.take_announced(cx!(self), announced));
         }
-        let questions = letter.base_questions.as_deref().unwrap_or_default();
-        self.deliveries.bases.on_letter(cx!(self), letter.author, questions);
-        let (answers, mut unshown) = (letter.base_answers.as_deref().unwrap_or_default(), 0);
-        self.side.with_publisher(|it| unshown = it.take_base_answers(cx!(self), answers));
-        unshown
-    }
-
-    /// Whether a letter has asked about bases, which only an archive can answer.
-    pub fn has_carried_questions(&self) -> bool {
-        self.deliveries.bases.has_questions()
     }
 
     /// Asks whether what has been delivered is announced. [`Event::Delivered`](crate::Event::Delivered) is a reason to ask again.
@@ -117,8 +101,6 @@ impl Engine {
         let announcement = self.deliveries.announcing.advance(cx!(self));
         if announcement == Announcement::Asking {
             self.side.with_publisher(|it| it.find_an_archive(cx!(self)));
-        } else if announcement == Announcement::Made && self.deliveries.bases.advance(cx!(self)) {
-            return Announcement::AskingOfEarlier;
         }
         announcement
     }
@@ -213,9 +195,11 @@ impl Engine {
             publisher.take_carried(cx!(self), parcel);
             return true;
         }
+        let bases = parcel.batch.bases().to_vec();
         let stored = self.store_carried(parcel);
         if matches!(stored, Ok(true)) {
-            self.side.with_holder(|it| it.start_relay(cx!(self), holder_view!(self), None, batch, outline));
+            self.side
+                .with_holder(|it| it.start_relay(cx!(self), holder_view!(self), None, batch, outline, bases));
         } else {
             self.deliveries.on_ended(cx!(self), batch.id, &[]);
         }

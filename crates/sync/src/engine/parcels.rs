@@ -113,6 +113,7 @@ impl Engine {
 
     pub(super) fn on_stored(&mut self, stored: Stored) {
         self.follower.pay(stored.batch.producer, stored.cost);
+        self.side.with_holder(|it| it.on_possible_base(cx!(self), stored.batch));
         if stored.lane == Lane::Bulk {
             self.follower.on_fetched(self.now);
             self.side.with_holder(|it| it.on_fetched(cx!(self), stored.batch));

@@ -1,306 +1,318 @@
-//! Finding out whether the archives can give what a gateway's deltas rest on.
+//! Reading back the bases that a batch names, before signing for it. One that we lack or cannot read is fetched first.
 //!
-//! A claim will not do, since rot may not have been noticed. So three archives read each base back: we ourselves, then those
-//! that claim it, and last all the rest, whose claims may be on their way. Once one has, a holder that is dark or silent is
-//! believed. If that still makes fewer than three, the answer waits for their repair.
+//! If no archive in reach hands it over, we sign all the same, and the receipt says so. Only the gateway can cure that, by
+//! saving the file whole, and the rest of its batch must not wait.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindmesh_seal::{MAX_POSITION, MachineId};
-use blindmesh_store::{Shelf, WriteNumber};
+use blindmesh_seal::{BaseRef, BatchRef, MAX_NAMED_BASES, MAX_POSITION, MachineId};
+use blindmesh_store::{Error, Shelf};
 
-use super::{Holder, View};
+use super::{Asker, Holder, View};
 use crate::cx::Cx;
-use crate::limits::{COPIES, HEDGE};
-use crate::statement::short;
-use crate::wire::Message;
-use crate::{ConnId, Fault, Now};
+use crate::limits::{COLD_WAIT, FIRST_WORD, FLIGHTS, HEDGE, PENALTY};
+use crate::statement::Unread;
+use crate::wire::{Lane, Message};
+use crate::{ConnId, Now};
 
-/// How many of one gateway's bases are sought at once.
-const AT_ONCE: usize = 8;
-/// An archive that claims a base has this long to read it, which may be from its bucket.
-const READING: Duration = Duration::from_secs(60);
-/// How long a question waits for the repair of a base that has too few copies.
-const REPAIRING: Duration = Duration::from_secs(60);
-
-#[derive(Default)]
-pub(super) struct BaseQuestions {
-    open: BTreeMap<ConnId, Question>,
-    /// Bases that have been read back, each with who asked. One may only just have been sent again, so it counts once this write is durable.
-    read: Vec<(WriteNumber, ConnId, MachineId, u64)>,
-}
-
-struct Question {
-    producer: MachineId,
-    unsought: Vec<(u64, Option<u32>)>,
-    searches: BTreeMap<u64, Search>,
-    /// How the search for each of the other bases has ended.
-    ends: Vec<(u64, End)>,
-    asked_at: Now,
-    /// Those that have let a reading wait too long. They are not asked to add to one that another has made.
-    silent: BTreeSet<MachineId>,
-}
+/// How many of one producer's bases are sought at once.
+const AT_ONCE: usize = 64;
+/// How long an archive has to say whether it holds a base, or to begin to send it. A gateway waits a little longer for receipts.
+const ROUND: Duration = Duration::from_secs(4);
+/// How long we go on while archives say that they hold a base, and none sends a copy that we can read.
+const PATIENCE: Duration = Duration::from_secs(60);
+const LONGEST_MEMORY: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
+pub(super) struct Bases {
+    checks: BTreeMap<MachineId, Checks>,
+    /// Whether each recent base could be read, and until when that is believed. Each batch of a backlog names the same ones.
+    readings: BTreeMap<MachineId, BTreeMap<BaseRef, (bool, Now)>>,
+}
+
+/// What is under way for one producer.
+#[derive(Default)]
+struct Checks {
+    waiting: Vec<Waiting>,
+    searches: BTreeMap<BaseRef, Search>,
+}
+
+/// A batch that is to be signed for.
+struct Waiting {
+    batch: BatchRef,
+    asker: Asker,
+    since: Now,
+    /// The bases that have yet to be decided, each with its index.
+    open: Vec<(usize, BaseRef)>,
+    unread: Unread,
+}
+
 struct Search {
-    batch: Option<u32>,
-    began_at: Now,
-    has_tried_ours: bool,
-    asked: BTreeSet<ConnId>,
-    /// Those that have yet to answer, and until when they may.
-    pending: BTreeMap<ConnId, (MachineId, Now)>,
-    ask_more_at: Now,
-    /// Whether each archive that has answered could read it.
-    readings: BTreeMap<MachineId, bool>,
-    /// How long the first intact reading took.
-    took: Option<Duration>,
+    step: Step,
+    gives_up_at: Now,
+    /// The archives that have been asked to send it, and when the next may be.
+    tried: BTreeSet<ConnId>,
+    next_pull: Now,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum End {
-    Shown,
-    /// It can be read, but has too few copies.
-    Scarce,
-    /// None in reach can read it, and another may have it.
-    OutOfReach,
-    Lost,
+enum Step {
+    /// Our own copy is to be looked for, which may wait for the disk until then.
+    Looking(Now),
+    /// It has this many bytes.
+    Reading(u64),
+    /// Those that have been asked where they hold it, each with its answer once that has come.
+    Asking {
+        answers: BTreeMap<ConnId, Option<Option<BatchRef>>>,
+        until: Now,
+    },
+    Pulling {
+        source: ConnId,
+        until: Now,
+    },
+    /// Whether it could be read, and for how long that is believed.
+    Over(bool, Duration),
 }
 
 impl Holder {
-    pub fn on_want_bases(
-        &mut self,
-        cx: &mut Cx,
-        asker: ConnId,
-        producer: MachineId,
-        positions: Vec<u64>,
-        batches: Vec<Option<u32>>,
-    ) {
-        let unsought =
-            positions.into_iter().zip(batches.into_iter().chain(std::iter::repeat(None))).collect();
-        let question = Question {
-            producer,
-            unsought,
-            searches: BTreeMap::new(),
-            ends: Vec::new(),
-            asked_at: cx.now,
-            silent: BTreeSet::new(),
-        };
-        self.base_questions.open.insert(asker, question);
-        cx.send(asker, &Message::SeekingBases);
+    /// Signs for a batch that we hold, once its bases have been read back and all is durable.
+    pub(super) fn sign_for(&mut self, cx: &mut Cx, batch: BatchRef, bases: &[BaseRef], asker: Asker) {
+        if bases.is_empty() {
+            return self.sign_when_durable(cx, batch, Unread::default(), asker);
+        }
+        let waiting = &mut self.bases.checks.entry(batch.producer).or_default().waiting;
+        waiting.retain(|it| !matches!(it.asker, Asker::Partner(conn) if cx.conns.get(conn).is_none()));
+        if waiting.len() >= 2 * FLIGHTS {
+            return self.decline(cx, batch, asker);
+        }
+        if waiting.iter().all(|it| (it.batch, it.asker) != (batch, asker)) {
+            let open = bases.iter().copied().enumerate().collect();
+            waiting.push(Waiting { batch, asker, since: cx.now, open, unread: Unread::default() });
+        }
         cx.wake_by(cx.now);
     }
 
-    /// Reads our own copy back, for a gateway or for the archive that asks on its behalf.
-    pub fn read_base(
-        &mut self,
-        cx: &mut Cx,
-        asker: ConnId,
-        producer: MachineId,
-        position: u64,
-        batch: Option<u32>,
-    ) {
-        let held = cx.store.at(Shelf::Held, producer, position.min(MAX_POSITION)).unwrap_or_default();
-        match held.iter().find(|it| batch.is_none_or(|meant| meant == short(it.id))) {
-            Some(&batch) => self.reread_base(cx, batch, asker, position),
-            None => self.on_base_read(cx, asker, producer, position, false),
-        }
-    }
-
-    pub(super) fn show_base_when_durable(
-        &mut self,
-        cx: &mut Cx,
-        asker: ConnId,
-        producer: MachineId,
-        position: u64,
-    ) {
-        self.base_questions.read.push((cx.store.written(), asker, producer, position));
-        cx.commit_now();
-        self.show_durable_bases(cx);
-    }
-
-    pub(super) fn show_durable_bases(&mut self, cx: &mut Cx) {
-        let (durable, is_stuck) = (cx.store.durable(), !cx.store.can_commit());
-        let over = Vec::from_iter(
-            self.base_questions.read.extract_if(.., |(write, ..)| *write <= durable || is_stuck),
-        );
-        for (write, asker, producer, position) in over {
-            self.on_base_read(cx, asker, producer, position, write <= durable);
-        }
-    }
-
-    pub(super) fn on_base_read(
-        &mut self,
-        cx: &mut Cx,
-        asker: ConnId,
-        producer: MachineId,
-        position: u64,
-        is_intact: bool,
-    ) {
-        if let Some(question) = self.base_questions.open.get_mut(&asker).filter(|it| it.producer == producer)
-        {
-            if let Some(search) = question.searches.get_mut(&position) {
-                search.has_tried_ours = true;
-                search.note_reading(cx, cx.me(), is_intact);
+    /// Takes every search as far as it goes, and signs for the batches whose bases are decided.
+    pub fn seek_bases(&mut self, cx: &mut Cx, view: View) {
+        let (mut to_read, mut to_sign) = (Vec::new(), Vec::new());
+        self.bases.checks.retain(|&producer, Checks { waiting, searches }| {
+            let readings = self.bases.readings.entry(producer).or_default();
+            if readings.len() > 2 * MAX_NAMED_BASES {
+                readings.clear();
             }
-            cx.wake_by(cx.now);
-        } else if cx.conns.peer(asker).is_some_and(|peer| peer.is_archive()) {
-            cx.send(asker, &Message::BaseRead { producer, position, is_intact });
+            searches.retain(|&base, search| {
+                to_read.extend(search.advance(cx, view, producer, base).map(|batch| (batch, base)));
+                let Step::Over(is_intact, memory) = search.step else { return true };
+                readings.insert(base, (is_intact, cx.now + memory));
+                false
+            });
+            to_sign.extend(waiting.extract_if(.., |Waiting { open, unread, .. }| {
+                open.retain(|&(index, base)| match readings.get(&base).filter(|it| cx.now < it.1) {
+                    Some(&(is_intact, _)) => {
+                        if !is_intact {
+                            unread.add(index);
+                        }
+                        false
+                    }
+                    None => {
+                        if searches.len() < AT_ONCE && !searches.contains_key(&base) {
+                            searches.insert(base, Search::new(cx.now));
+                            cx.wake_by(cx.now);
+                        }
+                        true
+                    }
+                });
+                open.is_empty()
+            }));
+            !(waiting.is_empty() && searches.is_empty())
+        });
+        to_read.into_iter().for_each(|(batch, base)| self.reread_base(cx, batch, base));
+        for Waiting { batch, asker, unread, .. } in to_sign {
+            // A long wait leaves time for rot to be found in the batch itself.
+            if cx.store.contains(Shelf::Held, &batch) {
+                self.sign_when_durable(cx, batch, unread, asker);
+            } else {
+                self.decline(cx, batch, asker);
+            }
         }
     }
 
-    pub fn on_partner_base_read(
+    pub fn on_base_at(
         &mut self,
         cx: &mut Cx,
         conn: ConnId,
         producer: MachineId,
-        position: u64,
-        is_intact: bool,
+        base: BaseRef,
+        batch: Option<BatchRef>,
     ) {
-        for question in self.base_questions.open.values_mut().filter(|it| it.producer == producer) {
-            if let Some(search) = question.searches.get_mut(&position)
-                && let Some((archive, _)) = search.pending.remove(&conn)
-            {
-                search.note_reading(cx, archive, is_intact);
-            }
+        if let Some(Search { step: Step::Asking { answers, .. }, .. }) = self.bases.search(producer, base)
+            && let Some(answer) = answers.get_mut(&conn)
+        {
+            *answer = Some(batch.filter(|it| it.producer == producer));
+            cx.wake_by(cx.now);
         }
-        cx.wake_by(cx.now);
     }
 
-    pub fn seek_bases(&mut self, cx: &mut Cx, view: View) {
-        self.show_durable_bases(cx);
-        let mut to_read = Vec::new();
-        self.base_questions.open.retain(|&conn, question| {
-            let Question { producer, unsought, searches, ends, asked_at, silent } = question;
-            searches.retain(|&position, search| {
-                if !search.has_tried_ours || search.goes_on(cx, view, (*producer, position), silent) {
-                    return true;
-                }
-                let end = search.end(cx, view, *producer, position);
-                if end != End::Scarce || cx.is_due(*asked_at + REPAIRING) {
-                    ends.push((position, end));
-                    return false;
-                }
-                if cx.is_due(search.ask_more_at) {
-                    search.begin_again(cx);
-                    to_read.extend((!search.has_tried_ours).then_some((
-                        conn,
-                        *producer,
-                        position,
-                        search.batch,
-                    )));
-                }
-                true
-            });
-            while searches.len() < AT_ONCE
-                && let Some((position, batch)) = unsought.pop()
-            {
-                searches.insert(position, Search { batch, began_at: cx.now, ..Search::default() });
-                to_read.push((conn, *producer, position, batch));
+    /// A batch has been stored, by whatever way it came.
+    pub fn on_possible_base(&mut self, cx: &mut Cx, batch: BatchRef) {
+        for (base, search) in
+            self.bases.checks.get_mut(&batch.producer).into_iter().flat_map(|it| &mut it.searches)
+        {
+            if batch.positions().contains(&base.position) && search.is_fetching() {
+                search.step = Step::Looking(cx.now + COLD_WAIT);
+                cx.wake_by(cx.now);
             }
-            if searches.is_empty() {
-                let hears_most = cx.has_quorum && 2 * view.claims.live() > cx.roster.archives().len();
-                let has = |end: End| ends.iter().any(|it| it.1 == end);
-                let is_cut_off = !hears_most || cx.store.is_indexing() || has(End::Scarce);
-                let lacking = Vec::from_iter(ends.iter().filter(|it| it.1 != End::Shown).map(|it| it.0));
-                let are_lost = (has(End::Lost) && !has(End::OutOfReach) && !is_cut_off).then_some(true);
-                let is_receiving = view.transfer.is_receiving(conn);
-                cx.send(conn, &Message::Bases { lacking, is_cut_off, is_receiving, are_lost });
-            }
-            !searches.is_empty() && cx.conns.get(conn).is_some()
-        });
-        to_read.into_iter().for_each(|(conn, producer, position, batch)| {
-            self.read_base(cx, conn, producer, position, batch)
-        });
+        }
+    }
+}
+
+impl Bases {
+    fn search(&mut self, producer: MachineId, base: BaseRef) -> Option<&mut Search> {
+        self.checks.get_mut(&producer)?.searches.get_mut(&base)
+    }
+
+    /// A reading is believed for ten seconds a megabyte, so that no base takes more than 100 kB a second of our disk.
+    pub fn on_read(&mut self, cx: &mut Cx, producer: MachineId, base: BaseRef, is_intact: bool) {
+        if let Some(search) = self.search(producer, base)
+            && let Step::Reading(bytes) = search.step
+        {
+            let memory = LONGEST_MEMORY.min(HEDGE + Duration::from_millis(bytes / 100));
+            search.step = if is_intact { Step::Over(true, memory) } else { search.asking(cx) };
+            cx.wake_by(cx.now);
+        }
+    }
+
+    fn waiting(&self, batch: BatchRef) -> Option<(&Waiting, &Checks)> {
+        let checks = self.checks.get(&batch.producer)?;
+        Some((checks.waiting.iter().find(|it| it.batch == batch)?, checks))
+    }
+
+    /// Whether our own receipt waits for bases, and has not done so for long.
+    pub fn excuses_partners(&self, batch: BatchRef, now: Now) -> bool {
+        self.waiting(batch).is_some_and(|(it, _)| now < it.since + ROUND + HEDGE)
+    }
+
+    /// Whether it waits for a base that is on its way here. Those that have it can sign sooner.
+    pub fn is_slow_to_fetch(&self, batch: BatchRef, now: Now) -> bool {
+        let is_pulled = |it: &Search| matches!(it.step, Step::Pulling { .. });
+        self.waiting(batch)
+            .is_some_and(|(it, checks)| now > it.since + HEDGE && checks.searches.values().any(is_pulled))
+    }
+
+    pub fn forget_old(&mut self, now: Now) {
+        self.readings.values_mut().for_each(|it| it.retain(|_, &mut (_, until)| now < until));
+        self.readings.retain(|_, it| !it.is_empty());
+    }
+
+    pub fn forget_readings(&mut self) {
+        self.readings.clear();
     }
 }
 
 impl Search {
-    fn note_reading(&mut self, cx: &Cx, archive: MachineId, is_intact: bool) {
-        self.readings.insert(archive, is_intact);
-        if is_intact && self.took.is_none() {
-            self.took = Some(cx.now - self.began_at);
-            let until = cx.now + self.patience();
-            self.pending.values_mut().for_each(|it| it.1 = it.1.min(until));
+    fn new(now: Now) -> Self {
+        Self {
+            step: Step::Looking(now + COLD_WAIT),
+            gives_up_at: now + PATIENCE,
+            tried: BTreeSet::new(),
+            next_pull: now,
         }
     }
 
-    fn intact(&self) -> usize {
-        self.readings.values().filter(|&&is_intact| is_intact).count()
+    fn is_fetching(&self) -> bool {
+        matches!(self.step, Step::Asking { .. } | Step::Pulling { .. })
     }
 
-    /// How long an archive that claims it has to read it.
-    fn patience(&self) -> Duration {
-        self.took.map_or(READING, |took| READING.min(5 * HEDGE + 2 * took))
+    /// Just after a start, the holders may have yet to connect.
+    fn asking(&self, cx: &Cx) -> Step {
+        Step::Asking { answers: BTreeMap::new(), until: (cx.now + ROUND).max(cx.started_at + PENALTY) }
     }
 
-    /// Asks whoever is due. False once enough have answered, or nobody is left to.
-    fn goes_on(
-        &mut self,
-        cx: &mut Cx,
-        view: View,
-        (producer, position): (MachineId, u64),
-        silent: &mut BTreeSet<MachineId>,
-    ) -> bool {
-        let wanted = COPIES.saturating_sub(self.intact());
-        if wanted == 0 {
-            return false;
-        }
-        let is_live = |cx: &Cx, conn| {
-            cx.conns.get(conn).and_then(|it| view.claims.get(it.peer)).is_some_and(|it| it.is_live)
-        };
-        let given_up = self.pending.extract_if(.., |&conn, it| !is_live(cx, conn) || cx.is_due(it.1));
-        silent.extend(given_up.map(|(_, (archive, _))| archive));
-        if self.pending.is_empty() || cx.is_due(self.ask_more_at) {
-            let is_spared = |archive| {
-                self.readings.get(archive) == Some(&true) || self.took.is_some() && silent.contains(archive)
-            };
-            let unasked = cx.conns.archives().filter(|&(conn, open)| {
-                !self.asked.contains(&conn) && is_live(cx, conn) && !is_spared(&open.peer)
-            });
-            let unasked = unasked.map(|(conn, open)| (open.rtt, conn, open.peer));
-            let (mut claiming, rest): (Vec<_>, Vec<_>) =
-                unasked.partition(|&(.., archive)| view.claims.run_at(archive, producer, position).is_some());
-            claiming.sort_unstable();
-            claiming.truncate(wanted);
-            let (next, time) =
-                if claiming.is_empty() { (rest, 5 * HEDGE) } else { (claiming, self.patience()) };
-            if !next.is_empty() || !self.pending.is_empty() {
-                self.ask_more_at = cx.now + 2 * HEDGE;
-                cx.wake_by(self.ask_more_at);
+    /// Gives the batch that is now to be read back, if any.
+    fn advance(&mut self, cx: &mut Cx, view: View, producer: MachineId, base: BaseRef) -> Option<BatchRef> {
+        let before = std::mem::discriminant(&self.step);
+        match &mut self.step {
+            Step::Looking(until) => match our_copy(cx, producer, base) {
+                Ok(Some((batch, bytes))) => {
+                    self.step = Step::Reading(bytes);
+                    return Some(batch);
+                }
+                Err(Error::Cold) if cx.now < *until => cx.wake_by(cx.now + FIRST_WORD),
+                _ => self.step = self.asking(cx),
+            },
+            Step::Asking { answers, until } => {
+                for conn in cx.conns.archive_ids() {
+                    answers.entry(conn).or_insert_with(|| {
+                        cx.send(conn, &Message::SeekBase { producer, base });
+                        None
+                    });
+                }
+                let answered =
+                    answers.iter().filter(|it| it.1.is_some()).filter_map(|it| cx.conns.get(*it.0));
+                let answered = BTreeSet::from_iter(answered.map(|open| open.peer));
+                let has_heard_all =
+                    cx.roster.archives().all(|it| it.id == cx.me() || answered.contains(&it.id));
+                let is_over = has_heard_all || cx.is_due(*until);
+                let sources = answers.iter().filter_map(|(&conn, answer)| Some((conn, (*answer)??)));
+                let source = sources.min_by_key(|(conn, _)| self.tried.contains(conn));
+                match source.filter(|_| cx.now < self.gives_up_at) {
+                    Some((source, batch))
+                        if (is_over || !self.tried.contains(&source)) && cx.is_due(self.next_pull) =>
+                    {
+                        // Once each has had its turn, they begin again.
+                        if !self.tried.insert(source) {
+                            self.tried = BTreeSet::from([source]);
+                        }
+                        cx.send(source, &Message::Pull(batch));
+                        self.next_pull = cx.now + HEDGE;
+                        self.step = Step::Pulling { source, until: cx.now + ROUND };
+                    }
+                    None if is_over => self.step = Step::Over(false, PENALTY),
+                    _ => {}
+                }
             }
-            for (_, conn, archive) in next {
-                self.asked.insert(conn);
-                self.pending.insert(conn, (archive, cx.now + time));
-                cx.send(conn, &Message::ReadBase { producer, position, batch: self.batch });
+            Step::Pulling { source, until } => {
+                if view.transfer.is_receiving_large(*source, Lane::UrgentLarge) {
+                    *until = cx.now + ROUND;
+                }
+                if cx.is_due(*until) {
+                    self.step = Step::Looking(cx.now + COLD_WAIT);
+                }
             }
+            Step::Reading(_) | Step::Over(..) => {}
         }
-        !self.pending.is_empty()
+        if std::mem::discriminant(&self.step) != before {
+            cx.wake_by(cx.now);
+        }
+        None
     }
+}
 
-    fn end(&self, cx: &Cx, view: View, producer: MachineId, position: u64) -> End {
-        // Claims do not outlast our restart, so an archive that we have not heard since may have it too.
-        let may_have_it = view.claims.iter().filter(|&(archive, it)| {
-            let is_unheard = archive != cx.me() && it.heard_at.is_none();
-            !it.is_discounted && (is_unheard || view.claims.run_at(archive, producer, position).is_some())
-        });
-        let untried = may_have_it.filter(|(archive, it)| match self.readings.get(archive) {
-            Some(is_intact) => !is_intact && it.faults.contains(Fault::ColdStoreDown),
-            None => true,
-        });
-        match (self.intact(), untried.count()) {
-            (0, 0) => End::Lost,
-            (0, _) => End::OutOfReach,
-            (intact, untried) if intact + untried >= COPIES => End::Shown,
-            _ => End::Scarce,
+/// Another archive asks where we hold a base.
+pub(crate) fn on_seek_base(cx: &mut Cx, conn: ConnId, producer: MachineId, base: BaseRef) {
+    // If we cannot look just now, any batch at its position is a good guess. The asker checks what it is sent.
+    let batch = match our_copy(cx, producer, base) {
+        Ok(found) => found.map(|(batch, _)| batch),
+        Err(_) => held_at(cx, producer, base).ok().and_then(|mut it| it.pop()),
+    };
+    cx.send(conn, &Message::BaseAt { producer, base, batch });
+}
+
+fn held_at(cx: &Cx, producer: MachineId, base: BaseRef) -> blindmesh_store::Result<Vec<BatchRef>> {
+    cx.store.at(Shelf::Held, producer, base.position.min(MAX_POSITION))
+}
+
+/// The batch in which we hold a base, and the size of its bodies.
+fn our_copy(
+    cx: &mut Cx,
+    producer: MachineId,
+    base: BaseRef,
+) -> blindmesh_store::Result<Option<(BatchRef, u64)>> {
+    for held in held_at(cx, producer, base)? {
+        let batch = cx.store.batch(&held)?;
+        if base.is_in(&batch) {
+            return Ok(Some((held, batch.body_bytes())));
         }
     }
-
-    /// Has those asked again that could not read it, since they may have been repaired.
-    fn begin_again(&mut self, cx: &mut Cx) {
-        self.asked.clear();
-        self.has_tried_ours = self.readings.get(&cx.me()) == Some(&true);
-        self.ask_more_at = cx.now + 2 * HEDGE;
-        cx.wake_by(cx.now);
-    }
+    Ok(None)
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use blindmesh_seal::{BatchRef, MachineId};
+use blindmesh_seal::{BaseRef, BatchRef, MachineId};
 use blindmesh_store::Shelf;
 
 use super::{Asker, Holder};
@@ -41,9 +41,9 @@ impl Holder {
     }
 
     /// A first copy has been written.
-    pub(super) fn end_collection(&mut self, cx: &mut Cx, batch: BatchRef) {
+    pub(super) fn end_collection(&mut self, cx: &mut Cx, batch: BatchRef, bases: &[BaseRef]) {
         if let Some(Collection { asker, .. }) = self.collections.remove(&batch) {
-            self.sign_when_durable(cx, batch, Asker::Partner(asker));
+            self.sign_for(cx, batch, bases, Asker::Partner(asker));
         }
     }
 

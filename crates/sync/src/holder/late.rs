@@ -112,7 +112,9 @@ impl Holder {
                 continue;
             };
             let least = if open.heard_at < asked_at { open.first_word_time().min(HEDGE) } else { HEDGE };
-            let is_overdue = cx.now > since + sending_time + self.usual_waits.of(relay).timeout(least);
+            // A partner has the same bases to read as we have.
+            let is_overdue = cx.now > since + sending_time + self.usual_waits.of(relay).timeout(least)
+                && !self.bases.excuses_partners(relay.batch, cx.now);
             if is_overdue || is_line_free && relay.has_fallen_silent(cx.now, open, asked_at + sending_time) {
                 tracing::debug!(
                     partner = cx.name_of(open.peer),

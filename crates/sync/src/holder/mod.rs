@@ -7,6 +7,7 @@
 //! - `placement` chooses those, by the `bookings` of their lines. One may be asked to `collect` the batch from the other.
 //! - `crowding` slows or moves gateways that bring more than our line passes on.
 //! - `receipts` signs ours, once the batch is durable, and `reread` checks first what we held already.
+//!   If the batch has deltas, `bases` reads back what they rest on.
 //! - `lookout` tells a gateway when the other of its two archives falls silent.
 //! - `stamps` remembers when, for cut-offs, and `arrivals` does for readers.
 
@@ -33,6 +34,7 @@ mod visits;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+pub(crate) use bases::on_seek_base;
 use blindmesh_seal::{BatchId, MachineId};
 use bookings::Bookings;
 use collect::Collections;
@@ -66,7 +68,7 @@ pub(crate) struct Holder {
     usual_waits: UsualWaits,
     /// When we next look for late partners.
     next_look: Now,
-    base_questions: bases::BaseQuestions,
+    bases: bases::Bases,
     bookings: Bookings,
     collections: Collections,
     crowding: Crowding,
@@ -105,14 +107,19 @@ enum Asker {
 
 impl Holder {
     /// A first copy has been written: a publisher's is relayed, and a partner's is signed for.
-    pub fn on_stored(&mut self, cx: &mut Cx, view: View, Stored { sender, batch, outline, .. }: Stored) {
-        self.end_collection(cx, batch);
+    pub fn on_stored(
+        &mut self,
+        cx: &mut Cx,
+        view: View,
+        Stored { sender, batch, outline, bases, .. }: Stored,
+    ) {
+        self.end_collection(cx, batch, &bases);
         if sender.is_archive() {
-            self.sign_when_durable(cx, batch, Asker::Partner(sender.conn));
+            self.sign_for(cx, batch, &bases, Asker::Partner(sender.conn));
             // It may be what a relay of ours has pulled.
             self.advance(cx, view, batch.id);
         } else {
-            self.start_relay(cx, view, Some(sender.conn), batch, outline);
+            self.start_relay(cx, view, Some(sender.conn), batch, outline, bases);
         }
     }
 
@@ -158,6 +165,7 @@ impl Holder {
         self.bookings.keep_house(cx, view, &uploads);
         self.crowding.keep_house(cx, view, &mut self.bookings, uploads);
         self.drop_failed_collections(cx);
+        self.bases.forget_old(cx.now);
         self.withdraw_overtaken_pushes(cx, view);
         self.route_around_laggards(cx, view);
         self.tend_relays(cx, view);

@@ -5,17 +5,17 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use blindmesh_seal::range::GROUP_BYTES;
-use blindmesh_seal::{BatchId, BatchRef};
+use blindmesh_seal::{BaseRef, BatchId, BatchRef};
 use blindmesh_store::{Error, LargeRead, Shelf};
 
 use super::relay::OurCopy;
 use super::{Asker, Holder, View};
+use crate::Now;
 use crate::cx::Cx;
 use crate::job::{Effort, Outcome};
 use crate::keys::has_sure_keys;
 use crate::limits::{COLD_WAIT, REREADS};
 use crate::wire::Message;
-use crate::{ConnId, Now};
 
 #[expect(clippy::cast_possible_truncation, reason = "a group has some kilobytes")]
 const STEP_BYTES: usize = 16 * GROUP_BYTES as usize;
@@ -24,8 +24,10 @@ const STEP_BYTES: usize = 16 * GROUP_BYTES as usize;
 pub(super) struct Rereads {
     /// Those who asked for each batch that is being read, or waits to be.
     askers: BTreeMap<BatchRef, BTreeSet<Asker>>,
-    /// Those who only want to know that it can be read, each with the position that it asked about.
-    seekers: BTreeMap<BatchRef, BTreeSet<(ConnId, u64)>>,
+    /// The bases that deltas wait for in each.
+    sought: BTreeMap<BatchRef, BTreeSet<BaseRef>>,
+    /// The bases that each names, once it has been looked at.
+    named: BTreeMap<BatchRef, Vec<BaseRef>>,
     /// Batches whose bytes are on their way from the disk, and since when.
     cold: BTreeMap<BatchRef, Now>,
     /// Large objects that wait for the one that is being read.
@@ -42,7 +44,7 @@ impl Rereads {
     }
 
     fn is_wanted(&self, batch: BatchRef) -> bool {
-        self.askers.contains_key(&batch) || self.seekers.contains_key(&batch)
+        self.askers.contains_key(&batch) || self.sought.contains_key(&batch)
     }
 
     fn is_crowded(&self) -> bool {
@@ -97,19 +99,20 @@ impl Holder {
         }
     }
 
-    pub(super) fn reread_base(&mut self, cx: &mut Cx, batch: BatchRef, seeker: ConnId, position: u64) {
-        let (is_first, is_crowded) = (!self.rereads.is_wanted(batch), self.rereads.seekers.len() >= REREADS);
-        let seekers = self.rereads.seekers.entry(batch).or_default();
-        seekers.retain(|&(conn, _)| cx.conns.get(conn).is_some());
-        seekers.insert((seeker, position));
+    pub(super) fn reread_base(&mut self, cx: &mut Cx, batch: BatchRef, base: BaseRef) {
+        let is_first = !self.rereads.is_wanted(batch);
+        self.rereads.sought.entry(batch).or_default().insert(base);
         if is_first {
-            self.read_back(cx, batch, Some(cx.now).filter(|_| !is_crowded));
+            self.read_back(cx, batch, Some(cx.now));
         }
     }
 
     /// With no time `since` which it has been waiting, it does not wait.
     fn read_back(&mut self, cx: &mut Cx, batch: BatchRef, since: Option<Now>) {
-        let has_keys = cx.store.batch(&batch).and_then(|it| has_sure_keys(cx, &it));
+        let has_keys = cx.store.batch(&batch).and_then(|it| {
+            self.rereads.named.insert(batch, it.bases().to_vec());
+            has_sure_keys(cx, &it)
+        });
         let read = has_keys.and_then(|it| if it { cx.store.read_back(&batch) } else { Err(Error::Missing) });
         match (read, since) {
             (Ok(Some(large)), Some(_)) => {
@@ -129,20 +132,17 @@ impl Holder {
 
     fn answer_askers(&mut self, cx: &mut Cx, batch: BatchRef, is_intact: bool) {
         let is_held = cx.store.contains(Shelf::Held, &batch);
-        for (conn, position) in self.rereads.seekers.remove(&batch).unwrap_or_default() {
-            if is_held && is_intact {
-                self.show_base_when_durable(cx, conn, batch.producer, position);
-            } else {
-                self.on_base_read(cx, conn, batch.producer, position, false);
-            }
+        for base in self.rereads.sought.remove(&batch).unwrap_or_default() {
+            self.bases.on_read(cx, batch.producer, base, is_held && is_intact);
         }
+        let bases = self.rereads.named.remove(&batch).unwrap_or_default();
         for asker in self.rereads.askers.remove(&batch).unwrap_or_default() {
             let relay =
                 self.relays.get_mut(&batch.id).filter(|relay| !relay.is_held() && relay.batch == batch);
             match (asker, relay, is_held && is_intact) {
-                (Asker::Partner(_), _, true) => self.sign_when_durable(cx, batch, asker),
+                (Asker::Partner(_), _, true) => self.sign_for(cx, batch, &bases, asker),
                 (Asker::Partner(conn), _, false) => cx.send(conn, &Message::Lack(batch.id)),
-                (Asker::OurRelay, Some(_), true) => self.hold_for_relay(cx, batch),
+                (Asker::OurRelay, Some(_), true) => self.hold_for_relay(cx, batch, &bases),
                 (Asker::OurRelay, Some(relay), false) if is_held => relay.our_copy = OurCopy::Unreadable,
                 (Asker::OurRelay, ..) => {}
             }

@@ -56,6 +56,7 @@ impl Scene {
 
     fn store_from(&mut self, sender: Peer) {
         let stored = Stored {
+            bases: Vec::new(),
             sender,
             lane: Lane::Urgent,
             batch: self.sample.batch.reference(),

@@ -50,12 +50,6 @@ impl Publisher {
         cx.wake_by(cx.now);
     }
 
-    /// Ends this wait and every earlier one, with something still owed.
-    pub fn give_up_wait(&mut self, cx: &mut Cx, wait: SyncId) {
-        self.flights.announcing_mut().asked = None;
-        self.end_wait(cx, wait, false);
-    }
-
     pub(super) fn ask_if_announced(&mut self, cx: &mut Cx) {
         // An archive that has no room can still answer, and with nothing to send we stay with it.
         let session = self.session.as_ref().map(|it| (it.conn(), it.rtt(), it.is_welcomed() || it.is_full()));

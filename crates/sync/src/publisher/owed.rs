@@ -3,7 +3,6 @@
 //! The file is not written for each batch. It says where the logs had yet to land, and a start takes all that has landed
 //! there since to be owed too. It is written whenever a start could not work that out, and before the outbox lets go.
 
-mod deltas;
 mod forgotten;
 mod resaving;
 
@@ -31,8 +30,6 @@ pub(crate) struct Owed {
     saved: Ledger,
     /// Whether the file may no longer do.
     has_changed: bool,
-    /// The positions of the outboxes that have had their receipts in this session.
-    fresh: RangeSet<u64>,
 }
 
 #[derive(Clone, Default, Encode, Decode)]
@@ -48,7 +45,6 @@ struct Ledger {
     #[cbor(n(4), default)] is_denied: bool,
     /// Their positions that, by the last welcome, no archive has any longer.
     #[cbor(n(5), default)] vanished: Vec<Range<u64>>,
-    #[cbor(n(6), default)] deltas: deltas::Deltas,
     /// All that the last welcome called gone, announced or not.
     #[cbor(n(7), default)] gone: Vec<Range<u64>>,
     /// The latest stretches that have been announced.
@@ -83,14 +79,13 @@ impl Owed {
         let mut unsaved = saved.landed_since(ranges, lineage);
         unsaved.extend(saved.landed_in_unknown_logs(ranges, lineage, &stored));
         for positions in unsaved {
-            now.deltas.recall(lineage.outbox(Priority::at(positions.start)), positions.clone());
             let last = cx.store.at(Shelf::Listed, cx.me(), positions.end - 1).unwrap_or_default();
             last.iter().for_each(|batch| _ = chains.tips.entry(batch.end()).or_insert(batch.id));
             chains.runs_at(positions).into_iter().for_each(|run| now.add(run, 0));
         }
         accounts.iter().filter(|it| !saved.landed.contains(&it.id())).for_each(|it| now.add(run_of(it), 0));
         now.have_losses_saved_again(cx.roster, ranges, lineage);
-        Self { now, saved, has_changed: true, fresh: RangeSet::new() }
+        Self { now, saved, has_changed: true }
     }
 
     /// Writes the file, unless a start would come to what is owed now with the one that there is, and with no copy in the store.
@@ -224,7 +219,6 @@ impl Owed {
     ) -> Confirmed {
         let accounts = self.now.runs.iter().filter(|(run, _)| run.is_of_losses());
         let mut lacks = Vec::from_iter(accounts.map(|(run, _)| (run.positions(), Lack::Unannounced)));
-        lacks.extend(self.now.deltas.lacks(lineage.outboxes()));
         let (mut released, mut rotted) = (Vec::new(), Vec::new());
         for log in logs {
             let (shifted, outbox) = (lineage.outbox(log), lineage.outbox(log).unshifted());
@@ -288,7 +282,6 @@ impl Ledger {
             BTreeMap::from_iter(joined.runs.into_iter().map(|(run, _)| (run.tip, run.positions())))
         };
         chains(self) == chains(other)
-            && self.deltas == other.deltas
             && (&self.written_off, &self.ends_at_first_loss)
                 == (&other.written_off, &other.ends_at_first_loss)
             && (&self.gone, &self.announced, &self.forgotten)

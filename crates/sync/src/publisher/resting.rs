@@ -1,115 +1,28 @@
-//! Deltas that three archives have, and that are not replicated until all that they rest on is.
-//!
-//! Such a delta may have gone ahead of its base, as the newest objects do. Or the archives may have lost that base since
-//! they signed for it. So whoever follows the events is told of a delta only once the archives have shown its bases.
+//! What the archives have called gone, while this machine may yet send it again.
 
-use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::atomic::Ordering::SeqCst;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{BatchRef, Draft, MachineId, ObjectId, Priority};
+use blindmesh_seal::Priority;
 use blindmesh_store::Shelf;
 use rangemap::RangeSet;
 
 use super::Publisher;
-use super::outbox::ShiftedOutbox;
-use super::owed::Owed;
+use crate::Keep;
 use crate::cx::Cx;
-use crate::{Event, Keep};
-
-/// Beyond these, the oldest are never told of. A `sync` still waits for them.
-const MAX_WAITING: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct RestingDeltas {
-    waiting: VecDeque<Waiting>,
     /// The positions of the logs that the last welcome called gone, while this machine may yet send them again.
     called_gone: Option<RangeSet<u64>>,
     /// Since when each visit offers our copies unasked, by the engine's counter.
     pub offers_since: Option<u64>,
 }
 
-struct Waiting {
-    id: ObjectId,
-    /// In its outbox.
-    position: u64,
-    batch: BatchRef,
-    holders: Vec<MachineId>,
-    /// Where its batch begins in the outbox, if something before that may be unsent, and is a base of its.
-    follows_unsent: Option<u64>,
-}
-
-pub(super) fn is_followed(cx: &Cx) -> bool {
-    cx.config.are_events_followed.load(SeqCst)
-}
-
 impl RestingDeltas {
-    /// Tells of those of a batch's objects that wait for nothing, and keeps the rest.
-    pub fn on_receipts(
-        &mut self,
-        cx: &mut Cx,
-        outbox: &ShiftedOutbox,
-        (draft, batch): (&Draft, BatchRef),
-        holders: Vec<MachineId>,
-    ) {
-        let (first, mut ids) = (outbox.to_outbox(draft.first), Vec::new());
-        for (position, id) in (first..).zip(draft.items.iter().map(|item| item.id)) {
-            let Some((_, awaited)) = draft.awaits.iter().find(|it| it.0 == id) else {
-                ids.push(id);
-                continue;
-            };
-            let follows_unsent = awaited.first_unsent.filter(|&from| from < first).map(|_| first);
-            self.waiting.push_back(Waiting { id, position, batch, holders: holders.clone(), follows_unsent });
-        }
-        self.waiting.drain(..self.waiting.len().saturating_sub(MAX_WAITING));
-        if !draft.awaits.is_empty() {
-            cx.wake_by(cx.now);
-        }
-        if !ids.is_empty() {
-            cx.emit(Event::Replicated { batch, ids, holders });
-        }
-    }
-
-    /// All of a log before `front` is replicated, set aside or lost. An orphan is never told of.
-    pub fn tell(&mut self, cx: &mut Cx, outbox: &ShiftedOutbox, owed: &Owed, front: u64) {
-        if self.waiting.is_empty() {
-            return;
-        }
-        let unfounded = std::collections::BTreeSet::from_iter(owed.deltas());
-        self.waiting.retain(|it| {
-            if it.log() != outbox.priority() || it.is_ahead_of(outbox.to_outbox(front)) {
-                return true;
-            }
-            if unfounded.contains(&it.position) {
-                return is_followed(cx);
-            }
-            if !owed.is_orphan(it.position) {
-                cx.emit(Event::Replicated { batch: it.batch, ids: vec![it.id], holders: it.holders.clone() });
-            }
-            false
-        });
-    }
-
     /// What the archives are fetching from this machine, since none has it.
     pub fn mending(&self) -> Vec<Range<u64>> {
         self.called_gone.iter().flat_map(RangeSet::iter).cloned().collect()
-    }
-
-    /// How many of a log's wait for its front to move.
-    pub fn count(&self, outbox: &ShiftedOutbox, front: u64) -> u64 {
-        let of_log = self.waiting.iter().filter(|it| it.log() == outbox.priority());
-        of_log.filter(|it| it.is_ahead_of(outbox.to_outbox(front))).count() as u64
-    }
-}
-
-impl Waiting {
-    fn log(&self) -> Priority {
-        Priority::at(self.batch.first)
-    }
-
-    fn is_ahead_of(&self, front: u64) -> bool {
-        self.follows_unsent.is_some_and(|first| first > front)
     }
 }
 

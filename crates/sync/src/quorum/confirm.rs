@@ -390,6 +390,7 @@ impl Wait {
             signature,
             heads: None,
             life: None,
+            unread: None,
         };
         let signatures = self.signatures.iter().take(count).map(brief).collect();
         cx.send(

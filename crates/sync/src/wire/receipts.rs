@@ -10,7 +10,9 @@ use crate::Receipt;
 pub(super) fn encode(message: &Message) -> Option<Vec<u8>> {
     let Message::Receipts { batch, receipts } = message else { return None };
     let [word, signed @ ..]: &[Receipt; 3] = receipts[..].try_into().ok()?;
-    if !word.is_senders_word() || receipts.iter().any(|it| it.heads.is_some() || it.life.is_some()) {
+    if !word.is_senders_word()
+        || receipts.iter().any(|it| it.heads.is_some() || it.life.is_some() || it.unread.is_some())
+    {
         return None;
     }
     let mut bytes = batch.to_be_bytes().to_vec();
@@ -30,5 +32,5 @@ pub(super) fn decode(mut bytes: &[u8]) -> Option<Message> {
 fn read_signed(bytes: &mut &[u8]) -> Option<Receipt> {
     let signer = bytes.try_get_u32().ok()?;
     let signature = Signature::from_bytes(bytes.split_off(..Signature::BYTES)?.try_into().ok()?);
-    Some(Receipt { signer, signature, heads: None, life: None })
+    Some(Receipt { signer, signature, heads: None, life: None, unread: None })
 }

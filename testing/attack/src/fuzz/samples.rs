@@ -228,7 +228,13 @@ pub fn courier_files() -> Vec<Vec<u8>> {
     let (batch, capsule) = (FORGED.batch.bytes(), FORGED.capsule.to_bytes());
     let [signed, capsule, body] = [&batch[..], &capsule, &FORGED.body].map(<&ByteSlice>::from);
     let parcel = minicbor::decode(&minicbor::to_vec((signed, [capsule], body)).unwrap()).unwrap();
-    let receipt = Receipt { signer: 1, signature: Signature::from_bytes([1; 64]), heads: None, life: None };
+    let receipt = Receipt {
+        signer: 1,
+        signature: Signature::from_bytes([1; 64]),
+        heads: None,
+        life: None,
+        unread: None,
+    };
     let entries = [
         Entry::Letter(Ring::of([GATEWAY], |_| {}).engine(GATEWAY).letter(&[])),
         Entry::Piece { size: 9, offset: 0, bytes: batch.clone() },

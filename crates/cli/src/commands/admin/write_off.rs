@@ -174,10 +174,9 @@ impl WriteOff {
             objects += reader.write_off(prefix).await?;
         }
         if prefix.is_empty() || prefix == format!("{}/", node.roster().station_of(node.id()).name) {
-            let orphans = node.orphans(blindmesh_node::Asker::WriteOff).await.len() as u64;
-            objects += node.write_off_saved().await?
-                + node.write_off_vanished()
-                + node.take_orphans(|_| true).max(orphans);
+            let orphans = node.orphans(true).await.len() as u64;
+            objects +=
+                node.write_off_saved().await? + node.write_off_vanished() + node.take_orphans().max(orphans);
         }
         // The count of copies is not kept by station.
         if prefix.is_empty() {

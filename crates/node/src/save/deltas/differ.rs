@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use blindmesh_pack::delta::{Checker, Map, Matcher, Sketcher, versions_to_rest_on};
 use blindmesh_seal::{
-    Base, Delta, Displaces, Label, MAX_DELTA_BYTES, OwnedItem, leaving_no_plaintext, saturating_u32,
+    Base, BaseRef, Delta, Displaces, Label, MAX_DELTA_BYTES, OwnedItem, leaving_no_plaintext, saturating_u32,
 };
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -73,8 +73,8 @@ pub(in crate::save) struct Resting {
     pub awaits: Option<u64>,
     /// As much of it as may only be sent again, and is no change.
     pub repeated_bytes: u64,
-    /// The positions of its whole chain.
-    pub bases: Vec<u64>,
+    /// Its whole chain.
+    pub bases: Vec<BaseRef>,
 }
 
 impl Differ {
@@ -161,8 +161,8 @@ impl Differ {
     }
 
     pub fn resting(&self) -> Resting {
-        let bases = Vec::from_iter(self.chain.iter().map(|it| it.base.position));
-        let awaits = bases.iter().copied().find(|&it| !self.memos.is_released(it));
+        let bases = Vec::from_iter(self.chain.iter().map(|it| BaseRef::new(it.base.position, it.base.id)));
+        let awaits = bases.iter().map(|it| it.position).find(|&it| !self.memos.is_released(it));
         Resting { awaits, repeated_bytes: self.passed_over_bytes, bases }
     }
 

@@ -1,10 +1,9 @@
 //! What a gateway remembers of one object, so that the next can rest on it.
 
-use std::ops::Range;
-
 use blindmesh_pack::delta::{Map, Sketch};
 use blindmesh_seal::{Base, Entropy, OsEntropy, Priority, leaving_no_plaintext};
 use minicbor::{Decode, Encode};
+use rangemap::RangeSet;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
 use super::locks::{Key, Lock, Window};
@@ -114,8 +113,8 @@ impl Memo {
     }
 
     /// Whether its object, or any that it rests on, is at one of these positions.
-    pub fn has_any_among(&self, positions: &[Range<u64>]) -> bool {
-        self.chain.iter().any(|it| positions.iter().any(|positions| positions.contains(&it.base.position)))
+    pub fn has_any_among(&self, positions: &RangeSet<u64>) -> bool {
+        self.chain.iter().any(|it| positions.contains(&it.base.position))
     }
 
     /// A *stub* has no hashes, and nothing opens it. It only says what a delta rests on.

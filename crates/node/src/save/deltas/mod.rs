@@ -15,7 +15,7 @@ mod tests;
 
 pub(super) use differ::{Differ, Resting};
 pub(super) use memos::Draft;
-pub use memos::{Asker, Memos};
+pub use memos::Memos;
 
 /// What a disk keeps in place of a file's name.
 pub fn hash_name(name: &str) -> [u8; 32] {

@@ -234,91 +234,50 @@ fn a_delta_is_replicated_only_once_its_base_is() {
 }
 
 impl Gateway {
-    fn save_delta(&mut self, base: u64, first_unsent: Option<u64>) -> ObjectId {
-        let awaits = Some(blindmesh_seal::Awaited { bases: vec![base], first_unsent });
+    fn save_delta(&mut self, position: u64, first_unsent: Option<u64>) -> ObjectId {
+        let awaits = Some(blindmesh_seal::Awaited {
+            bases: vec![blindmesh_seal::BaseRef { position, tag: 7 }],
+            first_unsent,
+        });
         let delta = Saved { awaits, ..self.seal(100) };
         let id = delta.item.id;
         self.outbox.save(self.chain.capsule(), &[delta]).unwrap();
         self.publisher.on_saved(&mut self.kit.cx());
         id
     }
-
-    fn visits_made(&mut self, conn: ConnId) -> usize {
-        self.publisher.tick(&mut self.kit.cx());
-        self.kit.sent(conn).iter().filter(|it| matches!(it, Message::Visit { .. })).count()
-    }
-
-    /// Gives the objects that are then called replicated.
-    fn welcome_with_loss(&mut self, conn: ConnId, gone: Option<u64>, needs_mending: bool) -> Vec<ObjectId> {
-        self.welcome(conn);
-        self.publisher.stay_to_mend(&mut self.kit.cx(), needs_mending);
-        self.publisher.on_gone(&mut self.kit.cx(), Vec::from_iter(gone.map(|at| at..at + 1)));
-        self.told()
-    }
-
-    fn told(&mut self) -> Vec<ObjectId> {
-        self.publisher.tick(&mut self.kit.cx());
-        let ids = |event| if let Event::Replicated { ids, .. } = event { ids } else { Vec::new() };
-        self.kit.events().into_iter().flat_map(ids).collect()
-    }
 }
 
-/// A gateway that has receipts for two deltas, on the bases at this position and the next.
-fn with_two_deltas(is_followed: bool) -> (Gateway, ConnId, u64, [ObjectId; 2]) {
+#[test]
+fn one_signer_that_could_not_read_a_base_makes_orphans_of_its_deltas_alone_and_a_restart_keeps_that() {
     let mut gateway = Gateway::new();
-    gateway.kit.config.are_events_followed = Arc::new(is_followed.into());
-    let (base, _, _) = (gateway.outbox.end(), gateway.save(100), gateway.save(100));
+    let (lost, _, _) = (gateway.outbox.end(), gateway.save(100), gateway.save(100));
     let conn = gateway.check_in(ARCHIVES[0]);
     gateway.drain(conn);
     gateway.commit();
-    let deltas = [base, base + 1].map(|base| gateway.save_delta(base, None));
+    let [_, sound] = [lost, lost + 1].map(|base| gateway.save_delta(base, None));
+    let mut told = Vec::new();
     for batch in gateway.upload(conn).batches {
-        assert_eq!(gateway.receipts(conn, &batch, &ARCHIVES[..3]), []);
+        let (mut unread, heads) = (crate::statement::Unread::default(), gateway.kit.roster.heads().clone());
+        batch.bases().iter().position(|it| it.position == lost).into_iter().for_each(|it| unread.add(it));
+        let receipt = VerifiedReceipt::sign_but_for(unread, &kit::signer(ARCHIVES[2]), batch.id(), &heads)
+            .to_wire(&heads);
+        let stripped =
+            Receipt { unread: None, ..receipt.clone() }.verify(batch.id(), &heads, &gateway.kit.roster);
+        assert_eq!(stripped.is_some(), unread.is_empty());
+        gateway
+            .publisher
+            .on_receipts(&mut gateway.kit.cx(), conn, prefix(batch.id().as_bytes()), vec![receipt])
+            .unwrap();
+        told.extend(gateway.receipts(conn, &batch, &ARCHIVES[..2]));
     }
-    assert_eq!((gateway.visits_made(conn), gateway.visits_made(conn)), (usize::from(is_followed), 0));
-    (gateway, conn, base, deltas)
-}
-
-#[test]
-fn an_earlier_release_shows_no_base_and_only_a_loss_that_it_tells_of_makes_an_orphan() {
-    for is_mended in [false, true] {
-        let (mut gateway, conn, lost, _) = with_two_deltas(true);
-        assert_eq!(gateway.welcome_with_loss(conn, Some(lost), true), []);
-        gateway.wait(5 * SECOND, Some(conn));
-        let told = gateway.welcome_with_loss(conn, (!is_mended).then_some(lost), false);
-        assert_eq!(told, []);
-        assert_eq!(gateway.publisher.take_orphans(&mut gateway.kit.cx(), |_| true), u64::from(!is_mended));
-    }
-}
-
-#[test]
-fn a_follower_is_told_of_a_delta_only_once_the_archives_have_shown_its_base() {
-    for is_mended in [false, true] {
-        let (mut gateway, conn, lost, [orphan, sound]) = with_two_deltas(true);
-        for round in 0..47 {
-            gateway.publisher.on_seeking_bases(conn);
-            assert_eq!(gateway.welcome_with_loss(conn, None, false), []);
-            let lacking = Vec::from_iter((round < 46 || !is_mended).then_some(lost));
-            // No try counts while the base may be on its way.
-            gateway.publisher.on_bases(&mut gateway.kit.cx(), conn, &lacking, false, round < 7);
-            let due = [(round == 0).then_some(sound), lacking.is_empty().then_some(orphan)];
-            assert_eq!(gateway.told(), Vec::from_iter(due.into_iter().flatten()));
-            gateway.wait(2 * SECOND, Some(conn));
-        }
-        gateway.commit();
-        gateway.restart();
-        let counts = [0, 1].map(|_| gateway.publisher.take_orphans(&mut gateway.kit.cx(), |_| true));
-        assert_eq!(counts, [u64::from(!is_mended), 0]);
-    }
-}
-
-#[test]
-fn a_delta_costs_no_visit_while_nobody_follows_the_events_and_a_restart_leaves_it_unconfirmed() {
-    let (mut gateway, _, base, _) = with_two_deltas(false);
+    assert_eq!(told, [sound]);
     gateway.commit();
     gateway.do_tasks();
     gateway.restart();
-    assert_eq!(gateway.publisher.confirmed().lack_of(base + 2..base + 3), Some(Lack::Unfounded));
+    let lacks = [2, 3].map(|index| gateway.publisher.confirmed().lack_of(lost + index..lost + index + 1));
+    assert_eq!(lacks, [Some(Lack::Orphaned), Some(Lack::Unannounced)]);
+    assert_eq!(gateway.outbox.unreadable_bases(), [lost]);
+    assert_eq!([0, 1].map(|_| gateway.publisher.take_orphans(&mut gateway.kit.cx())), [1, 0]);
 }
 
 #[test]

@@ -9,7 +9,6 @@ use blindmesh_store::{Outbox, Outboxes};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
-pub use self::orphans::Asker;
 use super::large_names::LargeNames;
 use super::locks::{Key, Window};
 use super::memo::{Losses, Memo, Prospect, Subject, Version};
@@ -44,8 +43,6 @@ pub struct Memos {
     left_queue: Notify,
     /// Those of the objects that are held. Nothing may rest on one until it is let go, since it may be replaced instead.
     held: Mutex<Vec<(Memo, Vec<u8>)>>,
-    /// How far the outboxes had come when the last `sync` of this process ended.
-    synced: Mutex<OutboxMarks>,
     me: MachineId,
     outboxes: Arc<Outboxes>,
     roster: Arc<RosterCopy>,
@@ -87,7 +84,6 @@ impl Memos {
             seed: u64::from_le_bytes(std::array::from_fn(|index| seed[index])),
             room: Arc::new(Semaphore::new(ROOM_BYTES)),
             shelf: Shelf { folder: cx.folder.data_dir().join("memos"), secret: derive("blindmesh/7 memos") },
-            synced: Mutex::default(),
             large_names: LargeNames(cx.folder.data_dir().join("large-names")),
             me: cx.signer.id(),
             entries,
@@ -273,18 +269,20 @@ impl Memos {
     }
 
     /// Forgets the memos of the parts whose files have gone, given a file's key and the hash of its name.
-    /// A delta that no `sync` has answered for leaves a stub, since it may yet turn out to be an orphan, and its file come back.
+    /// A delta that is not replicated leaves a stub, since it may yet turn out to be an orphan, and its file come back.
     pub fn forget_files(&self, has_gone: impl Fn(u64, [u8; 32]) -> bool) {
         self.add_those_let_go();
+        // Read first, since an orphan is known to be one by the time that it is released.
+        let (marks, mut stubs) = (OutboxMarks::of_all(&self.outboxes), Vec::new());
         self.note_the_bereft();
-        let (synced, mut stubs) = (*self.synced.lock(), Vec::new());
         self.retain(|Entry { memo, .. }| {
             let has_left = memo.latest().file.is_none_or(|file| has_gone(file, memo.subject.name_hash));
-            let is_owed = memo.is_bereft || !synced.is_released_through(memo.latest().position + 1);
-            if has_left != memo.has_left && memo.chain.len() > 1 && is_owed {
+            let is_owed = memo.is_bereft || !marks.is_released_through(memo.latest().position + 1);
+            let is_needed = !has_left || memo.chain.len() > 1 && is_owed;
+            if is_needed && has_left != memo.has_left {
                 stubs.push(Memo { locks: Vec::new(), has_left, ..Memo::clone(memo) });
             }
-            has_left == memo.has_left
+            is_needed && has_left == memo.has_left
         });
         for stub in stubs {
             self.shelf.write(&stub, &[]);

@@ -1,27 +1,19 @@
 //! An *orphan* is a delta that cannot be read by name, since something that it rests on is lost.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use blindmesh_seal::ObjectId;
+use rangemap::RangeSet;
 
-use super::{Entry, Memo, Memos};
+use super::{Entry, Memos};
 use crate::threads::blocking;
-use crate::{Confirmed, Lack, OutboxMarks};
-
-/// The command that asks for the orphans.
-#[derive(Clone, Copy, PartialEq, Eq)]
-#[allow(missing_docs, reason = "each is named for its command")]
-pub enum Asker {
-    Import,
-    Sync,
-    WriteOff,
-}
+use crate::{Confirmed, Lack};
 
 impl Memos {
-    /// See [`blindmesh_store::Outbox::gone`].
-    pub fn gone(&self) -> Vec<Range<u64>> {
-        self.outboxes.iter().filter_map(|outbox| outbox.gone()).collect()
+    /// The positions that the archives have lost, or could not read for a delta.
+    pub(super) fn gone(&self) -> RangeSet<u64> {
+        let unreadable = self.outboxes.normal().unreadable_bases().into_iter().map(|base| base..base + 1);
+        self.outboxes.iter().filter_map(|outbox| outbox.gone()).chain(unreadable).collect()
     }
 
     /// The keys of the watched files that have an orphan for a part. Each is given once, but not while it `is_missing`,
@@ -39,28 +31,25 @@ impl Memos {
     }
 
     /// The orphans whose files have left the folder, and that are not written off. Call it as a wait ends.
-    pub async fn orphans_to_tell(self: &Arc<Self>, confirmed: Confirmed, asker: Asker) -> Vec<ObjectId> {
+    pub async fn orphans_to_tell(self: &Arc<Self>, confirmed: Confirmed, writes_off: bool) -> Vec<ObjectId> {
         let memos = self.clone();
-        blocking(move || memos.answer_for_deltas(&confirmed, asker)).await
+        blocking(move || memos.answer_for_deltas(&confirmed, writes_off)).await
     }
 
-    fn answer_for_deltas(&self, confirmed: &Confirmed, asker: Asker) -> Vec<ObjectId> {
-        let (marks, mut orphans) = (OutboxMarks::of_all(&self.outboxes), Vec::new());
+    fn answer_for_deltas(&self, confirmed: &Confirmed, writes_off: bool) -> Vec<ObjectId> {
+        let mut orphans = Vec::new();
         self.add_those_let_go();
         self.note_the_bereft();
         self.retain(|Entry { memo, .. }| {
             let delta = memo.latest();
-            if !memo.has_left || !marks.is_released_through(delta.position + 1) {
+            if !memo.has_left || !self.is_released(delta.position) {
                 return true;
             }
             let lack = confirmed.lack_of(delta.position..delta.position + 1);
             let is_orphan = lack == Some(Lack::Orphaned);
             orphans.extend(is_orphan.then_some(delta.id));
-            !(matches!(lack, None | Some(Lack::Lost)) || is_orphan && asker == Asker::WriteOff)
+            !(matches!(lack, None | Some(Lack::Lost)) || is_orphan && writes_off)
         });
-        if asker == Asker::Sync {
-            *self.synced.lock() = marks;
-        }
         orphans
     }
 
