@@ -56,6 +56,7 @@ NOT_DRAWN = {
     "members --sync-timeout": "It only bounds a wait.",
     "allow --sync-timeout": "It only bounds a wait.",
     "vouch --sync-timeout": "It only bounds a wait.",
+    "put --new-versions": "It only turns two checks off. See crates/cli/tests/deltas/unchanged.rs.",
     "retract --with-later": "It only names more ids. See crates/cli/tests/deltas.",
     "retract --sync-timeout": "It only bounds a wait.",
     "settle --sync-timeout": "It only bounds a wait.",

@@ -40,7 +40,7 @@ pub struct Events {
 }
 
 /// All who follow a node.
-#[derive(Debug, Default, Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Subscribers {
     all: Mutex<Vec<(UnboundedSender<Event>, Arc<Unread>)>>,
 }

@@ -112,12 +112,7 @@ impl Args {
         let began = Instant::now();
         let wait = |client: &Client| {
             let spent = Duration::from_secs(began.elapsed().as_secs());
-            Self {
-                timeout: self.timeout.map(|timeout| timeout.saturating_sub(spent)),
-                own: Vec::new(),
-                ..self
-            }
-            .wait(client)
+            Self { timeout: self.timeout.map(|timeout| timeout.saturating_sub(spent)), ..self }.wait(client)
         };
         let mut synced = client.giving_way(&context.folder, wait)?;
         if synced.looked == Looked::NotRunning {

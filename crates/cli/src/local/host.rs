@@ -216,7 +216,12 @@ impl Call for GoOnline {
 impl GoOnline {
     /// For a call that finds out only beside the node that it needs a link.
     pub async fn now(node: &Node, caller: &mut Caller) -> Result<()> {
-        if let Some(stand_in) = caller.stand_in() {
+        Self::with(node, caller.stand_in()).await
+    }
+
+    /// The same, given the caller's stand-in.
+    pub(crate) async fn with(node: &Node, stand_in: Option<Arc<StandIn>>) -> Result<()> {
+        if let Some(stand_in) = stand_in {
             let start = || async { node.start(stand_in.network.clone()).await.map(drop) };
             stand_in.started.get_or_try_init(start).await?;
         }

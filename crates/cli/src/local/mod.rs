@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 
 pub use client::{Client, Failure, LOOK_FOR_RUN, Receiver, Sender, relay_failure};
 pub use frame::CHUNK_BYTES;
+pub(crate) use host::StandIn;
 pub use host::{Close, GoOnline, Hold};
 pub use lease::{close_stand_in, see_off_others};
 pub use server::{Beside, Caller, Input, Output, accept, answer};

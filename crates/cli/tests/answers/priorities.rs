@@ -53,7 +53,7 @@ fn versions_that_are_small_and_bulky_in_turn_are_listed_in_the_order_of_their_sa
         // These share a process and an fsync, and the last has a process of its own.
         let group = [bulky(round), format!("{round}"), bulky(10 + round), format!("{round}!")];
         let versions = group.map(|text| ("latest".to_owned(), text));
-        gateway.put_many(&[], versions, |it| saved.push(it.id.to_string()))?;
+        gateway.put_many(&["--new-versions"], versions, |it| saved.push(it.id.to_string()))?;
         let last = if round % 2 == 0 { bulky(20 + round) } else { "small".to_owned() };
         saved.push(gateway.put("latest", last.as_bytes())?.id.to_string());
         assert!(gateway.sync()?.alerts.is_empty());
@@ -193,7 +193,11 @@ fn what_is_held_back_leaves_only_with_a_courier_or_once_the_setting_has_gone() -
     gateway.set_flags(["--hold-back", "camera", "--priority-high", "alarm"]);
     gateway.start()?;
     let names = ["camera/a", "level", "camera/b", "alarm"];
-    gateway.put_many(&[], (0..200).map(|n| (names[n % 4].to_owned(), n.to_string())), drop)?;
+    gateway.put_many(
+        &["--new-versions"],
+        (0..200).map(|n| (names[n % 4].to_owned(), n.to_string())),
+        drop,
+    )?;
     let status = gateway.sync_all_but_held_back()?;
     assert_eq!((status.objects.unreplicated, status.alerts.len()), (100, 0));
     assert_eq!(

@@ -200,10 +200,14 @@ fn no_file_of_a_second_tar_stream_is_dropped_or_hides_one_of_the_first() {
     };
     assert_fails(&put(&["-"], &[tar("a"), tar("b")].concat()), "goes on after");
 
-    // Within one stream, a later file replaces an earlier, as it does for tar.
-    fs::write(fleet.root().join("first.tar"), [tar_entry("a", b"0"), tar("a")].concat()).unwrap();
+    fs::write(fleet.root().join("first.tar"), tar("a")).unwrap();
     assert_fails(&put(&["first.tar", "-"], &tar("a")), "an earlier tar stream");
     assert!(put(&["first.tar", "-"], &tar("b")).status.success());
+
+    let repeating = [tar_entry("a", b"0"), tar("a")].concat();
+    assert_fails(&put(&["-"], &repeating), "--new-versions");
+    let versions = put(&["--new-versions", "first.tar", "-"], &repeating);
+    assert!(versions.status.success() && String::from_utf8_lossy(&versions.stdout).lines().count() == 3);
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod changes;
 mod model;
 mod put;
 mod retraction;
+mod unchanged;
 mod watched;
 
 use std::fs;
@@ -136,6 +137,10 @@ impl Site {
     /// Spoils every copy of every large object that is replicated, and waits until each archive knows that none is left.
     fn lose_large_objects(&self) -> Result {
         self.fleet.converge()?;
+        self.lose_large_objects_of_the_archives()
+    }
+
+    fn lose_large_objects_of_the_archives(&self) -> Result {
         let archives = Vec::from_iter(self.fleet.of(Role::Archive).map(|it| &**it));
         self.gateway().stop();
         for node in archives.iter().copied().chain([self.gateway()]) {

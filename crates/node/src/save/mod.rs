@@ -37,7 +37,7 @@ pub struct Meta {
     pub media_type: Option<String>,
     /// Set if the object is a piece of a file that grows.
     pub part: Option<Part>,
-    /// Of a part: a hash of its file up to the part's end, under [`Node::digest_key`](crate::Node::digest_key).
+    /// A hash of its file, up to its end if it is a part, under [`Node::digest_key`](crate::Node::digest_key).
     pub digest: Option<u64>,
     /// Set by a librarian on the objects of its library.
     pub filing: Option<blindmesh_seal::Filing>,

@@ -30,6 +30,7 @@ const CHECKPOINT: u64 = 8;
 const FILING: u64 = 10;
 const ANCHOR: u64 = 12;
 const WARRANT: u64 = 14;
+const WHOLE_DIGEST: u64 = 30;
 
 /// A takeover is written as a part's first header. Earlier builds ignore that, and would refuse a label with a new flag.
 const TAKEOVERS: [(Takeover, (&str, &str)); 2] =
@@ -58,7 +59,7 @@ impl Label {
         if let Some(part) = &self.part {
             put_part(&mut out, part)?;
         }
-        out.extend(self.digest.iter().flat_map(|digest| digest.to_le_bytes()));
+        out.extend(self.part.and(self.digest).iter().flat_map(|digest| digest.to_le_bytes()));
         out.extend(self.md5.iter().flatten());
         if let Some(size) = self.packed {
             put_varint(&mut out, size);
@@ -91,6 +92,9 @@ impl Label {
         fields.extend(self.filing.map(|filing| (FILING, filing.to_bytes())));
         fields.extend(self.part.and_then(|part| part.anchor).map(|anchor| (ANCHOR, anchor.to_bytes())));
         fields.extend(self.part.and_then(|part| part.warrant).map(|warrant| (WARRANT, warrant.to_bytes())));
+        fields.extend(
+            self.digest.filter(|_| self.part.is_none()).map(|it| (WHOLE_DIGEST, it.to_le_bytes().to_vec())),
+        );
         fields
     }
 
@@ -105,6 +109,9 @@ impl Label {
             }
             WARRANT => {
                 self.part.as_mut().ok_or(Error::Malformed("warrant"))?.warrant = Warrant::parse(bytes)?
+            }
+            WHOLE_DIGEST if self.part.is_none() => {
+                self.digest = bytes.try_into().ok().map(u64::from_le_bytes)
             }
             _ if number % 2 == 1 => _ = self.unknown_field.get_or_insert(number),
             _ => {}
@@ -135,7 +142,7 @@ impl Label {
         let marks = self.part.and_then(|part| part.marks);
         flag(HAS_MEDIA_TYPE, self.media_type.is_some())
             | flag(HAS_PART, self.part.is_some())
-            | flag(HAS_DIGEST, self.digest.is_some())
+            | flag(HAS_DIGEST, self.part.and(self.digest).is_some())
             | flag(HAS_WRITTEN, self.written_ns.is_some())
             | flag(HAS_MD5, self.md5.is_some())
             | flag(IS_PACKED, self.packed.is_some())

@@ -65,7 +65,7 @@ pub struct Label {
     pub media_type: Option<String>,
     /// Set if the object is a piece of a file that grows.
     pub part: Option<Part>,
-    /// Of a part: a keyed hash of all its file's bytes up to the part's end. A guess can be checked against this,
+    /// A keyed hash of all its file's bytes, up to its end if it is a part. A guess can be checked against this,
     /// as against the MD5 and the checksum, so a reader stores none of them.
     pub digest: Option<u64>,
     /// Of one part in every few: a hash of its file's recent rows, which a librarian's repack of them must match.

@@ -114,7 +114,6 @@ prop_compose! {
         headers in prop::collection::vec(("[a-z-]{1,200}", "[ -~é]{0,200}"), 0..6),
     ) -> Label {
         let (time_ns, written_ns) = (time_ms * 1_000_000, written_ms.map(|ms| ms * 1_000_000));
-        let digest = digest.filter(|_| part.is_some());
         Label { name, time_ns, written_ns, media_type, part, digest, md5, packed, checksum, headers, delta: None, checkpoint: None, filing: None, unknown_field: None }
     }
 }

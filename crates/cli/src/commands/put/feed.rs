@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::{Component, Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use blindmesh_node::is_key_file;
@@ -37,6 +37,7 @@ pub enum Source {
 
 struct Feed<'a, 'b> {
     is_awaited: bool,
+    new_versions: bool,
     sender: &'a RefCell<&'b mut Sender>,
     progress: &'a ProgressBar,
     chunk: Vec<u8>,
@@ -99,10 +100,17 @@ pub fn check_names(sources: &[Source]) -> Result<()> {
 }
 
 /// Sends every source.
-pub fn all(sources: &[Source], is_awaited: bool, sender: &mut Sender, progress: &ProgressBar) -> Result<()> {
+pub fn all(
+    sources: &[Source],
+    is_awaited: bool,
+    new_versions: bool,
+    sender: &mut Sender,
+    progress: &ProgressBar,
+) -> Result<()> {
     let sender = RefCell::new(sender);
-    let tarred = (sources.len() > 1).then(HashSet::new);
-    let mut feed = Feed { sender: &sender, progress, is_awaited, chunk: vec![0; CHUNK_BYTES], tarred };
+    let tarred = (sources.len() > 1 && !new_versions).then(HashSet::new);
+    let mut feed =
+        Feed { sender: &sender, progress, is_awaited, new_versions, chunk: vec![0; CHUNK_BYTES], tarred };
     sources.iter().try_for_each(|source| feed.source(source))?;
     Ok(sender.into_inner().end()?)
 }
@@ -167,12 +175,9 @@ impl Feed<'_, '_> {
         let stream = BufReader::with_capacity(CHUNK_BYTES, Live { stream, sender: self.sender });
         let mut archive = tar::Archive::new(Ending { stream, has_ended: false });
         let (mut names, mut recent, mut first_link) = (Vec::new(), HashSet::new(), None);
-        let began = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let (mut has_a_folder, mut has_versions) = (false, false);
         for entry in archive.entries()? {
             let mut entry = entry?;
             let kind = entry.header().entry_type();
-            has_a_folder |= kind.is_dir();
             if kind.is_file() || kind.is_gnu_sparse() || kind.is_contiguous() {
                 let (name, size) = (object_name(&entry.path()?)?, entry.size());
                 if is_key_file(&name) {
@@ -188,27 +193,18 @@ impl Feed<'_, '_> {
                     ensure!(
                         !tarred.contains(&name),
                         "{name:?} would hide the file of that name in an earlier tar stream, so it and the files after \
-                         it are not saved. Give one of the two another name"
+                         it are not saved. Give one of the two another name, or add --new-versions"
                     );
                     names.push(name.clone());
                 }
                 // Programs that make tar streams give 0 for no time at all.
                 let written =
                     entry.header().mtime().ok().filter(|&seconds| seconds > 0).map(Duration::from_secs);
-                if is_repeated(&name, &mut recent) {
-                    // A program may feed it each version as that is made. What lay on a disk beside the first is another file.
-                    ensure!(
-                        !has_a_folder && written.is_none_or(|it| it.as_secs() >= began),
-                        "{name:?} would hide the earlier file of that name, so it and the files after it are not saved. \
-                         Give one of the two another name, or put each version in a stream of its own"
-                    );
-                    if !std::mem::replace(&mut has_versions, true) {
-                        let said = format!(
-                            "The tar stream has {name:?} more than once. Each later file of a name is saved as its next version, which a read gives in place of the earlier."
-                        );
-                        self.progress.suspend(|| crate::output::remark(said))?;
-                    }
-                }
+                ensure!(
+                    self.new_versions || !is_repeated(&name, &mut recent),
+                    "{name:?} would hide the earlier file of that name, so it and the files after it are not saved. \
+                     Give one of the two another name, or add --new-versions if it is the next version"
+                );
                 self.object(&name, written, entry, Some(size))?;
             } else if kind.is_hard_link() {
                 // A file that was named twice to `tar` is a link to itself.
@@ -251,7 +247,12 @@ impl Feed<'_, '_> {
     ) -> Result<()> {
         let written_ns =
             written.map(|time| i64::try_from(time.as_nanos()).unwrap_or(i64::MAX).unsigned_abs());
-        let heading = Heading { name: name.to_owned(), written_ns, is_awaited: self.is_awaited };
+        let heading = Heading {
+            name: name.to_owned(),
+            written_ns,
+            is_awaited: self.is_awaited,
+            is_new_version: self.new_versions,
+        };
         self.sender.borrow_mut().message(&heading)?;
         let mut size = 0;
         loop {

@@ -107,8 +107,14 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mut held = Held::new(folder.path().to_owned());
         for size in 0..10_000 {
-            held.push(Line { id: ObjectId::of(b""), name: format!("telltale/{size}"), size, position: None })
-                .unwrap();
+            held.push(Line {
+                id: ObjectId::of(b""),
+                name: format!("telltale/{size}"),
+                size,
+                unchanged: false,
+                position: None,
+            })
+            .unwrap();
             assert!(held.recent.len() < BLOCK_BYTES);
         }
         let mut on_disk = vec![0; 2 * BLOCK_BYTES];
