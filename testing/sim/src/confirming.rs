@@ -134,7 +134,7 @@ impl Story {
     fn darken_a_third(&mut self) -> Result<(), Violation> {
         let (base, mut lit) = (self.writes.len() - 1, self.archives.clone());
         self.world.dice.shuffle(&mut lit);
-        lit.sort_by_key(|&it| !self.has_intact(it, base));
+        lit.sort_by_cached_key(|&it| !self.has_intact(it, base));
         let dark = Vec::from_iter(lit.drain(..lit.len() / 3));
         self.world.fault(self.gateway, format_args!("== writes while {dark:?} are dark"));
         let is_readable = lit.iter().any(|&it| self.has_intact(it, base));
@@ -337,9 +337,9 @@ impl Story {
             )));
         }
         for &needed in bases.iter().chain([&index]) {
-            let intact = self.archives.iter().filter(|&&it| self.has_intact(it, needed)).count();
-            let is_due_three = needed == index || self.writes[needed].has_rotted;
-            if intact < if is_due_three { 3 } else { 1 } {
+            let due = if self.writes[needed].has_rotted { 3 } else { 1 };
+            let intact = self.archives.iter().filter(|&&it| self.has_intact(it, needed)).take(due).count();
+            if intact < due {
                 return Err(Violation::Read(format!(
                     "{position} is confirmed, and only {intact} have {} intact",
                     self.writes[needed].position

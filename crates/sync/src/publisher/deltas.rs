@@ -130,7 +130,11 @@ impl Deltas {
     /// Decides about those whose bases a log's `front` has passed, and writes the file if that is due. All before a front is
     /// replicated, set aside or lost.
     pub fn settle(&mut self, cx: &mut Cx, outboxes: &Outboxes, front: impl Fn(Priority) -> Option<u64>) {
-        let is_passed = |&base: &u64| front(Priority::at(base)).is_none_or(|front| base < front);
+        // The file may outlast an outbox.
+        let is_passed = |&base: &u64| {
+            let unsent = front(Priority::at(base)).zip(outboxes.at(base)).map(|(front, it)| front..it.end());
+            unsent.is_none_or(|unsent| !unsent.contains(&base))
+        };
         let is_in_doubt = |&base: &u64| outboxes.at(base).is_some_and(|it| it.is_in_doubt(base..base + 1));
         let has_rotted =
             |&base: &u64| outboxes.at(base).is_none_or(|it| it.rotted_positions().contains(&base));

@@ -81,6 +81,7 @@ impl SendRange {
     }
 
     /// If the store holds the batch that is to land next, with this outbox's objects: where that ends, and its last object.
+    /// A batch with a delta is asked about again, since its copy does not show what its receipts said of the bases.
     fn next_in_store(&self, cx: &mut Cx, outbox: &ShiftedOutbox) -> Option<(OutboxCursor, ObjectId)> {
         let stored = cx.store.at(Shelf::Held, cx.me(), self.landed.position).ok()?;
         let mut fitting =
@@ -88,7 +89,13 @@ impl SendRange {
         fitting.find_map(|it| {
             let last = cx.store.batch(&it).ok()?.items().last()?.id;
             let cursor = OutboxCursor { position: it.end(), prev: Some(it.id) };
-            outbox.has(it.end() - 1, last).then_some((cursor, last))
+            let has_no_delta = || {
+                let cut = outbox.cut(it.first, usize::MAX).ok().flatten();
+                cut.is_some_and(|cut| {
+                    cut.draft.first == it.first && cut.ending_by(it.end()).draft.awaits.is_empty()
+                })
+            };
+            (outbox.has(it.end() - 1, last) && has_no_delta()).then_some((cursor, last))
         })
     }
 
