@@ -24,5 +24,5 @@ until(lambda: sum(it["size"] for it in gauge.j("ls", ok=False)) >= file.stat().s
 before = gauge.count("unreplicated")
 (gauge.dir / "ballast").write_bytes(bytes(shutil.disk_usage(gauge.dir).free - (24 if FAULT else 40) * 1_000_000))
 overwrite(file, 1_000_000, b"new")
-is_saved = within(30, lambda: gauge.count("unreplicated") > before) and not within(5, lambda: "disk_full" in gauge.alerts())
+is_saved = within(30, lambda: gauge.count("unreplicated") > before)
 verdict(not is_saved, f"{shutil.disk_usage(gauge.dir).free >> 20} MiB are free; saved: {is_saved}; alerts {gauge.alerts()}")

@@ -45,4 +45,26 @@ def all_are_rotten():
     return story(3, False)
 
 
-play(one_is_rotten, one_is_good, all_are_rotten)
+def two_are_rotten_and_dark():
+    """Nothing repairs the copies of archives that only sleep. Their claims were once believed."""
+    mesh = Mesh(9, request=lambda n: ["--room", "1GB", "--sleeps"])
+    gauge, file, table = mesh.gauge, mesh.logger / "table.bin", bytearray(os.urandom(1_000_000))
+    mesh.ada("copies", "3", "--yes")
+    mesh.settle()
+    gauge.watch(mesh.logger)
+    gauge.deliver(file, table), gauge.settle(0), mesh.spread()
+    good, *rotten = [it for it in mesh.A if list(it.dir.glob("data/large/*"))]
+    for archive in rotten:
+        archive.stop()
+        flip(*archive.dir.glob("data/large/*"))
+    table[1000:1100] = os.urandom(100)
+    gauge.deliver(file, table if FAULT else os.urandom(1_000_000))
+    until(lambda: gauge.may("sync", "--timeout", "30s").rc == 0, "it is not confirmed", 90)
+    gauge.stop(), good.wipe()
+    for archive in rotten:
+        archive.start()
+    read = mesh.ada.may("get", "--stale", "gauge/table.bin", limit=200)
+    return read.out != file.read_bytes(), f"get --stale: {said(read)}"
+
+
+play(two_are_rotten_and_dark, one_is_rotten, one_is_good, all_are_rotten)
