@@ -31,6 +31,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A cheaper failover](cheaper-failover.md) | Resuming any batch, TCP Fast Open, and what each rule buys |
 | [A standby that watches](watching-standby.md) | A second connection that is told when the first archive stops, and what else was tried |
 | [Bodies before the check](bodies-before-the-check.md) | Where `churn` lost its time, parking, and the wait that has to stay |
+| [Where the time goes](where-the-time-goes.md) | Each step of four storms beside its limit, how busy the machines were, and why the last were last |
 | [Earlier runs of the drain](earlier-runs.md) | Each release's figures |
 | [What the fixes cost](cost-of-the-fixes.md) | The price of mending 400 bugs one by one |
 | [What the bold fixes cost](cost-of-the-bold-fixes.md) | Two storms, before and after the first fixes since `3246982c` |
@@ -144,6 +145,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [The watched folder](watched-folder.md) | A file is known by its bytes |
 | [What the watcher gives up](what-the-watcher-gives-up.md) | Deleting only what is confirmed, side files of databases, and turns for large files |
 | [What a sync waits for](sync-and-the-look.md) | When a look at the watched folder is over, and why a stand-in makes none |
+| [The spool](the-spool.md) | A look moves its cursors in memory, and another thread packs |
 | [One file, one number](one-file-one-key.md) | Nothing is joined; what tells a log from a file of state; following a file out of the folder |
 | [What a label says of a name](displacing.md) | Two bits in every part; files aside; comparing bytes after a card is changed; the loggers' model test |
 | [Retracted rows that return](returning-rows.md) | How a read finds retracted rows in later files, and why it does not cut them out |
