@@ -810,7 +810,7 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [K2](bug-K2-deleted-before-it-was-sent.md) | `watch-delete` deleted files that no archive had |
 | [K3](bug-K3-one-copy-on-the-card.md) | One flipped bit loses a saved file that is not sent |
 | [K4](bug-K4-forced-removal-drops-a-write.md) | A forced removal or a restatement dropped a write in silence |
-| [K5](bug-K5-retraction-hides-later-deltas.md) | A retraction hides later deltas (partly fixed) |
+| [K5](bug-K5-retraction-hides-later-deltas.md) | A retraction hid later deltas |
 | [K11](bug-K11-log-taken-for-state.md) | A log that is taken for a file of state leaves the listing |
 | [K12](bug-K12-sync-exits-0-with-rows-unsent.md) | `sync` exited 0 with rows unsent |
 | [K15](bug-K15-later-version-is-a-start.md) | A later version that was only the start of another card's file read as the older |

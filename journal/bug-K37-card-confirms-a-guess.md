@@ -1,5 +1,7 @@
 # K37: a stolen card confirms a guess at a file
 
+Status: replaced by [its fix](receipts-cover-bases.md)
+
 **Who found it.** It was a stated limit. A model reproduced it on real processes.
 
 **How it showed.** A thief saved a guess on the card, and exported it. The right one took 14 kB, and a wrong one 214.

@@ -1,4 +1,6 @@
-# K5: a retraction hides later deltas (partly fixed)
+# K5: a retraction hides later deltas
+
+Status: replaced by [its fix](retract-what-is-named.md)
 
 **How it showed.** A model that tested the known limits showed three cases. `events` called a delta replicated and announced, though its base was retracted. After a power cut, a watched file that rested on a retracted version was never sent again. And a copy under another name is hidden with its original.
 

@@ -1,5 +1,7 @@
 # left10: `put --tar` gives two new files one name
 
+Status: replaced by [its fix](unchanged-files.md)
+
 **Who found it.** A model that compared the known issues with what each fix had left. It is the rest of [gate7](bug-gate7-tar-names-twice.md).
 
 **How it showed.** `tar` was given two files called `level.csv`, and a logger added to the second meanwhile. `put` exited 0, and one file was listed.

@@ -1,5 +1,7 @@
 # left23: a delta is confirmed on one archive's word
 
+Status: replaced by [its fix](receipts-cover-bases.md)
+
 **Who found it.** A model that compared the known issues with what each fix had left. It is the rest of [K1](bug-K1-delta-on-a-lost-base.md).
 
 **How it showed.** With archives of `3246982c`, `put --wait` confirmed a delta whose base had rotted on all three.

@@ -1,5 +1,7 @@
 # sill4: orphan that is moved back
 
+Status: replaced by [its fix](retract-what-is-named.md)
+
 **Who found it.** A model that attacked the last fixes, on real processes.
 
 **How it showed.** A watched file that is moved out of its folder and back is never saved again if what its delta rests on is retracted. It cannot be read, `put` refuses its name, and `sync` exits 0 if it was back first.

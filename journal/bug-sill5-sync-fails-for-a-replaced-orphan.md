@@ -1,5 +1,7 @@
 # sill5: sync fails for a replaced orphan
 
+Status: replaced by [its fix](retract-what-is-named.md)
+
 **Who found it.** A model that attacked the last fixes, on real processes.
 
 **How it showed.** If a watched file is deleted after a restart and written anew, and an old version of it is retracted before the next `sync`, every `sync` exits with 3 though the name reads well.

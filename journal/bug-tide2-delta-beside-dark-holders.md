@@ -1,4 +1,6 @@
-# tide2: under shares, a delta is given up while its base's holders are dark (partly fixed)
+# tide2: under shares, a delta is given up while its base's holders are dark
+
+Status: replaced by [its fix](receipts-cover-bases.md)
 
 **How it showed.** A model that tested confirming stopped the three holders of a file, and put it again. `put --wait` failed after 40 s, nobody could read the new version, and the next `sync` exited with 0.
 

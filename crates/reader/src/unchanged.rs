@@ -2,6 +2,7 @@
 
 use blindmesh_seal::{BatchRef, ObjectId};
 
+use crate::catalog::Key;
 use crate::layout::Lookup;
 use crate::resolve::{Which, resolve};
 use crate::{Demand, Doubt, Doubts, Reader, Target};
@@ -38,6 +39,20 @@ impl Reader {
     /// Adds all that this machine has saved under a prefix to the catalog. It asks nobody, and says whether it could.
     pub async fn index_own(&self, prefix: &str) -> bool {
         matches!(self.parts.indexer.update(prefix).await, Ok(None))
+    }
+
+    /// The first name in the catalog that is not less than this one.
+    pub async fn first_name_from(&self, name: &str) -> Option<String> {
+        let from = Key::before(name);
+        let found = self.query(move |snapshot, _| {
+            let mut first = None;
+            snapshot.scan(&from, |it| {
+                first = Some(it.key.name);
+                Ok(false)
+            })?;
+            Ok(first)
+        });
+        found.await.ok()?
     }
 
     /// The latest version of a name, if this machine saved that whole, and it has this size. It asks only the catalog.

@@ -18,7 +18,8 @@ pub struct Unchanged {
     reader: Reader,
     stand_in: Option<Arc<StandIn>>,
     prefix: String,
-    is_indexed: bool,
+    /// The last name that was looked for, and the first from there on that the catalog had. Those in between are new.
+    gap: Option<(String, Option<String>)>,
     /// The doubts of the last check, unless that failed, and when it ended.
     checked: Option<(Option<Doubts>, Instant)>,
 }
@@ -28,7 +29,7 @@ impl Unchanged {
     pub fn of(node: &Node, stand_in: Option<Arc<StandIn>>) -> Option<Self> {
         let (reader, prefix) =
             (node.reader().ok()?.demanding(Demand::Whole), node.station_of(node.id()).prefix());
-        Some(Self { node: node.clone(), reader, stand_in, prefix, is_indexed: false, checked: None })
+        Some(Self { node: node.clone(), reader, stand_in, prefix, gap: None, checked: None })
     }
 
     /// What makes a file's digest. Its key is this machine's, so no other can test a guess against that.
@@ -36,12 +37,17 @@ impl Unchanged {
         blake3::Hasher::new_keyed(&self.node.digest_key())
     }
 
-    /// The version that can stand for this file. A new name costs one look in the catalog, and no wait for an archive.
+    /// The version that can stand for this file. A run of new names costs one look in the catalog, and no wait for an archive.
     pub async fn find(&mut self, name: &str, size: u64, digest: u64) -> Option<Earlier> {
         let name = self.node.station_of(self.node.id()).full_name(name);
-        if !std::mem::replace(&mut self.is_indexed, true) {
-            self.reader.index_own(&self.prefix).await;
+        match &self.gap {
+            Some((from, next)) if *from <= name && next.as_ref().is_none_or(|next| name < *next) => {
+                return None;
+            }
+            Some(_) => {}
+            None => _ = self.reader.index_own(&self.prefix).await,
         }
+        self.gap = Some((name.clone(), self.reader.first_name_from(&name).await));
         if !self.reader.earlier(&name, size).await?.is_unsent() {
             self.check().await;
         }
