@@ -153,6 +153,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Retracted rows that return](returning-rows.md) | How a read finds retracted rows in later files, and why it does not cut them out |
 | [Room for retractions](room-for-retractions.md) | How admins who cannot hear each other stay within the roster's bound |
 | [Retract what is named](retract-what-is-named.md) | Why a delta is no longer hidden with its base, and what a version's id promises |
+| [Receipts cover bases](receipts-cover-bases.md) | Why only watched files get deltas, and how three signers answer for what those rest on |
+| [Unchanged files](unchanged-files.md) | When a laptop's `put` may leave a file out, and why a tar stream may not repeat a name |
 | [Orphans](orphans.md) | Deltas whose base is lost or retracted: how the gateway hears, and who sends the file again |
 | [Safe deltas](safe-deltas.md) | Keeping a delta as safe as the whole file: second copies, and bases that are read back |
 | [Leaving a listing](leaving-a-listing.md) | A word, a proof that has arrived, or a guess that warns |
@@ -810,7 +812,7 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [K2](bug-K2-deleted-before-it-was-sent.md) | `watch-delete` deleted files that no archive had |
 | [K3](bug-K3-one-copy-on-the-card.md) | One flipped bit loses a saved file that is not sent |
 | [K4](bug-K4-forced-removal-drops-a-write.md) | A forced removal or a restatement dropped a write in silence |
-| [K5](bug-K5-retraction-hides-later-deltas.md) | A retraction hides later deltas (partly fixed) |
+| [K5](bug-K5-retraction-hides-later-deltas.md) | A retraction hid later deltas |
 | [K11](bug-K11-log-taken-for-state.md) | A log that is taken for a file of state leaves the listing |
 | [K12](bug-K12-sync-exits-0-with-rows-unsent.md) | `sync` exited 0 with rows unsent |
 | [K15](bug-K15-later-version-is-a-start.md) | A later version that was only the start of another card's file read as the older |
