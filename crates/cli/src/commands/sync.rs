@@ -4,7 +4,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use blindmesh_node::{Asker, Confirmed, Fault, Folder, Lack, Looked, Node, Priority, Role, State, Status};
+use blindmesh_node::{Confirmed, Fault, Folder, Lack, Looked, Node, Priority, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, status};
@@ -34,10 +34,6 @@ pub struct Args {
     #[arg(skip)]
     #[serde(default)]
     pub follows_write: Option<Priority>,
-    /// And to the positions that it answers for, so that no `sync` need tell of an orphan there.
-    #[arg(skip)]
-    #[serde(default)]
-    pub own: Vec<u64>,
     /// Whether an `on-receive` command has run it.
     #[arg(skip = std::env::var_os("BLINDMESH_FILE").is_some())]
     #[serde(default)]
@@ -55,7 +51,7 @@ pub struct Synced {
     pub is_caught_up: bool,
     /// How many deltas have been found to rest on what no archive can give, and no command has told of.
     pub bereft: u64,
-    /// The files that went as deltas of what no archive could give, and have not been put again.
+    /// The files that went as deltas of what no archive could give, and have left the watched folder.
     pub orphans: Vec<blindmesh_node::ObjectId>,
     /// What came of the look at the watched folders.
     #[serde(default)]
@@ -79,10 +75,6 @@ pub fn explain(lack: Lack) -> String {
             "the archives have lost some data of this machine's before it was announced: put those files again, and then run \
              `blindmesh write-off` here"
         }
-        Lack::Unfounded => {
-            "three archives have the data, but readers may not see it yet: some of it is a change to earlier files, which the \
-             archives in reach have yet to show. Keep your own copies until `blindmesh sync` succeeds"
-        }
         _ => {
             "the data is safe, since three archives have it, but readers may not see it yet: too few archives are in \
              reach to announce it. That ends by itself when they are back, and `blindmesh sync` then succeeds"
@@ -94,8 +86,8 @@ pub fn explain(lack: Lack) -> String {
 /// What to say of deltas that nobody can read.
 pub fn explain_orphans(orphans: u64) -> String {
     format!(
-        "{} went as a change to what every archive may have lost, and the rest are replicated. \
-         Files that are still in a watched folder go again by themselves: put the others again, and they go whole. \
+        "{} went as a change to what the archives in reach could not give, and the rest are replicated. \
+         Files that are still in a watched folder go again by themselves: put the others back there. \
          To do without them, run `blindmesh write-off` here",
         count(orphans, "file")
     )
@@ -120,12 +112,7 @@ impl Args {
         let began = Instant::now();
         let wait = |client: &Client| {
             let spent = Duration::from_secs(began.elapsed().as_secs());
-            Self {
-                timeout: self.timeout.map(|timeout| timeout.saturating_sub(spent)),
-                own: Vec::new(),
-                ..self
-            }
-            .wait(client)
+            Self { timeout: self.timeout.map(|timeout| timeout.saturating_sub(spent)), ..self }.wait(client)
         };
         let mut synced = client.giving_way(&context.folder, wait)?;
         if synced.looked == Looked::NotRunning {
@@ -335,10 +322,11 @@ impl Call for Args {
         let (confirmed, passed_over) =
             (node.confirmed_before(saved), node.outbox_marks().still_waiting_of(saved));
         let looked = looked.clone().ok_or_else(|| timed_out(&status))?;
-        let bereft =
-            node.take_orphans(|position| self.follows_write.is_none() || self.own.contains(&position));
-        // A `put` picks out its own.
-        let orphans = node.orphans(if self.follows_write.is_none() { Asker::Sync } else { Asker::Put }).await;
+        // What is put is never a delta.
+        let (bereft, orphans) = match self.follows_write {
+            Some(_) => Default::default(),
+            None => (node.take_orphans(), node.orphans(false).await),
+        };
         caller
             .output
             .message(&Synced { status, confirmed, passed_over, is_caught_up, bereft, orphans, looked })
