@@ -39,7 +39,20 @@ flood alarm for good, or else the answer would depend on whether the cache was t
 rows of just those times, and prints what the table has gained. A window of recent rows would have been simpler, and would print a
 year again at the first merge that reached beyond it. The Parquet dataset is the same thing, with its memory in a file.
 
+## Real files
+
+- The 60 overlapping logs of a stream gauge (MNiMORPH/Trout-Creek-stream-gauge) have 100,662 rows, and gave the 50,645 that differ.
+- Of 282 TOA5 tables (COMPASS-DOE/sensor-data-pipeline), ten lines were left out and named. Six had no ending, and four were a rule of `=` signs or the like.
+- Five samples were saved again in 247 ways, as spreadsheets and people do. Two kinds were misread in silence, and are mended: a line above
+  TOA5's first made its units the headings, and two JSON lines between two other lines were all taken for a header.
+  A spreadsheet's serial date is not read, and now says so. A number with its thousands parted stays text, with a warning.
+
+Our wrong guess was that any line of words with `time` in it begins a new header. A logger's `time out,retry` would have renamed every later column.
+
 ## What is not done
 
 - A new laptop fetches all that matches once, even for one week. A librarian's manifest does not carry the spans yet.
-- `tail --follow` does not use any of this yet.
+- `tail --follow` still has its own guesses. It cannot simply become this follower. It prints lines and not readings, a gateway's build has it,
+  and its bookmarks let it start on a long history with no catalog, while this follower needs every file's times once.
+  The rule for rows would also change two of its answers. It joins the equal dated rows of two gauges that no header tells apart, which `lock7` calls a
+  bug, and it prints an undated backup again with a warning, where `lock13` has each row once.

@@ -7,7 +7,7 @@ use blindmesh_rows::Value;
 
 use crate::columns::Columns;
 use crate::input::{Listing, Mesh};
-use crate::query::{Moment, Span, ZONE_SLACK};
+use crate::query::{Moment, SECOND, Span, ZONE_SLACK};
 use crate::record::DATED;
 use crate::session::Session;
 use crate::table::Table;
@@ -100,7 +100,7 @@ impl Walk<'_, '_, '_> {
         self.judge_while(1)?;
         if let Some((&last, usual)) = self.times.back().zip(self.usual_step(0..self.next)) {
             // A clock with no zone may be hours behind UTC.
-            let now = jiff::Timestamp::now().as_microsecond()
+            let now = jiff::Timestamp::now().as_second() * SECOND
                 - if last.0.offset_s.is_some() { 0 } else { ZONE_SLACK };
             let end = now.min(self.table.query.period(last.0.offset_s).1.saturating_add(1));
             let cause = self.cause(Span(last.0.at, end), [last.1, usize::MAX]);

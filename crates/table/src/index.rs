@@ -25,6 +25,8 @@ pub struct Index {
     /// Whether the last stretch holds only for this version.
     pub is_open: bool,
     pub orders: Option<Orders>,
+    /// Whether any of its times has none.
+    pub lacks_a_zone: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

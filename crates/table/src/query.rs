@@ -122,8 +122,10 @@ impl Query {
         Span(self.period(Some(slack_s)).0, self.period(Some(-slack_s)).1)
     }
 
-    pub(crate) fn has_instant_bound(&self) -> bool {
-        self.since.into_iter().chain(self.until).any(|it| it.is_instant)
+    /// Whether it depends on their zone if some times are in the period.
+    pub(crate) fn needs_zone_of(&self, times: Span) -> bool {
+        let is_near = |it: Bound| times.meets(Span(it.micros - ZONE_SLACK, it.micros + ZONE_SLACK));
+        self.since.into_iter().chain(self.until).any(|it| it.is_instant && is_near(it))
     }
 
     /// Whether the period can have any time at all.

@@ -318,15 +318,16 @@ impl Lines<'_> {
         } else {
             times = self.record(row, (0, None), line, role, records);
         }
+        let is_cut = role == if self.job.file.is_retracted { Role::Retracted } else { Role::Hidden };
         let oddities = [
             (row.is_short(), What::Short),
             (!text.is_ascii() && text.contains('\u{fffd}'), What::Miscoded),
-            (role == Role::Hidden, What::Retracted),
+            (is_cut, What::Retracted),
         ];
         oddities
             .into_iter()
             .filter(|it| it.0)
-            .for_each(|(_, what)| self.note(what, line, text, is_new || role == Role::Hidden));
+            .for_each(|(_, what)| self.note(what.clone(), line, text, is_new || what == What::Retracted));
         if is_new {
             self.out.new_times.get_or_insert(Span::NEVER).widen(if times.is_empty() {
                 Span::of(i64::MAX)
@@ -361,6 +362,7 @@ impl Lines<'_> {
         let Job { query, window, place: (file, station), .. } = self.job;
         let time = if let Time::Known(stamp) = row.time { Some(query.moment(stamp)) } else { None };
         self.out.offset_s = time.and_then(|it| it.offset_s);
+        self.out.index.lacks_a_zone |= time.is_some_and(|it| it.offset_s.is_none());
         let is_within = match time {
             Some(it) => window.times.has(it.at) && query.period(it.offset_s).has(it.at),
             None => !query.has_period() && (window.follows || window.times.has(i64::MAX)),
@@ -442,8 +444,8 @@ impl Lines<'_> {
             trouble.span.widen(next);
             self.stretch.reach.widen(trouble.span);
             let (troubles, window) = (&mut self.out.troubles, self.job.window);
-            if !is_told || self.job.file.is_retracted || !(window.follows || window.times.meets(trouble.span))
-            {
+            let is_told = is_told && (!self.job.file.is_retracted || trouble.what == What::Retracted);
+            if !is_told || !(window.follows || window.times.meets(trouble.span)) {
                 continue;
             }
             let is_full = troubles.len() >= MAX_TROUBLES;

@@ -313,7 +313,10 @@ impl<'a> Session<'a> {
             self.indexes[place] = std::mem::take(&mut scan.index);
             scans[place] = scan;
         }
-        Ok(Table { query, files, scans, orders: self.date_orders(files), omitted: BTreeSet::new(), sorter })
+        let mut zoneless = self.indexes.iter().filter(|it| it.lacks_a_zone).flat_map(|it| &it.stretches);
+        let may_be_misplaced = zoneless.any(|it| query.needs_zone_of(it.times));
+        let (orders, omitted) = (self.date_orders(files), BTreeSet::new());
+        Ok(Table { query, files, scans, orders, omitted, may_be_misplaced, sorter })
     }
 }
 

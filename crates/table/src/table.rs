@@ -25,6 +25,8 @@ pub struct Table<'a> {
     pub orders: Vec<Option<DateOrder>>,
     /// The files whose rows are left out.
     pub omitted: BTreeSet<usize>,
+    /// Whether rows may be on the wrong side of an end of the period, for want of their zone.
+    pub may_be_misplaced: bool,
     pub sorter: Sorter,
 }
 
@@ -107,7 +109,7 @@ impl Table<'_> {
                 ),
             );
         }
-        if self.query.has_instant_bound() && used.iter().any(|it| it.2.zones[0]) {
+        if self.may_be_misplaced {
             notes.warn(
                 "zone",
                 "Some times have no zone, and were taken for UTC to choose the period. --zone gives theirs."

@@ -309,6 +309,28 @@ fn times_keep_their_files_zone_unless_one_is_given() {
 }
 
 #[test]
+fn a_period_that_a_missing_zone_may_have_emptied_is_told_of() {
+    let mut memory = Memory::of(&[("s/a", &log(0..4))]);
+    for _ in ["with no cache", "with one"] {
+        let got = memory.rows(&period("2027-01-01T05:00Z", "")).unwrap();
+        assert!(got.lines.len() == 1 && got.said.contains("--zone"), "{}", got.said);
+    }
+    assert_eq!(memory.rows(&period("2027-01-03T05:00Z", "")).unwrap().said, "");
+}
+
+#[test]
+fn a_gap_that_a_retracted_file_leaves_is_said_to_be_retracted() {
+    let mut memory = Memory::of(&[("s/a", &log(0..10)), ("s/b", &log(10..20)), ("s/c", &log(20..30))]);
+    memory.retract(1, &log(10..20));
+    memory.listing.files.remove(1);
+    memory.texts.remove(1);
+    let got = memory.ask(&period("", "2027-01-01T07:30"), |session, listing, mesh, output| {
+        session.gaps(listing, mesh, output)
+    });
+    assert_eq!(got.unwrap().lines[1..], ["s,2027-01-01 02:15:00,a,2027-01-01 05:00:00,10,retracted"]);
+}
+
+#[test]
 fn no_text_runs_as_a_formula() {
     let got =
         Memory::of(&[("s/=f", "time,@a,b,c,d\n2027-01-04,\"=HYPERLINK(\"\"x\"\",1)\",-2,-2+3,x;=1\n")]).all();

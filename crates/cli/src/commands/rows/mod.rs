@@ -1,28 +1,27 @@
 //! `rows`: the readings of every file that matches, as one table.
 //!
 //! This is the command's side, which has the table made in its own process. `serve` is the node's, and only lists files
-//! and sends their bytes.
+//! and sends their bytes, which `remote` asks for.
 
+mod remote;
 mod serve;
 
 use std::collections::BTreeSet;
 use std::io::{self, IsTerminal};
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result};
 use blindmesh_node::Shortcuts;
 use blindmesh_platform::WholeFile;
 use blindmesh_table::{
-    Bound, Dataset, DateOrder, Encoding, Follower, Format, Listing, Mesh, Notes, Output, Piece, Query,
-    Session, Version, Zone,
+    Bound, Dataset, DateOrder, Encoding, Follower, Format, Listing, Notes, Output, Query, Session, Zone,
 };
-use indicatif::ProgressBar;
 
+use self::remote::Remote;
+use self::serve::Ask;
 pub use self::serve::Files;
-use self::serve::{Ask, PAGE_FILES, Reply};
 use super::{Context, usage};
-use crate::local::{Client, Failure, Receiver, Sender};
+use crate::local::{Client, Failure};
 use crate::output::{self, count, printable, remark, say};
 use crate::selection::Selection;
 use crate::stale::StaleFlags;
@@ -87,13 +86,6 @@ enum Order {
     Dmy,
     Mdy,
     Ymd,
-}
-
-/// The node, for the length of one call.
-struct Remote {
-    asks: Sender,
-    replies: Receiver<Reply>,
-    shows_progress: bool,
 }
 
 /// What a user has been told, so that a follower says each thing once for as long as it stays true.
@@ -263,70 +255,6 @@ impl Args {
         };
         let mut client = context.client()?;
         if self.follow { client.giving_way(&context.folder, run) } else { run(&client) }
-    }
-}
-
-impl Remote {
-    /// The next listing if there can be one, what must be said of it, and why it is not whole.
-    fn listing(&mut self) -> Result<(Option<Listing>, Vec<String>, Option<String>)> {
-        let mut files = Vec::new();
-        loop {
-            match self.replies.expect()? {
-                Reply::Page(page) => files.extend(page),
-                Reply::Listed { is_listed, backlogged, with_losses, warnings, refusal } => {
-                    return Ok((
-                        is_listed.then_some(Listing { files, backlogged, with_losses }),
-                        warnings,
-                        refusal,
-                    ));
-                }
-                Reply::GoOn(_) => anyhow::bail!("the node answered what was not asked"),
-            }
-        }
-    }
-
-    fn ask(&mut self, ask: &Ask) -> io::Result<()> {
-        self.asks.message(ask).and_then(|()| self.asks.flush())
-    }
-}
-
-impl Mesh for Remote {
-    fn go_on_from(&mut self, asked: &[(usize, Version)]) -> Result<Vec<bool>> {
-        let mut all = Vec::new();
-        for page in asked.chunks(PAGE_FILES) {
-            self.ask(&Ask::GoOn(page.to_vec()))?;
-            let Reply::GoOn(answers) = self.replies.expect()? else { break };
-            all.extend(answers);
-        }
-        ensure!(all.len() == asked.len(), "the node answered what was not asked");
-        Ok(all)
-    }
-
-    fn read(&mut self, wanted: &[(usize, Vec<Range<u64>>)], take: &mut dyn FnMut(Piece)) -> Result<()> {
-        let total_bytes = wanted.iter().flat_map(|it| &it.1).map(|it| it.end - it.start).sum();
-        let bar = if self.shows_progress {
-            output::byte_bar("Reading", Some(total_bytes))
-        } else {
-            ProgressBar::hidden()
-        };
-        for page in wanted.chunks(PAGE_FILES) {
-            self.ask(&Ask::Read(page.to_vec()))?;
-            let mut left = page.len();
-            while left > 0 {
-                let outcome = match self.replies.data() {
-                    Ok(Some(bytes)) => {
-                        bar.inc(bytes.len() as u64);
-                        take(Piece::Bytes(bytes));
-                        continue;
-                    }
-                    Ok(None) => Ok(()),
-                    Err(error) => Err(error.downcast::<Failure>()?.message.replace('\n', " ")),
-                };
-                take(Piece::End(outcome));
-                left -= 1;
-            }
-        }
-        Ok(())
     }
 }
 
