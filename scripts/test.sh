@@ -71,12 +71,17 @@ planted_tests() {
     scripts/build-planted.py && BLINDMESH_PLANTED_IS_BUILT=1 rust_tests "$needs_planted"
 }
 
+models() {
+    experiments/model/receipts_model.py check 100 && experiments/model/receipts_model.py omit
+}
+
 lane lints lints
 if [ $# != 0 ]; then
     lane rust cargo nextest run --workspace --locked --test-threads="$RUST_TEST_THREADS" "$@"
     finish
 fi
 lane earlier-releases scripts/build-earlier-releases.sh
+lane models models
 step build build || finish
 
 lane rust rust_tests "not ($needs_planted)"

@@ -39,7 +39,6 @@ SETTINGS |= {
 PARTS = {
     "receipts-agree": "3-no-liar",
     "being-consulted-is-hearing": "3-no-liar",
-    "old-starts-stay-dead": "3-no-liar",
     "catch-up-carries-what-is-held": "4-no-liar",
     "receipts-name-their-lists": "changes-no-liar",
     "reads-hear-the-group": "group",
@@ -99,7 +98,7 @@ class ReceiptsWorld(World):
 
     def hear(self, hearer: int, speaker: int, start: int) -> None:
         known = self.heard[hearer]
-        known[speaker] = max(start, known.get(speaker, 0)) if self.has("old-starts-stay-dead") else start
+        known[speaker] = max(start, known.get(speaker, 0))
 
     def restart(self, who: int, loses_disk: bool) -> None:
         super().restart(who, loses_disk)
