@@ -38,7 +38,7 @@ with Mesh() as mesh:
         # Longer than an archive waits for its first caller.
         time.sleep(60)
         verdict(seen() == [([], 0 if HAS_NONE else 2)] * 3, f"their alerts, and those to spare: {seen()}")
-    told = [(["archive_not_dialled"], 0)] + [(["not_dialled", "archive_not_dialled"], 0)] * 2
+    told = [(["archive_not_dialled"], 0)] + [(["not_dialled"], 0)] * 2
     expect(within(150, lambda: seen() == told), f"their alerts, and those to spare: {seen()}")
     for it in moved:
         request = it.call("request", "--role", "archive", "--name", it.name, "--address", it.address).stdout

@@ -104,8 +104,10 @@ impl Engine {
     pub fn spare_archives(&mut self, now: Now) -> Option<usize> {
         self.now = now;
         let tally = self.tally_of_the_live();
-        // A laptop reaches all the others through one that it can dial.
-        let ways_in = tally.keys().filter(|&&archive| self.can_be_dialled(archive)).count();
+        // A laptop reaches all the others through one that it can dial. If we hear one only through another, our dials to it fail.
+        let is_met = |archive| archive == self.me() || self.conns.to_archive(archive).is_some();
+        let ways_in =
+            tally.keys().filter(|&&archive| is_met(archive) && self.can_be_dialled(archive)).count();
         Some(self.roll_calls.knowledge.lists.spare(&tally)?.min(ways_in.saturating_sub(1)))
     }
 
