@@ -6,8 +6,11 @@
 
 **Cause.** A start takes a gap with a sector of zeros for a torn write.
 
-**Not fixed.** Nothing but the index says how much of the log was flushed. A later entry could say so too, and that was designed and not built.
-An empty erased record could mean "all before me is flushed", and older readers would pass over it. If it went ahead of the next append it would cost no fsync, but the last commit of each log would stay in doubt, and a rewrap's notes often are that.
-So it must follow each commit that has keys, which is one more fsync for each, and a new way to meet a full disk. `read_key_log` would also have to look ahead of a gap, across its steps.
+**Fix.** Nothing but the index says how much of a log was flushed. So a new index notes how long each key log was, and any gap below that counts as damage, once.
+A gap that an earlier start excused has been overwritten with a sound, empty record by then.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Cost.** If a power cut tears a key log and loses the index too, or once tore a capsule, one `verify` exits 3 though nothing confirmed is gone.
+
+**Also weighed.** A record that means "all before me is flushed" would be exact. It must follow each commit that has keys, which is one more fsync for each, and a new way to meet a full disk.
+
+**Test.** Its script in `testing/known/settled`.

@@ -6,6 +6,9 @@
 
 **Cause.** The folder is byte for byte that of an archive in a mesh to which nothing more was written.
 
-**Not fixed.** No reader can tell from one such folder. The only safe answer is to exit 3 unless the folders given are a quorum, which would fail every rescue from one sound archive (P46).
+**Fix.** No reader can tell from one such folder, so it writes all that it can and exits 3, unless its folders make a certain read or it has `--stale`.
+That was first refused, since it fails every rescue from one sound archive. But a script that sees 0 may throw the other folders away, and the flag costs one word.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+A folder counts as an archive that has just restarted, so it takes as many as "steady" answers would: all of a list of five or fewer, and 17 of 30. They must do for each live list that any folder knows of.
+
+**Test.** Its script in `testing/known/settled`.

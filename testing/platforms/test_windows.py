@@ -150,7 +150,9 @@ class Windows(MeshTest):
         self.ada.run("recover", "keys", input=phrase)
         self.ada.run("recover", "restate", "--yes", "--without", "cara", input=phrase)
         archive.stop()
-        cara.run("recover", "read", "--from", archive.dir, "-o", self.folder / "rescued", "ada/", input=phrase)
+        cara.run(
+            "recover", "read", "--stale", "--from", archive.dir, "-o", self.folder / "rescued", "ada/", input=phrase
+        )
         self.assertEqual(files_under(self.folder / "rescued"), {"ada/notes/2027/weir.txt": b"silted up"})
 
     def protect_the_keys(self):

@@ -327,7 +327,10 @@ class Run:
                 kind == "any-rot"
             ):  # One sector or a few bits, of any one file, under a node that is running or is not.
                 is_stopped = dice.random() < 0.5
-                with m.switched_off() if is_stopped else nullcontext(), suppress(IndexError):  # It may have no file yet.
+                with (
+                    m.switched_off() if is_stopped else nullcontext(),
+                    suppress(IndexError),
+                ):  # It may have no file yet.
                     path = any_file(dice, *m.dir.glob("data/**/*"), *m.dir.glob("monitor/*"))
                     facts |= {"file": str(path.relative_to(m.dir)), "stopped": is_stopped, "zeros": dice.random() < 0.5}
                     facts["where"] = spoil(path, dice, facts["zeros"], is_sector=True)
@@ -417,7 +420,12 @@ class Run:
         while not self.over.wait(dice.expovariate(1 / self.options.fault_every)):
             m = dice.choice(
                 dice.choice(
-                    [self.archives, self.archives, self.losers, [self.m["ada"], self.m["ben"], self.m["cara"], *self.readers]]
+                    [
+                        self.archives,
+                        self.archives,
+                        self.losers,
+                        [self.m["ada"], self.m["ben"], self.m["cara"], *self.readers],
+                    ]
                     + 3 * [self.gateways()]
                 )
             )
@@ -498,7 +506,17 @@ class Run:
             admitting = spawn(self.guarded, self.fleet.enrol, ben, new[:2])
             t0, answer = (
                 self.record.now(),
-                self.admin("ada", "remove stolen", "remove", "--json", "stolen", "--trust-through", honest, "--yes", target="stolen"),
+                self.admin(
+                    "ada",
+                    "remove stolen",
+                    "remove",
+                    "--json",
+                    "stolen",
+                    "--trust-through",
+                    honest,
+                    "--yes",
+                    target="stolen",
+                ),
             )
             if answer and "--trust-nothing" in answer.words:
                 self.forged = [id[:16] for name, id in self.do.saved if name.startswith("stolen/")]
@@ -1045,7 +1063,7 @@ class Run:
             with ExitStack() as stack:
                 folders = [copy, *(stack.enter_context(self.whole_folder(it)) for it in others)]
                 words = ["--phrase-file", root / "phrase", *(f"--from={it}" for it in folders), "-o", root / "rescued"]
-                answer = source.call("recover", "read", *words, limit=300)
+                answer = source.call("recover", "read", "--stale", *words, limit=300)
             self.record.add(
                 "folder",
                 who=source.name,

@@ -15,7 +15,7 @@ from .story import Failure
 DRAWS = [
     "get --recursive",
     "ls --names --since --until",
-    "recover read --from --output --phrase-file --suspect --retracted --versions",
+    "recover read --stale --from --output --phrase-file --suspect --retracted --versions",
 ]
 
 # Under this, a gateway's card has files that are no part of the model: see `settle.await_scans`.

@@ -202,7 +202,7 @@ fn the_phrase_does_not_take_a_segment_that_the_bucket_has_lost_for_an_empty_one(
     files_under(&mesh.server.folder()).into_iter().filter(is_segment).try_for_each(fs::remove_file)?;
     let (phrase, output) = (mesh.fleet.root().join("phrase"), mesh.fleet.root().join("recovered"));
     fs::write(&phrase, mesh.fleet.recovery_phrase())?;
-    let mut recover = mesh.cold().plain_command(["recover", "read"]);
+    let mut recover = mesh.cold().plain_command(["recover", "read", "--stale"]);
     recover.arg("--phrase-file").arg(phrase).arg("--from").arg(mesh.cold().dir()).arg("-o").arg(&output);
     assert_eq!(recover.output()?.status.code(), Some(3));
     Ok(())
@@ -216,7 +216,7 @@ fn assert_the_phrase_recovers_what_is_local(spoil: impl FnOnce(&mut Server)) -> 
     spoil(&mut mesh.server);
     let (phrase, output) = (mesh.fleet.root().join("phrase"), mesh.fleet.root().join("recovered"));
     fs::write(&phrase, mesh.fleet.recovery_phrase())?;
-    let mut recover = mesh.cold().plain_command(["recover", "read"]);
+    let mut recover = mesh.cold().plain_command(["recover", "read", "--stale"]);
     recover.arg("--phrase-file").arg(phrase).arg("--from").arg(mesh.cold().dir()).arg("-o").arg(&output);
     let run = recover.output()?;
     assert_eq!(run.status.code(), Some(3), "{run:?}");
@@ -244,7 +244,7 @@ fn the_phrase_recovers_everything_from_the_folder_and_its_bucket() -> Result<()>
     mesh.fleet.nodes().iter().for_each(|node| node.kill());
     let (phrase, output) = (mesh.fleet.root().join("phrase"), mesh.fleet.root().join("recovered"));
     fs::write(&phrase, mesh.fleet.recovery_phrase())?;
-    let mut recover = mesh.cold().plain_command(["recover", "read"]);
+    let mut recover = mesh.cold().plain_command(["recover", "read", "--stale"]);
     recover.arg("--phrase-file").arg(phrase).arg("--from").arg(mesh.cold().dir()).arg("-o").arg(&output);
     mesh.cold().output(recover)?;
     for (saved, bytes) in &mesh.objects {

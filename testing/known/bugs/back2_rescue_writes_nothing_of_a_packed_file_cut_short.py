@@ -15,7 +15,7 @@ mesh.A[0].stop()
 size = large.stat().st_size
 os.truncate(large, size * 9 // 10) if FAULT else flip(large, size * 9 // 10)
 run = mesh.node("rescuer").may(
-    "recover", "read", "--from", mesh.A[0].dir, "-o", mesh.root / "out", "--phrase-file", mesh.phrase
+    "recover", "read", "--stale", "--from", mesh.A[0].dir, "-o", mesh.root / "out", "--phrase-file", mesh.phrase
 )
 pieces = [it.read_bytes() for it in mesh.root.glob("out/gauge/*")]
 verdict(not any(it.startswith(data[:2_000_000]) for it in pieces), f"exit {run.rc}, pieces {list(map(len, pieces))}")

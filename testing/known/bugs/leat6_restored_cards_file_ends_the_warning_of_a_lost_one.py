@@ -39,5 +39,7 @@ gauge.put("level.txt", b"1.65", "--wait")
 trip()
 mesh.spread()
 read, listing, archive = ada.may("get", "gauge/survey.raw"), ada.may("ls", "gauge/"), mesh.A[0]
-rescue = archive.may("recover", "read", "--from", archive.dir, "-o", mesh.root / "out", data=mesh.phrase.read_bytes())
+rescue = archive.may(
+    "recover", "read", "--stale", "--from", archive.dir, "-o", mesh.root / "out", data=mesh.phrase.read_bytes()
+)
 verdict(is_silent(read), f"get: {said(read)}; ls warns: {bool(listing.err)}; recover read exits {rescue.rc}")

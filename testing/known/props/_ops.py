@@ -196,7 +196,10 @@ def rescue(archives, *flags):
     out = Path(tempfile.mkdtemp(dir=ROOT))
     froms = [word for a in archives for word in ("--from", getattr(a, "dir", a))]
     return with_files(
-        Node("nobody")("recover", "read", *froms, "--output", out, *flags, data=phrase(), ok=False, limit=200), out
+        Node("nobody")(
+            "recover", "read", "--stale", *froms, "--output", out, *flags, data=phrase(), ok=False, limit=200
+        ),
+        out,
     )
 
 

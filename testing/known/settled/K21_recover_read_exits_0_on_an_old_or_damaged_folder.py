@@ -11,7 +11,16 @@ from _known import *
 
 def rescue(mesh):
     run = mesh.node("rescuer").may(
-        "recover", "read", "--from", mesh.A[0].dir, "-o", mesh.root / "out", "--phrase-file", mesh.phrase, "--json"
+        "recover",
+        "read",
+        "--from",
+        mesh.A[0].dir,
+        "-o",
+        mesh.root / "out",
+        "--phrase-file",
+        mesh.phrase,
+        "--json",
+        "--stale",
     )
     return run, [path.read_bytes() for path in (mesh.root / "out").rglob("level.txt")]
 

@@ -14,7 +14,7 @@ mesh.A[0].stop()
 (large,) = [it for it in mesh.A[0].dir.glob("data/large/**/*") if it.is_file()]
 os.truncate(large, 2_700_000) if FAULT else flip(large, 2_800_000)
 run = mesh.node("rescuer").may(
-    "recover", "read", "--from", mesh.A[0].dir, "-o", mesh.root / "out", "--phrase-file", mesh.phrase
+    "recover", "read", "--stale", "--from", mesh.A[0].dir, "-o", mesh.root / "out", "--phrase-file", mesh.phrase
 )
 pieces = [it.read_bytes() for it in mesh.root.glob("out/gauge/*")]
 verdict(not any(it.startswith(data[:2_000_000]) for it in pieces), f"exit {run.rc}, pieces {list(map(len, pieces))}")

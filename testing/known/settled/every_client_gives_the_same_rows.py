@@ -218,7 +218,18 @@ if found := differences(History.play):
     verdict(True, "\n".join(found))
 stop(archives[0])
 archive, phrase = ROOT / archives[0], (ROOT / "phrase").read_bytes()
-bm("nobody", "recover", "read", "--from", archive, "--output", ROOT / "recover read", data=phrase, check=False)
+bm(
+    "nobody",
+    "recover",
+    "read",
+    "--stale",
+    "--from",
+    archive,
+    "--output",
+    ROOT / "recover read",
+    data=phrase,
+    check=False,
+)
 reader = [sys.executable, "-B", "-m", "tools.reader.blindmesh_reader", "--out", ROOT / "the Python reader", archive]
 subprocess.run(reader, input=phrase, stdout=subprocess.DEVNULL)
 found = differences(History.expect_of_rescues)

@@ -28,7 +28,7 @@ if FAULT:
     ada("remove", "gauge", "--not-stolen", "--yes")
 mesh.spread()
 archive, phrase = mesh.A[0], mesh.phrase.read_bytes()
-archive("recover", "read", "--from", archive.dir, "--output", mesh.root / "rescued", data=phrase)
+archive("recover", "read", "--stale", "--from", archive.dir, "--output", mesh.root / "rescued", data=phrase)
 command = [sys.executable, "-B", "-m", "blindmesh_reader", "--out", mesh.root / "read", archive.dir]
 run = sp.run(command, input=phrase, capture_output=True, cwd=os.environ.get("BLINDMESH_READER", "tools/reader"))
 assert run.returncode in (0, 3), run.stderr

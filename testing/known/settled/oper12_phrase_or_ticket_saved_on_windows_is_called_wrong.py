@@ -14,7 +14,16 @@ words, ticket, refused = phrase().decode() + "\r\n", (ROOT / "a0.req.t").read_te
 for n, form in enumerate(["utf-8-sig", "utf-16"] if FAULT else ["utf-8"]):
     (ROOT / "words.txt").write_bytes(words.encode(form)), (ROOT / "ticket.txt").write_bytes(ticket.encode(form))
     read = Node("nobody")(
-        "recover", "read", "--phrase-file", ROOT / "words.txt", "--from", A[0].dir, "-o", ROOT / f"out{n}", ok=False
+        "recover",
+        "read",
+        "--stale",
+        "--phrase-file",
+        ROOT / "words.txt",
+        "--from",
+        A[0].dir,
+        "-o",
+        ROOT / f"out{n}",
+        ok=False,
     )
     joined = Node(f"cara{n}")(
         "recover", "join", "--name", f"cara{n}", "--from", ROOT / "ticket.txt", data=phrase(), ok=False

@@ -25,6 +25,7 @@ def rescue_twice(out, first, second):
         run = Node("nobody")(
             "recover",
             "read",
+            "--stale",
             *[w for f in folders for w in ("--from", f)],
             "--output",
             ROOT / out,

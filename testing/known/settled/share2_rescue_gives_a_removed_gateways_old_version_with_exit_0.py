@@ -41,6 +41,7 @@ for a in A + B:
 r = Node("rescuer")(
     "recover",
     "read",
+    "--stale",
     "--phrase-file",
     ROOT + "/phrase",
     "-o",

@@ -35,7 +35,7 @@ class Damage(unittest.TestCase):
     def read_by_both(self):
         out, phrase = self.root / "out", self.root / "phrase"
         phrase.write_text(self.mesh.phrase)
-        words = ["recover", "read", "--from", self.folder, "-o", out, "--phrase-file", phrase]
+        words = ["recover", "read", "--stale", "--from", self.folder, "-o", out, "--phrase-file", phrase]
         theirs = subprocess.run(self.mesh.command("ada", *words), capture_output=True, timeout=PATIENCE_S)
         code, _, files = read(self.mesh.phrase, self.folder)
         self.assertEqual((code, theirs.returncode), (3, 3))

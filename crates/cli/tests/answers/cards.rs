@@ -249,7 +249,7 @@ fn an_archives_data_is_left_alone_under_a_producers_identity() -> Result<()> {
 
 /// Runs `recover read` on an archive's folder, into the fleet's `rescued`, and gives its exit code.
 pub fn rescue(fleet: &Fleet, archive: &Node) -> Result<Option<i32>> {
-    let mut rescue = fleet["analyst-0"].plain_command(["recover", "read", "--from"]);
+    let mut rescue = fleet["analyst-0"].plain_command(["recover", "read", "--stale", "--from"]);
     rescue.arg(archive.dir()).arg("-o").arg(fleet.root().join("rescued"));
     let mut rescue = rescue.stdin(Stdio::piped()).spawn()?;
     rescue.stdin.take().expect("it is piped").write_all(fleet.recovery_phrase().as_bytes())?;

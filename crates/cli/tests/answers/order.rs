@@ -412,7 +412,7 @@ fn the_frozen_lives_of_a_gateway_read_as_they_always_have() -> Result<()> {
     let frozen: serde_json::Value =
         serde_json::from_slice(&fs::read(vectors.join("lives.json"))?).expect("JSON");
     let mut read = Command::new(BINARY);
-    read.args(["recover", "read", "--from"]).arg(vectors.join("lives")).arg("-o").arg(out.path());
+    read.args(["recover", "read", "--stale", "--from"]).arg(vectors.join("lives")).arg("-o").arg(out.path());
     let mut read = read.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
     writeln!(read.stdin.take().expect("it is piped"), "{}", frozen["phrase"].as_str().expect("text"))?;
     let said = String::from_utf8_lossy(&read.wait_with_output()?.stderr).into_owned();

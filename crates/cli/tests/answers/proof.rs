@@ -41,7 +41,17 @@ fn a_suspect_batch_beyond_a_hole_stops_no_read_after_a_write_off() -> Result<()>
         &["get", "gateway-0/level"][..],
         &["ls", "gateway-0/level"],
         &["get", "-r", "gateway-0/level", "-o", out],
-        &["recover", "read", "--from", archive, "--phrase-file", phrase, "-o", &format!("{out}-rescued")],
+        &[
+            "recover",
+            "read",
+            "--stale",
+            "--from",
+            archive,
+            "--phrase-file",
+            phrase,
+            "-o",
+            &format!("{out}-rescued"),
+        ],
     ] {
         warning(analyst, args)?;
     }

@@ -981,7 +981,7 @@ fn a_loss_that_came_by_courier_is_ended_only_by_an_image_that_has_the_object() -
 pub fn rescue(mesh: &Fleet, flags: &[&str]) -> Result<(i32, BTreeMap<String, String>, String)> {
     let (phrase, out) = (mesh.root().join("phrase"), tempfile::tempdir()?);
     fs::write(&phrase, mesh.recovery_phrase())?;
-    let mut command = mesh["analyst-0"].plain_command(["recover", "read", "--from"]);
+    let mut command = mesh["analyst-0"].plain_command(["recover", "read", "--stale", "--from"]);
     command.arg(mesh["archive-0"].dir()).arg("-o").arg(out.path()).arg("--phrase-file").arg(phrase);
     let output = command.args(flags).output()?;
     let read = |path: PathBuf| {

@@ -65,7 +65,7 @@ impl Site {
     fn rescue(&self) -> Result<PathBuf> {
         let (phrase, out) = (self.fleet.root().join("phrase"), self.fleet.root().join("out"));
         fs::write(&phrase, self.fleet.recovery_phrase())?;
-        let mut rescue = self.analyst().plain_command(["recover", "read", "--from"]);
+        let mut rescue = self.analyst().plain_command(["recover", "read", "--stale", "--from"]);
         rescue.arg(self.fleet["archive-0"].dir()).arg("-o").arg(&out).arg("--phrase-file").arg(phrase);
         self.analyst().output(rescue)?;
         Ok(out)

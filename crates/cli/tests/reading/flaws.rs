@@ -55,7 +55,18 @@ fn assert_reads(fleet: &Fleet, text: Option<&str>, warning: Option<&str>) -> Res
         (&["get", NAME, "--range", "0-"], None),
         (&["get", "-r", "gateway-0/", "-o", mirror_arg], Some(mirror.join(NAME))),
         (
-            &["recover", "read", "--versions", "--from", archive, "--phrase-file", phrase, "-o", rescued_arg],
+            &[
+                "recover",
+                "read",
+                "--stale",
+                "--versions",
+                "--from",
+                archive,
+                "--phrase-file",
+                phrase,
+                "-o",
+                rescued_arg,
+            ],
             Some(rescued.path().join(NAME)),
         ),
     ];

@@ -98,7 +98,7 @@ async fn a_long_file_reads_as_written_in_every_way() -> Result {
     fleet["archive-0"].stop();
     fs::write(&phrase, fleet.recovery_phrase())?;
     let [from, phrase, to] = [fleet["archive-0"].dir(), &phrase, &rescued].map(|it| it.to_str().unwrap());
-    run(analyst, &["recover", "read", "--from", from, "--phrase-file", phrase, "-o", to])?;
+    run(analyst, &["recover", "read", "--stale", "--from", from, "--phrase-file", phrase, "-o", to])?;
     assert!(fs::read_to_string(rescued.join(name))? == cut);
     Ok(())
 }

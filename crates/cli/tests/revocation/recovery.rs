@@ -154,7 +154,11 @@ fn the_phrase_and_one_archives_folder_give_back_the_dataset() -> Result<()> {
 
     let (stranger, out) = (mesh.add(Role::Analyst), mesh.root().join("dataset"));
     let (archive, untouched) = (mesh["archive-1"].dir(), contents_under(mesh["archive-1"].dir()));
-    recover(&mesh, &stranger, &["read", "--from", archive.to_str().unwrap(), "-o", out.to_str().unwrap()])?;
+    recover(
+        &mesh,
+        &stranger,
+        &["read", "--stale", "--from", archive.to_str().unwrap(), "-o", out.to_str().unwrap()],
+    )?;
     for object in &objects {
         let name = object.saved.name.trim_start_matches("gateway-0/");
         assert!(fs::read(out.join("gateway-0").join(name))? == object.plaintext, "{name}");
@@ -182,7 +186,7 @@ fn a_frozen_archive_with_rot_gives_up_all_that_is_intact_and_says_what_is_not() 
     let expected: serde_json::Value = serde_json::from_slice(&fs::read(vectors.join("archive.json"))?)?;
     let mesh = Mesh::enrolled(0, 0, 1)?;
     let (archive, out) = (vectors.join("archive"), mesh.root().join("dataset"));
-    let read = ["read", "--from", archive.to_str().unwrap(), "-o", out.to_str().unwrap()];
+    let read = ["read", "--stale", "--from", archive.to_str().unwrap(), "-o", out.to_str().unwrap()];
     let output =
         with_phrase(&mesh, &mesh["analyst-0"], expected["phrase"].as_str().unwrap(), &read).output()?;
     let said = String::from_utf8_lossy(&output.stderr);

@@ -67,7 +67,7 @@ fn a_gateway_that_has_no_seal_left_sends_lost_objects_again_only_once_and_the_ph
     let (holder, rescued) = (has_it().unwrap(), mesh.root().join("rescued"));
     holder.stop();
     let [from, to] = [holder.dir(), &rescued].map(|path| path.to_str().unwrap());
-    recover(&mesh, holder, &["read", "--from", from, "--output", to])?;
+    recover(&mesh, holder, &["read", "--stale", "--from", from, "--output", to])?;
     assert_eq!(std::fs::read(rescued.join("gateway-0/level"))?, object.plaintext);
     Ok(())
 }

@@ -239,7 +239,7 @@ fn a_removed_gateways_history_stays_trusted_when_its_last_batch_is_lost() -> Res
 
     mesh["archive-2"].stop();
     let (folder, into) = (mesh["archive-2"].dir().to_str().unwrap(), mesh.root().join("rescued"));
-    let args = ["read", "--from", folder, "-o", into.to_str().unwrap()];
+    let args = ["read", "--stale", "--from", folder, "-o", into.to_str().unwrap()];
     let rescue = with_phrase(&mesh, &mesh["analyst-1"], mesh.recovery_phrase(), &args).output()?;
     assert_eq!(rescue.status.code(), Some(3), "{rescue:?}");
     assert_eq!(std::fs::read(into.join("gateway-0/replicated"))?, replicated.plaintext);

@@ -226,7 +226,7 @@ fn rescue(fleet: &Fleet) -> Result<(Option<i32>, String)> {
     let founding: Value = serde_json::from_slice(&fs::read(fleet.root().join("founding.json"))?)?;
     let (phrase, out) = (fleet.root().join("phrase"), tempfile::tempdir()?);
     fs::write(&phrase, founding["recovery_phrase"].as_str().unwrap())?;
-    let mut command = fleet["analyst-0"].plain_command(["recover", "read", "--from"]);
+    let mut command = fleet["analyst-0"].plain_command(["recover", "read", "--stale", "--from"]);
     command.arg(fleet["archive-0"].dir()).arg("-o").arg(out.path()).arg("--phrase-file").arg(phrase);
     let output = command.output()?;
     Ok((output.status.code(), String::from_utf8_lossy(&output.stderr).into()))

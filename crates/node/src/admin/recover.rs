@@ -57,7 +57,8 @@ pub fn salvage(
     let (mut folders, mut buckets) = (Vec::new(), Vec::new());
     for archive in std::iter::once(first).chain(others) {
         let (disk, bucket) = archive.data()?;
-        folders.push(blindmesh_reader::ArchiveFolder { disk, index: archive.index_path() });
+        let (index, archive) = (archive.index_path(), archive.machine_key().ok().map(|key| key.id()));
+        folders.push(blindmesh_reader::ArchiveFolder { disk, index, archive });
         buckets.push(bucket);
     }
     let salvage = Salvage::open(&folders, prefix, roster, recovery, scratch, including)?;

@@ -20,6 +20,7 @@ use blindmesh_roster::{Roster, Tip};
 use blindmesh_seal::{Batch, BatchId, BatchRef, MachineId, ObjectId};
 use blindmesh_store::scan::FoundBodies;
 use blindmesh_store::{CutBodies, Run, scan};
+use blindmesh_sync::quorum::are_certain_at_rest;
 use blindmesh_unseal::RecoveryKey;
 use bytes::Bytes;
 use tempfile::TempDir;
@@ -66,6 +67,7 @@ pub struct Salvage {
     including: Including,
     doubts: Doubts,
     is_empty: bool,
+    is_certain: bool,
     /// Set only while a file's [unchecked](SalvagedFile::unchecked_ranges) pieces are read.
     takes_stumps: Cell<bool>,
     /// Last, so that it is deleted after the databases in it are closed.
@@ -131,6 +133,7 @@ impl Salvage {
             including,
             doubts: Doubts::default(),
             is_empty: false,
+            is_certain: are_certain_at_rest(&roster, folders.iter().map(|it| (it.archive, &*it.disk))),
             takes_stumps: Cell::new(false),
             roster: Arc::new(roster),
             recovery,
@@ -195,6 +198,11 @@ impl Salvage {
     /// Whether the folders have no batch at all.
     pub fn is_empty(&self) -> bool {
         self.is_empty
+    }
+
+    /// Whether they are of enough archives for a certain read. If not, a later version of any name may be elsewhere.
+    pub fn is_certain(&self) -> bool {
+        self.is_certain
     }
 
     /// For each station that could have names under `prefix`, what those start with.

@@ -16,6 +16,8 @@ pub struct ArchiveFolder {
     pub disk: Arc<dyn Disk>,
     /// Where its index is, if it has one.
     pub index: PathBuf,
+    /// Whose it is, if it still has its key.
+    pub archive: Option<MachineId>,
 }
 
 /// What a folder says that it, and the mesh, should have.

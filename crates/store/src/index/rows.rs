@@ -64,6 +64,8 @@ pub(crate) enum Tag {
     LostKey,
     /// A [`Place`]: damage in a key log that has been counted, and must stay as it is.
     Spoilt,
+    /// A key log's name: how long it was when the index was lost, and with it the record of what had been flushed.
+    Unvouched,
 }
 
 impl Tag {

@@ -7,11 +7,11 @@ use std::ops::Range;
 
 use super::Store;
 use super::read::is_rot;
-use crate::index::rows::{Condition, Place};
+use crate::index::rows::{Condition, Place, Tag};
 use crate::index::{Index, IndexLocation};
 use crate::key_record::KeyRecord;
 use crate::ledger::Ledger;
-use crate::log::{Log, LogName};
+use crate::log::{HEADER_BYTES, Log, LogName};
 use crate::log_set::Extent;
 use crate::segment::{Contents, Entries, Entry, open_large};
 use crate::{Error, Result};
@@ -66,6 +66,11 @@ impl Store {
     /// Forgets all that the logs hold, so that they are read into a new index.
     pub(super) fn start_afresh(&mut self, mut index: Index) -> Result<()> {
         index.set_lookups(self.lookups());
+        if matches!(self.options.index, IndexLocation::File(_)) {
+            for (&name, extent) in self.key_logs.extents() {
+                index.set(Tag::Unvouched.log_key(name), &extent.size);
+            }
+        }
         let mut old = replace(&mut self.ledger, Ledger::load(index)?);
         self.ledger.unreported = take(&mut old.unreported).into_iter().chain(old.producers()).collect();
         self.envelopes.clear();
@@ -118,11 +123,15 @@ impl Store {
     }
 
     /// A power cut leaves a record that is cut short, or a sector of zeros. Any other gap is rot. Either may hold a capsule, which stays.
+    ///
+    /// Only an index can show that a gap lies where a write was under way. With that lost, nothing excuses a missing record.
     fn count_if_rotten(&mut self, log: &Log, gap: Range<u64>) -> Result<()> {
         if gap.is_empty() {
             return Ok(());
         }
-        let is_torn = log.ends_at(gap.start, gap.end) || log.may_be_torn(gap.clone())?;
+        let unvouched_bytes = self.ledger.index.get(&Tag::Unvouched.log_key(log.name()))?.unwrap_or(0);
+        let is_unexplained = gap.start + HEADER_BYTES <= gap.end.min(unvouched_bytes);
+        let is_torn = !is_unexplained && (log.ends_at(gap.start, gap.end) || log.may_be_torn(gap.clone())?);
         if self.note_spoilt(Place { log: log.name(), offset: gap.start })? && !is_torn {
             self.note_rot_at_start();
         }

@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::{Edition, Role, Roster};
 use blindmesh_seal::{Heads, MachineId};
+use blindmesh_store::{Disk, scan};
 
 use super::proof::Proof;
-use super::rule::{Certainty, Lists, Purpose, Tally};
+use super::rule::{Certainty, Heard, Lists, Purpose, Tally};
 use super::succession::{List, Succession};
 use crate::cx::Cx;
 use crate::limits::{CHAIN_VOTES, COPIES, VOTES};
@@ -394,6 +395,25 @@ impl LiveLists {
             self.peers.entry(conn).and_modify(|peer| peer.told = Some(bulletin));
         }
     }
+}
+
+/// Whether the folders of these archives have, between them, all that was announced before they stopped.
+///
+/// Any of them may be an old copy, as any archive that has just started may be. A folder whose archive is unknown adds only its votes.
+pub fn are_certain_at_rest<'a>(
+    roster: &Roster,
+    folders: impl IntoIterator<Item = (Option<MachineId>, &'a dyn Disk)>,
+) -> bool {
+    let (mut tally, mut votes) = (Tally::new(), Vec::new());
+    for (archive, disk) in folders {
+        let saved = scan::file(disk, FILE).ok().flatten().unwrap_or_default();
+        votes.extend(minicbor::decode::<Vec<Vote>>(&saved).unwrap_or_default());
+        tally.extend(archive.map(|it| (it, Heard { is_sure: false, is_steady: true })));
+    }
+    votes.retain(|vote| vote.is_signed(roster.mesh()));
+    let (succession, _) = Succession::resume(roster, votes);
+    let view = View::of(&succession, roster);
+    !view.has_rival && view.lists.is_certain(&tally) && Lists::from_iter([view.members]).is_certain(&tally)
 }
 
 impl View {

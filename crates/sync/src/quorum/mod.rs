@@ -56,6 +56,7 @@ pub(crate) use self::inquiry::Inquiries;
 pub(crate) use self::knowledge::Knowledge;
 use self::links::Links;
 pub(crate) use self::lists::LiveLists;
+pub use self::lists::are_certain_at_rest;
 use self::memory::Memory;
 use self::pledge::{Pledging, Wish};
 use self::respond::Responses;

@@ -37,6 +37,11 @@ pub struct Read {
     /// Also write each name's earlier versions, as NAME@ID
     #[arg(long)]
     versions: bool,
+    // Lets a rescue from the last archive succeed; there is no figure for that. Off, since exit 0 then no longer means that
+    // no other folder has more. Give it once no other is left. See journal/bug-left3-rescue-from-a-folder-that-is-behind.md.
+    /// Succeed even if these are too few of the archives to be sure that they have the latest versions
+    #[arg(long)]
+    stale: bool,
 }
 
 /// Writes files, and counts what it comes across.
@@ -93,6 +98,7 @@ impl Read {
         rescue.bar.finish_and_clear();
         let Rescue { files, bytes, hidden, failed, is_damaged, .. } = rescue;
         let extent = match folders.len() {
+            _ if salvage.is_certain() => "These archives are enough to know of every confirmed write.".to_owned(),
             1 => "That is all that this one archive has. If it was behind, or has lost its newest data, another may have more.".to_owned(),
             several => format!(
                 "That is all that these {several} archives have. If they were all behind, another may have more."
@@ -163,6 +169,9 @@ impl Read {
             ),
         };
         ensure!(failed == 0 && !is_short, Failure { message, is_lack: is_damaged || is_short });
+        let message = "these are too few of the archives' folders to know of every confirmed write, so files may be missing or out of \
+                       date: add others with --from, or accept that with --stale";
+        ensure!(self.stale || salvage.is_certain(), Failure { message: message.to_owned(), is_lack: true });
         Ok(())
     }
 

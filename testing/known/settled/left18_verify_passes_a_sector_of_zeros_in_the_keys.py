@@ -19,7 +19,9 @@ notes = lambda: [(at, at + 21 + length) for at, kind, length in entries(log) if 
 until(lambda: len(notes()) >= 30, "nothing is rewrapped")
 mesh.gauge.put("later.txt", b"2", "--wait")
 archive.stop()
-is_noted = lambda sector: all(any(start <= at < end for start, end in notes()) for at in range(sector, sector + 512, 16))
+is_noted = lambda sector: all(
+    any(start <= at < end for start, end in notes()) for at in range(sector, sector + 512, 16)
+)
 overwrite(log, next(filter(is_noted, range(0, log.stat().st_size, 512))), bytes(512))
 for index in archive.dir.glob("data/index*") if FAULT else []:
     index.unlink()
