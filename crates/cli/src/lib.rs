@@ -26,7 +26,10 @@ mod copies;
 #[cfg(feature = "full")]
 mod demo;
 mod destination;
+mod endpoint;
 mod folder;
+#[cfg(feature = "full")]
+mod front_ends;
 #[cfg(feature = "testing")]
 #[doc(hidden)]
 pub mod fuzz;

@@ -299,26 +299,37 @@ fn literal_start(pattern: &str) -> &str {
 
 /// `into_day` is how far into it a bare day stands for.
 fn moment(text: &str, into_day: Duration) -> Option<Duration> {
-    let ago = || SystemTime::UNIX_EPOCH.elapsed().ok()?.checked_sub(humantime::parse_duration(text).ok()?);
     let on = |rest: &str| {
         let time = OffsetDateTime::parse(&format!("{}{rest}", text.replacen(' ', "T", 1)), &Rfc3339).ok()?;
         Some(Duration::new(time.unix_timestamp().try_into().ok()?, time.nanosecond()))
     };
     let day = || Some(on("T00:00:00Z")? + into_day);
-    ago().or_else(day).or_else(|| ["", "Z", ":00Z"].into_iter().find_map(on))
+    day().or_else(|| ["", "Z", ":00Z"].into_iter().find_map(on))
 }
 
-/// The same in nanoseconds.
+/// `None` if it is no length of time, and so may be a date.
+fn span(text: &str) -> Result<Option<Duration>> {
+    match blindmesh_node::parse_duration(text) {
+        Err(blindmesh_node::BadDuration::Malformed) => Ok(None),
+        span => Ok(Some(span?)),
+    }
+}
+
+/// A moment or an age, in nanoseconds since 1970.
 pub fn moment_ns(text: &str, into_day: Duration) -> Result<u64> {
-    let nanos = moment(text, into_day).and_then(|moment| moment.as_nanos().try_into().ok());
+    let moment = match span(text)? {
+        Some(age) => SystemTime::UNIX_EPOCH.elapsed()?.checked_sub(age),
+        None => moment(text, into_day),
+    };
+    let nanos = moment.and_then(|moment| moment.as_nanos().try_into().ok());
     nanos.context("expected a day such as 2027-01-04, a time such as 2027-01-04T18:30, or an age such as 7d")
 }
 
 /// The same in seconds, where a span such as 90d counts on from now.
 pub fn moment_ahead_s(text: &str, into_day: Duration, latest_s: u64) -> Result<u64> {
-    let moment = match humantime::parse_duration(text) {
-        Ok(span) => SystemTime::UNIX_EPOCH.elapsed()?.checked_add(span),
-        Err(_) => moment(text, into_day),
+    let moment = match span(text)? {
+        Some(span) => SystemTime::UNIX_EPOCH.elapsed()?.checked_add(span),
+        None => moment(text, into_day),
     };
     moment
         .map(|it| it.as_secs())

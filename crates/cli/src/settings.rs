@@ -2,7 +2,7 @@
 //!
 //! The file is turned into flags, so that there is one parser, and a new flag needs nothing more.
 
-use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::time::Duration;
 use std::{fs, io};
@@ -17,16 +17,16 @@ use blindmesh_node::{BucketLocation, ColdStore};
 use blindmesh_node::{Folder, Keep, NetOptions, Options, Pattern, Priorities, Priority};
 use clap::Parser;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use humantime::parse_duration;
 
-/// No timer needs more, and a far longer one would overflow a clock.
-const MAX_DURATION: Duration = Duration::from_secs(100 * 365 * 86_400);
+use crate::endpoint::Endpoint;
+
+const DAY: Duration = Duration::from_secs(86_400);
 
 #[derive(Parser)]
 pub struct Settings {
     /// Accept connections here [default: on an archive with an address, that address's port]
     #[arg(long, value_name = "ADDR", value_parser = address)]
-    pub listen: Option<SocketAddr>,
+    pub listen: Option<Endpoint>,
     // Reaches the mesh from a network that allows no direct dial; nothing was measured. Off, since a proxy
     // hides the line from the kernel, which costs a gateway its window and an archive its pacing. Set it only
     // where a direct dial cannot get out. See journal/transport.md and journal/one-budget.md.
@@ -64,13 +64,13 @@ pub struct Settings {
     /// Serve the dashboard, /metrics and /healthz here. A bare port is on loopback
     #[arg(long, value_name = "ADDR", value_parser = local_address, help_heading = "Front ends")]
     #[cfg(feature = "full")]
-    pub http: Option<SocketAddr>,
+    pub http: Option<Endpoint>,
     // Lets existing S3 tools read and save; there is no figure for that. Off, since it opens a port that
     // serves plaintext. Set it where such tools run. See journal/s3-calls.md.
     /// Serve the dataset as an S3 bucket here; see `s3-credentials`. A bare port is on loopback
     #[arg(long, value_name = "ADDR", value_parser = local_address, help_heading = "Front ends")]
     #[cfg(feature = "full")]
-    pub s3: Option<SocketAddr>,
+    pub s3: Option<Endpoint>,
     // Keeps S3 answering, as when three archives are dark; there is no figure for that. Off, since a client
     // would take a short or old file for the whole. Name only the kind of doubt that you have looked into.
     // See journal/one-answer.md.
@@ -88,21 +88,21 @@ pub struct Settings {
     #[cfg(feature = "full")]
     notify: Option<Target>,
     /// Tell of an alert once it has not changed for this long, so that a storm is one message
-    #[arg(long, value_name = "TIME", value_parser = duration, default_value = "5m", help_heading = "Messages")]
+    #[arg(long, value_name = "TIME", value_parser = up_to_days::<7>, default_value = "5m", help_heading = "Messages")]
     #[cfg(feature = "full")]
     notify_after: Duration,
 
     /// The longest that a gateway goes without syncing [default: at most 1h]
-    #[arg(long, value_name = "TIME", value_parser = interval, help_heading = "Timers")]
+    #[arg(long, value_name = "TIME", value_parser = interval::<7>, help_heading = "Timers")]
     sync_interval: Option<Duration>,
     /// How long it takes to check everything on this disk once [default: 7d]
-    #[arg(long, value_name = "TIME", value_parser = interval, help_heading = "Timers")]
+    #[arg(long, value_name = "TIME", value_parser = interval::<3660>, help_heading = "Timers")]
     scrub_interval: Option<Duration>,
     /// How often an archive checks a random piece of another's data [default: 5m]
-    #[arg(long, value_name = "TIME", value_parser = interval, help_heading = "Timers")]
+    #[arg(long, value_name = "TIME", value_parser = interval::<3660>, help_heading = "Timers")]
     audit_interval: Option<Duration>,
     /// After a removal, how long an archive waits before it erases the old keys [default: 7d]
-    #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
+    #[arg(long, value_name = "TIME", value_parser = up_to_days::<3660>, help_heading = "Timers")]
     retire_after: Option<Duration>,
 
     // Leaves room on a disk that has other uses; nothing was measured. Off, since a machine's own copies can
@@ -200,13 +200,13 @@ pub struct Watch {
     #[arg(long, value_name = "PATTERN")]
     watch_ignore: Vec<Pattern>,
     /// The pause between scans
-    #[arg(long, value_name = "TIME", value_parser = duration, default_value = "5s")]
+    #[arg(long, value_name = "TIME", value_parser = up_to_days::<1>, default_value = "5s")]
     watch_interval: Duration,
     /// The longest that a row waits to be sent with others. One that follows a quiet spell is sent at once
-    #[arg(long, value_name = "TIME", value_parser = duration, default_value = "1m")]
+    #[arg(long, value_name = "TIME", value_parser = up_to_days::<7>, default_value = "1m")]
     watch_gather_for: Duration,
     /// A file that has not changed for this long is finished, and even an unended line is saved
-    #[arg(long, value_name = "TIME", value_parser = duration, default_value = "1h")]
+    #[arg(long, value_name = "TIME", value_parser = up_to_days::<3660>, default_value = "1h")]
     watch_finished_after: Duration,
     // Leaves a thief no finished file to read, and spares the 3% of a core that keeping 50,000 files cost.
     // Off, since the files are the logger's. Turn it on where a gateway has very many files. See journal/watched-folder.md.
@@ -295,9 +295,10 @@ impl Settings {
         Some(Notify { target: self.notify.clone()?, after: self.notify_after, proxy: self.proxy.clone() })
     }
 
+    /// Only `run` listens, and it sets that itself.
     pub fn network(&self) -> NetOptions {
         NetOptions {
-            listen: self.listen,
+            listen: None,
             proxy: self.proxy.clone(),
             monthly_bytes: self.monthly_budget,
             bytes_per_s: self.rate_limit,
@@ -338,11 +339,16 @@ pub fn flags(table: toml::Table) -> Result<Vec<(String, String)>> {
 }
 
 pub fn duration(text: &str) -> Result<Duration> {
-    Ok(parse_duration(text).ok().context("expected a time such as 0s, 90s, 1h or 7d")?.min(MAX_DURATION))
+    Ok(blindmesh_node::parse_duration(text)?)
 }
 
-fn interval(text: &str) -> Result<Duration> {
-    Some(duration(text)?)
+/// A longer timer than this is a slip, which would stop some work with no alert.
+fn up_to_days<const DAYS: u32>(text: &str) -> Result<Duration> {
+    Some(duration(text)?).filter(|&it| it <= DAYS * DAY).with_context(|| format!("it can be {DAYS}d at most"))
+}
+
+fn interval<const DAYS: u32>(text: &str) -> Result<Duration> {
+    Some(up_to_days::<DAYS>(text)?)
         .filter(|it| !it.is_zero())
         .context("0 would mean no pause at all: leave it out for the default")
 }
@@ -363,21 +369,14 @@ fn rate(text: &str) -> Result<u64> {
 }
 
 /// An address that other machines reach, so a bare port is on every interface.
-fn address(text: &str) -> Result<SocketAddr> {
-    address_or_port(text, Ipv4Addr::UNSPECIFIED)
+fn address(text: &str) -> Result<Endpoint> {
+    Endpoint::parse(text, Ipv4Addr::UNSPECIFIED)
 }
 
 /// An address for this machine's own users, so a bare port is on loopback.
 #[cfg(feature = "full")]
-fn local_address(text: &str) -> Result<SocketAddr> {
-    address_or_port(text, Ipv4Addr::LOCALHOST)
-}
-
-fn address_or_port(text: &str, ip: Ipv4Addr) -> Result<SocketAddr> {
-    match text.trim_start_matches(':').parse::<u16>() {
-        Ok(port) => Ok((ip, port).into()),
-        Err(_) => text.to_socket_addrs().ok().and_then(|mut all| all.next()).context("expected HOST:PORT"),
-    }
+fn local_address(text: &str) -> Result<Endpoint> {
+    Endpoint::parse(text, Ipv4Addr::LOCALHOST)
 }
 
 /// A plain function's error would quote the value, which may have a password in it.

@@ -89,6 +89,7 @@ fn describe(line: Line, out: &mut dyn Write) -> io::Result<()> {
 
 impl Call for Follow {
     const NAME: &str = "events";
+    const EIGHTHS: Option<usize> = Some(1);
     type Reply = Line;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {

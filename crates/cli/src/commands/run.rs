@@ -4,9 +4,9 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use blindmesh_frontends::watch;
 #[cfg(feature = "full")]
-use blindmesh_frontends::{dashboard, monitor::Monitor, s3};
+use blindmesh_frontends::monitor::Monitor;
+use blindmesh_frontends::watch;
 use blindmesh_node::{Folder, NetOptions, Node, Options, Role};
 use blindmesh_platform::files::CAN_SEE_OPEN_FILES;
 use blindmesh_platform::local::Listener;
@@ -79,14 +79,17 @@ impl Args {
             Some(options) => watch::start(node, options)?,
             None => watch::stand_down(node),
         }
-        let listen = self.settings.listen.or(advertised_port(node.folder())?);
+        let listen = match &self.settings.listen {
+            Some(at) => Some(at.resolve().await.with_context(|| format!("cannot listen on {at}"))?),
+            None => advertised_port(node.folder())?,
+        };
         let listening = node.start(NetOptions { listen, ..self.settings.network() }).await?;
         #[cfg(not(feature = "full"))]
         let monitor = None;
         #[cfg(feature = "full")]
         let monitor = self.start_monitor(node).await;
         #[cfg(feature = "full")]
-        self.start_front_ends(node, monitor.clone()).await?;
+        crate::front_ends::start(node, monitor.clone(), &self.settings).await?;
         let socket = claim.listen().context("cannot make the local socket")?;
 
         let listening = listening.map(tracing::field::display);
@@ -113,21 +116,6 @@ impl Args {
             Role::Gateway => false,
         };
         if is_seen { Some(Monitor::start(node, notify).await) } else { None }
-    }
-
-    #[cfg(feature = "full")]
-    async fn start_front_ends(&self, node: &Node, monitor: Option<Monitor>) -> Result<()> {
-        if let Some(address) = self.settings.http {
-            let bound = dashboard::start(node, monitor, address).await;
-            let address = bound.with_context(|| format!("cannot serve the dashboard on {address}"))?;
-            tracing::info!(url = %format_args!("http://{address}/"), "serving the dashboard");
-        }
-        if let Some(address) = self.settings.s3 {
-            let bound = s3::start(node, address, &self.settings.s3_despite).await;
-            let address = bound.with_context(|| format!("cannot serve S3 on {address}"))?;
-            tracing::info!(url = %format_args!("http://{address}"), bucket = s3::BUCKET, "serving S3");
-        }
-        Ok(())
     }
 }
 

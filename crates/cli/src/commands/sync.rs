@@ -8,7 +8,7 @@ use blindmesh_node::{Asker, Confirmed, Fault, Folder, Lack, Looked, Node, Priori
 use serde::{Deserialize, Serialize};
 
 use super::{Context, status};
-use crate::local::{Call, Caller, Client, Failure, LOOK_FOR_RUN, Socket};
+use crate::local::{Busy, Call, Caller, Client, Failure, LOOK_FOR_RUN, Socket};
 use crate::output::{self, count, printable, say_json};
 use crate::settings;
 
@@ -120,12 +120,13 @@ impl Args {
         let began = Instant::now();
         let wait = |client: &Client| {
             let spent = Duration::from_secs(began.elapsed().as_secs());
-            Self {
-                timeout: self.timeout.map(|timeout| timeout.saturating_sub(spent)),
-                own: Vec::new(),
-                ..self
+            let timeout = self.timeout.map(|timeout| timeout.saturating_sub(spent));
+            match (Self { timeout, own: Vec::new(), ..self }).wait(client) {
+                Err(busy) if busy.is::<Busy>() && timeout == Some(Duration::ZERO) => {
+                    Err(anyhow!("timed out, since {busy}"))
+                }
+                outcome => outcome,
             }
-            .wait(client)
         };
         let mut synced = client.giving_way(&context.folder, wait)?;
         if synced.looked == Looked::NotRunning {
@@ -278,6 +279,7 @@ async fn look_at_folders(node: &Node, timeout: Duration) -> Looked {
 
 impl Call for Args {
     const NAME: &str = "sync";
+    const EIGHTHS: Option<usize> = Some(2);
     type Reply = Synced;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {

@@ -9,13 +9,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use blindmesh_node::Folder;
 use blindmesh_platform::local::Stream;
+use blindmesh_wait::Backoff;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, Kind};
 use super::lease::Lease;
-use super::{Call, GoOnline, Socket, name_of};
+use super::{Busy, Call, GoOnline, Socket, name_of};
 use crate::output::{printable, remark};
 
 const BUFFER_BYTES: usize = 64 << 10;
@@ -28,6 +29,8 @@ const SILENT_WAIT: Duration = Duration::from_secs(5);
 /// never let close. It cannot be for ever: one that holds the stand-in may be waiting for this one, or for the network.
 const GIVE_WAY: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(5);
+/// Between a command's tries for one of the places of those that wait.
+const WHILE_BUSY: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(4));
 /// How often a command that waits on a stand-in looks for a `run`.
 pub const LOOK_FOR_RUN: Duration = Duration::from_millis(100);
 
@@ -105,9 +108,31 @@ impl Client {
         if let Reach::StandIn { lease, .. } = &self.0 { lease.lock().clone() } else { None }
     }
 
-    /// Does work that may wait for the network for ever, and that can be begun again. It lets go of a stand-in for which
-    /// a `run` is waiting, and begins again beside that `run` once the stand-in has closed.
+    /// Does work that may wait for the network for ever, and that can be begun again. While too many others are waiting in
+    /// the node, this waits here, and holds nothing of the node's.
     pub fn giving_way<T>(&mut self, folder: &Folder, mut work: impl FnMut(&Self) -> Result<T>) -> Result<T> {
+        let mut backoff = WHILE_BUSY;
+        loop {
+            match self.giving_way_to_run(folder, &mut work) {
+                Err(error) if error.is::<Busy>() => {}
+                outcome => return outcome,
+            }
+            if let Reach::StandIn { lease, .. } = &mut self.0 {
+                *lease.get_mut() = None;
+            }
+            thread::sleep(backoff.fail());
+            if !self.is_running() {
+                *self = Self::open(folder)?;
+            }
+        }
+    }
+
+    /// Lets go of a stand-in for which a `run` is waiting, and begins again beside that `run` once the stand-in has closed.
+    fn giving_way_to_run<T>(
+        &mut self,
+        folder: &Folder,
+        mut work: impl FnMut(&Self) -> Result<T>,
+    ) -> Result<T> {
         loop {
             let Reach::StandIn { lease, .. } = &self.0 else { return work(self) };
             let outcome = thread::scope(|scope| {
@@ -345,6 +370,7 @@ impl<R: DeserializeOwned, S: Read> Receiver<R, S> {
         }
         match kind {
             Kind::End => Ok(None),
+            Kind::Busy => bail!(Busy),
             Kind::Failure | Kind::Lack => bail!(Failure {
                 message: String::from_utf8_lossy(&self.payload).into_owned(),
                 is_lack: kind == Kind::Lack

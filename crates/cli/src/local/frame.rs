@@ -27,6 +27,8 @@ pub enum Kind {
     Warning = 6,
     /// The command will send no more, but still reads. A Windows pipe cannot be closed one way.
     HangUp = 7,
+    /// The call was not begun, since too many of its kind are being served.
+    Busy = 8,
 }
 
 pub fn header(kind: Kind, len: usize) -> io::Result<[u8; HEADER_BYTES]> {
@@ -35,9 +37,18 @@ pub fn header(kind: Kind, len: usize) -> io::Result<[u8; HEADER_BYTES]> {
 }
 
 pub fn parse_header([kind, len @ ..]: [u8; HEADER_BYTES]) -> io::Result<(Kind, usize)> {
-    let kind = [Kind::Message, Kind::Data, Kind::End, Kind::Failure, Kind::Lack, Kind::Warning, Kind::HangUp]
-        .into_iter()
-        .find(|k| *k as u8 == kind);
+    let kind = [
+        Kind::Message,
+        Kind::Data,
+        Kind::End,
+        Kind::Failure,
+        Kind::Lack,
+        Kind::Warning,
+        Kind::HangUp,
+        Kind::Busy,
+    ]
+    .into_iter()
+    .find(|k| *k as u8 == kind);
     Ok((kind.ok_or_else(out_of_step)?, bounded(u32::from_le_bytes(len) as usize)?))
 }
 

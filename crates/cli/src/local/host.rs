@@ -82,7 +82,7 @@ impl Host {
             saver.looks().lack_watcher();
         }
 
-        let network = NetOptions { listen: None, ..settings.network() };
+        let network = settings.network();
         let (started, abandoned, tether) = (OnceCell::new(), Notify::new(), Mutex::new(tether));
         let stand_in = Arc::new(StandIn { network, started, holders, abandoned, is_forked, tether });
         let (handle, driven, served) = (runtime.handle().clone(), node.clone(), stand_in.clone());
@@ -157,6 +157,7 @@ impl StandIn {
 
 impl Call for Hold {
     const NAME: &str = "hold";
+    const EIGHTHS: Option<usize> = Some(4);
     const IS_TIMELESS: bool = true;
     const OUTLIVES_CALLER: bool = true;
     type Reply = ();

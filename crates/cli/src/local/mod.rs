@@ -9,6 +9,7 @@ mod client;
 mod frame;
 mod host;
 mod lease;
+mod places;
 mod server;
 mod socket;
 
@@ -20,6 +21,7 @@ pub use client::{Client, Failure, LOOK_FOR_RUN, Receiver, Sender, relay_failure}
 pub use frame::CHUNK_BYTES;
 pub use host::{Close, GoOnline, Hold};
 pub use lease::{close_stand_in, see_off_others};
+pub use places::Busy;
 pub use server::{Beside, Caller, Input, Output, accept, answer};
 pub use socket::{Claim, Socket};
 
@@ -37,6 +39,9 @@ pub trait Call: Serialize + DeserializeOwned + Send {
 
     /// Whether it goes on once its command has gone. Any other call is dropped, wherever it is waiting.
     const OUTLIVES_CALLER: bool = false;
+
+    /// For a call that can last for ever, how many eighths of the node's places it may take. Together they must leave one.
+    const EIGHTHS: Option<usize> = None;
 
     /// What it sends with [`Output::message`], any number of times.
     type Reply: Serialize + DeserializeOwned;

@@ -13,18 +13,23 @@ use blindmesh_frontends::monitor::Monitor;
 use blindmesh_node::{Doubts, Warn};
 use blindmesh_node::{Fault, Node};
 use blindmesh_platform::local::{Listener, Presence, ReadHalf, WriteHalf};
+use futures_util::FutureExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::sync::Semaphore;
 use tokio::time::MissedTickBehavior;
 
 use super::Call;
 use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, Kind};
 use super::host::StandIn;
+use super::places::{self, Busy, Place};
 #[cfg(not(feature = "full"))]
 use crate::left_out::Never as Monitor;
 
 const BUFFER_BYTES: usize = 64 << 10;
+/// Every call has one for as long as it waits. Long frames are read past it.
+const INPUT_BUFFER_BYTES: usize = 8 << 10;
 
 /// A process that is out of descriptors gets some back as calls end.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
@@ -66,9 +71,12 @@ pub struct Output {
 
 /// Answers every call that comes.
 pub async fn accept(mut listener: Listener, node: Node, beside: Beside) {
-    loop {
+    let places = Arc::new(Semaphore::new(places::in_all(node.role())));
+    while let Ok(place) = places.clone().acquire_owned().await {
         match node.alerts().track_about(Fault::CannotAccept, "a command", listener.accept().await) {
-            Some(socket) => drop(tokio::spawn(answer(socket, node.clone(), beside.clone()))),
+            Some(socket) => {
+                tokio::spawn(answer(socket, node.clone(), beside.clone()).map(|()| drop(place)));
+            }
             None => tokio::time::sleep(ACCEPT_RETRY).await,
         }
     }
@@ -82,7 +90,7 @@ pub async fn answer((read, write): (ReadHalf, WriteHalf), node: Node, beside: Be
     };
     let mut caller = Caller {
         presence: Arc::new(presence),
-        input: Input::new(BufReader::with_capacity(BUFFER_BYTES, read)),
+        input: Input::new(BufReader::with_capacity(INPUT_BUFFER_BYTES, read)),
         output: Output { socket: write, gathered: Vec::new() },
         beside,
     };
@@ -120,6 +128,7 @@ impl Caller {
     /// Reads the arguments of a call whose name has been read, and serves it.
     pub async fn serve<C: Call>(&mut self, node: &Node) -> Result<()> {
         let call: C = self.input.message().await?.ok_or_else(frame::out_of_step)?;
+        let _place = C::EIGHTHS.map(|eighths| Place::take(node.role(), C::NAME, eighths)).transpose()?;
         let presence = self.presence.clone();
         let work = Box::pin(call.serve(node, self));
         if C::OUTLIVES_CALLER { work.await } else { while_present(&presence, work).await }
@@ -226,6 +235,7 @@ impl Output {
     pub async fn end(&mut self, outcome: Result<()>) -> Result<()> {
         match outcome {
             Ok(()) => self.send(Kind::End, &[]).await,
+            Err(error) if error.is::<Busy>() => self.send(Kind::Busy, &[]).await,
             Err(error) => {
                 let kind = if crate::is_lack(&error) { Kind::Lack } else { Kind::Failure };
                 self.send(kind, crate::describe(&error).as_bytes()).await

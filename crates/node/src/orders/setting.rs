@@ -91,7 +91,7 @@ impl Setting {
             }
             (PATTERNS.., _) => Value::Patterns(vec![text.to_owned()]),
             _ => {
-                let time = humantime::parse_duration(text).or(Err("expected a time such as 30s or 10m"))?;
+                let time = crate::parse_duration(text).map_err(|problem| problem.to_string())?;
                 Value::Millis(time.as_millis().try_into().unwrap_or(u64::MAX))
             }
         };
