@@ -39,6 +39,8 @@ class Line(NamedTuple):
     down_kbit: int = 1_000_000
     round_trip_ms: int = 0
     loss: float = 0
+    # Longer packets are dropped, with no ICMP.
+    longest_packet: int = 1500
 
 
 FAST = Line()

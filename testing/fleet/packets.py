@@ -38,6 +38,7 @@ class PacketLinks(Links):
         self._await_radio()
         self._router.batch(
             "ip",
+            "link set radio addrgenmode none",
             "link set radio up txqueuelen 20000",
             "route add default dev radio table 100",
             "rule add pref 1 iif radio lookup main",
@@ -52,8 +53,7 @@ class PacketLinks(Links):
             address = self.addresses[label] = f"10.{1 if has_radio else 2}.{network}.{host + 1}"
             self._namespaces[label], self._lines[label] = Namespace(), line
             if has_radio:
-                print(address, line.round_trip_ms, line.loss, file=self._radio.stdin, flush=True)
-                self._await_radio()
+                self.retune(label, line)
             self._lay_line(address, self._namespaces[label])
             self.slow(label)
             return address
@@ -63,6 +63,18 @@ class PacketLinks(Links):
         line = self._lines[label]
         self._namespaces[label].batch("tc", _shaper("line", up, line.up_kbit))
         self._router.batch("tc", _shaper(self.addresses[label], down, line.down_kbit))
+
+    def retune(self, label: str, line: Line) -> None:
+        """Changes how a line that was made with a round trip delays and loses packets."""
+        habits = line.round_trip_ms, line.loss, line.longest_packet
+        print(self.addresses[label], *habits, file=self._radio.stdin, flush=True)
+        self._await_radio()
+
+    def billed_bytes(self) -> int:
+        """The IP bytes that all radios have been given to carry, both ways, which is what a carrier counts."""
+        with self._router.entered():
+            lines = Path("/proc/thread-self/net/dev").read_text().splitlines()
+        return int(next(line for line in lines if "radio:" in line).partition(":")[2].split()[8])
 
     def settings(self, label: str) -> dict[str, str]:
         return {}

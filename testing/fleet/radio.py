@@ -1,7 +1,8 @@
 """The process behind `PacketLinks`: it delays and loses the packets that are routed to the device `radio`.
 
-Each line of its input gives a machine's address, its round trip in milliseconds, and the share of its packets that is
-lost. It prints a line when it is ready, and for each that it has taken. It ends with its input.
+Each line of its input gives a machine's address, its round trip in milliseconds, the share of its packets that is
+lost, and the length of the longest that passes.
+It prints a line when it is ready, and for each that it has taken. It ends with its input.
 """
 
 import fcntl
@@ -22,7 +23,7 @@ _SOURCE, _DESTINATION = slice(12, 16), slice(16, 20)
 
 
 def carry(device: int) -> None:
-    radios: dict[bytes, tuple[float, float]] = {}
+    radios: dict[bytes, tuple[float, ...]] = {}
     in_the_air: list[tuple[float, int, bytes]] = []
     serial = itertools.count()
     while True:
@@ -30,11 +31,11 @@ def carry(device: int) -> None:
         if sys.stdin.fileno() in select.select([device, sys.stdin.fileno()], [], [], wait_s)[0]:
             if not (words := sys.stdin.readline().split()):
                 return
-            radios[socket.inet_aton(words[0])] = float(words[1]), float(words[2])
+            radios[socket.inet_aton(words[0])] = tuple(map(float, words[1:]))
             print("taken", flush=True)
         for packet in _arrived(device):
-            round_trip_ms, loss = radios.get(packet[_SOURCE]) or radios.get(packet[_DESTINATION], (0, 0))
-            if random.random() >= loss:
+            round_trip_ms, loss, longest = radios.get(packet[_SOURCE]) or radios.get(packet[_DESTINATION], (0, 0, 1500))
+            if random.random() >= loss and len(packet) <= longest:
                 heapq.heappush(in_the_air, (time.monotonic() + round_trip_ms / 2000, next(serial), packet))
         while in_the_air and in_the_air[0][0] <= time.monotonic():
             os.write(device, heapq.heappop(in_the_air)[-1])

@@ -129,7 +129,7 @@ class Reads:
     def rescue(self, archive, station):
         """`recover read`, from the folder of an archive that has caught up."""
         mesh, folder = self._mesh, self._mesh.scratch("rescued")
-        flags = ["--from", archive.folder, "--output", folder, "--phrase-file", mesh.phrase]
+        flags = ["--stale", "--from", archive.folder, "--output", folder, "--phrase-file", mesh.phrase]
         reply = _past_guesses(archive.ask("recover", "read", *flags, f"{station.name}/"), station)
         doubts = {line["name"]: line["doubts"] for line in reply.lines()}
         self._reject_strangers(station, doubts)
@@ -157,7 +157,7 @@ class Reads:
     def rescue_every_version(self, archive, station):
         """Every put that was replicated is still there, even if it is replaced, suspect or retracted."""
         mesh, folder = self._mesh, self._mesh.scratch("rescued")
-        flags = ["--from", archive.folder, "--output", folder, "--phrase-file", mesh.phrase, "--versions"]
+        flags = ["--stale", "--from", archive.folder, "--output", folder, "--phrase-file", mesh.phrase, "--versions"]
         archive.ask("recover", "read", *flags, "--suspect", "--retracted", f"{station.name}/")
         copies = {(str(path.relative_to(folder)).partition("@")[0], path.read_bytes()) for path in _files(folder)}
         for write in station.all_writes():

@@ -1,6 +1,6 @@
 //! What a metered link has cost this month, and what happens once that is too much.
 //!
-//! The count is of TCP payload, both ways. A carrier also counts packet headers, which add about 5%.
+//! The count is of IP packets, both ways, as a carrier's is: headers add 5% to pictures, and 60% to a lone row.
 //!
 //! Bulky files stop early, and leave a *reserve* for the small ones.
 //!
@@ -350,9 +350,10 @@ impl Budget {
             let (spending, total) = self.count();
             let Spending { spent, budget, spared, .. } = spending;
             if let Some(meter) = self.meter.get() {
-                meter.set_spent_at(
-                    budget.map_or(u64::MAX, |it| total.saturating_add(it.saturating_sub(spent))),
-                );
+                let left = budget.map(|it| it.saturating_sub(spent));
+                meter.set_spent_at(left.map_or(u64::MAX, |it| total.saturating_add(it)));
+                // Any other machine dials dark archives while it talks to the rest.
+                meter.vain_dials.set_budget(budget.zip(left).filter(|_| self.cx.role == Role::Gateway));
             }
             // What the engine has sent may have yet to reach the meter.
             let used = spent.max(spending.spent_on_bulky);

@@ -6,13 +6,12 @@
 //! A listener takes the bytes only if its host has `net.ipv4.tcp_fastopen=3`. If it does not, the kernel sends
 //! them again after the handshake. If a carrier drops such a SYN, the kernel's second one has no bytes in it.
 
-use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsRawFd;
 
 use libc::c_int;
 use socket2::SockRef;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpSocket;
 
 /// The bit of `tcpi_options` that says that the bytes were taken.
 pub const TCPI_OPT_SYN_DATA: u8 = 32;
@@ -39,17 +38,6 @@ pub fn begin(socket: &TcpSocket, address: SocketAddr, bytes: &[u8]) -> Option<us
         Err(error) if error.raw_os_error() == Some(libc::EINPROGRESS) => Some(0),
         // Either Fast Open is switched off, or the plain dial will fail in the same way.
         Err(_) => None,
-    }
-}
-
-/// Waits for the answer to the SYN that [`begin`] sent.
-pub async fn finish(socket: TcpSocket) -> io::Result<TcpStream> {
-    let stream = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-    drop(socket);
-    stream.writable().await?;
-    match stream.take_error()? {
-        Some(error) => Err(error),
-        None => Ok(stream),
     }
 }
 

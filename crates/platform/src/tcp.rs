@@ -18,6 +18,9 @@ use tokio::time::timeout;
 #[cfg(target_os = "linux")]
 use crate::fast_open;
 
+/// Whether [`overhead_bytes`] can say.
+pub const KNOWS_OVERHEAD: bool = cfg!(target_os = "linux");
+
 /// In a storm every gateway dials at once, and a dropped SYN costs its sender a second.
 const BACKLOG: u32 = 4096;
 
@@ -61,15 +64,28 @@ pub fn origin(from: SocketAddr) -> IpAddr {
     }
 }
 
+/// What a dial may be told, and tells.
+#[derive(Clone, Copy)]
+pub struct Dialling<'a> {
+    /// The most payload that either end may put in a packet. Only Linux heeds it, and not on loopback.
+    pub segment_bytes: Option<u32>,
+    /// Is given the [`overhead_bytes`] of each try that fails or is called off.
+    pub on_vain_try: &'a (dyn Fn(u64) + Sync),
+}
+
 /// Connects to whichever address answers first, and sends `first_bytes`: with the SYN, if it can.
 ///
 /// The next address is tried as soon as one has failed or been silent for a while, and a silent one is still waited for.
-pub async fn connect(addresses: &[SocketAddr], first_bytes: &[u8]) -> io::Result<TcpStream> {
+pub async fn connect(
+    addresses: &[SocketAddr],
+    first_bytes: &[u8],
+    dialling: Dialling<'_>,
+) -> io::Result<TcpStream> {
     let mut untried = with_families_in_turn(addresses).into_iter();
     let mut tries = FuturesUnordered::new();
     let mut failure = io::Error::new(io::ErrorKind::NotFound, "the name has no address");
     loop {
-        tries.extend(untried.next().map(|address| connect_to(address, first_bytes)));
+        tries.extend(untried.next().map(|address| connect_to(address, first_bytes, dialling)));
         let patience = if untried.len() == 0 { Duration::MAX } else { NEXT_ADDRESS_AFTER };
         match timeout(patience, tries.next()).await {
             Ok(Some(Ok(stream))) => return Ok(stream),
@@ -90,14 +106,45 @@ fn with_families_in_turn(addresses: &[SocketAddr]) -> Vec<SocketAddr> {
     order.into_iter().map(|index| addresses[index]).collect()
 }
 
-async fn connect_to(address: SocketAddr, first_bytes: &[u8]) -> io::Result<TcpStream> {
+#[cfg(target_os = "linux")]
+async fn connect_to(
+    address: SocketAddr,
+    first_bytes: &[u8],
+    dialling: Dialling<'_>,
+) -> io::Result<TcpStream> {
+    /// Tokio's own dial would close the socket before the kernel could be asked what it has sent.
+    struct Unanswered<'a>(Option<TcpStream>, Dialling<'a>);
+
+    impl Drop for Unanswered<'_> {
+        fn drop(&mut self) {
+            self.0.as_ref().and_then(overhead_bytes).inspect(|&bytes| (self.1.on_vain_try)(bytes));
+        }
+    }
+
     let socket = socket_for(address)?;
     delay_acks(&socket);
-    #[cfg(target_os = "linux")]
-    if let Some(sent) = fast_open::begin(&socket, address, first_bytes) {
-        return send_rest(fast_open::finish(socket).await?, &first_bytes[sent..]).await;
+    if let Some(bytes) = dialling.segment_bytes.filter(|_| !address.ip().is_loopback()) {
+        SockRef::from(&socket).set_tcp_mss(bytes)?;
     }
-    send_rest(socket.connect(address).await?, first_bytes).await
+    let sent = match fast_open::begin(&socket, address, first_bytes) {
+        Some(sent) => sent,
+        None => match SockRef::from(&socket).connect(&address.into()) {
+            Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
+            _ => 0,
+        },
+    };
+    let stream = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    drop(socket);
+    let mut dial = Unanswered(None, dialling);
+    let stream = dial.0.insert(stream);
+    stream.writable().await?;
+    stream.take_error()?.map_or(Ok(()), Err)?;
+    send_rest(dial.0.take().expect("it was put there"), &first_bytes[sent..]).await
+}
+
+#[cfg(not(target_os = "linux"))]
+async fn connect_to(address: SocketAddr, first_bytes: &[u8], _: Dialling<'_>) -> io::Result<TcpStream> {
+    send_rest(socket_for(address)?.connect(address).await?, first_bytes).await
 }
 
 async fn send_rest(mut stream: TcpStream, rest: &[u8]) -> io::Result<TcpStream> {
@@ -127,12 +174,13 @@ pub struct Progress {
     pub packets_out_of_order: u32,
     /// Whether the other host took the bytes that came with the SYN.
     pub is_fast_open: bool,
+    /// Whether the oldest bytes that have yet to arrive have timed out, and been sent again.
+    pub is_repeating: bool,
 }
 
-/// `None` until the kernel knows.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "no crate of ours asks the kernel these")]
-pub fn progress(stream: &TcpStream) -> Option<Progress> {
+fn info(stream: &TcpStream) -> Option<libc::tcp_info> {
     let fd = std::os::fd::AsRawFd::as_raw_fd(stream);
     // SAFETY: `tcp_info` holds only integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
@@ -142,8 +190,36 @@ pub fn progress(stream: &TcpStream) -> Option<Progress> {
     let failed = unsafe {
         libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &raw mut len) < 0
     };
-    let unacknowledged = unacknowledged_bytes(stream)?;
-    let is_known = !failed && info.tcpi_snd_mss > 0 && (1..u32::MAX).contains(&info.tcpi_min_rtt);
+    (!failed).then_some(info)
+}
+
+/// What a connection has put on the line so far beyond its payload, both ways: headers, and what it has sent again.
+#[cfg(target_os = "linux")]
+pub fn overhead_bytes(stream: &TcpStream) -> Option<u64> {
+    const TCPI_OPT_TIMESTAMPS: u8 = 1;
+    let info = info(stream)?;
+    let ip_bytes = if stream.local_addr().ok()?.ip().to_canonical().is_ipv4() { 20 } else { 40 };
+    let tcp_bytes = match info.tcpi_options & TCPI_OPT_TIMESTAMPS {
+        // So far there have only been SYNs, which offer every option.
+        _ if info.tcpi_bytes_acked == 0 && info.tcpi_bytes_received == 0 => 40,
+        0 => 20,
+        _ => 32,
+    };
+    let packets = u64::from(info.tcpi_segs_out) + u64::from(info.tcpi_segs_in);
+    Some(packets * (ip_bytes + tcp_bytes) + info.tcpi_bytes_retrans)
+}
+
+/// Only Linux says.
+#[cfg(not(target_os = "linux"))]
+pub fn overhead_bytes(_: &TcpStream) -> Option<u64> {
+    None
+}
+
+/// `None` until the kernel knows.
+#[cfg(target_os = "linux")]
+pub fn progress(stream: &TcpStream) -> Option<Progress> {
+    let (info, unacknowledged) = (info(stream)?, unacknowledged_bytes(stream)?);
+    let is_known = info.tcpi_snd_mss > 0 && (1..u32::MAX).contains(&info.tcpi_min_rtt);
     is_known.then(|| Progress {
         written: info.tcpi_bytes_acked + unacknowledged,
         arrived: info.tcpi_bytes_acked + u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss),
@@ -151,6 +227,7 @@ pub fn progress(stream: &TcpStream) -> Option<Progress> {
         least_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
         packets_out_of_order: info.tcpi_rcv_ooopack,
         is_fast_open: info.tcpi_options & fast_open::TCPI_OPT_SYN_DATA != 0,
+        is_repeating: info.tcpi_retransmits > 0,
     })
 }
 
@@ -234,8 +311,10 @@ mod tests {
         let open = listen(any_port).unwrap();
 
         let addresses = [full.local_addr().unwrap(), open.local_addr().unwrap()];
+        let dialling = Dialling { segment_bytes: None, on_vain_try: &drop };
         // The kernel would go on trying the first for two minutes.
-        let stream = timeout(Duration::from_secs(60), connect(&addresses, &[])).await.unwrap().unwrap();
+        let stream =
+            timeout(Duration::from_secs(60), connect(&addresses, &[], dialling)).await.unwrap().unwrap();
         assert_eq!(stream.peer_addr().unwrap(), addresses[1]);
     }
 

@@ -41,6 +41,8 @@ with Mesh() as mesh:
     told = [(["archive_not_dialled"], 0)] + [(["not_dialled"], 0)] * 2
     expect(within(150, lambda: seen() == told), f"their alerts, and those to spare: {seen()}")
     for it in moved:
+        it.stop()
         request = it.call("request", "--role", "archive", "--name", it.name, "--address", it.address).stdout
+        it.start()
         mesh.admin.call("admit", "--role", "archive", "--out", mesh.root / f"{it.name}.ticket", "-", data=request)
     verdict(within(150, lambda: seen() == [([], 2)] * 3), f"with their new addresses: {seen()}")

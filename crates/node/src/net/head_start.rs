@@ -28,15 +28,17 @@ const LOOKS_PER_ROUND_TRIP: u32 = 32;
 pub async fn connect_with_pilot(
     addresses: &[SocketAddr],
     hello: &[u8],
+    dialling: tcp::Dialling<'_>,
     meter: &Meter,
 ) -> io::Result<(TcpStream, Option<u64>)> {
-    let mut pilot = pin!(tcp::connect(addresses, &[]).fuse());
+    let mut pilot = pin!(tcp::connect(addresses, &[], dialling).fuse());
     // The first poll sends its SYN. A host that answers even before that returns is on no radio.
     drop((&mut pilot).now_or_never());
-    let stream = tcp::connect(addresses, hello).await?;
+    let stream = tcp::connect(addresses, hello, dialling).await?;
     let round_trip = |stream: &TcpStream| tcp::progress(stream).map(|it| it.least_round_trip);
     let pilots_round_trip = pilot.now_or_never().and_then(Result::ok).and_then(|pilot| {
         tcp::reset_on_close(&pilot);
+        meter.count_overhead(tcp::overhead_bytes(&pilot).unwrap_or(0) + SYN_BYTES as u64);
         round_trip(&pilot)
     });
     let lag = round_trip(&stream).zip(pilots_round_trip).and_then(|(ours, pilots)| ours.checked_sub(pilots));

@@ -7,6 +7,7 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use super::intake::Share;
 use super::meter::Metered;
 use super::radio::Handshake;
 use super::records::Records;
+use super::segments::{Segments, Size};
 use super::tls;
 
 /// The most that one connection reads before the others get a turn.
@@ -103,6 +105,11 @@ impl Link {
     /// False while their key may be still to come.
     fn open_early_records(&mut self) -> io::Result<bool> {
         self.keeper.as_mut().map_or(Ok(true), |keeper| keeper.open_into(&mut self.inbox))
+    }
+
+    /// For a link that we have dialled: see [`Metered::on_open`].
+    pub fn on_open(&mut self, segments: Arc<Segments>, size: Size) {
+        self.socket.on_open(segments, size);
     }
 
     /// Whether the caller wanted only the handshake.

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use blindmesh_platform::tcp;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -15,22 +16,32 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::radio::{Handshake, Radio};
 use super::recent_rate::RecentRate;
+use super::segments::{Ending, Segments, Size};
+use super::vain_dials::VainDials;
 
 /// A paced link moves this much time's worth of bytes at once.
 const BURST: Duration = Duration::from_millis(50);
 /// But never less than a packet, whose headers cost the same however little it carries.
 const MIN_BURST_BYTES: usize = 1400;
+/// The kernel is asked for a connection's overhead once this much has passed since it last was.
+const OVERHEAD_EVERY: Duration = Duration::from_millis(20);
+/// Where it cannot say: the headers of a full packet, and half those of an acknowledgement.
+const GUESSED_HEADER_BYTES: u64 = 78;
+/// The two or three packets that close a connection come after the last look.
+const CLOSING_BYTES: u64 = 104;
 
-/// The traffic of all a node's connections together, in bytes of TCP payload.
+/// The traffic of all a node's connections together. Its two lanes count TCP payload, and its total whole IP packets.
 #[derive(Debug)]
 pub struct Meter {
     sent: Lane,
     received: Lane,
+    overhead_bytes: AtomicU64,
     alarm_at_bytes: AtomicU64,
     alarm: Notify,
     /// The total at which the month's budget is spent.
     spent_at_bytes: AtomicU64,
     pub(super) recent_rate: RecentRate,
+    pub vain_dials: VainDials,
 }
 
 #[derive(Debug)]
@@ -48,6 +59,22 @@ pub struct Metered {
     radio: Option<Box<Radio>>,
     send_pause: Option<Pin<Box<Sleep>>>,
     receive_pause: Option<Pin<Box<Sleep>>>,
+    payload_bytes: u64,
+    received_bytes: u64,
+    /// How much overhead the meter has been told of, and when the kernel is next asked.
+    overhead_bytes: u64,
+    next_look: Instant,
+    /// When we first wrote since anything last came.
+    unanswered_since: Option<Instant>,
+    dial: Dial,
+}
+
+/// How far our dial has got.
+enum Dial {
+    /// The other end dialled.
+    Theirs,
+    Shaking,
+    Open(Arc<Segments>, Size),
 }
 
 impl Meter {
@@ -56,10 +83,12 @@ impl Meter {
         Self {
             sent: lane(),
             received: lane(),
+            overhead_bytes: 0.into(),
             alarm_at_bytes: u64::MAX.into(),
             alarm: Notify::new(),
             spent_at_bytes: u64::MAX.into(),
             recent_rate: RecentRate::default(),
+            vain_dials: VainDials::default(),
         }
     }
 
@@ -71,8 +100,9 @@ impl Meter {
         self.received.bytes.load(Relaxed)
     }
 
+    /// What a carrier would bill.
     pub fn total(&self) -> u64 {
-        self.sent() + self.received()
+        self.sent() + self.received() + self.overhead_bytes.load(Relaxed)
     }
 
     /// Waits until the total has reached `bytes`. Only one task may wait.
@@ -98,8 +128,23 @@ impl Meter {
         self.count(&self.sent, bytes);
     }
 
+    /// Counts the packets of a dial that nobody has answered.
+    pub fn count_vain_dial(&self, bytes: u64) {
+        self.count_overhead(bytes);
+        self.vain_dials.count(Instant::now(), bytes);
+    }
+
+    pub fn count_overhead(&self, bytes: u64) {
+        self.overhead_bytes.fetch_add(bytes, Relaxed);
+        self.check_alarm();
+    }
+
     fn count(&self, lane: &Lane, bytes: usize) {
         lane.charge(bytes);
+        self.check_alarm();
+    }
+
+    fn check_alarm(&self) {
         if self.total() >= self.alarm_at_bytes.load(Relaxed) {
             self.alarm.notify_one();
         }
@@ -154,8 +199,37 @@ impl blindmesh_tier::Pace for Meter {
 }
 
 impl Metered {
-    pub fn new(stream: TcpStream, meter: Arc<Meter>) -> Self {
-        Self { stream, meter, radio: None, send_pause: None, receive_pause: None }
+    pub fn accepted(stream: TcpStream, meter: Arc<Meter>) -> Self {
+        Self::new(stream, meter, Dial::Theirs)
+    }
+
+    /// All that it costs is in vain, until it is [open](Self::on_open).
+    pub fn dialled(stream: TcpStream, meter: Arc<Meter>) -> Self {
+        Self::new(stream, meter, Dial::Shaking)
+    }
+
+    fn new(stream: TcpStream, meter: Arc<Meter>, dial: Dial) -> Self {
+        let (radio, send_pause, receive_pause, unanswered_since) = Default::default();
+        let (payload_bytes, received_bytes, overhead_bytes, next_look) = (0, 0, 0, Instant::now());
+        Self {
+            stream,
+            meter,
+            radio,
+            send_pause,
+            receive_pause,
+            payload_bytes,
+            received_bytes,
+            overhead_bytes,
+            next_look,
+            unanswered_since,
+            dial,
+        }
+    }
+
+    /// Our dial's handshake has ended. `segments` is to hear how the connection does.
+    pub fn on_open(&mut self, segments: Arc<Segments>, size: Size) {
+        self.meter.vain_dials.on_handshake();
+        self.dial = Dial::Open(segments, size);
     }
 
     pub fn is_budget_spent(&self) -> bool {
@@ -183,8 +257,12 @@ impl Metered {
         let mut buffer = ReadBuf::new(&mut buffer[..len]);
         ready!(Pin::new(&mut self.stream).poll_read(cx, &mut buffer))?;
         self.receive_pause = None;
-        self.meter.count(&self.meter.received, buffer.filled().len());
-        Poll::Ready(Ok(buffer.filled().len()))
+        let read = buffer.filled().len();
+        self.meter.count(&self.meter.received, read);
+        self.received_bytes += read as u64;
+        self.unanswered_since = None;
+        self.on_moved(read);
+        Poll::Ready(Ok(read))
     }
 
     pub fn poll_write(
@@ -199,7 +277,28 @@ impl Metered {
             ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, &first_bytes(parts, allowed)))?;
         self.send_pause = None;
         self.meter.count(&self.meter.sent, written);
+        self.unanswered_since.get_or_insert_with(Instant::now);
+        self.on_moved(written);
         Poll::Ready(Ok(written))
+    }
+
+    fn on_moved(&mut self, bytes: usize) {
+        self.payload_bytes += bytes as u64;
+        let now = Instant::now();
+        match tcp::KNOWS_OVERHEAD {
+            true if now < self.next_look => {}
+            true => {
+                self.next_look = now + OVERHEAD_EVERY;
+                self.count_overhead();
+            }
+            false => self.meter.count_overhead(bytes.div_ceil(MIN_BURST_BYTES) as u64 * GUESSED_HEADER_BYTES),
+        }
+    }
+
+    fn count_overhead(&mut self) {
+        let new_bytes = tcp::overhead_bytes(&self.stream).unwrap_or(0).saturating_sub(self.overhead_bytes);
+        self.overhead_bytes += new_bytes;
+        self.meter.count_overhead(new_bytes);
     }
 
     fn poll_radio(&mut self, cx: &mut Context<'_>) -> Poll<usize> {
@@ -207,6 +306,28 @@ impl Metered {
         let allowed = ready!(radio.poll_allowance(cx, &self.stream, &self.meter.recent_rate));
         self.radio.take_if(|_| allowed.is_none());
         Poll::Ready(allowed.unwrap_or(usize::MAX))
+    }
+}
+
+impl Drop for Metered {
+    fn drop(&mut self) {
+        self.count_overhead();
+        self.meter.count_overhead(CLOSING_BYTES);
+        let now = Instant::now();
+        match (&self.dial, tcp::progress(&self.stream)) {
+            (Dial::Shaking, _) => {
+                self.meter.vain_dials.count(now, self.payload_bytes + self.overhead_bytes + CLOSING_BYTES);
+            }
+            (Dial::Open(segments, size), Some(progress)) => {
+                let unanswered_for = now - self.unanswered_since.unwrap_or(now);
+                segments.on_ended(
+                    now,
+                    *size,
+                    &Ending { progress, received_bytes: self.received_bytes, unanswered_for },
+                );
+            }
+            _ => {}
+        }
     }
 }
 

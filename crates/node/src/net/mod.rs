@@ -12,9 +12,11 @@ mod radio;
 mod recent_rate;
 mod records;
 mod resolver;
+mod segments;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tls;
+mod vain_dials;
 mod window;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -35,7 +37,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_socks::tcp::Socks5Stream;
 
-pub use connection::Bell;
+pub use connection::{Bell, Opened};
 use intake::Intake;
 pub use knocks::{expect_callers, knock};
 use link::Link;
@@ -43,6 +45,7 @@ pub use meter::Meter;
 use meter::Metered;
 use radio::Handshake;
 use resolver::{Queue, Resolver};
+use segments::Segments;
 use tls::Tls;
 
 use crate::driver::Driver;
@@ -57,6 +60,7 @@ const MAX_ACCEPTED: u64 = 16_384;
 const RESERVED_FILES: u64 = 512;
 /// Where the limit allows, as many more are kept for dialling a mesh of hundreds.
 const MOST_RESERVED_FILES: u64 = 2 * RESERVED_FILES;
+const LOOK_FOR_TURN: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// What all of a node's connections share.
@@ -67,6 +71,7 @@ pub struct Network {
     resolver: Resolver,
     pub meter: Arc<Meter>,
     intake: Arc<Intake>,
+    segments: Arc<Segments>,
     /// Archives whose last dial failed. Only the first failure in a row is worth a line in the log.
     unreachable: Mutex<BTreeSet<MachineId>>,
     /// Whether a member has reached our listener since anyone last asked.
@@ -120,6 +125,7 @@ impl Network {
             resolver,
             meter,
             intake,
+            segments: Arc::new(Segments::new(role)),
             unreachable,
             was_dialled,
         })
@@ -137,6 +143,16 @@ impl Network {
         fast_open: bool,
         caller: &impl Caller,
     ) -> io::Result<(Link, MachineId)> {
+        // Meanwhile the engine goes on as it does while the link drops everything.
+        let _turn = loop {
+            match self.meter.vain_dials.take_turn(Instant::now()) {
+                Some(turn) => break turn,
+                None => sleep(LOOK_FOR_TURN).await,
+            }
+        };
+        let (size, on_vain_try) =
+            (self.segments.size(Instant::now()), |bytes| self.meter.count_vain_dial(bytes));
+        let dialling = tcp::Dialling { segment_bytes: size.segment_bytes(), on_vain_try: &on_vain_try };
         let (first_hop, queue) =
             self.proxy.as_deref().map_or((address, queue), |proxy| (proxy, Queue::Senior));
         let addresses = self.resolver.resolve(first_hop, queue).await?;
@@ -149,23 +165,27 @@ impl Network {
         }
         // Early records follow the hello, and only a hello that is in the SYN has been sent.
         let wants_head_start = !hello.is_empty() && !self.meter.is_paced() && caller.wants_head_start();
-        let (mut stream, bytes_per_s) = match self.meter.recent_rate.get(Instant::now()) {
+        let (stream, bytes_per_s) = match self.meter.recent_rate.get(Instant::now()) {
             None if wants_head_start => {
-                head_start::connect_with_pilot(&addresses, &hello, &self.meter).await?
+                head_start::connect_with_pilot(&addresses, &hello, dialling, &self.meter).await?
             }
-            recent => (tcp::connect(&addresses, &hello).await?, recent.filter(|_| wants_head_start)),
+            recent => {
+                (tcp::connect(&addresses, &hello, dialling).await?, recent.filter(|_| wants_head_start))
+            }
         };
+        let mut socket = Metered::dialled(stream, self.meter.clone());
         if self.proxy.is_some() {
             // The proxy resolves names.
-            Socks5Stream::connect_with_socket(&mut stream, address).await.map_err(io::Error::other)?;
+            Socks5Stream::connect_with_socket(socket.stream(), address).await.map_err(io::Error::other)?;
         }
         caller.on_answer();
         let (began, mut sealer) = (Instant::now(), None);
         if let Some(bytes_per_s) = bytes_per_s {
             let frames_within = |room_bytes| caller.early_frames(room_bytes);
-            sealer = head_start::send(&mut stream, &self.meter, bytes_per_s, frames_within).await?;
+            sealer = head_start::send(socket.stream(), &self.meter, bytes_per_s, frames_within).await?;
         }
-        let (mut link, peer) = Link::handshake(Metered::new(stream, self.meter.clone()), tls).await?;
+        let (mut link, peer) = Link::handshake(socket, tls).await?;
+        link.on_open(self.segments.clone(), size);
         // Any other machine has many connections on its line, and no one of them can judge it.
         if self.role == Role::Gateway {
             let early_bytes_per_s = bytes_per_s.filter(|_| sealer.is_some());
@@ -181,7 +201,7 @@ impl Network {
 
     async fn answer(&self, stream: TcpStream) -> io::Result<(Link, MachineId)> {
         let tls = self.tls.server().map_err(io::Error::other)?;
-        Link::handshake(Metered::new(stream, self.meter.clone()), tls).await
+        Link::handshake(Metered::accepted(stream, self.meter.clone()), tls).await
     }
 }
 
@@ -192,7 +212,7 @@ pub async fn dial(driver: Arc<Driver>, dial: DialId, peer: MachineId, address: S
     match in_time(network.connect(peer, &address, queue, fast_open, &(&driver, dial))).await {
         Ok((link, _)) => {
             network.unreachable.lock().remove(&peer);
-            connection::serve(driver, link, peer, Some(dial), None).await;
+            connection::serve(driver, link, peer, Opened::Dial(dial)).await;
         }
         Err(error) => {
             if network.unreachable.lock().insert(peer) {
@@ -230,8 +250,10 @@ pub async fn accept(driver: Arc<Driver>, listener: TcpListener) {
 
 async fn answer(driver: Arc<Driver>, stream: TcpStream, from: SocketAddr, place: OwnedSemaphorePermit) {
     let network = driver.network().await;
+    let began = Instant::now();
     match in_time(network.answer(stream)).await {
         Ok((mut link, peer)) => {
+            let opened = Opened::Call { origin: tcp::origin(from), handshake: began.elapsed() };
             let role = driver.roster().member(peer).map(|member| member.role);
             network.was_dialled.fetch_or(role.is_some(), Relaxed);
             if link.is_knock() {
@@ -243,7 +265,7 @@ async fn answer(driver: Arc<Driver>, stream: TcpStream, from: SocketAddr, place:
             }
             // In a task of its own, which no newer handshake can push out.
             driver.clone().cx().tasks.spawn(async move {
-                connection::serve(driver, link, peer, None, Some(tcp::origin(from))).await;
+                connection::serve(driver, link, peer, opened).await;
                 drop(place);
             });
         }

@@ -55,7 +55,7 @@ faults! {
         "Run `blindmesh status` on an archive. It shows the alert over_allowance or fork_refused, and what to do about that.";
     NotReplicating = 10, "not_replicating",
         "archives answer, but none of them gets this machine's data to three copies, so it stays on this machine",
-        "Run `blindmesh status` on an archive. At least three must be running, have room, and be able to reach each other.";
+        "Run `blindmesh status` on an archive. At least three must be running, have room, and be able to reach each other. If they are well, this machine's link is losing packets.";
     NoProgress = 63, "no_progress",
         "an archive is in reach, and yet this machine's sending or fetching has got no further for ten minutes",
         "Deal with any other alert first, here and on an archive. If there is none, keep the node's log and restart it. Nothing is deleted meanwhile.";
@@ -160,7 +160,7 @@ faults! {
         "Check that the disk has room and can be written. The node tries again by itself.";
     CannotAccept = 12, "cannot_accept",
         "other machines cannot connect to this one",
-        "Raise the node's limit on open files, or free some memory.";
+        "If an address is named, bring it up or free its port, and the node takes it by itself. Otherwise raise the node's limit on open files, or free some memory.";
     NotDialled = 50, "not_dialled",
         "no machine reaches this archive at its address, so gateways and laptops cannot use it",
         "Open its port in the firewall, and check `listen`. If it has moved, run `blindmesh request --address HOST:PORT` on it, and admit that.";

@@ -107,6 +107,13 @@ impl Engine {
         id
     }
 
+    /// Says how long a caller's handshake took. A stranger sends no heartbeats, so nothing else shows its round trip.
+    pub fn handshake_took(&mut self, conn: ConnId, took: Duration) {
+        if let Some(stranger) = self.conns.get_mut(conn).filter(|it| it.role.is_none()) {
+            stranger.rtt = stranger.rtt.max(took);
+        }
+    }
+
     fn open(&mut self, id: ConnId, peer: MachineId, dial: Option<DialId>, origin: Option<IpAddr>) {
         let conn = Conn { origin, ..self.new_conn(id, peer, dial) };
         let (role, mesh, heads) = (conn.role, self.roster.mesh(), conn.our_heads.clone());

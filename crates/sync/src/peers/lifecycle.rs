@@ -21,6 +21,9 @@ const CROSSED_DIALS: Duration = Duration::from_secs(2);
 /// A publisher that dials again has given up on any connection that was quiet for this long.
 const SUPERSEDED: Duration = Duration::from_millis(500);
 
+/// A newcomer needs a few round trips to learn what we lack, and to send the records that admit it.
+const OUTSIDER_ROUND_TRIPS: u32 = 6;
+
 /// The role in which we deal with a peer: none, unless both of us are members and one is an archive.
 /// A guest plays an analyst's part, less what `engine/guests.rs` forbids it.
 pub(crate) fn role_of(cx: &Cx, peer: MachineId) -> Option<Role> {
@@ -109,7 +112,8 @@ pub(crate) fn expire(cx: &mut Cx, is_mid_parcel: impl Fn(ConnId) -> bool) {
 /// So may an archive that we take to be out, once it has shown us a restatement.
 fn has_overstayed(cx: &Cx, outsider: &Conn) -> bool {
     let is_needed = outsider.dialled && cx.embargo == Some(Embargo::Awaited);
-    !is_needed && cx.roster.member(outsider.peer).is_none() && cx.now > outsider.opened_at + OUTSIDER_STAY
+    let stay = OUTSIDER_STAY.max(OUTSIDER_ROUND_TRIPS * outsider.rtt);
+    !is_needed && cx.roster.member(outsider.peer).is_none() && cx.now > outsider.opened_at + stay
 }
 
 #[cfg(test)]

@@ -77,7 +77,7 @@ async fn bulk_travels_intact_in_full_records() {
     let bulk: Vec<u8> = (0..1u32 << 20).flat_map(u32::to_le_bytes).collect();
     let (_client, link) = tokio::join!(pair.send(key(1).id(), &bulk), pair.receive(bulk.len()));
     assert!(link.inbox == bulk);
-    assert!((pair.client.meter.total() as f64) < bulk.len() as f64 * 1.002);
+    assert!(((pair.client.meter.sent() + pair.client.meter.received()) as f64) < bulk.len() as f64 * 1.002);
 }
 
 #[tokio::test]
