@@ -14,6 +14,7 @@ use blindmesh_seal::{Batch, BatchRef, Dot, Label, ObjectId, ObjectKey, life_of};
 use blindmesh_store::Cursor;
 use blindmesh_sync::Fault;
 use blindmesh_unseal::{Seed, object_keys, open_label};
+use blindmesh_wait::Backoff;
 use futures_util::future::try_join;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -41,8 +42,7 @@ const BATCHES_AT_ONCE: usize = 32;
 /// Arrivals that nobody is waiting for wait this long, and share a transaction.
 const DELAY: Duration = Duration::from_millis(200);
 
-const FIRST_RETRY: Duration = Duration::from_millis(500);
-const LAST_RETRY: Duration = Duration::from_secs(600);
+const RETRIES: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(600));
 
 /// The one way to the catalog, which it keeps up to date.
 pub(crate) struct Indexer {
@@ -398,20 +398,19 @@ impl Indexer {
     /// Tries sealed batches again when asked, and otherwise less and less often: some never open.
     async fn retry_sealed(self: &Arc<Self>) {
         let rounds = &self.retries;
-        let mut backoff = Duration::MAX;
+        let (mut pause, mut backoff) = (Duration::MAX, RETRIES);
         loop {
-            let was_asked = timeout(backoff, rounds.wanted()).await.is_ok();
+            let was_asked = timeout(pause, rounds.wanted()).await.is_ok();
             let round = rounds.begin();
             let result = self.open_sealed().await;
             if matches!(result, Err(Error::CatalogDamaged)) {
                 self.note_damage();
             }
             rounds.end(round, None);
-            backoff = match result {
-                Ok(0) => Duration::MAX,
-                _ if was_asked => FIRST_RETRY,
-                _ => backoff.saturating_mul(2).min(LAST_RETRY),
-            };
+            if was_asked {
+                backoff.reset();
+            }
+            pause = if matches!(result, Ok(0)) { Duration::MAX } else { backoff.fail() };
         }
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use blindmesh_seal::{BatchRef, ObjectId, range};
 use blindmesh_sync::limits::{DIAL_TIMEOUT, QUERY_RANGE_BYTES, QUERY_RANGES};
 use blindmesh_sync::{Query, Reply};
+use blindmesh_wait::Backoff;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
@@ -33,7 +34,7 @@ const BUCKET_TIMEOUT: Duration = Duration::from_secs(300);
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the word that a bucket answers is believed, since it may be a lie: a block and those that are read ahead of it, at 1 kB/s.
 const SLOWEST_BUCKET: Duration = Duration::from_secs(90 * 60);
-const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const RETRIES: Backoff = Backoff::new(Duration::from_millis(20), LONGEST_BACKOFF);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 /// A larger object would push many small ones out of the cache, and those gain most from it.
 const LARGEST_CACHED_BYTES: u64 = 1 << 20;
@@ -192,8 +193,7 @@ impl Ranges {
         demand: Demand,
         attempt: impl Fn() -> F,
     ) -> Result<R> {
-        let (mut deadline, mut backoff, mut long_attempts) =
-            (Instant::now() + READ_TIMEOUT, FIRST_BACKOFF, 0);
+        let (mut deadline, mut backoff, mut long_attempts) = (Instant::now() + READ_TIMEOUT, RETRIES, 0);
         loop {
             let (began, result) = (Instant::now(), attempt().await);
             if began.elapsed() > LONGEST_BACKOFF && long_attempts < LONG_ATTEMPTS {
@@ -210,8 +210,7 @@ impl Ranges {
                     if Instant::now() < deadline + self.time_to_connect() => {}
                 result => return result,
             }
-            sleep(backoff).await;
-            backoff = (backoff * 2).min(LONGEST_BACKOFF);
+            sleep(backoff.fail()).await;
         }
     }
 

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result};
 use blindmesh_node::{Arrivals, Event, Node, ObjectId};
+use blindmesh_wait::Backoff;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture};
 use serde::{Deserialize, Serialize};
@@ -18,8 +19,7 @@ use crate::output::{BAD, BOLD, DIM, GOOD, WARN, count, paint, printable};
 /// So many replicated objects are remembered until they are announced. That takes 2 MB.
 const MAX_UNANNOUNCED: usize = 1 << 16;
 /// The pauses before the archives are asked again, once they have said that no quorum is in reach.
-const FIRST_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
 /// How often a laptop looks at the archives' have-lists for arrivals.
 const LOOKS_APART: Duration = Duration::from_secs(1);
 
@@ -159,10 +159,9 @@ impl Unannounced<'_> {
 }
 
 async fn until_announced(node: &Node) -> Result<()> {
-    let mut pause = FIRST_PAUSE;
+    let mut backoff = RETRIES;
     while node.confirm().await?.owed().is_some() {
-        tokio::time::sleep(pause).await;
-        pause = (pause * 2).min(LONGEST_PAUSE);
+        tokio::time::sleep(backoff.fail()).await;
     }
     Ok(())
 }

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use blindmesh_node::{Fault, Node};
+use blindmesh_wait::Backoff;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
@@ -17,8 +18,7 @@ use super::{saved, unix_now};
 use crate::words::count;
 
 const FILE: &str = "messages.json";
-const FIRST_RETRY: Duration = Duration::from_secs(2);
-const LONGEST_RETRY: Duration = Duration::from_secs(300);
+const RETRIES: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(300));
 /// While this many wait, no more are written. The next one then has all that has changed since.
 const MAX_WAITING: usize = 100;
 
@@ -46,7 +46,7 @@ struct Round {
     /// How many of the first messages the target has refused.
     refused: usize,
     retry_at: Instant,
-    retry_after: Duration,
+    backoff: Backoff,
 }
 
 /// One file has both, so an alert counts as told exactly when its message is sure to be sent.
@@ -105,7 +105,7 @@ impl Notifier {
 
     /// Delivers those that wait, after each call of [`write`](Self::write). It never returns.
     pub async fn deliver(&self) {
-        let mut round = Round { refused: 0, retry_at: Instant::now(), retry_after: FIRST_RETRY };
+        let mut round = Round { refused: 0, retry_at: Instant::now(), backoff: RETRIES };
         loop {
             self.written.notified().await;
             while !self.messages.lock().await.waiting.is_empty() && Instant::now() >= round.retry_at {
@@ -124,7 +124,7 @@ impl Notifier {
             Ok(()) => {
                 tracing::info!(id = message.id, title = message.title, "sent a message");
                 messages.on_delivered(round.refused, self.node.name());
-                round.retry_after = FIRST_RETRY;
+                round.backoff.reset();
                 self.save(&mut messages).await;
                 if round.refused == 0 {
                     self.node.alerts().clear(Fault::NotifyFailed);
@@ -151,7 +151,6 @@ impl Notifier {
 
 impl Round {
     fn retry_later(&mut self) {
-        (self.refused, self.retry_at) = (0, Instant::now() + self.retry_after);
-        self.retry_after = (self.retry_after * 2).min(LONGEST_RETRY);
+        (self.refused, self.retry_at) = (0, Instant::now() + self.backoff.fail());
     }
 }

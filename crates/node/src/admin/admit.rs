@@ -8,7 +8,7 @@ use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::{Engine, Reach};
 use serde::{Deserialize, Serialize};
 
-use super::{Admin, AdminError, Chosen, LOOK, find_at_stations, names_chosen, names_of};
+use super::{Admin, AdminError, Chosen, find_at_stations, names_chosen, names_of};
 use crate::{Result, StationName};
 
 /// What an operator asks for.
@@ -115,9 +115,10 @@ impl Admin {
                     .all(|(_, reach)| !matches!(reach, Reach::Expected | Reach::Unheard));
             is_fresh && engine.archives_with_our_keys() >= engine.sources(now, None).len().min(COPIES)
         };
-        while self.driver.is_started() && !self.driver.with_engine(is_over) {
-            tokio::time::sleep(LOOK).await;
-        }
+        let driver = &self.driver;
+        driver
+            .wait_until(std::time::Duration::MAX, || !driver.is_started() || driver.with_engine(is_over))
+            .await;
     }
 
     /// Admits void machines again: those named, or else all. They need no new ticket, and learn of it

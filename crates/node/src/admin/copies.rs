@@ -135,19 +135,13 @@ impl Admin {
 
     /// Refuses if the others could not hand the list over. The hand-over of an earlier change may have to end first.
     async fn check_quorum(&self, archives: &[MachineId], timeout: Duration) -> Result<(), AdminError> {
-        let deadline = Instant::now() + timeout;
-        while let Some(obstacle) =
-            self.driver.with_engine(|engine, now| engine.obstacle_to_removing(now, archives))
-        {
-            if Instant::now() >= deadline {
-                return Err(match obstacle {
-                    Obstacle::Dark(dark) => AdminError::NoQuorum(names_of(&self.driver.roster(), dark)),
-                    Obstacle::HalfWouldGo => AdminError::HalfWouldGo,
-                });
-            }
-            sleep(LOOK).await;
+        let obstacle = || self.driver.with_engine(|engine, now| engine.obstacle_to_removing(now, archives));
+        self.driver.wait_until(timeout, || obstacle().is_none()).await;
+        match obstacle() {
+            None => Ok(()),
+            Some(Obstacle::Dark(dark)) => Err(AdminError::NoQuorum(names_of(&self.driver.roster(), dark))),
+            Some(Obstacle::HalfWouldGo) => Err(AdminError::HalfWouldGo),
         }
-        Ok(())
     }
 
     fn check_what_is_left(&self, roster: &Roster, leaving: &[MachineId]) -> Result<(), AdminError> {
@@ -169,7 +163,6 @@ impl Admin {
         archives: &[MachineId],
         timeout: Duration,
     ) -> (Vec<MachineId>, Vec<MachineId>) {
-        let deadline = Instant::now() + timeout;
         let asked_at = self.driver.with_engine(|engine, now| {
             engine.ask_for_heartbeats(now);
             now
@@ -180,9 +173,9 @@ impl Admin {
                 archives.contains(&archive) && !is_dark && !engine.is_heard_since(archive, asked_at)
             })
         };
-        while self.driver.is_started() && Instant::now() < deadline && self.driver.with_engine(is_awaited) {
-            sleep(LOOK).await;
-        }
+        self.driver
+            .wait_until(timeout, || !self.driver.is_started() || !self.driver.with_engine(is_awaited))
+            .await;
         self.driver
             .with_engine(|engine, _| archives.iter().partition(|&&id| !engine.is_heard_since(id, asked_at)))
     }

@@ -7,10 +7,9 @@ use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
 use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::quorum::Roll;
-use tokio::time::{Instant, sleep};
 
 use super::copies::LEAST_WAIT;
-use super::{Admin, AdminError, LOOK, names_of};
+use super::{Admin, AdminError, names_of};
 use crate::{Error, Result};
 
 /// A removal that waits for its turn.
@@ -84,20 +83,10 @@ impl Admin {
 
     /// Of two admins who find each other's notice, the one with the greater id gives way.
     async fn wait_for_rivals(&self, archives: &[MachineId], timeout: Duration) -> Result<(), AdminError> {
-        let deadline = Instant::now() + timeout;
-        loop {
-            let roster = self.driver.roster();
-            let is_rival = |(admin, archive): &_| *admin != self.id() && !archives.contains(archive);
-            let Some((admin, archive)) = roster.removals_under_way().into_iter().find(is_rival) else {
-                return Ok(());
-            };
-            if admin < self.id() || Instant::now() >= deadline {
-                return Err(AdminError::OtherRemoval {
-                    admin: roster.name_of(admin),
-                    archive: roster.name_of(archive),
-                });
-            }
-            sleep(LOOK).await;
-        }
+        let is_rival = |(admin, archive): &_| *admin != self.id() && !archives.contains(archive);
+        let rival = || self.driver.roster().removals_under_way().into_iter().find(is_rival);
+        self.driver.wait_until(timeout, || rival().is_none_or(|(admin, _)| admin < self.id())).await;
+        let (Some((admin, archive)), roster) = (rival(), self.driver.roster()) else { return Ok(()) };
+        Err(AdminError::OtherRemoval { admin: roster.name_of(admin), archive: roster.name_of(archive) })
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use blindmesh_seal::{BatchId, LOSS_LOG};
 use blindmesh_sync::courier::{Announcement, CheckedParcel, Underway};
 use tokio::sync::{OwnedMutexGuard, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::Courier;
 use super::dir::CourierDir;
@@ -66,14 +66,11 @@ impl Deliverer {
     /// Waits until an archive has the file's alarm. False if none takes it in time.
     pub async fn pass_on_report(&mut self) -> Result<bool> {
         self.needs_link.take().into_iter().for_each(|needs_link| _ = needs_link.send(()));
-        let (since, began) = (self.driver.with_engine(|engine, now| engine.sync(now)), Instant::now());
-        while !self.has_given_up && began.elapsed() <= self.stall_timeout {
-            if self.driver.with_engine(|engine, now| engine.has_passed_on_reports(now, since)) {
-                return Ok(true);
-            }
-            self.driver.cx().tasks.until_stopped(sleep(LOOK_EVERY)).await?;
-        }
-        Ok(false)
+        let driver = &self.driver;
+        let since = driver.with_engine(|engine, now| engine.sync(now));
+        let is_taken = || driver.with_engine(|engine, now| engine.has_passed_on_reports(now, since));
+        Ok(!self.has_given_up
+            && driver.cx().tasks.until_stopped(driver.wait_until(self.stall_timeout, is_taken)).await?)
     }
 
     pub async fn deliver(&mut self, parcel: CheckedParcel) -> Result<()> {

@@ -7,13 +7,10 @@ use blindmesh_sync::courier::{Entry, Letter};
 use blindmesh_sync::limits::MAIL_PER_MESSAGE;
 use blindmesh_sync::orders::{Attachment, Mail, Mailbag, Slot};
 use bytes::Bytes;
-use tokio::time::sleep;
 
 use super::Courier;
 use crate::orders::{Orders, TripId};
 use crate::{Error, Result};
-
-const POLL: Duration = Duration::from_millis(2);
 
 /// Every open order and its transcript, and the description of each gateway that has had one. Even an order that is in
 /// force goes, since the card may have been wiped. A description comes before its gateway's orders.
@@ -56,16 +53,16 @@ impl Courier {
     }
 
     pub(super) async fn take_pieces(&self, file: Attachment, offset: u64, pieces: Bytes) {
-        while !self.driver.with_engine(|engine, _| engine.take_carried_pieces(file, offset, &pieces)) {
-            sleep(POLL).await;
-        }
+        let are_taken =
+            || self.driver.with_engine(|engine, _| engine.take_carried_pieces(file, offset, &pieces));
+        self.driver.wait_until(Duration::MAX, are_taken).await;
     }
 
     /// Waits until what the files had is on the disk and, on a gateway, has been carried out.
     pub(super) async fn finish_orders(&self, trip: TripId) -> Result<()> {
-        while self.driver.with_engine(|engine, _| engine.is_spooling()) {
-            sleep(POLL).await;
-        }
+        self.driver
+            .wait_until(Duration::MAX, || !self.driver.with_engine(|engine, _| engine.is_spooling()))
+            .await;
         match &self.orders {
             Orders::Station(station) => {
                 station.end_trip(trip).await.then_some(()).ok_or(Error::OrdersUnstored)

@@ -11,7 +11,7 @@ use blindmesh_sync::orders::{
     Attachment, Mail, Mailbag, Order, OrderId, Paper, PostalState, Slot, Stage, Transcript, spool,
 };
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::fleet::Fleet;
 use super::instruction::{Instruction, Task};
@@ -25,7 +25,6 @@ use crate::save::Secrets;
 use crate::threads::blocking;
 use crate::{Error, Result, Role};
 
-const POLL: Duration = Duration::from_millis(5);
 /// What sealing to a gateway adds.
 const SEAL_BYTES: usize = 48;
 
@@ -224,12 +223,14 @@ impl Office {
 
     async fn post(&self, order: String, mail: Vec<Mail>) -> Result<Given> {
         self.driver.with_engine(|engine, now| engine.post(now, &mail)).or(Err(OrderError::NoRoom))?;
-        loop {
-            match self.state().is_saved {
-                Some(true) => break,
-                Some(false) => return Err(OrderError::Unsaved.into()),
-                None => sleep(POLL).await,
-            }
+        let mut is_saved = None;
+        let has_ended = || {
+            is_saved = self.state().is_saved;
+            is_saved.is_some()
+        };
+        self.driver.wait_until(Duration::MAX, has_ended).await;
+        if is_saved != Some(true) {
+            return Err(OrderError::Unsaved.into());
         }
         let roster = self.driver.roster();
         let stations_where = |is_so: fn(&Order) -> bool| {
@@ -290,12 +291,12 @@ impl Office {
     }
 
     async fn wait(&self, patience: Duration, is_done: impl Fn(PostalState) -> bool) -> bool {
-        let (mut last, mut moved_at) = (self.state(), Instant::now());
-        while !is_done(last) && moved_at.elapsed() < patience {
-            sleep(POLL).await;
-            let state = self.state();
-            if std::mem::replace(&mut last, state).progress != state.progress {
-                moved_at = Instant::now();
+        let mut last = self.state();
+        while !is_done(last) {
+            let has_moved =
+                || std::mem::replace(&mut last, self.state()).progress != last.progress || is_done(last);
+            if !self.driver.wait_until(patience, has_moved).await {
+                break;
             }
         }
         is_done(last)

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use blindmesh_wait::Backoff;
 use bytes::Bytes;
 
 use super::attachments::{Attachments, Finished};
@@ -15,9 +16,8 @@ use crate::{ConnId, Embargo, Event, Now, Refusal};
 
 /// How long an archive may take to answer a description, beyond three round trips.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
-/// A gateway dials again for work that was cut off, after a pause that doubles up to this while it gets no further.
-const FIRST_PAUSE: Duration = Duration::from_millis(250);
-const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+/// A gateway dials again for work that was cut off, at once, and then ever more rarely while it gets no further.
+const REDIALS: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(3600));
 /// An archive that has not offered a file within this long is left for another. It doubles, since none may have it.
 const FIRST_OFFER_PATIENCE: Duration = Duration::from_secs(300);
 /// Two lots, since a reminder or a cancellation may follow one before the node has looked.
@@ -38,7 +38,7 @@ pub(crate) struct Recipient {
     carried: Vec<Mail>,
     /// When to dial, if something is unfinished and there is no session. It stays until an archive has welcomed us.
     dial_at: Option<Now>,
-    pause: Duration,
+    cut_sessions: u32,
     /// Since when the session has lacked an offer, and how many archives have been left for that.
     unoffered_since: Option<Now>,
     archives_left: u32,
@@ -69,7 +69,7 @@ impl Recipient {
             assurance: Assurance::default(),
             carried: Vec::new(),
             dial_at: None,
-            pause: Duration::ZERO,
+            cut_sessions: 0,
             unoffered_since: None,
             archives_left: 0,
             has_bulky_room: true,
@@ -133,7 +133,7 @@ impl Recipient {
                 let bytes = self.files.on_pieces(cx, conn, &pieces)?;
                 self.fetched_bytes += bytes as u64;
                 if bytes > 0 {
-                    (self.pause, self.archives_left) = (Duration::ZERO, 0);
+                    (self.cut_sessions, self.archives_left) = (0, 0);
                 }
                 return Ok(bytes);
             }
@@ -208,7 +208,7 @@ impl Recipient {
         if is_informed {
             self.dial_at = None;
             if !self.needs_link(cx) {
-                self.pause = Duration::ZERO;
+                self.cut_sessions = 0;
             }
             send_mail(cx, &[session.conn], &std::mem::take(&mut self.carried));
             self.seek_vouchers(cx, session.conn);
@@ -261,8 +261,10 @@ impl Recipient {
 
     pub fn on_session_ended(&mut self, cx: &Cx, conn: ConnId) {
         if self.needs_link(cx) || self.dial_at.is_some() {
-            self.dial_at = Some(cx.now + self.pause);
-            self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+            self.dial_at = Some(
+                cx.now + self.cut_sessions.checked_sub(1).map_or(Duration::ZERO, |it| REDIALS.after(it)),
+            );
+            self.cut_sessions = self.cut_sessions.saturating_add(1);
         }
         (self.unanswered, self.arrived) = (None, Vec::new());
         self.assurance.on_session_ended();

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
+use blindmesh_wait::Backoff;
 
 use super::crowd::{JUNIOR_ARCHIVES, JUNIORS_THAT_ARE_OUT, is_senior};
 use super::{Conn, role_of};
@@ -13,7 +14,7 @@ use crate::cx::Cx;
 use crate::limits::{DIAL_STAGGER, DIAL_TIMEOUT, REDIAL, REDIAL_OUT};
 use crate::{Action, DialId, Now};
 
-const FIRST_REDIAL: Duration = Duration::from_millis(50);
+const REDIALS: Backoff = Backoff::new(Duration::from_millis(50), REDIAL);
 /// No dial is made beside one that is younger than this, whoever asks.
 const FRESH_DIAL: Duration = Duration::from_millis(500);
 /// When a dial takes a step, those that began with it are left alone for this many times as long as it has taken.
@@ -83,7 +84,7 @@ impl Dialler {
 
     fn back_off(&mut self, archive: MachineId, now: Now) {
         let redial = self.schedule.entry(archive).or_default();
-        redial.at = now + REDIAL.min(FIRST_REDIAL * (1 << redial.failures.min(8)));
+        redial.at = now + REDIALS.after(redial.failures);
         redial.failures = redial.failures.saturating_add(1);
     }
 
@@ -253,7 +254,7 @@ mod tests {
     fn an_archive_dials_those_that_it_lacks_and_waits_longer_after_each_failure() {
         let (mut kit, mut dialler) = started(ARCHIVES[0]);
         ARCHIVES[2..].iter().for_each(|archive| _ = kit.connect(archive));
-        for wait in [FIRST_REDIAL, 2 * FIRST_REDIAL] {
+        for wait in [REDIALS.after(0), 2 * REDIALS.after(0)] {
             let [(dial, peer)] = dials(&mut kit, &mut dialler)[..] else { panic!("one is lacking") };
             assert_eq!((peer, dialler.on_failed(&mut kit.cx(), dial)), (id(ARCHIVES[1]), Some(peer)));
             kit.advance(wait / 2);

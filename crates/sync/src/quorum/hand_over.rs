@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use blindmesh_roster::{Edition, FirstList};
 use blindmesh_seal::{Heads, MachineId};
+use blindmesh_wait::Backoff;
 
 use super::book_file::BookFile;
 use super::lists::LiveLists;
@@ -33,7 +34,7 @@ const OLDER_FILE: &str = "older-than-lists";
 /// A roll call asks everybody, so only this many voters begin at once. The next as many begin a turn later.
 const AT_ONCE: usize = COPIES + 1;
 const TURN: Duration = Duration::from_millis(500);
-const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+const RETRIES: Backoff = Backoff::new(TURN, Duration::from_secs(8));
 
 #[derive(Default)]
 pub(crate) struct HandOver {
@@ -50,7 +51,7 @@ struct Attempt {
     goal: Goal,
     progress: Progress,
     /// How long to wait if it fails.
-    pause: Duration,
+    backoff: Backoff,
 }
 
 #[derive(PartialEq, Eq)]
@@ -108,7 +109,7 @@ impl HandOver {
         };
         let attempt = self.attempt.get_or_insert_with(|| {
             let progress = Progress::DueAt(cx.now + wait_for_turn(cx, lists, &goal, &outlook.in_reach));
-            Attempt { goal, progress, pause: TURN }
+            Attempt { goal, progress, backoff: RETRIES }
         });
         self.is_calling = match attempt.progress {
             Progress::DueAt(at) if !cx.is_due(at) => false,
@@ -128,8 +129,7 @@ impl HandOver {
         match (&attempt.goal, attempt.progress) {
             (Goal::Complete { stage, .. }, _) if stage != lists.stage() => self.attempt = None,
             _ if certainty != Certainty::Certain => {
-                attempt.progress = Progress::DueAt(cx.now + attempt.pause);
-                attempt.pause = (2 * attempt.pause).min(LONGEST_PAUSE);
+                attempt.progress = Progress::DueAt(cx.now + attempt.backoff.fail());
             }
             (Goal::AnnounceStored, _) => _ = self.upgraded.insert(cx.me()),
             (Goal::Complete { roster, .. }, Progress::Carrying) => lists.vote(cx, Step::Completion, roster),

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_store::{Run, Shelf};
+use blindmesh_wait::Backoff;
 
 use super::announcement::Verified;
 use super::{Knowledge, View};
@@ -20,15 +21,14 @@ use crate::{ConnId, Now};
 
 /// An archive that is fetching the batches gets this long to see the link for itself.
 const GRACE: Duration = Duration::from_secs(5);
-/// The pause after a failure, which doubles. Of a true fork, every try fails.
-const FIRST_PAUSE: Duration = Duration::from_secs(30);
-const LONGEST_PAUSE: Duration = Duration::from_secs(24 * 3600);
+/// Of a true fork, every try fails.
+const RETRIES: Backoff = Backoff::new(Duration::from_secs(30), Duration::from_secs(24 * 3600));
 const AT_ONCE: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Links {
-    /// When to look at each producer's page next, and the pause if that fails.
-    due: BTreeMap<MachineId, (Now, Duration)>,
+    /// When to look at each producer's page next, and how to back off if that fails.
+    due: BTreeMap<MachineId, (Now, Backoff)>,
     open: BTreeMap<MachineId, Question>,
 }
 
@@ -48,21 +48,21 @@ impl Question {
 impl Links {
     pub fn keep_house(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge) {
         for producer in knowledge.book.take_tangled() {
-            self.due.entry(producer).or_insert((cx.now + GRACE, FIRST_PAUSE));
+            self.due.entry(producer).or_insert((cx.now + GRACE, RETRIES));
         }
         self.open.retain(|_, question| cx.now < question.asked_at + QUERY_SILENCE);
         let due = self
             .due
             .iter()
             .filter(|(_, (at, _))| *at <= cx.now)
-            .map(|(&producer, &(_, pause))| (producer, pause));
-        for (producer, pause) in Vec::from_iter(due.take(AT_ONCE.saturating_sub(self.open.len()))) {
+            .map(|(&producer, &(_, backoff))| (producer, backoff));
+        for (producer, mut backoff) in Vec::from_iter(due.take(AT_ONCE.saturating_sub(self.open.len()))) {
             knowledge.tidy(cx, producer);
             let Some((old, new)) = draw_pair(cx, knowledge.book.of(producer)) else {
                 self.due.remove(&producer);
                 continue;
             };
-            self.due.insert(producer, (cx.now + pause, LONGEST_PAUSE.min(2 * pause)));
+            self.due.insert(producer, (cx.now + backoff.fail(), backoff));
             self.open.extend(ask(cx, view, old.run(), new).map(|question| (producer, question)));
         }
     }
@@ -84,7 +84,7 @@ impl Links {
         if is_proof && question.pending.remove(&archive.conn) && question.pending.is_empty() {
             knowledge.book.drop_covered(batch.producer, &question.old);
             self.open.remove(&batch.producer);
-            self.due.insert(batch.producer, (cx.now, FIRST_PAUSE));
+            self.due.insert(batch.producer, (cx.now, RETRIES));
         }
     }
 }
