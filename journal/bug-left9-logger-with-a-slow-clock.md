@@ -6,6 +6,8 @@
 
 **Cause.** An old date is taken for a replay.
 
-**Not fixed.** The gateway could remember the newest date that it has taken, and go by that. At the least it should raise an alert.
+**Fix.** A well-signed request that is too old raises `cannot_accept`, which reaches the office, until one comes in time. The upload is still refused, and that is a stated limit.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Also weighed.** The gateway could take any date that is later than the newest that it has taken. It would have to store that before each answer, and a wiped or restored card would then take every replay.
+
+**Test.** Its script in `testing/known/settled`.

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use blindmesh_node::{Alerts, Fault};
 use hyper::header::{AUTHORIZATION, CONTENT_RANGE, CONTENT_TYPE, DATE, HeaderValue, ORIGIN};
 use hyper::{HeaderMap, Method, Uri};
 use s3s::access::{S3Access, S3AccessContext};
-use s3s::{S3Result, s3_error};
+use s3s::{S3ErrorCode, S3Result, s3_error};
 
 use super::BUCKET;
 use crate::monitor::unix_now;
@@ -15,6 +16,8 @@ use crate::monitor::unix_now;
 const MAX_URL_LIFETIME_S: u64 = 7 * 24 * 3600;
 /// How far the date of a signed header may be from ours, as at Amazon.
 const MAX_SKEW_S: u64 = 15 * 60;
+
+const SLOW_CLIENT: &str = "an S3 client's clock";
 
 /// The calls that `s3s` takes a request for if it knows nothing in its query.
 const DEFAULT_CALLS: [&str; 9] = [
@@ -43,10 +46,22 @@ const MAY_BE_EMPTY: [&str; 11] = [
     "x-",
 ];
 
+/// What a request's date allows. One that is too old for a gateway is refused only by the [`Policy`], so that no stranger raises its alert.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Timeliness {
+    InTime,
+    TooOld,
+}
+
 /// Refuses, before the signature is even looked at, what `s3s` would let through.
 ///
 /// If our clock `may_be_slow`, as a gateway's is after a power cut, no date is too late. No replay has a late date.
-pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap, may_be_slow: bool) -> S3Result<()> {
+pub(super) fn screen(
+    method: &Method,
+    uri: &Uri,
+    headers: &HeaderMap,
+    may_be_slow: bool,
+) -> S3Result<Timeliness> {
     let is_form = |value: &HeaderValue| {
         value.as_bytes().trim_ascii_start().to_ascii_lowercase().starts_with(b"multipart/form-data")
     };
@@ -67,7 +82,10 @@ pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap, may_be_slo
         });
     }
     check_lifetime(uri)?;
-    check_dates(uri, headers, may_be_slow)?;
+    let timeliness = match check_dates(uri, headers, may_be_slow) {
+        Err(error) if may_be_slow && *error.code() == S3ErrorCode::RequestTimeTooSkewed => Timeliness::TooOld,
+        checked => checked.map(|()| Timeliness::InTime)?,
+    };
     // Whoever holds a presigned URL could otherwise change what it does. The payload's hash is always signed.
     let names = headers.keys().map(|name| name.as_str());
     let meaningful: Vec<_> =
@@ -77,7 +95,7 @@ pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap, may_be_slo
             return Err(s3_error!(AccessDenied, "The header {name} was not signed."));
         }
     }
-    Ok(())
+    Ok(timeliness)
 }
 
 /// A version 4 signature may be dated by `Date`, but `s3s` looks only at `x-amz-date`. It signs the same moment either way.
@@ -181,6 +199,7 @@ impl Signed {
 pub(super) struct Policy {
     pub can_read: bool,
     pub can_write: bool,
+    pub alerts: Alerts,
 }
 
 #[async_trait::async_trait]
@@ -192,6 +211,14 @@ impl S3Access for Policy {
                 "Sign requests with the keys from `blindmesh s3-credentials`."
             ));
         }
+        // Nobody reads a logger's errors, so this is all that tells of them.
+        if request.extensions_mut().get() != Some(&Timeliness::InTime) {
+            let why =
+                "an S3 client's clock is over 15 minutes behind this machine's, so its uploads are refused";
+            self.alerts.raise_about(Fault::CannotAccept, SLOW_CLIENT, why);
+            return Err(s3_error!(RequestTimeTooSkewed));
+        }
+        self.alerts.clear_about(Fault::CannotAccept, SLOW_CLIENT);
         if let Some(signed) = request.extensions_mut().get::<Signed>() {
             signed.0.store(true, Relaxed);
         }

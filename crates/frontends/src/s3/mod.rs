@@ -118,7 +118,11 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
     });
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
     service.set_auth(credentials);
-    service.set_access(guard::Policy { can_read: node.role().reads(), can_write: node.role().writes() });
+    service.set_access(guard::Policy {
+        can_read: node.role().reads(),
+        can_write: node.role().writes(),
+        alerts: node.alerts().clone(),
+    });
     let service = service.build();
     accept::spawn(node, listener, MAX_CONNECTIONS, move |socket, queue| {
         serve(socket::reading_at_most(read_bytes, socket), queue, service.clone(), may_be_slow)
@@ -157,7 +161,8 @@ async fn converse(
         let is_of_a_walk = list::is_of_a_walk(request.uri(), request.headers());
         let mut response =
             match guard::screen(request.method(), request.uri(), request.headers(), may_be_slow) {
-                Ok(()) => {
+                Ok(timeliness) => {
+                    request.extensions_mut().insert(timeliness);
                     guard::copy_date(request.headers_mut());
                     let (head, body) = request.into_parts();
                     let body = chunks::bounded(&head.headers, body.into());

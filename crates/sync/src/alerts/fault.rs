@@ -160,7 +160,7 @@ faults! {
         "Check that the disk has room and can be written. The node tries again by itself.";
     CannotAccept = 12, "cannot_accept",
         "other machines cannot connect to this one",
-        "If an address is named, bring it up or free its port, and the node takes it by itself. Otherwise raise the node's limit on open files, or free some memory.";
+        "If an address is named, bring it up or free its port, and the node takes it by itself. If a client's clock is, set that. Otherwise raise the node's limit on open files, or free some memory.";
     NotDialled = 50, "not_dialled",
         "no machine reaches this archive at its address, so gateways and laptops cannot use it",
         "Open its port in the firewall, and check `listen`. If it has moved, run `blindmesh request --address HOST:PORT` on it, and admit that.";
