@@ -47,6 +47,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Long uploads](long-uploads.md) | Resuming a large object after an outage, or at another archive |
 | [The last resort](last-resort.md) | When a gateway publishes on one archive's roster |
 | [Transport](transport.md) | TCP and TLS 1.3 with raw keys and a window of our own on radios, and not QUIC |
+| [What the carrier bills](what-the-carrier-bills.md) | Headers and vain dials in the budget, paths that drop full packets, and long round trips |
 | [A log for each priority](priorities.md) | Readings before photographs, with order still proved, and a reserve of the budget |
 | [What a lone row costs the radio](lone-row.md) | A batch that follows the last, and two signatures for three receipts |
 | [An archive's processor time](archive-processor.md) | Where one core's time goes, and what did not help |
@@ -98,6 +99,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [The outbox's end](damaged-outbox-end.md) | Telling rot from a torn write, and other ways to lose what was confirmed |
 | [Every deletion](deletions.md) | Each place that unlinks, truncates or overwrites data or a key, and its proof |
 | [Cold store](cold-store.md) | Object storage under the store, where "not found" needs a witness |
+| [Dead addresses](dead-addresses.md) | How an archive learns that nobody can dial it |
 
 ## Keys and members
 
@@ -123,6 +125,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 
 | | |
 |---|---|
+| [Waiting commands](waiting-commands.md) | A bound on the calls that a node serves, and one way to wait |
 | [Threads and memory](threads-and-memory.md) | Four threads on a gateway, and where the bytes go |
 | [The engine's lock](engine-lock.md) | Signatures are checked outside it, and a catch-up is paced |
 | [Short of processors](short-of-processors.md) | Resting while ticks come late; what the newest first cost; what live writes wait for |

@@ -1,3 +1,5 @@
+Status: current
+
 # Object storage sits under the store, and "not found" needs a witness
 
 ## The problem
@@ -49,3 +51,17 @@ told from a refusal by the small object beside the data, which is asked for befo
 
 Unfinished uploads could be listed and aborted at each start, but `object_store` cannot list them, and it would take another right. The upload's id is noted in `cold/unfinished` instead, which also
 covers a crash. An archive that is never started again leaves at most one upload.
+
+## Reading a file back before it goes
+
+The first form deleted a local file once a HEAD showed its size. A tester found stores that take uploads and fail the ranged GET on which every read depends, such as `rclone serve s3` 1.73. With three such archives a confirmed file was unreadable.
+Where the HEAD lagged behind a cache, a file of 5 MB was uploaded each second, and cost 150 MB.
+
+| Option | Why not, or why |
+|---|---|
+| Read one range back | It finds that store, but not one that garbles the middle of a file. |
+| **Read it all back, and compare** | It costs one download of each file, where the scrub makes 52 a year. The comparison existed already, for a file that the bucket has in a longer form. Only its result, a `ReadBack`, can delete a file. |
+| Remember each upload that has yet to show, and go on to the next | It needs a state for each file, and would send a whole disk to a bucket that never gives any back. |
+| **Wait for that one, for 75 s, and then count it as a refusal** | It needs no new state. The 5 MB are now sent once. A bucket that lags by 30 s takes only two files a minute. |
+
+The landmark is now read with a ranged GET too, so a store that fails all of those raises the alert before any data is sent. Reading back keeps to the rate limit, so a move under one takes twice as long. No radio byte changes.
