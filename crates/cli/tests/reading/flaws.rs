@@ -136,7 +136,8 @@ fn a_retracted_part_is_cut_out_with_a_warning_and_a_copy_follows_whichever_it_is
     assert_reads(&fleet, Some("1\n2\n3\n"), None)?;
 
     admin(&fleet, &["retract", &ids[1]])?;
-    let by_version = run(&fleet, &["get", NAME, "--version", &ids[2]])?;
+    assert_eq!(run(&fleet, &["get", NAME, "--version", &ids[2]])?.status.code(), Some(3));
+    let by_version = run(&fleet, &["get", NAME, "--version", &ids[2], "--stale"])?;
     assert!(String::from_utf8_lossy(&by_version.stderr).contains("retracted parts"), "{by_version:?}");
     let by_id = run(&fleet, &["get", &ids[2]])?;
     assert!(String::from_utf8_lossy(&by_id.stderr).contains("only one part"), "{by_id:?}");
@@ -178,7 +179,7 @@ fn a_file_that_is_saved_again_reads_as_before_until_it_has_caught_up() -> Result
     let listing = run(&fleet, &["ls", "--names", "--json"])?;
     let [listed, said] = [listing.stdout, listing.stderr].map(|it| String::from_utf8_lossy(&it).into_owned());
     assert!(
-        listed.lines().count() == 1 && said.lines().count() == 1 && said.contains("guessed"),
+        listed.lines().count() == 1 && said.lines().count() == 1 && said.contains("they were overwritten"),
         "{listed}{said}"
     );
     Ok(())

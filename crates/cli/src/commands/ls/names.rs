@@ -68,7 +68,7 @@ pub async fn list(
             found = next;
         }
     }
-    flaws.warn_of(&of_pages.with_guesses_under(|name| selection.has_name(name)));
+    flaws.warn_of(&of_pages.with_folds_under(|name| selection.has_name(name)));
     Ok(())
 }
 
@@ -103,7 +103,10 @@ async fn send_page(
 /// Opens the name as `get` does, so nothing is said that concerns only its neighbours.
 pub async fn list_one(reader: &Reader, target: &Target, output: &mut Output) -> Result<()> {
     match reader.open(target).await {
-        Ok(answer) => {
+        Ok(mut answer) => {
+            if matches!(target, Target::Version(..)) {
+                answer = reader.demand().accept_as_cited(answer)?;
+            }
             let file = answer.tell(output);
             output.message(&Line::of(file.stat().clone())).await
         }
