@@ -34,6 +34,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A standby that watches](watching-standby.md) | A second connection that is told when the first archive stops, and what else was tried |
 | [Bodies before the check](bodies-before-the-check.md) | Where `churn` lost its time, parking, and the wait that has to stay |
 | [Where the time goes](where-the-time-goes.md) | Each step of four storms beside its limit, how busy the machines were, and why the last were last |
+| [Confirming in one round](one-round.md) | Why receipts alone are unsafe, and a rule that holds in the model, with and without groups |
 | [Earlier runs of the drain](earlier-runs.md) | Each release's figures |
 | [What the fixes cost](cost-of-the-fixes.md) | The price of mending 400 bugs one by one |
 | [What the bold fixes cost](cost-of-the-bold-fixes.md) | Two storms, before and after the first fixes since `3246982c` |
@@ -51,6 +52,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [The last resort](last-resort.md) | When a gateway published on one archive's roster |
 | [A check grows old](a-check-grows-old.md) | No page leaves more than 90 s after other archives signed their rosters |
 | [Transport](transport.md) | TCP and TLS 1.3 with raw keys and a window of our own on radios, and not QUIC |
+| [What the carrier bills](what-the-carrier-bills.md) | Headers and vain dials in the budget, paths that drop full packets, and long round trips |
 | [A log for each priority](priorities.md) | Readings before photographs, with order still proved, and a reserve of the budget |
 | [What a lone row costs the radio](lone-row.md) | A batch that follows the last, and two signatures for three receipts |
 | [An archive's processor time](archive-processor.md) | Where one core's time goes, and what did not help |
@@ -102,6 +104,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [The outbox's end](damaged-outbox-end.md) | Telling rot from a torn write, and other ways to lose what was confirmed |
 | [Every deletion](deletions.md) | Each place that unlinks, truncates or overwrites data or a key, and its proof |
 | [Cold store](cold-store.md) | Object storage under the store, where "not found" needs a witness |
+| [Dead addresses](dead-addresses.md) | How an archive learns that nobody can dial it |
 
 ## Keys and members
 
@@ -127,6 +130,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 
 | | |
 |---|---|
+| [Waiting commands](waiting-commands.md) | A bound on the calls that a node serves, and one way to wait |
 | [Threads and memory](threads-and-memory.md) | Four threads on a gateway, and where the bytes go |
 | [The engine's lock](engine-lock.md) | Signatures are checked outside it, and a catch-up is paced |
 | [Short of processors](short-of-processors.md) | Resting while ticks come late; what the newest first cost; what live writes wait for |
