@@ -42,16 +42,31 @@ year again at the first merge that reached beyond it. The Parquet dataset is the
 ## Real files
 
 - The 60 overlapping logs of a stream gauge (MNiMORPH/Trout-Creek-stream-gauge) have 100,662 rows, and gave the 50,645 that differ.
-- Of 282 TOA5 tables (COMPASS-DOE/sensor-data-pipeline), ten lines were left out and named. Six had no ending, and four were a rule of `=` signs or the like.
+- Of 282 TOA5 tables (COMPASS-DOE/sensor-data-pipeline), ten lines were left out and named. Six had no ending, and four were a person's note.
 - Five samples were saved again in 247 ways, as spreadsheets and people do. Two kinds were misread in silence, and are mended: a line above
   TOA5's first made its units the headings, and two JSON lines between two other lines were all taken for a header.
   A spreadsheet's serial date is not read, and now says so. A number with its thousands parted stays text, with a warning.
 
 Our wrong guess was that any line of words with `time` in it begins a new header. A logger's `time out,retry` would have renamed every later column.
 
+## What it costs
+
+Each figure is of one run of a test build, on a host that was loaded four to seven times over. So the memory can be believed, and the times only compared.
+
+| `testing/drivers/many_rows.py` | Seconds | The command's CPU | The command's memory | The node's |
+|---|--:|--:|--:|--:|
+| 5,184,000 rows in 60 files, as CSV | 19 | 14 s | 212 MiB | 75 MiB |
+| 100,051,200 rows in 1,158 files | 304 | 260 s | 278 MiB | 95 MiB |
+| Then one hour of those | 0.9 | 0.4 s | 45 MiB | 95 MiB |
+
+No function had over 7% of that build's profile. The merge and the spelling share one thread, so they will be the bound in a release.
+The 3,984 files of `queries.py` took 8.3 s and then 3.5 s, where DuckDB took 5.6 s and 5.0 s straight from the disk. That has not been run beside `rclone`.
+An idle gateway of the full test build had 0.4 MiB more memory of its own than one of a branch without Arrow and Parquet.
+
 ## What is not done
 
 - A new laptop fetches all that matches once, even for one week. A librarian's manifest does not carry the spans yet.
+- A second query fetches and parses its rows again, since a laptop keeps none. So it is quicker than the first only by its listing, and by what its period leaves out.
 - `tail --follow` still has its own guesses. It cannot simply become this follower. It prints lines and not readings, a gateway's build has it,
   and its bookmarks let it start on a long history with no catalog, while this follower needs every file's times once.
   The rule for rows would also change two of its answers. It joins the equal dated rows of two gauges that no header tells apart, which `lock7` calls a
