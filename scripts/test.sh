@@ -45,7 +45,14 @@ finish() {
     ! grep -q ^FAILED "$logs/summary" || exit 1
     exit 0
 }
-trap 'for it in "${lanes[@]}"; do kill -- "-$it" 2>/dev/null || true; done' EXIT
+
+# nextest needs a moment to end its tests, and `unshare` ignores SIGTERM.
+end_lanes() {
+    [ ${#lanes[@]} != 0 ] && kill -- "${lanes[@]/#/-}" 2>/dev/null || return 0
+    sleep 3
+    kill -KILL -- "${lanes[@]/#/-}" 2>/dev/null || true
+}
+trap end_lanes EXIT
 
 # Lints run no code, so they need no optimised dependencies. In a folder of their own, they wait for no build.
 lints() {
