@@ -900,7 +900,7 @@ class Run:
             do.ls(laptop, dice, "", "--objects", below_three=do.status(laptop)["objects"]["below_three"])
         for machine in members:
             codes = {alert["code"] for alert in do.status(machine).get("alerts", [])}
-            if codes & {"below_three", "saved_lost", "cloned"} or machine.role == "analyst" and ROTS & self.on:
+            if codes & {"below_three", "saved_lost", "cloned", "sent_whole"} or machine.role == "analyst" and ROTS & self.on:
                 self.record.add("note", who=machine.name, what="write-off", **machine.call("write-off", "--yes").facts)
         self.await_calm(members, 120, "written off")
         for machine in members:
