@@ -163,7 +163,7 @@ fn a_moment_with_too_few_file_descriptors_does_not_stop_later_saves() -> Result<
 }
 
 #[test]
-fn a_tar_stream_that_has_one_name_twice_is_remarked_on() -> Result<()> {
+fn a_tar_stream_that_has_one_name_twice_fails() -> Result<()> {
     let station = Station::new()?;
     let path = station.mesh.root().join("both.tar");
     let mut tar = tar::Builder::new(std::fs::File::create(&path)?);
@@ -175,7 +175,7 @@ fn a_tar_stream_that_has_one_name_twice_is_remarked_on() -> Result<()> {
     tar.finish()?;
     let put = attempt(station.gateway(), &["put", "--tar", path.to_str().unwrap()])?;
     assert!(
-        put.status.success() && String::from_utf8_lossy(&put.stderr).contains("more than once"),
+        put.status.code() == Some(1) && String::from_utf8_lossy(&put.stderr).contains("would hide"),
         "{put:?}"
     );
     Ok(())

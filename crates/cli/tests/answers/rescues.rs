@@ -105,19 +105,19 @@ fn a_folder_with_no_roster_is_read_by_anothers() -> Result<()> {
 }
 
 #[test]
-fn a_copy_that_rests_on_a_retracted_object_is_written_only_if_that_is_asked_for() -> Result<()> {
+fn a_retracted_object_is_written_only_if_that_is_asked_for_and_its_copy_always() -> Result<()> {
     let fleet = mesh()?;
     let text = String::from_iter(noise_bytes(1, 400_000).iter().map(|byte| char::from(32 + byte % 64)));
     let gateway = &fleet["gateway-0"];
     gateway.stop();
     gateway.put_replicated("wrong", text.as_bytes())?;
-    // It arrives too late for the retraction to spare it.
     gateway.put("copy", text.as_bytes())?;
     assert_eq!(exit_code(&fleet["analyst-0"], &["retract", "gateway-0/wrong"])?, 0);
-    assert_eq!(exit_code(gateway, &["sync"])?, UNHEALTHY);
+    gateway.sync()?;
+    fleet.converge()?;
     let retracted = fleet["analyst-0"].status()?.roster.digest;
     fleet["archive-0"].wait_for("the retraction", |status| status.roster.digest == retracted)?;
     stop_archives(&fleet);
-    assert_eq!([rescue(&fleet, &[])?.1.len(), rescue(&fleet, &["--retracted"])?.1.len()], [0, 2]);
+    assert_eq!([rescue(&fleet, &[])?.1.len(), rescue(&fleet, &["--retracted"])?.1.len()], [1, 2]);
     Ok(())
 }
