@@ -902,7 +902,6 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [left10](bug-left10-tar-of-files-that-are-being-written.md) | `put --tar` gives two new files one name |
 | [left12](bug-left12-copied-and-deleted-under-another-name.md) | A log that is copied and deleted is listed twice |
 | [left13](bug-left13-whole-copy-and-go-betweens.md) | A whole copy fetches nothing through a go-between |
-| [left14](bug-left14-retired-beside-a-new-file.md) | A gateway is retired beside a file that was saved since its last visit |
 | [left15](bug-left15-history-sent-to-a-restarted-keeper.md) | A keeper that restarts has a gateway send its history again |
 | [left16](bug-left16-wiped-gateway-that-keeps-all.md) | A wiped gateway with `--keep all` stays in conflict |
 | [left17](bug-left17-forced-removal-takes-no-turn.md) | A plain removal counts on an archive that is being forced out |
@@ -1177,7 +1176,6 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [fresh10](bug-fresh10-memory-test-counts-code.md) | A test of memory failed by the size of the debug build's code |
 | [pool1](bug-pool1-newcomer-that-has-just-gone.md) | Trying out two newcomers stops a mesh of three |
 | [pool2](bug-pool2-power-cut-beside-a-spare.md) | A power cut beside a spare that has never run stops a mesh |
-| [pool3](bug-pool3-fork-masks-a-reported-backlog.md) | A restored card is retired beside the backlog that it reported |
 | [pool4](bug-pool4-newcomer-just-after-a-death.md) | A newcomer that starts just after a death stops reads |
 | [quay1](bug-quay1-database-keyed-by-time.md) | A database that is keyed by time hid the day before |
 | [quay2](bug-quay2-emptied-table.md) | A table of readings that was emptied left the listing |
@@ -1234,9 +1232,6 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [leat1](bug-leat1-vouch-after-an-import.md) | `vouch` after an import trusts only its first batch |
 | [leat2](bug-leat2-receipts-for-what-is-lost.md) | A courier carries receipts for what the archives have lost |
 | [leat3](bug-leat3-python-reader-after-a-removal.md) | The Python reader fails a whole archive after a removal |
-| [leat4](bug-leat4-wiped-card-that-has-not-saved.md) | A replaced card hides its unsent files until the new one saves |
-| [leat5](bug-leat5-lost-version-of-a-couriered-file.md) | A lost version of a couriered file gives no warning |
-| [leat6](bug-leat6-restored-card-ends-a-warning.md) | A restored card's file ends the warning of a lost one |
 | [sill1](bug-sill1-write-off-saves-a-retracted-part-again.md) | Write off saves a retracted part again |
 | [sill2](bug-sill2-copied-database-with-a-commit-is-listed-twice.md) | Copied database with a commit is listed twice |
 | [sill3](bug-sill3-one-dry-day-stands-for-a-dry-week.md) | One dry day stands for a dry week |

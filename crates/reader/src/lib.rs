@@ -115,4 +115,4 @@ pub use survey::{Labels, LeftOut, SuspectFile, SuspectFiles};
 pub use trace::Whereabouts;
 pub use version_pages::VersionPages;
 pub use versions::{Cause, is_time_doubtful};
-pub use whole::{Absence, Absent, Demand, Doubt, Doubts, Guess, Loss, Weight};
+pub use whole::{Absence, Absent, Demand, Doubt, Doubts, Guess, Loss, Untold, Weight};

@@ -2,6 +2,8 @@
 //!
 //! Any three archives that are not heard may hold a write of which no other knows. An admin who puts one of them out signs a
 //! note of them all. Once three that one note names have been put out so, by whichever admins, that write may be lost.
+//!
+//! A gateway that is retired without its word that it is empty gets a note too, which names it alone.
 
 use std::collections::BTreeMap;
 
@@ -45,6 +47,8 @@ pub(crate) struct Notes {
     losses: Vec<(Index, PossibleLoss)>,
     /// The archives of each note that has led to none so far: those that have gone, and the rest.
     open: Vec<(usize, Machines)>,
+    /// All that have gone with a note.
+    gone: Machines,
 }
 
 impl PossibleLoss {
@@ -85,6 +89,12 @@ impl Roster {
             !came_later && !self.is_retracted(&loss.write_off_id(producer))
         };
         self.notes().losses.iter().filter(bears).map(|it| it.1)
+    }
+
+    /// Whether a gateway was retired with no proof that it had sent all that it had saved.
+    pub fn was_retired_unheard(&self, gateway: MachineId) -> bool {
+        self.machine(gateway).is_some_and(|it| it.role == crate::Role::Gateway)
+            && self.notes().gone.contains(&gateway)
     }
 
     /// The archives that a restatement has left out with no knowledge of them, and that no operator has been shown since.
@@ -128,7 +138,7 @@ impl Roster {
                     went.entry(archive).or_insert(place);
                 }
             }
-            let mut notes = Notes::default();
+            let mut notes = Notes { gone: went.keys().copied().collect(), ..Notes::default() };
             for &(index, note) in &all {
                 let mut rest = Machines::from_iter(note.leaving.iter().chain(&note.staying).copied());
                 let mut gone =

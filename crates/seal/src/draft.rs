@@ -2,13 +2,13 @@
 
 use crate::{
     AccessRecord, Batch, BatchId, CapsuleId, Chain, Era, Item, LabelVersion, MachineId, MeshId, ObjectId,
-    Priority, SUITE, Signature, Signer,
+    Priority, SUITE, Signature, Signer, Waiting,
     batch::header::{
         BATCH_VERSION, HAS_COVER, HAS_OLD_LABELS, HAS_OPTIONAL_FIELDS, HAS_OUTBOX_START, HAS_PREV,
         IS_BEFORE_LIVES,
     },
     batch::id_of,
-    batch::optional::{self, Optional},
+    batch::optional,
     era::MAX_ERA_BYTES,
     layout::{flag, put_u16, put_varint, varint_len},
 };
@@ -79,6 +79,8 @@ pub struct Draft {
     pub priority: Priority,
     /// How much greater their [ordinals](Batch::ordinal) are than their positions.
     pub lead: i64,
+    /// See [`Batch::waiting`].
+    pub waiting: Option<Vec<Waiting>>,
 }
 
 impl Draft {
@@ -97,6 +99,7 @@ impl Draft {
             is_before_lives,
             priority,
             lead,
+            waiting: Some(Vec::new()),
         }
     }
 
@@ -156,14 +159,14 @@ impl Draft {
         has_cover: bool,
     ) {
         let has_old_labels = self.items.iter().any(|item| item.label_version == LabelVersion::One);
-        let optional = Optional { priority: self.priority, ordinal: self.ordinal() };
-        let has_optional = optional != Optional::none(self.first);
+        let optional =
+            optional::of_objects(self.first, self.priority, self.ordinal(), self.waiting.as_deref());
         let flags = flag(HAS_PREV, prev.is_some())
             | flag(HAS_COVER, has_cover)
             | flag(HAS_OLD_LABELS, has_old_labels)
             | flag(HAS_OUTBOX_START, self.outbox_start.is_some())
             | flag(IS_BEFORE_LIVES, self.is_before_lives && !has_old_labels)
-            | flag(HAS_OPTIONAL_FIELDS, has_optional)
+            | flag(HAS_OPTIONAL_FIELDS, !optional.is_empty())
             | self.era.flags();
         out.extend_from_slice(&[BATCH_VERSION, SUITE]);
         put_varint(out, flags);
@@ -175,9 +178,7 @@ impl Draft {
         if let Some(start) = self.outbox_start {
             put_varint(out, self.first.checked_sub(start).expect("an outbox begins before its objects"));
         }
-        if has_optional {
-            optional.put(out, self.first);
-        }
+        out.extend(optional);
     }
 
     fn put_contents(&self, out: &mut Vec<u8>, cover: Option<&mut Chain>) {

@@ -25,6 +25,11 @@ pub enum Error {
         "the disk failed before this was confirmed, though it may yet be sent: check the disk, and save it again"
     )]
     Unconfirmed,
+    /// The outboxes have been closed.
+    #[error(
+        "this gateway has been closed, so that it can be retired. To save again, run `blindmesh close --undo`"
+    )]
+    Closed,
     /// It is being fetched, from the disk or from object storage. Ask again.
     #[error("being fetched from the disk, or from object storage")]
     Cold,

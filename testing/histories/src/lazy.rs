@@ -20,7 +20,7 @@ use fastrand::Rng;
 use crate::oracle::Tally;
 use crate::record::{Record, id_bytes, index_of};
 
-static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
+pub static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
     let key = RecoveryKey::generate(&mut SeededEntropy::new([1; 32]));
     let founder = Request::new(&ADMIN(), Role::Analyst, "ada", None, None, Some(key.sealing_key())).unwrap();
     let mut roster = Roster::found(&key.signer(), key.sealing_key(), &founder).unwrap();
@@ -29,7 +29,7 @@ static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
     roster
 });
 const ADMIN: fn() -> MachineKey = || MachineKey::from_seed([8; 32]);
-const GATEWAY: fn() -> MachineKey = || MachineKey::from_seed([9; 32]);
+pub const GATEWAY: fn() -> MachineKey = || MachineKey::from_seed([9; 32]);
 
 struct Mesh<'a> {
     record: &'a Record,

@@ -26,6 +26,8 @@ mod oracle;
 mod publish;
 mod record;
 mod rows;
+#[cfg(test)]
+mod unsent;
 
 use std::panic::{self, AssertUnwindSafe};
 use std::process::ExitCode;

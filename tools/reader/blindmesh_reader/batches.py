@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import cbor2
 
-from .conventions import Fields, hashed, keyed, require, signed_id
+from .conventions import Fields, Refused, hashed, keyed, require, signed_id
 from .objects import payload_length
 
 MOST_BYTES = 262144
@@ -38,6 +38,14 @@ class Account(NamedTuple):
     last_unread: tuple[int, int, int] | None
 
 
+class Waiting(NamedTuple):
+    """What one log had yet to send. Its last object had the link before `end`."""
+
+    positions: range
+    life: int
+    end: int
+
+
 class Head:
     """A batch's place in its producer's log. A batch of an earlier version is its own head: see `read_head`."""
 
@@ -59,6 +67,7 @@ class Head:
         self.producer = fields.take(32)
         self.first, self.count = fields.uint(64), fields.uint(16)
         self.end, self.ordinal = self.first + self.count, self.first
+        self.waiting: list[Waiting] | None = []
         require(1 <= self.count <= 1024 and self.end <= 2**62, "out-of-bounds")
         return flags
 
@@ -69,8 +78,12 @@ class Head:
         self.era = _era(fields, flags)
         self.outbox_start = self.first - fields.varint() if flags & 32 else None
         require((self.outbox_start or 0) >= 0, "out-of-bounds")
-        if flags & 64 and (lead := _whole_varint(_optional_fields(fields).get(4, b""))) is not None:
+        optional = _optional_fields(fields) if flags & 64 else {}
+        if (lead := _whole_varint(optional.get(4, b""))) is not None:
             self.ordinal = (self.first + lead) % 2**61
+        if (waiting := _waiting(optional.get(6, b""))) is not None or self.ordinal != self.first:
+            self.waiting = waiting
+        self.follows = _follows(optional.get(8, b""))
 
 
 def read_head(mesh: bytes, data: bytes) -> Head:
@@ -87,7 +100,7 @@ class AccountBatch(Head):
     """A batch of a log of losses, which has no objects."""
 
     def __init__(self, mesh: bytes, data: bytes) -> None:
-        fields = Fields(data)
+        fields, self.follows = Fields(data), None
         if data[0] == 0:
             self._read_earlier_loss(mesh, fields)
             return
@@ -196,6 +209,30 @@ def _optional_fields(fields: Fields) -> dict[int, bytes]:
         found[number] = optional.take(optional.varint())
         last = number
     return found
+
+
+def _waiting(value: bytes) -> list[Waiting] | None:
+    fields, found = Fields(value), []
+    try:
+        require((count := fields.varint()) <= 3, "out-of-bounds")
+        for _ in range(count):
+            start, length = fields.varint(), fields.varint()
+            require(length > 0 and start + length <= LOSS_LOG, "out-of-bounds")
+            found.append(Waiting(range(start, start + length), fields.uint(64), _number(fields)))
+        fields.end()
+    except Refused:
+        return None
+    return found
+
+
+def _follows(value: bytes) -> tuple | None:
+    fields = Fields(value)
+    try:
+        point: tuple = _point(fields)
+        fields.end()
+    except Refused:
+        return None
+    return point
 
 
 def _whole_varint(value: bytes) -> int | None:

@@ -15,9 +15,10 @@ from .conventions import Refused, derive
 from .folder import Place
 from .losses import (
     announced_head,
-    by_disk,
     gaps,
-    overtaken,
+    left_waiting,
+    silent_last_batches,
+    was_retired_unheard,
     possible_losses,
     signed_losses,
     unused_spans,
@@ -459,10 +460,19 @@ class Dataset:
                 said = f"has lost the objects from {gap.start} to {gap.stop}, or has yet to send them, {doubt}"
                 tell(producer, said, is_written_off(producer, gap))
         for producer, log in logs.items():
-            if (count := overtaken(log)) > 0:
-                said = f"has lost {count} of the objects that more urgent ones overtook, or has yet to send them, {doubt}"
-                lasts = [disk[-1] for disk in by_disk(log) if overtaken(disk)]
-                tell(producer, said, bool(lasts) and all(write_off_id(producer, it.first) in retracted for it in lasts))
+            known = [(it.start, it.stop) for of, it in told if of == producer] + [it[1:] for it in unused if it[0] == producer]
+            for positions, waiting, is_replaced in sorted(left_waiting(log), key=lambda it: (it[0].start, it[0].stop)):
+                for gap in [positions] if is_replaced else without(positions, known):
+                    known.append((gap.start, gap.stop))
+                    said = f"has lost the objects from {gap.start} to {gap.stop}, or has yet to send them, {doubt}"
+                    ends = [(gap.stop, 0), *([(gap.stop, waiting.life)] if gap.stop == waiting.positions.stop else [])]
+                    tell(producer, said, all(write_off_id(producer, *it) in retracted for it in ends))
+        for producer in sorted(self._producers):
+            machine = self.roster.machines[producer]
+            ends = [it.first for it in silent_last_batches(logs[producer], machine.standing != "member")]
+            ends += [2**61] if machine.role == Role.GATEWAY and was_retired_unheard(self.roster, producer) else []
+            if any(write_off_id(producer, end) not in retracted for end in ends):
+                tell(producer, f"may have had unsent objects on a card that is no longer in use, {doubt}", True)
         for producer in sorted(self._producers):
             writes = self.roster.machines[producer].role in (Role.GATEWAY, Role.ANALYST)
             if writes and (were_certain := possible_losses(self.roster, producer)):

@@ -1,12 +1,14 @@
 """FORMAT.md, "What never came": the objects that a producer saved, and that no folder has."""
 
-from itertools import pairwise
+from collections.abc import Iterator
 
 import cbor2
 
+from .batches import Batch, Waiting
 from .cbor import one_cbor_item
 from .conventions import Refused, derive, signed_id
 from .records import array, byte_string, typed
+from .roster import State
 
 ONE_OUTBOX = 2**32
 
@@ -51,28 +53,38 @@ def gaps(batches):
         reached, is_last_named = max(batch.end, reached or 0), start is not None
 
 
-def overtaken(batches):
-    """How many objects one producer's ordinals count, beyond the gaps in its logs, that none of its batches has."""
-    reached, missing = None, 0
-    for batch in sorted(batches, key=lambda it: it.ordinal):
-        if reached is None or batch.ordinal - reached >= ONE_OUTBOX:
-            is_normal = batch.first < 2**56 and batch.outbox_start is not None
-            reached = batch.outbox_start if is_normal else batch.ordinal
-        missing += max(0, batch.ordinal - reached)
-        reached = max(reached, batch.ordinal + batch.count)
-    has_logs = any(it.ordinal != it.first for it in batches)
-    return max(0, missing - sum(map(len, gaps(batches)))) if has_logs else 0
+def left_waiting(batches: list) -> Iterator[tuple[range, Waiting, bool]]:
+    """Yields what the last batch of each log says was waiting and no batch has: its positions, that word, and whether
+    another object has the place of the last."""
+    filled = [(it.first, it.end) for it in batches]
+    for waiting in {it for batch in last_batches(batches) for it in batch.waiting or []}:
+        last = waiting.positions.stop - 1
+        yield from ((gap, waiting, False) for gap in without(waiting.positions, filled))
+        there = [it for it in batches if it.first <= last < it.end]
+        if there and not any(has_last(it, waiting) for it in there):
+            yield range(last, last + 1), waiting, True
 
 
-def by_disk(batches: list) -> list[list]:
-    """One producer's batches, in order of their ordinals, with those of each disk together."""
-    ordered = sorted(batches, key=lambda it: it.ordinal)
-    disks = [ordered[:1]]
-    for before, batch in pairwise(ordered):
-        if batch.ordinal - before.ordinal >= ONE_OUTBOX:
-            disks.append([])
-        disks[-1].append(batch)
-    return disks
+def has_last(batch: Batch, waiting: Waiting) -> bool:
+    link = batch.first_link + waiting.positions.stop - 1 - batch.first
+    return int.from_bytes(batch.capsule[:8], "little") == waiting.life and link + 1 >= waiting.end
+
+
+def last_batches(batches: list) -> list:
+    followed = {it.prev for it in batches}
+    return [it for it in batches if it.id not in followed]
+
+
+def silent_last_batches(batches: list, is_out: bool) -> list:
+    """The last batch of each era that has ended, if it is from before batches said what was waiting."""
+    lasts = {it.era.id: it for it in sorted(batches, key=lambda it: it.ordinal) if it.era}
+    tips = last_batches(batches)
+    return [it for era, it in lasts.items() if it.waiting is None and it in tips and (is_out or era < max(lasts))]
+
+
+def was_retired_unheard(roster: State, producer: bytes) -> bool:
+    is_noted = any(it.unheard and producer in it.unheard.leaving for it in roster.records)
+    return is_noted and roster.standing(producer) != "member"
 
 
 def write_off_id(producer: bytes, end: int, life: int = 0) -> bytes:

@@ -3,19 +3,31 @@
 import unittest
 from types import SimpleNamespace
 
-from blindmesh_reader.losses import overtaken
+from blindmesh_reader.batches import Waiting
+from blindmesh_reader.losses import left_waiting, silent_last_batches
 
 LOW = 2 << 56
+TWO = Waiting(range(LOW, LOW + 2), 7, 2)
 
 
-def batch(first, ordinal, outbox_start=0):
-    return SimpleNamespace(first=first, end=first + 1, count=1, ordinal=ordinal, outbox_start=outbox_start)
+def batch(first, life=7, link=0, waiting=(), era=0):
+    place = {"id": (first, life), "prev": (first - 1, life), "first": first, "end": first + 1, "ordinal": link}
+    return SimpleNamespace(**place, capsule=bytes([life]), first_link=link, waiting=waiting, era=SimpleNamespace(id=era))
 
 
 class Overtaken(unittest.TestCase):
-    def test_ordinals_count_what_has_not_come(self):
-        self.assertEqual(overtaken([batch(LOW, 0, LOW), batch(0, 2)]), 1)
-        self.assertEqual(overtaken([batch(0, 2)]), 2)
+    def test_the_last_batch_says_what_has_not_come(self):
+        reading = batch(0, link=2, waiting=[TWO])
+        self.assertEqual([*left_waiting([reading])], [(TWO.positions, TWO, False)])
+        self.assertEqual([*left_waiting([reading, batch(LOW)])], [(range(LOW + 1, LOW + 2), TWO, False)])
+        self.assertEqual([*left_waiting([reading, batch(LOW), batch(LOW + 1, link=1)])], [])
 
-    def test_neither_a_gap_in_a_log_nor_a_new_card_counts(self):
-        self.assertEqual(overtaken([batch(LOW, 0, LOW), batch(1, 2), batch(2**40, 2**40, 2**40)]), 0)
+    def test_another_cards_object_does_not_take_its_place(self):
+        batches = [batch(0, link=2, waiting=[TWO]), batch(LOW), batch(LOW + 1, life=8, link=1)]
+        self.assertEqual([*left_waiting(batches)], [(range(LOW + 1, LOW + 2), TWO, True)])
+
+    def test_an_earlier_releases_last_batch_leaves_a_doubt_once_its_card_is_gone(self):
+        last = batch(0, link=2, waiting=None)
+        self.assertEqual(silent_last_batches([last], False), [])
+        self.assertEqual(silent_last_batches([last], True), [last])
+        self.assertEqual(silent_last_batches([last, batch(2**40, life=8, era=1)], False), [last])

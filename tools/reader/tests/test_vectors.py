@@ -90,12 +90,14 @@ def run_batch(mesh, batch):
     items = [pick(item, "id size") for item in batch.items]
     era = {"era": batch.era._asdict(), "has_old_labels": batch.has_old_labels} if batch.era else {}
     outbox = {} if batch.outbox_start is None else pick(batch, "outbox_start")
+    waiting = [[it.positions.start, it.positions.stop, it.life, it.end] for it in batch.waiting or []]
+    outbox |= {"waiting": waiting} if waiting else {}
     return pick(batch, "capsule cover cover_link first first_link id prev producer") | {"objects": items} | era | outbox
 
 
 def run_account(mesh, batch):
     batch = read_batch(mesh, batch)
-    return pick(batch, "first id prev") | batch.account._asdict()
+    return pick(batch, "first id prev") | batch.account._asdict() | (pick(batch, "follows") if batch.follows else {})
 
 
 def run_head(mesh, head):

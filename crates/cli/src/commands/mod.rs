@@ -1,6 +1,7 @@
 //! The commands, a file each. `verify.rs` is a short one to learn from.
 
 mod admin;
+mod close;
 mod courier;
 mod du;
 mod enrol;
@@ -49,6 +50,8 @@ pub enum Command {
     Run(Box<run::Args>),
     /// Exchange news with the archives now, and wait until three of them have all that was saved here
     Sync(sync::Args),
+    /// Have a gateway send all that it has saved, and save no more, so that it can be retired
+    Close(close::Args),
     /// Save files, folders, standard input or a tar stream
     Put(put::Args),
     /// List names, their versions, or the objects that this node knows of
@@ -155,6 +158,7 @@ impl Command {
             Self::Join(args) => args.run(context),
             Self::Run(args) => args.run(context),
             Self::Sync(args) => args.run(context),
+            Self::Close(args) => args.run(context),
             Self::Put(args) => args.run(context),
             Self::Ls(args) => args.run(context),
             Self::Du(args) => args.run(context),
@@ -223,6 +227,7 @@ macro_rules! with_every_call {
             courier::Unpack,
             du::Measure,
             enrol::Admission,
+            close::SetClosed,
             events::Follow,
             get::Read,
             get::Mirror,

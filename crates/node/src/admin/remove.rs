@@ -74,8 +74,10 @@ pub struct Risks {
     pub last_to_open: Vec<String>,
     /// The gateways and laptops that go, and last said that they had so many objects which have not arrived.
     pub unsent: BTreeMap<String, u64>,
-    /// All the gateways and laptops that go. Only its own disk can show that one has saved nothing since it last spoke.
+    /// The gateways and laptops that go, unless they are closed. Only its own disk can show that one has saved nothing since it last spoke.
     pub may_have_unsent: Vec<String>,
+    /// The gateways that are retired, and have not signed that they are closed. Reads of their stations will say so.
+    pub unclosed: Vec<String>,
 }
 
 /// A removal that is ready to be signed.
@@ -90,7 +92,8 @@ pub struct RemovalPlan {
     not_stolen: Vec<MachineId>,
     /// The machines for whose theft only the admins that go have answered, if their word is to stand.
     kept_answers: Vec<MachineId>,
-    unheard: Option<Unheard>,
+    /// The notes of what goes unheard.
+    unheard: Vec<Unheard>,
     /// How long its checks may wait. A removal that is forced has none.
     checks_within: Option<Duration>,
     /// How long it may wait for its turn, if it takes one. A removal that is forced, and may be of a thief, does not.
@@ -154,14 +157,27 @@ impl Admin {
         }
         let archives = Vec::from_iter(roster.archives().map(|it| it.id).filter(|it| leaving.contains(it)));
         let unheard = if removal.force { self.note_for(&archives, removal.timeout).await } else { None };
-        let may_have_unsent = names_of(&roster, writers_among(&roster, &leaving));
-        let mut risks = Risks { may_lose_writes: false, last_to_open, unsent, may_have_unsent };
+        let mut unclosed = writers_among(&roster, &leaving);
+        unclosed.retain(|&it| !self.driver.with_engine(|engine, _| engine.is_closed(it)));
+        let may_have_unsent = names_of(&roster, unclosed.clone());
+        unclosed
+            .retain(|&it| removal.not_stolen && roster.member(it).is_some_and(|it| it.role == Role::Gateway));
+        let mut risks = Risks {
+            last_to_open,
+            unsent,
+            may_have_unsent,
+            unclosed: names_of(&roster, unclosed.clone()),
+            ..Risks::default()
+        };
         if let Some(unheard) = unheard.clone() {
             let (mut after, nothing) = (roster.clone(), |&machine| Trust { machine, tips: [].into() });
             after.note_unheard(&self.cx.signer, unheard)?;
             after.remove(&self.cx.signer, archives.iter().map(nothing).collect())?;
             risks.may_lose_writes = may_lose_writes(&roster, &after);
         }
+
+        let of_gateway = |gateway| Unheard { leaving: vec![gateway], staying: Vec::new(), was_certain: true };
+        let unheard = Vec::from_iter(unheard.into_iter().chain(unclosed.into_iter().map(of_gateway)));
 
         let deeds = roster.deeds_of(&admins);
         let (mut trusted, mut tallies) = (Vec::new(), Vec::new());
@@ -318,7 +334,7 @@ impl Admin {
             } = plan;
             let only_answers = trusted.is_empty() && kept_deeds.is_none() && !not_stolen.is_empty();
             roster.deny_theft(&this.cx.signer, &not_stolen)?;
-            if let Some(unheard) = unheard {
+            for unheard in unheard {
                 roster.note_unheard(&this.cx.signer, unheard)?;
             }
             // Signed on the roster that the operator was shown. Whomever a thief has admitted

@@ -138,6 +138,7 @@ impl Admin {
         unheard.iter().try_for_each(|it| after.note_unheard(&recovery.signer(), it.clone()))?;
         let outline = RestatementOutline {
             risks: Risks {
+                unclosed: Vec::new(),
                 may_lose_writes: may_lose_writes(&roster, &after),
                 last_to_open,
                 unsent,

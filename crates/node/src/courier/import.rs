@@ -225,7 +225,10 @@ impl Import {
             if crowd.is_some() && batch.account().is_none() && self.crowded_ends.len() < MAX_NEWS {
                 self.crowded_ends.push(batch.clone());
             }
-            return self.courier.driver.with_engine(|engine, now| engine.take_frontier(now, &batch));
+            return self
+                .courier
+                .driver
+                .with_engine(|engine, now| engine.take_frontier(now, &batch, crowd.is_some()));
         }
         let taken =
             self.courier.driver.with_engine(|engine, now| engine.take_receipts(now, &batch, receipts));

@@ -125,6 +125,7 @@ impl Chains {
                     Absence::WrittenOff
                 }
                 Fate::Abandoned if hole.is_written_off(roster, producer) => Absence::WrittenOff,
+                Fate::Untold(why) => Absence::Untold(why),
                 Fate::HeldUp if hole.is_told => Absence::HeldUp,
                 Fate::HeldUp | Fate::Lost => Absence::Lost,
                 Fate::Backlog | Fate::Abandoned => Absence::NotInFolder,

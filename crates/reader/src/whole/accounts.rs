@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use blindmesh_roster::{Roster, Tip};
-use blindmesh_seal::{Account, Batch, Dot, MachineId, Missed};
+use blindmesh_seal::{Account, Batch, Dot, MachineId, Missed, Point};
 use blindmesh_store::Run;
 use rangemap::RangeSet;
 
@@ -76,20 +76,28 @@ pub(super) struct Told {
     pub given_up: RangeSet<u64>,
     /// The last missing object of each kind that each disk has named.
     pub named: Vec<Named>,
+    /// The furthest that any says of the disk that it took over from.
+    pub follows: Option<Point>,
 }
 
-/// An object that its producer has named as lost or unread.
+/// An object that its producer has named as lost, unread or waiting.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Named {
     pub object: Missed,
     pub is_given_up: bool,
     /// A life that names any of these began after the loss: its own news, and that of later accounts in its log.
     pub news: Vec<Dot>,
+    /// Where the ordinals begin of a disk that came after its own.
+    pub next_outbox: Option<u64>,
     /// All that its disk had lost. Whatever was saved after it was saved after those before it too.
-    earlier: RangeSet<u64>,
+    pub(super) earlier: RangeSet<u64>,
 }
 
 impl Named {
+    pub(super) fn new(object: Missed, is_given_up: bool, news: Vec<Dot>, earlier: RangeSet<u64>) -> Self {
+        Self { object, is_given_up, news, next_outbox: None, earlier }
+    }
+
     /// Whether these positions are of its disk, and no later than it.
     pub fn stands_for(&self, positions: &Range<u64>) -> bool {
         positions.contains(&self.object.position)
@@ -125,6 +133,7 @@ impl Told {
     fn add(&mut self, log: &impl Log, listed: &RangeSet<u64>, accounts: &[Account]) {
         let Some(latest) = accounts.first() else { return };
         let lost: RangeSet<_> = accounts.iter().flat_map(|it| it.lost.iter().cloned()).collect();
+        self.follows = self.follows.max(latest.follows);
         self.lost.extend(lost.iter().cloned());
         self.unread.extend(latest.unread.iter().cloned());
         self.unused.extend(accounts.iter().flat_map(|it| it.unused.iter().cloned()));
@@ -135,13 +144,13 @@ impl Told {
         };
         if let Some(object) = latest.last_unread.filter(is_missing) {
             let earlier = latest.unread.iter().cloned().collect();
-            self.name(Named { object, is_given_up: false, news: vec![object.news()], earlier });
+            self.name(Named::new(object, false, vec![object.news()], earlier));
         }
         let mut news = Vec::new();
         for account in accounts {
             news.extend(account.last_lost.map(|missed| missed.news()));
             if let Some(object) = account.last_lost.filter(is_missing) {
-                return self.name(Named { object, is_given_up: true, news, earlier: lost });
+                return self.name(Named::new(object, true, news, lost));
             }
         }
     }

@@ -93,7 +93,7 @@ impl Absence {
     fn weight(&self) -> Weight {
         match self {
             // No archive ever signed for a backlog. Had it been sent in order, nothing would have shown that it exists.
-            Self::Abandoned | Self::NoCopy => Weight::Note,
+            Self::Abandoned | Self::Untold(_) | Self::NoCopy => Weight::Note,
             Self::WrittenOff => Weight::Accepted,
             Self::SealedSuspect | Self::Capped | Self::Unaccounted => Weight::Real,
             Self::HeldUp

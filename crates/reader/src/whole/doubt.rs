@@ -9,6 +9,7 @@ use blindmesh_seal::{MachineId, ONE_OUTBOX, ObjectId, Priority};
 use blindmesh_store::Run;
 use blindmesh_sync::{Certainty, Roll};
 
+use super::Untold;
 use super::accounts::Named;
 use crate::catalog::Object;
 use crate::guest::AWAITS_AN_ANALYST;
@@ -151,6 +152,8 @@ pub enum Absence {
     NotInFolder,
     /// If there are any, they went with archives that were put out.
     Unaccounted,
+    /// There may be none.
+    Untold(Untold),
 }
 
 impl Absence {
@@ -263,6 +266,7 @@ impl Doubt {
                 Absence::SealedSuspect | Absence::Capped => "suspect",
                 Absence::NotInFolder => "damaged",
                 Absence::Unaccounted => "lost",
+                Absence::Untold(_) => "unsent",
             },
         }
     }
@@ -328,6 +332,12 @@ impl Absent {
 
     pub(super) fn add_hole(&mut self, positions: Range<u64>, next_outbox: Option<u64>) {
         self.hole_ends.push(positions.end);
+        self.add_before(positions, next_outbox);
+    }
+
+    /// Adds what stands for objects that may lie anywhere on their disk.
+    pub(super) fn add_untold(&mut self, positions: Range<u64>, next_outbox: Option<u64>) {
+        self.is_located = false;
         self.add_before(positions, next_outbox);
     }
 
@@ -616,7 +626,10 @@ impl Display for Absent {
         let sure = self.objects.saturating_sub(self.perhaps_replicated);
         let objects = if sure == 0 { self.objects } else { sure };
         let (noun, are) = if objects == 1 { ("object", "is") } else { ("objects", "are") };
-        write!(f, "At least {objects} {noun} of {folder} {are} ")?;
+        match why {
+            Absence::Untold(_) => write!(f, "Some objects of {folder} may be ")?,
+            _ => write!(f, "At least {objects} {noun} of {folder} {are} ")?,
+        }
         f.write_str(match why {
             _ if sure == 0 => {
                 "either lost, or on archives that are not in reach. Any of its older files may be short, or an old \
@@ -665,6 +678,16 @@ impl Display for Absent {
                 "suspect, and beyond what this laptop takes from a removed machine, so any of its names may have a later \
                  version that was left out. If that is honest data, an admin can run `blindmesh vouch`. If not, \
                  `blindmesh write-off` on your laptop ends this warning."
+            }
+            Absence::Untold(Untold::Retired) => {
+                "unsent: its gateway was retired before it had run `blindmesh close`. Its files may be missing, \
+                 short, or an old version. If `blindmesh status` on that card shows nothing unsent, or the card is gone, an \
+                 admin can run `blindmesh write-off`."
+            }
+            Absence::Untold(Untold::Overtaken) => {
+                "unsent: a card that is no longer in use ran an earlier release, which did not sign what it had yet to \
+                 send. Its files may be missing, short, or an old version. To accept that, an admin can run \
+                 `blindmesh write-off`."
             }
             Absence::Unaccounted => "perhaps lost, with archives that were put out.",
             Absence::NotInFolder => "missing or damaged in this folder: try another archive's.",

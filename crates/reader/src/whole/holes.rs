@@ -11,13 +11,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Account, Batch, BatchId, Capsule, CapsuleId, EraId, Life, MachineId};
+use blindmesh_seal::{Account, Batch, BatchId, Capsule, CapsuleId, EraId, LOSS_LOG, Life, MachineId};
 use blindmesh_store::Run;
 use blindmesh_sync::Vanished;
 use rangemap::RangeSet;
 
 use super::accounts::{Accounts, Named, Told};
-use super::outboxes::{Outboxes, Overtaken};
+use super::left::LastWords;
+use super::outboxes::Outboxes;
 use super::write_off::{EarlierWriteOffs, Loss, are_written_off, ids_of};
 use super::{Absence, Absent, Doubt, Doubts};
 use crate::{KeyStore, Logs, Store};
@@ -35,13 +36,13 @@ pub(crate) struct Hole {
     next_outbox: Option<u64>,
     /// The objects that their producer has named, in it or after it. Only lives can show that anything is later than
     /// those, since they may be of another copy of the disk than the batches around them.
-    named: Vec<Named>,
+    pub(super) named: Vec<Named>,
     /// Whether archives that were not heard could have some of it, whatever its fate.
     may_be_on_the_dark: bool,
 }
 
 impl Hole {
-    fn new(positions: Range<u64>, fate: Fate, next_outbox: Option<u64>) -> Self {
+    pub(super) fn new(positions: Range<u64>, fate: Fate, next_outbox: Option<u64>) -> Self {
         Self {
             positions,
             fate,
@@ -55,6 +56,11 @@ impl Hole {
 
     fn told(positions: Range<u64>, fate: Fate) -> Self {
         Self { is_told: true, is_shown: false, ..Self::new(positions, fate, None) }
+    }
+
+    /// The same, where it ends with this object or lies before it.
+    pub(super) fn up_to(self, last: Named) -> Self {
+        Self { named: vec![last], ..self }
     }
 
     fn len(&self) -> u64 {
@@ -92,6 +98,17 @@ pub(crate) enum Fate {
     HeldUp,
     /// Its producer went on without it, for good.
     Lost,
+    /// It only stands for objects that may exist.
+    Untold(Untold),
+}
+
+/// Why nobody can say whether a card had more than has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Untold {
+    /// Its gateway was retired without its word that it was empty, and would save no more.
+    Retired,
+    /// It had several logs, and its last batch is from before batches said what the others had yet to send.
+    Overtaken,
 }
 
 impl Fate {
@@ -100,6 +117,7 @@ impl Fate {
             Self::Backlog | Self::Abandoned => Absence::Abandoned,
             Self::HeldUp => Absence::HeldUp,
             Self::Lost => Absence::Lost,
+            Self::Untold(why) => Absence::Untold(why),
         }
     }
 }
@@ -112,6 +130,10 @@ pub(crate) trait Log {
     /// The era of a run's last batch. If that has rotted, the run only counts as an earlier one.
     fn last_era(&self, run: &Run) -> Option<EraId>;
     fn capsule(&self, id: CapsuleId) -> Option<Capsule>;
+
+    fn tip_of(&self, run: &Run) -> Option<Batch> {
+        self.batches_at(run.end - 1).into_iter().find(|batch| batch.id() == run.tip)
+    }
 }
 
 /// All that a producer's log lacks, by its batches, its accounts and the roster. Every way of reading goes by this.
@@ -126,18 +148,20 @@ pub(crate) fn all_holes(
     let of_objects = Vec::from_iter(runs.iter().copied().filter(|run| !run.is_of_losses()));
     let outboxes = Outboxes::of(log, &of_objects);
     let accounts = Accounts::sort(log, (roster, producer), runs, suspect);
-    let mut holes = holes_of_log(log, &of_objects, &outboxes, roster.member(producer).is_none());
-    holes.extend(holes_short_of_trust(roster, producer, runs, &holes));
-    let told = Told::of(log, &of_objects, &accounts.honest, unsent);
-    let mut holes = with_accounts(holes, &told, &outboxes);
-    // A suspect batch may count objects of a log that is wholly suspect, and so has no run here.
+    let (told, is_out) =
+        (Told::of(log, &of_objects, &accounts.honest, unsent), roster.member(producer).is_none());
+    // A thief can say anything of what was waiting.
     let trusted = Vec::from_iter(of_objects.iter().map(|run| trusted_part(roster, producer, *run)));
-    let of_trusted = (trusted != of_objects).then(|| Outboxes::of(log, &trusted));
-    holes.extend(overtaken_for_good(
-        of_trusted.as_ref().unwrap_or(&outboxes),
-        &told,
-        roster.member(producer).is_none(),
-    ));
+    let words = LastWords::of(log, &trusted, &outboxes);
+    let is_gone = |run: &Run| is_out || log.last_era(run).is_some_and(|era| words.is_followed(era, &told));
+    let mut holes = holes_of_log(log, &of_objects, &outboxes, is_gone);
+    holes.extend(holes_short_of_trust(roster, producer, runs, &holes));
+    let mut holes = with_accounts(holes, &told, &outboxes);
+    holes.extend(words.holes(log, &told, &holes, is_out));
+    if roster.was_retired_unheard(producer) {
+        holes.push(Hole::new(LOSS_LOG - 1..LOSS_LOG, Fate::Untold(Untold::Retired), None));
+    }
+    holes.retain(|hole| !(matches!(hole.fate, Fate::Untold(_)) && hole.is_written_off(roster, producer)));
     // Each by itself, so that a thief's takes nothing from an honest one.
     for account in accounts.unsure {
         for hole in with_accounts(Vec::new(), &Told::of(log, &of_objects, &[], &[account]), &outboxes) {
@@ -154,28 +178,6 @@ fn trusted_part(roster: &Roster, producer: MachineId, run: Run) -> Run {
     let tips = roster.trusted(producer).into_iter().flatten();
     let last = tips.filter(|tip| run.start < tip.end && tip.start < run.end).max_by_key(|tip| tip.end);
     last.filter(|tip| tip.end < run.end).map_or(run, |tip| Run { end: tip.end, tip: tip.id, ..run })
-}
-
-/// What the less urgent logs of a disk that no longer sends had yet to send, when a more urgent one went ahead. Its own
-/// positions are not known, so it stands just before the batch that shows it.
-fn overtaken_for_good(outboxes: &Outboxes, told: &Told, is_out: bool) -> Vec<Hole> {
-    let explained = &(&told.lost | &told.unread) | &told.unused;
-    let told_beyond: u64 =
-        explained.iter().filter(|it| !outboxes.spans(it.start)).map(|it| it.end - it.start).sum();
-    let mut holes = Vec::new();
-    for Overtaken { objects, before, is_left_behind } in outboxes.overtaken() {
-        let next_outbox = outboxes.present_after(before);
-        // The copy may have saved bulky objects of its own, so of those that were left behind only one is sure.
-        let most = if is_left_behind { 1 } else { u64::MAX };
-        if objects > told_beyond && (is_out || is_left_behind || next_outbox.is_some()) {
-            holes.push(Hole::new(
-                before.saturating_sub(most.min(objects - told_beyond))..before,
-                Fate::Abandoned,
-                next_outbox,
-            ));
-        }
-    }
-    holes
 }
 
 /// What a producer's accounts make of the holes that its batches show, and those that they add.
@@ -216,16 +218,21 @@ fn with_accounts(shown: Vec<Hole>, told: &Told, outboxes: &Outboxes) -> Vec<Hole
     holes
 }
 
-/// The holes of a log, as far as its batches tell.
-fn holes_of_log(log: &impl Log, runs: &[Run], outboxes: &Outboxes, is_out: bool) -> Vec<Hole> {
+/// The holes of a log, as far as its batches tell. `is_gone` says whether the disk that signed a run sends no more.
+fn holes_of_log(
+    log: &impl Log,
+    runs: &[Run],
+    outboxes: &Outboxes,
+    is_gone: impl Fn(&Run) -> bool,
+) -> Vec<Hole> {
     let latest_era = LazyCell::new(|| runs.iter().filter_map(|run| log.last_era(run)).max());
     let mut holes = Vec::new();
     for (positions, next) in outboxes.gaps() {
         let next_outbox = outboxes.present_after(next.start);
         let mut hole = Hole::new(positions, Fate::Lost, next_outbox);
         if next.base.is_some() {
-            hole.fate = if is_out || next_outbox.is_some() { Fate::Abandoned } else { Fate::Backlog };
-        } else if !is_out && era_after(log, &hole).is_some_and(|era| Some(era) >= *latest_era) {
+            hole.fate = if is_gone(&next) || next_outbox.is_some() { Fate::Abandoned } else { Fate::Backlog };
+        } else if !is_gone(&next) && era_after(log, &hole).is_some_and(|era| Some(era) >= *latest_era) {
             // The disk that went on may yet read them. The first release, which has no eras, kept nothing.
             hole.fate = Fate::HeldUp;
         }
@@ -361,7 +368,9 @@ impl Losses {
     pub fn lacks_any(&self, producer: MachineId) -> bool {
         let mut runs = self.logs.trusted_runs(producer);
         runs.retain(|run| !run.is_of_losses());
-        !Outboxes::of(&Listed(self, producer), &runs).are_whole()
+        let log = Listed(self, producer);
+        let outboxes = Outboxes::of(&log, &runs);
+        outboxes.gaps().next().is_some() || LastWords::of(&log, &runs, &outboxes).may_lack_any()
     }
 
     /// A producer's runs, and their holes.
@@ -382,7 +391,7 @@ impl Losses {
         let mut losses = Vec::new();
         for hole in holes {
             losses.push(loss(
-                hole.len(),
+                if matches!(hole.fate, Fate::Untold(_)) { 0 } else { hole.len() },
                 hole.fate.absence(),
                 ids_of(producer, &hole.positions, &hole.named_in_it()),
             ));
@@ -449,7 +458,9 @@ pub(crate) fn doubts_about(
         entry.is_only_told = !hole.is_shown && (entry.is_only_told || entry.objects == 0);
         entry.add_named(&hole.named);
         entry.perhaps_replicated += sure.map_or(0, |sure| hole.len() - sure);
-        if hole.named.iter().any(|named| hole.positions.end <= named.object.position + 1) {
+        if matches!(hole.fate, Fate::Untold(_)) {
+            entry.add_untold(hole.positions.clone(), hole.next_outbox);
+        } else if hole.named.iter().any(|named| hole.positions.end <= named.object.position + 1) {
             entry.objects += hole.len();
         } else {
             entry.add_hole(hole.positions.clone(), hole.next_outbox);

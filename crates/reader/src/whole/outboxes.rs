@@ -26,17 +26,6 @@ struct Outbox {
     last: Run,
     /// The last batch of that run, if its disk has had several logs.
     tip: Option<Head>,
-    /// In that case too, the last batch of each side of a fork that the other side has outlived.
-    left_behind: Vec<Head>,
-}
-
-/// Objects that were saved before a batch, and are in no log.
-pub(super) struct Overtaken {
-    pub objects: u64,
-    /// The position of that batch.
-    pub before: u64,
-    /// Whether a copy of its disk has since gone on from before it.
-    pub is_left_behind: bool,
 }
 
 impl Outbox {
@@ -56,23 +45,11 @@ impl Outbox {
 impl Outboxes {
     /// `runs` are in order of their starts.
     pub fn of(log: &impl Log, runs: &[Run]) -> Self {
-        let tip_of = |run: &Run| log.batches_at(run.end - 1).into_iter().find(|batch| batch.id() == run.tip);
         let tips: BTreeMap<_, _> =
-            runs.iter().filter_map(|run| Some((run.tip, tip_of(run)?.head()))).collect();
+            runs.iter().filter_map(|run| Some((run.tip, log.tip_of(run)?.head()))).collect();
         let mut outboxes = Self::by(runs, |run| tips.get(&run.tip)?.outbox_start(), |run| log.last_era(run));
         if tips.values().any(|tip| tip.ordinal() != tip.first()) {
             outboxes.all.iter_mut().for_each(|it| it.tip = tips.get(&it.last.tip).cloned());
-            let era = |run: &Run| Some(tips.get(&run.tip)?.era()?.id);
-            let outlives = |one: &Run, other: &Run| {
-                one.start < other.end && other.start < one.end && era(one) > era(other)
-            };
-            for run in
-                runs.iter().filter(|run| runs.iter().any(|it| outlives(it, run)) && run.is_last_among(runs))
-            {
-                if let Some(index) = outboxes.index_of(run.start) {
-                    outboxes.all[index].left_behind.extend(tips.get(&run.tip).cloned());
-                }
-            }
         }
         outboxes
     }
@@ -100,7 +77,7 @@ impl Outboxes {
                 // A run that names a batch before it has at least that one behind it.
                 let before = run.start.saturating_sub(run.base.is_some().into());
                 let start = start.map_or(before, |start| start.min(before));
-                all.push(Outbox { positions: start..run.end, last: run, tip: None, left_behind: Vec::new() });
+                all.push(Outbox { positions: start..run.end, last: run, tip: None });
                 start
             };
             if reached < run.start {
@@ -113,37 +90,8 @@ impl Outboxes {
         Self { present: present.map(|(_, index)| index), all, gaps }
     }
 
-    /// Whether all has come that was saved before their last batches.
-    pub fn are_whole(&self) -> bool {
-        self.gaps.is_empty() && self.overtaken().is_empty()
-    }
-
     pub fn gaps(&self) -> impl Iterator<Item = (Range<u64>, Run)> {
         self.gaps.iter().cloned()
-    }
-
-    /// What a more urgent log has overtaken leaves no gap in any run, but ordinals count it. This is what has not come
-    /// of that, for each disk, and for each copy of a disk that another has taken over from.
-    pub fn overtaken(&self) -> Vec<Overtaken> {
-        let mut overtaken = Vec::new();
-        for normal in self.all.iter().filter(|it| Priority::at(it.last.start).is_normal()) {
-            let others = self.all.iter().filter(|it| it.shares_disk_with(normal));
-            let in_others =
-                others.clone().map(|it| it.positions.end - it.positions.start).fold(0, u64::saturating_add);
-            let mut add = |last: &Head, normal_end: u64, is_left_behind| {
-                let objects = (last.ordinal() + u64::from(last.count()))
-                    .saturating_sub(normal_end.saturating_add(in_others));
-                overtaken.push(Overtaken { objects, before: last.first(), is_left_behind });
-            };
-            normal.left_behind.iter().for_each(|tip| add(tip, tip.end(), true));
-            let tips =
-                others.chain([normal]).flat_map(|it| &it.tip).filter(|tip| !normal.left_behind.contains(tip));
-            tips.max_by_key(|tip| tip.ordinal())
-                .into_iter()
-                .for_each(|tip| add(tip, normal.positions.end, false));
-        }
-        overtaken.retain(|it| (1..ONE_OUTBOX).contains(&it.objects));
-        overtaken
     }
 
     /// Whether two positions are of one outbox that has a run.
@@ -157,11 +105,6 @@ impl Outboxes {
         let is_present = index == present || self.all[index].shares_disk_with(&self.all[present]);
         let (positions, ordinal) = (&self.all[present].positions, self.all[present].ordinal());
         (!is_present).then(|| ordinal.map_or(positions.start, |last| last.saturating_sub(ONE_OUTBOX / 2)))
-    }
-
-    /// Whether this position is of an outbox that has a run, and before the end of its last.
-    pub fn spans(&self, position: u64) -> bool {
-        self.all.iter().any(|it| it.positions.contains(&position))
     }
 
     /// A loss at the end of a log begins where its last run ends.

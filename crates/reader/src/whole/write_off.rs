@@ -27,7 +27,7 @@ pub struct Loss {
 impl Loss {
     /// Whether it may be of any data.
     pub fn may_have_objects(&self) -> bool {
-        self.objects > 0 || self.why == Absence::Unaccounted
+        self.objects > 0 || matches!(self.why, Absence::Unaccounted | Absence::Untold(_))
     }
 }
 

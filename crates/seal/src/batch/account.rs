@@ -5,11 +5,13 @@
 
 use std::ops::Range;
 
-use super::header::{BATCH_VERSION, EARLIER_LOSS, HAS_OUTBOX_START, HAS_PREV, IS_ACCOUNT};
-use super::id_of;
+use super::header::{
+    BATCH_VERSION, EARLIER_LOSS, HAS_OPTIONAL_FIELDS, HAS_OUTBOX_START, HAS_PREV, IS_ACCOUNT,
+};
+use super::{id_of, optional};
 use crate::layout::{Fields, flag, put_u16, put_varint};
 use crate::{
-    Batch, BatchId, Domain, Dot, Era, Error, MAX_POSITION, MachineId, MeshId, SUITE, Signature, Signer,
+    Batch, BatchId, Domain, Dot, Era, Error, MAX_POSITION, MachineId, MeshId, Point, SUITE, Signature, Signer,
 };
 
 /// Logs of losses lie at this position and beyond.
@@ -30,6 +32,9 @@ pub struct Account {
     pub last_unread: Option<Missed>,
     /// Positions that a start left free, and that never had an object.
     pub unused: Vec<Range<u64>>,
+    /// That this disk has taken over from another, which had signed up to this *ordinal* in this era. What that one had
+    /// yet to send is then no longer on its way.
+    pub follows: Option<Point>,
 }
 
 /// Which object is missing. An image of its disk may give the same position to another.
@@ -112,13 +117,15 @@ impl Account {
         let start = Self::log_start(outbox_start);
         let first = prev.map_or(start, Batch::end);
         let mut out = vec![BATCH_VERSION, SUITE];
-        put_varint(&mut out, IS_ACCOUNT | HAS_OUTBOX_START | flag(HAS_PREV, prev.is_some()));
+        let flags = flag(HAS_PREV, prev.is_some()) | flag(HAS_OPTIONAL_FIELDS, self.follows.is_some());
+        put_varint(&mut out, IS_ACCOUNT | HAS_OUTBOX_START | flags);
         out.extend_from_slice(signer.id().as_bytes());
         out.extend_from_slice(&first.to_le_bytes());
         put_u16(&mut out, 1);
         out.extend(prev.iter().flat_map(|prev| *prev.id().as_bytes()));
         Era::default().put(&mut out);
         put_varint(&mut out, first - start);
+        out.extend(optional::of_account(self.follows));
         let contents = self.to_bytes();
         let id = id_of(signer.mesh(), &out, blake3::hash(&contents).as_bytes());
         out.extend_from_slice(&contents);
@@ -142,10 +149,17 @@ impl Account {
         out
     }
 
-    pub(super) fn read(fields: &mut Fields) -> Result<Self, Error> {
+    pub(super) fn read(fields: &mut Fields, follows: Option<Point>) -> Result<Self, Error> {
         let (lost, unread, unused) =
             (read_stretches(fields)?, read_stretches(fields)?, read_stretches(fields)?);
-        Ok(Self { lost, unread, unused, last_lost: read_missed(fields)?, last_unread: read_missed(fields)? })
+        Ok(Self {
+            lost,
+            unread,
+            unused,
+            last_lost: read_missed(fields)?,
+            last_unread: read_missed(fields)?,
+            follows,
+        })
     }
 
     /// The account of one lost object.

@@ -65,7 +65,7 @@ impl Keying {
 
 impl Header {
     pub fn read(fields: &mut Fields) -> Result<Self, Error> {
-        let unread = fields.0.len();
+        let unread = fields.0;
         let (version, flags) = read_flags(fields)?;
         if version == EARLIER_LOSS {
             return Self::read_earlier_loss(fields);
@@ -74,9 +74,10 @@ impl Header {
             return Self::read_earlier(fields, version, flags);
         }
         let place = Place::read(fields, flags)?;
-        let contents_at = Some(unread - fields.0.len());
+        let head_fields = &unread[..unread.len() - fields.0.len()];
+        let contents_at = Some(head_fields.len());
         if flags & IS_ACCOUNT != 0 {
-            let account = Some(Account::read(fields)?.into());
+            let account = Some(Account::read(fields, place.optional.follows(head_fields))?.into());
             return Ok(Self { place, keying: Keying::NONE, contents_at, account });
         }
         let keying = Keying::new(read_chain(fields, place.count)?, read_cover(fields, flags)?, flags);

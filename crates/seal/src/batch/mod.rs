@@ -4,6 +4,7 @@ mod account;
 mod head;
 pub(crate) mod header;
 pub(crate) mod optional;
+mod waiting;
 
 use std::{fmt, sync::Arc};
 
@@ -12,6 +13,7 @@ use bytes::Bytes;
 pub use head::Head;
 pub(crate) use head::id_of;
 use header::{Header, Keying, Place};
+pub use waiting::Waiting;
 
 use crate::{
     AccessRecord, BatchId, BatchRef, CapsuleId, Domain, Dot, Era, Error, Label, LabelVersion, MachineId,
@@ -286,6 +288,13 @@ impl Batch {
     /// Ordinals order the objects of one era. While a disk has one log, they are its positions.
     pub fn ordinal(&self) -> u64 {
         self.0.place.optional.ordinal
+    }
+
+    /// What its disk's other logs had yet to send when its objects were saved.
+    /// `None` if there were other logs, and the objects are from before disks noted that.
+    pub fn waiting(&self) -> Option<Vec<Waiting>> {
+        let said = self.0.contents.and_then(|(at, _)| self.0.place.optional.waiting(&self.0.bytes[..at]));
+        said.or((self.ordinal() == self.first()).then(Vec::new))
     }
 
     /// Whether its capsule says what was saved before it. Until `313f794` none did, so those objects are no part of any proof.

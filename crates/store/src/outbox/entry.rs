@@ -6,11 +6,12 @@
 //! spent    zeros in place of a capsule that nothing needs, in a log that is set aside
 //! object   position (8) | capsule's offset (8) and length (4) | link (4) | id (32) | size (8)
 //!          | access record (32) | label's length (2) | ordinal (8), unless that is its position
-//!          | what a delta awaits | label | body, unless it is large
+//!          | what waited in the other logs | what a delta awaits | label | body, unless it is large
 //! commit   the position after a group of objects (8)
 //! hold     the same, after a group that is held
 //! ```
 //!
+//! The top bit of an ordinal is set if a list of what was `Waiting` follows it, as in a batch. Earlier builds wrote none.
 //! The top bit of a label's length is set unless the label is of version 1. The next bit is set if an ordinal follows,
 //! and the third if it is a delta. What that awaits is the position of its first unsent base, or else its own (8). If the
 //! top bit of that is set, a count (1) and the positions of all its bases (8 each) follow.
@@ -19,10 +20,11 @@
 
 use blindmesh_seal::{
     AccessRecord, Awaited, LARGE_OBJECT_BYTES, LabelVersion, MAX_LINKS, MAX_POSITION, ObjectId, OwnedItem,
+    Waiting,
 };
 use bytes::{Buf, BufMut, Bytes};
 
-use super::{Saved, SavedBody};
+use super::{Saved, SavedBody, Stamp};
 use crate::log::{HEADER_BYTES, Record};
 use crate::{Error, Result};
 
@@ -39,6 +41,7 @@ pub const SPACER_BYTES: usize = 4096;
 const NEW_LABEL: u16 = 1 << 15;
 const HAS_ORDINAL: u16 = 1 << 14;
 const AWAITS: u16 = 1 << 13;
+const LISTS_WAITING: u64 = 1 << 63;
 const LISTS_BASES: u64 = 1 << 63;
 
 const OBJECT_FIELDS_BYTES: usize = 8 + 8 + 4 + 4 + 32 + 8 + AccessRecord::BYTES + 2;
@@ -56,6 +59,7 @@ pub struct CapsulePlace {
 pub struct Entry {
     pub position: u64,
     pub ordinal: u64,
+    pub waiting: Option<Vec<Waiting>>,
     pub awaits: Option<Awaited>,
     pub capsule: CapsulePlace,
     pub link: u32,
@@ -93,7 +97,7 @@ fn fits_a_batch(item: &OwnedItem, link: u32) -> bool {
 
 pub fn encode(
     position: u64,
-    ordinal: u64,
+    Stamp { ordinal, waiting }: &Stamp,
     capsule: CapsulePlace,
     Saved { item, link, record, body, awaits }: &Saved,
 ) -> Vec<u8> {
@@ -108,11 +112,12 @@ pub fn encode(
     out.put_u64_le(item.size);
     out.put_slice(record.as_bytes());
     let version = if item.label_version == LabelVersion::One { 0 } else { NEW_LABEL };
-    let has_ordinal = if ordinal == position { 0 } else { HAS_ORDINAL };
+    let has_ordinal = if *ordinal == position && waiting.is_empty() { 0 } else { HAS_ORDINAL };
     #[expect(clippy::cast_possible_truncation, reason = "a longer label does not fit a batch")]
     out.put_u16_le(item.label.len() as u16 | version | has_ordinal | awaits.as_ref().map_or(0, |_| AWAITS));
     if has_ordinal != 0 {
-        out.put_u64_le(ordinal);
+        out.put_u64_le(ordinal | LISTS_WAITING);
+        Waiting::put_all(waiting, &mut out);
     }
     if let Some(Awaited { bases, first_unsent }) = awaits {
         out.put_u64_le(first_unsent.unwrap_or(position) | LISTS_BASES);
@@ -130,6 +135,13 @@ pub fn position(record: &Record) -> Option<u64> {
         .try_get_u64_le()
         .ok()
         .filter(|&position| record.kind == OBJECT && position < MAX_POSITION)
+}
+
+fn decode_stamp(payload: &mut Bytes) -> Option<(u64, Option<Vec<Waiting>>)> {
+    let (ordinal, mut rest) = (payload.try_get_u64_le().ok()?, &payload[..]);
+    let waiting = if ordinal & LISTS_WAITING == 0 { None } else { Some(Waiting::take_all(&mut rest)?) };
+    payload.advance(payload.len() - rest.len());
+    Some((ordinal & !LISTS_WAITING, waiting)).filter(|&(ordinal, _)| ordinal < MAX_POSITION)
 }
 
 fn decode_awaited(payload: &mut Bytes, position: u64) -> Option<Awaited> {
@@ -150,9 +162,9 @@ impl Entry {
         let label_len = fields.get_u16_le();
         let label_version = if label_len & NEW_LABEL == 0 { LabelVersion::One } else { LabelVersion::Two };
         payload.advance(OBJECT_FIELDS_BYTES);
-        let ordinal = match label_len & HAS_ORDINAL {
-            0 => position,
-            _ => payload.try_get_u64_le().ok().filter(|&ordinal| ordinal < MAX_POSITION)?,
+        let (ordinal, waiting) = match label_len & HAS_ORDINAL {
+            0 => (position, Some(Vec::new())),
+            _ => decode_stamp(&mut payload)?,
         };
         let awaits = match label_len & AWAITS {
             0 => None,
@@ -161,7 +173,7 @@ impl Entry {
         let label = payload.get(..usize::from(label_len & !(NEW_LABEL | HAS_ORDINAL | AWAITS)))?.to_vec();
         payload.advance(label.len());
         let item = OwnedItem { id, size, label, label_version };
-        Some(Self { position, ordinal, awaits, capsule, link, record, item, body: payload })
+        Some(Self { position, ordinal, waiting, awaits, capsule, link, record, item, body: payload })
             .filter(Self::is_sendable)
     }
 

@@ -16,7 +16,7 @@ use crate::{Disk, Error, Result};
 pub struct Outboxes {
     all: PerPriority<OnceLock<Arc<Outbox>>>,
     /// Held while a group is given its ordinals and saved.
-    saving: Mutex<()>,
+    pub(super) saving: Mutex<()>,
 }
 
 /// The objects of a group that have one priority.
@@ -65,7 +65,9 @@ impl Outboxes {
         let Outbox { disk, mesh, trail, has_failed, .. } = &**self.normal();
         let outbox =
             Outbox::open_as(priority, disk.clone(), *mesh, trail.clone(), has_failed.clone(), entropy)?;
-        Ok(self.all[priority].get_or_init(|| Arc::new(outbox)))
+        let outbox = self.all[priority].get_or_init(|| Arc::new(outbox));
+        self.normal().others.lock().push(outbox.clone());
+        Ok(outbox)
     }
 
     /// The one that every producer has. Only it holds rows.
@@ -103,17 +105,28 @@ impl Outboxes {
         readable: impl Fn(),
     ) -> Vec<Result<u64, Arc<Error>>> {
         let _one_at_a_time = self.saving.lock();
+        if let Err(closed) = self.normal().check_is_open() {
+            return vec![Err(Arc::new(closed)); group.len()];
+        }
         if group.iter().any(|(priority, _)| !priority.is_normal()) {
             // Rows that were gathered later would pass for having been saved after these.
             self.normal().let_go();
         }
-        let (first_ordinal, mut outcomes) = (self.normal().next_ordinal(), vec![Ok(0); group.len()]);
+        let mut opened = PerPriority::<Option<_>>::default();
+        let (mut stamper, mut stamps) = (self.normal().stamper(self.normal().next_ordinal()), Vec::new());
+        for &(priority, Saved { link, .. }) in &group {
+            stamps.push(stamper.next(priority));
+            if let Ok(outbox) = opened[priority].get_or_insert_with(|| self.get_or_open(priority, entropy)) {
+                stamper.expect(outbox, capsule.id(), link);
+            }
+        }
+        let mut outcomes = vec![Ok(0); group.len()];
         for Lot { priority, objects, places } in lots_of(group) {
-            let ordinals = Vec::from_iter(places.iter().map(|&place| first_ordinal + place as u64));
-            let first = self.get_or_open(priority, entropy).and_then(|outbox| {
+            let stamps = Vec::from_iter(places.iter().map(|&place| stamps[place].clone()));
+            let first = opened[priority].take().expect("the group has this priority").and_then(|outbox| {
                 let expected = *self.normal().expected.lock();
                 *outbox.expected.lock() = expected;
-                outbox.append(capsule, &objects, Some(ordinals), false, &readable)
+                outbox.append(capsule, &objects, Some(stamps), false, &readable)
             });
             let first = first.map_err(Arc::new);
             for (index, place) in (0..).zip(places) {

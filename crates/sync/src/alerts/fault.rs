@@ -38,6 +38,9 @@ faults! {
     Removed = 16, "removed",
         "this machine has been removed from the mesh, so it can neither send nor fetch",
         "Ask an admin why. If a thief removed it, the admin can bring it back with `blindmesh recover restate`.";
+    Closed = 28, "closed",
+        "this gateway has been closed: it has sent all that it saved, and saves no more",
+        "If it is to be retired, an admin runs `blindmesh remove NAME --not-stolen`. If not, run `blindmesh close --undo`.";
     FolderGone = 7, "folder_gone",
         "the data folder was deleted, moved or replaced while the node ran, so nothing more is saved",
         "Stop the node, and start it again where its folder now is.";

@@ -81,13 +81,13 @@ impl Reporter {
     }
 
     /// The report for a visit, unless there is nothing to say. For each log in which objects are waiting,
-    /// `waiting_from` has the position at which its outbox begins.
+    /// `waiting_from` has the position at which its outbox begins, and whether another disk has sent beyond that.
     pub fn report(
         &mut self,
         now: Now,
         faults: Faults,
         outboxes: &Outboxes,
-        waiting_from: PerPriority<Option<u64>>,
+        waiting_from: PerPriority<Option<(u64, bool)>>,
         alarm: Option<Alarm>,
     ) -> Option<Report> {
         self.watch(now, outboxes);
@@ -103,10 +103,16 @@ impl Reporter {
         is_due.then_some(report)
     }
 
-    fn figures(&self, now: Now, outboxes: &Outboxes, waiting_from: PerPriority<Option<u64>>) -> Report {
+    fn figures(
+        &self,
+        now: Now,
+        outboxes: &Outboxes,
+        waiting_from: PerPriority<Option<(u64, bool)>>,
+    ) -> Report {
         let backlog = |log: Priority| {
-            waiting_from[log].zip(outboxes.get(log)).map(|(first, outbox)| Backlog {
+            waiting_from[log].zip(outboxes.get(log)).map(|((first, is_forked), outbox)| Backlog {
                 first,
+                is_forked: is_forked.then_some(true),
                 objects: saturated(outbox.end() - outbox.cursor().position),
                 size_kb: kb(outbox.pending_bytes()),
             })

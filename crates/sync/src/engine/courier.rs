@@ -141,9 +141,9 @@ impl Engine {
     }
 
     /// Takes one of this machine's batches from a courier's file. Its signature must have been checked.
-    pub fn take_frontier(&mut self, now: Now, batch: &Batch) {
+    pub fn take_frontier(&mut self, now: Now, batch: &Batch, is_crowded: bool) {
         self.now = now;
-        self.side.with_publisher(|it| it.take_frontier(cx!(self), batch));
+        self.side.with_publisher(|it| it.take_frontier(cx!(self), batch, is_crowded));
     }
 
     /// Takes the last batches of this machine's runs, the greatest first, from a courier's file that says that it has too

@@ -74,6 +74,7 @@ impl LossLog {
             last_unread: unread.as_ref().and(last_unread).and_then(missed),
             unread: Vec::from_iter(unread.and_then(in_log)),
             unused: last_stretches(unused.into_iter().filter(|gap| gap.end <= LOSS_LOG)),
+            follows: lineage.follows().filter(|_| self.log.is_normal()).max(told.follows),
         }
     }
 
@@ -83,7 +84,8 @@ impl LossLog {
         let (account, none) = (self.account(lineage), Account::default());
         let told = self.last(lineage).and_then(Batch::account).unwrap_or(&none);
         let is_first_loss = !self.has_signed_since_start && account.lost != told.lost;
-        (account != *told && (has_read_all || is_first_loss)).then_some(account)
+        (account != *told && (has_read_all || is_first_loss || account.follows != told.follows))
+            .then_some(account)
     }
 
     pub fn sign(&mut self, cx: &mut Cx, lineage: &Lineage, account: &Account) {

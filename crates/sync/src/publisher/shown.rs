@@ -88,13 +88,21 @@ fn maker_by_copies(cx: &mut Cx, batch: &Batch) -> Maker {
 
 impl Publisher {
     /// Takes one from a courier's file. That may wait for the disk.
-    pub fn take_frontier(&mut self, cx: &mut Cx, batch: &Batch) {
+    pub fn take_frontier(&mut self, cx: &mut Cx, batch: &Batch, is_crowded: bool) {
         self.flights.take_up_new_logs();
         let is_own = match self.flights.maker_of(cx, batch) {
             Maker::Ask(outbox) => has_last_of(&outbox, batch),
             maker => matches!(maker, Maker::ThisDisk),
         };
         self.flights.lineage_mut().take_frontier(cx, batch, is_own);
+        if !is_crowded {
+            self.take_over(cx);
+        }
+    }
+
+    fn take_over(&mut self, cx: &mut Cx) {
+        let has_work = self.flights.has_work();
+        self.flights.lineage_mut().take_over(cx, has_work);
     }
 
     /// Takes one from an archive. No honest one shows more than fit, and leaving one out can only cost a warning.
@@ -126,6 +134,8 @@ impl Publisher {
                     self.flights.lineage().on_shown(cx, digest);
                     if is_crowded {
                         self.flights.lineage_mut().join_frontiers(cx);
+                    } else {
+                        self.take_over(cx);
                     }
                     continue;
                 }

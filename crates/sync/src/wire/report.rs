@@ -85,12 +85,24 @@ pub struct Backlog {
     #[n(1)] pub objects: u32,
     /// Their size, all together.
     #[n(2)] pub size_kb: u32,
+    /// Set if another copy of its disk has sent objects at these positions, so that no run shows these to have arrived.
+    #[n(3)] pub is_forked: Option<bool>,
 }
 
 impl Backlog {
     /// Their positions.
     pub fn positions(&self) -> Range<u64> {
         self.first..self.first.saturating_add(self.objects.into())
+    }
+
+    /// Those of them that have not been seen to arrive.
+    pub(crate) fn unlisted(&self, listed: &rangemap::RangeSet<u64>) -> Vec<Range<u64>> {
+        let all = Some(self.positions()).filter(|it| !it.is_empty());
+        if self.is_forked == Some(true) {
+            Vec::from_iter(all)
+        } else {
+            all.iter().flat_map(|it| listed.gaps(it)).collect()
+        }
     }
 }
 

@@ -1,7 +1,8 @@
 //! Batches of version 4, and their heads.
 
 use blindmesh_seal::{
-    Account, Batch, BatchId, Domain, Dot, Draft, Era, EraId, Heard, LabelVersion, Missed, Point, Signer,
+    Account, Batch, BatchId, Domain, Dot, Draft, Era, EraId, Heard, LabelVersion, Missed, Point, Priority,
+    Signer, Waiting,
 };
 use hex::encode as hex;
 use serde_json::json;
@@ -56,6 +57,15 @@ pub(super) fn batches() -> Cases {
     cases.accept("of an outbox that began at position 0", with(&begun(draft.first)));
     cases.accept("with two optional fields to skip", with(&optional(&[100, 2, 7, 7, 102, 0])));
     cases.accept("with 1,024 bytes of optional fields", with(&filling(1024)));
+    let last = Dot { life: 0x1122_3344, end: 300, is_heard: false };
+    let of_log =
+        |log: Priority| Waiting { positions: log.first_position() + 5..log.first_position() + 8, last };
+    let waiting = Some(vec![of_log(Priority::Low), of_log(Priority::HeldBack)]);
+    cases.accept(
+        "beside two logs that wait",
+        with(Draft { lead: 6, waiting, ..draft.clone() }.sign(gateway, None, None).bytes()),
+    );
+    cases.accept("with a list of what waits that is cut short", with(&optional(&[6, 2, 1, 5])));
     for (reason, name, bytes) in [
         ("unknown-version", "a field that must be understood", optional(&[100, 0, 101, 1, 7])),
         ("malformed", "optional fields out of order", optional(&[102, 0, 100, 0])),
@@ -93,6 +103,7 @@ pub(super) fn accounts() -> Cases {
         unread: vec![stretch(20, 30)],
         last_unread: Some(missed(29, 0)),
         unused: vec![stretch(40, 140)],
+        follows: None,
     };
     let signature = gateway
         .sign(Domain::Loss, &minicbor::to_vec((start + 9, (0x1122_3344, 300), false)).expect("numbers"));
@@ -112,6 +123,11 @@ pub(super) fn accounts() -> Cases {
     cases.accept("with nothing to tell", json!({}));
     cases.accept("with every field, after another", with(full.sign(gateway, start, Some(&empty)).bytes()));
     cases.accept("a loss that was signed by itself", with(earlier.bytes()));
+    let follows = Some(Point { era: EraId { number: 300, tag: 0x3333_3333 }, end: start + 70_000 });
+    cases.accept(
+        "of a disk that has taken over",
+        with(Account { follows, ..Account::default() }.sign(gateway, start, None).bytes()),
+    );
     for (reason, name, bytes) in [
         (
             "malformed",

@@ -215,7 +215,7 @@ fn show(out: &mut dyn Write, outline: &RemovalOutline, cutoff: &CutoffFlags) -> 
 
 pub fn show_risks(
     out: &mut dyn Write,
-    Risks { may_lose_writes, last_to_open, unsent, may_have_unsent }: &Risks,
+    Risks { may_lose_writes, last_to_open, unsent, may_have_unsent, unclosed }: &Risks,
 ) -> io::Result<()> {
     for (name, &objects) in unsent {
         writeln!(
@@ -229,6 +229,13 @@ pub fn show_risks(
             out,
             "This laptop cannot tell what unsent files were saved on {} since the last report. Wipe no card until `blindmesh status` there shows none.",
             may_have_unsent.join(", ")
+        )?;
+    }
+    if !unclosed.is_empty() {
+        writeln!(
+            out,
+            "Reads of {} will warn of that until you run `blindmesh write-off`. To avoid it, first run `blindmesh close` there.",
+            unclosed.join(", ")
         )?;
     }
     if *may_lose_writes {

@@ -77,6 +77,7 @@ impl Plan {
                 Absence::SealedSuspect | Absence::Capped => {
                     "suspect and unreadable (accepted on this laptop only)"
                 }
+                Absence::Untold(_) => "whatever a card that is no longer in use had not sent",
                 Absence::Unaccounted => "whatever went with archives that were put out",
                 _ => "gone from the archives",
             };

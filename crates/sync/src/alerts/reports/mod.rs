@@ -223,12 +223,15 @@ impl Reports {
     }
 
     /// How many objects a gateway has said that it has waiting, at a visit or in a letter, that are not `listed`.
-    pub fn unsent(&self, gateway: MachineId, listed: &[Run], now: Now) -> u64 {
+    /// It may have saved more since, so none is no proof of anything.
+    pub fn waiting(&self, gateway: MachineId, listed: &[Run], now: Now) -> u64 {
         let reported = self.gateways.get(&gateway).into_iter().flat_map(|known| known.backlogs(now));
-        let lettered = self.lettered.get(&gateway).into_iter().flatten().cloned();
-        let mut waiting: RangeSet<_> =
-            reported.map(|it| it.positions()).chain(lettered).filter(|it| !it.is_empty()).collect();
-        listed.iter().for_each(|run| waiting.remove(run.positions()));
+        let lettered = self.lettered.get(&gateway).into_iter().flatten().filter(|it| !it.is_empty());
+        let listed: RangeSet<_> = listed.iter().map(Run::positions).collect();
+        let waiting: RangeSet<_> = reported
+            .flat_map(|it| it.unlisted(&listed))
+            .chain(lettered.flat_map(|it| listed.gaps(it)))
+            .collect();
         waiting.iter().map(|it| it.end - it.start).sum()
     }
 
@@ -363,6 +366,11 @@ impl Reports {
             .filter_map(|(&gateway, known)| Some(RelayedReport::of_alarm(gateway, known.alarm?)))
     }
 
+    /// Whether its last word is that it has sent all that it saved, and saves no more.
+    pub fn is_closed(&self, gateway: MachineId) -> bool {
+        self.gateways.get(&gateway).is_some_and(|known| known.faults().contains(Fault::Closed))
+    }
+
     /// Whether it has ever signed one. A laptop does only for a loss.
     pub fn has_alarm(&self, producer: MachineId) -> bool {
         self.gateways.get(&producer).is_some_and(|known| known.alarm.is_some())
@@ -444,7 +452,7 @@ fn is_recorded(roster: &Roster, machine: MachineId) -> bool {
 /// How many of a backlog's objects lie outside the `listed` runs, and their share of its bytes.
 fn unlisted(backlog: Backlog, listed: &[Run]) -> (u64, u64) {
     let listed: RangeSet<_> = listed.iter().map(Run::positions).collect();
-    let objects: u64 = listed.gaps(&backlog.positions()).map(|gap| gap.end - gap.start).sum();
+    let objects: u64 = backlog.unlisted(&listed).into_iter().map(|gap| gap.end - gap.start).sum();
     let size_kb = (u64::from(backlog.size_kb) * objects).div_ceil(backlog.objects.max(1).into());
     (objects, size_kb * 1_000)
 }
