@@ -81,13 +81,13 @@ impl Reporter {
     }
 
     /// The report for a visit, unless there is nothing to say. For each log in which objects are waiting,
-    /// `waiting_from` has the position at which its outbox begins, and whether another disk has sent beyond that.
+    /// `waiting_from` has the position at which its outbox begins.
     pub fn report(
         &mut self,
         now: Now,
         faults: Faults,
         outboxes: &Outboxes,
-        waiting_from: PerPriority<Option<(u64, bool)>>,
+        waiting_from: PerPriority<Option<u64>>,
         alarm: Option<Alarm>,
     ) -> Option<Report> {
         self.watch(now, outboxes);
@@ -107,12 +107,12 @@ impl Reporter {
         &self,
         now: Now,
         outboxes: &Outboxes,
-        waiting_from: PerPriority<Option<(u64, bool)>>,
+        waiting_from: PerPriority<Option<u64>>,
     ) -> Report {
         let backlog = |log: Priority| {
-            waiting_from[log].zip(outboxes.get(log)).map(|((first, is_forked), outbox)| Backlog {
+            waiting_from[log].zip(outboxes.get(log)).map(|(first, outbox)| Backlog {
                 first,
-                is_forked: is_forked.then_some(true),
+                is_forked: None,
                 objects: saturated(outbox.end() - outbox.cursor().position),
                 size_kb: kb(outbox.pending_bytes()),
             })

@@ -76,7 +76,7 @@ impl Publisher {
         self.reporter.report(cx.now, faults, self.flights.outboxes(), waiting_from, alarm)
     }
 
-    /// Whether a gateway has heard of another disk since its last visit. The next is shown the rest, and tells of the fork.
+    /// Whether a gateway has heard of another disk since its last visit. Only the next is shown all that there is of it.
     pub(super) fn is_era_untold(&self) -> bool {
         self.visited_in.is_some_and(|tag| tag != self.flights.lineage().era().id.tag)
             && self.session.is_some()
@@ -94,12 +94,11 @@ impl Publisher {
     }
 
     /// What is known to be lost is not waiting, even before the cutter has come to it.
-    fn waiting_from(&self, log: Priority) -> Option<(u64, bool)> {
+    fn waiting_from(&self, log: Priority) -> Option<u64> {
         let is_waiting = self.flights.unreplicated(log) > 0
             && self.flights.logs().any(|it| it == log)
             && self.outboxes().get(log)?.pending() > 0;
-        let first = is_waiting.then(|| self.flights.outbox(log).cursor().position)?;
-        Some((first, self.flights.lineage().has_other_disk_passed(first)))
+        is_waiting.then(|| self.flights.outbox(log).cursor().position)
     }
 }
 

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::{Domain, MachineId, MeshId, Signature, Signer};
+use blindmesh_store::Run;
+use blindmesh_seal::{Priority, Domain, MachineId, MeshId, Signature, Signer};
 use minicbor::{Decode, Encode};
 
 use crate::Faults;
@@ -38,6 +39,15 @@ impl Report {
     /// What it has yet to replicate, of each log.
     pub fn backlogs(&self) -> impl Iterator<Item = Backlog> + use<> {
         [self.high, self.backlog, self.low, self.held_back].into_iter().flatten()
+    }
+
+    /// Marks each backlog of which the visitor has yet to sign a position that one of these runs has.
+    pub(crate) fn note_forks(&mut self, signed_end: impl Fn(Priority) -> u64, runs: &[Run]) {
+        for backlog in [&mut self.high, &mut self.backlog, &mut self.low, &mut self.held_back].into_iter().flatten() {
+            let Range { start, end } = backlog.positions();
+            let unsigned = start.max(signed_end(Priority::at(start)));
+            backlog.is_forked = runs.iter().any(|run| unsigned.max(run.start) < end.min(run.end)).then_some(true);
+        }
     }
 }
 
@@ -85,7 +95,7 @@ pub struct Backlog {
     #[n(1)] pub objects: u32,
     /// Their size, all together.
     #[n(2)] pub size_kb: u32,
-    /// Set if another copy of its disk has sent objects at these positions, so that no run shows these to have arrived.
+    /// The archive that is visited sets this if another disk has sent objects in their place. No run then shows their arrival.
     #[n(3)] pub is_forked: Option<bool>,
 }
 
