@@ -345,7 +345,6 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [W108](bug-W108-gathered-twice.md) | Rows that two copies of a card both gathered passed for a new write |
 | [W109](bug-W109-import-keeps-a-loss.md) | `import` kept a loss to itself, if its file had no object |
 | [W110](bug-W110-rescue-with-no-data.md) | `recover read` of a folder with no `data` succeeded |
-| [W111](bug-W111-unsigned-loss-goes-with-its-archive.md) | A loss that an earlier build reported goes with the archive that heard it |
 | [W112](bug-W112-limits-set-at-once.md) | Of several `expect` commands at once, some exited 0 and had no effect |
 | [W113](bug-W113-doubtful-empty-file.md) | S3fs read a doubtful file as empty, in silence |
 | [W114](bug-W114-metrics-of-a-node-that-cannot-tell.md) | `/metrics` said that all was well on a node that could not tell |
@@ -820,7 +819,6 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [K21](bug-K21-rescue-from-an-old-or-damaged-folder.md) | `recover read` was silent about an old or damaged folder |
 | [K22](bug-K22-object-on-one-archive.md) | An object that only one archive had was left out in silence |
 | [K23](bug-K23-lazy-read-omits-a-warning.md) | A lazy read omits a warning of unproved order |
-| [K24](bug-K24-first-releases-clock.md) | The first release's versions go by its clock |
 | [K26](bug-K26-late-file-after-256-names.md) | A very late file overwrote a later one |
 | [K28](bug-K28-many-starts.md) | Many starts with no link made a false conflict |
 | [K29](bug-K29-export-skips-the-check.md) | A restored card exported to a removed laptop |

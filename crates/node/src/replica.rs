@@ -216,7 +216,7 @@ impl Logs for ReaderHost {
 
     fn unsent_account(&self, producer: MachineId) -> blindmesh_seal::Account {
         if producer != self.driver.cx().signer.id() {
-            return Default::default();
+            return self.driver.with_engine(|engine, _| engine.unsigned_account(producer));
         }
         self.driver.with_engine(|engine, _| engine.own_account())
     }

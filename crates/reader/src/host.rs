@@ -121,7 +121,7 @@ pub trait Logs: Member {
     fn unmirror(&self, prefix: &str);
     /// A producer's objects that three archives had, that none has now, and that were never listed here.
     fn vanished(&self, producer: MachineId) -> blindmesh_sync::Vanished;
-    /// What this machine knows of the holes in its own log, before archives do. It is empty for any other producer.
+    /// What this machine knows of the holes in its own log, before archives do. Of any other, what it told an earlier release.
     fn unsent_account(&self, producer: MachineId) -> blindmesh_seal::Account;
 }
 

@@ -256,7 +256,13 @@ impl World {
                     (Faults::from_iter([Fault::SavedLost]), blindmesh_seal::Signature::from_bytes([7; 64]));
                 let alarm = Some(wire::Alarm { serial: self.dice.u64(..1 << 48), faults, signature });
                 let report = Some(Report { spent_kb: self.dice.u64(..1 << 43) as u32, ..Report::default() });
-                Message::Reports(vec![RelayedReport { gateway: producer, report, age_ms: None, alarm }])
+                Message::Reports(vec![RelayedReport {
+                    unsigned_loss: None,
+                    gateway: producer,
+                    report,
+                    age_ms: None,
+                    alarm,
+                }])
             }
             (AsksForCopies, Role::Gateway) => {
                 let producer = self.machines[victim].id();

@@ -16,7 +16,9 @@ from .folder import Place
 from .losses import (
     announced_head,
     gaps,
+    has_two_first_cards,
     left_waiting,
+    unsigned_losses,
     silent_last_batches,
     was_retired_unheard,
     possible_losses,
@@ -418,10 +420,11 @@ class Dataset:
         return roster.state()
 
     def _report_what_never_came(self, batches):
-        losses, unused, logs = set(), set(), defaultdict(list)
+        losses, unsigned, unused, logs = set(), set(), set(), defaultdict(list)
 
         def read(contents):
-            losses.update(signed_losses(self._key.mesh, contents))
+            losses.update(signed := set(signed_losses(self._key.mesh, contents)))
+            unsigned.update(it for it in unsigned_losses(contents) if it[0] not in dict(signed))
             unused.update(unused_spans(contents))
 
         for folder in self._folders:
@@ -448,7 +451,7 @@ class Dataset:
         for producer, position in sorted(losses):
             if producer in self._producers and not any(it.first <= position < it.end for it in logs[producer]):
                 self._report(self.roster.machines[producer].station, f"has lost the object at {position}, {doubt}")
-        told = set()
+        told = {(producer, range(at, at + 1)) for producer, at in unsigned if producer in self._producers}
         for batch in (it for it in self._accounts.values() if it.producer in self._producers):
             unused.update((batch.producer, *it) for it in batch.account.unused)
             unread = [] if batch.id in followed else batch.account.unread
@@ -473,6 +476,8 @@ class Dataset:
             ends += [2**61] if machine.role == Role.GATEWAY and was_retired_unheard(self.roster, producer) else []
             if any(write_off_id(producer, end) not in retracted for end in ends):
                 tell(producer, f"may have had unsent objects on a card that is no longer in use, {doubt}", True)
+            if has_two_first_cards(logs[producer]) and write_off_id(producer, 2**61 - 1) not in retracted:
+                tell(producer, "has two cards of the first release, so a name may read as its older version", False)
         for producer in sorted(self._producers):
             writes = self.roster.machines[producer].role in (Role.GATEWAY, Role.ANALYST)
             if writes and (were_certain := possible_losses(self.roster, producer)):

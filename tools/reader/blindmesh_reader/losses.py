@@ -27,6 +27,14 @@ def signed_losses(mesh, contents):
             yield producer, position
 
 
+def unsigned_losses(contents: bytes) -> Iterator[tuple[bytes, int]]:
+    """Yields each producer that a file of reports knows to have lost objects, with the last position that it was done with."""
+    for visit in typed(one_cbor_item(contents), list):
+        producer, report = array(visit, 2)
+        if done_before := array(report or [], 7)[6]:
+            yield byte_string(producer, 32), typed(done_before, int) - 1
+
+
 def unused_spans(contents):
     """Yields each producer, with the start and end of positions that it has said never had an object."""
     for visit in typed(one_cbor_item(contents), list):
@@ -80,6 +88,12 @@ def silent_last_batches(batches: list, is_out: bool) -> list:
     lasts = {it.era.id: it for it in sorted(batches, key=lambda it: it.ordinal) if it.era}
     tips = last_batches(batches)
     return [it for era, it in lasts.items() if it.waiting is None and it in tips and (is_out or era < max(lasts))]
+
+
+def has_two_first_cards(batches: list) -> bool:
+    objects = {(at, item.id) for it in batches if it.era is None for at, item in enumerate(it.items, it.first)}
+    positions = {at for at, _ in objects}
+    return len(positions) < len(objects) or max(positions, default=0) - min(positions, default=0) >= ONE_OUTBOX
 
 
 def was_retired_unheard(roster: State, producer: bytes) -> bool:

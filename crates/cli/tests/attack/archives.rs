@@ -584,10 +584,11 @@ fn tell_of_gateway(fleet: &Fleet, lair: Lair, alarm: wire::Alarm) {
     let (analyst, gateway) = (&fleet["analyst-0"], key_of(&fleet["gateway-0"]).id());
     let mut line = lair.catch(analyst);
     let report = Some(Report { spent_kb: 7_654_321, ..Report::default() });
-    let of_alarm = RelayedReport { gateway, report: None, age_ms: None, alarm: Some(alarm) };
+    let of_alarm =
+        RelayedReport { unsigned_loss: None, gateway, report: None, age_ms: None, alarm: Some(alarm) };
     line.say(Message::Reports(vec![
         of_alarm,
-        RelayedReport { gateway, report, age_ms: Some(0), alarm: None },
+        RelayedReport { unsigned_loss: None, gateway, report, age_ms: Some(0), alarm: None },
     ]))
     .unwrap();
     let members = || analyst.command(["members"]).output().unwrap().stdout;

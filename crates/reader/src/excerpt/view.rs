@@ -158,6 +158,7 @@ impl Reader {
             let must_be_listed = |&id: &MachineId| {
                 self.parts.logs.mirrors(id)
                     || !self.parts.checker.vanished(id).is_empty()
+                    || !self.parts.logs.unsent_account(id).lost.is_empty()
                     || remote.roster().possible_losses(id).next().is_some()
             };
             if wanted.len() > 1 || ids.iter().any(must_be_listed) {

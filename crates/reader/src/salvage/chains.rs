@@ -24,7 +24,7 @@ pub(super) struct Chains {
     /// How many places of the folder's files cannot be read.
     pub damaged: u64,
     /// The losses in an earlier release's file of reports.
-    pub earlier_losses: Vec<Batch>,
+    pub earlier_losses: Vec<(MachineId, Account)>,
 }
 
 impl Chains {
@@ -114,11 +114,9 @@ impl Chains {
             self.runs.entry(machine.id).or_default();
         }
         for (producer, mut runs) in self.runs {
-            let earlier = self
-                .earlier_losses
-                .iter()
-                .filter(|it| it.producer() == producer && roster.member(producer).is_some());
-            let earlier: Vec<Account> = earlier.filter_map(|batch| batch.account().cloned()).collect();
+            let earlier =
+                self.earlier_losses.iter().filter(|it| it.0 == producer && roster.member(producer).is_some());
+            let earlier: Vec<Account> = earlier.map(|it| it.1.clone()).collect();
             // The folder may be older than the account of a loss, so here it takes the gateway's word to be anything else.
             let why = |hole: &Hole| match hole.fate {
                 Fate::HeldUp | Fate::Lost if hole.is_told && hole.is_written_off(roster, producer) => {

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use blindmesh_seal::{Batch, BatchRef, MachineId, MeshId};
+use blindmesh_seal::{Account, BatchRef, MachineId, MeshId};
 use blindmesh_store::{Disk, Run, scan};
 use blindmesh_sync::{EARLIER_REPORTS_FILE, HAD_LOSSES_FILE, ROSTER_FILE};
 
@@ -26,7 +26,7 @@ pub(super) struct Expected {
     pub lost_batches: Vec<BatchRef>,
     pub announced: Vec<(MachineId, Run)>,
     /// The losses in an earlier release's file of reports.
-    pub earlier_losses: Vec<Batch>,
+    pub earlier_losses: Vec<(MachineId, Account)>,
 }
 
 impl ArchiveFolder {
@@ -42,7 +42,7 @@ impl ArchiveFolder {
             ever_held,
             lost_batches: scan::lost_batches(&index),
             announced: blindmesh_sync::quorum::announced_in(disk, mesh),
-            earlier_losses: blindmesh_sync::earlier_losses(mesh, &reports),
+            earlier_losses: blindmesh_sync::earlier_accounts(mesh, &reports),
         })
     }
 }

@@ -92,6 +92,7 @@ impl Doubts {
 impl Absence {
     fn weight(&self) -> Weight {
         match self {
+            Self::Untold(super::Untold::FirstCards) => Weight::Real,
             // No archive ever signed for a backlog. Had it been sent in order, nothing would have shown that it exists.
             Self::Abandoned | Self::Untold(_) | Self::NoCopy => Weight::Note,
             Self::WrittenOff => Weight::Accepted,

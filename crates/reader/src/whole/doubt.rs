@@ -266,6 +266,7 @@ impl Doubt {
                 Absence::SealedSuspect | Absence::Capped => "suspect",
                 Absence::NotInFolder => "damaged",
                 Absence::Unaccounted => "lost",
+                Absence::Untold(Untold::FirstCards) => "conflict",
                 Absence::Untold(_) => "unsent",
             },
         }
@@ -375,6 +376,9 @@ impl Absent {
     pub(crate) fn precedes(&self, object: &Object, is_after: impl Fn(u64) -> Result<bool>) -> Result<bool> {
         if object.producer() != self.producer {
             return Ok(self.successors.contains(&object.producer()));
+        }
+        if self.why == Absence::Untold(Untold::FirstCards) {
+            return Ok(object.era().is_some());
         }
         for Span { positions, next_outbox } in &self.spans {
             let is_of_later_disk =
@@ -688,6 +692,11 @@ impl Display for Absent {
                 "unsent: a card that is no longer in use ran an earlier release, which did not sign what it had yet to \
                  send. Its files may be missing, short, or an old version. To accept that, an admin can run \
                  `blindmesh write-off`."
+            }
+            Absence::Untold(Untold::FirstCards) => {
+                "out of order: the first release saved them on two cards, and only a clock says which was later. A name \
+                 that both saved may read as its older version, which `ls --versions` shows. To accept that, an admin must \
+                 run `blindmesh write-off`."
             }
             Absence::Unaccounted => "perhaps lost, with archives that were put out.",
             Absence::NotInFolder => "missing or damaged in this folder: try another archive's.",

@@ -11,7 +11,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Account, Batch, BatchId, Capsule, CapsuleId, EraId, LOSS_LOG, Life, MachineId};
+use blindmesh_seal::{
+    Account, Batch, BatchId, Capsule, CapsuleId, EraId, LOSS_LOG, Life, MachineId, saturating_usize,
+};
 use blindmesh_store::Run;
 use blindmesh_sync::Vanished;
 use rangemap::RangeSet;
@@ -102,13 +104,15 @@ pub(crate) enum Fate {
     Untold(Untold),
 }
 
-/// Why nobody can say whether a card had more than has come.
+/// What a card has left unsaid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Untold {
     /// Its gateway was retired without its word that it was empty, and would save no more.
     Retired,
     /// It had several logs, and its last batch is from before batches said what the others had yet to send.
     Overtaken,
+    /// Nothing is missing. But the first release wrote on two cards, and only their clocks say which was the later.
+    FirstCards,
 }
 
 impl Fate {
@@ -161,6 +165,9 @@ pub(crate) fn all_holes(
     if roster.was_retired_unheard(producer) {
         holes.push(Hole::new(LOSS_LOG - 1..LOSS_LOG, Fate::Untold(Untold::Retired), None));
     }
+    if has_two_first_cards(log, &trusted, &outboxes) {
+        holes.push(Hole::new(LOSS_LOG - 2..LOSS_LOG - 1, Fate::Untold(Untold::FirstCards), None));
+    }
     holes.retain(|hole| !(matches!(hole.fate, Fate::Untold(_)) && hole.is_written_off(roster, producer)));
     // Each by itself, so that a thief's takes nothing from an honest one.
     for account in accounts.unsure {
@@ -171,6 +178,25 @@ pub(crate) fn all_holes(
         }
     }
     holes
+}
+
+/// Whether two cards, or copies of one, saved under the first release, which has no eras. One must have ended under it.
+fn has_two_first_cards(log: &impl Log, runs: &[Run], outboxes: &Outboxes) -> bool {
+    let objects_at = |position: u64| {
+        let batches = log.batches_at(position).into_iter().filter(|it| it.era().is_none());
+        BTreeSet::from_iter(
+            batches.filter_map(|it| Some(it.items().nth(saturating_usize(position - it.first()))?.id)),
+        )
+    };
+    let ended = runs.iter().filter(|run| log.tip_of(run).is_some_and(|tip| tip.era().is_none()));
+    ended.flat_map(|ended| runs.iter().map(move |run| (ended, run))).any(|(ended, run)| {
+        let shared = run.start.max(ended.start);
+        if outboxes.are_one(run.start, ended.start) {
+            run != ended && shared < run.end.min(ended.end) && objects_at(shared).len() > 1
+        } else {
+            !objects_at(run.start).is_empty()
+        }
+    })
 }
 
 /// A run, without what follows the last trusted tip inside it.

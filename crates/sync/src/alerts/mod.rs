@@ -21,7 +21,7 @@ pub use fault::{Fault, Faults};
 pub use reporter::LinkCosts;
 pub(crate) use reporter::Reporter;
 pub(crate) use reports::{EarlierReport, Reports};
-pub use reports::{GatewayReport, earlier_losses};
+pub use reports::{GatewayReport, earlier_accounts, earlier_losses};
 
 use serde::{Deserialize, Serialize};
 pub(crate) use setbacks::Setbacks;

@@ -103,12 +103,7 @@ impl Reporter {
         is_due.then_some(report)
     }
 
-    fn figures(
-        &self,
-        now: Now,
-        outboxes: &Outboxes,
-        waiting_from: PerPriority<Option<u64>>,
-    ) -> Report {
+    fn figures(&self, now: Now, outboxes: &Outboxes, waiting_from: PerPriority<Option<u64>>) -> Report {
         let backlog = |log: Priority| {
             waiting_from[log].zip(outboxes.get(log)).map(|(first, outbox)| Backlog {
                 first,

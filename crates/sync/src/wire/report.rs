@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
+use blindmesh_seal::{Domain, MachineId, MeshId, Priority, Signature, Signer};
 use blindmesh_store::Run;
-use blindmesh_seal::{Priority, Domain, MachineId, MeshId, Signature, Signer};
 use minicbor::{Decode, Encode};
 
 use crate::Faults;
@@ -43,10 +43,13 @@ impl Report {
 
     /// Marks each backlog of which the visitor has yet to sign a position that one of these runs has.
     pub(crate) fn note_forks(&mut self, signed_end: impl Fn(Priority) -> u64, runs: &[Run]) {
-        for backlog in [&mut self.high, &mut self.backlog, &mut self.low, &mut self.held_back].into_iter().flatten() {
+        for backlog in
+            [&mut self.high, &mut self.backlog, &mut self.low, &mut self.held_back].into_iter().flatten()
+        {
             let Range { start, end } = backlog.positions();
             let unsigned = start.max(signed_end(Priority::at(start)));
-            backlog.is_forked = runs.iter().any(|run| unsigned.max(run.start) < end.min(run.end)).then_some(true);
+            backlog.is_forked =
+                runs.iter().any(|run| unsigned.max(run.start) < end.min(run.end)).then_some(true);
         }
     }
 }
@@ -128,10 +131,16 @@ pub struct RelayedReport {
     #[n(2)] pub age_ms: Option<u64>,
     /// If it stands for no visit, but only passes this on.
     #[n(7)] pub alarm: Option<Alarm>,
+    /// The same, for the position after the objects that an earlier release reported lost, with no signature.
+    #[n(8)] pub unsigned_loss: Option<u64>,
 }
 
 impl RelayedReport {
     pub(crate) fn of_alarm(gateway: MachineId, alarm: Alarm) -> Self {
-        Self { gateway, report: None, age_ms: None, alarm: Some(alarm) }
+        Self { gateway, report: None, age_ms: None, alarm: Some(alarm), unsigned_loss: None }
+    }
+
+    pub(crate) fn of_loss(gateway: MachineId, end: u64) -> Self {
+        Self { gateway, report: None, age_ms: None, alarm: None, unsigned_loss: Some(end) }
     }
 }

@@ -186,7 +186,13 @@ fn rare_messages() -> Vec<Message> {
 pub fn report() -> RelayedReport {
     let backlog = Some(Backlog { first: 1, objects: 2, size_kb: 3, is_forked: Some(true) });
     let report = Some(Report { saved_ago_s: Some(5), backlog, ..Report::default() });
-    RelayedReport { gateway: CAST.signers[GATEWAY].id(), report, age_ms: Some(6), alarm: None }
+    RelayedReport {
+        unsigned_loss: None,
+        gateway: CAST.signers[GATEWAY].id(),
+        report,
+        age_ms: Some(6),
+        alarm: None,
+    }
 }
 
 pub fn note() -> Note {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Result, bail, ensure};
-use blindmesh_node::{Absence, Loss, Node, Role};
+use blindmesh_node::{Absence, Loss, Node, Role, Untold};
 use serde::{Deserialize, Serialize};
 
 use super::{Consent, Facts, Report, Step, Syncing};
@@ -76,6 +76,9 @@ impl Plan {
                 Absence::Abandoned => "never sent",
                 Absence::SealedSuspect | Absence::Capped => {
                     "suspect and unreadable (accepted on this laptop only)"
+                }
+                Absence::Untold(Untold::FirstCards) => {
+                    "the order of what the first release saved on two cards"
                 }
                 Absence::Untold(_) => "whatever a card that is no longer in use had not sent",
                 Absence::Unaccounted => "whatever went with archives that were put out",

@@ -12,13 +12,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{Account, MachineId};
 use blindmesh_store::Run;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::earlier::EarlierReport;
-pub use self::earlier::earlier_losses;
+pub use self::earlier::{earlier_accounts, earlier_losses};
 use self::exchange::{Exchange, is_large_fleet};
 use super::{Fault, Faults};
 use crate::cx::Cx;
@@ -64,6 +64,8 @@ pub(crate) struct Reports {
     carried: BTreeSet<MachineId>,
     /// The positions that each gateway had waiting, by the last of its letters that was imported here.
     lettered: BTreeMap<MachineId, Vec<Range<u64>>>,
+    /// Where the losses end that earlier releases reported unsigned, by gateway and by who has that in its folder.
+    unsigned_losses: BTreeMap<(MachineId, MachineId), u64>,
     unrelayed: BTreeSet<MachineId>,
     next_relay: Now,
     /// When an alarm or a backlog first differed from that in the file.
@@ -149,6 +151,7 @@ impl Known {
             report: it.report,
             age_ms: it.age_ms(now),
             alarm: None,
+            unsigned_loss: None,
         };
         self.alarm
             .map(|alarm| RelayedReport::of_alarm(gateway, alarm))
@@ -164,7 +167,7 @@ impl Reports {
         if saved.is_empty() {
             saved = cx.load_state(EARLIER_REPORTS_FILE);
         }
-        for RelayedReport { gateway, report, alarm, age_ms } in saved {
+        for RelayedReport { gateway, report, alarm, age_ms, .. } in saved {
             let known = self.gateways.entry(gateway).or_default();
             match alarm {
                 Some(alarm) => known.alarm = Some(alarm),
@@ -174,6 +177,9 @@ impl Reports {
         self.gateways.values_mut().for_each(|known| known.forget_ages(cx.now));
         self.carried = cx.load_state(CARRIED_FILE);
         self.lettered = cx.load_state(LETTERS_FILE);
+        let file = cx.store.load_file(EARLIER_REPORTS_FILE).ok().flatten().unwrap_or_default();
+        let ends = earlier::unsigned_losses(cx.roster.mesh(), &file);
+        self.unsigned_losses = ends.into_iter().map(|(gateway, end)| ((gateway, cx.me()), end)).collect();
     }
 
     /// A producer has checked in. If its alarm has changed, that is saved at once, and this says so.
@@ -244,7 +250,16 @@ impl Reports {
     pub fn on_relayed(&mut self, cx: &mut Cx, conn: ConnId, relayed: Vec<RelayedReport>) {
         let is_from_archive = cx.conns.get(conn).is_some_and(|open| open.is_archive());
         let (mut corrections, mut last_alarmed) = (BTreeMap::new(), None);
-        for RelayedReport { gateway, report, age_ms, alarm } in relayed.into_iter().take(PER_MESSAGE) {
+        for RelayedReport { gateway, report, age_ms, alarm, unsigned_loss } in
+            relayed.into_iter().take(PER_MESSAGE)
+        {
+            if let Some(end) = unsigned_loss {
+                let is_heeded =
+                    is_from_archive && cx.role == Role::Analyst && cx.roster.machine(gateway).is_some();
+                let teller = cx.conns.get(conn).filter(|_| is_heeded);
+                self.unsigned_losses.extend(teller.map(|open| ((gateway, open.peer), end)));
+                continue;
+            }
             if !is_recorded(cx.roster, gateway) {
                 continue;
             }
@@ -315,6 +330,9 @@ impl Reports {
 
     /// Brings a new follower up to date, as far as other archives will not.
     pub fn share(&mut self, cx: &mut Cx, conn: ConnId) {
+        let losses =
+            self.unsigned_losses.iter().map(|(&(gateway, _), &end)| RelayedReport::of_loss(gateway, end));
+        send(cx, &[conn], &Vec::from_iter(losses));
         if !is_large_fleet(cx) {
             return self.share_all(cx, conn);
         }
@@ -364,6 +382,15 @@ impl Reports {
         self.gateways
             .iter()
             .filter_map(|(&gateway, known)| Some(RelayedReport::of_alarm(gateway, known.alarm?)))
+    }
+
+    /// What members know of a gateway's losses from an earlier release, which did not sign them.
+    pub fn unsigned_account(&self, gateway: MachineId, roster: &Roster) -> Account {
+        let told = self
+            .unsigned_losses
+            .iter()
+            .filter(|((of, by), _)| *of == gateway && roster.member(*by).is_some());
+        earlier::unsigned_account(BTreeSet::from_iter(told.map(|(_, &end)| end)))
     }
 
     /// Whether its last word is that it has sent all that it saved, and saves no more.
@@ -439,7 +466,11 @@ fn are_losses_written_off(producer: MachineId, roster: &Roster, runs: &RunsOf) -
 
 fn send(cx: &mut Cx, conns: &[ConnId], relayed: &[RelayedReport]) {
     for some in relayed.chunks(PER_MESSAGE) {
-        let send = if some.iter().any(|it| it.alarm.is_some()) { Cx::send_all } else { Cx::send_unhurried };
+        let send = if some.iter().any(|it| it.alarm.is_some() || it.unsigned_loss.is_some()) {
+            Cx::send_all
+        } else {
+            Cx::send_unhurried
+        };
         send(cx, conns, &Message::Reports(some.to_vec()));
     }
 }

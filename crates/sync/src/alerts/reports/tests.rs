@@ -100,6 +100,7 @@ fn nobody_but_its_gateway_can_raise_or_end_an_alert() {
     archive.hear(relayed(forged(Faults::default())));
     archive.hear(relayed(Alarm { serial: 9, ..alarm(4, false) }));
     archive.hear(vec![RelayedReport {
+        unsigned_loss: None,
         gateway: id(GATEWAYS[0]),
         report: None,
         age_ms: Some(0),
@@ -179,7 +180,7 @@ fn the_figures_of_the_youngest_visit_stand_and_only_archives_pass_them_on() {
     let mut archive = Node::new(ARCHIVES[0]);
     let visit = |spent_kb, age_ms| {
         let report = Some(Report { spent_kb, ..Report::default() });
-        vec![RelayedReport { gateway: id(GATEWAYS[0]), report, age_ms, alarm: None }]
+        vec![RelayedReport { unsigned_loss: None, gateway: id(GATEWAYS[0]), report, age_ms, alarm: None }]
     };
     for (spent_kb, age_ms) in [(1, Some(9_000)), (2, Some(5_000)), (3, Some(7_000)), (4, None)] {
         archive.hear(visit(spent_kb, age_ms));
