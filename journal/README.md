@@ -845,7 +845,6 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [K69](bug-K69-older-protocol-sends-nothing.md) | A gateway with an older protocol sends nothing |
 | [K71](bug-K71-second-admins-first-archives.md) | If a second admin admits the first archives, nothing is announced |
 | [keys1](bug-keys1-removals-put-off-the-erasure.md) | Each later removal began `retire-after` again |
-| [keys2](bug-keys2-held-back-file-keeps-a-capsule-open.md) | A held-back file keeps open all that was replicated under its capsule |
 | [keys3](bug-keys3-orders-dropped-with-their-gateway.md) | Orders vanished while their gateway was out |
 | [keys4](bug-keys4-earlier-file-on-a-new-card.md) | On a new card, an earlier file overwrote a later one |
 | [keys5](bug-keys5-sync-never-mints.md) | After concurrent removals no order could be given |

@@ -1,6 +1,6 @@
 # H127: a gateway's earlier visit could overrule a later one
 
-**How it showed.** CI found it: the script of [W111](bug-W111-unsigned-loss-goes-with-its-archive.md) could not set itself up. A gateway synced with one archive, and within the same second told another of a loss.
+**How it showed.** CI found it: the script of [W111](what-a-card-signs.md#what-earlier-releases-left) could not set itself up. A gateway synced with one archive, and within the same second told another of a loss.
 Three archives showed the alert, and two seconds later none did. That happened in 30 of 200 runs. It breaks P99, until the gateway's next visit. What a gateway has signed was never ended this way.
 
 **Cause.** An archive stamps each visit, and the greater stamp wins. The stamp counts milliseconds, but came from a clock of whole seconds. The first archive had had two visits, and had yet to pass on

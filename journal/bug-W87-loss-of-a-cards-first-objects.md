@@ -18,7 +18,7 @@ None gave an older version in silence. Two of the first 72 had done so without t
 **A card that only exported.** Such a card never heard of another, and has no era in its report. Once the next card had visited, the newest card in the log was taken to be the later one, and a read gave its older version in silence.
 A developer who went through these pages showed that on real processes. The fix of W116 ends it. `the_loss_of_a_card_that_only_ever_exported_outlasts_the_visit_of_the_next` failed in five runs of seven without that, and in none of 30 with it.
 
-**What is left.** An earlier build does not name its lost object, so only its alert tells. See also [W111](bug-W111-unsigned-loss-goes-with-its-archive.md).
+**What is left.** An earlier build does not name its lost object, so only its alert tells. See also [W111](what-a-card-signs.md#what-earlier-releases-left).
 
 **Attacked.** Another tester read the change, and played 24 more random histories of saves, rot, write-offs, new cards and images on real processes. None gave an older version in silence.
 

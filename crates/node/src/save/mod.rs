@@ -3,6 +3,7 @@
 //! An [`Upload`] packs and encrypts. The [`Saver`] then wraps the keys of all that is waiting and writes
 //! it under one fsync. Neither touches the network, nor the engine's lock.
 
+mod chains;
 mod checkpoints;
 mod deltas;
 mod held;

@@ -198,8 +198,19 @@ impl Upload {
         let memo = differ.and_then(|differ| differ.into_draft(&label, &sealed.item, priority > own_priority));
         let own_bytes = delta.map_or(size, |delta| delta.own_len);
         let awaits = (!bases.is_empty()).then_some(Awaited { bases, first_unsent: awaits });
+        let subjects = super::chains::Subjects::of(&label);
         let saved = Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns, position: 0 };
-        Ok(Unsaved { sealed, body, saved, priority, awaits, memo, own_bytes, is_filed: filing.is_some() })
+        Ok(Unsaved {
+            sealed,
+            body,
+            saved,
+            subjects,
+            priority,
+            awaits,
+            memo,
+            own_bytes,
+            is_filed: filing.is_some(),
+        })
     }
 
     fn begin_writing(&mut self) -> Result<()> {

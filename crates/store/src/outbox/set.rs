@@ -1,7 +1,7 @@
 //! A disk's outboxes: one for each priority that it has used.
 //!
 //! Each has positions, a cursor and losses of its own, so that one can wait for months and hold up no other. They share
-//! what orders their objects: the chain of keys, the [`Trail`](super::Trail), and the count that gives ordinals.
+//! what orders their objects: the [`Trail`](super::Trail), and the count that gives ordinals.
 
 use std::sync::{Arc, OnceLock};
 

@@ -52,6 +52,9 @@ impl Trail {
         if !is_holding {
             self.dots.append(&mut self.news);
         }
+        // The held-back log has lives of its own, which may go on after a replicated one has named them.
+        let held_back = self.logs.as_ref().and_then(|logs| logs.lasts[Priority::HeldBack]);
+        held_back.into_iter().for_each(|last| self.add(last));
         self.trim_to(MAX_DOTS);
         self.dots.clone()
     }
