@@ -63,9 +63,21 @@ Each of these is one doubt on a station, which one `write-off` ends. A doubt for
 
 ## The cost
 
-COSTS
+Bytes of TLS that a gateway sent over loopback, as the mean of ten where there were several. The two builds differ in other ways too, by a few bytes.
+
+| | `412e7ab7` | Now |
+|---|--:|--:|
+| A `put --wait` of 50 bytes, with one log | 429 | 435 |
+| The same beside a held-back file | 466 | 463 |
+| The same with a new held-back file before each | 466 | 483 |
+| The first `sync` of a wiped card that has saved nothing | 850 | 1,370 |
+
+A list takes about 21 bytes for each log that waits. A batch that follows another on one connection leaves it out while it stays the same.
 
 ## The model
 
 `testing/histories/src/unsent.rs` saves into four real outboxes, wipes and restores the card, and reads each name both ways. A read must warn if it is older than a
 lost object that any later one shows, and must not if nothing is missing.
+
+We first kept the old rule that all of a later card is later than the loss. The model's seed 85 then gave an old version in silence. The card that signs last
+may be an old one that was put back, so now only lives count.

@@ -365,9 +365,7 @@ impl<'a> Choice<'a> {
             let itself = Dot { end: lost.after.end.saturating_add(1), ..lost.after };
             let is_on_its_disk = || reaches(itself) || !lost.is_exact && last.dot.is_some_and(leads_to_it);
             let has_heard = named.news.iter().any(|&news| reaches(news));
-            let is_of_later_disk =
-                named.next_outbox.is_some_and(|it| (it..it + ONE_OUTBOX).contains(&last.ordinal()));
-            if !has_heard && !is_of_later_disk && (is_behind || !is_on_its_disk()) {
+            if !has_heard && (is_behind || !is_on_its_disk()) {
                 return Ok(false);
             }
         }

@@ -48,8 +48,10 @@ class FrozenArchive(unittest.TestCase):
         lives = json.loads((VECTORS / "lives.json").read_text())
         code, complaints, files = read(lives["phrase"], VECTORS / "lives")
         self.assertEqual({name: data.decode() for name, data in files.items()}, lives["files"])
-        self.assertEqual([line.split()[0] for line in complaints.splitlines()], lives["conflicts"])
-        self.assertEqual(code, 0)
+        of_station, *of_names = complaints.splitlines()
+        self.assertEqual([line.split()[0] for line in of_names], lives["conflicts"])
+        self.assertIn("gauge-7 has two cards of the first release", of_station)
+        self.assertEqual(code, 3)
 
     def test_a_second_folder_fills_a_hole_in_the_roster_of_the_first(self):
         with tempfile.TemporaryDirectory() as holed:

@@ -12,7 +12,8 @@ TWO = Waiting(range(LOW, LOW + 2), 7, 2)
 
 def batch(first, life=7, link=0, waiting=(), era=0):
     place = {"id": (first, life), "prev": (first - 1, life), "first": first, "end": first + 1, "ordinal": link}
-    return SimpleNamespace(**place, capsule=bytes([life]), first_link=link, waiting=waiting, era=SimpleNamespace(id=era))
+    keying = {"capsule": bytes([life]), "first_link": link}
+    return SimpleNamespace(**place, **keying, waiting=waiting, era=SimpleNamespace(id=era))
 
 
 class Overtaken(unittest.TestCase):

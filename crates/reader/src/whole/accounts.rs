@@ -87,15 +87,13 @@ pub(crate) struct Named {
     pub is_given_up: bool,
     /// A life that names any of these began after the loss: its own news, and that of later accounts in its log.
     pub news: Vec<Dot>,
-    /// Where the ordinals begin of a disk that came after its own.
-    pub next_outbox: Option<u64>,
     /// All that its disk had lost. Whatever was saved after it was saved after those before it too.
     pub(super) earlier: RangeSet<u64>,
 }
 
 impl Named {
     pub(super) fn new(object: Missed, is_given_up: bool, news: Vec<Dot>, earlier: RangeSet<u64>) -> Self {
-        Self { object, is_given_up, news, next_outbox: None, earlier }
+        Self { object, is_given_up, news, earlier }
     }
 
     /// Whether these positions are of its disk, and no later than it.

@@ -85,7 +85,7 @@ impl<'a> LastWords<'a> {
                 }
                 accounted.extend(missing.iter().cloned());
                 let hole = |positions: Range<u64>| {
-                    Hole::new(positions, fate, next_outbox).up_to(named(&waiting, tip, next_outbox))
+                    Hole::new(positions, fate, next_outbox).up_to(named(&waiting, tip))
                 };
                 holes.extend(missing.into_iter().map(hole));
             }
@@ -110,7 +110,7 @@ fn reach_of(batch: &Batch) -> Option<Point> {
 }
 
 /// Whatever lives prove to be later than the last of those objects, or no earlier than the batch, is later than them all.
-fn named(waiting: &Waiting, batch: &Batch, next_outbox: Option<u64>) -> Named {
+fn named(waiting: &Waiting, batch: &Batch) -> Named {
     let news = vec![waiting.last, Dot::own(batch.capsule(), batch.first_link() + 1)];
-    Named { next_outbox, ..Named::new(waiting.missed(), false, news, RangeSet::new()) }
+    Named::new(waiting.missed(), false, news, RangeSet::new())
 }
