@@ -5,6 +5,8 @@ use std::ops::Range;
 
 use blindmesh_seal::ObjectId;
 
+use crate::Fold;
+
 /// Why what a name reads as is not simply the last thing that was written under it, whole.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Flaw {
@@ -16,13 +18,8 @@ pub enum Flaw {
     RetractedParts,
     /// It has a row that this retracted part of its station has too.
     CopyOfRetracted(ObjectId),
-    /// A later version, or a part, was left out only because something that it rests on is retracted.
-    RestsOnRetracted {
-        /// What was left out.
-        delta: ObjectId,
-        /// What is retracted.
-        base: ObjectId,
-    },
+    /// It was asked for by its id, which has stood for more rows than are left since some were retracted.
+    CutVersion,
     /// It, or a part of it, was retracted under this id by an admin who is out, and is read again.
     LapsedRetraction(ObjectId),
     /// A later version, or a part, was brought back under this id by an admin who is out, and is hidden again.
@@ -36,8 +33,10 @@ pub enum Flaw {
     SaidMerged(ObjectId),
     /// This file has its bytes too, and may be its copy, or its original. The id ends the warning.
     Twin(String, ObjectId),
-    /// Its last line has no ending, and is shorter than its rows are. The id ends the warning.
+    /// Its last line has no ending, and may have been cut short. The id ends the warning.
     HalfRow(ObjectId),
+    /// It is no file, and stands for the folded files of another name.
+    Folded(Fold),
     /// Its producer had more of it, which has not arrived.
     Unfinished,
     /// This later version has not all arrived, so the one before it was read.
@@ -66,10 +65,9 @@ impl Flaw {
         match self {
             Self::Gap(_) => "gap",
             Self::SuspectParts | Self::LaterSuspect | Self::Suspect => "suspect",
-            Self::RetractedParts
-            | Self::CopyOfRetracted(_)
-            | Self::Retracted
-            | Self::RestsOnRetracted { .. } => "retracted",
+            Self::RetractedParts | Self::CopyOfRetracted(_) | Self::Retracted | Self::CutVersion => {
+                "retracted"
+            }
             Self::Unfinished | Self::LaterUnfinished(_) => "unfinished",
             Self::LapsedRetraction(_) | Self::LapsedRestoration(_) | Self::PastCutoff => "lapsed",
             Self::LaterNotKept => "behind",
@@ -77,6 +75,7 @@ impl Flaw {
             Self::SaidMerged(_) => "conflict",
             Self::Twin(..) => "twin",
             Self::HalfRow(_) => "torn",
+            Self::Folded(_) => "folded",
             Self::Hidden { .. } => "hidden",
             Self::OnePart(_) => "part",
             Self::StaleSideFile => "leftover",
@@ -109,11 +108,10 @@ impl Flaw {
                 "{name} has rows that are equal to retracted ones, so it may be a copy of those. An admin who has looked \
                  can end this warning with `blindmesh settle {part}`."
             ),
-            Self::RestsOnRetracted { delta, base } => write!(
+            Self::CutVersion => write!(
                 f,
-                "The latest of {name} was saved as a change to {base}, which is retracted, so it counts as retracted too. \
-                 Its gateway sends a watched file again once it hears of that, and any other at its next `put`. \
-                 An admin can show it now with `blindmesh retract --undo {delta}`, or hide it too with `blindmesh retract {delta}`."
+                "This version of {name} had rows that an admin has since retracted, so its id no longer gives the same bytes. \
+                 Read the name without a version, or add --stale, for the rows that are left."
             ),
             Self::LapsedRetraction(id) => write!(
                 f,
@@ -149,9 +147,12 @@ impl Flaw {
             ),
             Self::HalfRow(id) => write!(
                 f,
-                "{name} may end in half a row: its logger left the last line unended, and shorter than those before it. \
+                "{name} may end in half a row: its logger left the last line unended. \
                  An admin can end this warning with `blindmesh settle {id}`."
             ),
+            Self::Folded(fold) => {
+                write!(f, "{name} is no file. {}", crate::Doubt::Folded(vec![fold.clone()]))
+            }
             Self::Unfinished => {
                 write!(
                     f,

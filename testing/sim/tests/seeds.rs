@@ -50,9 +50,11 @@ fn archives_that_tell_each_other_little_keep_every_promise() {
 fn erasure_leaves_a_way_in_and_nothing_for_a_thief() {
     // These found torn and rotten seals that were left in the files. The last found a rotten rewrap that was not fetched again.
     let once_failed = [15, 61, 65, 69, 118, 175, 276, 382, 479, 495, 550, 4_321_580];
-    let rewraps = (0..15).chain(once_failed).map(|seed| match blindmesh_sim::run_erasure(seed, false) {
-        Ok(tally) => tally.rewraps,
-        Err(violation) => panic!("seed {seed}: {violation}\nreplay it with --erasure --replay {seed}"),
+    let rewraps = (0..15).chain(5_000_001..5_000_011).chain(once_failed).map(|seed| {
+        match blindmesh_sim::run_erasure(seed, false) {
+            Ok(tally) => tally.rewraps,
+            Err(violation) => panic!("seed {seed}: {violation}\nreplay it with --erasure --replay {seed}"),
+        }
     });
     assert!(rewraps.sum::<u64>() > 0);
 }
@@ -103,6 +105,15 @@ fn no_page_opens_to_a_thief_once_its_gateway_should_know_of_the_response() {
     for seed in [9, 196, 701, 72_000_078].into_iter().chain(10..60) {
         if let Err(violation) = blindmesh_sim::run_siege(seed, false) {
             panic!("seed {seed}: {violation}\nreplay it with --siege --replay {seed}");
+        }
+    }
+}
+
+#[test]
+fn archives_that_cut_a_publisher_off_hide_a_removal_for_at_most_ninety_seconds() {
+    for seed in 0..12 {
+        if let Err(violation) = blindmesh_sim::run_hiding(seed, false) {
+            panic!("seed {seed}: {violation}\nreplay it with --hiding --replay {seed}");
         }
     }
 }
@@ -192,7 +203,7 @@ fn whatever_is_confirmed_could_be_read_with_any_quorum() {
             Err(violation) => panic!("seed {seed}: {violation}\nreplay it with --confirming --replay {seed}"),
         }
     }
-    assert!(confirmed > 400 && mended > 20, "{confirmed} confirmed, {mended} on a base that was sent again");
+    assert!(confirmed > 400 && mended > 20, "{confirmed} confirmed, {mended} on a base that was mended");
 }
 
 #[test]

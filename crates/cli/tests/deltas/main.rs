@@ -1,8 +1,11 @@
 //! Only what has changed crosses the radio, and every way of reading gives the whole file.
 
 mod bases;
+mod changes;
 mod model;
 mod put;
+mod retraction;
+mod unchanged;
 mod watched;
 
 use std::fs;
@@ -82,6 +85,33 @@ impl Site {
         })?)
     }
 
+    /// Moves a file into the watched folder, whole.
+    fn drop_in(&self, name: &str, bytes: &[u8]) -> Result {
+        let (draft, path) = (self.fleet.root().join("next"), self.folder.join(name));
+        fs::create_dir_all(path.parent().expect("it is in the folder"))?;
+        fs::write(&draft, bytes)?;
+        Ok(fs::rename(draft, path)?)
+    }
+
+    /// The same, and waits only until the gateway has saved an object. Gives its id.
+    fn save(&self, name: &str, bytes: &[u8]) -> Result<String> {
+        let ids = || self.gateway().ls().map(|all| Vec::from_iter(all.iter().map(|it| it.id.to_string())));
+        let (before, mut new) = (ids()?, None);
+        self.drop_in(name, bytes)?;
+        wait_until("a save", || {
+            new = ids()?.into_iter().find(|id| !before.contains(id));
+            Ok(new.is_some())
+        })?;
+        Ok(new.expect("it was waited for"))
+    }
+
+    /// The same, and waits until it reads. Gives the version's id.
+    fn deliver(&self, name: &str, bytes: &[u8]) -> Result<String> {
+        self.drop_in(name, bytes)?;
+        self.wait_to_read(name, bytes)?;
+        Ok(self.versions(name)?.remove(0))
+    }
+
     /// The ids of a name's versions, the latest first.
     fn versions(&self, name: &str) -> Result<Vec<String>> {
         let mut ids = Vec::new();
@@ -107,6 +137,10 @@ impl Site {
     /// Spoils every copy of every large object that is replicated, and waits until each archive knows that none is left.
     fn lose_large_objects(&self) -> Result {
         self.fleet.converge()?;
+        self.lose_large_objects_of_the_archives()
+    }
+
+    fn lose_large_objects_of_the_archives(&self) -> Result {
         let archives = Vec::from_iter(self.fleet.of(Role::Archive).map(|it| &**it));
         self.gateway().stop();
         for node in archives.iter().copied().chain([self.gateway()]) {
@@ -146,6 +180,14 @@ impl Site {
         self.sync_after_rot()?;
         Ok(wait_until(name, || {
             Ok(self.analyst().get(format!("gateway-0/{name}")).is_ok_and(|it| it == bytes))
+        })?)
+    }
+
+    /// Until the loss is written off, a `sync` may fail, and reads are in doubt.
+    fn wait_to_read_despite_a_loss(&self, name: &str, bytes: &[u8]) -> Result {
+        Ok(wait_until(name, || {
+            self.gateway().sync().ok();
+            Ok(self.analyst().get_stale(format!("gateway-0/{name}")).is_ok_and(|it| it == bytes))
         })?)
     }
 

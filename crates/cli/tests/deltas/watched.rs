@@ -29,32 +29,7 @@ fn a_reading_costs_little_and_the_memo_goes_with_the_file() -> Result {
 }
 
 #[test]
-fn a_live_file_is_sent_whole_when_an_old_version_is_retracted_and_not_when_its_latest_is() -> Result {
-    let site = Site::new()?;
-    site.wait_to_read("a.nc", &site.record("a.nc", 300_000)?)?;
-    let first = site.versions("a.nc")?.remove(0);
-    let second = site.record("a.nc", 20)?;
-    site.wait_to_read("a.nc", &second)?;
-    site.gateway().stop();
-    site.ask(&["retract", &first])?;
-    assert!(site.analyst().get("gateway-0/a.nc").is_err());
-    site.gateway().start()?;
-    site.wait_to_read("a.nc", &second)?;
-    assert_eq!(site.analyst().get_with_warnings("gateway-0/a.nc")?.1, "");
-
-    site.wait_to_read("a.nc", &site.record("a.nc", 20)?)?;
-    site.ask(&["retract", "gateway-0/a.nc"])?;
-    site.gateway().sync()?;
-    let count = site.analyst().ls()?.len();
-    fs::write(site.folder.join("later.csv"), "1,2\n")?;
-    site.wait_to_read("later.csv", b"1,2\n")?;
-    assert_eq!(site.analyst().ls()?.len(), count + 1);
-    Ok(())
-}
-
-#[test]
-fn a_copy_is_sent_whole_when_its_original_is_retracted_though_photographs_have_crowded_out_its_memo() -> Result
-{
+fn a_copy_is_sent_whole_when_its_original_is_lost_though_photographs_have_crowded_out_its_memo() -> Result {
     let site = Site::new()?;
     let original = noise_bytes(0, 300_000);
     for name in ["a.bin", "b.bin"] {
@@ -63,10 +38,10 @@ fn a_copy_is_sent_whole_when_its_original_is_retracted_though_photographs_have_c
         site.wait_to_read(name, &original)?;
     }
     assert!(site.cost_of(&site.versions("b.bin")?[0])? < CHANGE_BYTES);
-    site.gateway().put_many(&[], (1..=18).map(|n| (format!("{n}.jpg"), noise_bytes(n, 100_000))), drop)?;
+    (1..=18).try_for_each(|n| site.save(&format!("{n}.jpg"), &noise_bytes(n, 100_000)).map(drop))?;
+    site.lose_large_objects()?;
     site.restart(true)?;
-    site.ask(&["retract", "gateway-0/a.bin"])?;
-    site.wait_to_read("b.bin", &original)
+    site.wait_to_read_despite_a_loss("b.bin", &original)
 }
 
 #[test]
@@ -121,14 +96,16 @@ fn a_file_is_saved_again_before_it_is_deleted_if_its_base_has_rotted_and_its_mem
     gateway.add_flags(["--watch-delete-unsent", "--watch-finished-after=1s"]);
     gateway.start()?;
     // A file is not deleted while it is open.
-    let keep =
-        |path, bytes| saving(&site, || Ok(fs::write(path, bytes).and_then(|()| fs::File::open(path))?));
+    let keep = |path: std::path::PathBuf, bytes: &[u8]| {
+        saving(&site, || Ok(fs::write(&path, bytes).and_then(|()| fs::File::open(&path))?))
+    };
     let original = site.folder.join("a.bin");
-    let (open_original, open) = (keep(&original, &base)?, keep(&path, &file)?);
+    let (open_original, open) = (keep(original.clone(), &base)?, keep(path.clone(), &file)?);
     drop(open_original);
     wait_until("the original to go", || Ok(!original.exists()))?;
+    let mut photos = Vec::new();
     for photo in 1..=18 {
-        gateway.put(&format!("{photo}.jpg"), &noise_bytes(photo, 100_000))?;
+        photos.push(keep(site.folder.join(format!("{photo}.jpg")), &noise_bytes(photo, 100_000))?);
     }
     assert!(site.rot_outbox()?);
     drop(open);

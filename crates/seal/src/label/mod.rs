@@ -13,8 +13,8 @@ pub use cipher::LabelCipher;
 pub use delta::{Base, Delta, MAX_DELTA_BYTES};
 pub use filing::Filing;
 pub use name::{
-    MAX_NAME_BYTES, aside_name, ending_start, escape_name, key_of_twin_note, merged_name, name_before_aside,
-    unescape_name,
+    MAX_NAME_BYTES, aside_name, earlier_name, ending_start, escape_name, key_of_twin_note, merged_name,
+    name_before_aside, name_before_earlier, unescape_name,
 };
 pub use warrant::{Extent, Lineage, Warrant};
 
@@ -65,7 +65,7 @@ pub struct Label {
     pub media_type: Option<String>,
     /// Set if the object is a piece of a file that grows.
     pub part: Option<Part>,
-    /// Of a part: a keyed hash of all its file's bytes up to the part's end. A guess can be checked against this,
+    /// A keyed hash of all its file's bytes, up to its end if it is a part. A guess can be checked against this,
     /// as against the MD5 and the checksum, so a reader stores none of them.
     pub digest: Option<u64>,
     /// Of one part in every few: a hash of its file's recent rows, which a librarian's repack of them must match.
@@ -232,6 +232,11 @@ impl Marks {
     /// Whether its part is said to end so.
     pub fn ends_in_half_a_row(self) -> bool {
         self.after & IN_HALF_A_ROW == IN_HALF_A_ROW
+    }
+
+    /// Whether its part's last line has no ending.
+    pub fn ends_in_mid_row(self) -> bool {
+        self.after & IN_MID_ROW == IN_MID_ROW
     }
 
     /// Whether its part is said to begin with the rest of a row.

@@ -1,140 +1,56 @@
-//! An *orphan* is a delta that cannot be read by name, since something that it rests on is lost or retracted.
+//! An *orphan* is a delta that cannot be read by name, since something that it rests on is lost.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use blindmesh_roster::Roster;
-use blindmesh_seal::{Base, ObjectId};
-use blindmesh_store::{FsDisk, files};
+use blindmesh_seal::ObjectId;
+use rangemap::RangeSet;
 
-use super::{Entry, Memo, Memos};
+use super::{Entry, Memos};
 use crate::threads::blocking;
-use crate::{Confirmed, Lack, OutboxMarks};
-
-/// The positions of the deltas that were put, and that a wait has found confirmed, or are written off. If it is lost, a `sync` may fail needlessly.
-const ANSWERED_FILE: &str = "answered-deltas";
-
-/// The command that asks for the orphans.
-#[derive(Clone, Copy, PartialEq, Eq)]
-#[allow(missing_docs, reason = "each is named for its command")]
-pub enum Asker {
-    Put,
-    Sync,
-    WriteOff,
-}
+use crate::{Confirmed, Lack};
 
 impl Memos {
-    /// See [`blindmesh_store::Outbox::gone`].
-    pub fn gone(&self) -> Vec<Range<u64>> {
-        self.outboxes.iter().filter_map(|outbox| outbox.gone()).collect()
+    /// The positions that the archives have lost, or could not read for a delta.
+    pub(super) fn gone(&self) -> RangeSet<u64> {
+        let unreadable = self.outboxes.normal().unreadable_bases().into_iter().map(|base| base..base + 1);
+        self.outboxes.iter().filter_map(|outbox| outbox.gone()).chain(unreadable).collect()
     }
 
     /// The keys of the watched files that have an orphan for a part. Each is given once, but not while it `is_missing`,
     /// since a `sync` must tell of it if it has gone for good. It may wait for the disk.
     pub fn take_orphaned_files(&self, is_missing: impl Fn(u64) -> bool) -> Vec<u64> {
         self.add_those_let_go();
-        let (roster, mut files) = (self.roster.get(), Vec::new());
-        let before = std::mem::replace(&mut *self.judged_by.lock(), Arc::downgrade(&roster));
-        if before.ptr_eq(&Arc::downgrade(&roster)) && self.gone().is_empty() {
-            return files;
-        }
+        let mut files = Vec::new();
         self.note_the_bereft();
-        let mut is_any_left = false;
         self.retain(|Entry { memo, .. }| {
-            let mut file = memo.watched_file().filter(|_| self.is_orphan(memo, &roster));
-            is_any_left |= file.take_if(|file| is_missing(*file)).is_some();
+            let file = memo.watched_file().filter(|&file| memo.is_bereft && !is_missing(file));
             files.extend(file);
             file.is_none()
         });
-        if is_any_left {
-            *self.judged_by.lock() = std::sync::Weak::new();
-        }
         files
     }
 
-    /// The orphans that were put, and have not been put again or written off. A watched file needs nobody's help, unless it has
-    /// left the folder. Call it as a wait ends. It gives none that an earlier wait found confirmed.
-    pub async fn orphans_to_tell(self: &Arc<Self>, confirmed: Confirmed, asker: Asker) -> Vec<ObjectId> {
+    /// The orphans whose files have left the folder, and that are not written off. Call it as a wait ends.
+    pub async fn orphans_to_tell(self: &Arc<Self>, confirmed: Confirmed, writes_off: bool) -> Vec<ObjectId> {
         let memos = self.clone();
-        blocking(move || memos.answer_for_deltas(&confirmed, asker)).await
+        blocking(move || memos.answer_for_deltas(&confirmed, writes_off)).await
     }
 
-    fn answer_for_deltas(&self, confirmed: &Confirmed, asker: Asker) -> Vec<ObjectId> {
-        let data = self.answering.lock();
-        let (marks, roster, disk) =
-            (OutboxMarks::of_all(&self.outboxes), self.roster.get(), FsDisk::new(&*data));
+    fn answer_for_deltas(&self, confirmed: &Confirmed, writes_off: bool) -> Vec<ObjectId> {
+        let mut orphans = Vec::new();
         self.add_those_let_go();
         self.note_the_bereft();
-        let is_sent = |memo: &Memo| marks.is_released_through(memo.latest().position + 1);
-        let is_ours = |memo: &Memo| memo.chain.len() > 1 && memo.watched_file().is_none() && is_sent(memo);
-        let deltas = Vec::from_iter(
-            self.entries().lock().iter().map(|it| it.memo.clone()).filter(|memo| is_ours(memo)),
-        );
-        let saved = files::load(&disk, ANSWERED_FILE).ok().flatten();
-        let before: Vec<u64> = saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default();
-        let (mut orphans, mut answered) = (Vec::new(), Vec::new());
-        for delta in deltas.iter().map(|memo| memo.latest()) {
-            let was_answered = before.contains(&delta.position) || roster.is_base_retracted(self.me, delta);
+        self.retain(|Entry { memo, .. }| {
+            let delta = memo.latest();
+            if !memo.has_left || !self.is_released(delta.position) {
+                return true;
+            }
             let lack = confirmed.lack_of(delta.position..delta.position + 1);
             let is_orphan = lack == Some(Lack::Orphaned);
-            orphans.extend((is_orphan && !was_answered).then_some(delta.id));
-            let is_settled = matches!(lack, None | Some(Lack::Lost)) || is_orphan && asker == Asker::WriteOff;
-            answered.extend((was_answered || is_settled).then_some(delta.position));
-        }
-        if answered.iter().any(|position| !before.contains(position)) && data.is_dir() {
-            files::save(&disk, ANSWERED_FILE, &minicbor::to_vec(&answered).expect("a Vec takes any write"))
-                .ok();
-        }
-        if asker == Asker::Sync {
-            *self.synced.lock() = marks;
-        }
-        let is_spent = |memo: &Memo| memo.has_left || memo.is_stub() && self.is_orphan(memo, &roster);
-        self.retain(|Entry { memo, .. }| !(is_spent(memo) && answered.contains(&memo.latest().position)));
+            orphans.extend(is_orphan.then_some(delta.id));
+            !(matches!(lack, None | Some(Lack::Lost)) || is_orphan && writes_off)
+        });
         orphans
-    }
-
-    /// The positions of the deltas that rest on what is retracted, as far as the memos go back.
-    pub(crate) fn undermined(&self) -> Vec<u64> {
-        let roster = self.roster.get();
-        let deltas = self.undermined_in(&roster).into_iter();
-        deltas.filter(|it| !roster.is_base_retracted(self.me, it)).map(|it| it.position).collect()
-    }
-
-    fn undermined_in(&self, roster: &Roster) -> Vec<Base> {
-        if roster.retracted().next().is_none() {
-            return Vec::new();
-        }
-        let mut chains = Vec::from_iter(self.held.lock().iter().map(|(memo, _)| memo.chain.clone()));
-        chains.extend(self.entries().lock().iter().map(|it| it.memo.chain.clone()));
-        chains.retain(|chain| chain.iter().any(|it| roster.is_base_retracted(self.me, &it.base)));
-        let mut undermined = Vec::new();
-        for (chain, at) in chains.iter().flat_map(|chain| (1..chain.len()).map(move |at| (chain, at))) {
-            let (delta, bases) = (chain[at].base, chain[..at].iter().rev().map(|it| &it.base));
-            undermined.extend(roster.retracted_base(delta.id, self.me, bases).map(|_| delta));
-        }
-        undermined
-    }
-
-    /// Leaves out of these the deltas that rest on what is retracted, as far as the memos go back.
-    pub async fn without_undermined(self: &Arc<Self>, mut ids: Vec<ObjectId>) -> Vec<ObjectId> {
-        let (memos, roster) = (self.clone(), self.roster.get());
-        if roster.retracted().next().is_none() {
-            return ids;
-        }
-        let undermined = blocking(move || memos.undermined_in(&roster)).await;
-        ids.retain(|&id| undermined.iter().all(|it| it.id != id));
-        ids
-    }
-
-    /// One that is retracted itself is meant to be hidden.
-    pub(super) fn is_orphan(&self, memo: &Memo, roster: &Roster) -> bool {
-        (memo.is_bereft || self.is_undermined(memo, roster))
-            && !roster.is_base_retracted(self.me, memo.latest())
-    }
-
-    pub(super) fn is_undermined(&self, memo: &Memo, roster: &Roster) -> bool {
-        let bases = memo.chain.iter().rev().skip(1).map(|it| &it.base);
-        roster.retracted_base(memo.latest().id, self.me, bases).is_some()
     }
 
     /// Writes down what is [`gone`](Self::gone), since the next process may save before it meets an archive.
