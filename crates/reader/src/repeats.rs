@@ -96,7 +96,9 @@ impl Layout {
                 return Ok(None);
             }
             // Its logger may have cut the file back. A clock proves no order, but it is reason enough for doubt.
-            let mut seems_later = theirs.details.time_ns > ours.details.time_ns;
+            let is_shorter = theirs.part_end() < ours.part_end();
+            let mut seems_later = theirs.details.time_ns > ours.details.time_ns
+                || is_shorter && theirs.details.time_ns == ours.details.time_ns;
             // But no logger then adds the same rows again, bit by bit. So it is the clock that has gone back.
             if let Some(part) = theirs.details.part.filter(|_| seems_later && theirs.details.size > 0) {
                 snapshot.parts_before((theirs.producer(), part.file), part.offset, |it| {
@@ -107,6 +109,8 @@ impl Layout {
                     Ok(!is_before)
                 })?;
             }
+            // Nor does a clock prove that it was earlier. But a disk that was in use after it would have seen the cut.
+            seems_later |= is_shorter && ours.details.heard_of < theirs.era();
             let (end, place) = files.follow(theirs)?;
             match place.name(&end) {
                 _ if end.key.name != name => Ok(Some(None)),

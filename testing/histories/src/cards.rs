@@ -1,6 +1,6 @@
-//! What a reader makes of two cards that never heard of each other, with each label written by hand.
+//! What a reader makes of two cards whose saves nothing orders, with each label written by hand.
 
-use blindmesh_seal::{BatchId, BatchRef, Displaces, Era, EraId, Label, Marks, ObjectId, Part};
+use blindmesh_seal::{BatchId, BatchRef, Displaces, Era, EraId, Heard, Label, Marks, ObjectId, Part, Point};
 use tempfile::TempDir;
 
 use crate::gateway::PRODUCER;
@@ -11,13 +11,15 @@ struct Cards {
     oracle: Oracle,
     /// How many objects each has saved.
     saved: [u32; 2],
+    /// Whether the second card heard of the first before it signed, though after it had saved.
+    has_synced: bool,
     _folder: TempDir,
 }
 
 impl Cards {
     fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
-        Self { oracle: Oracle::new(folder.path()).unwrap(), saved: [0; 2], _folder: folder }
+        Self { oracle: Oracle::new(folder.path()).unwrap(), saved: [0; 2], has_synced: true, _folder: folder }
     }
 
     /// Returns the object's index.
@@ -25,7 +27,10 @@ impl Cards {
         let (link, index) = (self.saved[card], card * 1000 + self.saved[card] as usize);
         self.saved[card] += 1;
         let (first, id) = ((card as u64) << 40 | u64::from(link), BatchId::from_bytes(id_bytes(index)));
-        let era = Era { id: EraId { number: card as u32, tag: 0 }, ..Era::default() };
+        let frontier = Point { era: EraId::default(), end: 1 };
+        let heard =
+            Some(Heard { frontier, eras: 1, is_return: false }).filter(|_| card > 0 && self.has_synced);
+        let era = Era { id: EraId { number: card as u32, tag: 0 }, heard };
         let object = (ObjectId::from_bytes(id_bytes(index)), text.into(), label);
         let batch = BatchRef { producer: PRODUCER.id(), first, count: 1, id };
         self.oracle.names.add(batch, era, (card as u64, link), Vec::new(), [object].into_iter()).unwrap();
@@ -53,8 +58,10 @@ fn days(days: std::ops::Range<u32>) -> String {
 
 #[test]
 fn the_start_of_another_cards_file_is_a_conflict_if_it_seems_to_have_been_written_later() {
-    for (second, is_a_conflict) in [(1, false), (3, true)] {
-        let mut cards = Cards::new();
+    for (second, has_synced, is_a_conflict) in
+        [(1, true, false), (1, false, true), (2, true, true), (3, true, true)]
+    {
+        let mut cards = Cards { has_synced, ..Cards::new() };
         cards.save(0, found("a.csv", 1, 0, second), &days(1..10));
         cards.save(1, found("a.csv", 2, 0, 2), &days(1..20));
         assert_eq!(

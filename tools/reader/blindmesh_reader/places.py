@@ -107,7 +107,9 @@ class Places:
         start = other.label.part.offset
         before = (it for it in self._parts[file_of(other)] if it.label.part.offset < it.end() == start)
         has_grown_since = start < other.end() and any(time_of(latest) < time_of(it) < time_of(other) for it in before)
-        seems_later = time_of(other) > time_of(latest) and not has_grown_since
+        is_shorter = other.end() < latest.end()
+        is_dated_later = time_of(other) > time_of(latest) or is_shorter and time_of(other) == time_of(latest)
+        seems_later = is_dated_later and not has_grown_since or is_shorter and latest.heard_of < other.era
         return bool(is_aside and shown and not seems_later and self.overlap(end, shown) == "start")
 
     def asides(self) -> dict[str, Part]:
