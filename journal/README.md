@@ -1235,7 +1235,6 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [mead1](bug-mead1-death-just-after-newcomers-are-ready.md) | A death just after newcomers are ready stops confirmations |
 | [moat1](bug-moat1-slow-archive-and-stale-clock.md) | A slow archive and a stale clock end an order |
 | [moat2](bug-moat2-cancellation-is-not-copied-again.md) | A cancellation for a removed gateway is not copied again |
-| [leat1](bug-leat1-vouch-after-an-import.md) | `vouch` after an import trusts only its first batch |
 | [leat2](bug-leat2-receipts-for-what-is-lost.md) | A courier carries receipts for what the archives have lost |
 | [leat3](bug-leat3-python-reader-after-a-removal.md) | The Python reader fails a whole archive after a removal |
 | [sill1](bug-sill1-write-off-saves-a-retracted-part-again.md) | Write off saves a retracted part again |

@@ -62,7 +62,14 @@ impl Admin {
         if roster.trusted(machine).is_none() {
             return Err(AdminError::StillMember(name.to_owned()).into());
         }
-        let announced = self.hear_of(&[machine]).await;
+        let mut announced = self.hear_of(&[machine]).await;
+        // What a courier has brought of a machine that is out is never announced, and the archives' lists may not show it yet.
+        if *cutoff == Cutoff::Everything {
+            announced.add(
+                machine,
+                crate::courier::dir::delivered_runs(&self.store, roster.mesh(), machine).await?,
+            );
+        }
         // Even a run that is trusted already is signed for, since that may rest on another admin's word.
         let mut tips = self.tips(machine, cutoff, &[], &announced).await?;
         // Readers doubt an account that is named only if its machine was removed with a cut-off, and a thief may have signed any.

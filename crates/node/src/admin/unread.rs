@@ -33,6 +33,11 @@ pub(super) const RUNS_AT_ONCE: usize = 32;
 pub(super) struct AnnouncedRuns(BTreeMap<MachineId, Vec<Run>>);
 
 impl AnnouncedRuns {
+    /// Adds runs that are as sure to exist.
+    pub fn add(&mut self, producer: MachineId, runs: Vec<Run>) {
+        self.0.entry(producer).or_default().extend(runs);
+    }
+
     pub fn of(&self, producer: MachineId) -> impl Iterator<Item = Run> {
         self.0.get(&producer).into_iter().flatten().copied()
     }

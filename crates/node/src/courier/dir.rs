@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use blindmesh_seal::{BatchRef, MachineId, Priority, RecordId, saturating_usize};
-use blindmesh_store::{Disk, LargeWriter, QueuedIo};
+use blindmesh_seal::{Batch, BatchRef, MachineId, MeshId, Priority, RecordId, saturating_usize};
+use blindmesh_store::{Disk, LargeWriter, QueuedIo, Run};
 use blindmesh_sync::courier::{Entry, Found, Proof, Scanner};
 use blindmesh_sync::limits::COURIER_ENTRY_BYTES;
 
@@ -98,6 +98,32 @@ impl CourierDir {
         self.1.write_out()?;
         Ok(self.0.remove(LARGE_PATH)?)
     }
+}
+
+/// The runs of a producer's batches that this machine has delivered, and still has the receipts of.
+pub(crate) async fn delivered_runs(
+    store: &LocalStore,
+    mesh: MeshId,
+    producer: MachineId,
+) -> Result<Vec<Run>> {
+    let read = move |dir: &CourierDir| {
+        let mut runs = Vec::<Run>::new();
+        for name in dir.names()?.iter().filter(|name| parse(name).is_some_and(|it| it.0 == producer)) {
+            let Some(Entry::Proof(proof)) = dir.read(name) else { continue };
+            let Ok(batch) = Batch::verify(mesh, proof.batch) else { continue };
+            match runs.iter_mut().rfind(|run| Some(run.tip) == batch.prev()) {
+                Some(run) => (run.end, run.tip) = (batch.end(), batch.id()),
+                None => runs.push(Run {
+                    start: batch.first(),
+                    end: batch.end(),
+                    base: batch.prev(),
+                    tip: batch.id(),
+                }),
+            }
+        }
+        Ok(runs)
+    };
+    CourierDir::of(store).run(read).await
 }
 
 pub(crate) fn parse(name: &str) -> Option<(MachineId, u64)> {
