@@ -600,7 +600,7 @@ fn backlog_that_died_with_a_card_stays_unsent_while_an_image_of_that_card_fills_
     gateway.put_replicated("later", b"1.57")?;
     // That card may be a copy which still runs, so nothing is called lost.
     let (_, said) = answer(analyst, &["ls"])?;
-    assert!(said.contains("is unsent") && !said.contains("lost"), "{said}");
+    assert!(said.contains("are unsent") && !said.contains("lost"), "{said}");
     answer(analyst, &["write-off"])?;
     gateway.put_many(&[], files(10), drop)?;
     gateway.put_replicated("later", b"1.63")?;
@@ -646,13 +646,13 @@ fn what_is_proved_later_than_a_dead_backlog_stays_so_when_its_card_saves_past_th
     // Each is a batch, so one begins just where the dead card's newest did.
     (0..101).try_for_each(|number| gateway.put_replicated(&format!("more-{number}"), b"").map(drop))?;
     assert_eq!(sure(analyst, "gateway-0/later")?, "1.57");
-    assert!(answer(analyst, &["get", "gateway-0/old"])?.1.contains("is unsent"));
+    assert!(answer(analyst, &["get", "gateway-0/old"])?.1.contains("100 objects of gateway-0 are unsent"));
     Ok(())
 }
 
 #[test]
-fn the_backlog_of_the_last_card_is_not_told_of_until_a_new_one_publishes_and_is_never_called_lost()
--> Result<()> {
+fn the_backlog_of_the_last_card_is_told_of_once_a_new_one_has_synced_and_is_never_called_lost() -> Result<()>
+{
     for how in ["wiped", "put back", "wiped, with no link"] {
         let mesh = mesh()?;
         let (gateway, analyst, stick) = (&mesh["gateway-0"], &mesh["analyst-0"], mesh.root().join("stick"));
@@ -675,7 +675,7 @@ fn the_backlog_of_the_last_card_is_not_told_of_until_a_new_one_publishes_and_is_
         } else {
             gateway.sync()?;
         }
-        assert_eq!(answer(analyst, &["ls"])?.1, "", "{how}");
+        wait_until(how, || Ok(answer(analyst, &["ls"])?.1.contains("100 objects of gateway-0 are unsent")))?;
 
         gateway.set_flags([""; 0]);
         gateway.put_replicated("later", b"1.57")?;
@@ -702,7 +702,7 @@ fn recover_read_tells_of_a_dead_cards_backlog_whose_positions_an_image_has_fille
     gateway.sync()?;
     mesh["archive-0"].stop();
     let (code, _, said) = rescue(&mesh, &[])?;
-    assert!(code == UNHEALTHY && said.contains("1 object of gateway-0"), "{said}");
+    assert!(code == UNHEALTHY && said.contains("100 objects of gateway-0"), "{said}");
     Ok(())
 }
 

@@ -174,6 +174,7 @@ fn a_guest_reads_deltas_each_prioritys_log_and_a_replacement_after_the_old_seals
         gateway.sync()?;
     }
     assert!(gateway.status()?.link.sent - sent < table.len() as u64 / 4);
+    gateway.json::<serde_json::Value>(&["close"])?;
     gateway.stop();
 
     mesh["analyst-0"].remove("gateway-0", &["--not-stolen"])?;

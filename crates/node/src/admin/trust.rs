@@ -302,8 +302,10 @@ impl Admin {
                 }
             }
         }
+        let (of_objects, covered): (Vec<_>, Vec<_>) =
+            runs.into_iter().zip(covered).filter(|it| !it.0.is_of_losses()).unzip();
         let trusted = covered.into_iter().map(union_len).sum();
-        let suspect = runs.iter().map(|run| run.end - run.start).sum::<u64>().saturating_sub(trusted);
+        let suspect = of_objects.iter().map(|run| run.end - run.start).sum::<u64>().saturating_sub(trusted);
         let unlisted = self.driver.with_engine(|engine, _| engine.split_unlisted(producer, tips));
         let (trusted, suspect) = (unlisted.0.saturating_add(trusted), unlisted.1.saturating_add(suspect));
         Tally { name: self.driver.name_of(producer), trusted, suspect, suspect_files: None }
