@@ -19,6 +19,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A copy within reach](a-copy-within-reach.md) | Data that only archives which dial hold |
 | [Only a reader's removal starts a rewrap](rewrap-only-for-readers.md) | Who may have had a generation |
 | [Rewraps under shares](rewraps-under-shares.md) | Asking fellow holders, in the place of one tree of all rewraps |
+| [Rows are a query](rows.md) | A parser for loggers' text, a table in bounded memory, and a follower that remembers no row |
 | [Guests](guests.md) | Who seals a station's seeds to a guest, which invitation counts, and what `du` adds up |
 | [A rescue from several folders](rescue-from-several.md) | Merging folders, and saying what none of them has |
 | [One protocol](one-protocol.md) | Why older programs are no longer served, and how a version can grow |
@@ -33,6 +34,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A standby that watches](watching-standby.md) | A second connection that is told when the first archive stops, and what else was tried |
 | [Bodies before the check](bodies-before-the-check.md) | Where `churn` lost its time, parking, and the wait that has to stay |
 | [Where the time goes](where-the-time-goes.md) | Each step of four storms beside its limit, how busy the machines were, and why the last were last |
+| [Confirming in one round](one-round.md) | Why receipts alone are unsafe, and a rule that holds in the model, with and without groups |
 | [Earlier runs of the drain](earlier-runs.md) | Each release's figures |
 | [What the fixes cost](cost-of-the-fixes.md) | The price of mending 400 bugs one by one |
 | [What the bold fixes cost](cost-of-the-bold-fixes.md) | Two storms, before and after the first fixes since `3246982c` |
@@ -50,6 +52,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [The last resort](last-resort.md) | When a gateway published on one archive's roster |
 | [A check grows old](a-check-grows-old.md) | No page leaves more than 90 s after other archives signed their rosters |
 | [Transport](transport.md) | TCP and TLS 1.3 with raw keys and a window of our own on radios, and not QUIC |
+| [What the carrier bills](what-the-carrier-bills.md) | Headers and vain dials in the budget, paths that drop full packets, and long round trips |
 | [A log for each priority](priorities.md) | Readings before photographs, with order still proved, and a reserve of the budget |
 | [A card signs what it has not sent](what-a-card-signs.md) | Telling of a dead card's backlog with no subtraction, and retiring a gateway |
 | [The held-back log has a chain of its own](held-back-chain.md) | Why a waiting video no longer keeps its day's readings open |
@@ -103,6 +106,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [The outbox's end](damaged-outbox-end.md) | Telling rot from a torn write, and other ways to lose what was confirmed |
 | [Every deletion](deletions.md) | Each place that unlinks, truncates or overwrites data or a key, and its proof |
 | [Cold store](cold-store.md) | Object storage under the store, where "not found" needs a witness |
+| [Dead addresses](dead-addresses.md) | How an archive learns that nobody can dial it |
 
 ## Keys and members
 
@@ -128,6 +132,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 
 | | |
 |---|---|
+| [Waiting commands](waiting-commands.md) | A bound on the calls that a node serves, and one way to wait |
 | [Threads and memory](threads-and-memory.md) | Four threads on a gateway, and where the bytes go |
 | [The engine's lock](engine-lock.md) | Signatures are checked outside it, and a catch-up is paced |
 | [Short of processors](short-of-processors.md) | Resting while ticks come late; what the newest first cost; what live writes wait for |

@@ -27,6 +27,7 @@
 #![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
 
 mod answer;
+mod as_written;
 mod bases;
 mod cache;
 mod catalog;
@@ -88,6 +89,7 @@ mod whole;
 mod window;
 
 pub use answer::{Answer, Warn};
+pub use as_written::Written;
 #[cfg(feature = "testing")]
 #[doc(hidden)]
 pub use catalog::fuzz;
