@@ -79,5 +79,5 @@ A list takes about 21 bytes for each log that waits. A batch that follows anothe
 `testing/histories/src/unsent.rs` saves into four real outboxes, wipes and restores the card, and reads each name both ways. A read must warn if it is older than a
 lost object that any later one shows, and must not if nothing is missing.
 
-We first kept the old rule that all of a later card is later than the loss. The model's seed 85 then gave an old version in silence. The card that signs last
-may be an old one that was put back, so now only lives count.
+Its seed 85 gave an old version in silence. We blamed the old rule that all of a later card is later than the loss, and dropped it, since the card that signs last may be
+an old one that was put back. The seed still failed. A lazy read took the two sides of a fork among accounts for twins, as neither has a new object, and read only one.

@@ -34,7 +34,9 @@ pub(super) async fn holes_of(
     of_losses: &[Run],
 ) -> Tried<Vec<Doubt>> {
     let (roster, producer) = (source.roster(), whole.producer);
-    let of_losses = Outline::knowing(source, producer, Vec::new(), Vec::new()).with(of_losses).await?.runs();
+    // Accounts have no objects, so the sides of a fork would pass for twins.
+    let outline = Outline::knowing(source, producer, Vec::new(), Vec::new()).keeping_twins();
+    let of_losses = outline.with(of_losses).await?.runs();
     let is_trusted =
         |run: &Run| roster.trusted(producer).is_none_or(|tips| tips.iter().any(|tip| tip.id == run.tip));
     if !of_losses.iter().all(is_trusted) {
