@@ -1,7 +1,7 @@
 //! What a card had yet to send in its other logs, by its own word, and whether that can still come.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use blindmesh_seal::{Batch, Dot, EraId, Point, Waiting};
 use blindmesh_store::Run;
@@ -48,59 +48,66 @@ impl<'a> LastWords<'a> {
 
     /// What they say was waiting, and is neither listed nor in the `known` holes.
     pub fn holes(&self, log: &impl Log, told: &Told, known: &[Hole], is_out: bool) -> Vec<Hole> {
-        let mut accounted =
-            &(&self.listed | &told.unused) | &known.iter().map(|it| it.positions.clone()).collect();
-        let (mut holes, mut tips) = (Vec::<Hole>::new(), Vec::from_iter(&self.tips));
-        // A card's later word has all that is left of its earlier ones.
-        tips.sort_by_key(|tip| std::cmp::Reverse(reach_of(tip)));
-        for tip in tips {
-            let Some(Point { era, end }) = reach_of(tip) else { continue };
-            let next_outbox = self.outboxes.present_after(tip.first());
-            let is_gone =
-                is_out || next_outbox.is_some() || Some(era) <= self.outlived || self.is_followed(era, told);
+        let next_outbox = |tip: &Batch| self.outboxes.present_after(tip.first());
+        let is_gone = |tip: &Batch, era| {
+            is_out || next_outbox(tip).is_some() || Some(era) <= self.outlived || self.is_followed(era, told)
+        };
+        let tips = self.tips.iter().filter_map(|tip| Some((tip, reach_of(tip)?)));
+        let mut tips = Vec::from_iter(tips.map(|(tip, reach)| (is_gone(tip, reach.era), reach, tip)));
+        // A live card's backlog may have a dead one's positions, and must not stand for that. And a card's later word has
+        // all that is left of its earlier ones.
+        tips.sort_by_key(|&(is_gone, reach, _)| Reverse((is_gone, reach)));
+        let mut holes = Vec::<(EraId, Hole)>::new();
+        for (is_gone, reach, tip) in tips {
             let fate = if is_gone { Fate::Abandoned } else { Fate::Backlog };
             let Some(all) = tip.waiting() else {
-                if is_gone && self.is_last_of_its_card(Point { era, end }) {
+                if is_gone && self.reached.get(&reach.era) == Some(&reach.end) {
                     let before = tip.first().saturating_sub(1)..tip.first();
-                    holes.push(Hole::new(before, Fate::Untold(Untold::Overtaken), next_outbox));
+                    holes.push((
+                        reach.era,
+                        Hole::new(before, Fate::Untold(Untold::Overtaken), next_outbox(tip)),
+                    ));
                 }
                 continue;
             };
             for waiting in all {
-                let last = waiting.missed();
-                let mut missing = Vec::from_iter(accounted.gaps(&waiting.positions));
-                let in_its_place = if self.listed.contains(&last.position) {
-                    log.batches_at(last.position)
-                } else {
-                    Vec::new()
+                let others = || {
+                    known
+                        .iter()
+                        .filter(|it| !is_gone || it.fate != Fate::Backlog)
+                        .chain(holes.iter().map(|it| &it.1))
                 };
+                let mut accounted = &self.listed | &told.unused;
+                accounted.extend(others().map(|it| it.positions.clone()));
+                let (mut missing, last) =
+                    (Vec::from_iter(accounted.gaps(&waiting.positions)), waiting.missed());
                 let is_named = |it: &Named| {
                     it.object.position == last.position && it.object.after.life == last.after.life
                 };
-                if !in_its_place.is_empty()
-                    && !in_its_place.iter().any(|it| last.is_in(it))
-                    && !known.iter().chain(&holes).flat_map(|it| &it.named).any(is_named)
-                {
+                let is_place_taken = if self.listed.contains(&last.position) {
+                    let in_its_place = log.batches_at(last.position);
+                    !in_its_place.is_empty() && !in_its_place.iter().any(|it| last.is_in(it))
+                } else {
+                    is_gone
+                        && holes
+                            .iter()
+                            .any(|(era, it)| *era != reach.era && it.positions.contains(&last.position))
+                };
+                if is_place_taken && !others().flat_map(|it| &it.named).any(is_named) {
                     missing.push(last.position..last.position + 1);
                 }
-                accounted.extend(missing.iter().cloned());
-                let hole = |positions: Range<u64>| {
-                    Hole::new(positions, fate, next_outbox).up_to(named(&waiting, tip))
-                };
-                holes.extend(missing.into_iter().map(hole));
+                let hole =
+                    |positions| Hole::new(positions, fate, next_outbox(tip)).up_to(named(&waiting, tip));
+                holes.extend(missing.into_iter().map(|positions| (reach.era, hole(positions))));
             }
         }
-        holes
+        holes.into_iter().map(|(_, hole)| hole).collect()
     }
 
     /// Whether any of that has yet to come, or they do not say.
     pub fn may_lack_any(&self) -> bool {
         let is_listed = |it: &Waiting| self.listed.gaps(&it.positions).next().is_none();
         !self.tips.iter().all(|tip| tip.waiting().is_some_and(|all| all.iter().all(is_listed)))
-    }
-
-    fn is_last_of_its_card(&self, Point { era, end }: Point) -> bool {
-        self.reached.get(&era) == Some(&end)
     }
 }
 
