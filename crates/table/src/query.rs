@@ -165,8 +165,10 @@ impl FromStr for Bound {
             let Moment { at, offset_s, is_a_day } = Query::default().moment(stamp);
             return Ok(Self { micros: at, is_instant: offset_s.is_some(), is_a_day });
         }
-        let then =
-            humantime::parse_duration(text).ok().and_then(|age| Timestamp::now().checked_sub(age).ok());
+        let then = match blindmesh_wait::parse_duration(text) {
+            Err(blindmesh_wait::BadDuration::Malformed) => None,
+            age => Timestamp::now().checked_sub(age?).ok(),
+        };
         let then = then.context(
             "expected a day such as 2027-01-04, a time such as 2027-01-04T18:30, or an age such as 7d",
         )?;

@@ -1,6 +1,10 @@
-//! How long to wait before trying again. It has no clock, so the engine can use it too.
+//! Lengths of time: those that people type, and how long to wait before trying again. It has no clock, so the engine can use it too.
+
+mod durations;
 
 use std::time::Duration;
+
+pub use durations::{BadDuration, parse_duration};
 
 /// Pauses that grow with each failure in a row, up to a limit.
 ///
