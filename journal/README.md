@@ -47,6 +47,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Witnesses](witnesses.md) | Why neither a thief nor its archives can keep a removal from a gateway |
 | [Long uploads](long-uploads.md) | Resuming a large object after an outage, or at another archive |
 | [The last resort](last-resort.md) | When a gateway published on one archive's roster |
+| [Founding](founding.md) | `init` takes the first archives, and a newcomer is ready once it is on the list |
 | [A check grows old](a-check-grows-old.md) | No page leaves more than 90 s after other archives signed their rosters |
 | [Transport](transport.md) | TCP and TLS 1.3 with raw keys and a window of our own on radios, and not QUIC |
 | [A log for each priority](priorities.md) | Readings before photographs, with order still proved, and a reserve of the budget |

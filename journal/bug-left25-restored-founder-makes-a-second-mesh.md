@@ -6,6 +6,6 @@
 
 **Cause.** The laptop and its three new archives have had just the messages of a new mesh.
 
-**Not fixed.** No fix is possible before the two halves meet, since to refuse here would refuse every new mesh.
+**Fixed** for a mesh that is [founded with its archives](founding.md). For any other it is a stated limit. No fix is possible before the two halves meet, since to refuse here would refuse every new mesh.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Test.** Its script in `testing/known/settled`.

@@ -6,6 +6,6 @@
 
 **Cause.** `propose` now waits to hear that the newcomers are sure. By reading, that comes with their next heartbeat. Until the hand-over, a write is announced only if all three of the old list hear of it.
 
-**Not fixed.** A newcomer could say at once that it has become sure. To undo pool4's fix would be worse: in two other random histories reads stopped without it, and went on with it.
+**Fix.** A newcomer says `ready` only [once it is on the list](founding.md#a-newcomer-is-ready-once-it-is-on-the-list).
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Test.** Its script in `testing/known/settled`.

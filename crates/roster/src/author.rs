@@ -22,9 +22,21 @@ const MACHINES_PER_SETTLEMENT: usize = 12_000;
 impl Roster {
     /// Founds a mesh whose first admin is `founder`. It has no generation yet.
     pub fn found(recovery: &Signer, recovery_key: SealingKey, founder: &Request) -> Result<Self, Error> {
+        Self::found_with(recovery, recovery_key, founder, &[])
+    }
+
+    /// The same, with its first archives. Three or more make [the first list](Self::first_list). They come before the
+    /// founder, so no admin can sign anything that has not seen them.
+    pub fn found_with(
+        recovery: &Signer,
+        recovery_key: SealingKey,
+        founder: &Request,
+        archives: &[Request],
+    ) -> Result<Self, Error> {
         let founding = Record::sign_wary(recovery, Heads::default(), Deed::Found { recovery: recovery_key })?;
         let mut roster =
             Self::of(recovery.mesh(), merge::with(recovery.mesh(), Graph::default(), &[founding])?)?;
+        roster.admit(recovery, archives, false)?;
         roster.admit(recovery, std::slice::from_ref(founder), true)?;
         Ok(roster)
     }

@@ -19,7 +19,7 @@ pub struct Edition {
 /// How a mesh comes by its first list of archives.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum FirstList {
-    /// The founder's first record to have seen three archives fixes it. These heads name that record.
+    /// The first record of the founder or the recovery key to have seen three archives fixes it. These heads name that record.
     Signed(Heads),
     /// The founder has signed no such record yet.
     Unsigned,
@@ -94,13 +94,13 @@ impl Roster {
     /// The analyst that founded the mesh.
     pub fn founder(&self) -> Option<MachineId> {
         self.records().find_map(|record| match record.deed() {
-            Deed::Admit { machines, .. } => machines.first().map(|machine| machine.id),
+            Deed::Admit { admin: true, machines } => machines.first().map(|machine| machine.id),
             _ => None,
         })
     }
 
     /// Only one machine signs the first list, so two admins who cannot hear each other cannot each start one.
-    /// The recovery key can stand in for it.
+    /// The recovery key can stand in for it, and does in a mesh that is founded with its archives.
     ///
     /// "First" is by the order in which this copy took its records, so what a thief backdates later changes nothing.
     pub fn first_list(&self) -> FirstList {

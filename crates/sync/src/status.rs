@@ -24,6 +24,9 @@ pub struct Status {
     /// It has fetched all but some large objects that it has no room for, so it does hear of new data.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lacks_only_room: bool,
+    /// An archive has caught up, and only has yet to be put on the list of archives.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_list: bool,
     pub roster: RosterStatus,
     pub objects: Objects,
     pub holders: Holders,

@@ -191,7 +191,7 @@ class Mesh:
         self.nodes.append(Node(self, name))
         return self.nodes[-1]
 
-    def enrol(self, role, names, *flags, request=lambda n: [], by=None):
+    def requests(self, role, names, request=lambda n: []):
         nodes, file = [self.node(name) for name in names], self.root / f"{names[0]}.request"
         for n, node in enumerate(nodes):
             place = ["--address", f"127.0.0.1:{node.port}"] if role == "archive" else []
@@ -200,11 +200,26 @@ class Mesh:
                 node.j("request", "--role", role, "--name", node.name, *place, *request(n))[0]["request"].encode()
                 + b"\n",
             )
+        return nodes, file
+
+    def enrol(self, role, names, *flags, request=lambda n: [], by=None):
+        nodes, file = self.requests(role, names, request)
         offline = [] if any(it.p for it in self.nodes) and not by or self.program != BIN else ["--sync-timeout", "0s"]
         (by or self.ada)("admit", "--role", role, *offline, *flags, "--out", f"{file}.ticket", file)
         for node in nodes:
             node("join", f"{file}.ticket")
         return nodes
+
+    @classmethod
+    def founded_with_archives(cls):
+        """Only `ada` and three archives, of which none has run yet."""
+        mesh = cls.__new__(cls)
+        mesh.root, mesh.program, mesh.nodes = Path(tempfile.mkdtemp(prefix="", dir=TOP)), BIN, []
+        mesh.ada, (mesh.A, file) = mesh.node("ada"), mesh.requests("archive", ["a0", "a1", "a2"])
+        mesh.ada("init", "--name", "ada", "--out", f"{file}.ticket", file)
+        for archive in mesh.A:
+            archive("join", f"{file}.ticket")
+        return mesh
 
     def analyst(self, name, *flags):
         (node,) = self.enrol("analyst", [name], *flags)

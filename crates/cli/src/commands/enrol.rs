@@ -31,6 +31,12 @@ pub struct Init {
     /// This machine's name in the roster
     #[arg(long)]
     name: String,
+    /// Where to write the ticket for the first archives
+    #[arg(long, value_name = "TICKET", requires = "files")]
+    out: Option<PathBuf>,
+    /// Files of the first archives' requests, one a line, or - for standard input
+    #[arg(value_name = "FILE", requires = "out")]
+    files: Vec<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -106,12 +112,41 @@ pub struct Admitted {
 impl Init {
     pub fn run(self, context: &Context) -> Result<()> {
         folder::check_owner(&context.folder)?;
-        let founded = admin::init(&context.folder, &self.name)?;
+        let Some(path) = &self.out else {
+            self.show(context, &admin::init(&context.folder, &self.name)?)?;
+            let request = paint(COMMAND, "blindmesh request --role archive --name NAME --address HOST:PORT");
+            return Ok(if context.json {
+                Ok(())
+            } else {
+                say!("\nNext, on each of at least three archives: {request}")
+            }?);
+        };
+        let requests: Vec<_> = self.files.iter().map(|file| read_text(file)).collect::<Result<_>>()?;
+        let mut out = WholeFile::create(path).with_context(|| format!("cannot write {}", path.display()))?;
+        let founded = admin::init_with_archives(&context.folder, &self.name, &requests.join("\n"))?;
+        let written = out.write_all(founded.ticket.as_bytes()).and_then(|()| out.commit());
+        // The phrase is shown only once, whatever became of the ticket.
+        self.show(context, &founded)?;
+        written.with_context(|| {
+            format!("the mesh is founded, but {} cannot be written; `blindmesh admit --role archive` makes the ticket again from the same requests", path.display())
+        })?;
+        if !context.json {
+            let (archives, names) =
+                (count(founded.archives.len() as u64, "archive"), founded.archives.join(", "));
+            say!("\n{} {archives}: {names}", paint(GOOD, "Admitted"))?;
+            say!("Next, on each: {}", paint(COMMAND, format!("blindmesh join {}", path.display())))?;
+        }
+        Ok(())
+    }
+
+    fn show(&self, context: &Context, founded: &admin::Founded) -> Result<()> {
         let phrase = founded.recovery_phrase.as_str();
         if context.json {
-            return Ok(say_json(
-                &json!({"mesh": founded.mesh, "id": founded.id, "recovery_phrase": phrase}),
-            )?);
+            let mut answer = json!({"mesh": founded.mesh, "id": founded.id, "recovery_phrase": phrase});
+            if self.out.is_some() {
+                answer["admitted"] = json!(founded.archives);
+            }
+            return Ok(say_json(&answer)?);
         }
         say!("{} mesh {}, with {} as its admin.\n", paint(GOOD, "Founded"), short(founded.mesh), self.name)?;
         say!(
@@ -122,8 +157,7 @@ impl Init {
         for words in phrase.split(' ').collect::<Vec<_>>().chunks(WORDS_A_LINE) {
             say!("    {}", paint(BOLD, words.join(" ")))?;
         }
-        let request = "blindmesh request --role archive --name NAME --address HOST:PORT";
-        Ok(say!("\nNext, on each of at least three archives: {}", paint(COMMAND, request))?)
+        Ok(())
     }
 }
 

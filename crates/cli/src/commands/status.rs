@@ -112,10 +112,10 @@ fn not_ready(status: &Status) -> Option<String> {
         State::CatchingUp | State::Ready if status.offline => {
             "This machine is offline: no archive has answered yet."
         }
-        State::CatchingUp => {
+        State::CatchingUp if !status.awaits_list => {
             "The node is catching up, and cannot tell whether all is well until the archives have answered. Its log names any that it cannot reach."
         }
-        State::Ready | State::Removed => {
+        State::CatchingUp | State::Ready | State::Removed => {
             return Some(format!("This node cannot tell whether all is well: {}.", status.unsure.as_ref()?));
         }
     };

@@ -2,13 +2,16 @@
 //!
 //! The profile is written last at each step, so a crash leaves a step that can simply be run again.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use blindmesh_roster::{Offer, Request, Role, Roster, Ticket};
 use blindmesh_seal::{MachineId, MachineKey, MeshId, OsEntropy};
+use blindmesh_sync::limits::COPIES;
 use blindmesh_unseal::{OpeningKey, RecoveryKey};
 use zeroize::Zeroizing;
 
+use super::admit::parse_requests;
 use super::{AdminError, authority};
 use crate::{Error, Folder, IdentityFile, Profile, Result};
 
@@ -20,6 +23,10 @@ pub struct Founded {
     pub id: MachineId,
     /// Its recovery key, which is stored nowhere.
     pub recovery_phrase: Zeroizing<String>,
+    /// The names of the archives that it was founded with.
+    pub archives: Vec<String>,
+    /// What each of those passes to [`join`].
+    pub ticket: String,
 }
 
 /// A machine's place in the mesh that it has joined.
@@ -35,13 +42,28 @@ pub struct Joined {
 
 /// Founds a mesh, with this machine as its first admin analyst.
 pub fn init(folder: &Folder, name: &str) -> Result<Founded> {
+    found(folder, name, &[])
+}
+
+/// The same, with the archives of these requests, one a line. No other first list can then be made for that mesh.
+pub fn init_with_archives(folder: &Folder, name: &str, requests: &str) -> Result<Founded> {
+    let archives = parse_requests(requests, Role::Archive)?;
+    match BTreeSet::from_iter(archives.iter().map(Request::id)).len() {
+        count @ ..COPIES => Err(AdminError::TooFewFirstArchives(count).into()),
+        _ => found(folder, name, &archives),
+    }
+}
+
+fn found(folder: &Folder, name: &str, archives: &[Request]) -> Result<Founded> {
     let _lock = folder.lock(Duration::ZERO)?;
     let request = first_request(folder, name)?;
     let recovery = RecoveryKey::generate(&mut OsEntropy);
-    let mut roster = Roster::found(&recovery.signer(), recovery.sealing_key(), &request)?;
+    let mut roster = Roster::found_with(&recovery.signer(), recovery.sealing_key(), &request, archives)?;
     let (_, envelopes) = authority::mint(&mut roster, &recovery.signer())?;
+    let ticket = Ticket { roster: roster.clone(), envelopes: Vec::new() }.to_string();
     let Joined { mesh, .. } = settle(folder, Ticket { roster, envelopes })?;
-    Ok(Founded { mesh, id: request.id(), recovery_phrase: recovery.phrase() })
+    let archives = archives.iter().map(|request| request.name().to_owned()).collect();
+    Ok(Founded { mesh, id: request.id(), recovery_phrase: recovery.phrase(), archives, ticket })
 }
 
 /// Makes this machine's keys, and its request to join. Asking again keeps the keys, so a lost line

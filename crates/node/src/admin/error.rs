@@ -22,6 +22,11 @@ pub enum AdminError {
     NotAdmin(String),
     #[error("there are no requests in that: each machine prints its own with `blindmesh request`")]
     NoRequests,
+    /// Fewer than three archives make no list.
+    #[error(
+        "a mesh is founded with at least three archives, and there are requests of only {0}, so nothing was changed"
+    )]
+    TooFewFirstArchives(usize),
     /// There are more lines than any mesh could admit.
     #[error("there are {count} requests, and a mesh can have at most {} {role}s, so nothing was changed", .role.most_members())]
     TooManyRequests {

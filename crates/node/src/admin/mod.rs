@@ -35,7 +35,7 @@ pub(crate) use authority::Authority;
 pub use blindmesh_reader::{Including, Salvage, Salvaged, SalvagedFile, SuspectFile, SuspectFiles};
 pub use blindmesh_unseal::RecoveryKey;
 pub use deeds::{DeedsOutline, NamedObject, Retrusted};
-pub use enrol::{Founded, Joined, init, join, request, request_offering};
+pub use enrol::{Founded, Joined, init, init_with_archives, join, request, request_offering};
 pub use error::AdminError;
 pub use keep::{Keeping, KeepingPlan};
 pub use log::Unclear;

@@ -53,3 +53,18 @@ fn the_first_list_is_that_of_the_founders_first_record_to_have_seen_three_archiv
     assert_eq!(signed.and(&founded().enrols("a", Role::Archive, "t u v")).first_list(), first);
     assert!(!by_another.restates("b x y z").awaits_founder());
 }
+
+#[test]
+fn a_mesh_that_is_founded_with_its_archives_has_no_other_first_list_whatever_its_founder_backdates() {
+    let archives = ["x", "y", "z"].map(|name| request(name, Role::Archive));
+    let founder = request("a", Role::Analyst);
+    let roster = Roster::found_with(&signer(ROOT), sealing_key(ROOT), &founder, &archives).unwrap();
+    let FirstList::Signed(heads) = roster.first_list() else { panic!("it has no list") };
+    let first = roster.edition(&heads).unwrap();
+    assert_eq!(roster.archives_in(&first), ["x", "y", "z"].map(id).into());
+    assert_eq!(roster.founder(), Some(id("a")));
+
+    // This is the earliest past on which the founder may sign.
+    let both = roster.enrols("a", Role::Archive, "p q r").and(&roster.enrols("a", Role::Archive, "s t u"));
+    assert!(both.first_list() == roster.first_list() && !both.has_first_list_beside(&first));
+}

@@ -77,6 +77,11 @@ impl Engine {
         self.roll_calls.knowledge.lists.lists().contains(archive)
     }
 
+    /// Whether the mesh has a list, and has yet to hand over to one that has this machine.
+    pub(super) fn is_yet_to_be_listed(&self) -> bool {
+        self.roll_calls.knowledge.lists.leaves_out(self.me())
+    }
+
     /// Whether the list is changing, and all that it takes are in reach.
     pub fn is_handing_over(&mut self, now: Now) -> bool {
         self.roll_calls.knowledge.lists.is_changing(cx!(self))

@@ -69,6 +69,11 @@ impl LiveLists {
         self.succession.completed().is_none() && self.view.members.len() >= COPIES
     }
 
+    /// Whether there is a completed list, and this archive is not on it.
+    pub fn leaves_out(&self, archive: MachineId) -> bool {
+        self.succession.completed().is_some_and(|list| !list.archives.contains(&archive))
+    }
+
     /// Whether the founder has begun another first list, which ours has yet to take in. Writes may be announced in that alone.
     pub fn has_rival(&self) -> bool {
         self.view.has_rival
