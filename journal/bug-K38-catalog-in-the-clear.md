@@ -6,6 +6,6 @@
 
 **Cause.** The passphrase locks only the keys.
 
-**Not fixed.** The catalog would have to be encrypted. What a pin opens, and earlier orders, have no script.
+**Fix.** [The catalog and the pins are encrypted](names-under-the-passphrase.md).
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Test.** Its script in `testing/known/settled`.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
-use blindmesh_node::{Error, Folder};
+use blindmesh_node::Folder;
 use blindmesh_platform::process::{is_ours_to_use, other_owner};
 use zeroize::Zeroizing;
 
@@ -41,13 +41,7 @@ pub fn unlock(folder: &Folder) -> Result<Folder> {
         Some(file) => read_passphrase(file.as_ref())?,
         None => ask_passphrase("Passphrase: ", "set BLINDMESH_PASSPHRASE_FILE")?,
     };
-    match folder.unlock(&passphrase) {
-        // Earlier releases took a file's byte order mark for the start of the passphrase.
-        Err(Error::WrongPassphrase) => {
-            Ok(folder.unlock(&Zeroizing::new(["\u{feff}", &passphrase].concat()))?)
-        }
-        unlocked => Ok(unlocked?),
-    }
+    Ok(folder.unlock(&passphrase)?)
 }
 
 /// The first line of a file.

@@ -11,6 +11,7 @@ use argon2::{Algorithm, Argon2, Params, Version};
 use blindmesh_platform::stand_in::is_there;
 use blindmesh_seal::{Entropy, OsEntropy};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use crate::{Error, Folder, IdentityFile, Result};
@@ -40,7 +41,10 @@ impl Folder {
         let Some(file) = self.read_identity(IdentityFile::Passphrase)? else { return Ok(self.clone()) };
         let damaged = || self.damaged(IdentityFile::Passphrase);
         let (salt, sealed) = split_salt(&file).ok_or_else(damaged)?;
-        let key = FileKey::derive(passphrase, salt)?.open(IdentityFile::Passphrase, sealed);
+        let open = |form: &Zeroizing<String>| {
+            FileKey::derive(form, salt).ok()?.open(IdentityFile::Passphrase, sealed)
+        };
+        let key = forms_of(passphrase).iter().find_map(open);
         let key = key.ok_or(Error::WrongPassphrase)?[..].try_into().map_err(|_| damaged())?;
         Ok(self.with_file_key(Some(Arc::new(FileKey(Zeroizing::new(key))))))
     }
@@ -71,9 +75,15 @@ impl Folder {
         };
         let file_key = self.file_key.clone().unwrap_or_else(|| Arc::new(FileKey(Zeroizing::new(random()))));
         let salt = random();
-        let sealed = FileKey::derive(passphrase, &salt)?.seal(IdentityFile::Passphrase, &file_key.0[..]);
+        let sealed =
+            FileKey::derive(&forms_of(passphrase)[0], &salt)?.seal(IdentityFile::Passphrase, &file_key.0[..]);
         self.write_identity(IdentityFile::Passphrase, &[&[VERSION], &salt[..], &sealed].concat())?;
-        rewrite(self.with_file_key(Some(file_key)))
+        let protected = self.with_file_key(Some(file_key));
+        rewrite(protected.clone())?;
+        if self.role()?.reads() {
+            blindmesh_reader::encrypt_names(&self.data_dir(), &protected.opening_key()?)?;
+        }
+        Ok(())
     }
 
     /// What a file's stored bytes stand for. A key in the clear is told by its length.
@@ -142,6 +152,24 @@ impl fmt::Debug for FileKey {
     }
 }
 
+/// A passphrase is stored with its accents composed, however they were typed. Earlier releases stored it as it came, even
+/// with a file's byte order mark.
+fn forms_of(passphrase: &str) -> Vec<Zeroizing<String>> {
+    let mut forms = Vec::new();
+    for mark in ["", "\u{feff}"] {
+        let mut add = |chars: &mut dyn Iterator<Item = char>| {
+            // It never grows, which would leave a copy behind.
+            let mut form = Zeroizing::new(String::with_capacity(4 * passphrase.len() + mark.len()));
+            form.extend(mark.chars().chain(chars));
+            forms.extend((!forms.contains(&form)).then_some(form));
+        };
+        add(&mut passphrase.nfc());
+        add(&mut passphrase.chars());
+        add(&mut passphrase.nfd());
+    }
+    forms
+}
+
 /// The salt of a passphrase file, and its sealed key.
 pub(crate) fn split_salt(file: &[u8]) -> Option<(&[u8; SALT_BYTES], &[u8])> {
     file.strip_prefix(&[VERSION])?.split_first_chunk()
@@ -195,6 +223,20 @@ mod tests {
         unlocked.set_passphrase(None).unwrap();
         assert!(!folder.is_locked());
         assert_eq!(keys_of(&folder), keys);
+    }
+
+    #[test]
+    fn accents_open_the_keys_in_either_form_even_if_an_earlier_release_stored_them_apart() {
+        let (composed, apart) = ("\u{e9}t\u{e9}", "e\u{301}te\u{301}");
+        let (_dir, folder, keys) = analyst();
+        folder.set_passphrase(Some(apart)).unwrap();
+        let unlocked = folder.unlock(composed).unwrap();
+        assert_eq!(keys_of(&folder.unlock(apart).unwrap()), keys);
+
+        let (salt, file_key) = (random(), &unlocked.file_key.as_ref().unwrap().0);
+        let sealed = FileKey::derive(apart, &salt).unwrap().seal(IdentityFile::Passphrase, &file_key[..]);
+        folder.write_identity(IdentityFile::Passphrase, &[&[VERSION], &salt[..], &sealed].concat()).unwrap();
+        assert_eq!(keys_of(&folder.unlock(composed).unwrap()), keys);
     }
 
     #[test]

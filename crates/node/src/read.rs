@@ -1,6 +1,6 @@
 //! An analyst's reader, which keeps its catalog and its keys. It is started when it is first needed.
 
-use blindmesh_reader::{Demand, Reader};
+use blindmesh_reader::{Demand, Names, Reader, encrypt_names};
 use parking_lot::Mutex;
 
 use crate::context::Context;
@@ -31,7 +31,14 @@ impl LazyReader {
             return Ok(reader.for_another_read());
         }
         let key = folder.admitted_opening_key(&self.host.driver.roster(), signer.id())?;
-        let reader = Reader::new(self.host.clone(), signer.clone(), key, &folder.data_dir());
+        let names = if folder.file_key.is_some() { Names::Encrypted } else { Names::InTheClear };
+        // An earlier release has left them in the clear, or `passphrase` was cut short.
+        if names == Names::Encrypted
+            && let Err(error) = encrypt_names(&folder.data_dir(), &key)
+        {
+            tracing::warn!(%error, "some names on this disk are not under the passphrase yet");
+        }
+        let reader = Reader::new(self.host.clone(), signer.clone(), key, &folder.data_dir(), names);
         let reader = reader.demanding(self.demand);
         tasks.spawn(reader.run());
         *started = Some(reader.for_another_read());

@@ -4,7 +4,6 @@
 //! their labels while the page before is being written. Another tries again those that stayed sealed.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -93,9 +92,14 @@ impl Lookup for Arc<Indexer> {
 }
 
 impl Indexer {
-    pub fn new(host: &Arc<impl Store + KeyStore>, capsules: Arc<Capsules>, own: Own, folder: &Path) -> Self {
+    pub fn new(
+        host: &Arc<impl Store + KeyStore>,
+        capsules: Arc<Capsules>,
+        own: Own,
+        catalog: Catalog,
+    ) -> Self {
         let (arrivals, retries, rotten, writer, is_damaged, rebuilds, caught_up_to) = Default::default();
-        let (own, catalog) = (Arc::new(own), Catalog::new(folder));
+        let own = Arc::new(own);
         let (store, keys) = (host.clone(), host.clone());
         Self {
             store,

@@ -23,6 +23,7 @@ use crate::own::Own;
 use crate::pins::{Locker, Pins};
 use crate::prefetch::Prefetcher;
 use crate::ranges::Ranges;
+use crate::secrecy::{Names, Secrecy};
 use crate::seeds::Capsules;
 use crate::visibility::Visibility;
 use crate::whole::{Checker, Followed, producers_under};
@@ -63,18 +64,24 @@ pub(crate) struct Parts {
 
 impl Reader {
     /// Makes a reader that keeps its catalog and its pins in `folder`. It answers only while [`run`](Self::run) runs.
-    pub fn new(host: impl Host, signer: Signer, key: OpeningKey, folder: &Path) -> Self {
+    pub fn new(host: impl Host, signer: Signer, key: OpeningKey, folder: &Path, names: Names) -> Self {
+        let secrecy = Secrecy::new(&key, names);
         let host = Arc::new(host);
         let (network, line) = (host.clone(), host.clone());
         let hedger =
             Arc::new(Hedger::new(move |archive| network.received_from(archive), move || line.line_delay()));
-        let locker = Arc::new(Locker::new(&folder.join("pins")));
+        let locker = Arc::new(Locker::new(&folder.join("pins"), secrecy.clone()));
         let keyring = Arc::new(Keyring::new(host.clone(), signer.id(), key));
         let capsules = Arc::new(Capsules::new(&host, hedger.clone(), keyring.clone(), locker.clone()));
         let ranges = Arc::new(Ranges::new(&host, hedger.clone(), locker.clone()));
         let own = Own::new(host.clone(), keyring.clone(), signer.clone());
         let catalog = catalog::folder_in(folder);
-        let indexer = Arc::new(Indexer::new(&host, capsules.clone(), own, &catalog));
+        let indexer = Arc::new(Indexer::new(
+            &host,
+            capsules.clone(),
+            own,
+            Catalog::stored_as(&catalog, secrecy.pages()),
+        ));
         let checker = Arc::new(Checker::new(&host, hedger.clone(), indexer.clone()));
         let opener =
             Opener::new(host.clone(), capsules.clone(), ranges.clone(), indexer.clone(), checker.clone());

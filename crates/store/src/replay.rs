@@ -16,7 +16,8 @@ use std::path::Path;
 
 use rusqlite::{Connection, Transaction};
 
-const LOG_HEADER_BYTES: usize = 32;
+/// What goes before the first frame.
+pub const LOG_HEADER_BYTES: usize = 32;
 /// What goes before each page in the log.
 pub const FRAME_HEADER_BYTES: usize = 24;
 /// The place of the `application_id` in a database's first page.
@@ -70,13 +71,19 @@ pub fn is_page(len: usize) -> bool {
 
 /// Whether replaying its log would mix old pages with new. Nothing may be writing to either.
 ///
-/// SQLite has seen zeros for the last `hidden_bytes` of each page.
-pub fn would_mix(database: &Path, hidden_bytes: u8) -> bool {
+/// `load` turns a page or a frame, as it is stored at an offset, into what SQLite wrote.
+pub fn would_mix(database: &Path, load: impl Fn(&mut [u8], u64)) -> bool {
     // If they cannot be read, opening them says why.
-    compare(database, hidden_bytes.into()).unwrap_or(false)
+    compare(database, &|file, bytes| {
+        let offset = file.stream_position()?;
+        file.read_exact(bytes).map(|()| load(bytes, offset))
+    })
+    .unwrap_or(false)
 }
 
-fn compare(database: &Path, hidden_bytes: usize) -> io::Result<bool> {
+type ReadNext<'a> = &'a dyn Fn(&mut File, &mut [u8]) -> io::Result<()>;
+
+fn compare(database: &Path, read: ReadNext) -> io::Result<bool> {
     let mut name = database.as_os_str().to_owned();
     name.push("-wal");
     let (mut log, mut header) = (File::open(name)?, [0; LOG_HEADER_BYTES]);
@@ -86,20 +93,20 @@ fn compare(database: &Path, hidden_bytes: usize) -> io::Result<bool> {
         return Ok(false);
     }
     let mut frame = vec![0; FRAME_HEADER_BYTES + page_bytes];
-    let (end, stamps) = replay(&mut log, &header, &mut frame, hidden_bytes)?;
-    let (mut database, mut page) = (File::open(database)?, vec![0; page_bytes - hidden_bytes]);
-    database.read_exact(&mut page)?;
+    let (end, stamps) = replay(&mut log, &header, &mut frame, read)?;
+    let (mut database, mut page) = (File::open(database)?, vec![0; page_bytes]);
+    read(&mut database, &mut page)?;
     // It is as the log found it, or has been given some of the log since.
     let stamp = word(&page[STAMP_AT..]);
     if stamps.first().is_some_and(|first| first >> 16 != stamp & 0xffff) && !stamps.contains(&stamp) {
         return Ok(true);
     }
     log.seek(SeekFrom::Start(end))?;
-    while log.read_exact(&mut frame).is_ok() {
+    while read(&mut log, &mut frame).is_ok() {
         // A frame with other salts is left from before the log was last begun again.
         if frame[8..16] == header[16..24] {
             database.seek(SeekFrom::Start(u64::from(word(&frame).saturating_sub(1)) * page_bytes as u64))?;
-            if database.read_exact(&mut page).is_ok() && frame[FRAME_HEADER_BYTES..].starts_with(&page) {
+            if read(&mut database, &mut page).is_ok() && frame[FRAME_HEADER_BYTES..].starts_with(&page) {
                 return Ok(true);
             }
         }
@@ -108,20 +115,13 @@ fn compare(database: &Path, hidden_bytes: usize) -> io::Result<bool> {
 }
 
 /// How far SQLite will replay the log, and the stamps up to there.
-fn replay(
-    log: &mut File,
-    header: &[u8],
-    frame: &mut [u8],
-    hidden_bytes: usize,
-) -> io::Result<(u64, Vec<u32>)> {
+fn replay(log: &mut File, header: &[u8], frame: &mut [u8], read: ReadNext) -> io::Result<(u64, Vec<u32>)> {
     let (mut end, mut sum) =
         (LOG_HEADER_BYTES as u64, Sum { is_big_endian: header[3] & 1 == 1, state: [0; 2] });
     let (mut stamps, mut uncommitted) = (Vec::new(), None);
     sum.add(&header[..24]);
     let is_header_intact = sum.is(&header[24..]);
-    while is_header_intact && log.read_exact(frame).is_ok() {
-        let hidden = frame.len() - hidden_bytes;
-        frame[hidden..].fill(0);
+    while is_header_intact && read(log, frame).is_ok() {
         sum.add(&frame[..8]);
         sum.add(&frame[FRAME_HEADER_BYTES..]);
         if frame[8..16] != header[16..24] || !sum.is(&frame[16..]) {
@@ -188,7 +188,7 @@ mod tests {
         }
         let mixes = |database: usize, log: usize| {
             fs::write(&copy, &moments[database].0).and(fs::write(&copy_log, &moments[log].1)).unwrap();
-            would_mix(&copy, 0)
+            would_mix(&copy, |_, _| {})
         };
         assert!(!mixes(0, 0) && !mixes(1, 1) && !mixes(2, 1) && !mixes(3, 3));
         assert!(mixes(3, 1), "the log is older");

@@ -1,4 +1,4 @@
-//! `passphrase`: so that a laptop stolen while it is off gives up no key.
+//! `passphrase`: so that a laptop stolen while it is off gives up no key and no name.
 
 use std::path::PathBuf;
 
@@ -8,7 +8,7 @@ use zeroize::Zeroizing;
 
 use super::Context;
 use crate::folder;
-use crate::output::{GOOD, paint, say, say_json};
+use crate::output::{GOOD, paint, remark, say, say_json};
 
 #[derive(clap::Args)]
 #[command(after_help = "Commands ask for it when they open the keys; a running node already has them.\n\
@@ -49,6 +49,9 @@ impl Args {
             }
         };
         ensure!(!passphrase.is_empty(), "a passphrase cannot be empty; to have none, pass --remove");
+        if passphrase.trim() != passphrase.as_str() {
+            remark("The passphrase begins or ends with a space, which you will have to type too.")?;
+        }
         Ok(passphrase)
     }
 }

@@ -11,12 +11,14 @@ use rusqlite::{Connection, Row, params_from_iter};
 
 use super::locker::checked;
 use crate::Result;
-use crate::database::{self, Leftovers};
+use crate::database::{self, Leftovers, Pages};
+use crate::secrecy::Secrecy;
 
 const DATABASE: &str = "pins.sqlite";
 
 pub(super) struct Folder {
     path: PathBuf,
+    pub secrecy: Secrecy,
     /// Where a new database is put together.
     mending: PathBuf,
     /// What has this name is never opened again, and is erased at the next start if not before.
@@ -28,7 +30,7 @@ pub(super) struct Folder {
 }
 
 impl Folder {
-    pub fn new(path: &Path) -> Self {
+    pub fn new(path: &Path, secrecy: Secrecy) -> Self {
         let [(path, others), (mending, of_mending), (erasing, of_erasing)] =
             ["", "mending", "erasing"].map(|extension| {
                 let named = path.with_extension(extension);
@@ -37,7 +39,7 @@ impl Folder {
                 let others = Vec::from_iter(stand_in::all(&named).into_iter().filter(is_other));
                 (in_use, others)
             });
-        Self { path, mending, erasing, others, spoilt: [of_mending, of_erasing].concat() }
+        Self { path, secrecy, mending, erasing, others, spoilt: [of_mending, of_erasing].concat() }
     }
 
     /// Takes in what can be read by now of the other folders, since there may be no link to fetch that again.
@@ -74,23 +76,29 @@ impl Folder {
         self.path.exists() || self.mending.exists()
     }
 
-    /// Opens the database, or creates it. One from before pages had checksums is given them.
+    /// Moves a database that is stored otherwise to a new file: one from before checksums, or from before a passphrase came or went.
+    pub fn convert(&self) -> Result<()> {
+        self.finish_erasing()?;
+        if database::is_stored_as(&self.path.join(DATABASE), &self.secrecy.pages()) {
+            Ok(())
+        } else {
+            self.mend()
+        }
+    }
+
+    /// Opens the database, or creates it.
     pub fn connect(&self) -> Result<Connection> {
         self.finish_erasing()?;
-        let (path, mut header) = (self.path.join(DATABASE), Vec::new());
-        // If it cannot be read, opening it says why.
-        _ = File::open(&path).and_then(|file| file.take(100).read_to_end(&mut header));
-        if database::lacks_checksums(&header)
-            && let Err(error) = self.mend()
-        {
+        let (path, pages) = (self.path.join(DATABASE), self.secrecy.pages());
+        if let Err(error) = self.convert() {
             // What it has can still be read, as on a disk with no room for a second copy.
             tracing::warn!(%error, "what is pinned could not be moved to a new file, so nothing more can be pinned");
-            let db = database::open_unchecked(&path)?;
+            let db = database::open_unchecked(&path, &self.secrecy.key)?;
             db.execute_batch("PRAGMA secure_delete = ON")?;
             return Ok(db);
         }
-        database::check_log(&path)?;
-        open_in(&self.path).inspect(blindmesh_store::replay::stamp_if_bare)
+        database::check_files(&path, &pages)?;
+        open_in(&self.path, &pages).inspect(blindmesh_store::replay::stamp_if_bare)
     }
 
     /// Puts a new database in the place of this one, with all that is kept and still intact. It has no walks.
@@ -141,11 +149,12 @@ impl Folder {
     }
 
     fn copy_what_is_intact(&self, other: Option<&Path>) -> Result<()> {
-        let mut new = open_in(&self.mending)?;
+        let mut new = open_in(&self.mending, &self.secrecy.pages())?;
         // With no log, it takes no more room than the copy itself.
         new.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = FULL")?;
         let copy = new.transaction()?;
-        for old in [&*self.path.join(DATABASE)].into_iter().chain(other).flat_map(database::open_unchecked) {
+        let open = |path| database::open_unchecked(path, &self.secrecy.key);
+        for old in [&*self.path.join(DATABASE)].into_iter().chain(other).flat_map(open) {
             copy_table(&old, &copy, "objects", "name", |_| true)?;
             copy_table(&old, &copy, "capsules", "rowid", |row| is_intact(row, Ok(0), "keyed"))?;
             copy_table(&old, &copy, "blocks", "rowid", |row| is_intact(row, row.get("start"), "bytes"))?;
@@ -155,9 +164,9 @@ impl Folder {
     }
 }
 
-fn open_in(folder: &Path) -> Result<Connection> {
+fn open_in(folder: &Path, pages: &Pages) -> Result<Connection> {
     fs::create_dir_all(folder)?;
-    let db = database::open(&folder.join(DATABASE), Leftovers::Overwritten)?;
+    let db = database::open(&folder.join(DATABASE), Leftovers::Overwritten, pages)?;
     if db.pragma_query_value(None, "user_version", |row| row.get::<_, i64>(0))? == 0 {
         db.execute_batch("PRAGMA page_size = 16384; PRAGMA auto_vacuum = FULL")?;
         db.execute_batch(&format!("BEGIN; {} PRAGMA user_version = 2; COMMIT", include_str!("schema.sql")))?;
@@ -208,7 +217,7 @@ fn is_intact(row: &Row, start: rusqlite::Result<u64>, column: &str) -> bool {
 }
 
 /// Overwrites every file in a folder, and then deletes it.
-fn erase_folder(folder: &Path) -> Result<()> {
+pub(crate) fn erase_folder(folder: &Path) -> Result<()> {
     if !folder.exists() {
         return Ok(());
     }
@@ -259,11 +268,19 @@ fn sync_parent(path: &Path) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Names;
+
+    fn folder_in(root: &Path, names: Names) -> Folder {
+        Folder::new(
+            &root.join("pins"),
+            Secrecy::new(&blindmesh_unseal::OpeningKey::from_seed([1; 32]), names),
+        )
+    }
 
     #[test]
     fn what_was_pinned_before_pages_had_checksums_is_kept() {
         let root = tempfile::tempdir().unwrap();
-        let folder = Folder::new(&root.path().join("pins"));
+        let folder = folder_in(root.path(), Names::InTheClear);
         fs::create_dir(&folder.path).unwrap();
         let (old, crc) = (
             Connection::open(folder.path.join(DATABASE)).unwrap(),
@@ -276,6 +293,30 @@ mod tests {
 
         let count = "SELECT count(*) FROM blocks";
         assert_eq!(folder.connect().unwrap().query_row(count, [], |row| row.get(0)), Ok(1));
-        assert!(!database::lacks_checksums(&fs::read(folder.path.join(DATABASE)).unwrap()));
+        assert!(database::is_stored_as(&folder.path.join(DATABASE), &Pages::default()));
+    }
+
+    #[test]
+    fn what_is_pinned_outlasts_a_passphrase_and_a_flipped_bit_costs_only_its_block() {
+        let root = tempfile::tempdir().unwrap();
+        let [clear, secret] = [Names::InTheClear, Names::Encrypted].map(|it| folder_in(root.path(), it));
+        let (db, block) = (clear.connect().unwrap(), b"otter".repeat(20_000));
+        for id in [b"a", b"b", b"c"] {
+            let crc = crc32fast::hash(&[&id[..], &[0; 8], &block].concat());
+            db.execute("INSERT INTO blocks VALUES (?, 0, ?, ?)", (id, crc, &block)).unwrap();
+        }
+        drop(db);
+        let count = |folder: &Folder| {
+            folder.connect().unwrap().query_row("SELECT count(*) FROM blocks", [], |row| row.get(0))
+        };
+        assert_eq!(count(&secret), Ok(3));
+        let (path, mut bytes) = (secret.path.join(DATABASE), fs::read(secret.path.join(DATABASE)).unwrap());
+        assert!(!bytes.windows(5).any(|it| it == b"otter"));
+
+        let at = bytes.len() - 10 * 16_384 + 500;
+        bytes[at] ^= 1;
+        fs::write(path, bytes).unwrap();
+        secret.mend().unwrap();
+        assert_eq!([&secret, &clear].map(count), [Ok(2), Ok(2)]);
     }
 }

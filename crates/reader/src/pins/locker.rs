@@ -20,6 +20,7 @@ use rusqlite::{Connection, OptionalExtension, params};
 
 use super::folder::Folder;
 use super::{Pinned, Scope};
+use crate::secrecy::Secrecy;
 use crate::tasks::blocking;
 use crate::{Error, Result};
 
@@ -38,10 +39,19 @@ pub(crate) struct Locker {
 pub(super) struct Shelves<'a>(&'a Connection);
 
 impl Locker {
-    pub fn new(path: &Path) -> Self {
-        let (folder, (mends, db)) = (Folder::new(path), Default::default());
+    pub fn new(path: &Path, secrecy: Secrecy) -> Self {
+        let (folder, (mends, db)) = (Folder::new(path, secrecy), Default::default());
         folder.take_over();
         Self { exists: folder.exists().into(), folder, mends, db }
+    }
+
+    pub(super) fn secrecy(&self) -> &Secrecy {
+        &self.folder.secrecy
+    }
+
+    /// Stores what is here as it should be stored, before anything has it open.
+    pub fn convert(&self) -> Result<()> {
+        self.folder.convert()
     }
 
     pub(super) fn exists(&self) -> bool {

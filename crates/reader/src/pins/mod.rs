@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
+pub(crate) use self::folder::erase_folder;
 use self::keeper::Stop;
 pub(crate) use self::locker::Locker;
 use crate::catalog::Object;
@@ -37,7 +38,7 @@ use crate::whole::producers_under;
 use crate::{Absence, Absent, Answer, Doubt, Doubts, Error, Logs, Mirrored, Network, Reader, Result, Store};
 
 /// The store's file of the pinned prefixes. Unlike what they cover, they cannot be fetched again.
-const PREFIXES_FILE: &str = "pins";
+pub(crate) const PREFIXES_FILE: &str = "pins";
 
 /// A disk that loses what it was just given, this often in a row, fails a `pin`.
 const TRIES_AGAINST_ROT: usize = 4;
@@ -408,7 +409,8 @@ impl Pins {
             return Ok(prefixes.clone());
         }
         let prefixes = match files::load(&*self.store.disk(), PREFIXES_FILE) {
-            Ok(Some(bytes)) => minicbor::decode(&bytes).map_err(|_| Error::PinsDamaged)?,
+            Ok(Some(bytes)) => minicbor::decode(&self.locker.secrecy().load(bytes.to_vec()))
+                .map_err(|_| Error::PinsDamaged)?,
             // The list is out of reach, with its whole folder. To take it for empty would erase all that is pinned.
             Ok(None) if self.locker.exists() && self.locker.with(|shelves| shelves.has_objects())? => {
                 return Err(Error::PinsDamaged);
@@ -436,7 +438,7 @@ impl Pins {
         prefixes.sort();
         prefixes.dedup();
         let bytes = minicbor::to_vec(&prefixes).expect("a Vec takes any write");
-        files::save(&*self.store.disk(), PREFIXES_FILE, &bytes)?;
+        files::save(&*self.store.disk(), PREFIXES_FILE, &self.locker.secrecy().store(bytes))?;
         self.mirror(&prefixes);
         *slot = Some(prefixes);
         self.changed.notify_waiters();

@@ -89,7 +89,7 @@ impl Index {
     /// and a backup one that its log does not go with.
     pub fn open(location: &IndexLocation) -> Result<Option<Self>> {
         match location {
-            IndexLocation::File(path) if path.exists() && !replay::would_mix(path, 0) => {
+            IndexLocation::File(path) if path.exists() && !replay::would_mix(path, |_, _| {}) => {
                 let index = Some(Self::connect(location)?).filter(|index| !index.reader.is_empty());
                 Ok(index.inspect(|index| replay::stamp_if_bare(&index.writer.0.lock())))
             }

@@ -1,24 +1,27 @@
-//! Opening SQLite databases whose pages have checksums.
+//! Opening SQLite databases whose pages have checksums, and may be encrypted.
 //!
 //! SQLite believes whatever it reads, so one flipped bit in a page's header hides rows. It does let a layer (a *VFS*) stand
-//! between it and the disk, and keep the last bytes of each page. This one keeps a CRC there, in the database and in its
-//! write-ahead log. SQLite itself only ever sees zeros in that place, so the log's own checksums still hold.
+//! between it and the disk, and keep the last bytes of each page. This one stores them as `pages` says, in the database and in
+//! its write-ahead log.
 
 #![allow(unsafe_code, reason = "SQLite takes such a layer only through its C interface")]
 
+mod pages;
+
 use std::ffi::{CStr, c_int, c_void};
+use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 use std::sync::LazyLock;
 use std::{ptr, slice};
 
 use blindmesh_platform::files::drop_cache_if_open;
-use blindmesh_store::replay::{self, FRAME_HEADER_BYTES, is_page};
+use blindmesh_store::replay;
 use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 use rusqlite::{Connection, OpenFlags};
 
+pub(crate) use self::pages::{PageKey, Pages};
 use crate::Error;
-
-const CHECKSUM_BYTES: u8 = 4;
 
 /// What becomes of the bytes that a database cuts off the end of its files.
 #[derive(Clone, Copy)]
@@ -29,7 +32,16 @@ pub(crate) enum Leftovers {
 
 /// Opens or creates a database. A page that is wrong, or that the disk cannot read, gives `SQLITE_CORRUPT`. So does a
 /// database that was made without checksums.
-pub(crate) fn open(path: &Path, leftovers: Leftovers) -> rusqlite::Result<Connection> {
+pub(crate) fn open(path: &Path, leftovers: Leftovers, pages: &Pages) -> rusqlite::Result<Connection> {
+    open_as(path, leftovers, pages, true)
+}
+
+fn open_as(
+    path: &Path,
+    leftovers: Leftovers,
+    pages: &Pages,
+    is_checked: bool,
+) -> rusqlite::Result<Connection> {
     static DROPPING: LazyLock<&CStr> = LazyLock::new(|| register(c"checksums", Leftovers::Dropped));
     static OVERWRITING: LazyLock<&CStr> =
         LazyLock::new(|| register(c"checksums-overwriting", Leftovers::Overwritten));
@@ -38,26 +50,49 @@ pub(crate) fn open(path: &Path, leftovers: Leftovers) -> rusqlite::Result<Connec
         Leftovers::Overwritten => *OVERWRITING,
     };
     let db = Connection::open_with_flags_and_vfs(path, OpenFlags::default(), layer)?;
-    let mut bytes = c_int::from(CHECKSUM_BYTES);
-    // SAFETY: the connection is open, and this request takes a pointer to an `int`. It cannot fail for "main".
+    let (mut bytes, mut file) = (c_int::from(pages.reserved_bytes()), ptr::null_mut::<sqlite3_file>());
+    // SAFETY: the connection is open, and these requests take pointers to an `int` and to a file's address. They cannot fail
+    // for "main", which `open_file` has opened, and of which no page has been read yet.
     unsafe {
-        ffi::sqlite3_file_control(
-            db.handle(),
-            c"main".as_ptr(),
-            ffi::SQLITE_FCNTL_RESERVE_BYTES,
-            (&raw mut bytes).cast(),
-        )
-    };
+        let ask =
+            |request, argument| ffi::sqlite3_file_control(db.handle(), c"main".as_ptr(), request, argument);
+        ask(ffi::SQLITE_FCNTL_RESERVE_BYTES, (&raw mut bytes).cast());
+        ask(ffi::SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
+        let methods = &mut *methods_of(file);
+        (methods.pages, methods.is_checked) = (pages.clone(), is_checked);
+    }
+    if pages.0.is_some() {
+        // What a query sorts must not spill into a file.
+        db.pragma_update(None, "temp_store", "MEMORY")?;
+    }
     Ok(db)
 }
 
-/// Fails if its log does not go with it. Nothing may have it open.
-pub(crate) fn check_log(path: &Path) -> crate::Result<()> {
-    if replay::would_mix(path, CHECKSUM_BYTES) { Err(Error::CatalogDamaged) } else { Ok(()) }
+/// Whether a database is stored as these pages are, or has none yet. If it cannot be read, opening it says why.
+pub(crate) fn is_stored_as(path: &Path, pages: &Pages) -> bool {
+    pages.suit(&header_of(path))
 }
 
-/// Opens a database and checks nothing: one from before pages had checksums, or one that is being rescued.
-pub(crate) fn open_unchecked(path: &Path) -> rusqlite::Result<Connection> {
+fn header_of(path: &Path) -> Vec<u8> {
+    let mut header = Vec::new();
+    _ = File::open(path).and_then(|file| file.take(pages::HEADER_BYTES as u64).read_to_end(&mut header));
+    header
+}
+
+/// Fails if it is stored otherwise, or its log does not go with it. Nothing may have it open.
+pub(crate) fn check_files(path: &Path, pages: &Pages) -> crate::Result<()> {
+    let is_sound =
+        is_stored_as(path, pages) && !replay::would_mix(path, |bytes, at| _ = pages.load(bytes, at));
+    if is_sound { Ok(()) } else { Err(Error::CatalogDamaged) }
+}
+
+/// Opens a database and checks nothing: one that is stored otherwise than it should be, or one that is being rescued.
+/// A log that we wrote makes no sense to this connection, and is passed over.
+pub(crate) fn open_unchecked(path: &Path, key: &PageKey) -> rusqlite::Result<Connection> {
+    let (header, encrypted) = (header_of(path), Pages(Some(key.clone())));
+    if !header.is_empty() && encrypted.suit(&header) {
+        return open_as(path, Leftovers::Overwritten, &encrypted, false);
+    }
     // SAFETY: the system's layer, and so its name, lasts as long as the process.
     let name = unsafe { CStr::from_ptr((*system_layer()).zName) };
     Connection::open_with_flags_and_vfs(path, OpenFlags::default(), name)
@@ -69,11 +104,6 @@ pub(crate) fn forget_cached(db: &Connection) -> rusqlite::Result<()> {
         tracing::debug!(%error, "a database may be checked as the kernel remembers it");
     }
     db.execute_batch("PRAGMA shrink_memory")
-}
-
-/// Whether the database that begins with this header was made without checksums.
-pub(crate) fn lacks_checksums(header: &[u8]) -> bool {
-    header.get(20) == Some(&0)
 }
 
 /// The system's layer, with our way of opening files.
@@ -89,6 +119,14 @@ struct Layer {
 struct Methods {
     ours: sqlite3_io_methods,
     system: sqlite3_io_methods,
+    pages: Pages,
+    is_checked: bool,
+}
+
+/// Only for a file that `open_file` has given ours.
+unsafe fn methods_of(file: *mut sqlite3_file) -> *mut Methods {
+    // SAFETY: the caller passes an open file.
+    unsafe { (*file).pMethods.cast::<Methods>().cast_mut() }
 }
 
 /// Where there is one, the layer that keeps the log's index in memory. The usual one maps a file for that, which ends the
@@ -136,9 +174,17 @@ unsafe extern "C" fn open_file(
             (*system).xOpen.map_or(ffi::SQLITE_MISUSE, |open| open(system, name, file, flags, flags_out));
         if code == SQLITE_OK && flags & (ffi::SQLITE_OPEN_MAIN_DB | ffi::SQLITE_OPEN_WAL) != 0 {
             let theirs = *(*file).pMethods;
+            let mut pages = Pages::default();
+            if flags & ffi::SQLITE_OPEN_WAL != 0 {
+                let database = &*methods_of(ffi::sqlite3_database_file_object(name));
+                if database.is_checked {
+                    pages = database.pages.clone();
+                }
+            }
             let ours = sqlite3_io_methods {
                 // The third version would let it map pages into memory.
                 iVersion: theirs.iVersion.min(2),
+                xClose: Some(close),
                 xRead: Some(read),
                 xWrite: Some(write),
                 xDeviceCharacteristics: Some(characteristics),
@@ -149,7 +195,7 @@ unsafe extern "C" fn open_file(
                 ..theirs
             };
             let methods = file.byte_add(methods_offset(&*system)).cast::<Methods>();
-            methods.write(Methods { ours, system: theirs });
+            methods.write(Methods { ours, system: theirs, pages, is_checked: true });
             (*file).pMethods = methods.cast();
         }
         code
@@ -159,46 +205,30 @@ unsafe extern "C" fn open_file(
 /// Calls the system's own method on a file that `open_file` has given ours.
 macro_rules! system {
     ($method:ident($file:ident $(, $argument:expr)*)) => {
-        (*(*$file).pMethods.cast::<Methods>()).system.$method.map_or(ffi::SQLITE_MISUSE, |call| call($file $(, $argument)*))
+        (*methods_of($file)).system.$method.map_or(ffi::SQLITE_MISUSE, |call| call($file $(, $argument)*))
     };
 }
 
-/// A page's contents, and the place of its checksum.
-fn split(page: &mut [u8]) -> (&mut [u8], &mut [u8]) {
-    page.split_at_mut(page.len() - usize::from(CHECKSUM_BYTES))
-}
-
-/// It covers the offset, so that a page which was written to the wrong place is noticed too.
-fn checksum(contents: &[u8], offset: i64) -> [u8; CHECKSUM_BYTES as usize] {
-    let mut crc = crc32fast::Hasher::new();
-    crc.update(&offset.to_le_bytes());
-    crc.update(contents);
-    crc.finalize().to_le_bytes()
-}
-
-/// Takes the checksum out of what was read. False if it is wrong.
-fn check(bytes: &mut [u8], offset: i64) -> bool {
-    if is_page(bytes.len()) {
-        let (contents, sum) = split(bytes);
-        let is_intact = *sum == checksum(contents, offset);
-        sum.fill(0);
-        return is_intact;
+unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
+    // SAFETY: SQLite passes an open file. It frees our methods without dropping them.
+    unsafe {
+        (*methods_of(file)).pages = Pages::default();
+        system!(xClose(file))
     }
-    // A frame that a crash tore is no damage, and SQLite finds that itself.
-    if is_page(bytes.len().saturating_sub(FRAME_HEADER_BYTES)) {
-        split(bytes).1.fill(0);
-    }
-    true
 }
 
 unsafe extern "C" fn read(file: *mut sqlite3_file, bytes: *mut c_void, len: c_int, offset: i64) -> c_int {
     // SAFETY: SQLite passes an open file and room for `len` bytes, which a read that succeeds has filled.
     unsafe {
         match system!(xRead(file, bytes, len, offset)) {
-            SQLITE_OK
-                if check(slice::from_raw_parts_mut(bytes.cast(), len.unsigned_abs() as usize), offset) =>
-            {
-                SQLITE_OK
+            SQLITE_OK => {
+                let Methods { pages, is_checked, .. } = &*methods_of(file);
+                let bytes = slice::from_raw_parts_mut(bytes.cast(), len.unsigned_abs() as usize);
+                if pages.load(bytes, offset.unsigned_abs()) || !is_checked {
+                    SQLITE_OK
+                } else {
+                    ffi::SQLITE_CORRUPT
+                }
             }
             // That is how it finds a file to be new.
             ffi::SQLITE_IOERR_SHORT_READ if offset < 100 => ffi::SQLITE_IOERR_SHORT_READ,
@@ -211,9 +241,8 @@ unsafe extern "C" fn write(file: *mut sqlite3_file, bytes: *const c_void, len: c
     // SAFETY: SQLite passes an open file and `len` bytes. Our copy is as long.
     unsafe {
         let mut bytes = slice::from_raw_parts(bytes.cast::<u8>(), len.unsigned_abs() as usize).to_vec();
-        if is_page(bytes.len()) {
-            let (contents, sum) = split(&mut bytes);
-            sum.copy_from_slice(&checksum(contents, offset));
+        if !(*methods_of(file)).pages.store(&mut bytes, offset.unsigned_abs()) {
+            return ffi::SQLITE_IOERR_WRITE;
         }
         system!(xWrite(file, bytes.as_ptr().cast(), len, offset))
     }
