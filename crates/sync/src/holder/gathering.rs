@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use blindmesh_seal::MachineId;
 
+use crate::collector::{Collector, usual_rank};
 use crate::cx::Cx;
 use crate::limits::{QUEUE_WAIT, SILENCE, WITNESSES};
 use crate::membership::rosters_needed;
 use crate::news::News;
-use crate::peers::{Conn, affinity};
+use crate::peers::Conn;
 use crate::statement::key_prefix;
 use crate::wire::Message;
 use crate::{Answer, ConnId, Nonce, Now};
@@ -43,10 +44,8 @@ pub(crate) struct Challenge {
 pub(super) struct Gathering {
     visitor: ConnId,
     challenge: Challenge,
-    since: Now,
+    answered: Collector<()>,
     asked_at: Option<Now>,
-    asked: BTreeSet<MachineId>,
-    answered: BTreeSet<MachineId>,
     unsent: Vec<Answer>,
     /// When there were enough answers for a quorum.
     quorum_at: Option<Now>,
@@ -59,14 +58,12 @@ impl Gathering {
     pub fn new(cx: &Cx, visitor: ConnId, mut challenge: Challenge) -> Self {
         challenge.witnesses.truncate(WITNESSES);
         challenge.witnesses.sort_unstable();
-        let (asked_at, asked, answered, unsent, quorum_at) = Default::default();
+        let (asked_at, unsent, quorum_at) = Default::default();
         Self {
             visitor,
             challenge,
-            since: cx.now,
+            answered: Collector::new(cx.now),
             asked_at,
-            asked,
-            answered,
             unsent,
             quorum_at,
             is_quorum_sent: false,
@@ -89,9 +86,9 @@ impl Gathering {
     }
 
     pub fn on_answer(&mut self, cx: &Cx, answer: Answer) {
-        let is_wanted = self.lacks_quorum() || self.is_witness(answer.signer);
+        let is_wanted = self.lacks_quorum() || self.challenge.names(answer.signer);
         // Heads that we cannot supply would make the visitor take us for the one who withholds them.
-        if is_wanted && cx.roster.knows(&answer.heads) && self.answered.insert(answer.signer) {
+        if is_wanted && cx.roster.knows(&answer.heads) && self.answered.add(answer.signer, ()) {
             self.unsent.push(answer);
         }
     }
@@ -99,7 +96,7 @@ impl Gathering {
     /// Asks whom it should, and passes on what it should. False once there is nothing more to do.
     pub fn advance(&mut self, cx: &mut Cx) -> bool {
         // Our own welcome counts as one.
-        let missing = rosters_needed(cx.roster).saturating_sub(self.answered.len() + 1);
+        let missing = self.answered.missing(cx, rosters_needed(cx.roster).saturating_sub(1));
         match self.asked_at {
             None => self.ask(cx, missing),
             Some(at) if missing > 0 && cx.now > at + ASK_MORE_AFTER => {
@@ -109,12 +106,13 @@ impl Gathering {
             Some(_) => {}
         }
         if missing > 0 {
-            return cx.now < self.since + QUEUE_WAIT;
+            return cx.now < self.answered.began_at + QUEUE_WAIT;
         }
         let quorum_at = *self.quorum_at.get_or_insert(cx.now);
         // To give up on a witness costs the visitor a dial.
         let is_last = self.awaited(cx).all(|open| {
-            cx.now > quorum_at + 3 * open.rtt.min(SILENCE).max(quorum_at - self.since) + WITNESS_WAIT
+            cx.now
+                > quorum_at + 3 * open.rtt.min(SILENCE).max(quorum_at - self.answered.began_at) + WITNESS_WAIT
         });
         let wait = if self.challenge.has_backlog { JOINING_WAIT } else { IDLE_JOINING_WAIT };
         let is_quorum_due = !self.is_quorum_sent && cx.is_due(quorum_at + wait);
@@ -122,7 +120,7 @@ impl Gathering {
         let mut silent = Vec::new();
         if !is_last && self.challenge.has_backlog && is_telling_due {
             self.next_telling = cx.now + TELLING_PAUSE;
-            silent = self.untold_silent(cx, quorum_at - self.since);
+            silent = self.untold_silent(cx, quorum_at - self.answered.began_at);
         }
         if is_last || is_quorum_due || !silent.is_empty() {
             self.is_quorum_sent = true;
@@ -140,12 +138,16 @@ impl Gathering {
         let mut silent = BTreeSet::from_iter(self.challenge.witnesses.iter().copied());
         // A dial to one that talks would cost the visitor a handshake.
         let may_answer = |open: &&Conn| {
-            let asked_at = if open.is_being_checked() { open.checked_at.min(self.since) } else { self.since };
+            let asked_at = if open.is_being_checked() {
+                open.checked_at.min(self.answered.began_at)
+            } else {
+                self.answered.began_at
+            };
             let allowed = 3 * open.least_rtt.min(open.rtt).max(quorum_took) + WITNESS_SILENCE;
             cx.now <= asked_at.max(open.heard_at) + allowed
         };
         let hopeful = self.awaited(cx).filter(may_answer).map(|open| open.peer);
-        for archive in hopeful.chain(self.answered.iter().copied()).chain([cx.me()]) {
+        for archive in hopeful.chain(self.answered.answers().keys().copied()).chain([cx.me()]) {
             silent.remove(&key_prefix(archive));
         }
         silent.into_iter().filter(|it| !self.told_silent.contains(it)).collect()
@@ -153,8 +155,8 @@ impl Gathering {
 
     /// The connections to the witnesses that have yet to answer.
     fn awaited<'a>(&'a self, cx: &'a Cx) -> impl Iterator<Item = &'a Conn> {
-        let awaited = self.asked.difference(&self.answered).filter(|&&archive| self.is_witness(archive));
-        awaited.filter_map(|&archive| cx.conns.get(cx.conns.to_archive(archive)?))
+        let awaited = self.answered.unanswered().filter(|&archive| self.challenge.names(archive));
+        awaited.filter_map(|archive| cx.conns.get(cx.conns.to_archive(archive)?))
     }
 
     fn send_answers(&mut self, cx: &mut Cx, is_last: bool) {
@@ -166,26 +168,19 @@ impl Gathering {
 
     fn ask(&mut self, cx: &mut Cx, missing: usize) {
         let Some(visitor) = cx.conns.get(self.visitor) else { return };
-        let fresh = cx.conns.archives().filter(|(_, open)| !self.asked.contains(&open.peer));
-        let mut ranked: Vec<_> = fresh.collect();
-        ranked.sort_by_cached_key(|(_, open)| {
-            (
-                !self.is_witness(open.peer),
-                cx.conns.is_unreliable(open, cx.now),
-                affinity(visitor.peer, open.peer),
-            )
-        });
-        let witnesses = ranked.iter().filter(|(_, open)| self.is_witness(open.peer)).count();
+        let witnesses = self.answered.unasked(cx).filter(|(_, open)| self.challenge.names(open.peer)).count();
+        let rank = |open: &Conn| Some((!self.challenge.names(open.peer), usual_rank(cx, visitor.peer, open)));
         self.asked_at = Some(cx.now);
         // There is a spare for each, since any may have failed unnoticed.
-        for (to, open) in ranked.into_iter().take(witnesses.max(2 * missing)) {
-            self.asked.insert(open.peer);
+        for to in self.answered.choose(cx, witnesses.max(2 * missing), rank) {
             cx.tell(News::Challenge { asker: self.visitor, to, nonce: self.nonce() });
         }
     }
+}
 
-    fn is_witness(&self, archive: MachineId) -> bool {
-        self.challenge.witnesses.binary_search(&key_prefix(archive)).is_ok()
+impl Challenge {
+    fn names(&self, archive: MachineId) -> bool {
+        self.witnesses.binary_search(&key_prefix(archive)).is_ok()
     }
 }
 

@@ -11,8 +11,10 @@ use blindmesh_seal::{Domain, MachineId};
 
 use super::Mail;
 use super::exchange::{send, send_mail};
+use crate::collector::{Collector, usual_rank};
 use crate::cx::Cx;
 use crate::membership::rosters_needed;
+use crate::peers::Conn;
 use crate::statement::key_prefix;
 use crate::wire::{Post, Voucher};
 use crate::{ConnId, Nonce, Now};
@@ -127,24 +129,20 @@ pub(super) struct Canvass(BTreeMap<ConnId, Round>);
 
 struct Round {
     question: Question,
-    began_at: Now,
-    ask_at: Now,
-    asked: BTreeSet<ConnId>,
-    vouchers: BTreeMap<MachineId, Voucher>,
+    vouchers: Collector<Voucher>,
     /// The hashes of the reminders that were passed on.
     reminders: BTreeSet<u64>,
 }
 
 impl Canvass {
     pub fn begin(&mut self, now: Now, gateway: ConnId, question: Question) {
-        let (asked, vouchers, reminders) = Default::default();
-        self.0.insert(gateway, Round { question, began_at: now, ask_at: now, asked, vouchers, reminders });
+        self.0.insert(gateway, Round { question, vouchers: Collector::new(now), reminders: BTreeSet::new() });
     }
 
     pub fn on_voucher(&mut self, cx: &Cx, archive: MachineId, nonce: Nonce, voucher: Voucher) {
         for round in self.0.values_mut().filter(|it| it.question.nonce == nonce) {
             if round.question.is_vouched_by(cx, archive, &voucher) {
-                round.vouchers.insert(archive, voucher);
+                round.vouchers.add(archive, voucher);
             }
         }
     }
@@ -176,40 +174,26 @@ impl Canvass {
 impl Round {
     /// False once it is over.
     fn advance(&mut self, cx: &mut Cx, gateway: ConnId) -> bool {
-        let needed = vouchers_needed(cx);
-        if self.vouchers.len() >= needed {
-            send(cx, gateway, Post::Vouchers(self.vouchers.values().copied().take(needed).collect()));
+        let (needed, Self { question: Question { nonce, description }, vouchers, .. }) =
+            (vouchers_needed(cx), self);
+        let missing = vouchers.missing(cx, needed);
+        if missing == 0 {
+            send(cx, gateway, Post::Vouchers(vouchers.answers().values().copied().take(needed).collect()));
             return false;
         }
-        if cx.now >= self.ask_at {
-            self.ask_at = cx.now + (cx.now - self.began_at).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+        if vouchers.is_due(cx) {
+            vouchers.allow(cx, vouchers.age(cx.now).clamp(FIRST_PAUSE, LONGEST_PAUSE));
+            let rank =
+                |open: &Conn| open.their_heads.as_ref().map(|_| usual_rank(cx, description.author(), open));
             // A spare too, since any may have failed unnoticed.
-            self.ask(cx, needed - self.vouchers.len() + 1);
+            for conn in vouchers.choose(cx, missing + 1, rank) {
+                send(cx, conn, Post::Vouch(*nonce, description.bytes().clone()));
+            }
+            // One that had just started has said nothing, so all get another turn.
+            if vouchers.unasked(cx).all(|(_, open)| open.their_heads.is_none()) {
+                vouchers.forget_asking();
+            }
         }
         true
-    }
-
-    fn ask(&mut self, cx: &mut Cx, count: usize) {
-        let Question { nonce, description } = &self.question;
-        let unasked = cx.conns.archives().filter(|(conn, open)| {
-            open.their_heads.is_some()
-                && !self.asked.contains(conn)
-                && !self.vouchers.contains_key(&open.peer)
-        });
-        let ranked = BTreeSet::from_iter(unasked.map(|(conn, open)| {
-            (
-                cx.conns.is_unreliable(open, cx.now),
-                crate::peers::affinity(description.author(), open.peer),
-                conn,
-            )
-        }));
-        for &(.., conn) in ranked.iter().take(count) {
-            self.asked.insert(conn);
-            send(cx, conn, Post::Vouch(*nonce, description.bytes().clone()));
-        }
-        // One that had just started has said nothing, so all get another turn.
-        if ranked.len() <= count {
-            self.asked.clear();
-        }
     }
 }

@@ -18,6 +18,7 @@ use super::book::runs_as_bytes;
 use super::pledge::{Pledging, Wish};
 use super::sweep::wishes_for;
 use super::{Book, CallId, Certainty, Knowledge, Roll, View};
+use crate::collector::Collector;
 use crate::cx::Cx;
 use crate::limits::{ANNOUNCING, AWAITED_RUNS, CALLS_PER_CONN, COPIES, FIRST_WORD, NAMED_PRODUCERS, REDIAL};
 use crate::news::News;
@@ -99,14 +100,11 @@ enum Whose {
 struct Wait {
     producer: MachineId,
     runs: Vec<Run>,
-    since: Now,
     /// When the others' answers were last excused: our own check was not done, or some line had a queue.
     excused_at: Now,
-    signatures: BTreeMap<MachineId, Signature>,
-    asked: BTreeSet<ConnId>,
-    pending: BTreeSet<ConnId>,
-    /// Once our own check has passed: who answered it, and when to ask more of them.
-    hedge: Option<(BTreeSet<MachineId>, Now)>,
+    signatures: Collector<Signature>,
+    /// Once our own check has passed: who answered it.
+    heard: Option<BTreeSet<MachineId>>,
 }
 
 struct Check {
@@ -146,9 +144,8 @@ impl Confirmations {
             }
             pledging.hurry(producer);
         }
-        let (signatures, asked, pending, hedge) = Default::default();
         let wait =
-            Wait { producer, runs, since: cx.now, excused_at: cx.now, signatures, asked, pending, hedge };
+            Wait { producer, runs, excused_at: cx.now, signatures: Collector::new(cx.now), heard: None };
         self.waits.insert((asker.conn, whose), wait);
         Ok(())
     }
@@ -261,9 +258,10 @@ impl Confirmations {
                 continue;
             };
             if let Some((wait, signature)) = self.waits.get_mut(&key).zip(signature) {
-                wait.signatures.insert(cx.me(), signature);
+                wait.signatures.add(cx.me(), signature);
                 wait.excused_at = cx.now;
-                wait.hedge = Some((roll.answered.clone(), cx.now + FIRST_WORD + cost_of_call(cx)));
+                wait.heard = Some(roll.answered.clone());
+                wait.signatures.allow(cx, FIRST_WORD + cost_of_call(cx));
             } else if let Some(wait) = self.waits.remove(&key) {
                 wait.tell(cx, check.asker.conn);
             }
@@ -278,14 +276,14 @@ impl Confirmations {
         prefix: u64,
         signature: Option<Signature>,
     ) -> Handled {
-        for wait in self.waits.values_mut().filter(|wait| wait.pending.contains(&archive.conn)) {
+        for wait in self.waits.values_mut().filter(|wait| wait.signatures.is_waiting_for(archive.conn)) {
             let awaited = Awaited::of(wait.producer, &wait.runs);
             if awaited.prefix() == prefix {
-                wait.pending.remove(&archive.conn);
+                wait.signatures.stop_waiting_for(archive.conn);
                 if signature.is_some_and(|it| !awaited.is_signed_by(cx.roster.mesh(), archive.id, &it)) {
                     return Err(Refusal::BadStatement);
                 }
-                wait.signatures.extend(signature.map(|signature| (archive.id, signature)));
+                signature.into_iter().for_each(|signature| _ = wait.signatures.add(archive.id, signature));
             }
         }
         cx.wake_by(cx.now);
@@ -295,8 +293,8 @@ impl Confirmations {
     /// Asks other archives to check too, and tells each publisher whose wait is over.
     pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge) {
         self.waits.retain(|&(conn, _), wait| {
-            if wait.signatures.len() < COPIES
-                && (!wait.asked.is_empty()
+            if wait.signatures.answers().len() < COPIES
+                && (wait.signatures.has_asked_any()
                     || self.ancestry.uncovered(cx, &knowledge.book, wait.producer, &wait.runs).is_empty())
             {
                 wait.ask_others(cx, view, knowledge);
@@ -304,12 +302,13 @@ impl Confirmations {
             if view.follower.load().is_any_queuing() {
                 wait.excused_at = cx.now;
             }
-            let is_hopeless = wait.hedge.is_some()
-                && (wait.pending.is_empty() || cx.is_due(wait.excused_at + 2 * ANNOUNCING));
+            let is_hopeless = wait.heard.is_some()
+                && (wait.signatures.pending() == 0 || cx.is_due(wait.excused_at + 2 * ANNOUNCING));
             // Our own signature would not be enough, so our check need not end first.
-            let have_all_declined =
-                !wait.asked.is_empty() && wait.pending.is_empty() && wait.signatures.is_empty();
-            let is_over = wait.signatures.len() >= COPIES || is_hopeless || have_all_declined;
+            let have_all_declined = wait.signatures.has_asked_any()
+                && wait.signatures.pending() == 0
+                && wait.signatures.answers().is_empty();
+            let is_over = wait.signatures.answers().len() >= COPIES || is_hopeless || have_all_declined;
             if is_over {
                 wait.tell(cx, conn);
             }
@@ -323,7 +322,7 @@ impl Confirmations {
 
     pub fn on_closed(&mut self, conn: ConnId) {
         self.waits.retain(|&(asker, _), _| asker != conn);
-        self.waits.values_mut().for_each(|wait| _ = wait.pending.remove(&conn));
+        self.waits.values_mut().for_each(|wait| _ = wait.signatures.stop_waiting_for(conn));
         self.checks.retain(|check| check.asker.conn != conn);
     }
 }
@@ -349,14 +348,11 @@ impl Check {
 impl Wait {
     /// Keeps two others asked. Once our own check has passed and they are slow, two more are.
     fn ask_others(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge) {
-        let signed = self.signatures.keys().filter(|&&it| it != cx.me()).count();
-        let mut wanted = (COPIES - 1).saturating_sub(signed + self.pending.len());
-        if let Some((_, at)) = &mut self.hedge
-            && cx.is_due(*at)
-        {
-            (*at, wanted) =
-                (cx.now + (cx.now - self.since).max(FIRST_WORD), (COPIES - 1).saturating_sub(signed));
-            cx.wake_by(*at);
+        let mut wanted = self.signatures.missing(cx, COPIES - 1);
+        if self.signatures.is_late(cx) {
+            self.signatures.allow(cx, self.signatures.age(cx.now).max(FIRST_WORD));
+        } else {
+            wanted = wanted.saturating_sub(self.signatures.pending());
         }
         if wanted == 0 {
             return;
@@ -369,29 +365,25 @@ impl Wait {
             .rev()
             .find(|it| self.runs.last().is_some_and(|run| it.spans(run)));
         let holders = latest.map(|it| it.announced().holders);
-        let unasked = cx.conns.archives().filter(|(conn, _)| !self.asked.contains(conn));
-        let ranked = BTreeSet::from_iter(unasked.map(|(conn, open)| {
-            let was_silent = self.hedge.as_ref().is_some_and(|(answered, _)| !answered.contains(&open.peer));
+        let conns = self.signatures.choose(cx, wanted, |open| {
+            let was_silent = self.heard.as_ref().is_some_and(|heard| !heard.contains(&open.peer));
             let is_holder = holders.is_some_and(|holders| holders.contains(&open.peer));
-            (was_silent, view.follower.claims().is_last_choice(cx, open), !is_holder, open.rtt, conn)
-        }));
-        for (.., conn) in ranked.into_iter().take(wanted) {
-            self.asked.insert(conn);
-            self.pending.insert(conn);
-            cx.send(conn, &Message::Check { producer: self.producer, runs: self.runs.clone() });
-        }
+            Some((was_silent, view.follower.claims().is_last_choice(cx, open), !is_holder, open.rtt))
+        });
+        cx.send_all(&conns, &Message::Check { producer: self.producer, runs: self.runs.clone() });
     }
 
     /// Fewer than three signatures prove nothing. One says that our own check has passed, so another archive may do better.
     fn tell(&self, cx: &mut Cx, publisher: ConnId) {
-        let count = if self.signatures.len() >= COPIES { COPIES } else { usize::from(self.hedge.is_some()) };
+        let signatures = self.signatures.answers();
+        let count = if signatures.len() >= COPIES { COPIES } else { usize::from(self.heard.is_some()) };
         let brief = |(&signer, &signature)| Receipt {
             signer: key_prefix(signer),
             signature,
             heads: None,
             life: None,
         };
-        let signatures = self.signatures.iter().take(count).map(brief).collect();
+        let signatures = signatures.iter().take(count).map(brief).collect();
         cx.send(
             publisher,
             &Message::Announced { awaited: Awaited::of(self.producer, &self.runs).prefix(), signatures },

@@ -2,18 +2,19 @@
 //!
 //! A storm brings thousands at once. Each needs a read that began after it came, so all that are waiting share the next.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindmesh_seal::{Heads, MachineId};
 
 use super::Lists;
+use crate::collector::{Collector, usual_rank};
 use crate::cx::Cx;
 use crate::limits::{COPIES, INQUIRIES_PER_ARCHIVE, SILENCE};
 use crate::membership::rosters_needed;
-use crate::peers::{Peer, affinity};
+use crate::peers::{Conn, Peer};
 use crate::wire::{Finding, Message};
-use crate::{ConnId, Nonce, Now};
+use crate::{ConnId, Nonce};
 
 /// How long other archives get to answer before more are asked.
 const ASK_MORE_AFTER: Duration = Duration::from_millis(500);
@@ -29,11 +30,8 @@ pub(crate) struct Inquiries {
 
 struct Gathering {
     gateway: Peer,
-    since: Now,
-    ask_at: Now,
-    asked: BTreeSet<MachineId>,
     /// Each with the heads that it signed.
-    found: BTreeMap<MachineId, (Finding, Heads)>,
+    found: Collector<(Finding, Heads)>,
 }
 
 impl Inquiries {
@@ -42,9 +40,9 @@ impl Inquiries {
         if !asker.is_archive() {
             waiting.clear();
             self.gatherings.retain(|_, gathering| gathering.gateway.conn != asker.conn);
-            let (asked, found) = Default::default();
-            let gathering = Gathering { gateway: asker, since: cx.now, ask_at: cx.now, asked, found };
-            self.gatherings.entry(nonce).or_insert(gathering);
+            self.gatherings
+                .entry(nonce)
+                .or_insert(Gathering { gateway: asker, found: Collector::new(cx.now) });
         }
         if waiting.len() < INQUIRIES_PER_ARCHIVE {
             waiting.push(nonce);
@@ -71,7 +69,7 @@ impl Inquiries {
                 if asker.is_archive() {
                     cx.send(conn, &Message::Found(nonce, finding));
                 } else if let Some(gathering) = self.gatherings.get_mut(&nonce) {
-                    gathering.found.insert(cx.me(), (finding, cx.roster.heads().clone()));
+                    gathering.found.add(cx.me(), (finding, cx.roster.heads().clone()));
                 }
             }
         }
@@ -79,12 +77,12 @@ impl Inquiries {
     }
 
     pub fn on_found(&mut self, cx: &mut Cx, archive: MachineId, nonce: Nonce, finding: Finding) {
-        if let Some(gathering) = self.gatherings.get_mut(&nonce).filter(|it| it.asked.contains(&archive))
-            && !gathering.found.contains_key(&archive)
+        if let Some(gathering) = self.gatherings.get_mut(&nonce)
+            && gathering.found.unanswered().any(|it| it == archive)
             && let Some((_, heads)) =
                 finding.verify(nonce, &Heads::default(), cx.roster).filter(|it| it.0 == archive)
         {
-            gathering.found.insert(archive, (finding, heads));
+            gathering.found.add(archive, (finding, heads));
             cx.wake_by(cx.now);
         }
     }
@@ -103,13 +101,14 @@ impl Gathering {
         let in_reach = cx.conns.archives().map(|(_, open)| open.peer).chain([cx.me()]);
         let are_too_few_listed = in_reach.filter(|&it| lists.contains(it)).take(needed).count() < needed;
         let may_sign = |archive| are_too_few_listed || lists.contains(archive);
-        let ours = self.found.get(&cx.me()).map(|(finding, _)| finding.is_certain);
+        let ours = self.found.answers().get(&cx.me()).map(|(finding, _)| finding.is_certain);
         // If our own read was certain, an archive that says otherwise must not cost the gateway its start, unless all do.
-        let is_choosy = ours == Some(true) && cx.now < self.since + 2 * SILENCE;
+        let is_choosy = ours == Some(true) && cx.now < self.found.began_at + 2 * SILENCE;
         // Heads that we cannot supply would make the gateway take us for the one who withholds them.
         let is_usable =
             |(it, heads): &&(Finding, Heads)| cx.roster.knows(heads) && (it.is_certain || !is_choosy);
-        let listed = self.found.iter().filter(|&(&archive, _)| may_sign(archive)).map(|(_, found)| found);
+        let listed =
+            self.found.answers().iter().filter(|&(&archive, _)| may_sign(archive)).map(|(_, found)| found);
         let mut usable = Vec::from_iter(listed.filter(is_usable).map(|(finding, _)| finding));
         if ours.is_some() && usable.len() >= needed {
             usable.sort_by_key(|finding| !finding.is_certain);
@@ -117,25 +116,13 @@ impl Gathering {
             cx.send(self.gateway.conn, &Message::Findings(findings));
             return false;
         }
-        if cx.is_due(self.ask_at) {
-            self.ask_more(cx, may_sign, nonce);
+        if self.found.is_due(cx) {
+            let rank = |open: &Conn| may_sign(open.peer).then(|| usual_rank(cx, self.gateway.id, open));
+            // A spare too, since any may have failed unnoticed.
+            let conns = self.found.choose(cx, COPIES, rank);
+            cx.send_all(&conns, &Message::Inquiry(nonce));
+            self.found.allow(cx, ASK_MORE_AFTER.max(self.found.age(cx.now)));
         }
-        cx.now < self.since + 4 * SILENCE
-    }
-
-    /// Asks a spare too, since any may have failed unnoticed.
-    fn ask_more(&mut self, cx: &mut Cx, may_sign: impl Fn(MachineId) -> bool, nonce: Nonce) {
-        let mut others = Vec::from_iter(
-            cx.conns.archives().filter(|(_, open)| may_sign(open.peer) && !self.asked.contains(&open.peer)),
-        );
-        others.sort_by_cached_key(|(_, it)| {
-            (cx.conns.is_unreliable(it, cx.now), affinity(self.gateway.id, it.peer))
-        });
-        for (conn, open) in others.into_iter().take(COPIES) {
-            self.asked.insert(open.peer);
-            cx.send(conn, &Message::Inquiry(nonce));
-        }
-        self.ask_at = cx.now + ASK_MORE_AFTER.max(cx.now - self.since);
-        cx.wake_by(self.ask_at);
+        self.found.age(cx.now) < 4 * SILENCE
     }
 }

@@ -14,6 +14,7 @@ use bytes::Bytes;
 
 use super::announcement::{Announcement, in_frames, is_behind};
 use super::{Knowledge, View};
+use crate::collector::Collector;
 use crate::cx::Cx;
 use crate::limits::{
     ANNOUNCEMENT_GAP, ANNOUNCEMENT_PAGE_BYTES, COLD_WAIT, COPIES, FIRST_WORD, PASSED_TIPS, QUERY_SILENCE,
@@ -73,12 +74,9 @@ struct Attempt {
     head: Bytes,
     batch: BatchRef,
     passes: Passes,
-    began: Now,
     /// The archives that have yet to be asked, the best last.
     unasked: Vec<MachineId>,
-    pending: BTreeSet<ConnId>,
-    hedge_at: Now,
-    pledges: Vec<Pledge>,
+    pledges: Collector<Pledge>,
 }
 
 struct Request {
@@ -144,7 +142,7 @@ impl Pledging {
         pledge: Option<Pledge>,
     ) -> Handled {
         let Some(attempt) = self.attempt_at(batch) else { return Ok(()) };
-        if !attempt.pending.remove(&conn) {
+        if !attempt.pledges.stop_waiting_for(conn) {
             return Ok(());
         }
         cx.wake_by(cx.now);
@@ -154,14 +152,14 @@ impl Pledging {
         }
         // It may be for an earlier attempt, which named other passes.
         if pledge.is_for(cx.roster.mesh(), batch.id, &attempt.passes) {
-            attempt.add(pledge);
+            attempt.pledges.add(pledge.signer, pledge);
         }
         Ok(())
     }
 
     pub fn on_closed(&mut self, conn: ConnId) {
         for attempt in self.producers.values_mut().filter_map(|queue| queue.attempt.as_mut()) {
-            attempt.pending.remove(&conn);
+            attempt.pledges.stop_waiting_for(conn);
         }
     }
 
@@ -193,7 +191,7 @@ impl Pledging {
             match (asker, self.attempt_at(batch)) {
                 (Some(conn), _) => cx.send(conn, &Message::Pledged { batch, pledge }),
                 (None, Some(attempt)) if attempt.passes.0 == passes.0 => {
-                    pledge.into_iter().for_each(|pledge| attempt.add(pledge));
+                    pledge.into_iter().for_each(|pledge| _ = attempt.pledges.add(pledge.signer, pledge));
                     cx.wake_by(cx.now);
                 }
                 (None, _) => {}
@@ -303,11 +301,8 @@ impl Queue {
                 head,
                 batch,
                 passes: passes_for(cx, knowledge, producer, &run),
-                began: cx.now,
                 unasked: candidates(cx, view, &batch, &run, &holders),
-                pending: BTreeSet::new(),
-                hedge_at: Now::MAX,
-                pledges: Vec::new(),
+                pledges: Collector::new(cx.now),
             });
         }
         if !self.wishes.is_empty() {
@@ -351,42 +346,37 @@ fn candidates(cx: &mut Cx, view: View, tip: &BatchRef, run: &Run, holders: &[Mac
 }
 
 impl Attempt {
-    fn add(&mut self, pledge: Pledge) {
-        if self.pledges.iter().all(|earlier| earlier.signer != pledge.signer) {
-            self.pledges.push(pledge);
-        }
-    }
-
     /// Keeps two others asked. If they are slow, one more is asked as well.
     fn ask(&mut self, cx: &mut Cx) {
-        let others = self.pledges.iter().filter(|it| it.signer != cx.me()).count();
-        let is_slow = self.hedge_at != Now::MAX && cx.is_due(self.hedge_at);
-        let wanted = (COPIES - 1).saturating_sub(others + self.pending.len()).max(usize::from(is_slow));
+        let wanted = self.uncounted(cx).max(usize::from(self.pledges.is_late(cx)));
         for _ in 0..wanted {
-            self.hedge_at = Now::MAX;
             let Some(conn) = std::iter::from_fn(|| self.unasked.pop()).find_map(|it| cx.conns.to_archive(it))
             else {
                 break;
             };
-            self.pending.insert(conn);
-            self.hedge_at = cx.now
-                + (cx.now - self.began)
-                + FIRST_WORD
-                + cx.conns.get(conn).map_or(Duration::ZERO, |it| 2 * it.rtt);
-            cx.wake_by(self.hedge_at);
+            self.pledges.note_asked(cx, conn);
+            let rtt = cx.conns.get(conn).map_or(Duration::ZERO, |it| it.rtt);
+            self.pledges.allow(cx, self.pledges.age(cx.now) + FIRST_WORD + 2 * rtt);
             cx.send(conn, &Message::WantPledge { batch: self.batch, passes: self.passes.clone() });
         }
     }
 
-    fn is_over(&self, cx: &mut Cx) -> bool {
-        let others = self.pledges.iter().filter(|it| it.signer != cx.me()).count();
-        let is_hopeless = others + self.pending.len() + self.unasked.len() < COPIES - 1;
-        self.pledges.len() >= COPIES || is_hopeless || cx.is_due(self.began + QUERY_SILENCE)
+    /// How many pledges of others are neither here nor on their way.
+    fn uncounted(&self, cx: &Cx) -> usize {
+        self.pledges.missing(cx, COPIES - 1).saturating_sub(self.pledges.pending())
     }
 
-    fn into_announcement(mut self, cx: &Cx) -> Option<Announcement> {
-        self.pledges.sort_by_key(|it| it.start);
-        let pledges = *self.pledges.first_chunk()?;
+    fn is_over(&self, cx: &mut Cx) -> bool {
+        let is_hopeless = self.unasked.len() < self.uncounted(cx);
+        self.pledges.answers().len() >= COPIES
+            || is_hopeless
+            || cx.is_due(self.pledges.began_at + QUERY_SILENCE)
+    }
+
+    fn into_announcement(self, cx: &Cx) -> Option<Announcement> {
+        let mut pledges = Vec::from_iter(self.pledges.answers().values().copied());
+        pledges.sort_by_key(|it| it.start);
+        let pledges = *pledges.first_chunk()?;
         tracing::debug!(producer = cx.name_of(self.batch.producer), end = self.run.end, "announcing");
         Announcement::parse(
             cx.roster.mesh(),
