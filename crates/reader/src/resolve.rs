@@ -93,7 +93,6 @@ fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>
     let (mut objects_seen, mut later_lapse, mut stand_in) = (0, None, None);
     // A log that is retracted does not give its name back: the file before it has one of its own.
     let mut retracted_log = None;
-    let mut undermined = None;
     snapshot.versions(name, |object| {
         objects_seen += 1;
         let is_earlier_file = retracted_log.is_some() && retracted_log != object.file_id();
@@ -104,9 +103,6 @@ fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>
             return Ok(true);
         }
         if visibility.is_retracted(&object) {
-            if retracted_files.is_empty() {
-                undermined = visibility.undermined(&object);
-            }
             if later_lapse.is_none() {
                 later_lapse = visibility.lapse(&object);
             }
@@ -124,11 +120,6 @@ fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>
         }
         Ok(true)
     })?;
-    // No admin has asked that the name should go, so it stays listed, with what is wrong with it.
-    if let (None, Some(flaw @ Flaw::RestsOnRetracted { delta, .. })) = (&shown, &undermined) {
-        let flaws = vec![flaw.clone()];
-        return version(name, *delta, files)?.try_map(|it| Ok(Choice { flaws, which: Which::Latest, ..it }));
-    }
     let Some(mut last) = shown else {
         let is_hidden = has_suspect || !retracted_files.is_empty();
         return Ok(if is_hidden { Resolved::Hidden { is_suspect: has_suspect } } else { Resolved::Absent });
@@ -143,7 +134,7 @@ fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>
         };
         last = put;
     }
-    let mut flaws = Vec::from_iter(later_lapse.into_iter().chain(undermined));
+    let mut flaws = Vec::from_iter(later_lapse);
     if has_suspect || (Rivals { latest: &last, is_alone, snapshot, visibility }).has_suspect_rival()? {
         flaws.push(Flaw::LaterSuspect);
     }
@@ -158,18 +149,22 @@ fn aside<'a>(name: &str, files: Files<'a>) -> Result<Option<Resolved<Choice<'a>>
     let Some(end) = files.aside(name)? else {
         return Ok(files.suspect_aside(name)?.map(|_| Resolved::Hidden { is_suspect: true }));
     };
-    let Some(mut last) = files.shown_end(&end)? else {
+    let Some(mut choice) = unlisted(&end, files)? else {
         return Ok(Some(Resolved::Hidden { is_suspect: false }));
     };
-    let mut flaws = Vec::new();
+    name.clone_into(&mut choice.parts.last.key.name);
+    Ok(Some(Resolved::Found(Choice { which: Which::Latest, is_alone: true, aside: Some(end), ..choice })))
+}
+
+/// What is shown of a file that no longer has the name of its last trusted part.
+pub(crate) fn unlisted<'a>(end: &Object, files: Files<'a>) -> Result<Option<Choice<'a>>> {
+    let Some(last) = files.shown_end(end)? else { return Ok(None) };
+    let (mut flaws, which) = (Vec::new(), Which::Version(last.key.id));
     if last.key.id != end.key.id {
-        flaws.extend(files.visibility.lapse(&end).into_iter().chain([Flaw::RetractedParts]));
+        flaws.extend(files.visibility.lapse(end).into_iter().chain([Flaw::RetractedParts]));
     }
-    flaws.extend(files.has_undecided_rows_after(&end, end.part_end())?.then_some(Flaw::LaterSuspect));
-    name.clone_into(&mut last.key.name);
-    let choice =
-        Choice { flaws, is_alone: true, aside: Some(end), ..Choice::new(last, Which::Latest, files) };
-    Ok(Some(Resolved::Found(choice)))
+    flaws.extend(files.has_undecided_rows_after(end, end.part_end())?.then_some(Flaw::LaterSuspect));
+    Ok(Some(Choice { flaws, ..Choice::new(last, which, files) }))
 }
 
 /// A version of an aside name is any that the file had under the name that it has lost.
@@ -270,6 +265,10 @@ impl<'a> Choice<'a> {
     }
 
     /// The object that it is, or ends with.
+    pub fn last(&self) -> &Object {
+        &self.parts.last
+    }
+
     pub fn into_last(self) -> Object {
         self.parts.last
     }
@@ -424,7 +423,13 @@ impl<'a> Choice<'a> {
         }
         let unfinished = last.is_unfinished().then_some(Flaw::Unfinished);
         let flaws = self.flaws.iter().cloned().chain(unfinished).chain(self.parts.flaws());
-        let mut is_torn = last.details.part.and_then(|it| it.marks).is_some_and(|it| it.ends_in_half_a_row());
+        let mut is_torn = match last.details.part.filter(|it| !it.more_follows).and_then(|it| it.marks) {
+            Some(marks) if marks.ends_in_half_a_row() => true,
+            Some(marks) if marks.ends_in_mid_row() => {
+                Files { snapshot, visibility }.had_grown_before(last)?
+            }
+            _ => false,
+        };
         if is_torn {
             // Each rename is a part with no bytes, and says so again.
             is_torn = !visibility.is_settled(last.key.id);

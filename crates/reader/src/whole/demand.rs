@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Absence, Doubt, Doubts};
-use crate::{Cause, Error, Flaw, Hint, Result};
+use crate::{Answer, Cause, Error, Flaw, Hint, Result};
 
 /// How much a doubt matters. The lightest comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,7 +55,7 @@ impl Doubt {
             // The admin who forced those archives out was told of that.
             Self::Unaccounted { is_unannounced: true, .. } => Weight::Accepted,
             Self::Unaccounted { is_unannounced: false, .. } => Weight::Real,
-            Self::Dark(_) | Self::Guessed(_) => Weight::Note,
+            Self::Dark(_) | Self::Folded(_) => Weight::Note,
             Self::Absent(absent) => absent.why.weight(),
             Self::Flaw(_, flaw) => flaw.weight(),
         }
@@ -118,6 +118,8 @@ impl Flaw {
             Self::Twin(..) => Weight::Note,
             // The logger's own file is so too, and nothing is missing. But a row may be false.
             Self::HalfRow(_) => Weight::Accepted,
+            // A pattern that takes it in would miss those files.
+            Self::Folded(_) => Weight::Accepted,
             // It may be the original of a needless copy, or another sensor's.
             Self::CopyOfRetracted(_) => Weight::Note,
             Self::RetractedParts | Self::Retracted | Self::SaidMerged(_) | Self::StaleSideFile => {
@@ -126,10 +128,10 @@ impl Flaw {
             // Only an earlier build joined files. No row is missing, and no gateway can end the doubt any more.
             Self::Joined(..) => Weight::Accepted,
             Self::Hidden { is_suspect: true }
-            | Self::RestsOnRetracted { .. }
             | Self::LapsedRetraction(_)
             | Self::LapsedRestoration(_)
             | Self::PastCutoff
+            | Self::CutVersion
             | Self::Unfinished
             | Self::LaterUnfinished(_)
             | Self::LaterNotKept
@@ -161,6 +163,15 @@ impl Demand {
         } else {
             Ok(doubts)
         }
+    }
+
+    /// For a user who names a version by its id alone. That gives the same bytes for ever, or none.
+    pub fn accept_as_cited<T>(self, answer: Answer<T>) -> Result<Answer<T>> {
+        let cut = answer.doubts.iter().find_map(|doubt| match doubt {
+            Doubt::Flaw(name, Flaw::RetractedParts) => Some(Doubt::Flaw(name.clone(), Flaw::CutVersion)),
+            _ => None,
+        });
+        cut.map_or(Ok(()), |doubt| self.accept(doubt.into()).map(drop)).map(|()| answer)
     }
 
     /// Whether any of these is more than it allows.
