@@ -48,6 +48,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Witnesses](witnesses.md) | Why neither a thief nor its archives can keep a removal from a gateway |
 | [Long uploads](long-uploads.md) | Resuming a large object after an outage, or at another archive |
 | [The last resort](last-resort.md) | When a gateway published on one archive's roster |
+| [One collector of signatures](one-collector.md) | What five parts shared, and why the relay is left out |
+| [Names under the passphrase](names-under-the-passphrase.md) | Encrypting the catalog and the pins, a page at a time |
 | [Founding](founding.md) | `init` takes the first archives, and a newcomer is ready once it is on the list |
 | [A check grows old](a-check-grows-old.md) | No page leaves more than 90 s after other archives signed their rosters |
 | [Transport](transport.md) | TCP and TLS 1.3 with raw keys and a window of our own on radios, and not QUIC |

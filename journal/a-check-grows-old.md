@@ -27,5 +27,15 @@ The last resort remains for those, so that an idle gateway with one archive in r
 **Clocks.** The engine's clock stands still in a suspend. So the driver also reads the time since boot and the time of day, and the check ages by whichever has
 gone furthest. A paused virtual machine shows only in the last of those. A clock that is put forward costs one challenge, and one that is put back changes nothing.
 
+**What it costs.** A gateway saved one row at a time on an open connection to five archives, on loopback. These are TCP's bytes both ways, for each of three rows.
+
+| Pause between rows | Before | After |
+|---|--:|--:|
+| 60 s | 419 B in 7 packets | 419 B in 6 to 8 |
+| 100 s | 419 B in 7 packets | 853 B in 13, and one more round trip |
+
+We had guessed 300 bytes. It is 434 and six packets' headers, since a visit also has the gateway's report and is welcomed. A bare challenge would be a new message.
+A new connection costs what it did.
+
 **What is left.** Three archives on a side of a split that has not heard of the removal still renew the check, since the drain must go on there. An export with no link uses the roster that it has.
 A gateway that reaches too few archives now leaves no copy at all.
