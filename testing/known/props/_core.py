@@ -202,7 +202,9 @@ def mesh(archives=3, gateways=("gauge",), proxied=False):
 def settle(ada, group):
     ada("sync")
     digest = ada.status()["roster"]["digest"]
-    is_settled = lambda it: it["state"] == "ready" and it["roster"]["digest"] == digest and it["reads"]["certain"]
+    is_settled = lambda it: (
+        (it["state"] == "ready" or "awaits_list" in it) and it["roster"]["digest"] == digest and it["reads"]["certain"]
+    )
     assert within(60, lambda: all(is_settled(it.status()) for it in group)), "the archives do not settle"
 
 

@@ -230,7 +230,9 @@ class Mesh:
     def settle(self):
         self.ada("sync")
         digest = self.ada.status()["roster"]["digest"]
-        is_settled = lambda status: status["state"] == "ready" and status["roster"]["digest"] == digest
+        is_settled = lambda status: (
+            (status["state"] == "ready" or "awaits_list" in status) and status["roster"]["digest"] == digest
+        )
         until(lambda: all(is_settled(it.status()) for it in self.A if it.p), "the archives do not settle")
 
     def spread(self):

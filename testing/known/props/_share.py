@@ -158,7 +158,7 @@ def within(seconds, holds, pause=0.3):
 def settle(lap, archives):
     lap("sync")
     digest = lap.status()["roster"]["digest"]
-    ready = lambda s: s["state"] == "ready" and s["roster"]["digest"] == digest
+    ready = lambda s: (s["state"] == "ready" or "awaits_list" in s) and s["roster"]["digest"] == digest
     assert within(60, lambda: all(ready(a.status()) for a in archives if a.p)), "the archives do not settle"
 
 

@@ -79,6 +79,8 @@ pub struct Status {
     pub name: String,
     pub role: Role,
     pub state: State,
+    #[serde(default)]
+    pub awaits_list: bool,
     pub roster: RosterStatus,
     pub objects: ObjectStatus,
     pub holders: HolderStatus,
@@ -138,6 +140,11 @@ impl Status {
         shares.short.min(self.copies.iter().take(due).sum())
     }
 
+    /// Whether it is ready, but perhaps for its place on the list of archives.
+    pub fn has_caught_up(&self) -> bool {
+        self.state == State::Ready || self.awaits_list
+    }
+
     /// Whether the node knows of nothing that it has yet to fetch or send.
     pub fn is_settled(&self) -> bool {
         self.is_settled_but_for(0)
@@ -151,7 +158,7 @@ impl Status {
             _ => self.objects.known.checked_sub(self.objects.held),
         };
         let holds_enough = self.role != Role::Archive || lacking.is_some_and(|lacking| lacking <= excused);
-        self.state == State::Ready && self.objects.unreplicated == 0 && holds_enough
+        self.has_caught_up() && self.objects.unreplicated == 0 && holds_enough
     }
 }
 

@@ -10,7 +10,7 @@ use super::patience::Patience;
 use super::stage::Stage;
 use crate::check::Promise;
 use crate::disks;
-use crate::harness::{Node, Role, State, Status, side_by_side};
+use crate::harness::{Node, Role, Status, side_by_side};
 use crate::workload::Action;
 
 const DRAIN_TICK: Duration = Duration::from_millis(5);
@@ -279,7 +279,7 @@ fn holdings(status: &Status) -> u64 {
 fn complaint(status: Option<&Status>, model: Option<&Status>, stranded: u64) -> Option<String> {
     let Some(status) = status else { return Some("does not answer".into()) };
     let model = model.unwrap_or(status);
-    if status.state != State::Ready {
+    if !status.has_caught_up() {
         Some(format!("is {:?}", status.state))
     } else if status.roster.digest != model.roster.digest
         || status.roster.generation != model.roster.generation
