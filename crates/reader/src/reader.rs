@@ -80,7 +80,7 @@ impl Reader {
             &host,
             capsules.clone(),
             own,
-            Catalog::stored_as(&catalog, secrecy.pages()),
+            catalog::Catalog::stored_as(&catalog, secrecy.pages()),
         ));
         let checker = Arc::new(Checker::new(&host, hedger.clone(), indexer.clone()));
         let opener =
