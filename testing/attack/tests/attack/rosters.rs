@@ -46,16 +46,19 @@ fn hanging_up_does_not_get_a_gateway_to_publish_on_one_archives_roster() {
 }
 
 #[test]
-fn a_running_gateway_that_can_reach_only_one_archive_leaves_a_copy_there() {
+fn a_running_gateway_that_can_reach_only_one_archive_keeps_its_page_until_others_answer() {
     let mut ring = archives();
     assert_replicates_despite(&mut ring, |_| {});
     let line = home(&mut ring);
     ARCHIVES.into_iter().filter(|&archive| archive != line.0).for_each(|archive| ring.stop(archive));
     ring.hang_up(line);
-    ring.save(GATEWAY);
-    ring.run_for(30 * SECOND);
+    let object = ring.save(GATEWAY);
+    ring.run_for(300 * SECOND);
     let held = runs(&mut ring, line.0, GATEWAY);
-    assert_eq!(held.iter().map(|run| run.end - run.start).sum::<u64>(), 2);
+    assert_eq!(held.iter().map(|run| run.end - run.start).sum::<u64>(), 1);
+    ARCHIVES.into_iter().filter(|&archive| archive != line.0).for_each(|archive| ring.restart(archive));
+    ring.run_for(300 * SECOND);
+    assert!(ring.replicated.contains(&object));
 }
 
 /// The gateway would wait for those records, and then blame the archive that passed the receipt on.
