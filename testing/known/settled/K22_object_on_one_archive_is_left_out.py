@@ -10,7 +10,9 @@ Right: it is listed, as on a laptop that keeps the catalog (--control), or the c
 from _known import *
 
 walls = []
-mesh = Mesh(5, prepare=lambda it: walls.extend([Firewall([it.A[0], it.gauge], it.A), Firewall(it.A[1:], it.A)]))
+mesh = Mesh(5, prepare=lambda it: walls.extend([Firewall(it.A[:1], it.A), Firewall(it.A[1:], it.A)]))
+# A gateway sends a batch to a lone archive only while its last check of the roster, made there, still holds.
+Firewall([mesh.gauge], mesh.A[:1])
 gauge = mesh.gauge.start()
 gauge.put("level.txt", b"old", "--wait")
 mesh.spread()

@@ -175,6 +175,8 @@ fn archives_that_cannot_reach_each_other_count_each_other_until_one_dies() -> Re
 fn a_pin_only_warns_of_an_object_whose_one_copy_is_gone() -> Result {
     let mesh = Mesh::running(0, 3)?;
     let (gateway, analyst, others) = (&mesh["gateway-0"], &mesh["analyst-0"], ["archive-1", "archive-2"]);
+    // A lone archive gets a batch only while the last check of the roster, made there, still holds.
+    mesh.separate(&["gateway-0"], &others);
     gateway.put_replicated("level", b"replicated")?;
     mesh.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
     // They are cut off, and not stopped. After a start they could not vouch for their disks while the third is dead.

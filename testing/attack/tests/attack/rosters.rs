@@ -56,7 +56,7 @@ fn a_running_gateway_that_can_reach_only_one_archive_keeps_its_page_until_others
     ring.run_for(300 * SECOND);
     let held = runs(&mut ring, line.0, GATEWAY);
     assert_eq!(held.iter().map(|run| run.end - run.start).sum::<u64>(), 1);
-    ARCHIVES.into_iter().filter(|&archive| archive != line.0).for_each(|archive| ring.restart(archive));
+    ARCHIVES.into_iter().filter(|&archive| archive != line.0).for_each(|archive| ring.resume(archive));
     ring.run_for(300 * SECOND);
     assert!(ring.replicated.contains(&object));
 }
