@@ -19,6 +19,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A copy within reach](a-copy-within-reach.md) | Data that only archives which dial hold |
 | [Only a reader's removal starts a rewrap](rewrap-only-for-readers.md) | Who may have had a generation |
 | [Rewraps under shares](rewraps-under-shares.md) | Asking fellow holders, in the place of one tree of all rewraps |
+| [Rows are a query](rows.md) | A parser for loggers' text, a table in bounded memory, and a follower that remembers no row |
 | [Guests](guests.md) | Who seals a station's seeds to a guest, which invitation counts, and what `du` adds up |
 | [A rescue from several folders](rescue-from-several.md) | Merging folders, and saying what none of them has |
 | [One protocol](one-protocol.md) | Why older programs are no longer served, and how a version can grow |
@@ -33,6 +34,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A standby that watches](watching-standby.md) | A second connection that is told when the first archive stops, and what else was tried |
 | [Bodies before the check](bodies-before-the-check.md) | Where `churn` lost its time, parking, and the wait that has to stay |
 | [Where the time goes](where-the-time-goes.md) | Each step of four storms beside its limit, how busy the machines were, and why the last were last |
+| [Confirming in one round](one-round.md) | Why receipts alone are unsafe, and a rule that holds in the model, with and without groups |
 | [Earlier runs of the drain](earlier-runs.md) | Each release's figures |
 | [What the fixes cost](cost-of-the-fixes.md) | The price of mending 400 bugs one by one |
 | [What the bold fixes cost](cost-of-the-bold-fixes.md) | Two storms, before and after the first fixes since `3246982c` |
@@ -53,6 +55,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Founding](founding.md) | `init` takes the first archives, and a newcomer is ready once it is on the list |
 | [A check grows old](a-check-grows-old.md) | No page leaves more than 90 s after other archives signed their rosters |
 | [Transport](transport.md) | TCP and TLS 1.3 with raw keys and a window of our own on radios, and not QUIC |
+| [What the carrier bills](what-the-carrier-bills.md) | Headers and vain dials in the budget, paths that drop full packets, and long round trips |
 | [A log for each priority](priorities.md) | Readings before photographs, with order still proved, and a reserve of the budget |
 | [What a lone row costs the radio](lone-row.md) | A batch that follows the last, and two signatures for three receipts |
 | [An archive's processor time](archive-processor.md) | Where one core's time goes, and what did not help |
@@ -104,6 +107,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [The outbox's end](damaged-outbox-end.md) | Telling rot from a torn write, and other ways to lose what was confirmed |
 | [Every deletion](deletions.md) | Each place that unlinks, truncates or overwrites data or a key, and its proof |
 | [Cold store](cold-store.md) | Object storage under the store, where "not found" needs a witness |
+| [Dead addresses](dead-addresses.md) | How an archive learns that nobody can dial it |
 
 ## Keys and members
 
@@ -129,6 +133,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 
 | | |
 |---|---|
+| [Waiting commands](waiting-commands.md) | A bound on the calls that a node serves, and one way to wait |
 | [Threads and memory](threads-and-memory.md) | Four threads on a gateway, and where the bytes go |
 | [The engine's lock](engine-lock.md) | Signatures are checked outside it, and a catch-up is paced |
 | [Short of processors](short-of-processors.md) | Resting while ticks come late; what the newest first cost; what live writes wait for |
@@ -156,6 +161,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Retracted rows that return](returning-rows.md) | How a read finds retracted rows in later files, and why it does not cut them out |
 | [Room for retractions](room-for-retractions.md) | How admins who cannot hear each other stay within the roster's bound |
 | [Retract what is named](retract-what-is-named.md) | Why a delta is no longer hidden with its base, and what a version's id promises |
+| [Receipts cover bases](receipts-cover-bases.md) | Why only watched files get deltas, and how three signers answer for what those rest on |
+| [Unchanged files](unchanged-files.md) | When a laptop's `put` may leave a file out, and why a tar stream may not repeat a name |
 | [Orphans](orphans.md) | Deltas whose base is lost or retracted: how the gateway hears, and who sends the file again |
 | [Safe deltas](safe-deltas.md) | Keeping a delta as safe as the whole file: second copies, and bases that are read back |
 | [Leaving a listing](leaving-a-listing.md) | A word, a proof that has arrived, or a guess that warns |
@@ -813,7 +820,7 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [K2](bug-K2-deleted-before-it-was-sent.md) | `watch-delete` deleted files that no archive had |
 | [K3](bug-K3-one-copy-on-the-card.md) | One flipped bit loses a saved file that is not sent |
 | [K4](bug-K4-forced-removal-drops-a-write.md) | A forced removal or a restatement dropped a write in silence |
-| [K5](bug-K5-retraction-hides-later-deltas.md) | A retraction hides later deltas (partly fixed) |
+| [K5](bug-K5-retraction-hides-later-deltas.md) | A retraction hid later deltas |
 | [K11](bug-K11-log-taken-for-state.md) | A log that is taken for a file of state leaves the listing |
 | [K12](bug-K12-sync-exits-0-with-rows-unsent.md) | `sync` exited 0 with rows unsent |
 | [K15](bug-K15-later-version-is-a-start.md) | A later version that was only the start of another card's file read as the older |

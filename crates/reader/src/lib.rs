@@ -27,6 +27,7 @@
 #![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
 
 mod answer;
+mod as_written;
 mod bases;
 mod cache;
 mod catalog;
@@ -81,6 +82,7 @@ mod survey;
 mod tasks;
 mod throttle;
 mod trace;
+mod unchanged;
 mod version_pages;
 mod versions;
 mod visibility;
@@ -88,6 +90,7 @@ mod whole;
 mod window;
 
 pub use answer::{Answer, Warn};
+pub use as_written::Written;
 #[cfg(feature = "testing")]
 #[doc(hidden)]
 pub use catalog::fuzz;
@@ -118,6 +121,7 @@ pub use salvage::{ArchiveFolder, Including, Salvage, Salvaged, SalvagedFile};
 pub use secrecy::{Names, encrypt_names};
 pub use survey::{Labels, LeftOut, SuspectFile, SuspectFiles};
 pub use trace::Whereabouts;
+pub use unchanged::{Earlier, Safety};
 pub use version_pages::VersionPages;
 pub use versions::{Cause, is_time_doubtful};
 pub use whole::{Absence, Absent, Demand, Doubt, Doubts, Fold, Loss, Weight};

@@ -82,7 +82,7 @@ impl Host {
             saver.looks().lack_watcher();
         }
 
-        let network = NetOptions { listen: None, ..settings.network() };
+        let network = settings.network();
         let (started, abandoned, tether) = (OnceCell::new(), Notify::new(), Mutex::new(tether));
         let stand_in = Arc::new(StandIn { network, started, holders, abandoned, is_forked, tether });
         let (handle, driven, served) = (runtime.handle().clone(), node.clone(), stand_in.clone());
@@ -157,6 +157,7 @@ impl StandIn {
 
 impl Call for Hold {
     const NAME: &str = "hold";
+    const EIGHTHS: Option<usize> = Some(4);
     const IS_TIMELESS: bool = true;
     const OUTLIVES_CALLER: bool = true;
     type Reply = ();
@@ -216,7 +217,12 @@ impl Call for GoOnline {
 impl GoOnline {
     /// For a call that finds out only beside the node that it needs a link.
     pub async fn now(node: &Node, caller: &mut Caller) -> Result<()> {
-        if let Some(stand_in) = caller.stand_in() {
+        Self::with(node, caller.stand_in()).await
+    }
+
+    /// The same, given the caller's stand-in.
+    pub(crate) async fn with(node: &Node, stand_in: Option<Arc<StandIn>>) -> Result<()> {
+        if let Some(stand_in) = stand_in {
             let start = || async { node.start(stand_in.network.clone()).await.map(drop) };
             stand_in.started.get_or_try_init(start).await?;
         }

@@ -382,6 +382,7 @@ impl Wait {
             signature,
             heads: None,
             life: None,
+            unread: None,
         };
         let signatures = signatures.iter().take(count).map(brief).collect();
         cx.send(
