@@ -20,7 +20,8 @@ SQLite's own sums in its log are of the plain pages, so they are masked too. The
 passphrase, so changing that rewrites nothing, and pins can still be read once it is removed. A database's header says how it is stored.
 `passphrase` overwrites the catalog, which is made again, and moves the pins to a new file. A reader's start does the same, for a crash or an upgrade.
 
-**What it costs.** No radio bytes. Each page has 24 bytes less room, which is 0.3% of the catalog.
+**What it costs.** No radio bytes. Each page has 24 bytes less room, which is 0.3% of the catalog. On a busy machine, in a debug build, a running laptop listed 20,000 names
+ten times in 6.5 and 6.9 s of processor time without a passphrase, and in 6.9 and 6.6 s with one. Its first listing took 0.86 s and 0.90 s.
 
 **What is left.** Free blocks and swap may have what was written before. A long read's scratch catalog may spill into a file that is already deleted.
 The state of a folder that the laptop watches has its names in the clear.

@@ -15,7 +15,8 @@ use chacha20::cipher::{KeyIvInit, StreamCipher};
 use zeroize::Zeroizing;
 
 const CHECKSUM_BYTES: u8 = 4;
-const NONCE_BYTES: usize = 24;
+const NONCE_BYTES: usize = RESERVED_FOR_NONCE as usize;
+const RESERVED_FOR_NONCE: u8 = 24;
 /// SQLite reads the start of the first page by itself. That has only sizes and counters.
 pub(super) const HEADER_BYTES: usize = 100;
 const MAGIC: &[u8] = b"SQLite format 3\0";
@@ -77,7 +78,7 @@ pub(crate) struct Pages(pub Option<PageKey>);
 impl Pages {
     /// How many bytes at the end of each page are ours. SQLite only ever sees zeros there, so the log's own checksums hold.
     pub fn reserved_bytes(&self) -> u8 {
-        CHECKSUM_BYTES + if self.0.is_some() { NONCE_BYTES as u8 } else { 0 }
+        CHECKSUM_BYTES + if self.0.is_some() { RESERVED_FOR_NONCE } else { 0 }
     }
 
     /// Whether the database that begins with this header is stored so. An empty one may be.
