@@ -62,7 +62,14 @@ impl Admin {
         if roster.trusted(machine).is_none() {
             return Err(AdminError::StillMember(name.to_owned()).into());
         }
-        let announced = self.hear_of(&[machine]).await;
+        let mut announced = self.hear_of(&[machine]).await;
+        // What a courier has brought of a machine that is out is never announced, and the archives' lists may not show it yet.
+        if *cutoff == Cutoff::Everything {
+            announced.add(
+                machine,
+                crate::courier::dir::delivered_runs(&self.store, roster.mesh(), machine).await?,
+            );
+        }
         // Even a run that is trusted already is signed for, since that may rest on another admin's word.
         let mut tips = self.tips(machine, cutoff, &[], &announced).await?;
         // Readers doubt an account that is named only if its machine was removed with a cut-off, and a thief may have signed any.
@@ -295,8 +302,10 @@ impl Admin {
                 }
             }
         }
+        let (of_objects, covered): (Vec<_>, Vec<_>) =
+            runs.into_iter().zip(covered).filter(|it| !it.0.is_of_losses()).unzip();
         let trusted = covered.into_iter().map(union_len).sum();
-        let suspect = runs.iter().map(|run| run.end - run.start).sum::<u64>().saturating_sub(trusted);
+        let suspect = of_objects.iter().map(|run| run.end - run.start).sum::<u64>().saturating_sub(trusted);
         let unlisted = self.driver.with_engine(|engine, _| engine.split_unlisted(producer, tips));
         let (trusted, suspect) = (unlisted.0.saturating_add(trusted), unlisted.1.saturating_add(suspect));
         Tally { name: self.driver.name_of(producer), trusted, suspect, suspect_files: None }

@@ -76,6 +76,12 @@ impl Publisher {
         self.reporter.report(cx.now, faults, self.flights.outboxes(), waiting_from, alarm)
     }
 
+    /// Whether a gateway has heard of another disk since its last visit. Only the next is shown all that there is of it.
+    pub(super) fn is_era_untold(&self) -> bool {
+        self.visited_in.is_some_and(|tag| tag != self.flights.lineage().era().id.tag)
+            && self.session.is_some()
+    }
+
     /// Whether a visit with its alarm is owed, or has yet to be welcomed.
     pub(super) fn owes_alarm(&self) -> bool {
         let is_visiting = self.session.as_ref().is_some_and(|session| session.is_visiting_since(0));
