@@ -56,6 +56,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A log for each priority](priorities.md) | Readings before photographs, with order still proved, and a reserve of the budget |
 | [A card signs what it has not sent](what-a-card-signs.md) | Telling of a dead card's backlog with no subtraction, and retiring a gateway |
 | [The held-back log has a chain of its own](held-back-chain.md) | Why a waiting video no longer keeps its day's readings open |
+| [A log that another card may have cut back](shortened-on-another-card.md) | When the longer of two unordered logs may win in silence |
 | [What a lone row costs the radio](lone-row.md) | A batch that follows the last, and two signatures for three receipts |
 | [An archive's processor time](archive-processor.md) | Where one core's time goes, and what did not help |
 | [One signature for many statements](bundles.md) | What bundles would gain a busy archive, and why they are left out |

@@ -20,7 +20,7 @@ None but the last was built. With it the rows above read whole after 3 s, and th
 
 ## What the logs share
 
-- **The chain.** Its links count all saves, so lives prove order across logs with no new rule. The price is that a batch needs consecutive links, so readings with a photograph between
+- **The chain,** but for [the held-back log](held-back-chain.md). Its links count all saves, so lives prove order across logs with no new rule. The price is that a batch needs consecutive links, so readings with a photograph between
   them are in two batches, as they were before. And a gateway keeps a life's seal for as long as any object of that life is held back.
 - **The era.** A visit says how far each log is signed, and a frontier is news if it is beyond its own log's end.
 - **Ordinals.** The reader ranked one era's objects by position, in twenty places. We first meant to leave the ranks wrong and let lives correct them, as they do after a restored card. That corrects only
@@ -31,7 +31,7 @@ A log's priority is in bits 56 and 57 of its positions. We had ruled that out be
 
 ## What we had not foreseen
 
-- **A dead card's backlog went unmentioned.** Photographs that had been overtaken used to leave a hole, so reads warned once the card was wiped. Five tests failed, since another log leaves none. Ordinals count what is missing, so the warning is back.
+- **A dead card's backlog went unmentioned.** Photographs that had been overtaken used to leave a hole, so reads warned once the card was wiped. Five tests failed, since another log leaves none. Ordinals counted what was missing, until [batches came to say it](what-a-card-signs.md).
 - **A loss needs its exact link.** In one log, positions say what came after a lost object. Across logs "that link or a later one" says nothing, and every reading saved before the loss was found would have been doubted.
 - **A disk took its own photographs for another disk's.** The trail drops a life once a later one is replicated, which a lagging log outlasts. The outbox is now asked.
 - **`--trust-through` followed one chain of hashes,** and an archive's stamps vouch for one chain. Both now go log by log. A thief can choose a batch's ordinal, so a twin with another counts as a replay.
