@@ -124,4 +124,4 @@ pub use trace::Whereabouts;
 pub use unchanged::{Earlier, Safety};
 pub use version_pages::VersionPages;
 pub use versions::{Cause, is_time_doubtful};
-pub use whole::{Absence, Absent, Demand, Doubt, Doubts, Fold, Loss, Weight};
+pub use whole::{Absence, Absent, Demand, Doubt, Doubts, Fold, Loss, Untold, Weight};
