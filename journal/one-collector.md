@@ -9,7 +9,7 @@ the word that runs are announced, and an order's vouchers. Each kept its own set
 its ranking and its patience, because those were tuned apart and protect different things.
 
 One rule differed for no reason. Some asked an archive once, and some once on each connection. All that rank by the collector now do the second, so an archive that has restarted is
-asked again. No message has changed.
+asked again. No message has changed. The simulator's fixed seeds pass, but their stories were not compared line for line, since other changes came between.
 
 **A wrong guess.** A review expected to save 700 lines. Those files are mostly the rules of their questions, and the bookkeeping was about 20 lines in each,
 so the product is no shorter. The gain is that a sixth user need not write it again.

@@ -33,4 +33,4 @@ since no later analyst could open it. Covers follow *usable*, and are capsules l
 | **Keep the generation, and skip the rewrap** | |
 
 **What it costs.** No radio bytes: gateways are sent the same records and seal as before. A laptop needs the envelope of every generation since the last
-laptop's removal. The room for those lasts 400 removals among 60 laptops, and beyond that a newly admitted laptop would lack the latest but one.
+laptop's removal. The room for those lasts 400 removals among 60 laptops, and beyond that a newly admitted laptop would lack some, until another laptop is removed. That is by reading, and was not played.
