@@ -18,8 +18,11 @@ fail without it. `twins_in_the_place_of_lost_objects_end_the_damage` and `one_ob
 An archive keeps up to 256 stretches for each producer: by estimate, 5 MB of memory for 420 gateways. A start reads a row of the index for each run.
 A loss that was written off takes a second `write-off` if another life then saves at its positions.
 
-**What stays.** Only the 256 highest stretches are kept, and a life lasts a day at most. A fork can still end `damaged` for a loss below those, or below a tip that an earlier build stored.
-That was tried with 260 later lives: the alert ended, but the read still warned that an object of the station was lost.
+**What that left.** Only the 256 highest stretches were kept, and a life lasts a day at most. After 260 later lives, a fork still ended `damaged`.
+
+**Second fix.** A batch's life is noted again as it is lost, from its row in the index. Up to 256 more stretches are kept for lost positions.
+
+**What stays.** If the index is lost together with the batch, and 256 lives have passed, nothing on the disk has its life. The read still warns.
 
 Two more are by reading, and not shown by a test. A running process that is copied with its memory forks within one life, which this does not see.
 What an allowance keeps out ([W105](bug-W105-whole-without-what-was-declined.md)) is still told to readers by position alone.
@@ -27,4 +30,4 @@ What an allowance keeps out ([W105](bug-W105-whole-without-what-was-declined.md)
 **Attacked.** A tester got no false `damaged`, lack or warning in 51 runs of random forks and 4 under load, with kills, couriers, removals, lost segments, deleted indexes, upgrades and downgrades. Six more, which had archives of the first release, did not finish; the one that was traced was waiting in the harness.
 The build before W197 skips the new record. A full disk and cold stores were not tried.
 
-**The script.** The one in `testing/known/bugs` shows the alert ending after 260 later lives. It is heavy, so CI does not play it.
+**The script.** The one in `testing/known/settled` has 260 later lives. It is heavy, so CI does not play it.

@@ -106,7 +106,11 @@ impl EverHeld {
         }
         for (producer, mut layers) in held {
             // What another life had there counts, whether or not it is still held.
-            layers.extend(self.lives.get(&producer).into_iter().flat_map(Lives::rivals));
+            let lost = self.lacking_of(producer, &layers).bands().map(|band| band.positions()).collect();
+            if let Some(lives) = self.lives.get_mut(&producer) {
+                layers.extend(lives.rivals());
+                lives.trim(&lost);
+            }
             let new = layers.without(self.positions.get(&producer).unwrap_or(&Layers::default()));
             positions.extend((!new.is_empty()).then_some((producer, new)));
         }

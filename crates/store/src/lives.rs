@@ -6,11 +6,12 @@
 use std::ops::Range;
 
 use blindmesh_seal::{Life, Priority};
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 
 use crate::Band;
 
-/// Beyond this many, the stretches at the lowest positions of the longest log are forgotten. That can hide a loss, and cannot make one up.
+/// Beyond this many, the stretches at the lowest positions of the longest log are forgotten. Their batches tell them again as they
+/// are lost, and as many more are kept for those.
 const MAX_STRETCHES: usize = 256;
 
 /// Some positions, and the life that wrote them.
@@ -42,7 +43,6 @@ impl Lives {
                 }
             }
         }
-        self.forget_lowest();
         is_new
     }
 
@@ -57,15 +57,24 @@ impl Lives {
         self.0.iter().flat_map(|layer| layer.iter().map(|(positions, life)| (positions.clone(), *life)))
     }
 
-    /// A position goes from every layer at once, or a life could come to be in two.
-    fn forget_lowest(&mut self) {
-        while self.0.iter().map(RangeMap::len).sum::<usize>() > MAX_STRETCHES {
-            let of = |log| self.stretches().map(|(it, _)| it).filter(move |it| Priority::at(it.start) == log);
-            let longest = Priority::ALL.into_iter().max_by_key(|&log| of(log).count()).unwrap_or_default();
-            let (start, end) = (of(longest).map(|it| it.start).min(), of(longest).map(|it| it.end).min());
-            let Some((start, end)) = start.zip(end) else { return };
-            self.0.iter_mut().for_each(|layer| layer.remove(start..end));
+    /// Forgets the lowest stretches, and those at positions that are `lost` only if they are too many themselves.
+    pub fn trim(&mut self, lost: &RangeSet<u64>) {
+        for is_lost in [false, true] {
+            while let Some(lowest) = self.lowest_of_too_many(|it| lost.overlaps(it) == is_lost) {
+                // A position goes from every layer at once, or a life could come to be in two.
+                self.0.iter_mut().for_each(|layer| layer.remove(lowest.clone()));
+            }
         }
+    }
+
+    fn lowest_of_too_many(&self, is_counted: impl Fn(&Range<u64>) -> bool) -> Option<Range<u64>> {
+        if self.0.iter().map(RangeMap::len).sum::<usize>() <= MAX_STRETCHES {
+            return None;
+        }
+        let counted = Vec::from_iter(self.stretches().map(|(it, _)| it).filter(is_counted));
+        let of = |log| counted.iter().filter(move |it| Priority::at(it.start) == log);
+        let longest = Priority::ALL.into_iter().max_by_key(|&log| of(log).count())?;
+        of(longest).min_by_key(|it| it.end).filter(|_| counted.len() > MAX_STRETCHES).cloned()
     }
 }
 
@@ -74,7 +83,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_life_is_counted_once_at_a_position_and_only_the_highest_are_kept() {
+    fn a_life_is_counted_once_at_a_position_and_only_the_highest_and_the_lost_are_kept() {
         let mut lives = Lives::default();
         assert_eq!(
             [(0..4, 1), (2..6, 2), (1..3, 1), (2..6, 2)].map(|it| lives.add(it)),
@@ -82,8 +91,9 @@ mod tests {
         );
         assert_eq!(Vec::from_iter(lives.rivals()), [Band::new(2..4, 1)]);
         (10..1000).for_each(|at| _ = lives.add((at..at + 1, at)));
-        assert_eq!(lives.stretches().count(), MAX_STRETCHES);
-        assert!(lives.add((2..4, 2)) && lives.add((999..1000, 3)));
-        assert_eq!(Vec::from_iter(lives.rivals()), [Band::new(999..1000, 1)]);
+        lives.trim(&RangeSet::from_iter(Some(20..21)));
+        assert_eq!(lives.stretches().count(), MAX_STRETCHES + 1);
+        assert!(lives.add((2..4, 2)) && lives.add((20..22, 3)) && lives.add((999..1000, 3)));
+        assert_eq!(Vec::from_iter(lives.rivals()), [Band::new(20..21, 1), Band::new(999..1000, 1)]);
     }
 }

@@ -28,7 +28,7 @@ pub(crate) struct Ledger {
     unsaved: BTreeSet<MachineId>,
     /// Producers whose held runs have changed since they were last reported.
     pub unreported: BTreeSet<MachineId>,
-    /// The lives of what has come to be held since the last commit began.
+    /// The lives of what has come or ceased to be held since the last commit began.
     pub unnoted: BTreeMap<MachineId, Lives>,
 }
 
@@ -176,6 +176,7 @@ impl Ledger {
     fn note_life(&mut self, row: &Row) {
         let lives = self.unnoted.entry(row.batch.producer).or_default();
         lives.add((row.batch.positions(), life_of(row.filed.capsule)));
+        lives.trim(&Default::default());
     }
 
     fn unshelve(&mut self, shelf: Shelf, row: &Row) -> Result<()> {
@@ -185,6 +186,10 @@ impl Ledger {
         shelved.runs.remove(run, row.run());
         shelved.objects = shelved.objects.saturating_sub(if row.is_account() { 0 } else { beside.only_here });
         shelved.rivals.get_or_insert_default().count_rivals(row.batch.positions(), &beside.others);
+        // Its life may have been forgotten since it came, and is needed to tell it from whatever takes its place.
+        if shelf == Shelf::Held {
+            self.note_life(row);
+        }
         Ok(())
     }
 

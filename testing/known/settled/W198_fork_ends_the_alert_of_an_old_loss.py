@@ -1,8 +1,8 @@
 """Every copy of a file is lost, and its last holder raises `damaged`. The gateway has started 260 times since it wrote
-that. Its card is then put back to before the file, and a courier brings another in its place. The alert ends, though nothing was
-repaired.
+that. Its card is then put back to before the file, and a courier brings another in its place. The alert once ended, though
+nothing was repaired. That broke B12 and P18.
 
-That breaks B12 and P18. Right: the alert stands, as it does after only a few starts (--control).
+Right: the alert stands, as it does after only a few starts (--control).
 """
 
 # Play: 120 s, race, heavy
