@@ -6,6 +6,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use blindmesh_seal::{Anchor, ObjectId};
+use rangemap::RangeSet;
 
 use crate::catalog::{Bases, Object, Snapshot};
 use crate::naming::Files;
@@ -40,6 +41,7 @@ pub(crate) struct Layout {
     /// Its last part, if it is a file that grew.
     last: Option<Arc<Object>>,
     takes_retracted: bool,
+    hidden: RangeSet<u64>,
 }
 
 impl Layout {
@@ -55,6 +57,7 @@ impl Layout {
             cuts: Vec::new(),
             last: None,
             takes_retracted: false,
+            hidden: RangeSet::new(),
         }
     }
 
@@ -99,9 +102,13 @@ impl Layout {
             return Ok(vec![piece.clone()]);
         };
         let (last, Range { start, end }) = (last.clone(), joints.clone());
-        let takes_retracted = self.takes_retracted;
+        let (takes_retracted, hidden) = (self.takes_retracted, self.hidden.clone());
         let page = catalog.query(move |snapshot, visibility| {
-            let parts = Parts { takes_retracted, ..Parts::new(Object::clone(&last), snapshot, visibility) };
+            let parts = Parts {
+                takes_retracted,
+                hidden: hidden.clone(),
+                ..Parts::new(Object::clone(&last), snapshot, visibility)
+            };
             parts.between(Stitcher::starting_at(start).without_pages(), start..end)
         });
         let is_within = |(_, bytes): &&(u64, Range<u64>)| (start.0..end.0).contains(&bytes.start);
@@ -191,6 +198,8 @@ pub(crate) struct Parts<'a> {
     pub visibility: &'a Visibility<'a>,
     /// Whether retracted parts are read too.
     takes_retracted: bool,
+    /// The stretches of the file that are cut out of whichever part has them.
+    hidden: RangeSet<u64>,
     found: OnceCell<Found>,
 }
 
@@ -203,7 +212,7 @@ struct Found {
 impl<'a> Parts<'a> {
     pub fn new(last: Object, snapshot: &'a Snapshot<'a>, visibility: &'a Visibility<'a>) -> Self {
         let takes_retracted = visibility.is_retracted(&last);
-        Self { last, snapshot, visibility, takes_retracted, found: OnceCell::new() }
+        Self { last, snapshot, visibility, takes_retracted, hidden: RangeSet::new(), found: OnceCell::new() }
     }
 
     /// The same file as its logger wrote it, with nothing cut out.
@@ -289,7 +298,14 @@ impl<'a> Parts<'a> {
             if !takes_suspect && visibility.is_suspect(&row) {
                 return visit(&row, None);
             }
-            visit(&row, file_part(&row, locate(&row), !takes_retracted && visibility.is_retracted(&row)));
+            let part = file_part(&row, locate(&row), !takes_retracted && visibility.is_retracted(&row));
+            let hide = |it: FilePart<Located>| {
+                let own = it.part.offset..it.end();
+                let within =
+                    self.hidden.overlapping(&own).map(|cut| cut.start.max(own.start)..cut.end.min(own.end));
+                FilePart { hidden: within.filter(|cut| !cut.is_empty()).collect(), ..it }
+            };
+            visit(&row, part.map(hide));
         })
     }
 
@@ -320,7 +336,27 @@ impl<'a> Parts<'a> {
         Ok(stitcher.file_up_to(&anchored(end.clone())))
     }
 
+    /// A disk that saves a file again, as after the archives have lost a part, saves the same bytes at the same offsets. So
+    /// this gives the stretches of those `retracted` parts that the last part's own disk saved, if any is not among the `cuts`.
+    fn saved_again(&self, retracted: &[Object], cuts: &[(u64, Range<u64>)]) -> Result<Option<RangeSet<u64>>> {
+        let bytes_of = |it: &Object| {
+            Some(it.details.part?.offset..it.part_end()?.min(self.last.part_end()?))
+                .filter(|it| !it.is_empty())
+        };
+        let cut =
+            RangeSet::from_iter(cuts.iter().map(|(_, bytes)| bytes.clone()).filter(|it| !it.is_empty()));
+        let is_read = |bytes: &Range<u64>| cut.gaps(bytes).next().is_some();
+        if !self.hidden.is_empty() || !retracted.iter().filter_map(bytes_of).any(|it| is_read(&it)) {
+            return Ok(None);
+        }
+        let is_on_its_disk =
+            Files { snapshot: self.snapshot, visibility: self.visibility }.on_disk_of(&self.last)?;
+        let own = retracted.iter().filter(|it| is_on_its_disk(it) && !self.visibility.is_settled(it.key.id));
+        Ok(Some(RangeSet::from_iter(own.filter_map(bytes_of))).filter(|it| it.iter().any(is_read)))
+    }
+
     fn find(&self) -> Result<Found> {
+        let mut retracted = Vec::new();
         let Self { last, visibility, .. } = self;
         let (stat, mut lapse) = (Stat::of(last), visibility.lapse(last));
         let Some(end) = file_part(last, locate(last), false) else {
@@ -352,6 +388,7 @@ impl<'a> Parts<'a> {
             {
                 settled_until = settled_until.max(part.end());
             }
+            retracted.extend((part.is_retracted && part.part.marks.is_some()).then(|| row.clone()));
             is_unsent &= row.is_unsent();
             anchors.extend(part.anchor());
             stitcher.add(part);
@@ -362,6 +399,9 @@ impl<'a> Parts<'a> {
             file = self.across_gaps(&end, anchors)?;
         }
         let Stitched { pieces, cuts, ambiguous } = file;
+        if let Some(hidden) = self.saved_again(&retracted, &cuts)? {
+            return Self { hidden, ..Self::new(last.clone(), self.snapshot, visibility) }.find();
+        }
         let size = size_of(&pieces);
         let stat = Stat { size, fingerprint: fingerprint(stat.id, size, &cuts), ..stat };
         let cut_before_join: u64 =
@@ -372,10 +412,11 @@ impl<'a> Parts<'a> {
             stat,
             pieces,
             is_unsent,
-            was_ever_cut,
+            was_ever_cut: was_ever_cut || !self.hidden.is_empty(),
             cuts,
             last: Some(Arc::new(last.clone())),
             takes_retracted: self.takes_retracted,
+            hidden: self.hidden.clone(),
             is_branch: false,
         };
         let mut flaws = Vec::from_iter(layout.gaps().map(Flaw::Gap));
@@ -441,7 +482,7 @@ pub(crate) fn joints_of(row: &Object) -> Option<Range<Joint>> {
 
 fn file_part<T>(row: &Object, object: T, is_retracted: bool) -> Option<FilePart<T>> {
     let (size, time_ns) = (row.details.size, row.details.time_ns);
-    row.details.part.map(|part| FilePart { object, part, size, time_ns, is_retracted })
+    row.details.part.map(|part| FilePart { object, part, size, time_ns, is_retracted, hidden: Vec::new() })
 }
 
 #[expect(clippy::cast_possible_truncation, reason = "an index in one batch")]

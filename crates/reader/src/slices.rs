@@ -74,7 +74,7 @@ impl Shape {
 }
 
 /// Cuts `range` every `step` bytes, counting from a multiple of `unit`.
-fn cut(range: Range<u64>, unit: u64, step: u64) -> impl Iterator<Item = Range<u64>> {
+pub(crate) fn cut(range: Range<u64>, unit: u64, step: u64) -> impl Iterator<Item = Range<u64>> {
     let first = if range.is_empty() { range.end } else { range.start - range.start % unit };
     (first..range.end)
         .step_by(saturating_usize(step))

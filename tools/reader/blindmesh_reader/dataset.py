@@ -336,6 +336,7 @@ class Dataset:
         parts = self._parts[latest.producer, latest.label.part.file]
         try:
             cuts = [(o.label.part.offset, o.end()) for o in _line_to(parts, latest)[0] if o.hidden]
+            cuts = sorted({*cuts, *self._retracted_on_its_disk(latest)})
             text = b"".join(self.contents(latest))
         except (Refused, Unreadable):
             return []
@@ -372,11 +373,19 @@ class Dataset:
         """Yields, piece by piece, the file whose latest object this is."""
         if latest.label.part:
             parts = self._parts[latest.producer, latest.label.part.file]
-            return _marked(parts, latest) if _has_marks(latest) else _unmarked(parts, latest.end())
+            if not _has_marks(latest):
+                return _unmarked(parts, latest.end())
+            return _marked(parts, latest, self._retracted_on_its_disk(latest))
         place = latest.sound_place()
         if place is None:
             raise Unreadable("no folder has a sound copy")
         return latest.plaintext(place)
+
+    def _retracted_on_its_disk(self, latest: Object) -> list[tuple[int, int]]:
+        """The stretches that are cut out of whichever part has them, in order."""
+        parts = self._parts[latest.producer, latest.label.part.file]
+        retracted = [o for o in parts if o.hidden and _has_marks(o) and not self._is_settled(o)]
+        return sorted((o.label.part.offset, o.end()) for o in retracted if self._is_on_disk_of(o, latest))
 
     def intact_stretches(self, latest):
         """Yields the first and last offset, and then the pieces, of each stretch that can be read of a file that grew."""
@@ -663,12 +672,19 @@ def _line_to(parts, latest):
     return line, joint[0]
 
 
-def _marked(parts, latest):
-    """Yields the file that ends with `latest`."""
+def _marked(parts, latest, cuts=()):
+    """Yields the file that ends with `latest`, less some stretches, which are in order."""
     line, start = _line_to(parts, latest)
     yield from _unmarked(parts, start)
-    for part in reversed(line):
-        yield from () if part.hidden else part.plaintext(part.sound_place())
+    for part in (part for part in reversed(line) if not part.hidden):
+        at = part.label.part.offset
+        for piece in part.plaintext(part.sound_place()):
+            kept_from = 0
+            for first, end in (cut for cut in cuts if cut[0] < at + len(piece) and at < cut[1]):
+                yield piece[kept_from : max(first - at, 0)]
+                kept_from = max(kept_from, end - at)
+            yield piece[kept_from:]
+            at += len(piece)
 
 
 def _unmarked(parts, length):

@@ -28,6 +28,8 @@ pub(crate) struct FilePart<T> {
     pub size: u64,
     pub time_ns: u64,
     pub is_retracted: bool,
+    /// The stretches of its file, within it and in order, that were retracted in other parts.
+    pub hidden: Vec<Range<u64>>,
 }
 
 /// An offset in one history of a file.
@@ -130,7 +132,7 @@ struct Route<T> {
     page: (Joint, usize),
 }
 
-impl<T> Route<T> {
+impl<T: Clone> Route<T> {
     fn starting_at(joint: Joint, follows_unmarked: bool) -> Self {
         let cost = Cost { missing_bytes: if follows_unmarked { 0 } else { joint.0 }, ..Cost::default() };
         let file = Stitched { pieces: Vec::new(), cuts: Vec::new(), ambiguous: Vec::new() };
@@ -149,10 +151,20 @@ impl<T> Route<T> {
         if part.is_retracted {
             cuts.push((size_of(pieces), part.part.offset..part.end()));
         } else {
-            Piece::push(pieces, Content::Object(part.object), 0..part.size);
+            let mut from = 0;
+            for bytes in part.hidden {
+                Piece::push(
+                    pieces,
+                    Content::Object(part.object.clone()),
+                    from..bytes.start - part.part.offset,
+                );
+                from = bytes.end - part.part.offset;
+                cuts.push((size_of(pieces), bytes));
+            }
+            Piece::push(pieces, Content::Object(part.object), from..part.size);
         }
         let (start, first) = self.page;
-        if pieces.len() - first == page_parts {
+        if pieces.len() - first >= page_parts {
             let bytes = size_of(pieces) - pieces[first].start;
             pieces.truncate(first);
             Piece::push(pieces, Content::Page(start..end), 0..bytes);
@@ -327,7 +339,7 @@ pub(super) mod tests {
     pub fn unmarked(offset: u64, text: &'static str, time_ns: u64) -> Text {
         let (part, is_retracted) =
             (Part { file: 1, offset, ..Part::default() }, text.contains(char::is_uppercase));
-        FilePart { object: text, part, size: text.len() as u64, time_ns, is_retracted }
+        FilePart { object: text, part, size: text.len() as u64, time_ns, is_retracted, hidden: Vec::new() }
     }
 
     /// `"ab|cd"` is the part `cd`, of a file that begins `abcd`. With `>` it follows unmarked parts.

@@ -1,8 +1,5 @@
 """A part of a watched log rots on every archive, and its gateway saves the log again unasked. An admin then retracts that part.
-Reads of the log exit with 3 for a conflict, and the version that they offer has the retracted rows.
-
-That breaks P44. The cause: `Tracker::save_again_among` saves the log as one new object, so the part's id no longer covers its rows.
-The fix of well4 looks only at the retractions that came before the loss was heard.
+Reads of the log once exited with 3 for a conflict, and the version that they offered had the retracted rows. That broke P44.
 
 Right: the log reads without the retracted rows. With --control nothing rots.
 """
@@ -34,9 +31,8 @@ for archive in mesh.A:
     archive.may("verify")
 mesh.settle()
 gauge.watch(*flags)
-for _ in range(4):
-    time.sleep(2)
-    sync = gauge.may("sync", "--timeout", "10s")
+for _ in range(2):
+    sync = gauge.may("sync", limit=600)
 ada("retract", *junk)
 read = ada.may("get", "gauge/level.csv")
 verdict(read.out != rows(0, 199), f"sync exits {sync.rc}; get: {said(read)}")
