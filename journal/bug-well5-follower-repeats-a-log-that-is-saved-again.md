@@ -6,6 +6,12 @@
 
 **Cause.** `Tracker::save_again_among` starts the file over, and the follower does not take the copy for rows that it has printed.
 
-**Not fixed, and not tried.** It came with the saving again that left26 added, which was kept: without it those rows are lost for good. The follower would have to know the copy for the log that it replaces.
+**Fix.** A follower keeps a hash of the file, offset and text of each of its last 200,000 rows, and prints none of those again.
 
-**Test.** Its script in `testing/known/bugs`.
+**Also weighed.** Leaving out the offsets that were passed needs no memory. But a card that is put back can have other rows at those offsets, and they would be hidden. Comparing the two copies is not possible, since one is lost.
+
+**Cost.** Up to 5 MB in a follower.
+
+**What stays.** The hashes are not in the bookmark. A follower that has been restarted, or a longer log, still has rows repeated.
+
+**Test.** Its script in `testing/known/settled`.

@@ -1,6 +1,7 @@
 //! Each new row of the files that match, in the order in which its station saved it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::hash::BuildHasher;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
@@ -33,6 +34,8 @@ const OBJECTS_AT_ONCE: usize = 256;
 const CHUNK_BYTES: u64 = 128 << 10;
 /// What is remembered of files' ends only saves a fetch, and is forgotten when there is this much of it.
 const MOST_ENDS: usize = 1 << 16;
+/// At least so many of the last rows are known again, in 5 MB.
+const KNOWN_ROWS: usize = 200_000;
 
 struct Follower {
     reader: Reader,
@@ -48,12 +51,32 @@ struct Follower {
     losses: BTreeMap<StationName, Doubts>,
     /// The last rows that were sent at the start, which may be news too.
     sent: HashMap<ObjectId, Range<u64>>,
+    known: KnownRows,
     /// The stations that have failed since the last roll call.
     failed: BTreeSet<StationName>,
     /// The warnings since the last roll call, and since the one before.
     said: [BTreeSet<String>; 2],
     /// When the objects that were put off are next tried.
     retry_at: Instant,
+}
+
+/// The rows that have been sent. A gateway saves a whole file again if the archives lose a part, which then cannot be compared.
+#[derive(Default)]
+struct KnownRows {
+    hasher: std::hash::RandomState,
+    /// The later ones, and those before.
+    hashes: [HashSet<u64>; 2],
+}
+
+impl KnownRows {
+    /// Whether it is the first time that this file has had this row at this offset.
+    fn is_new(&mut self, file: ObjectId, offset: u64, text: impl std::hash::Hash) -> bool {
+        if self.hashes[0].len() >= KNOWN_ROWS {
+            self.hashes = [HashSet::new(), mem::take(&mut self.hashes[0])];
+        }
+        let hash = self.hasher.hash_one((file, offset, text));
+        !self.hashes[1].contains(&hash) && self.hashes[0].insert(hash)
+    }
 }
 
 /// What one look at a station has found.
@@ -88,6 +111,7 @@ pub async fn follow(tail: &Tail, reader: &Reader, Caller { input, output, .. }: 
         reader: reader.clone(),
         heads: Heads::default(),
         printed: Printed::default(),
+        known: KnownRows::default(),
         selection: Selection::new(&tail.pattern, tail.period)?,
         bookmarks,
         ends,
@@ -381,7 +405,7 @@ impl Follower {
                     first_noise = first_noise.or(is_due.then_some(line.bytes.start));
                     continue;
                 };
-                if is_due {
+                if is_due && self.known.is_new(object.file, line.bytes.start, line.text()) {
                     self.warn_if_retracted(&object.name, line.text(), saved_again, output).await?;
                     output.message(&Reply::Row(row)).await?;
                 }

@@ -1,8 +1,5 @@
-"""When a gateway saves a log again because the archives have lost a part, `tail --follow` prints all of its rows a second time.
-
-There was no crash, wipe or restore, and only the loss is told. `Tracker::save_again_among` (frontends/src/watch/tracker) starts
-the file over, and `send_rows_of` (cli/src/commands/tail/follow.rs) does not take the copy for rows that it has printed.
-That breaks Q194. Since the fix of left26 it happens unasked.
+"""When a gateway saved a log again because the archives had lost a part, `tail --follow` printed all of its rows a second time.
+That broke Q194.
 
 Right: each row once. With --control nothing rots.
 """
