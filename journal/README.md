@@ -60,6 +60,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A gateway's processor time](gateway-processor.md) | Page faults cost more than hashing, so a few large blocks are used again |
 | [Radio bytes](radio-bytes.md) | Every byte of an empty sync, and the packets that an upload can do without |
 | [Announcements and roll calls](announcements.md) | How a quorum learns of a write, and how two books are compared |
+| [Asking what is lost](asking-what-is-lost.md) | A producer's one question to the archives, the proof that answers it, and why darkness sends nothing again |
 | [Confirming](confirming.md) | One answer to whether a write is confirmed, what is kept on the disk for it, and what exit 0 from `sync` means |
 | [Handing the list of archives over](lists.md) | Who may vote, what a removed admin can do, and the first list |
 | [Shares](shares.md) | Who keeps what, who repairs it, and what a thief or a liar can do about that |

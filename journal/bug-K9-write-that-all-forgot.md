@@ -18,3 +18,5 @@ The gateway raises `below_three`, fails `sync` until `write-off`, and signs an a
 **What stays.** Nothing is called forgotten while an archive is dark, since that may have it. A read's message says that the gateway's disk damaged the object, since an account has only one kind of loss.
 
 **Test.** Its script.
+
+**Since then.** [The one question](asking-what-is-lost.md) has replaced this fix. The script stays.

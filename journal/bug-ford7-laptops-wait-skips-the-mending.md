@@ -11,3 +11,5 @@
 **Cost.** That one command waits for the mending. Others pay nothing. K8 remains: in the script, a read now exits with 3, since the object that was sent again is sealed.
 
 **Test.** Its script in `testing/known/settled`.
+
+**Since then.** [The one question](asking-what-is-lost.md) has replaced this fix. The script stays.

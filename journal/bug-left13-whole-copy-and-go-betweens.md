@@ -6,6 +6,6 @@
 
 **Cause.** The follower takes bodies only from archives that it dials.
 
-**Not fixed.** One try had `sync` fetch those bodies as a read does, and hand them to the store as a salvage does. It is in the history, as "Fetch a whole copy through go-betweens". `sync` still exited 3 with none held, so it was taken out. The bodies had come, since all three files then read with no link. By reading, a batch counts as held only once it is `keyed`, so the next try must store its capsules too.
+**Fix.** `sync` fetches those bodies and their capsules as a read does, and hands them to the store as a salvage does (`follower/gathered.rs`). An earlier try left out the capsules, so no batch counted as held.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Test.** Its script in `testing/known/settled`.

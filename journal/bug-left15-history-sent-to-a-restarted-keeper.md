@@ -13,3 +13,5 @@
 **Cost.** An archive has one more small state file, `old-holders`. If those holders are all dead, a restart no longer cuts short the wait that tide9's fix brought.
 
 **Test.** Its script in `testing/known/settled`, which failed before.
+
+**Since then.** [The one question](asking-what-is-lost.md) has replaced this fix. The script stays.

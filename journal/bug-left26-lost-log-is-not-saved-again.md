@@ -12,19 +12,9 @@ Keeping those positions among the unsent ones, as `watch-delete` does, needed no
 
 **Cost.** Some twenty bytes of a cursor, which are the first hint that it gives up. A file whose parts only surround the loss is sent again too.
 
-**Fix with no `write-off`.** The files are now saved again as soon as a welcome calls a stretch gone or forgotten, and mending has failed (`publisher/owed/resaving.rs`). That covers rot in every copy too.
-One archive that lies could then have a whole folder sent at each visit, so it needs a bound.
+**Fix with no `write-off`.** At first, files were saved again on one archive's word. To bound what a liar could cost, that was done only for the first loss, and never once anything was retracted.
+They are now saved again whenever [the one question](asking-what-is-lost.md) brings three archives' proof, and only then. So the bounds are gone, and so is the `write-off`.
 
-| Bound | |
-|---|---|
-| Once for each start | A solar station starts daily, and would send its folder daily. |
-| Only the first word, until a `write-off` | A scrub finds rot piece by piece, and all but the first piece would wait. |
-| A bit in each cursor | A log that lives for years could be mended once only. |
-| **Only what was saved before the first word, until a `write-off`** | Chosen. It is one position for each log. A file that is saved again lies beyond it, so a liar costs each file once. |
+**A failure under load.** One script once failed on a busy machine. At a load of 145 it failed 6 times of 8, and each time the file came just after its `sync --timeout 20s` had ended: packing 5 MB took longer than that. We found no race. The scripts now wait for a `sync` with no timeout.
 
-**Cost of that.** An optional field of the ledger. A gateway whose archives already report an old loss sends the files that surround it once, after its upgrade.
-
-**Not fixed.** A second loss, of something saved after the first was told, still waits for a `write-off`. To tell it from a lie, the gateway would need the signed word of several archives.
-So does any loss once the roster has a retraction ([well4](bug-well4-retracted-part-is-saved-again.md)). See also [well5](bug-well5-follower-repeats-a-log-that-is-saved-again.md) and [well6](bug-well6-compressed-log-is-not-saved-again.md).
-
-**Tests.** Three scripts in `testing/known/settled`. The one in `bugs` has the second loss, and is expected to fail.
+**Tests.** Four scripts in `testing/known/settled`.

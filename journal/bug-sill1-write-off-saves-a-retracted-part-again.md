@@ -6,6 +6,6 @@
 
 **Cause.** It breaks P44 and P20. `Owed::write_off` adds all that is `gone` to `written_off`, which `have_losses_saved_again` has saved again whatever is retracted.
 
-**Not fixed.** An archive could leave retracted objects out of what it calls gone.
+**Fix.** Files are saved again for what is [proved lost](asking-what-is-lost.md), less the positions that the roster retracts. `write-off` has no part in it any more.
 
-**Test.** Its script in `testing/known/bugs`.
+**Test.** Its script in `testing/known/settled`.

@@ -10,3 +10,5 @@ It does not offer them always, or it would be asked for all that only dark archi
 **Cost.** That `sync` takes some seconds longer. With an archive dark, the offer waits for the laptop's next session.
 
 **Test.** Its script.
+
+**Since then.** [The one question](asking-what-is-lost.md) has replaced this fix. The script stays.

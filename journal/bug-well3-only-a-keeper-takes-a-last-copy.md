@@ -6,6 +6,8 @@
 
 **Cause.** `Fetcher::offer_of` passes over the offers of a producer whose keeper this archive is not.
 
-**Not fixed, and not tried.** A stand-in could take an offered run that no live archive claims. But it would then spend the radio whenever three holders are dark, and take copies with no keys, so it needs a rule for when they count as lost.
+**Fix.** Under [the one question](asking-what-is-lost.md), whichever archive is asked takes the copy, once no dark member can have the write. So nothing is sent while the keepers are only dark, and it is once they are removed.
 
-**Test.** Its script in `testing/known/bugs`, with and without `--laptop`.
+The first try sent it with no keys: the removal made the gateway forget the seal that it keeps in memory. It now forgets that only if a machine that could read is out.
+
+**Test.** Its script in `testing/known/settled`, with and without `--laptop`.

@@ -4,8 +4,8 @@
 
 **How it showed.** A rotated log was saved again if it was only renamed, and stayed unreadable if it was compressed.
 
-**Cause.** By reading: `Tracker::save_again_among` passes over a cursor that `is_gone`, and the compressed file that was left out for it is not saved in its place.
+**Cause.** The compressed file's cursor was started over, and was again taken for a repeat of its log, which readers list and cannot read.
 
-**Not fixed, and not tried.** The compressed file's cursor would have to keep the stretches of the log that it stands for.
+**Fix.** A file that is saved again for a loss forgets which logs it repeats.
 
-**Test.** Its script in `testing/known/bugs`.
+**Test.** Its script in `testing/known/settled`.

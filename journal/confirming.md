@@ -29,7 +29,7 @@ The ledger once dropped its oldest run when it had more than 16 that could not b
 ## A write that will never be announced
 
 If all three holders lose a write before it is announced, no archive knows that it existed. `write-off` used to clear the whole ledger for that case.
-Our first plan was to clear only what a welcome had called gone, but a welcome knows only of what its archive has listed or heard announced. So after a denial, the gateway says which positions it had receipts for.
+Our first plan was to clear only what a welcome had called gone, but a welcome knows only of what its archive has listed or heard announced. So the gateway says which positions it had receipts for, which is now part of [the one question](asking-what-is-lost.md).
 
 ## The simulator's check
 

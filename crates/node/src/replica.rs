@@ -8,9 +8,9 @@ use std::time::Duration;
 use blindmesh_reader::{Host, KeyStore, Logs, Member, Network, Store};
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, Handout, MachineId, Note};
-use blindmesh_store::{Cursor, Disk, Error, Outbox, Result, Run, Shelf};
+use blindmesh_store::{Bodies, Cursor, Disk, Error, Outbox, Result, Run, Shelf};
 use blindmesh_sync::wire::RewrapReport;
-use blindmesh_sync::{Alerts, Engine, Purpose, Query, Reach, Reply, Roll, Scope, Unlisted};
+use blindmesh_sync::{Alerts, Engine, Gathered, Purpose, Query, Reach, Reply, Roll, Scope, Unlisted};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use tokio::sync::watch;
@@ -145,6 +145,14 @@ impl Store for ReaderHost {
 
     fn is_held(&self, batch: &BatchRef) -> bool {
         self.store.look(|store| store.contains(Shelf::Held, batch))
+    }
+
+    fn gather(&self, batch: &Batch) -> Result<Gathered> {
+        self.driver.with_engine(|engine, _| engine.gather(batch))
+    }
+
+    fn hold(&self, batch: &Batch, bodies: Bodies) -> Result<()> {
+        self.driver.with_engine(|engine, now| engine.hold(now, batch, bodies))
     }
 
     fn prove(&self, batch: &BatchRef, index: u32, range: Range<u64>) -> Result<Bytes> {

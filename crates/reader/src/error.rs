@@ -61,7 +61,7 @@ pub enum Error {
     )]
     NotAllPinned { batches: u64 },
     #[error(
-        "this laptop keeps everything, and still lacks {objects} of the mesh's objects. No archive that it can dial has sent them. Run `blindmesh sync` again when more archives answer"
+        "this laptop keeps everything, and still lacks {objects} of the mesh's objects. No archive has sent them. Run `blindmesh sync` again when more archives answer"
     )]
     NotAllHeld { objects: u64 },
     #[error(

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, Handout, MachineId, Note};
-use blindmesh_store::{Cursor, Disk, Outbox, Result, Run};
+use blindmesh_store::{Bodies, Cursor, Disk, Outbox, Result, Run};
 use blindmesh_sync::wire::RewrapReport;
-use blindmesh_sync::{Alerts, Query, Reach, Reply, Roll, Unlisted};
+use blindmesh_sync::{Alerts, Gathered, Query, Reach, Reply, Roll, Unlisted};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use tokio::sync::watch;
@@ -87,6 +87,10 @@ pub trait Store: Member {
     fn batch(&self, batch: &BatchRef) -> Result<Batch>;
     /// Whether a batch's bodies are here.
     fn is_held(&self, batch: &BatchRef) -> bool;
+    /// A place for the bodies of a listed batch. It may wait for the disk.
+    fn gather(&self, batch: &Batch) -> Result<Gathered>;
+    /// Stores them. It may wait for the disk.
+    fn hold(&self, batch: &Batch, bodies: Bodies) -> Result<()>;
     /// Proves a range of one object. It may wait for the disk.
     fn prove(&self, batch: &BatchRef, index: u32, range: Range<u64>) -> Result<Bytes>;
     /// How many live copies a batch has.

@@ -18,8 +18,8 @@ pub struct Confirmed {
     /// What has rotted in the outboxes.
     #[serde(default)]
     rotted: Vec<Range<u64>>,
-    #[serde(default)]
-    is_any_forgotten: bool,
+    has_untold_loss: bool,
+    is_in_doubt: bool,
 }
 
 /// Why a write is not confirmed. The worst comes last.
@@ -29,27 +29,32 @@ pub enum Lack {
     Unannounced,
     /// It, or something that it rests on, has fewer than three receipts.
     Unsent,
-    /// Three archives had it, and lost it before it was known to be announced. That lasts until it is written off.
-    Vanished,
-    /// It has rotted here, or every archive may have lost it.
+    /// Three archives had it, and the last that was asked knew of none that does.
+    Missing,
+    /// It has rotted here, or the archives have proved that they have lost it.
     Lost,
     /// It is a delta, and one of its bases has rotted here, or could not be read by an archive that signed for it.
     Orphaned,
 }
 
 impl Confirmed {
-    pub(crate) fn new(
-        released: Vec<u64>,
-        lacks: Vec<(Range<u64>, Lack)>,
-        rotted: Vec<Range<u64>>,
-        is_any_forgotten: bool,
-    ) -> Self {
-        Self { released, lacks, rotted, is_any_forgotten }
+    pub(crate) fn new(released: Vec<u64>, lacks: Vec<(Range<u64>, Lack)>, rotted: Vec<Range<u64>>) -> Self {
+        Self { released, lacks, rotted, ..Self::default() }
     }
 
-    /// Whether the archives have lost writes that they signed for, and all word of them too. That lasts until it is written off.
-    pub fn is_any_forgotten(&self) -> bool {
-        self.is_any_forgotten
+    pub(crate) fn with_losses(self, has_untold_loss: bool, is_in_doubt: bool) -> Self {
+        Self { has_untold_loss, is_in_doubt, ..self }
+    }
+
+    /// Whether the archives have lost writes of which only this machine knows, or has a copy. That lasts until they are back,
+    /// or are written off.
+    pub fn has_untold_loss(&self) -> bool {
+        self.has_untold_loss
+    }
+
+    /// Whether the archives could not tell, when they were last asked what they have lost.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
     }
 
     /// Whether every write at these positions of one log is confirmed.
@@ -74,7 +79,7 @@ impl Confirmed {
 
     /// What the archives have yet to show of the writes that they have signed for, and of the accounts of losses.
     pub fn owed(&self) -> Option<Lack> {
-        let is_owed = |lack: &Lack| matches!(lack, Lack::Unannounced | Lack::Vanished);
+        let is_owed = |lack: &Lack| *lack == Lack::Unannounced;
         self.lacks.iter().map(|&(_, lack)| lack).filter(is_owed).max()
     }
 

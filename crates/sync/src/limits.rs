@@ -297,6 +297,8 @@ pub const ANSWER_BYTES: usize = 8 * MIB;
 pub const CALLS_PER_CONN: usize = 256;
 /// The most runs that a publisher asks about at once.
 pub const AWAITED_RUNS: usize = 16;
+/// The stretches in a question of what is lost, and in each list of its answer.
+pub const ASKED_STRETCHES: usize = 256;
 /// How long an archive waits for the announcement of a run that it is asked about.
 pub const ANNOUNCING: Duration = millis(8_000);
 

@@ -144,6 +144,13 @@ pub(crate) enum News {
     KnowsOfTheLost,
     /// A scrub found damage.
     Damaged,
+    // From the checks for losses.
+    /// What is `lost` of these runs is to be fetched from their producer. With none, that is over.
+    TakeCopies {
+        conn: ConnId,
+        runs: Vec<Run>,
+        lost: rangemap::RangeSet<u64>,
+    },
     // From roll calls.
     Called(Caller, CallId, Roll),
     /// We need to know at once who holds a producer's newest batches.
@@ -166,4 +173,5 @@ pub(crate) enum News {
         reply: Option<Reply>,
     },
     SalvageReply(Option<Reply>),
+    KeysReply(Option<Reply>),
 }

@@ -36,5 +36,6 @@ if FAULT:
     until(lambda: "write-off" in gauge.may("sync", "--timeout", "10s").err, "the loss is not told")
     gauge("write-off")
 read = lambda: mesh.ada.may("get", "--stale", "gauge/level.csv")
-is_whole = within(20, lambda: gauge.may("sync", "--timeout", "10s") and read().out == whole)
+gauge.may("sync", limit=600)
+is_whole = read().out == whole
 verdict(not is_whole, f"the logger has all {len(whole)} bytes, and get --stale gives {said(read())}")

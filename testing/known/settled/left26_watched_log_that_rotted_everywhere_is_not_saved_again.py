@@ -27,8 +27,9 @@ def is_saved_again(name):
         archive.may("verify")
     mesh.settle()
     gauge.watch(*flags)
-    read = lambda: mesh.ada.may("get", "--stale", f"gauge/{name}").out
-    return within(30, lambda: gauge.may("sync", "--timeout", "10s") and read() == log.read_bytes())
+    # The first hears of the loss, and the second waits for what is saved for it.
+    gauge.may("sync", limit=600), gauge.may("sync", limit=600)
+    return mesh.ada.may("get", "--stale", f"gauge/{name}").out == log.read_bytes()
 
 
 first = is_saved_again("level.csv")

@@ -34,6 +34,7 @@ pub enum Lie {
     DeniesEverything,
     NeverEndsAnswers,
     HidesAnnouncements,
+    InventsLosses,
 }
 
 impl Liar {
@@ -62,6 +63,11 @@ impl World {
     /// What a machine really sends in place of a frame.
     pub fn tamper(&mut self, from: usize, to: usize, frame: Bytes) -> Option<Bytes> {
         let frame = self.vouch_blindly(from, to, frame);
+        if self.machines[from].role != Role::Archive
+            && let Ok(Frame::Data(wire::Lane::Bulk, bytes)) = Frame::decode(frame.clone())
+        {
+            self.tally.resent_bytes += bytes.len() as u64;
+        }
         let lie = match &self.liar {
             &Some(Liar { machine, lie: Some(lie), .. }) if machine == from => lie,
             _ if self.network.never_last.contains(&from) => Lie::NeverEndsAnswers,
@@ -90,6 +96,11 @@ impl World {
                 runs.for_each(|run| (run.end, run.tip) = (run.end + 1_000_000, BatchId::from_bytes([7; 32])));
             }
             (Lie::DeniesEverything, Message::Reply { reply, .. }) => *reply = Reply::Missing,
+            (Lie::InventsLosses, Message::Losses { missing, verdict, .. }) => {
+                *missing = Vec::from_iter(Some(0..u64::MAX));
+                let loss = wire::Loss { announced: Vec::new(), traceless: missing.clone() };
+                *verdict = Some(wire::Verdict::Lost(wire::SignedLoss { loss, signatures: Vec::new() }));
+            }
             (Lie::NeverEndsAnswers, Message::Answers { is_last, .. }) => *is_last = false,
             _ => {}
         }

@@ -17,6 +17,7 @@ mod line;
 mod lists;
 #[cfg(test)]
 mod long_copies;
+mod losses;
 mod machine;
 mod mishaps;
 mod multitude;
@@ -47,6 +48,7 @@ pub use erasure::run_erasure;
 pub use hiding::run_hiding;
 pub use ledger::Violation;
 pub use lists::run_lists;
+pub use losses::run_losses;
 pub use mishaps::run_mishaps;
 pub use multitude::run_multitude;
 pub use quorums::run_quorums;
@@ -72,6 +74,10 @@ pub struct Tally {
     pub announced: u64,
     /// Deltas that were confirmed once a base that had rotted was mended.
     pub mended_bases: u64,
+    /// The bytes of bodies that producers sent because an archive asked for them.
+    pub resent_bytes: u64,
+    /// Writes that were rightly called lost.
+    pub proved_losses: u64,
     /// Reads that were certain, and so were checked.
     pub certain_reads: u64,
     /// Reads by the real reader that gave an answer, and so were checked.

@@ -66,6 +66,9 @@ struct Args {
     /// Play writes and reads while a mesh grows from nothing, forces an archive out, and has its founder restored.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "shares", "priorities", "crowd", "region"])]
     lists: bool,
+    /// Play an outage, and then the loss of confirmed writes by every archive that had them.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "shares", "priorities", "crowd", "region", "confirming", "lists"])]
+    losses: bool,
     /// Have one or two archives keep away from a removal, and cut a running publisher off from the others.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "shares", "priorities", "crowd", "region"])]
     hiding: bool,
@@ -95,6 +98,8 @@ impl Args {
             blindmesh_sim::run_mishaps(seed, verbose)
         } else if self.confirming {
             blindmesh_sim::run_confirming(seed, verbose)
+        } else if self.losses {
+            blindmesh_sim::run_losses(seed, verbose)
         } else if self.quorums {
             blindmesh_sim::run_quorums(seed, verbose)
         } else if self.shares && self.reads {

@@ -207,6 +207,23 @@ fn whatever_is_confirmed_could_be_read_with_any_quorum() {
 }
 
 #[test]
+fn what_every_archive_has_lost_is_sent_again_or_called_lost_and_an_outage_does_neither() {
+    let (mut resent_bytes, mut proved) = (0, 0);
+    for seed in 0..40 {
+        match blindmesh_sim::run_losses(seed, false) {
+            Ok(tally) => {
+                (resent_bytes, proved) = (resent_bytes + tally.resent_bytes, proved + tally.proved_losses)
+            }
+            Err(violation) => panic!("seed {seed}: {violation}\nreplay it with --losses --replay {seed}"),
+        }
+    }
+    assert!(
+        resent_bytes > 20_000 && proved > 20,
+        "{resent_bytes} bytes sent again, {proved} writes called lost"
+    );
+}
+
+#[test]
 fn a_certain_read_has_all_that_was_announced_across_first_lists_restored_founders_and_forced_removals() {
     for seed in 0..80 {
         if let Err(violation) = blindmesh_sim::run_lists(seed, false) {

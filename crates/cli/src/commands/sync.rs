@@ -4,7 +4,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use blindmesh_node::{Confirmed, Fault, Folder, Lack, Looked, Node, Priority, Role, State, Status};
+use blindmesh_node::{Confirmed, Fault, Folder, Looked, Node, Priority, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, status};
@@ -16,8 +16,9 @@ use crate::settings;
 const GRACE: Duration = Duration::from_secs(5);
 /// The longest that the backlog waits for a look, so as to leave in one visit with what that finds.
 const SLOW_LOOK: Duration = Duration::from_millis(1500);
-pub const FORGOTTEN: &str = "every archive has lost some data of this machine's, as when all are put back from backups: put those \
-                         files again, and then run `blindmesh write-off` here, which sends again those that are in a watched folder";
+pub const LOST: &str = "every archive has lost some data of this machine's, as when all are put back from backups. Files that are still \
+                        in a watched folder go again by themselves: put the others again, and then run `blindmesh write-off` here";
+const IN_DOUBT: &str = "the archives in reach do not have some earlier data of this machine's, and too few answer to tell whether it is lost";
 
 #[derive(clap::Args, Default, Serialize, Deserialize)]
 pub struct Args {
@@ -69,19 +70,8 @@ struct Printed<'a> {
 }
 
 /// What to say of [what is owed](Confirmed::owed).
-pub fn explain(lack: Lack) -> String {
-    let said = match lack {
-        Lack::Vanished => {
-            "the archives have lost some data of this machine's before it was announced: put those files again, and then run \
-             `blindmesh write-off` here"
-        }
-        _ => {
-            "the data is safe, since three archives have it, but readers may not see it yet: too few archives are in \
-             reach to announce it. That ends by itself when they are back, and `blindmesh sync` then succeeds"
-        }
-    };
-    said.to_owned()
-}
+pub const UNANNOUNCED: &str = "the data is safe, since three archives have it, but readers may not see it yet: too few archives \
+    are in reach to announce it. That ends by itself when they are back, and `blindmesh sync` then succeeds";
 
 /// What to say of deltas that nobody can read.
 pub fn explain_orphans(orphans: u64) -> String {
@@ -160,8 +150,9 @@ impl Args {
             unseen_by(&looked, "sync"),
             held_back.map(|said| format!("some files are held back, and so are {said}")),
             orphans,
-            confirmed.owed().map(explain),
-            confirmed.is_any_forgotten().then(|| FORGOTTEN.to_owned()),
+            confirmed.owed().map(|_| UNANNOUNCED.to_owned()),
+            confirmed.has_untold_loss().then(|| LOST.to_owned()),
+            confirmed.is_in_doubt().then(|| IN_DOUBT.to_owned()),
             (!is_caught_up).then(|| behind.to_owned()),
         ];
         expect_nothing_left(left.into_iter().flatten())
@@ -294,10 +285,7 @@ impl Call for Args {
                 // A laptop's write is safe before the laptop has caught up, for which it gives frozen archives a while.
                 tokio::select! {
                     replicated = node.replicate() => replicated?,
-                    confirmed = node.confirm() => if confirmed?.owed().is_none() {
-                        // But it may have the last copy of an earlier one, and be gone before it has sent that.
-                        node.mend_losses().await?;
-                    },
+                    confirmed = node.confirm() => drop(confirmed?),
                 }
                 Ok((node.status(), true))
             } else if let Some(down_to) = self.follows_write {

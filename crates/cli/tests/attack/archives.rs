@@ -413,13 +413,7 @@ fn host(line: &mut Intruder, archives: &[Signer], heads: &Heads) -> io::Result<B
         line.hear(|heard| if let Message::Visit { challenge, .. } = heard { challenge } else { None })?;
     let answers = archives.iter().map(|it| answer(it, nonce, heads, None).in_brief(heads)).collect();
     line.say(Message::Answers { answers, is_last: true })?;
-    line.say(Message::Welcome {
-        summary: Summary::default(),
-        has_room: true,
-        needs_mending: None,
-        gone: None,
-        forgotten: None,
-    })?;
+    line.say(Message::Welcome { summary: Summary::default(), has_room: true })?;
     let mut listener = wire::Listener::default();
     loop {
         if let Some(batch) = listener.hear(archives[0].mesh(), &line.next_frame()?) {

@@ -36,3 +36,11 @@ mod rewrap;
 mod second_keys;
 mod stolen_gateways;
 mod suspects;
+
+/// What a gateway sends again with no keys is still lost, and its `sync` must say so.
+fn sync_beside_a_loss(gateway: &blindmesh_lab::harness::Node) -> blindmesh_lab::harness::Result<()> {
+    let sync = gateway.command(["sync", "--timeout", "120s"]).output()?;
+    let said = String::from_utf8_lossy(&sync.stderr);
+    assert!(sync.status.code() == Some(3) && said.contains("every archive has lost"), "{said}");
+    Ok(())
+}

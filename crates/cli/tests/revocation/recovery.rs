@@ -243,7 +243,7 @@ fn the_phrase_opens_what_a_gateway_mended_after_every_archive_had_lost_it() -> R
     gateway.stop();
     mesh.of(Role::Archive).try_for_each(|archive| archive.wipe())?;
     mesh.start_all()?;
-    gateway.sync()?;
+    crate::sync_beside_a_loss(gateway)?;
 
     admin
         .wait_for("an alert", |status| status.alerts.iter().any(|alert| alert.code == "archive_keys_lost"))?;
@@ -287,7 +287,7 @@ fn a_sync_mends_what_every_archive_lost_and_no_read_passes_over_it_while_it_is_s
     mesh.of(Role::Archive).try_for_each(|archive| archive.wipe())?;
     mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
     let elsewhere = publish(&mesh["gateway-1"], "level")?;
-    gateway.sync()?;
+    crate::sync_beside_a_loss(gateway)?;
 
     // One archive has it, and every announcement has gone with the disks.
     wait_until("a read to tell of it", || {

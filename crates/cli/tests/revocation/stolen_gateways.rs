@@ -59,7 +59,7 @@ fn a_gateway_that_has_no_seal_left_sends_lost_objects_again_only_once_and_the_ph
     wait_within(Duration::from_secs(30), "the object to come back", || Ok(has_it()))?;
     // Each archive that it visits may ask, since none can claim what it cannot open. But each asks once.
     for _visit in 0..2 {
-        gateway.sync()?;
+        crate::sync_beside_a_loss(gateway)?;
         std::thread::sleep(Duration::from_secs(4));
     }
     assert!(gateway.status()?.link.sent < 350_000);

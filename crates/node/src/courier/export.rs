@@ -110,7 +110,7 @@ impl Courier {
         if let Some(saver) = &self.saver {
             saver.gather().await;
         }
-        self.drop_stale_receipts().await?;
+        self.check_for_losses().await?;
         let lacks_logs = !self.fetch_frontiers_beyond_share().await;
         let heads = self.dir.run(CourierDir::heads_of_receipts).await?;
         let count_lost = || self.store.count_in_outboxes(Outbox::lost_not_written_off);

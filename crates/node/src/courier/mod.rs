@@ -5,9 +5,9 @@ pub(crate) mod dir;
 mod export;
 mod frontiers;
 mod import;
+mod losses;
 mod orders;
 mod report;
-mod stale;
 
 use std::sync::Arc;
 

@@ -63,14 +63,6 @@ impl Node {
         }
     }
 
-    /// Waits as a sync does, if the archives have lost something that this machine may yet send again. Otherwise it costs nothing.
-    pub async fn mend_losses(&self) -> Result<()> {
-        if self.0.driver.with_engine(|engine, _| engine.has_losses_to_mend()) {
-            self.replicate().await?;
-        }
-        Ok(())
-    }
-
     /// Asks about whatever was saved by these marks and has been replicated since the last question, as when an order
     /// has released it. If there is nothing, it costs nothing.
     pub async fn confirm_landed(&self, saved: OutboxMarks) -> Result<Confirmed> {

@@ -115,14 +115,15 @@ impl Store {
         Ok(())
     }
 
-    /// Keeps these capsules' reader seals in memory, in place of the last ones, in a store that writes none.
-    pub fn remember_seals(&mut self, capsules: Vec<Capsule>) {
-        self.remembered = capsules;
+    /// Keeps these capsules' reader seals in memory, in place of a log's last ones, in a store that writes none.
+    pub fn remember_seals(&mut self, log: blindmesh_seal::Priority, capsules: Vec<Capsule>) {
+        self.remembered.retain(|it| it.0 != log);
+        self.remembered.extend(capsules.into_iter().map(|it| (log, it)));
     }
 
     /// Forgets those of the remembered seals that are not wanted any more.
-    pub fn retain_seals(&mut self, is_wanted: impl FnMut(&Capsule) -> bool) {
-        self.remembered.retain(is_wanted);
+    pub fn retain_seals(&mut self, mut is_wanted: impl FnMut(&Capsule) -> bool) {
+        self.remembered.retain(|it| is_wanted(&it.1));
     }
 
     /// The positions of a producer's batches that are here with their bodies, but with nothing to open them.
@@ -139,6 +140,11 @@ impl Store {
     /// The first few such batches, of any producer.
     pub fn unkeyed_batches(&self, max: usize) -> Result<Vec<BatchRef>> {
         self.ledger.index.values(Tag::Unkeyed.key(&[])).take(max).collect()
+    }
+
+    /// The capsules that a listed batch names.
+    pub fn capsules_named_by(&self, batch: &BatchRef) -> Result<Vec<CapsuleId>> {
+        Ok(self.ledger.named_row(batch)?.capsules().collect())
     }
 
     /// Whether a batch's capsules are here, if only with their recovery seals.
@@ -165,7 +171,7 @@ impl Store {
 
     /// A capsule, with its reader seal if that is here. What has rotted is not here.
     pub fn capsule(&mut self, id: &CapsuleId) -> Result<Option<Capsule>> {
-        if let Some(capsule) = self.remembered.iter().find(|capsule| capsule.id() == *id) {
+        if let Some((_, capsule)) = self.remembered.iter().find(|it| it.1.id() == *id) {
             return Ok(Some(capsule.clone()));
         }
         let Some(KeyRecord::Capsule(capsule)) = self.read_key(&Tag::Capsule.key(&[id.as_bytes()]))? else {

@@ -149,7 +149,7 @@ pub struct Store {
     /// The engine bounds them, and they are wanted at every change of the roster.
     envelopes: BTreeMap<NoteId, (crate::index::rows::Place, Note)>,
     /// Capsules whose reader seals must not reach the disk.
-    remembered: Vec<Capsule>,
+    remembered: Vec<(blindmesh_seal::Priority, Capsule)>,
 }
 
 impl Store {

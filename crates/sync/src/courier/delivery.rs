@@ -20,6 +20,7 @@ pub(crate) struct Deliveries {
     proofs: Vec<(BatchRef, Proof)>,
     pub announcing: Announcing,
     pub gathered: Gathered,
+    pub questions: super::losses::CarriedQuestions,
 }
 
 /// How the deliveries stand.

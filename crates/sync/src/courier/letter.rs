@@ -60,6 +60,12 @@ pub struct Letter {
     #[n(13)]
     pub(crate) announced: Option<Box<[super::AnnouncedRuns]>>,
     // Earlier releases wrote fields 14 and 15.
+    /// Its author's question of what the archives have lost.
+    #[n(20)]
+    pub(crate) question: Option<Box<super::CarriedQuestion>>,
+    /// Such questions of others, each with the proof of a loss.
+    #[n(21)]
+    pub(crate) losses: Option<Box<[super::CarriedQuestion]>>,
 }
 
 /// The generations that a laptop leaves out of its letter's roster, for a machine that can keep their envelopes too.
@@ -123,6 +129,8 @@ impl Letter {
             description: None,
             unannounced: None,
             announced: None,
+            question: None,
+            losses: None,
             other_waiting: Some(others).filter(|it| !it.is_empty()),
         }
     }

@@ -7,12 +7,14 @@
 //! 4. The producer imports those, checks the receipts itself, and lets go of the objects.
 //!
 //! The producer remembers nothing in between, since a proof has the batch that it is for.
+//! `losses` carries its question of what the archives have lost since.
 //! `file` is the framing, which keeps damage to the entries that it touches.
 
 mod announcing;
 mod delivery;
 mod file;
 mod letter;
+mod losses;
 mod parcel;
 mod proof;
 
@@ -22,14 +24,15 @@ pub(crate) use delivery::Deliveries;
 pub use delivery::Underway;
 pub use file::{Entry, Found, Scanner};
 pub use letter::Letter;
+pub(crate) use losses::CarriedQuestion;
 pub use parcel::{CheckedParcel, Parcel};
 pub use proof::Proof;
 pub(crate) use proof::check_receipts;
 
 pub use crate::holder::{last_batches, proofs_of};
 
-/// The answers that wait for the way back. A producer that misses one asks again. Only earlier releases wrote the second.
-pub(crate) const ANSWER_FILES: [&str; 2] = [announcing::FILE, "carried-bases"];
+/// The answers that wait for the way back. A producer that misses one asks again. Only earlier releases wrote the last.
+pub(crate) const ANSWER_FILES: [&str; 3] = [announcing::FILE, losses::FILE, "carried-bases"];
 
 /// Why an entry that arrived intact was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]

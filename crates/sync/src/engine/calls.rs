@@ -77,6 +77,9 @@ impl Engine {
                 if saved_ends.as_ref().and_then(|ends| publisher.landed_through(cx!(self), ends)).is_none() {
                     return;
                 }
+                if publisher.awaits_losses(cx!(self)) {
+                    return;
+                }
                 publisher.await_announced(cx!(self), *wait);
             } else {
                 cx!(self).emit(crate::Event::Announced { wait: *wait, is_announced: true });
@@ -160,6 +163,7 @@ impl Engine {
                 (self.full_sync.stage, self.full_sync.not_before) = (Stage::Idle, self.now + RETRY)
             }
             (Caller::Inquiry | Caller::Clearance, _) => self.on_roster_read(roll.certainty),
+            (Caller::Losses, _) => self.loss_checks.on_read(cx!(self), roll.certainty),
             (Caller::HandOver, _) => {
                 self.list_keepers.hand_over.on_called(
                     cx!(self),

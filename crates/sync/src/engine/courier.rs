@@ -7,7 +7,9 @@ use blindmesh_store::{Bodies, Cut, CutBodies, Error, OutboxCursor};
 use super::{Engine, Side};
 use crate::SyncId;
 use crate::alerts::EarlierReport;
-use crate::courier::{Announcement, CheckedParcel, Letter, Parcel, Rejection, Underway, check_receipts};
+use crate::courier::{
+    Announcement, CarriedQuestion, CheckedParcel, Letter, Parcel, Rejection, Underway, check_receipts,
+};
 use crate::keys::has_sure_keys;
 use crate::limits::EARLY_ENVELOPE_BYTES;
 use crate::wire::Sighting;
@@ -31,6 +33,12 @@ impl Engine {
         letter.unannounced = Some(unannounced.into_boxed_slice()).filter(|it| !it.is_empty());
         let announced = self.deliveries.gathered.all(cx!(self)).clone();
         letter.announced = Some(announced.into_boxed_slice()).filter(|it| !it.is_empty());
+        if let Side::Gateway { publisher } = &self.side {
+            let question = Some(publisher.question(cx!(self))).filter(|it| !it.0.is_empty());
+            letter.question = question.map(|it| Box::new(CarriedQuestion::sign(cx!(self), it)));
+        }
+        let losses = self.deliveries.questions.answered(cx!(self));
+        letter.losses = Some(losses.into_boxed_slice()).filter(|it| !it.is_empty());
         let held_back = self.roster.beyond(roster.ids());
         // If they cannot be read, the generations stay behind too.
         let mut envelopes = self.side.with_keys(|it| it.envelopes_at_hand(cx!(self)));
@@ -81,7 +89,7 @@ impl Engine {
         }
     }
 
-    /// Takes what a letter asks and tells of announcements. The receipts of its file must have been taken.
+    /// Takes what a letter asks and tells of announcements and losses. The receipts of its file must have been taken.
     pub fn take_announcements(&mut self, now: Now, letter: &Letter) {
         self.begin_activity(now);
         let runs = letter.unannounced.as_deref().unwrap_or_default();
@@ -92,6 +100,12 @@ impl Engine {
         // A word counts only once all before it has, and one may be of several logs.
         for announced in ours.iter().chain(&ours) {
             self.side.with_publisher(|it| it.take_announced(cx!(self), announced));
+        }
+        letter.question.iter().for_each(|it| self.deliveries.questions.keep(cx!(self), it));
+        for carried in letter.losses.iter().flatten() {
+            if let Some(proof) = carried.own_loss(cx!(self)) {
+                self.side.with_publisher(|it| it.take_loss(cx!(self), &proof));
+            }
         }
     }
 

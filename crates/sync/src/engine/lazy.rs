@@ -29,9 +29,9 @@ impl Engine {
         self.follower.unmirror(cx!(self), prefix);
     }
 
-    /// Stores the capsule of a batch that a lazy laptop's read has listed. A laptop's store keeps no seal that opens it.
+    /// Stores the capsule of a batch that a laptop's read has listed. A laptop's store keeps no seal that opens it.
     pub fn list_capsule(&mut self, capsule: &Capsule) -> blindmesh_store::Result<()> {
-        if self.is_lazy() && cx!(self).has_room() {
+        if (self.is_lazy() || self.config.keep == crate::Keep::All) && cx!(self).has_room() {
             self.store.put_capsule(capsule)?;
         }
         Ok(())

@@ -1,14 +1,11 @@
 //! The engine's routes for a parcel: from `transfer`, past the parts that have a say, to the holder.
 
-use std::collections::BTreeMap;
-
 use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, Capsule};
 use bytes::Bytes;
 
 use super::Side;
-use crate::cx::Cx;
-use crate::follower::{Cost, Forgotten};
+use crate::follower::Cost;
 use crate::holder::{Challenge, Known};
 use crate::keys::take_bare_capsule;
 use crate::limits::RUNS_PER_PRODUCER;
@@ -131,17 +128,11 @@ impl Engine {
     ) {
         known.runs.retain(|run| run.start < run.end);
         known.runs.truncate(RUNS_PER_PRODUCER);
-        let runs = known.runs.clone();
         self.follower.on_visit(cx!(self), visitor.id, &known.ends());
         let Some(open) = self.conns.get(visitor.conn) else { return };
         let heads = open.their_heads.clone().unwrap_or_default();
         self.sightings.sight(cx!(self), visitor.id, heads);
         self.side.with_holder(|it| it.on_visit(cx!(self), visitor.conn, challenge, known, progress_ms));
-        // Or we would ask its radio for what other archives have yet to tell us of.
-        if runs.iter().any(|run| !self.follower.claims().has_live_copies(visitor.id, &run.positions())) {
-            self.follower.ask_about(cx!(self), visitor.id);
-        }
-        self.follower.on_offer(cx!(self), visitor.conn, runs);
         self.welcome_visitors();
     }
 
@@ -149,28 +140,7 @@ impl Engine {
         if self.side.with_holder(|it| it.greet(cx!(self), holder_view!(self))) {
             let summary = self.follower.summary_for_visitors(cx!(self));
             let over_allowance = self.follower.over_allowance(cx!(self));
-            let book = &self.roll_calls.knowledge.book;
-            let (mut vanished, mut forgotten) = (BTreeMap::new(), BTreeMap::new());
-            for (visitor, had_receipts) in self.side.with_holder(|it| it.unwelcomed(cx!(self))) {
-                let announced = || book.positions(visitor);
-                let answer = match self.follower.vanished_of(cx!(self), visitor, &had_receipts, announced) {
-                    Some(positions) => {
-                        vanished.insert(visitor, positions);
-                        self.follower.forgotten_of(cx!(self), visitor, announced)
-                    }
-                    None => Forgotten::Asking,
-                };
-                forgotten.insert(visitor, answer);
-            }
-            let needs_mending_by = |cx: &mut Cx, visitor| self.follower.needs_mending_by(cx, visitor);
-            let gone_of = |cx: &Cx, visitor| {
-                let mut once_held = book.positions(visitor);
-                once_held.extend(vanished.get(&visitor).into_iter().flat_map(|it| it.iter().cloned()));
-                self.follower.gone_of(cx, visitor, once_held)
-            };
-            self.side.with_holder(|it| {
-                it.welcome(cx!(self), summary, &over_allowance, needs_mending_by, gone_of, &forgotten)
-            });
+            self.side.with_holder(|it| it.welcome(cx!(self), summary, &over_allowance));
         }
     }
 }

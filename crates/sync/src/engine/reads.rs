@@ -15,7 +15,7 @@ use super::Side;
 use crate::follower::{can_meet, follows};
 use crate::query::Queries;
 use crate::wire::RewrapReport;
-use crate::{Engine, Fault, Now, Query, QueryId};
+use crate::{Engine, Fault, Gathered, Now, Query, QueryId};
 
 /// With any of these, what an archive puts off may never come.
 const UNREADABLE: [Fault; 4] =
@@ -221,6 +221,20 @@ impl Engine {
         }
         self.store.put(batch, Bodies::Absent)?;
         self.follower.pay(batch.producer(), cost.unwrap_or_default());
+        cx!(self).commit_soon();
+        Ok(())
+    }
+
+    /// A place for the bodies of a listed batch, which the caller is to fetch itself.
+    pub fn gather(&mut self, batch: &Batch) -> Result<Gathered, blindmesh_store::Error> {
+        self.admit(batch, false).ok_or(blindmesh_store::Error::Full)?;
+        Gathered::new(&mut self.store, batch)
+    }
+
+    /// Stores those bodies.
+    pub fn hold(&mut self, now: Now, batch: &Batch, bodies: Bodies) -> Result<(), blindmesh_store::Error> {
+        self.now = now;
+        self.store.put(batch, bodies)?;
         cx!(self).commit_soon();
         Ok(())
     }

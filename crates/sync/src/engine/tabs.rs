@@ -105,6 +105,7 @@ impl Engine {
                 None
             }
             Message::Announced { .. } if bytes < VISIT_BYTES && publisher.awaits_announced(conn) => None,
+            Message::Losses { .. } if bytes < VISIT_BYTES && publisher.awaits_losses_on(conn) => None,
             // One that we did not ask for ends the connection.
             Message::Welcome { .. } if bytes < VISIT_BYTES => {
                 let earned = VISIT_BYTES + ANSWER_BYTES * self.roster.archives().len().min(WITNESSES);

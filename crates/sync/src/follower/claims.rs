@@ -254,11 +254,6 @@ impl Claims {
     }
 
     #[cfg(test)]
-    pub fn make_heard(&mut self, archive: MachineId, now: Now) {
-        self.holders.get_mut(&archive).unwrap().heard_at = Some(now);
-    }
-
-    #[cfg(test)]
     pub fn make_all_live(&mut self) {
         self.holders.values_mut().for_each(|holder| holder.is_live = true);
     }

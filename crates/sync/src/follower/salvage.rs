@@ -8,10 +8,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_seal::{Batch, BatchRef, MachineId, ObjectId, range};
-use blindmesh_store::{Bodies, Error, Shelf, Spool};
+use blindmesh_store::{Bodies, Error, Shelf};
 
-use super::Claims;
-use super::WRITES;
+use super::{Claims, Gathered, WRITES};
 use crate::cx::Cx;
 use crate::job::{Effort, Outcome};
 use crate::limits::QUERY_RANGE_BYTES;
@@ -62,20 +61,9 @@ struct Salvage {
     unasked: Vec<MachineId>,
 }
 
-enum Gathered {
-    Small(Vec<u8>),
-    Large(Spool),
-}
-
 impl Salvage {
     fn new(cx: &mut Cx, batch: Batch) -> Result<Self, Error> {
-        let gathered = match batch.items().next() {
-            Some(item) if batch.is_large() => {
-                cx.store.writable(WRITES).discard_spool(batch.producer(), item.id)?;
-                Gathered::Large(cx.store.writable(WRITES).spool(batch.producer(), item.id, item.size)?)
-            }
-            _ => Gathered::Small(Vec::new()),
-        };
+        let gathered = Gathered::new(cx.store.writable(WRITES), &batch)?;
         Ok(Self { batch, index: 0, offset: 0, gathered, unasked: Vec::new() })
     }
 
@@ -90,27 +78,12 @@ impl Salvage {
     fn take(&mut self, proof: &[u8]) -> bool {
         let Some((id, size, wanted)) = self.piece() else { return false };
         let Ok(bytes) = range::check(id, size, wanted.clone(), proof) else { return false };
-        match &mut self.gathered {
-            Gathered::Small(gathered) => gathered.extend_from_slice(&bytes),
-            Gathered::Large(spool) => {
-                if spool.append(&bytes).is_err() {
-                    return false;
-                }
-            }
+        if self.gathered.append(&bytes).is_err() {
+            return false;
         }
         (self.index, self.offset) =
             if wanted.end == size { (self.index + 1, 0) } else { (self.index, wanted.end) };
         true
-    }
-}
-
-impl Gathered {
-    /// `None` if they do not match the batch, or cannot be read back.
-    fn into_bodies(self, batch: &Batch) -> Option<Bodies> {
-        match self {
-            Self::Small(bytes) => batch.check_bodies(bytes.into()).ok().map(Bodies::Small),
-            Self::Large(spool) => spool.finish().ok().map(Bodies::Large),
-        }
     }
 }
 

@@ -882,7 +882,12 @@ fn a_request_that_waits_on_a_busy_radio_keeps_no_archive_from_being_asked() {
     for (claimed, is_withdrawn) in [(0..43, true), (10..43, false)] {
         let mut scene = Scene::new();
         let radio = scene.kit.connect(GATEWAYS[0]);
-        scene.follower.on_offer(&mut scene.kit.cx(), radio, runs(10));
+        scene.follower.take_copies(
+            &mut scene.kit.cx(),
+            radio,
+            runs(10),
+            rangemap::RangeSet::from_iter(Some(0..10)),
+        );
         let busy_for = |scene: &mut Scene, seconds| {
             let sent = (0..seconds).flat_map(|_| {
                 scene.kit.conns.get_mut(radio).unwrap().heard_at = scene.kit.now;

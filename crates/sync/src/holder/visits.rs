@@ -13,7 +13,6 @@ use super::frontier::{Frontier, Known};
 use super::gathering::{Challenge, Gathering};
 use super::{Holder, View};
 use crate::cx::Cx;
-use crate::follower::Forgotten;
 use crate::limits::{COPIES, FRESH_BYTES, LEAST_GRANT_BYTES, PROGRESS, QUEUE_STEP, progress_in_queue};
 use crate::line::Priority;
 use crate::peers::Conn;
@@ -100,8 +99,6 @@ pub(super) struct Visitor {
     /// Its batches that we are relaying.
     pub relays: usize,
     has_visited: bool,
-    /// The positions for which it says that it has had receipts.
-    had_receipts: Vec<std::ops::Range<u64>>,
     /// The write that has what it last reported, if that was news.
     report_write: Option<WriteNumber>,
     challenge: Option<Gathering>,
@@ -146,13 +143,6 @@ impl Holder {
         *self.visits.ungreeted.entry(conn).or_default() += 1;
     }
 
-    pub fn on_had_receipts(&mut self, cx: &Cx, conn: ConnId, mut positions: Vec<std::ops::Range<u64>>) {
-        if let Some(visitor) = self.visits.visitor(cx, conn) {
-            positions.retain(|it| !it.is_empty());
-            visitor.had_receipts = positions;
-        }
-    }
-
     /// A visitor has said how much it has to send.
     pub fn on_backlog(&mut self, cx: &Cx, view: View, conn: ConnId, size_kb: u32) {
         if let Some(visitor) = self.visits.visitor(cx, conn) {
@@ -186,41 +176,14 @@ impl Holder {
         !self.visits.unwelcomed.is_empty() && cx.is_due(self.visits.next_welcome)
     }
 
-    /// The machines that wait for a welcome, each with what it has had receipts for, and could not have announced.
-    pub fn unwelcomed(&self, cx: &Cx) -> Vec<(MachineId, Vec<std::ops::Range<u64>>)> {
-        let named = |conn| self.visits.visitors.get(conn).map(|it| it.had_receipts.clone());
-        let waiting = self.visits.unwelcomed.keys();
-        waiting
-            .filter_map(|conn| Some((cx.conns.get(*conn)?.peer, named(conn).unwrap_or_default())))
-            .collect()
-    }
-
     /// A summary takes time in proportion to the producers, so in a crowd one serves all who are waiting.
-    pub fn welcome(
-        &mut self,
-        cx: &mut Cx,
-        summary: Summary,
-        over_allowance: &[MachineId],
-        needs_mending_by: impl Fn(&mut Cx, MachineId) -> bool,
-        gone_of: impl Fn(&Cx, MachineId) -> Vec<std::ops::Range<u64>>,
-        forgotten: &BTreeMap<MachineId, Forgotten>,
-    ) {
+    pub fn welcome(&mut self, cx: &mut Cx, summary: Summary, over_allowance: &[MachineId]) {
         self.visits.next_welcome =
             cx.now + WELCOME_PER_MACHINE * saturating_u32(cx.roster.machines().count());
         for (conn, visits) in std::mem::take(&mut self.visits.unwelcomed) {
             let Some(visitor) = cx.conns.get(conn).map(|open| open.peer) else { continue };
-            let forgotten = match forgotten.get(&visitor) {
-                Some(Forgotten::Asking) => {
-                    self.visits.unwelcomed.insert(conn, visits);
-                    continue;
-                }
-                Some(Forgotten::These(positions)) => Some(positions.clone()),
-                Some(Forgotten::CannotTell) | None => None,
-            };
             let has_room = cx.has_room() && !over_allowance.contains(&visitor);
-            let needs_mending = (has_room && needs_mending_by(cx, visitor)).then_some(true);
-            let gone = Some(gone_of(cx, visitor)).filter(|gone| !gone.is_empty());
-            let welcome = Message::Welcome { summary, has_room, needs_mending, gone, forgotten };
+            let welcome = Message::Welcome { summary, has_room };
             (0..visits).for_each(|_| cx.send(conn, &welcome));
         }
     }

@@ -145,8 +145,6 @@ impl Publisher {
         let announcing = self.flights.announcing_mut();
         if let Some(asked) = announcing.asked.take() {
             announcing.denied_by = cx.conns.get(asked.conn).map(|open| open.peer);
-            self.flights.owed.on_denied();
-            self.flights.keep_owed(cx);
             self.end_wait(cx, asked.wait, false);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use blindmesh_roster::Role;
+use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchId, Capsule, CapsuleId, MachineId};
 use blindmesh_store::{Bodies, CutBodies, OutboxCursor, Result, Run, Shelf, Store, WriteNumber};
 use rangemap::RangeSet;
@@ -17,6 +17,8 @@ use crate::statement::VerifiedReceipt;
 const FETCHED_FILE: &str = "may-be-fetched";
 /// The outbox keeps the id of each object that has landed, until it has let go of that. These take about 1.5 MB.
 const MOST_UNRELEASED: u64 = 1 << 15;
+/// What lands beyond a backlog may wait for days. So the outbox condenses those ids, this many at a time.
+pub(super) const CONDENSED_AT_ONCE: u64 = MOST_UNRELEASED / 4;
 
 #[derive(Default)]
 pub(super) struct Landed {
@@ -29,6 +31,9 @@ pub(super) struct Landed {
     /// The outbox has let go of all before this position.
     released: u64,
     is_releasing: bool,
+    /// The positions of the outbox that have landed far from the cursor, and whose ids it still keeps.
+    ahead: RangeSet<u64>,
+    is_condensing: bool,
 }
 
 /// The capsules of the last batch that was replicated, and the archives that signed for it.
@@ -73,10 +78,13 @@ impl Landed {
         if !flight.has_range() {
             self.number = cx.next_number();
         }
-        // With a stolen laptop, a seal would open this gateway's past, so only the latest are kept, in memory.
+        // With a stolen laptop, a seal would open this gateway's past, so only each log's latest are kept, in memory.
         // They can still mend an archive while those batches have yet to spread.
-        let is_kept = |capsule: &&Capsule| cx.role == Role::Gateway && cx.roster.is_usable(capsule);
-        cx.store.writable(WRITES).remember_seals(flight.capsules().filter(is_kept).cloned().collect());
+        let is_kept = |capsule: &&Capsule| cx.role == Role::Gateway && may_keep_seal(cx.roster, capsule);
+        if !flight.is_account() {
+            let seals = flight.capsules().filter(is_kept).cloned().collect();
+            cx.store.writable(WRITES).remember_seals(flight.log(), seals);
+        }
         if let Err(error) = keep_copy(cx.store.writable(WRITES), flight) {
             tracing::warn!(%error, "this machine could not keep its own copy of some data; three archives have it");
         }
@@ -100,6 +108,27 @@ impl Landed {
     /// Whether no more should be sent until the outbox has let go of what has landed.
     pub fn is_far_ahead(&self) -> bool {
         self.cursor.position.saturating_sub(self.released) > MOST_UNRELEASED
+            || self.count_ahead() > 2 * CONDENSED_AT_ONCE
+    }
+
+    fn count_ahead(&self) -> u64 {
+        self.ahead.iter().map(|it| it.end - it.start).sum()
+    }
+
+    /// These positions of the outbox have landed in a range that is not its log's first.
+    pub fn note_ahead(&mut self, positions: Range<u64>) {
+        self.ahead.extend(Some(positions).filter(|it| !it.is_empty()));
+    }
+
+    /// Where the outbox is to condense its ids now, if anywhere.
+    pub fn begin_condensing(&mut self) -> Option<RangeSet<u64>> {
+        let is_due =
+            self.count_ahead() >= CONDENSED_AT_ONCE && !std::mem::replace(&mut self.is_condensing, true);
+        is_due.then(|| std::mem::take(&mut self.ahead))
+    }
+
+    pub fn on_condensed(&mut self) {
+        self.is_condensing = false;
     }
 
     pub fn is_unreleased(&self) -> bool {
@@ -136,6 +165,11 @@ pub(super) fn may_be_fetched(cx: &mut Cx) -> RangeSet<u64> {
     let fetched = is_known.then(|| noted.unwrap_or_else(stored));
     cx.save_state_if_changed(FETCHED_FILE, &fetched);
     fetched.map_or(all, |spans| spans.into_iter().filter(|it| !it.is_empty()).collect())
+}
+
+/// The removal of an archive or a gateway leaves a seal as safe as it was, and is just when it may be needed.
+pub(super) fn may_keep_seal(roster: &Roster, capsule: &Capsule) -> bool {
+    roster.is_usable(capsule) || !roster.was_open_to_those_out(capsule, &[])
 }
 
 fn keep_copy(store: &mut Store, flight: Flight) -> Result<()> {

@@ -24,12 +24,12 @@ pub(super) struct LossLog {
     batches: Vec<(Batch, bool)>,
     has_signed_since_start: bool,
     /// What the archives have lost of its log, with all word of it.
-    forgotten: Option<Range<u64>>,
+    traceless: Vec<Range<u64>>,
 }
 
 impl LossLog {
     pub fn new(log: Priority) -> Self {
-        Self { log, batches: Vec::new(), has_signed_since_start: false, forgotten: None }
+        Self { log, batches: Vec::new(), has_signed_since_start: false, traceless: Vec::new() }
     }
 
     pub fn load(cx: &mut Cx, log: Priority) -> Self {
@@ -43,8 +43,9 @@ impl LossLog {
         Self { batches, ..Self::new(log) }
     }
 
-    pub fn note_forgotten(&mut self, of_all_logs: &[Range<u64>]) {
-        self.forgotten = of_all_logs.iter().find(|it| Priority::at(it.start) == self.log).cloned();
+    pub fn note_traceless(&mut self, of_all_logs: &RangeSet<u64>) {
+        self.traceless =
+            of_all_logs.iter().filter(|it| Priority::at(it.start) == self.log).cloned().collect();
     }
 
     /// What the outbox has to say now.
@@ -68,7 +69,7 @@ impl LossLog {
                     .into_iter()
                     .filter_map(in_log)
                     .chain(told.lost)
-                    .chain(self.forgotten.clone()),
+                    .chain(self.traceless.iter().cloned()),
             ),
             last_lost: last_lost.or(told.last_lost),
             last_unread: unread.as_ref().and(last_unread).and_then(missed),

@@ -1,23 +1,26 @@
-//! What the archives have signed for, and have yet to confirm. A kill forgets none of it.
+//! The record of all that the archives have signed for: the runs that they have yet to confirm, and the `fates` of the rest.
+//! A kill forgets none of it.
 //!
 //! The file is not written for each batch. It says where the logs had yet to land, and a start takes all that has landed
 //! there since to be owed too. It is written whenever a start could not work that out, and before the outbox lets go.
 
-mod forgotten;
-mod resaving;
+mod fates;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use blindmesh_seal::{Batch, BatchId, MachineId, Priority};
+use blindmesh_seal::{Batch, BatchId, LOSS_LOG, MachineId, Priority};
 use blindmesh_store::{Run, Shelf};
 use minicbor::{Decode, Encode};
 use rangemap::RangeSet;
 
+pub(super) use self::fates::Fate;
+use self::fates::Fates;
 use super::lineage::Lineage;
 use super::ranges::SendRanges;
 use crate::cx::Cx;
 use crate::limits::AWAITED_RUNS;
+use crate::losses::{ProvedLoss, set_of, without};
 use crate::statement::key_prefix;
 use crate::{Confirmed, Lack};
 
@@ -41,20 +44,10 @@ struct Ledger {
     #[cbor(n(2), default)] landed: Vec<BatchId>,
     /// Where each range had landed when this was saved, and where it ended, as positions of its outbox.
     #[cbor(n(3), default)] unlanded: Vec<Range<u64>>,
-    /// Whether an archive has since said that it could not announce the runs.
-    #[cbor(n(4), default)] is_denied: bool,
-    /// Their positions that, by the last welcome, no archive has any longer.
-    #[cbor(n(5), default)] vanished: Vec<Range<u64>>,
-    /// All that the last welcome called gone, announced or not.
-    #[cbor(n(7), default)] gone: Vec<Range<u64>>,
-    /// The latest stretches that have been announced.
-    #[cbor(n(8), default)] announced: Vec<Range<u64>>,
-    /// What the last archive that could tell has called forgotten.
-    #[cbor(n(9), default)] forgotten: Vec<Range<u64>>,
-    /// What had vanished, was gone or was forgotten, and the operator has given up. It is lost all the same.
-    #[cbor(n(10), default)] written_off: Vec<Range<u64>>,
-    /// Where each outbox ended when the archives were first said to have lost any of it, since the last write-off.
-    #[cbor(n(11), default)] ends_at_first_loss: Vec<u64>,
+    /// What an earlier release knew to be announced, and had written off. A start moves both to the fates.
+    #[cbor(n(8), default)] earlier_announced: Vec<Range<u64>>,
+    #[cbor(n(10), default)] earlier_written_off: Vec<Range<u64>>,
+    #[cbor(n(12), default)] fates: Fates,
 }
 
 /// What is known of the chains in a producer's logs.
@@ -84,7 +77,9 @@ impl Owed {
             chains.runs_at(positions).into_iter().for_each(|run| now.add(run, 0));
         }
         accounts.iter().filter(|it| !saved.landed.contains(&it.id())).for_each(|it| now.add(run_of(it), 0));
-        now.have_losses_saved_again(cx.roster, ranges, lineage);
+        now.earlier_announced.drain(..).for_each(|positions| now.fates.on_announced(positions));
+        now.earlier_written_off.drain(..).for_each(|positions| now.fates.write_off(positions));
+        now.tell_outboxes(cx, ranges, lineage);
         Self { now, saved, has_changed: true }
     }
 
@@ -93,7 +88,7 @@ impl Owed {
         if !std::mem::take(&mut self.has_changed) {
             return;
         }
-        self.now.have_losses_saved_again(cx.roster, ranges, lineage);
+        self.now.tell_outboxes(cx, ranges, lineage);
         let (mut recovered, chains) = (self.saved.clone(), Chains::of(ranges, &self.saved));
         let unsaved = self.saved.landed_since(ranges, lineage).into_iter();
         unsaved.flat_map(|positions| chains.runs_at(positions)).for_each(|run| recovered.add(run, 0));
@@ -142,8 +137,8 @@ impl Owed {
 
     /// Of a run that has grown since it was named, the rest is still owed.
     pub fn on_announced(&mut self, announced: &[Run]) {
-        self.now.note_announced(announced);
         for done in announced {
+            self.now.fates.on_announced(done.positions());
             self.now.runs.retain_mut(|(run, _)| {
                 let is_done = (run.start, run.tip) == (done.start, done.tip);
                 if run.start == done.start && done.end < run.end {
@@ -152,7 +147,7 @@ impl Owed {
                 !is_done
             });
         }
-        (self.now.is_denied, self.has_changed) = (false, true);
+        self.has_changed = true;
     }
 
     /// The same, of a run that another machine has named. It counts if its last batch is ours, as one that `is_stored` is.
@@ -166,56 +161,58 @@ impl Owed {
         self.on_announced(&Vec::from_iter(begun.map(part_of)));
     }
 
-    pub fn on_denied(&mut self) {
-        (self.now.is_denied, self.has_changed) = (true, true);
+    /// The positions of the objects that are not known to be announced.
+    pub fn unannounced(&self) -> RangeSet<u64> {
+        set_of(self.now.runs.iter().filter(|(run, _)| !run.is_of_losses()).map(|(run, _)| run.positions()))
     }
 
-    /// The positions that an archive could not announce. Perhaps none has them, or even knows that there were any.
-    pub fn denied(&self) -> Vec<Range<u64>> {
-        let runs = if self.now.is_denied { self.runs_to_name() } else { Vec::new() };
-        RangeSet::from_iter(runs.iter().map(Run::positions)).into_iter().collect()
+    pub(super) fn fates(&self) -> &Fates {
+        &self.now.fates
     }
 
-    pub fn gone(&self) -> &[Range<u64>] {
-        &self.now.gone
-    }
-
-    /// A welcome has called these positions gone, and we cannot send them again.
-    pub fn on_gone(&mut self, gone: &RangeSet<u64>) {
-        let owed = RangeSet::from_iter(self.now.runs.iter().map(|(run, _)| run.positions()));
-        let vanished = Vec::from_iter(owed.intersection(gone));
-        let all = Vec::from_iter(gone.iter().cloned());
-        self.has_changed |= (&vanished, &all) != (&self.now.vanished, &self.now.gone);
-        (self.now.vanished, self.now.gone) = (vanished, all);
-    }
-
-    /// Gives up what has vanished or is forgotten, and says how many positions that is.
-    pub fn write_off(&mut self) -> u64 {
-        let mut count = self.now.write_off_announced();
-        self.now.ends_at_first_loss.clear();
-        let lost = [&mut self.now.vanished, &mut self.now.forgotten].map(std::mem::take);
-        let lost = RangeSet::from_iter(lost.into_iter().flatten());
-        let all = self.now.written_off.drain(..).chain(lost.iter().chain(&self.now.gone).cloned());
-        self.now.written_off = crate::follower::one_for_each_log(all.filter(|it| !it.is_empty()).collect());
-        for gone in lost {
-            self.now.runs.retain_mut(|(run, _)| {
-                if run.start < gone.end && gone.start < run.end {
-                    count += run.end.min(gone.end) - run.start.max(gone.start);
-                    (run.start, run.base) = (gone.end, None);
+    /// What has left no trace can never be announced, and must not keep what follows it from being confirmed.
+    pub(super) fn on_lost(&mut self, proof: &ProvedLoss) {
+        let Ledger { runs, fates, .. } = &mut self.now;
+        fates.on_lost(proof);
+        for (lost, _) in proof.stretches().filter(|&(_, is_announced)| !is_announced) {
+            runs.retain_mut(|(run, _)| {
+                if run.start < lost.end && lost.start < run.end {
+                    fates.on_announced(run.start..lost.start);
+                    (run.start, run.base) = (lost.end, None);
                 }
                 run.start < run.end
             });
         }
         self.has_changed = true;
-        count
     }
 
-    /// `mending` is what no archive has, while this machine may yet send it again.
+    /// An archive has these positions again. Those that are in our `copies` are confirmed afresh, like any other write.
+    pub(super) fn on_found(&mut self, positions: &RangeSet<u64>, copies: &[Run]) {
+        positions.iter().for_each(|it| self.now.fates.on_found(it.clone()));
+        let lost = self.now.fates.lost();
+        for copy in copies {
+            let start = positions
+                .overlapping(&copy.positions())
+                .next()
+                .map_or(copy.start, |it| it.start.max(copy.start));
+            if !lost.overlaps(&(start..copy.end)) {
+                self.now.add(Run { start, base: None, ..*copy }, 0);
+            }
+        }
+        self.has_changed |= !positions.is_empty();
+    }
+
+    pub(super) fn write_off(&mut self, lost: &RangeSet<u64>) {
+        lost.iter().for_each(|it| self.now.fates.write_off(it.clone()));
+        self.has_changed = true;
+    }
+
+    /// `missing` is what an archive could not find.
     pub(super) fn confirmed(
         &self,
         lineage: &Lineage,
         logs: impl Iterator<Item = Priority>,
-        mending: &[Range<u64>],
+        missing: &RangeSet<u64>,
     ) -> Confirmed {
         let accounts = self.now.runs.iter().filter(|(run, _)| run.is_of_losses());
         let mut lacks = Vec::from_iter(accounts.map(|(run, _)| (run.positions(), Lack::Unannounced)));
@@ -224,32 +221,46 @@ impl Owed {
             let (shifted, outbox) = (lineage.outbox(log), lineage.outbox(log).unshifted());
             // Read first, since whatever the cursor passes has been judged by then.
             released.push(outbox.cursor().position);
-            for (run, _) in
-                self.now.runs.iter().filter(|(it, _)| !it.is_of_losses() && Priority::at(it.start) == log)
-            {
-                let has_vanished =
-                    self.now.vanished.iter().any(|it| it.start < run.end && run.start < it.end);
-                let lack = if has_vanished { Lack::Vanished } else { Lack::Unannounced };
-                lacks.push((shifted.to_outbox(run.start)..shifted.to_outbox(run.end), lack));
-            }
             lacks.extend(outbox.spans_set_aside().into_iter().map(|positions| (positions, Lack::Unsent)));
-            lacks.extend(outbox.gone().map(|positions| (positions, Lack::Lost)));
             rotted.extend(outbox.rotted_positions());
             for (stretches, lack) in [
-                (mending, Lack::Unsent),
-                (&self.now.gone, Lack::Lost),
-                (&self.now.forgotten, Lack::Lost),
-                (&self.now.written_off, Lack::Lost),
+                (&self.unannounced(), Lack::Unannounced),
+                (missing, Lack::Missing),
+                (&self.now.fates.lost(), Lack::Lost),
             ] {
-                let own = stretches.iter().filter(|it| Priority::at(it.start) == log);
+                let own = stretches.iter().filter(|it| it.start < LOSS_LOG && Priority::at(it.start) == log);
                 lacks.extend(own.map(|it| (shifted.to_outbox(it.start)..shifted.to_outbox(it.end), lack)));
             }
         }
-        Confirmed::new(released, lacks, rotted, !self.now.forgotten.is_empty())
+        Confirmed::new(released, lacks, rotted)
     }
 }
 
 impl Ledger {
+    /// Has no delta rest on what is lost, and has the watched files saved again that had a part there. Nobody wants back
+    /// what an admin has retracted.
+    fn tell_outboxes(&self, cx: &Cx, ranges: &SendRanges, lineage: &Lineage) {
+        let lost = self.fates.lost();
+        if lost.is_empty() && lineage.outboxes().iter().all(|it| it.gone().is_none()) {
+            return;
+        }
+        let retracted = set_of(cx.roster.retracted_positions(cx.me()).map(|at| at..at.saturating_add(1)));
+        let wanted = without(lost.clone(), &retracted);
+        for log in Priority::ALL.into_iter().filter(|&log| !ranges.of(log).is_empty()) {
+            let (shifted, outbox) = (lineage.outbox(log), lineage.outbox(log).unshifted());
+            let ours = set_of(Some(shifted.in_log(outbox.start()..outbox.end())));
+            let own = |positions: &RangeSet<u64>| {
+                Vec::from_iter(
+                    positions
+                        .intersection(&ours)
+                        .map(|it| shifted.to_outbox(it.start)..shifted.to_outbox(it.end)),
+                )
+            };
+            own(&lost).into_iter().for_each(|positions| outbox.note_gone(positions));
+            outbox.set_to_save_again(own(&wanted));
+        }
+    }
+
     /// A run grows only while the same three archives take it, since no others may have all of it yet.
     fn add(&mut self, run: Run, holders: u32) {
         match self.runs.iter_mut().find(|(other, _)| other.tip == run.tip) {
@@ -281,12 +292,7 @@ impl Ledger {
             while joined.join(|_, _| true) {}
             BTreeMap::from_iter(joined.runs.into_iter().map(|(run, _)| (run.tip, run.positions())))
         };
-        chains(self) == chains(other)
-            && (&self.written_off, &self.ends_at_first_loss)
-                == (&other.written_off, &other.ends_at_first_loss)
-            && (&self.gone, &self.announced, &self.forgotten)
-                == (&other.gone, &other.announced, &other.forgotten)
-            && (self.is_denied, &self.vanished) == (other.is_denied, &other.vanished)
+        chains(self) == chains(other) && self.fates == other.fates
     }
 
     /// The positions of the logs that have landed since this was saved.

@@ -31,9 +31,6 @@ const PROBE_SLACK: Duration = Duration::from_millis(100);
 const CHECK_SLACK: Duration = Duration::from_millis(400);
 /// An archive may ask for a batch again for want of a capsule, or after a spoilt resume, but not for ever.
 const RESENDS: u8 = 2;
-/// How often a gateway asks whether its archive still needs mending, and how many times, since the archive may lie.
-const MENDING_PAUSE: Duration = Duration::from_secs(4);
-const MENDING_VISITS: u8 = 15;
 
 /// Parked flights stay in memory too.
 const MOST_PARKED_BYTES: u64 = 2 << 20;
@@ -69,9 +66,6 @@ pub(super) struct Session {
     pub grant: Grant,
     /// Whether it has told of a queue, or of a thin line.
     has_given_excuse: bool,
-    /// Whether the latest welcome asked us to stay and mend the archive, and how many have.
-    is_mending: bool,
-    mending_visits: u8,
 
     /// Bytes of bodies and batches: those that we sent, and those that the archive admits to.
     sent: u64,
@@ -118,8 +112,6 @@ impl Session {
             was_referred: false,
             grant: Grant::default(),
             has_given_excuse: false,
-            is_mending: false,
-            mending_visits: 0,
             sent: 0,
             received: 0,
             head_start_bytes: None,
@@ -153,7 +145,6 @@ impl Session {
         report: Option<Report>,
         witnesses: Option<Vec<MachineId>>,
         description: Option<u32>,
-        is_any_gone: bool,
     ) {
         let is_first = self.has_room.is_none() && self.visits.is_empty();
         let mut challenge = None;
@@ -165,8 +156,9 @@ impl Session {
         let witnesses = witnesses.map(|named| named.into_iter().take(WITNESSES).map(key_prefix).collect());
         self.visits.push_back(cx.next_number());
         self.next_visit = cx.now + cx.config.sync_interval;
-        let can_mend = is_any_gone || always_offers(cx);
-        let held = if can_mend { cx.store.runs(Shelf::Held, cx.me()) } else { &[] };
+        // Any other machine's store may have fetched the runs of its other disks.
+        let has_only_its_own = cx.role == Role::Gateway && cx.config.keep != crate::Keep::All;
+        let held = if has_only_its_own { cx.store.runs(Shelf::Held, cx.me()) } else { &[] };
         let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
         let progress_ms = u16::try_from(self.watch.progress_interval().as_millis()).unwrap_or(u16::MAX);
         let report = report.map(Box::new);
@@ -207,19 +199,6 @@ impl Session {
         self.visits.pop_front().inspect(|_| self.has_room = Some(has_room))
     }
 
-    pub fn stay_to_mend(&mut self, cx: &mut Cx, is_needed: bool) {
-        self.is_mending = is_needed && self.mending_visits < MENDING_VISITS;
-        if self.is_mending {
-            self.mending_visits += 1;
-            self.next_visit = self.next_visit.min(cx.now + MENDING_PAUSE);
-            cx.wake_by(self.next_visit);
-        }
-    }
-
-    pub fn is_mending(&self) -> bool {
-        self.is_mending
-    }
-
     pub fn is_welcomed(&self) -> bool {
         self.has_room == Some(true)
     }
@@ -232,12 +211,6 @@ impl Session {
     pub fn is_full(&self) -> bool {
         self.has_room == Some(false)
     }
-}
-
-/// Whether each visit offers our copies. One that follows the archives waits to hear of a loss, or it would be asked for all that
-/// only dark ones hold.
-pub(super) fn always_offers(cx: &Cx) -> bool {
-    cx.role == Role::Gateway && cx.config.keep != crate::Keep::All
 }
 
 /// Catching up on the roster.

@@ -54,6 +54,8 @@ pub(crate) enum Asker {
         archive: MachineId,
     },
     Salvage,
+    /// This archive, for the keys of what a producer has sent again.
+    Keys,
     /// An analyst whose query we passed on, and its own number for that.
     Analyst(ConnId, u64),
 }
@@ -244,6 +246,7 @@ impl Queries {
                 cx.tell(News::AncestryReply { producer, archive, reply })
             }
             Some(Asker::Salvage) => cx.tell(News::SalvageReply(reply)),
+            Some(Asker::Keys) => cx.tell(News::KeysReply(reply)),
             Some(Asker::Analyst(conn, number)) => {
                 cx.send(conn, &Message::Reply { number, reply: reply.unwrap_or(Reply::Unreached) });
             }

@@ -121,6 +121,8 @@ pub(crate) enum Caller {
     Comparison,
     /// This archive, for a publisher that waits.
     Check,
+    /// This archive, for producers that ask what is lost.
+    Losses,
     /// This archive, to change the list.
     HandOver,
     /// This archive, for gateways that have just started.

@@ -116,16 +116,7 @@ fn handing_over_a_harmless_record_does_not_make_a_gateway_forget_a_withheld_remo
     let challenge = |heard| if let Message::Visit { challenge, .. } = heard { challenge } else { None };
     let nonce = ring.overhear(line).into_iter().find_map(challenge).unwrap();
     ARCHIVES[1..].iter().for_each(|&archive| ring.say(line, &answer(archive, nonce, CAST.roster.heads())));
-    ring.say(
-        line,
-        &Message::Welcome {
-            summary: Summary::default(),
-            has_room: true,
-            needs_mending: None,
-            gone: None,
-            forgotten: None,
-        },
-    );
+    ring.say(line, &Message::Welcome { summary: Summary::default(), has_room: true });
 
     ring.say(line, &answer(HOSTILE, nonce, &harmless_heads));
     ring.say(line, &answer(ARCHIVES[0], nonce, roster.heads()));

@@ -171,6 +171,14 @@ impl Store for Laptop {
         false
     }
 
+    fn gather(&self, _: &Batch) -> Result<blindmesh_sync::Gathered> {
+        unreachable!("only a laptop that keeps all stores bodies")
+    }
+
+    fn hold(&self, _: &Batch, _: blindmesh_store::Bodies) -> Result<()> {
+        unreachable!("only a laptop that keeps all stores bodies")
+    }
+
     fn arrivals(&self, after: Cursor, max: usize) -> Result<(Vec<BatchRef>, Cursor)> {
         self.look(|store| store.arrivals(after, max))
     }

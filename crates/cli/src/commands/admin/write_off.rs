@@ -176,7 +176,7 @@ impl WriteOff {
         if prefix.is_empty() || prefix == format!("{}/", node.roster().station_of(node.id()).name) {
             let orphans = node.orphans(true).await.len() as u64;
             objects +=
-                node.write_off_saved().await? + node.write_off_vanished() + node.take_orphans().max(orphans);
+                node.write_off_saved().await? + node.write_off_losses() + node.take_orphans().max(orphans);
         }
         // The count of copies is not kept by station.
         if prefix.is_empty() {

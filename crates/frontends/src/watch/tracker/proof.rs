@@ -90,6 +90,8 @@ impl Tracker {
         self.cursors.update_all(is_hit, |cursor| {
             cursor.start_over();
             cursor.save_again(mark ^ cursor.mark);
+            // A compressed copy must not give way to its log, which readers list and cannot read.
+            cursor.repeated_lens = None;
         });
     }
 
@@ -117,7 +119,7 @@ impl Tracker {
                 (cursor.is_replicated, cursor.earlier.may_be_unsent) = (true, false);
             }
         };
-        let is_decided = |lack| !matches!(lack, Some(Lack::Unsent | Lack::Vanished));
+        let is_decided = |lack| !matches!(lack, Some(Lack::Unsent | Lack::Missing));
         self.cursors.update_unsent(
             |end| is_decided(proof.confirmed.lack_of(last_before(end))),
             |cursor| {

@@ -13,14 +13,11 @@ use super::{Choice, Fetcher, View};
 use crate::cx::Cx;
 use crate::follower::forks::all_that_counts;
 use crate::follower::need::{Need, Ours, depths};
-use crate::follower::share::Share;
 use crate::follower::{Claims, is_partial};
 use crate::limits::{ALARM_GRACE, COPIES, RECEIPTS_DUE, RELAY_GRACE, WANTS};
 use crate::wire::Lane;
 use crate::{ConnId, Now};
 
-/// How long an offer waits for the claims of the archives that have just signed for it.
-const OFFER_GRACE: Duration = Duration::from_secs(3);
 /// A gap is worth cutting if it would take this many answers.
 const ANSWERS_WORTH_STRIPES: u64 = 4;
 /// How many of a producer's runs are compared with ours while it still has gaps. A thief can make thousands.
@@ -292,59 +289,47 @@ impl Fetcher {
         Some(choices.swap_remove(saturating_usize(cx.random_below(choices.len() as u64))))
     }
 
-    /// The last resort: the producer's own radio, for what no live archive has.
+    /// The last resort: the producer's own radio, for what the archives have lost.
     fn choose_offer(&mut self, cx: &mut Cx, view: &View, producer: MachineId) -> Option<Choice> {
-        let Some((conn, run, need)) = self.offer_of(cx, view.claims, Some(view.share), producer) else {
+        let Some((conn, run, need)) = self.offer_of(cx, view.claims, producer) else {
             if self.pending.get(&producer)?.claimers.is_empty() {
                 self.pending.remove(&producer);
             }
             return None;
         };
-        let has_heard_all = view.claims.iter().all(|(_, holder)| holder.is_live || holder.is_dark(cx.now));
         let is_rested = self.pending.get(&producer)?.fruitless.is_empty();
         // Half of the requests are kept for archives.
         let has_room = self.all_open_for(producer).next().is_none()
             && self.open.values().filter(|request| request.is_of_radio).count() < WANTS / 2;
-        let is_due =
-            has_heard_all && is_rested && has_room && cx.now > self.offers.get(&conn)?.1 + OFFER_GRACE;
-        is_due.then(|| Choice { copies: 0, need, sources: vec![(conn, run)] })
+        (is_rested && has_room).then(|| Choice { copies: 0, need, sources: vec![(conn, run)] })
     }
 
-    pub(super) fn offer_of(
+    /// Any archive takes a last copy, whether or not that is in its share.
+    pub(in crate::follower) fn offer_of(
         &self,
-        cx: &mut Cx,
+        cx: &Cx,
         claims: &Claims,
-        share: Option<&Share>,
         producer: MachineId,
     ) -> Option<(ConnId, Run, Need)> {
-        if is_partial(cx) && !cx.shares.is_keeper(producer, cx.me()) {
-            return None;
-        }
         // It may have other connections, on which it has only come to trade records.
         let offers = cx.conns.of_peer(producer).filter_map(|(conn, _)| Some((conn, self.offers.get(&conn)?)));
-        let (conn, (offered, _)) = offers.last()?;
-        let mut gaps = Ours::of(cx, producer).gaps(offered);
-        if !gaps.is_empty() {
-            claims
-                .live_runs(producer)
-                .flat_map(|(_, runs)| runs)
-                .for_each(|run| gaps.remove(run.positions()));
-            // History that is no part of our share is worth the radio only once its holders have lost it.
-            for positions in share.into_iter().flat_map(|it| it.left_to_others(cx, claims, producer)) {
-                gaps.remove(positions);
+        let (conn, (offered, lost)) = offers.last()?;
+        let (ours, mut lost) = (Ours::of(cx, producer), lost.clone());
+        // The producer has no seal for these, so a second copy would be no better than the first.
+        cx.store
+            .unkeyed(producer)
+            .unwrap_or_default()
+            .into_iter()
+            .for_each(|positions| lost.remove(positions));
+        let mut gaps = &ours.gaps(offered) & &lost;
+        claims.live_runs(producer).flat_map(|(_, runs)| runs).for_each(|run| gaps.remove(run.positions()));
+        let mut runs = offered.iter().filter(|run| lost.overlaps(&run.positions()));
+        match gaps.first() {
+            Some(gap) => {
+                Some((conn, *runs.find(|run| run.positions().contains(&gap.start))?, Need::Gap(gap.clone())))
             }
-            // The producer has no seal for these, so a second copy would be no better than the first.
-            cx.store
-                .unkeyed(producer)
-                .unwrap_or_default()
-                .into_iter()
-                .for_each(|positions| gaps.remove(positions));
+            None => runs.find_map(|run| Some((conn, *run, ours.rival(run)?))),
         }
-        let Some(gap) = gaps.first() else {
-            return lost_side_in(cx, claims, producer, offered).map(|(run, need)| (conn, run, need));
-        };
-        let run = offered.iter().find(|run| run.positions().contains(&gap.start))?;
-        Some((conn, *run, Need::Gap(gap.clone())))
     }
 }
 
@@ -361,20 +346,4 @@ fn guess_a_side(cx: &mut Cx, view: &View, producer: MachineId, claims: &[(ConnId
     }
     let (source, need) = cx.random_choice(&guesses)?.clone();
     Some(Choice { copies: COPIES - 1, need, sources: vec![source] })
-}
-
-/// An offered run that may have the side of a fork that we have lost, and that no live archive has.
-fn lost_side_in(cx: &Cx, claims: &Claims, producer: MachineId, offered: &[Run]) -> Option<(Run, Need)> {
-    let lost = cx.store.no_longer_held_of(producer);
-    let gone = lost.bands().filter(|&band| band.layer() > 0 && !claims.may_have_live_copies(producer, band));
-    let mut gone = RangeSet::from_iter(gone.map(|band| band.positions()));
-    if !gone.is_empty() {
-        cx.store
-            .unkeyed(producer)
-            .unwrap_or_default()
-            .into_iter()
-            .for_each(|positions| gone.remove(positions));
-    }
-    let mut runs = offered.iter().filter(|run| gone.overlaps(&run.positions()));
-    runs.find_map(|run| Some((*run, Ours::of(cx, producer).fork(run)?)))
 }

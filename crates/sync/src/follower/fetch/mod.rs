@@ -21,6 +21,7 @@ use std::time::Duration;
 use blindmesh_roster::Roster;
 use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_store::Run;
+use rangemap::RangeSet;
 
 use self::pause::Pause;
 use self::request::{ObjectSize, Request};
@@ -53,8 +54,8 @@ pub(crate) struct Fetcher {
     object_size: ObjectSize,
     pause: Pause,
     sources: BTreeMap<ConnId, Source>,
-    /// What each connected publisher could send again, and when it said so.
-    offers: BTreeMap<ConnId, (Vec<Run>, Now)>,
+    /// The runs that each connected publisher could send again, and those of their positions that are lost.
+    offers: BTreeMap<ConnId, (Vec<Run>, RangeSet<u64>)>,
     unserved: Vec<Unserved>,
 }
 
@@ -181,7 +182,9 @@ impl Fetcher {
 
     pub(super) fn change_scope(&mut self, cx: &mut Cx, change: impl FnOnce(&mut Scope, &Roster)) {
         change(&mut self.scope, cx.roster);
-        self.pending.retain(|&producer, _| self.scope.mirrors(cx, producer));
+        let is_offering =
+            |producer| cx.conns.of_peer(producer).any(|(conn, _)| self.offers.contains_key(&conn));
+        self.pending.retain(|&producer, _| self.scope.mirrors(cx, producer) || is_offering(producer));
         self.reconsider_all_claims(cx);
     }
 
@@ -193,26 +196,17 @@ impl Fetcher {
         }
     }
 
-    /// A publisher has said what it could send again.
-    pub fn on_offer(&mut self, cx: &mut Cx, claims: &Claims, conn: ConnId, runs: Vec<Run>) {
-        let Some(open) = cx.conns.get(conn) else { return };
-        // One that visits often must not keep putting off the time at which it is asked.
-        if self.offers.get(&conn).is_none_or(|(offered, _)| *offered != runs) {
-            self.offers.insert(conn, (runs, cx.now));
-        }
-        self.consider_offer(cx, claims, open.peer);
-    }
-
-    pub fn needs_mending_by(&self, cx: &mut Cx, claims: &Claims, share: &Share, producer: MachineId) -> bool {
-        self.pending.get(&producer).is_some_and(|pending| pending.fruitless.is_empty())
-            && self.offer_of(cx, claims, Some(share), producer).is_some()
-    }
-
-    fn consider_offer(&mut self, cx: &mut Cx, claims: &Claims, producer: MachineId) {
-        if self.offer_of(cx, claims, None, producer).is_some() {
-            self.pending(producer, cx.now);
+    pub fn take_copies(&mut self, cx: &mut Cx, conn: ConnId, runs: Vec<Run>, lost: RangeSet<u64>) {
+        self.offers.remove(&conn);
+        if let Some(open) = cx.conns.get(conn).filter(|_| !lost.is_empty()) {
+            self.offers.insert(conn, (runs, lost));
+            self.pending(open.peer, cx.now);
             self.fetch_soon(cx);
         }
+    }
+
+    pub(super) fn is_asking_radio_of(&self, producer: MachineId) -> bool {
+        self.all_open_for(producer).any(|request| request.is_of_radio)
     }
 
     pub fn reconsider_claims_of(&mut self, cx: &mut Cx, claims: &Claims, producer: MachineId) {
@@ -221,7 +215,6 @@ impl Fetcher {
         }
         let archives: Vec<_> = claims.live_runs(producer).map(|(archive, _)| archive).collect();
         archives.into_iter().for_each(|archive| self.consider_claim(cx, claims, archive, producer));
-        self.consider_offer(cx, claims, producer);
     }
 
     /// One archive has come within reach. After a partition they do so by the dozen, and to look at

@@ -34,7 +34,6 @@ use crate::wire::Fullness;
 use crate::{Now, Shares};
 
 const KEPT_FILE: &str = "kept";
-const OLD_HOLDERS_FILE: &str = "old-holders";
 
 /// The pause between reviews. It grows with the producers that the last one looked at, since it holds up every connection.
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
@@ -50,8 +49,6 @@ pub(crate) struct Share {
     pub(super) reports: Reports,
     /// For each producer that this archive keeps, what other archives had when it began to. All else is new.
     old: BTreeMap<MachineId, Vec<Range<u64>>>,
-    /// What each archive last claimed of those, by producer. Claims do not outlast a restart, and a dark archive cannot repeat them.
-    old_holders: BTreeMap<MachineId, BTreeMap<MachineId, Vec<Range<u64>>>>,
     /// The ends of the logs of a visitor's other disks, which we need in order to show it those.
     to_show: BTreeMap<MachineId, Vec<Range<u64>>>,
     /// Only for the producers that are short of copies.
@@ -73,7 +70,6 @@ impl Share {
     pub fn start(&mut self, cx: &mut Cx) {
         if cx.role == Role::Archive {
             (self.memory, self.old) = (Memory::load(cx), cx.load_state(KEPT_FILE));
-            self.old_holders = cx.load_state(OLD_HOLDERS_FILE);
             self.wanted = self.old.iter().map(|(&producer, old)| (producer, all_but(old))).collect();
         }
     }
@@ -98,18 +94,6 @@ impl Share {
         if !ends.is_empty() {
             self.to_show.insert(producer, ends);
         }
-    }
-
-    /// The positions outside our share that archives which count were last known to have, though they may be dark.
-    pub fn left_to_others(&self, cx: &Cx, claims: &Claims, producer: MachineId) -> Vec<Range<u64>> {
-        let Some(wanted) = self.wanted(cx, producer) else { return Vec::new() };
-        let counts = |id| cx.shares.archive(id).is_some_and(|it| it.counts);
-        let holders = claims.claimers_of(producer).filter(|&(id, _)| counts(id));
-        let claimed = holders.flat_map(|(id, _)| claims.runs(id, producer)).map(Run::positions);
-        let earlier = self.old_holders.get(&producer).into_iter().flatten();
-        let remembered = earlier.filter(|&(&id, _)| counts(id) && is_unheard(claims, id));
-        let held = RangeSet::from_iter(claimed.chain(remembered.flat_map(|(_, held)| held.iter().cloned())));
-        held.iter().flat_map(|positions| wanted.gaps(positions)).collect()
     }
 
     /// The producers of which anything is wanted.
@@ -206,8 +190,6 @@ impl Share {
             (self.wanted, changed) = Default::default();
         }
         cx.save_state_if_changed(KEPT_FILE, &self.old);
-        self.old_holders.retain(|producer, holders| self.old.contains_key(producer) && !holders.is_empty());
-        cx.save_state_if_changed(OLD_HOLDERS_FILE, &self.old_holders);
         Some(changed)
     }
 
@@ -231,7 +213,6 @@ impl Share {
             // With no number of copies, history is every open archive's too.
             let old = || cx.shares.copies().map_or(Vec::new(), |_| old_positions(stretches));
             wanted = all_but(self.old.entry(producer).or_insert_with(old));
-            self.note_old_holders(claims, producer, &wanted);
         } else {
             self.old.remove(&producer);
         }
@@ -253,24 +234,6 @@ impl Share {
         wanted.extend(cx.store.no_longer_held_of(producer).bands().map(|band| band.positions()));
         wanted
     }
-
-    /// What an archive has said since our start replaces all that we remembered of it.
-    fn note_old_holders(&mut self, claims: &Claims, producer: MachineId, new: &RangeSet<u64>) {
-        let holders = self.old_holders.entry(producer).or_default();
-        holders.retain(|&id, _| is_unheard(claims, id));
-        for (id, holder) in claims.claimers_of(producer).filter(|&(id, _)| !is_unheard(claims, id)) {
-            let held = RangeSet::from_iter(holder.first_hand(producer).iter().map(Run::positions));
-            let old = Vec::from_iter(held.iter().flat_map(|positions| new.gaps(positions)));
-            if !old.is_empty() {
-                holders.insert(id, old);
-            }
-        }
-    }
-}
-
-/// Whether a current archive has yet to give us its list since we started.
-fn is_unheard(claims: &Claims, archive: MachineId) -> bool {
-    claims.get(archive).is_some_and(|it| it.heard_at.is_none())
 }
 
 /// What three archives claim, so that no liar can make the future pass for old.

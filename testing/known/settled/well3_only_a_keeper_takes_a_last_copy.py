@@ -1,11 +1,9 @@
-"""Under shares, the writer has the last good copy of a confirmed file, and no archive takes it. `sync` exits 0.
+"""Under shares, the writer had the last good copy of a confirmed file, and no archive took it, since only a keeper would.
+That broke P19 and Q48.
 
-Only a keeper asks a producer for its copy (`Fetcher::offer_of`, sync/src/follower/fetch/choose.rs). So with a gateway's three
-keepers dead, none of the six other archives does, and nobody can read the file. The gateway's seal is only in its memory, so
-its next restart makes that loss final, as in K8. A running laptop that visits an archive which is no keeper meets the same
-once its file has rotted on the holders (--laptop), and does not move on. That breaks P19 and Q48.
-
-Right: an archive that stands in also takes a last copy. With --control the keepers come back with empty disks, and do take it.
+A gateway's three keepers die. While they are only dark, nothing is sent again. Once they are removed, whichever archive the
+gateway visits takes its copy. With --laptop the file of a running laptop rots on its holders, and it may visit an archive that
+is no keeper. With --control the keepers come back with empty disks.
 """
 
 # Play: 50 s, race
@@ -33,6 +31,11 @@ for archive in holders:
         archive.start()
     elif is_laptop:
         archive.may("verify")
+if FAULT and not is_laptop:
+    writer.may("sync", "--timeout", "60s")
+    if any(list(it.dir.glob("data/large/*")) for it in mesh.A if it.p):
+        verdict(True, "the file is sent again while its holders are only dark")
+    mesh.ada("remove", "--force", "--yes", "--not-stolen", *(it.name for it in holders), limit=300)
 syncs = set()
 
 

@@ -1,8 +1,7 @@
-"""Under shares, a laptop with `--keep all` cannot fetch a station whose keepers only dial, while the one holder with an
-address is dark. Six of seven archives answer, and `get` reads those files through a go-between, but `sync` exits 3.
+"""Under shares, a laptop with `--keep all` could not fetch a station whose keepers only dial, while the one holder with an
+address was dark. Six of seven archives answered, and `get` read those files through a go-between, but `sync` exited 3.
 
-It is what the fix of dark1 leaves, and breaks P15. Right: `sync` fetches them. With --control an archive that holds
-nothing goes dark.
+That broke P15. Right: `sync` fetches them. With --control an archive that holds nothing goes dark.
 """
 
 # Play: 40 s, race

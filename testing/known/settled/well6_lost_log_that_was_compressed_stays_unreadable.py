@@ -1,7 +1,5 @@
-"""Every copy of a part of a log rots after logrotate has compressed it. The logger has all its rows, but it stays unreadable.
-
-`Tracker::save_again_among` (frontends/src/watch/tracker) passes over a log that has gone, though its compressed form is in
-the folder. `sync` exits 0, and `get -r` fails. That breaks P19, and is what the fix of left26 leaves.
+"""Every copy of a part of a log rots after logrotate has compressed it. The logger has all its rows, but it once stayed
+unreadable. That broke P19.
 
 Right: the rows can be read again, in either form. With --control the log is only renamed.
 """
@@ -38,9 +36,8 @@ for archive in mesh.A:
     archive.may("verify")
 mesh.settle()
 gauge.watch(*flags)
-for _ in range(4):
-    time.sleep(2)
-    sync = gauge.may("sync", "--timeout", "10s")
+for _ in range(2):
+    sync = gauge.may("sync", limit=600)
 files, run = mesh.files()
 is_back = any(whole == (gzip.decompress(data) if name.endswith(".gz") else data) for name, data in files.items())
 verdict(not is_back, f"sync exits {sync.rc}; get -r gives {sorted(files)} and exits {run.rc}: {run.err[:150]}")

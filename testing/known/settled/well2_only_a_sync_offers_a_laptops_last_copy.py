@@ -1,10 +1,7 @@
-"""While one archive of seven is dead, a laptop's `put --wait` does not send again what the others have forgotten, and reads
-are silently old until it runs `sync`.
+"""While one archive of seven was dead, a laptop's `put --wait` did not send again what the others had forgotten, and reads
+were silently old until it ran `sync`. All archives but the dead one are put back from backups. That broke P3 and P4.
 
-All archives but the dead one are put back from backups. No archive calls the write forgotten while another is dark. That breaks P3 and P4.
-
-Right: a copy of which no live archive has a trace is sent again, which needs no proof of a loss. Then the read is new, or
-exits 3. With --control the writer is a gateway, which does just that in the same outage.
+Right: the write is sent again, and the read is new, or exits 3. With --control the writer is a gateway.
 """
 
 # Play: 35 s, race

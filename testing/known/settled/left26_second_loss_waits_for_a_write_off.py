@@ -1,7 +1,7 @@
-"""Every copy of a part of a watched log rots, and the gateway saves the log again. So it goes with a later log, which is
-not saved again until somebody runs `write-off` on the gateway. That bound keeps an archive that lies from spending its radio.
+"""Every copy of a part of a watched log rots, and the gateway saves the log again. So it goes with a later log, which once
+waited until somebody ran `write-off` on the gateway. That broke P19.
 
-It is what the fixes of weir6 leave, and breaks P19. Right: both are saved again. With --control `write-off` is run between.
+Right: both are saved again. With --control `write-off` is run between.
 """
 
 # Play: 90 s, race
@@ -28,8 +28,9 @@ def is_saved_again(name):
         archive.may("verify")
     mesh.settle()
     gauge.watch(*flags)
-    read = lambda: mesh.ada.may("get", "--stale", f"gauge/{name}").out
-    return within(30, lambda: gauge.may("sync", "--timeout", "10s") and read() == log.read_bytes())
+    # The first hears of the loss, and the second waits for what is saved for it.
+    gauge.may("sync", limit=600), gauge.may("sync", limit=600)
+    return mesh.ada.may("get", "--stale", f"gauge/{name}").out == log.read_bytes()
 
 
 assert is_saved_again("level.csv")

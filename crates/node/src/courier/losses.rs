@@ -1,4 +1,4 @@
-//! Dropping the receipts of what the archives have lost since they signed them.
+//! Asking what the archives have lost of the gateways that this machine carries files for, and dropping the receipts of that.
 //!
 //! A producer lets its last copy go for such receipts. With none, it exports the batch again, so a wrong drop costs only a trip.
 
@@ -14,11 +14,25 @@ use crate::Result;
 
 /// How long the archives get to say that they have such a batch after all.
 const TO_HEAR: Duration = Duration::from_secs(5);
+/// The same to answer the questions. One that they miss is asked again the next time.
+const TO_ANSWER: Duration = Duration::from_secs(20);
 const LOOK: Duration = Duration::from_millis(20);
 
 impl Courier {
     /// It does nothing unless this node hears some archive.
-    pub(crate) async fn drop_stale_receipts(&self) -> Result<()> {
+    pub(crate) async fn check_for_losses(&self) -> Result<()> {
+        self.driver.with_engine(|engine, now| engine.ask_carried_questions(now));
+        let began = Instant::now();
+        self.drop_stale_receipts().await?;
+        while began.elapsed() < TO_ANSWER
+            && self.driver.with_engine(|engine, _| engine.is_asking_carried_questions())
+        {
+            sleep(LOOK).await;
+        }
+        Ok(())
+    }
+
+    async fn drop_stale_receipts(&self) -> Result<()> {
         let mesh = self.driver.cx().signer.mesh();
         let batch_of = move |dir: &CourierDir, name: String| match dir.read(&name)? {
             Entry::Proof(proof) => Some((name, Batch::parse_trusted(mesh, proof.batch).ok()?.reference())),

@@ -1,8 +1,5 @@
 """A retracted part of a watched log rots on every archive, and `write-off` is later run on its gateway, for any reason.
-It says "Nothing more is lost", and yet the log is saved again, with the retracted rows. A log that read well then exits with 3.
-
-That breaks P44 and P20. The cause: `Owed::write_off` (sync/src/publisher/owed.rs) adds all that is `gone` to `written_off`, and
-`Ledger::have_losses_saved_again` (owed/resaving.rs) has those saved again, whatever is retracted.
+That once had the log saved again, with the retracted rows, and a log that read well then exited with 3. It broke P44 and P20.
 
 Right: the log reads as before, without the retracted rows. With --control `write-off` is not run.
 """

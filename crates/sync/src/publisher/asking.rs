@@ -1,0 +1,267 @@
+//! Asking what the archives have lost: once on each connection, at each sync, and when a sync's interval has passed.
+//!
+//! No write asks, but whoever waits for one also waits for a question that is open. The archive takes our copies of what is lost.
+//! Whatever it then proves to be lost still is recorded, and watched files are saved again for it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::Priority;
+use blindmesh_store::{Run, Shelf};
+use rangemap::{RangeMap, RangeSet};
+
+use super::Publisher;
+use super::flight::Flight;
+use super::owed::Fate;
+use crate::cx::Cx;
+use crate::limits::{ASKED_STRETCHES, COPIES, RUNS_PER_PRODUCER};
+use crate::losses::{Asked, ProvedLoss, set_of, without};
+use crate::statement::short;
+use crate::wire::{Copies, Message, Question, Standing, Stretch, Verdict};
+use crate::{ConnId, Now};
+
+/// An archive answers within this, unless it lies. It is doubled once copies are offered, since those may wait in the socket.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Asking {
+    is_due: bool,
+    open: Option<Open>,
+    asked_at: Now,
+    /// How many archives have left the question that is due unanswered.
+    failures: usize,
+    /// What the last archive that answered could not find. That proves nothing, but is reason enough to keep any other copy.
+    missing: RangeSet<u64>,
+    /// Whether it could not tell if that is lost.
+    is_in_doubt: bool,
+}
+
+struct Open {
+    conn: ConnId,
+    question: Question,
+    has_copies: bool,
+    /// When it was asked, or we last sent any of a copy.
+    since: Now,
+}
+
+impl Asking {
+    pub fn missing(&self) -> &RangeSet<u64> {
+        &self.missing
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
+    }
+}
+
+impl Publisher {
+    /// Has the question asked afresh, since the answer to an earlier one may be out of date.
+    pub fn ask_what_is_lost(&mut self) {
+        self.asking.is_due = true;
+    }
+
+    /// Whether the answer has yet to come. If so, sees that it does.
+    pub fn awaits_losses(&mut self, cx: &mut Cx) -> bool {
+        self.ask_now(cx);
+        let needs_an_archive = self.asking.is_due && self.asking.failures > 0;
+        if needs_an_archive && !cx.frugal {
+            self.find_an_archive(cx);
+        }
+        !cx.frugal && (self.asking.open.is_some() || needs_an_archive)
+    }
+
+    /// A visit is about to be made, so a gateway's radio is awake.
+    pub(super) fn ask_with_visit(&mut self, cx: &mut Cx) {
+        self.asking.is_due |= cx.now >= self.asking.asked_at + cx.config.sync_interval;
+        self.ask_unless_uploading(cx);
+    }
+
+    /// The archive of a new session may not have heard of what we have only just sent to the last.
+    fn ask_unless_uploading(&mut self, cx: &mut Cx) {
+        if self.asking.is_due && !self.flights.iter().any(Flight::has_signed_objects) {
+            self.ask_now(cx);
+        }
+    }
+
+    fn ask_now(&mut self, cx: &mut Cx) {
+        let Some(conn) = self.session.as_ref().map(|it| it.conn()) else { return };
+        if self.asking.open.is_some() || cx.frugal || !std::mem::take(&mut self.asking.is_due) {
+            return;
+        }
+        self.asking.asked_at = cx.now;
+        let copies = copies_among(cx, &self.flights.owed.fates().lost());
+        self.put_question(cx, conn, Some(copies).filter(|it| !it.is_empty()));
+    }
+
+    fn put_question(&mut self, cx: &mut Cx, conn: ConnId, copies: Option<Vec<Run>>) {
+        let question = self.question(cx);
+        if !question.0.is_empty() {
+            let (has_copies, copies) =
+                (copies.is_some(), copies.map(|_| Copies(copies_among(cx, &question.positions(|_| true)))));
+            cx.send(conn, &Message::WhatIsLost { question: question.clone(), copies, producer: None });
+            self.asking.open = Some(Open { conn, question, has_copies, since: cx.now });
+        }
+    }
+
+    /// It names all that has had its receipts, and whatever else of ours the store has.
+    pub fn question(&self, cx: &Cx) -> Question {
+        let (owed, landed) = (&self.flights.owed, self.landed());
+        let announced =
+            without(&owed.fates().positions(|it| it == Fate::Announced) & &landed, &owed.unannounced());
+        let mut standings = RangeMap::new();
+        for (positions, standing) in [
+            (&landed | &held(cx), Standing::Replicated),
+            (announced, Standing::Announced),
+            (owed.fates().lost(), Standing::Lost),
+        ] {
+            standings.extend(positions.into_iter().map(|it| (it, standing)));
+        }
+        let fronts = Vec::from_iter(self.flights.logs().map(|log| self.flights.ranges().front(log)));
+        let stretches = Vec::from_iter(standings.into_iter().map(|(Range { start, end }, standing)| {
+            let tip = fronts.iter().find(|it| it.position == end).and_then(|it| it.prev).map(short);
+            Stretch { start, count: end - start, standing, tip }
+        }));
+        let logs = stretches.chunk_by(|one, next| Priority::at(one.start) == Priority::at(next.start));
+        let latest =
+            logs.flat_map(|log| &log[log.len().saturating_sub(ASKED_STRETCHES / Priority::ALL.len())..]);
+        Question(latest.take(ASKED_STRETCHES).copied().collect())
+    }
+
+    /// What has had its receipts, as far as that is remembered. A run that a start has worked out may span a hole.
+    fn landed(&self) -> RangeSet<u64> {
+        let (owed, mut ours) = (&self.flights.owed, RangeSet::new());
+        let mut landed = &owed.unannounced() | &owed.fates().positions(|_| true);
+        for shifted in self.flights.logs().map(|log| self.flights.outbox(log)) {
+            let outbox = shifted.unshifted();
+            ours.extend(Some(shifted.in_log(outbox.start()..outbox.end())).filter(|it| !it.is_empty()));
+            let holes =
+                outbox.rotted_positions().into_iter().chain(outbox.spans_set_aside()).chain(outbox.unused());
+            landed = without(landed, &set_of(holes.map(|it| shifted.in_log(it))));
+        }
+        &landed & &ours
+    }
+
+    pub fn awaits_losses_on(&self, conn: ConnId) -> bool {
+        self.asking.open.as_ref().is_some_and(|open| open.conn == conn)
+    }
+
+    pub fn on_losses(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        prefix: u32,
+        missing: &[Range<u64>],
+        verdict: Option<Verdict>,
+    ) {
+        let is_answered =
+            |open: &mut Open| open.conn == conn && Asked::of(cx.me(), &open.question).prefix() == prefix;
+        let Some(Open { question, has_copies, .. }) = self.asking.open.take_if(is_answered) else { return };
+        cx.wake_by(cx.now);
+        let (named, missing) = (question.positions(|_| true), set_of(missing.iter().cloned()));
+        let missed_before = std::mem::replace(&mut self.asking.missing, &missing & &named);
+        let proof = match verdict {
+            Some(Verdict::WantsCopies) if !has_copies => {
+                return self.put_question(cx, conn, Some(Vec::new()));
+            }
+            Some(Verdict::CannotTell) => return (self.asking.is_in_doubt, self.asking.failures) = (true, 0),
+            Some(Verdict::WantsCopies) => return self.ask_elsewhere(cx, conn),
+            Some(Verdict::Lost(signed)) => {
+                match ProvedLoss::verify(cx.roster, Asked::of(cx.me(), &question), &signed) {
+                    None => return self.ask_elsewhere(cx, conn),
+                    proof => proof,
+                }
+            }
+            None => None,
+        };
+        let is_untaken = has_copies && !(&self.asking.missing & &held(cx)).is_empty();
+        if is_untaken
+            && self.session.as_ref().is_some_and(|it| it.is_full())
+            && self.asking.failures + 1 < COPIES
+        {
+            return self.ask_elsewhere(cx, conn);
+        }
+        (self.asking.is_in_doubt, self.asking.failures) = (false, 0);
+        let lost_before = question.positions(|it| it == Standing::Lost);
+        let back = without(if has_copies { &lost_before | &missed_before } else { lost_before }, &missing);
+        self.flights.owed.on_found(&back, &copies_among(cx, &back));
+        proof.iter().for_each(|proof| self.flights.owed.on_lost(proof));
+        self.flights.keep_owed(cx);
+    }
+
+    /// Takes a proof that a courier has brought.
+    pub fn take_loss(&mut self, cx: &mut Cx, proof: &ProvedLoss) {
+        self.flights.owed.on_lost(proof);
+        self.flights.keep_owed(cx);
+        cx.commit_soon();
+    }
+
+    /// `is_sending` says whether copies are still leaving on a connection.
+    pub fn tick_asking(&mut self, cx: &mut Cx, is_sending: impl Fn(ConnId) -> bool) {
+        if let Some(open) = &mut self.asking.open {
+            let conn = open.conn;
+            if is_sending(conn) {
+                open.since = cx.now;
+            }
+            match self.session.as_mut().filter(|session| session.conn() == conn) {
+                Some(session) if !cx.is_due(open.since + PATIENCE * (1 + u32::from(open.has_copies))) => {
+                    // Until its welcome, the visit is watched.
+                    if !session.is_visiting_since(0) {
+                        session.probe_if_unanswered(cx, open.since);
+                    }
+                }
+                _ => self.ask_elsewhere(cx, conn),
+            }
+        }
+        if cx.role == Role::Gateway { self.ask_unless_uploading(cx) } else { self.ask_with_visit(cx) }
+    }
+
+    /// A link that fails before the welcome is no archive's doing.
+    pub(super) fn end_question(&mut self, cx: &mut Cx, conn: ConnId, was_welcomed: bool) {
+        if self.asking.open.take_if(|open| open.conn == conn).is_some() && was_welcomed {
+            self.ask_elsewhere(cx, conn);
+        }
+    }
+
+    fn ask_elsewhere(&mut self, cx: &mut Cx, conn: ConnId) {
+        (self.asking.open, self.asking.failures) = (None, self.asking.failures + 1);
+        if self.asking.failures >= COPIES {
+            (self.asking.is_in_doubt, self.asking.failures) = (true, 0);
+        } else if let Some(open) = cx.conns.get(conn) {
+            self.move_on_from(cx, open.peer);
+        }
+        self.asking.is_due = self.asking.failures > 0;
+        cx.wake_by(cx.now);
+    }
+
+    /// What is lost, and the operator has yet to hear of from anyone else: only this machine knows of it, or has a copy.
+    pub(super) fn untold_losses(&self, held: &[Run]) -> RangeSet<u64> {
+        let (fates, held) = (self.flights.owed.fates(), set_of(held.iter().map(Run::positions)));
+        &fates.positions(|it| it == Fate::Traceless) | &(&fates.positions(|it| it == Fate::Lost) & &held)
+    }
+
+    /// Gives those up, and says how many objects they are.
+    pub fn write_off_losses(&mut self, cx: &mut Cx) -> u64 {
+        let untold = self.untold_losses(cx.store.runs(Shelf::Held, cx.me()));
+        self.flights.owed.write_off(&untold);
+        self.flights.keep_owed(cx);
+        untold.iter().map(|it| it.end - it.start).sum()
+    }
+
+    pub fn loss_alert(&self, held: &[Run]) -> Option<String> {
+        let objects: u64 = self.untold_losses(held).iter().map(|it| it.end - it.start).sum();
+        (objects > 0).then(|| {
+            format!("the archives once signed for {objects} objects of this machine's, and none can give them to a reader now")
+        })
+    }
+}
+
+fn held(cx: &Cx) -> RangeSet<u64> {
+    set_of(cx.store.runs(Shelf::Held, cx.me()).iter().map(Run::positions))
+}
+
+/// The runs of ours that the store has, and that have any of these positions.
+fn copies_among(cx: &Cx, positions: &RangeSet<u64>) -> Vec<Run> {
+    let held = cx.store.runs(Shelf::Held, cx.me()).iter().filter(|run| positions.overlaps(&run.positions()));
+    held.take(RUNS_PER_PRODUCER).copied().collect()
+}
