@@ -21,7 +21,7 @@ If not, it makes a certain read, asks for every list afresh, and applies one rul
 
 The archive then takes the producer's copies of what is lost. Whatever is lost still, it has two other archives find for themselves and sign. Only those three signatures change the producer's record (`publisher/owed/fates.rs`), and have watched files saved again.
 
-It is asked once on each connection, at each `sync`, and with a visit once a sync's interval has passed. No write asks. A wait for a write also waits for a question that is open, so a write that is confirmed in one round trip needs nothing more.
+It is asked once on each connection, at each `sync`, and with a visit once a sync's interval has passed. No write asks. A wait for a write also waits for a question that is open, so a write that is confirmed in one round trip needs nothing more. Only while something is missing does each wait ask again.
 
 A courier carries the gateway's signed question, and brings back only a proof.
 
@@ -57,6 +57,7 @@ The radio's bytes with 30 archives, as the median of nine runs:
 
 - The archive first answered as soon as it had the copies. The simulator cut its power just then, and the producer had been told of a copy that was never durable.
 - A gateway kept the seals of its last batch in memory. With several priorities, the simulator found the other logs' last writes sent again with no keys. It now keeps each log's last.
+- An answer from the small side of a split stood until the next `sync`, and kept writes unconfirmed after the split had healed (seed 2 of `--confirming`).
 - A copy with no keys first counted as found. `sync` then exited with 0 beside a file that nobody could read ([K8](bug-K8-resent-without-keys.md)).
 
 ## What stays

@@ -64,6 +64,7 @@ impl Engine {
         if self.waits.len() >= WAITS {
             self.waits.remove(1);
         }
+        self.side.with_publisher(|it| it.ask_again_if_unsettled());
         let saved_ends = self.side.with_publisher(|it| it.saved_ends(cx!(self)));
         self.waits.push_back((id, saved_ends));
         self.out.wake_by(now);

@@ -1,7 +1,7 @@
 //! Asking what the archives have lost: once on each connection, at each sync, and when a sync's interval has passed.
 //!
-//! No write asks, but whoever waits for one also waits for a question that is open. The archive takes our copies of what is lost.
-//! Whatever it then proves to be lost still is recorded, and watched files are saved again for it.
+//! No write asks, but whoever waits for one also waits for a question that is open, and asks again while something is missing.
+//! The archive takes our copies of what is lost. Whatever it then proves to be lost still is recorded, and watched files are saved again for it.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -59,6 +59,12 @@ impl Publisher {
     /// Has the question asked afresh, since the answer to an earlier one may be out of date.
     pub fn ask_what_is_lost(&mut self) {
         self.asking.is_due = true;
+    }
+
+    /// The same, if the last answer left something open. It may date from a split that has healed.
+    pub fn ask_again_if_unsettled(&mut self) {
+        let is_missing = !without(self.asking.missing.clone(), &self.flights.owed.fates().lost()).is_empty();
+        self.asking.is_due |= self.asking.open.is_none() && (self.asking.is_in_doubt || is_missing);
     }
 
     /// Whether the answer has yet to come. If so, sees that it does.
