@@ -11,6 +11,3 @@
 **Cost.** A drain of very many small objects goes no faster than the card can clear them.
 
 **Test.** Its script. The bound is for a release, so a debug build, which begins 5 to 7 MiB higher, is allowed 36 MiB. With the bug it took 42.
-
-**What that left (stress34).** Over a link that hangs, a backlog splits into ranges, and the bound counted only the first. Ids that landed in the others waited for the cursor, and a million objects took 42 to 49 MiB.
-Stopping those ranges would hold up the newest data. So after each 8,192 such objects, the outbox reads its log for their positions, and keeps those as ranges in place of the ids (`Outbox::condense_proofs`).

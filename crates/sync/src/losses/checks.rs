@@ -62,6 +62,7 @@ struct Check {
     wish: Wish,
     since: Now,
     stage: Stage,
+    has_sought_sides: bool,
 }
 
 enum Wish {
@@ -134,8 +135,16 @@ impl LossChecks {
     ) {
         let key = (asker.conn, producer, matches!(wish, Wish::Signature(_)));
         let asked = Asked::of(producer, &question);
-        let mut check =
-            Check { asker, producer, question, asked, wish, since: cx.now, stage: Stage::Reading(None) };
+        let mut check = Check {
+            asker,
+            producer,
+            question,
+            asked,
+            wish,
+            since: cx.now,
+            stage: Stage::Reading(None),
+            has_sought_sides: false,
+        };
         self.checks.remove(&key);
         if !check.advance(cx, view) {
             return;
@@ -227,8 +236,12 @@ impl Check {
                 true
             }
             Stage::Storing { lost, written, until } => {
-                let lost = &*lost & &missing;
                 let is_unsynced = cx.store.durable() < *written && cx.now < *until + SILENCE;
+                if lost.is_empty() && !is_unsynced {
+                    (self.stage, self.since) = (Stage::Reading(None), cx.now);
+                    return true;
+                }
+                let lost = &*lost & &missing;
                 is_unsynced || cx.now < *until && !lost.is_empty() || self.prove(cx, view, &missing, lost)
             }
             Stage::Signing(signing) => {
@@ -259,6 +272,11 @@ impl Check {
         {
             self.answer(cx, &missing, None);
             return false;
+        }
+        // Only we can know that we have lost a side of a fork, so that waits for no read.
+        let sides = self.wanted_among(cx, view, RangeSet::new());
+        if !sides.is_empty() {
+            return self.take(cx, &missing, sides, RangeSet::new());
         }
         let Some(read_at) = read_at.filter(|_| !cx.store.is_indexing()) else {
             let is_hopeful = cx.now < self.since + READING;
@@ -294,17 +312,26 @@ impl Check {
                 cx.send(self.asker.conn, &Message::FoundToo { asked: self.asked.prefix(), signature });
                 false
             }
-            Wish::Mending(None) if !wanted.is_empty() => {
-                self.answer(cx, &missing, Some(Verdict::WantsCopies));
-                false
-            }
-            Wish::Mending(Some(runs)) if !wanted.is_empty() => {
-                cx.tell(News::TakeCopies { conn: self.asker.conn, runs: runs.clone(), lost: wanted });
-                self.stage = Stage::Taking { lost, bytes: 0, moved_at: cx.now };
-                true
-            }
+            Wish::Mending(_) if !wanted.is_empty() => self.take(cx, &missing, wanted, lost),
             Wish::Mending(_) | Wish::Proof => self.prove(cx, view, &missing, lost),
         }
+    }
+
+    /// Fetches the producer's copies, or asks which it has. False if that has answered it.
+    fn take(
+        &mut self,
+        cx: &mut Cx,
+        missing: &RangeSet<u64>,
+        wanted: RangeSet<u64>,
+        lost: RangeSet<u64>,
+    ) -> bool {
+        let Wish::Mending(Some(runs)) = &self.wish else {
+            self.answer(cx, missing, Some(Verdict::WantsCopies));
+            return false;
+        };
+        cx.tell(News::TakeCopies { conn: self.asker.conn, runs: runs.clone(), lost: wanted });
+        (self.stage, self.has_sought_sides) = (Stage::Taking { lost, bytes: 0, moved_at: cx.now }, true);
+        true
     }
 
     /// Those that the producer does not know to be lost.
@@ -315,7 +342,8 @@ impl Check {
     /// Those that we would take from the producer, with the sides of forks that we have lost.
     fn wanted_among(&self, cx: &Cx, view: View, lost: RangeSet<u64>) -> RangeSet<u64> {
         let Wish::Mending(copies) = &self.wish else { return RangeSet::new() };
-        let lost = &lost | &(&lost_sides(cx, view, self.producer) & &self.question.positions(|_| true));
+        let sides = if self.has_sought_sides { RangeSet::new() } else { lost_sides(cx, view, self.producer) };
+        let lost = &lost | &(&sides & &self.question.positions(|_| true));
         let wanted = match copies {
             // It offers unasked what it knows to be lost.
             None => self.news_among(lost),

@@ -17,8 +17,6 @@ use crate::statement::VerifiedReceipt;
 const FETCHED_FILE: &str = "may-be-fetched";
 /// The outbox keeps the id of each object that has landed, until it has let go of that. These take about 1.5 MB.
 const MOST_UNRELEASED: u64 = 1 << 15;
-/// What lands beyond a backlog may wait for days. So the outbox condenses those ids, this many at a time.
-pub(super) const CONDENSED_AT_ONCE: u64 = MOST_UNRELEASED / 4;
 
 #[derive(Default)]
 pub(super) struct Landed {
@@ -31,9 +29,6 @@ pub(super) struct Landed {
     /// The outbox has let go of all before this position.
     released: u64,
     is_releasing: bool,
-    /// The positions of the outbox that have landed far from the cursor, and whose ids it still keeps.
-    ahead: RangeSet<u64>,
-    is_condensing: bool,
 }
 
 /// The capsules of the last batch that was replicated, and the archives that signed for it.
@@ -108,27 +103,6 @@ impl Landed {
     /// Whether no more should be sent until the outbox has let go of what has landed.
     pub fn is_far_ahead(&self) -> bool {
         self.cursor.position.saturating_sub(self.released) > MOST_UNRELEASED
-            || self.count_ahead() > 2 * CONDENSED_AT_ONCE
-    }
-
-    fn count_ahead(&self) -> u64 {
-        self.ahead.iter().map(|it| it.end - it.start).sum()
-    }
-
-    /// These positions of the outbox have landed in a range that is not its log's first.
-    pub fn note_ahead(&mut self, positions: Range<u64>) {
-        self.ahead.extend(Some(positions).filter(|it| !it.is_empty()));
-    }
-
-    /// Where the outbox is to condense its ids now, if anywhere.
-    pub fn begin_condensing(&mut self) -> Option<RangeSet<u64>> {
-        let is_due =
-            self.count_ahead() >= CONDENSED_AT_ONCE && !std::mem::replace(&mut self.is_condensing, true);
-        is_due.then(|| std::mem::take(&mut self.ahead))
-    }
-
-    pub fn on_condensed(&mut self) {
-        self.is_condensing = false;
     }
 
     pub fn is_unreleased(&self) -> bool {
