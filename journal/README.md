@@ -50,10 +50,15 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Witnesses](witnesses.md) | Why neither a thief nor its archives can keep a removal from a gateway |
 | [Long uploads](long-uploads.md) | Resuming a large object after an outage, or at another archive |
 | [The last resort](last-resort.md) | When a gateway published on one archive's roster |
+| [One collector of signatures](one-collector.md) | What five parts shared, and why the relay is left out |
+| [Names under the passphrase](names-under-the-passphrase.md) | Encrypting the catalog and the pins, a page at a time |
+| [Founding](founding.md) | `init` takes the first archives, and a newcomer is ready once it is on the list |
 | [A check grows old](a-check-grows-old.md) | No page leaves more than 90 s after other archives signed their rosters |
 | [Transport](transport.md) | TCP and TLS 1.3 with raw keys and a window of our own on radios, and not QUIC |
 | [What the carrier bills](what-the-carrier-bills.md) | Headers and vain dials in the budget, paths that drop full packets, and long round trips |
 | [A log for each priority](priorities.md) | Readings before photographs, with order still proved, and a reserve of the budget |
+| [A card signs what it has not sent](what-a-card-signs.md) | Telling of a dead card's backlog with no subtraction, and retiring a gateway |
+| [The held-back log has a chain of its own](held-back-chain.md) | Why a waiting video no longer keeps its day's readings open |
 | [What a lone row costs the radio](lone-row.md) | A batch that follows the last, and two signatures for three receipts |
 | [An archive's processor time](archive-processor.md) | Where one core's time goes, and what did not help |
 | [One signature for many statements](bundles.md) | What bundles would gain a busy archive, and why they are left out |
@@ -358,7 +363,6 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [W108](bug-W108-gathered-twice.md) | Rows that two copies of a card both gathered passed for a new write |
 | [W109](bug-W109-import-keeps-a-loss.md) | `import` kept a loss to itself, if its file had no object |
 | [W110](bug-W110-rescue-with-no-data.md) | `recover read` of a folder with no `data` succeeded |
-| [W111](bug-W111-unsigned-loss-goes-with-its-archive.md) | A loss that an earlier build reported goes with the archive that heard it |
 | [W112](bug-W112-limits-set-at-once.md) | Of several `expect` commands at once, some exited 0 and had no effect |
 | [W113](bug-W113-doubtful-empty-file.md) | S3fs read a doubtful file as empty, in silence |
 | [W114](bug-W114-metrics-of-a-node-that-cannot-tell.md) | `/metrics` said that all was well on a node that could not tell |
@@ -833,7 +837,6 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [K21](bug-K21-rescue-from-an-old-or-damaged-folder.md) | `recover read` was silent about an old or damaged folder |
 | [K22](bug-K22-object-on-one-archive.md) | An object that only one archive had was left out in silence |
 | [K23](bug-K23-lazy-read-omits-a-warning.md) | A lazy read omits a warning of unproved order |
-| [K24](bug-K24-first-releases-clock.md) | The first release's versions go by its clock |
 | [K26](bug-K26-late-file-after-256-names.md) | A very late file overwrote a later one |
 | [K28](bug-K28-many-starts.md) | Many starts with no link made a false conflict |
 | [K29](bug-K29-export-skips-the-check.md) | A restored card exported to a removed laptop |
@@ -860,7 +863,6 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [K69](bug-K69-older-protocol-sends-nothing.md) | A gateway with an older protocol sends nothing |
 | [K71](bug-K71-second-admins-first-archives.md) | If a second admin admits the first archives, nothing is announced |
 | [keys1](bug-keys1-removals-put-off-the-erasure.md) | Each later removal began `retire-after` again |
-| [keys2](bug-keys2-held-back-file-keeps-a-capsule-open.md) | A held-back file keeps open all that was replicated under its capsule |
 | [keys3](bug-keys3-orders-dropped-with-their-gateway.md) | Orders vanished while their gateway was out |
 | [keys4](bug-keys4-earlier-file-on-a-new-card.md) | On a new card, an earlier file overwrote a later one |
 | [keys5](bug-keys5-sync-never-mints.md) | After concurrent removals no order could be given |
@@ -915,7 +917,6 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [left10](bug-left10-tar-of-files-that-are-being-written.md) | `put --tar` gives two new files one name |
 | [left12](bug-left12-copied-and-deleted-under-another-name.md) | A log that is copied and deleted is listed twice |
 | [left13](bug-left13-whole-copy-and-go-betweens.md) | A whole copy fetches nothing through a go-between |
-| [left14](bug-left14-retired-beside-a-new-file.md) | A gateway is retired beside a file that was saved since its last visit |
 | [left15](bug-left15-history-sent-to-a-restarted-keeper.md) | A keeper that restarts has a gateway send its history again |
 | [left16](bug-left16-wiped-gateway-that-keeps-all.md) | A wiped gateway with `--keep all` stays in conflict |
 | [left17](bug-left17-forced-removal-takes-no-turn.md) | A plain removal counts on an archive that is being forced out |
@@ -1190,7 +1191,6 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [fresh10](bug-fresh10-memory-test-counts-code.md) | A test of memory failed by the size of the debug build's code |
 | [pool1](bug-pool1-newcomer-that-has-just-gone.md) | Trying out two newcomers stops a mesh of three |
 | [pool2](bug-pool2-power-cut-beside-a-spare.md) | A power cut beside a spare that has never run stops a mesh |
-| [pool3](bug-pool3-fork-masks-a-reported-backlog.md) | A restored card is retired beside the backlog that it reported |
 | [pool4](bug-pool4-newcomer-just-after-a-death.md) | A newcomer that starts just after a death stops reads |
 | [quay1](bug-quay1-database-keyed-by-time.md) | A database that is keyed by time hid the day before |
 | [quay2](bug-quay2-emptied-table.md) | A table of readings that was emptied left the listing |
@@ -1244,12 +1244,8 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [mead1](bug-mead1-death-just-after-newcomers-are-ready.md) | A death just after newcomers are ready stops confirmations |
 | [moat1](bug-moat1-slow-archive-and-stale-clock.md) | A slow archive and a stale clock end an order |
 | [moat2](bug-moat2-cancellation-is-not-copied-again.md) | A cancellation for a removed gateway is not copied again |
-| [leat1](bug-leat1-vouch-after-an-import.md) | `vouch` after an import trusts only its first batch |
 | [leat2](bug-leat2-receipts-for-what-is-lost.md) | A courier carries receipts for what the archives have lost |
 | [leat3](bug-leat3-python-reader-after-a-removal.md) | The Python reader fails a whole archive after a removal |
-| [leat4](bug-leat4-wiped-card-that-has-not-saved.md) | A replaced card hides its unsent files until the new one saves |
-| [leat5](bug-leat5-lost-version-of-a-couriered-file.md) | A lost version of a couriered file gives no warning |
-| [leat6](bug-leat6-restored-card-ends-a-warning.md) | A restored card's file ends the warning of a lost one |
 | [sill1](bug-sill1-write-off-saves-a-retracted-part-again.md) | Write off saves a retracted part again |
 | [sill2](bug-sill2-copied-database-with-a-commit-is-listed-twice.md) | Copied database with a commit is listed twice |
 | [sill3](bug-sill3-one-dry-day-stands-for-a-dry-week.md) | One dry day stands for a dry week |

@@ -107,6 +107,7 @@ impl Reporter {
         let backlog = |log: Priority| {
             waiting_from[log].zip(outboxes.get(log)).map(|(first, outbox)| Backlog {
                 first,
+                is_forked: None,
                 objects: saturated(outbox.end() - outbox.cursor().position),
                 size_kb: kb(outbox.pending_bytes()),
             })

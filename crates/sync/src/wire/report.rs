@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::{Domain, MachineId, MeshId, Signature, Signer};
+use blindmesh_seal::{Domain, MachineId, MeshId, Priority, Signature, Signer};
+use blindmesh_store::Run;
 use minicbor::{Decode, Encode};
 
 use crate::Faults;
@@ -38,6 +39,18 @@ impl Report {
     /// What it has yet to replicate, of each log.
     pub fn backlogs(&self) -> impl Iterator<Item = Backlog> + use<> {
         [self.high, self.backlog, self.low, self.held_back].into_iter().flatten()
+    }
+
+    /// Marks each backlog of which the visitor has yet to sign a position that one of these runs has.
+    pub(crate) fn note_forks(&mut self, signed_end: impl Fn(Priority) -> u64, runs: &[Run]) {
+        for backlog in
+            [&mut self.high, &mut self.backlog, &mut self.low, &mut self.held_back].into_iter().flatten()
+        {
+            let Range { start, end } = backlog.positions();
+            let unsigned = start.max(signed_end(Priority::at(start)));
+            backlog.is_forked =
+                runs.iter().any(|run| unsigned.max(run.start) < end.min(run.end)).then_some(true);
+        }
     }
 }
 
@@ -85,12 +98,24 @@ pub struct Backlog {
     #[n(1)] pub objects: u32,
     /// Their size, all together.
     #[n(2)] pub size_kb: u32,
+    /// The archive that is visited sets this if another disk has sent objects in their place. No run then shows their arrival.
+    #[n(3)] pub is_forked: Option<bool>,
 }
 
 impl Backlog {
     /// Their positions.
     pub fn positions(&self) -> Range<u64> {
         self.first..self.first.saturating_add(self.objects.into())
+    }
+
+    /// Those of them that have not been seen to arrive.
+    pub(crate) fn unlisted(&self, listed: &rangemap::RangeSet<u64>) -> Vec<Range<u64>> {
+        let all = Some(self.positions()).filter(|it| !it.is_empty());
+        if self.is_forked == Some(true) {
+            Vec::from_iter(all)
+        } else {
+            all.iter().flat_map(|it| listed.gaps(it)).collect()
+        }
     }
 }
 
@@ -106,10 +131,16 @@ pub struct RelayedReport {
     #[n(2)] pub age_ms: Option<u64>,
     /// If it stands for no visit, but only passes this on.
     #[n(7)] pub alarm: Option<Alarm>,
+    /// The same, for the position after the objects that an earlier release reported lost, with no signature.
+    #[n(8)] pub unsigned_loss: Option<u64>,
 }
 
 impl RelayedReport {
     pub(crate) fn of_alarm(gateway: MachineId, alarm: Alarm) -> Self {
-        Self { gateway, report: None, age_ms: None, alarm: Some(alarm) }
+        Self { gateway, report: None, age_ms: None, alarm: Some(alarm), unsigned_loss: None }
+    }
+
+    pub(crate) fn of_loss(gateway: MachineId, end: u64) -> Self {
+        Self { gateway, report: None, age_ms: None, alarm: None, unsigned_loss: Some(end) }
     }
 }
