@@ -11,3 +11,6 @@
 **Cost.** A drain of very many small objects goes no faster than the card can clear them.
 
 **Test.** Its script. The bound is for a release, so a debug build, which begins 5 to 7 MiB higher, is allowed 36 MiB. With the bug it took 42.
+
+**What that left (stress34, not fixed).** Over a link that hangs, a backlog splits into ranges, and the bound counts only the first. Ids that land in the others wait for the cursor, and a million objects took 42 to 49 MiB.
+One try had the outbox read its log after each 8,192 such objects, and keep their positions in place of their ids. Its drain of a million had not ended after ten minutes, on a machine at a load of 150. We did not find out which was to blame, and took it out.
