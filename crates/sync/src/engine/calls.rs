@@ -64,6 +64,7 @@ impl Engine {
         if self.waits.len() >= WAITS {
             self.waits.remove(1);
         }
+        self.side.with_publisher(|it| it.ask_again_if_unsettled());
         let saved_ends = self.side.with_publisher(|it| it.saved_ends(cx!(self)));
         self.waits.push_back((id, saved_ends));
         self.out.wake_by(now);
@@ -75,6 +76,9 @@ impl Engine {
             if let Side::Gateway { publisher } | Side::Analyst { publisher, .. } = &mut self.side {
                 *saved_ends = saved_ends.take().or_else(|| publisher.saved_ends(cx!(self)));
                 if saved_ends.as_ref().and_then(|ends| publisher.landed_through(cx!(self), ends)).is_none() {
+                    return;
+                }
+                if publisher.awaits_losses(cx!(self)) {
                     return;
                 }
                 publisher.await_announced(cx!(self), *wait);
@@ -160,6 +164,7 @@ impl Engine {
                 (self.full_sync.stage, self.full_sync.not_before) = (Stage::Idle, self.now + RETRY)
             }
             (Caller::Inquiry | Caller::Clearance, _) => self.on_roster_read(roll.certainty),
+            (Caller::Losses, _) => self.loss_checks.on_read(cx!(self), roll.certainty),
             (Caller::HandOver, _) => {
                 self.list_keepers.hand_over.on_called(
                     cx!(self),

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use blindmesh_roster::Role;
+use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchId, Capsule, CapsuleId, MachineId};
 use blindmesh_store::{Bodies, CutBodies, OutboxCursor, Result, Run, Shelf, Store, WriteNumber};
 use rangemap::RangeSet;
@@ -73,10 +73,13 @@ impl Landed {
         if !flight.has_range() {
             self.number = cx.next_number();
         }
-        // With a stolen laptop, a seal would open this gateway's past, so only the latest are kept, in memory.
+        // With a stolen laptop, a seal would open this gateway's past, so only each log's latest are kept, in memory.
         // They can still mend an archive while those batches have yet to spread.
-        let is_kept = |capsule: &&Capsule| cx.role == Role::Gateway && cx.roster.is_usable(capsule);
-        cx.store.writable(WRITES).remember_seals(flight.capsules().filter(is_kept).cloned().collect());
+        let is_kept = |capsule: &&Capsule| cx.role == Role::Gateway && may_keep_seal(cx.roster, capsule);
+        if !flight.is_account() {
+            let seals = flight.capsules().filter(is_kept).cloned().collect();
+            cx.store.writable(WRITES).remember_seals(flight.log(), seals);
+        }
         if let Err(error) = keep_copy(cx.store.writable(WRITES), flight) {
             tracing::warn!(%error, "this machine could not keep its own copy of some data; three archives have it");
         }
@@ -136,6 +139,11 @@ pub(super) fn may_be_fetched(cx: &mut Cx) -> RangeSet<u64> {
     let fetched = is_known.then(|| noted.unwrap_or_else(stored));
     cx.save_state_if_changed(FETCHED_FILE, &fetched);
     fetched.map_or(all, |spans| spans.into_iter().filter(|it| !it.is_empty()).collect())
+}
+
+/// The removal of an archive or a gateway leaves a seal as safe as it was, and is just when it may be needed.
+pub(super) fn may_keep_seal(roster: &Roster, capsule: &Capsule) -> bool {
+    roster.is_usable(capsule) || !roster.was_open_to_those_out(capsule, &[])
 }
 
 fn keep_copy(store: &mut Store, flight: Flight) -> Result<()> {
