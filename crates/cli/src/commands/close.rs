@@ -45,7 +45,9 @@ impl Args {
                 return Ok(());
             }
             let synced = sync::Args { timeout: self.timeout, ..Default::default() }.wait(&client)?;
-            sync::expect_nothing_left(synced.confirmed.owed().map(sync::explain).filter(|_| !self.undo))
+            sync::expect_nothing_left(
+                synced.confirmed.owed().map(|_| sync::UNANNOUNCED.to_owned()).filter(|_| !self.undo),
+            )
         };
         let mut waiting = 0;
         for _ in 0..TRIES {
