@@ -718,8 +718,8 @@ class Judge:
                 if role == "gateway":
                     self.check(
                         "P112",
-                        s["threads"] <= 4,
-                        "a gateway has more than four threads",
+                        s["threads"] <= 4 + (s["who"] in ("logger1", "logger2", "deleter")),
+                        "a gateway has more than four threads, and one to pack what it watches",
                         {"who": s["who"], "t0": s["t0"], "threads": s["threads"]},
                     )
             if (
