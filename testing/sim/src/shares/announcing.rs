@@ -53,7 +53,9 @@ fn one_holder_can_link_a_run_to_an_announcement_that_has_gone_beyond_it() -> Out
     mesh.world.nudge(gateway)?;
     mesh.world.run_for(MINUTE)?;
     assert!(mesh.is_soon_announced()?);
-    assert_eq!(mesh.world.promises.awaited[&gateway].len(), 1);
+    // One run of objects, and the account that its card has taken over.
+    let awaited = &mesh.world.promises.awaited[&gateway];
+    assert_eq!(Vec::from_iter(awaited.iter().map(|run| run.is_of_losses())), [false, true]);
     Ok(())
 }
 
