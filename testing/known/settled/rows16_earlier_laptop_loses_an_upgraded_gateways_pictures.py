@@ -6,7 +6,7 @@ The upgraded gateway notes the twin with a part under `.merged/`. The earlier la
 for a merge, and hides the picture.
 
 It breaks P33, and the CHANGELOG's "machines can be upgraded one at a time", though that advises laptops first.
-Right: each picture under some name, or a warning. --control runs the earlier program on the gateway too.
+Right: each picture under some name, or a warning. --control runs the earlier program on the gateway and the archives too.
 """
 
 # Play: 20 s, race
@@ -16,7 +16,7 @@ import sys
 
 import _mesh
 from _gate import Station
-from _mesh import FAULT, mesh, verdict
+from _mesh import FAULT, mesh, start, stop, verdict
 from _needs import old
 
 TODAYS = _mesh.PROGRAM
@@ -24,8 +24,11 @@ BEFORE = _mesh.PROGRAM = old("3246982c")
 if not os.path.exists(BEFORE):
     print("set-up failed: no earlier release")
     sys.exit(2)
-mesh()
+archives = mesh()
 _mesh.PROGRAM = TODAYS if FAULT else BEFORE
+for name in archives:
+    stop(name)
+    start(name)
 gauge, pictures = Station().start(), [os.urandom(20_000) for _ in range(5)]
 for number, picture in enumerate(pictures):
     for name in (f"img{number}.jpg", "latest.jpg"):

@@ -17,7 +17,7 @@ import sys
 
 import _mesh
 from _gate import HEADER, Station
-from _mesh import FAULT, ROOT, bm, csv, mesh, verdict
+from _mesh import FAULT, ROOT, bm, csv, mesh, start, stop, verdict
 from _needs import old
 
 TODAYS = _mesh.PROGRAM
@@ -33,7 +33,7 @@ def update():
     return sorted(os.listdir(ROOT / "mirror/gauge")), said
 
 
-mesh()
+archives = mesh()
 gauge = Station().start()
 gauge.add("year.csv", HEADER + csv(0, 100))
 for day in (1, 2, 3):
@@ -45,6 +45,9 @@ for day in (1, 2, 3):
     gauge.sync()
 before = update()[0]
 _mesh.PROGRAM = TODAYS
+for name in archives:
+    stop(name)
+    start(name)
 for each in set(re.findall("settle ([0-9a-f]{64})", update()[1])):
     bm("ada", "settle", each)
 after, said = update()
