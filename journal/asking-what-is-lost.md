@@ -59,6 +59,7 @@ The radio's bytes with 30 archives, as the median of nine runs:
 - A gateway kept the seals of its last batch in memory. With several priorities, the simulator found the other logs' last writes sent again with no keys. It now keeps each log's last.
 - An archive that had lost one side of a fork first waited for a certain read before it took the gateway's copy. Only it can know of that loss, so it now waits for none.
 - An answer from the small side of a split stood until the next `sync`, and kept writes unconfirmed after the split had healed (seed 2 of `--confirming`).
+- The 30 s for an answer first ran from the asking. Behind a flooded roster on a slow radio, the gateway then left each archive before its question had arrived (seed 196 of `--siege`).
 - A copy with no keys first counted as found. `sync` then exited with 0 beside a file that nobody could read ([K8](bug-K8-resent-without-keys.md)).
 
 ## What stays

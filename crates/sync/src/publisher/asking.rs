@@ -41,7 +41,9 @@ struct Open {
     conn: ConnId,
     question: Question,
     has_copies: bool,
-    /// When it was asked, or we last sent any of a copy.
+    /// When it was asked, by the engine's counter.
+    number: u64,
+    /// When it was last still on its way, or we last sent any of a copy.
     since: Now,
 }
 
@@ -106,7 +108,8 @@ impl Publisher {
             let (has_copies, copies) =
                 (copies.is_some(), copies.map(|_| Copies(copies_among(cx, &question.positions(|_| true)))));
             cx.send(conn, &Message::WhatIsLost { question: question.clone(), copies, producer: None });
-            self.asking.open = Some(Open { conn, question, has_copies, since: cx.now });
+            self.asking.open =
+                Some(Open { conn, question, has_copies, number: cx.next_number(), since: cx.now });
         }
     }
 
@@ -206,7 +209,9 @@ impl Publisher {
     pub fn tick_asking(&mut self, cx: &mut Cx, is_sending: impl Fn(ConnId) -> bool) {
         if let Some(open) = &mut self.asking.open {
             let conn = open.conn;
-            if is_sending(conn) {
+            // It may lie behind minutes of records in the socket. A visit does too, and is watched.
+            let is_visiting = self.session.as_ref().is_some_and(|it| it.is_visiting_since(0));
+            if is_sending(conn) || is_visiting && self.welcomed < open.number {
                 open.since = cx.now;
             }
             match self.session.as_mut().filter(|session| session.conn() == conn) {
