@@ -1,7 +1,7 @@
 """Every copy of a file's first version is lost. The gateway saves the next version as a delta of it, and `sync`
 confirms that, though nobody can ever read it. That breaks B16, P3, P5 and P30: the new write met no fault.
 
-Right: the new version is sent whole, or is not confirmed.
+Right: no `sync` succeeds before the new version reads, and it is sent whole within a minute.
 """
 
 # Play: 55 s, race, one_archive_dark
@@ -32,12 +32,13 @@ def second(mesh, file):
     mesh.gauge.may("sync", "--timeout", "30s")
     overwrite(file, 100_000, b"a new reading")
     time.sleep(2)
-    sync = mesh.gauge.may("sync", "--timeout", "30s")
-    read = mesh.ada.may("get", "--stale", "gauge/table.bin", limit=200)
-    return (
-        sync.rc == 0 and read.out != file.read_bytes(),
-        f"sync exits {sync.rc}; get --stale: {said(read)}",
-    )
+    deadline = time.monotonic() + 60
+    while True:
+        sync = mesh.gauge.may("sync", "--timeout", "30s")
+        read = mesh.ada.may("get", "--stale", "gauge/table.bin", limit=200)
+        is_wrong = read.out != file.read_bytes()
+        if not is_wrong or sync.rc == 0 or time.monotonic() > deadline:
+            return is_wrong, f"sync exits {sync.rc}; get --stale: {said(read)}"
 
 
 def one_archive_dark():

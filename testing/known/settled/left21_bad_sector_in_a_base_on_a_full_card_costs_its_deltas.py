@@ -1,8 +1,8 @@
 """A gateway with no link saves twenty similar files on a card that has no room for a second copy of the first. It saves
 the later ones as deltas all the same. One sector of the first then rots, and all twenty are lost.
 
-It is what the fix of known4 leaves, and breaks P9 ("costs only the damaged records"). Right: every other file that
-was saved arrives, as it does on a card with room (--control).
+It is what the fix of known4 leaves, and breaks P9 ("costs only the damaged records"). Right: every other file is
+saved and arrives, as it does on a card with room (--control).
 """
 
 # Play: 20 s, race
@@ -21,9 +21,9 @@ first = max((it for it in gauge.dir.glob("data/**/*") if it.is_file()), key=lamb
 (gauge.dir / "ballast").write_bytes(bytes((shutil.disk_usage(gauge.dir).free - 7_000_000) * FAULT))
 for day in range(1, 20):
     table[50_000 + day * 1000 : 50_100 + day * 1000] = os.urandom(100)
-    # With no room for a file, the watcher saves none.
-    if len(files) == day - 1 and gauge.deliver(mesh.logger / f"day-{day}.bin", table):
-        files[f"day-{day}.bin"] = bytes(table)
+    if not gauge.deliver(mesh.logger / f"day-{day}.bin", table):
+        verdict(True, f"day-{day}.bin is not saved, though its change would fit. The alerts: {gauge.alerts()}")
+    files[f"day-{day}.bin"] = bytes(table)
 gauge.stop()
 (gauge.dir / "ballast").unlink()
 shutil.rmtree(mesh.logger)

@@ -68,9 +68,13 @@ class Station:
 
     def change_survey(self, dice: random.Random) -> None:
         """Only a watched file goes as a delta."""
-        self.table[-16:] = dice.randbytes(16)
+        at, t0 = dice.randrange(len(self.table) - 16), self.record.now()
+        self.table[at : at + 16] = dice.randbytes(16)
         (self.folder / "survey.bak").write_bytes(self.table)
         (self.folder / "survey.bak").rename(self.folder / "survey.bin")
+        # The judge holds a read to this as it does to a `put`, since `sync` looks at the folder first.
+        saved = {"name": f"{self.name}/survey.bin", "sha": sha(bytes(self.table)), "wait": False, "ids": []}
+        self.record.add("put", who=self.name, code=0, said="", t0=t0, **saved)
         self.sync(limit_s=60)
 
     def put(self, dice: random.Random, name: str, wait: bool) -> None:

@@ -192,6 +192,7 @@ class Run:
             station.commit(self.dice)
             for name in SIZES:
                 station.put(self.dice, name, wait=False)
+        self.stations[0].change_survey(self.dice)
         time.sleep(4)
         for station in self.stations:
             station.sync(80)
@@ -258,6 +259,7 @@ class Run:
             before = gateway.must("status")[0]["link"]["sent"]
             station.change_survey(self.dice)
         self.record.add("delta", sent=gateway.must("status")[0]["link"]["sent"] - before, size=SIZES["table.bin"])
+        clients.get(self.ada, f"{station.name}/survey.bin")
         self.fleet.links.cut("backlog", [gateway.name], None, "reset")
         t0 = self.record.now()
         for name in ["photo.jpg"] * 3 + ["reading.txt", "alarms/high.txt"] + ["photo.jpg"] * 3:
