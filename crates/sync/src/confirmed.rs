@@ -18,7 +18,9 @@ pub struct Confirmed {
     /// What has rotted in the outboxes.
     #[serde(default)]
     rotted: Vec<Range<u64>>,
+    #[serde(default)]
     has_untold_loss: bool,
+    #[serde(default)]
     is_in_doubt: bool,
 }
 
