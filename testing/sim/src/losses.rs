@@ -153,8 +153,12 @@ impl Story {
             Vec::from_iter(self.writes.iter().filter(|&it| self.holders_of_any(&[*it]).is_empty()).copied());
         self.world.run_for(30 * SECOND)?;
         let confirmed = self.sync()?;
-        let has_keys = !has_restarted && self.world.machines[self.producer].role == Role::Gateway;
-        for write @ &(_, at) in &self.writes {
+        // A running gateway keeps the seals of each log's last batch, and no others.
+        let keeps_seals = !has_restarted && self.world.machines[self.producer].role == Role::Gateway;
+        let sealed = self.world.under_last_capsules(self.producer);
+        assert!(!keeps_seals || sealed.contains(&self.writes[self.writes.len() - 1].0));
+        for write @ &(id, at) in &self.writes {
+            let has_keys = keeps_seals && sealed.contains(&id);
             let (lack, is_gone, copies) =
                 (confirmed.lack_of(at..at + 1), gone.contains(write), self.holders_of_any(&[*write]).len());
             let is_listed =

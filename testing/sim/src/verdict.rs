@@ -212,6 +212,22 @@ impl World {
         found.flat_map(|found| found.batch.items().map(|item| item.id).collect::<Vec<_>>()).collect()
     }
 
+    /// The objects on a producer's disk whose capsules are all those of their log's last batch.
+    pub fn under_last_capsules(&self, machine: usize) -> BTreeSet<ObjectId> {
+        let all = Vec::from_iter(
+            self.found_on(machine).into_iter().map(|it| it.batch).filter(|it| it.account().is_none()),
+        );
+        let is_under_last = |batch: &&Batch| {
+            let log = blindmesh_seal::Priority::at(batch.first());
+            let last = all
+                .iter()
+                .filter(|it| blindmesh_seal::Priority::at(it.first()) == log)
+                .max_by_key(|it| it.first());
+            last.is_some_and(|last| batch.capsules().all(|id| last.capsules().any(|it| it == id)))
+        };
+        all.iter().filter(is_under_last).flat_map(|batch| batch.items().map(|item| item.id)).collect()
+    }
+
     /// The recovery key and any one archive's disk give back exactly what was saved.
     pub fn check_disks(&self) -> Result<(), Violation> {
         let mut archives = self.members().into_iter().filter(|&n| self.machines[n].role == Role::Archive);
