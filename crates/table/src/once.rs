@@ -3,7 +3,7 @@
 //! A dated row comes once if it has a record number, and otherwise as often as the file with most of it has it. An
 //! undated row is never dropped. A follower gets only what the table has gained.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Result, ensure};
 
@@ -34,6 +34,7 @@ pub struct Once<'a> {
 enum Finding {
     Rivals,
     Retracted,
+    LikeRetracted,
     UndatedRepeats,
 }
 
@@ -128,6 +129,9 @@ impl<'a> Once<'a> {
         }
         self.tallies.values_mut().for_each(|it| it.in_file = (0, 0));
         let (mut first, mut is_contested) = (None::<Record>, false);
+        let retracted = HashSet::<_>::from_iter(
+            records.clone().filter(|it| it.is(RETRACTED) && it.is(DATED)).map(Record::values),
+        );
         let shown = records.filter(|it| !it.is(RETRACTED));
         for record in shown.clone().filter(|&it| !is_a_copy(it)).chain(shown.filter(|&it| is_a_copy(it))) {
             let tally = self.tallies.entry(id(record)).or_default();
@@ -136,6 +140,8 @@ impl<'a> Once<'a> {
             if is_retracted {
                 self.note(Finding::Retracted, record, || table.files[record.file()].name.clone());
                 continue;
+            } else if !record.is(OLD) && retracted.contains(record.values()) {
+                self.note(Finding::LikeRetracted, record, || table.files[record.file()].name.clone());
             } else if !record.is(DATED) && earlier.1 > 0 && earlier.0 != record.file() {
                 self.note_repeat(earlier.0, record);
             }
@@ -187,6 +193,10 @@ impl<'a> Once<'a> {
                 Finding::Retracted => notes.warn(
                     "retracted",
                     format!("A row of {first} was left out, since it equals a retracted one. `get` of that file says how to end that.{more}"),
+                ),
+                Finding::LikeRetracted => notes.warn(
+                    "retracted",
+                    format!("A row of {first} has the time and values of a retracted one, under another header. It is kept, and may be a copy.{more}"),
                 ),
                 Finding::UndatedRepeats => notes.warn(
                     "repeats",

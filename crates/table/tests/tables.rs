@@ -239,6 +239,18 @@ fn retracted_rows_are_left_out_wherever_they_recur_and_their_header_still_counts
 }
 
 #[test]
+fn a_retracted_row_under_a_renamed_column_is_kept_with_a_warning() {
+    let mut memory = Memory::of(&[("s/a", &log(0..2)), ("s/edited", &log(1..2).replace(",n", ",number"))]);
+    memory.retract(0, &row(1));
+    let got = memory.all();
+    assert!(
+        got.lines.len() == 3 && got.said.contains("s/edited has the time and values of a retracted one"),
+        "{}",
+        got.said
+    );
+}
+
+#[test]
 fn a_line_that_is_left_out_is_told_of_in_the_periods_that_it_may_belong_to() {
     let text = format!("{}oops,x\n{}", log(0..5000), String::from_iter((5000..9000).map(row)));
     let mut memory = Memory::of(&[("s/a", &text)]);
