@@ -107,28 +107,62 @@ fn the_search_for_thefts_finds_each_hole_that_is_put_back() {
 
 /// So were these: addresses that went with an archive's role, witnesses that needed a session, and a round that
 /// was kept only in memory.
+#[track_caller]
+fn assert_eclipse_is_found(hole: &str) {
+    let violation = first_violation(hole, &["--eclipse"]);
+    assert!(violation.contains("the gateway has not heard"), "{hole}: {violation}");
+}
+
 #[test]
-fn the_search_for_eclipses_finds_each_hole_that_is_put_back() {
-    for hole in ["forget-addresses", "ask-only-in-session", "forget-unfinished-rounds"] {
-        let violation = first_violation(hole, &["--eclipse"]);
-        assert!(violation.contains("the gateway has not heard"), "{hole}: {violation}");
-    }
+fn the_search_for_eclipses_finds_a_gateway_that_forgets_addresses() {
+    assert_eclipse_is_found("forget-addresses");
+}
+
+#[test]
+fn the_search_for_eclipses_finds_one_that_asks_only_in_its_session() {
+    assert_eclipse_is_found("ask-only-in-session");
+}
+
+#[test]
+fn the_search_for_eclipses_finds_one_that_forgets_unfinished_rounds() {
+    assert_eclipse_is_found("forget-unfinished-rounds");
 }
 
 /// And these: a gateway that forgot a removal with its author, or ignored one by an admin that it did not know; records that
 /// overflowed their connection; pages that left before the witnesses were heard; and a wait that doubled without end.
+#[track_caller]
+fn assert_siege_is_found(hole: &str) {
+    let violation = first_violation_with(": revoked: ", hole, &["--siege"]);
+    assert!(violation.starts_with("seed "), "{hole}");
+}
+
 #[test]
-fn the_search_for_sieges_finds_each_hole_that_is_put_back() {
-    for hole in [
-        "forget-removed-removers",
-        "ignore-appointments",
-        "queue-all-records",
-        "skip-clearance",
-        "uncapped-waits",
-    ] {
-        let violation = first_violation_with(": revoked: ", hole, &["--siege"]);
-        assert!(violation.starts_with("seed "), "{hole}");
-    }
+fn the_search_for_sieges_finds_forgotten_removers() {
+    assert_siege_is_found("forget-removed-removers");
+}
+
+#[test]
+fn the_search_for_sieges_finds_ignored_appointments() {
+    assert_siege_is_found("ignore-appointments");
+}
+
+#[test]
+fn the_search_for_sieges_finds_one_queue_for_all_records() {
+    assert_siege_is_found("queue-all-records");
+}
+
+#[test]
+fn the_search_for_sieges_finds_a_skipped_clearance() {
+    assert_siege_is_found("skip-clearance");
+}
+
+#[test]
+fn the_search_for_sieges_finds_waits_with_no_cap() {
+    assert_siege_is_found("uncapped-waits");
+}
+
+#[test]
+fn the_search_for_sieges_finds_pushed_restatements() {
     let violation = first_violation("push-restatements", &["--siege"]);
     assert!(violation.contains("the response never arrives"), "{violation}");
 }
