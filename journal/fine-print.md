@@ -234,7 +234,7 @@ The bug that is left here is [T19](bug-T19-exceptions-to-the-25-syncs.md). See a
 
 ## Other machines
 
-[The README](../README.md#install-it) says what has been run on what.
+[The README](../README.md#limits) says what has been run on what.
 
 - **The Windows program has run only under wine.** wine has one user, so the tests read the access lists of keys and pipes, and no second user has been seen to be
   refused. Nor has NTFS had a power cut, or a virus scanner that holds files open. The program is not signed.

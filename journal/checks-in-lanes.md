@@ -1,0 +1,26 @@
+# The checks run in lanes
+
+Status: current
+
+## The problem
+
+`scripts/test.sh` took 45 to 50 minutes on 32 cores. Its steps ran one after another, and the Rust tests, eight at a time, used four cores on average. Most of them start a mesh and wait for it.
+
+## The options
+
+| | |
+|---|---|
+| Faster clocks in the tests that only wait | It would tighten the deadlines of fault tests, so we did not. |
+| Fewer seeds, or a quick mode | That loses checks. |
+| 32 Rust tests beside 32 scripts | An earlier trial took 18 minutes on 22 busy cores, at a load of over 100, and one settled script failed. |
+| **Lanes, with three quarters of the cores for each of the two long ones** | Chosen. We did not time it against the row above on a quiet machine. |
+
+The lints have a target folder of their own and no optimisation, so they wait for no build. nextest is given the list of programs that were built, and so does not wait while cargo
+builds the planted ones. Only the tests that need those do. The two longest tests were loops over planted holes, each on one thread, and now each hole has a test of its own.
+With fewer than 16 cores the lanes run in turn, with as many jobs as before.
+
+## What we got wrong
+
+- **A whole run beside eight other builds proves nothing.** On 16 shared cores the build alone took 1,537 s. The load then passed 340, and 34 tests ended in three minutes, so we stopped it.
+- **Lints for each branch are not enough for a merge.** Two branches that each passed did not compile together, and the first whole run after eight merges had 22 failing Rust tests and 9 failing scripts.
+- `unshare` ignores SIGTERM, so an interrupted run left its scripts behind. Each lane is now killed three seconds later.
