@@ -82,3 +82,6 @@ lost object that any later one shows, and must not if nothing is missing.
 Its seed 85 gave an old version in silence. We blamed the old rule that all of a later card is later than the loss, and dropped it, since the card that signs last may be
 an old one that was put back. The seed still failed. A lazy read took the two sides of a fork among accounts for twins, as neither has a new object, and read only one.
 Seed 172 found that a restored card's backlog, at the same positions, stood for the dead card's.
+
+The old rule then came back, for what the next card signs in a later era. Without it, every file that a wiped card saves before its first sync warns, and S3 refuses those after the
+write-off. Nothing tells such a save from the unsent backlog of an old spare that is put back, so that case stays a limit, and the model excuses it.

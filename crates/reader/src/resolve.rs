@@ -364,7 +364,11 @@ impl<'a> Choice<'a> {
             let itself = Dot { end: lost.after.end.saturating_add(1), ..lost.after };
             let is_on_its_disk = || reaches(itself) || !lost.is_exact && last.dot.is_some_and(leads_to_it);
             let has_heard = named.news.iter().any(|&news| reaches(news));
-            if !has_heard && (is_behind || !is_on_its_disk()) {
+            // A new card saves all its logger's files before it has heard of anything.
+            let is_of_next_card = named.next_card.is_some_and(|(start, era)| {
+                (start..start + ONE_OUTBOX).contains(&last.ordinal()) && last.era() > Some(era)
+            });
+            if !has_heard && !is_of_next_card && (is_behind || !is_on_its_disk()) {
                 return Ok(false);
             }
         }

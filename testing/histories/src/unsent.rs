@@ -2,6 +2,7 @@
 //!
 //! The outboxes, the batches and the reader are the product's. A read may be silent about a lost object only if nothing
 //! that was saved after it on its card has come, or if it gives a later version. With nothing missing, none may warn.
+//! What a card of another origin sends after the loss counts as later, since nothing tells it from a new card's first saves.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,6 +25,9 @@ struct Object {
     name: &'static str,
     /// All that its card had saved before it.
     after: BTreeSet<usize>,
+    /// Where its card's normal outbox began, which copies share.
+    origin: u64,
+    saved_in: EraId,
     batch: Option<Batch>,
 }
 
@@ -110,7 +114,13 @@ impl Station {
                 Priority::ALL[self.dice.usize(..4)],
                 Saved { item, link, record, body, awaits: None },
             ));
-            self.objects.push(Object { name, after: self.card.saved.clone(), batch: None });
+            self.objects.push(Object {
+                name,
+                after: self.card.saved.clone(),
+                origin: self.outboxes.normal().start(),
+                saved_in: self.era,
+                batch: None,
+            });
             self.card.saved.insert(index);
         }
         let outcomes = self.outboxes.save(chain.capsule(), group, &mut self.entropy, || ());
@@ -158,6 +168,12 @@ impl Station {
         }
     }
 
+    fn is_later(&self, index: usize, lost: usize) -> bool {
+        let (object, Object { origin, saved_in, .. }) = (&self.objects[index], &self.objects[lost]);
+        let era = object.batch.as_ref().and_then(Batch::era).map(|it| it.id);
+        index > lost || object.origin != *origin && era > Some(*saved_in)
+    }
+
     /// Says how many reads had to warn.
     async fn check(&self) -> Result<usize, String> {
         let shown = self.objects.iter().filter(|it| it.batch.is_some()).flat_map(|it| &it.after);
@@ -169,7 +185,9 @@ impl Station {
             let want = Want::File { name: format!("gauge/{name}"), last_bytes: None };
             let Some(given) = self.archive.give(&want, way).await? else { continue };
             let is_given = |index| given.files.iter().any(|it| it.contains(&text_of(index)));
-            let is_old = last_lost.get(name).is_some_and(|&lost| !(lost..self.objects.len()).any(is_given));
+            let is_old = last_lost.get(name).is_some_and(|&lost| {
+                !(0..self.objects.len()).any(|it| is_given(it) && self.is_later(it, lost))
+            });
             let warns = given.warnings.iter().any(|it| it.contains("unsent"));
             if is_old && given.warnings.is_empty() || warns && missing.is_empty() {
                 return Err(format!(

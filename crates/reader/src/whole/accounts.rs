@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use blindmesh_roster::{Roster, Tip};
-use blindmesh_seal::{Account, Batch, Dot, MachineId, Missed, Point};
+use blindmesh_seal::{Account, Batch, Dot, EraId, MachineId, Missed, Point};
 use blindmesh_store::Run;
 use rangemap::RangeSet;
 
@@ -87,13 +87,15 @@ pub(crate) struct Named {
     pub is_given_up: bool,
     /// A life that names any of these began after the loss: its own news, and that of later accounts in its log.
     pub news: Vec<Dot>,
+    /// If another card has followed its own: where that one's ordinals begin, and the era that told of this.
+    pub next_card: Option<(u64, EraId)>,
     /// All that its disk had lost. Whatever was saved after it was saved after those before it too.
     pub(super) earlier: RangeSet<u64>,
 }
 
 impl Named {
     pub(super) fn new(object: Missed, is_given_up: bool, news: Vec<Dot>, earlier: RangeSet<u64>) -> Self {
-        Self { object, is_given_up, news, earlier }
+        Self { object, is_given_up, news, next_card: None, earlier }
     }
 
     /// Whether these positions are of its disk, and no later than it.
@@ -164,7 +166,7 @@ impl Told {
 #[cfg(test)]
 mod tests {
     use blindmesh_roster::{Request, Role, Trust};
-    use blindmesh_seal::{BatchId, Capsule, CapsuleId, EraId, MachineKey, MeshId, SealingKey, Signer};
+    use blindmesh_seal::{BatchId, Capsule, CapsuleId, MachineKey, MeshId, SealingKey, Signer};
 
     use super::*;
     use crate::whole::all_holes;

@@ -96,8 +96,13 @@ impl<'a> LastWords<'a> {
                 if is_place_taken && !others().flat_map(|it| &it.named).any(is_named) {
                     missing.push(last.position..last.position + 1);
                 }
-                let hole =
-                    |positions| Hole::new(positions, fate, next_outbox(tip)).up_to(named(&waiting, tip));
+                let hole = |positions| {
+                    Hole::new(positions, fate, next_outbox(tip)).up_to(named(
+                        &waiting,
+                        tip,
+                        next_outbox(tip).map(|it| (it, reach.era)),
+                    ))
+                };
                 holes.extend(missing.into_iter().map(|positions| (reach.era, hole(positions))));
             }
         }
@@ -117,7 +122,7 @@ fn reach_of(batch: &Batch) -> Option<Point> {
 }
 
 /// Whatever lives prove to be later than the last of those objects, or no earlier than the batch, is later than them all.
-fn named(waiting: &Waiting, batch: &Batch) -> Named {
+fn named(waiting: &Waiting, batch: &Batch, next_card: Option<(u64, EraId)>) -> Named {
     let news = vec![waiting.last, Dot::own(batch.capsule(), batch.first_link() + 1)];
-    Named::new(waiting.missed(), false, news, RangeSet::new())
+    Named { next_card, ..Named::new(waiting.missed(), false, news, RangeSet::new()) }
 }
