@@ -1,9 +1,9 @@
 //! Each bound of the format takes its last good value, and refuses the next.
 
 use blindmesh_seal::{
-    AccessRecord, BATCH_OVERHEAD_BYTES, Batch, BatchId, CapsuleId, Draft, Era, EraId, Error, Heard,
+    AccessRecord, BATCH_OVERHEAD_BYTES, Batch, BatchId, CapsuleId, Dot, Draft, Era, EraId, Error, Heard,
     LARGE_OBJECT_BYTES, Label, LabelVersion, MAX_BATCH_BYTES, MAX_HEADER_BYTES, MAX_HEADERS, MAX_LINKS,
-    MAX_OBJECT_BYTES, MAX_POSITION, MAX_SEALED_LABEL_BYTES, ObjectId, OwnedItem, Part, Point,
+    MAX_OBJECT_BYTES, MAX_POSITION, MAX_SEALED_LABEL_BYTES, ObjectId, OwnedItem, Part, Point, Waiting,
 };
 
 use crate::mesh::Mesh;
@@ -62,11 +62,13 @@ fn the_longest_header_and_each_item_take_the_bytes_that_are_planned_for() {
     let generation = mesh.generation(1);
     let id = EraId { number: u32::MAX, tag: 0 };
     let heard = Heard { frontier: Point { era: id, end: MAX_POSITION }, eras: u32::MAX, is_return: true };
+    let last = Dot { life: 0, end: u32::MAX, is_heard: false };
     let draft = Draft {
         first: MAX_POSITION - 3,
         outbox_start: Some(0),
         priority: blindmesh_seal::Priority::Low,
         lead: -1,
+        waiting: Some(vec![Waiting { positions: 1 << 56..1 << 61, last }; 3]),
         is_before_lives: true,
         era: Era { id, heard: Some(heard) },
         ..draft(&[(127, 127), (128, 128), (20_000, 40)])
