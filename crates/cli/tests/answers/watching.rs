@@ -1169,7 +1169,7 @@ print(*(version['VersionId'] for page in pages for version in page['Versions']))
     header.set_size(0);
     (0..VERSIONS).try_for_each(|_| tar.append_data(&mut header, "level.csv", &[][..]))?;
     tar.finish()?;
-    assert_eq!(exit_code(gateway, &["put", "--tar", &path.to_string_lossy()])?, 0);
+    assert_eq!(exit_code(gateway, &["put", "--new-versions", "--tar", &path.to_string_lossy()])?, 0);
     assert_eq!(exit_code(gateway, &["sync"])?, 0);
     analyst.stop();
     // Filling the catalog is no part of this. A listing does that, where a read would skip.
