@@ -108,7 +108,9 @@ fn archives_that_have_all_lost_more_than_their_shares_are_mended_all_the_same() 
     ring.engine(GATEWAY).sync(now);
     ring.run_for(120 * SECOND);
     let offers = offers.take();
-    assert_eq!(BTreeSet::from_iter(&offers).len(), 30);
+    // It also tells readers of those that it could only send with no keys.
+    let is_account = |it: &&Contents| matches!(it, Contents::Small { first, size: 0 } if *first >= blindmesh_seal::LOSS_LOG);
+    assert_eq!(BTreeSet::from_iter(offers.iter().filter(|it| !is_account(it))).len(), 30);
     assert!(offers.len() as u64 * 100_000 < BUDGET, "{}", offers.len());
 }
 
