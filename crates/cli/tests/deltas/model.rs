@@ -18,9 +18,13 @@ struct Life {
     site: Site,
     draws: std::vec::IntoIter<u8>,
     files: BTreeMap<&'static str, Vec<u8>>,
-    /// Every state that a file has had, and the versions that have been compared with those.
-    states: Vec<Vec<u8>>,
+    /// Every state that each file has had, and the versions that have been compared with those.
+    states: Vec<(&'static str, Vec<u8>)>,
     checked: Vec<String>,
+    /// What is saved and not yet checked, by id, with its bytes if they are known.
+    unchecked: Vec<(String, Option<Vec<u8>>)>,
+    /// Whether the watcher has nothing else to save. A gateway lists no names, so only then is a new id surely the file's.
+    is_idle: bool,
     /// Whether an object has been spoilt, and the gateway may not know yet.
     has_rot: bool,
     image_has_rot: bool,
@@ -33,8 +37,8 @@ impl Life {
     }
 
     fn put(&mut self, name: &'static str, file: Vec<u8>) -> Result {
-        self.site.save(name, &file)?;
-        self.states.push(file.clone());
+        self.unchecked.push((self.site.save(name, &file)?, self.is_idle.then(|| file.clone())));
+        self.states.push((name, file.clone()));
         self.files.insert(name, file);
         Ok(())
     }
@@ -50,6 +54,7 @@ impl Life {
     fn step(&mut self) -> Result<&'static str> {
         let (name, is_online, choice) = (NAMES[self.draw(3)], self.draw(2) == 0, self.draw(24));
         let (data, image) = (self.site.gateway().data_dir(), self.site.fleet.root().join("image"));
+        self.is_idle &= matches!(choice, 0..8 | 12..15);
         match choice {
             0..8 => return self.edit(name).map(|()| "edit"),
             8..12 => return self.site.record("w.nc", 20).map(|_| "record"),
@@ -81,6 +86,7 @@ impl Life {
             20 | 21 if image.exists() => {
                 fs::remove_dir_all(&data)?;
                 fs::rename(&image, &data)?;
+                self.unchecked.clear();
                 self.has_rot |= self.image_has_rot;
                 "old card"
             }
@@ -98,7 +104,7 @@ impl Life {
     fn check(&mut self) -> Result {
         self.site.restart(true)?;
         self.read_back()?;
-        self.has_rot = false;
+        (self.is_idle, self.has_rot) = (!self.has_rot, false);
         NAMES.into_iter().try_for_each(|name| self.edit(name))?;
         self.read_back()?;
         let (site, record) = (&self.site, fs::read(self.site.folder.join("w.nc"))?);
@@ -113,25 +119,34 @@ impl Life {
             gateway.output(gateway.command(["write-off"])).ok();
             Ok(gateway.sync().is_ok())
         })?;
-        let versions = NAMES.into_iter().map(|name| self.site.versions(name)).collect::<Result<Vec<_>>>()?;
-        for id in versions.concat() {
-            if self.checked.contains(&id) {
-                continue;
+        for (id, bytes) in std::mem::take(&mut self.unchecked) {
+            self.compare(&id, |read| bytes.is_none_or(|bytes| bytes == read))?;
+        }
+        for name in NAMES {
+            for id in self.site.versions(name)? {
+                if !self.checked.contains(&id) {
+                    self.compare(&id, |read| self.states.contains(&(name, read)))?;
+                    self.checked.push(id);
+                }
             }
-            self.checked.push(id.clone());
-            match self.site.analyst().get(&id) {
-                Ok(read) => ensure!(self.states.contains(&read), "{id} has other bytes than were saved"),
-                Err(error) => ensure!(self.has_rot, "{id} cannot be read, though nothing was lost: {error}"),
-            }
+        }
+        Ok(())
+    }
+
+    fn compare(&self, id: &str, is_right: impl FnOnce(Vec<u8>) -> bool) -> Result {
+        match self.site.analyst().get(id) {
+            Ok(read) => ensure!(is_right(read), "{id} has other bytes than were saved"),
+            Err(error) => ensure!(self.has_rot, "{id} cannot be read, though nothing was lost: {error}"),
         }
         Ok(())
     }
 }
 
 fn live(seed: u64) -> Result {
-    let (files, states, checked, has_rot, image_has_rot, story) = Default::default();
-    let draws = noise_bytes(seed, 1 << 16).into_iter();
-    let mut life = Life { site: Site::new()?, draws, files, states, checked, has_rot, image_has_rot, story };
+    let (files, states, checked, unchecked, is_idle, has_rot, image_has_rot, story) = Default::default();
+    let (site, draws) = (Site::new()?, noise_bytes(seed, 1 << 16).into_iter());
+    let mut life =
+        Life { site, draws, files, states, checked, unchecked, is_idle, has_rot, image_has_rot, story };
     life.site.restart(seed.is_multiple_of(2))?;
     life.site.record("w.nc", 300_000)?;
     life.edit("a.db")?;
