@@ -94,6 +94,10 @@ impl Publisher {
 
     fn ask_now(&mut self, cx: &mut Cx) {
         let Some(conn) = self.session.as_ref().map(|it| it.conn()) else { return };
+        // The last archive may have been of the first release, which hangs up at the question before it has said its version.
+        if self.asking.failures > 0 && cx.conns.get(conn).is_none_or(|open| open.their_heads.is_none()) {
+            return;
+        }
         if self.asking.open.is_some() || cx.frugal || !std::mem::take(&mut self.asking.is_due) {
             return;
         }
