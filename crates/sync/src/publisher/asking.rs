@@ -31,6 +31,9 @@ pub(super) struct Asking {
     asked_at: Now,
     /// How many archives have left the question that is due unanswered.
     failures: usize,
+    /// Whether the last link failed before its welcome. An archive of the first release hangs up at the question, before
+    /// it has said its version. So the next is asked only once it has.
+    awaits_hello: bool,
     /// What the last archive that answered could not find. That proves nothing, but is reason enough to keep any other copy.
     missing: RangeSet<u64>,
     /// Whether it could not tell if that is lost.
@@ -94,14 +97,13 @@ impl Publisher {
 
     fn ask_now(&mut self, cx: &mut Cx) {
         let Some(conn) = self.session.as_ref().map(|it| it.conn()) else { return };
-        // The last archive may have been of the first release, which hangs up at the question before it has said its version.
-        if self.asking.failures > 0 && cx.conns.get(conn).is_none_or(|open| open.their_heads.is_none()) {
+        if self.asking.awaits_hello && cx.conns.get(conn).is_none_or(|open| open.their_heads.is_none()) {
             return;
         }
         if self.asking.open.is_some() || cx.frugal || !std::mem::take(&mut self.asking.is_due) {
             return;
         }
-        self.asking.asked_at = cx.now;
+        (self.asking.asked_at, self.asking.awaits_hello) = (cx.now, false);
         let copies = copies_among(cx, &self.flights.owed.fates().lost());
         self.put_question(cx, conn, Some(copies).filter(|it| !it.is_empty()));
     }
@@ -233,8 +235,11 @@ impl Publisher {
 
     /// A link that fails before the welcome is no archive's doing.
     pub(super) fn end_question(&mut self, cx: &mut Cx, conn: ConnId, was_welcomed: bool) {
-        if self.asking.open.take_if(|open| open.conn == conn).is_some() && was_welcomed {
-            self.ask_elsewhere(cx, conn);
+        if self.asking.open.take_if(|open| open.conn == conn).is_some() {
+            self.asking.awaits_hello = !was_welcomed;
+            if was_welcomed {
+                self.ask_elsewhere(cx, conn);
+            }
         }
     }
 
