@@ -154,12 +154,21 @@ fn a_pin_fails_for_an_object_that_two_restarted_archives_may_have_signed_for() -
     let fleet = mesh(1, 3, 1)?;
     let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
     gateway.put_replicated("level", b"replicated")?;
-    fleet["archive-1"].stop();
+    // A gateway sends nothing to a lone archive. So a second is up, and then loses what it was sent.
+    let (second, image) = (&fleet["archive-1"], fleet.root().join("image"));
+    second.stop();
+    copy_folder(&second.data_dir(), &image)?;
+    second.start()?;
+    fleet.converge()?;
     fleet["archive-2"].stop();
     gateway.put("rain", b"on one archive")?;
+    fleet["archive-0"].wait_for("its copy", |status| status.objects.held == 2)?;
     wait_until("it to be listed", || Ok(analyst.ls()?.len() == 2))?;
     gateway.kill();
     fleet["archive-0"].kill();
+    second.stop();
+    fs::remove_dir_all(second.data_dir())?;
+    fs::rename(&image, second.data_dir())?;
     fleet["archive-1"].start()?;
     fleet["archive-2"].start()?;
     analyst.wait_for("the other two", |status| status.holders.live == 2)?;
