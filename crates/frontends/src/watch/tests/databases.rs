@@ -165,7 +165,7 @@ fn a_commit_that_a_dead_logger_left_half_done_is_not_saved_and_is_an_alert() {
     drop(sqlite);
     logger.rest();
     logger.now += HOUR;
-    assert!(logger.alert().contains("a.db: the database has been in the midst of a commit"));
+    assert!(logger.alert().contains("a.db: the database has been locked, or in the midst of a commit"));
     assert_eq!((logger.saved.len(), logger.commits("a.db")), (1, 0));
 }
 
