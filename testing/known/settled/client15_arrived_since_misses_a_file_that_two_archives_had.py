@@ -16,7 +16,8 @@ import sys
 import time
 
 from _client import names, put
-from _mesh import FAULT, RUNNING, mesh, start, status, stop, verdict, within
+from _mesh import FAULT, ROOT, RUNNING, mesh, start, status, stop, verdict, within
+from _session import is_connected
 
 
 def must(holds, why):
@@ -30,10 +31,11 @@ def hold_it(archives):
 
 
 archives = mesh(archives=7)
-near, far = archives[:2], archives[2:]
 start("gauge")
 put("first.csv", b"1\n")
 names()
+archives.sort(key=lambda name: not is_connected(RUNNING["gauge"], ROOT / name))
+near, far = archives[:2], archives[2:]
 if FAULT:
     for name in far:
         stop(name)

@@ -6,18 +6,19 @@ nothing is cut off, and the file is saved just after T.
 
 # Play: 40 s, race
 
+from _session import is_connected
 from _share import *
 
 A = [archive(f"a{i}") for i in range(7)]
 lap, [gauge] = mesh(A, 3)
 first = gauge.start().put("first", b"1", "--wait")
-near = holders(A, first)[:2]
+near = sorted(holders(A, first), key=lambda a: not is_connected(gauge.p, a.dir))[:2]
 far = [a for a in A if a not in near]
 if FAULT:
     for a in far:
         a.stop()
     flood = gauge.put("flood", b"2")
-    assert within(60, lambda: holders(A, flood) == near)
+    assert within(60, lambda: set(holders(A, flood)) == set(near))
     gauge.stop()
     for a in near:
         a.p.send_signal(signal.SIGSTOP)
