@@ -55,7 +55,8 @@ async fn an_analysts_memory_does_not_grow_with_a_files_parts() -> Result {
     save_rows(&fleet, ("short", 1), 0..few).await?;
     save_rows(&fleet, ("long", 2), 0..many).await?;
     analyst.sync()?;
-    // Filling the catalog is no part of this.
+    // Filling the catalog is no part of this. A laptop does that at its first listing, and not in a sync.
+    analyst.ls()?;
     analyst.stop();
     analyst.start()?;
 
