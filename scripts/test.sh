@@ -39,11 +39,11 @@ lane() {
 }
 
 finish() {
-    wait
+    local status=${1:-0} it
+    for it in "${lanes[@]}"; do wait "$it" || status=1; done
     lanes=()
     cat "$logs/summary"
-    ! grep -q ^FAILED "$logs/summary" || exit 1
-    exit 0
+    exit "$status"
 }
 
 # nextest needs a moment to end its tests, and `unshare` ignores SIGTERM.
@@ -89,7 +89,7 @@ if [ $# != 0 ]; then
 fi
 lane earlier-releases scripts/build-earlier-releases.sh
 lane models models
-step build build || finish
+step build build || finish 1
 
 lane rust rust_tests "not ($needs_planted)"
 lane planted planted_tests

@@ -6,6 +6,7 @@ The upgraded gateway notes the twin with a part under `.merged/`. The earlier la
 for a merge, and hides the picture.
 
 It breaks P33, and the CHANGELOG's "machines can be upgraded one at a time", though that advises laptops first.
+Since protocol 5, the archives turn that laptop away, so all that this shows is that its read says so.
 Right: each picture under some name, or a warning. --control runs the earlier program on the gateway and the archives too.
 """
 
