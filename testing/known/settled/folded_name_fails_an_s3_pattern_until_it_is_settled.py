@@ -12,7 +12,8 @@ mesh = Mesh()
 mesh.gauge.watch(mesh.logger)
 for number in range(3):
     for name in "latest.jpg", "latest.jpg.1", "state":
-        (mesh.logger / "new.tmp").write_bytes(data := b"\xff\xd8\0" + noise(3000))
+        data = b"\xff\xd8\0" + f"{name} {number}".encode().ljust(3000, b"\x80") + b"\xff\xd9"
+        (mesh.logger / "new.tmp").write_bytes(data)
         (mesh.logger / "new.tmp").rename(mesh.logger / name)
     until(lambda: mesh.gauge.settle() and mesh.ada.may("get", "gauge/state").out == data, "nothing is saved")
 s3, *_ = serve_s3(mesh.ada)
