@@ -5,34 +5,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tempfile::TempDir;
 
 use crate::gateway::{Gateway, Image};
-use crate::habits::{Habits, STATE, readings_of};
-use crate::loggers::Row;
+use crate::habits::{Habits, STATE};
+use crate::loggers::{Row, rows_of};
 use crate::oracle::{Oracle, Tally};
+use crate::promises::{self, Listing, text};
 use crate::publish::Session;
-use crate::record::{Batch, Record, index_of};
+use crate::record::{Batch, Record};
 
 const STEPS: std::ops::Range<u32> = 8..30;
 const LOOK_INTERVAL: Duration = Duration::from_secs(5);
 const LOOKS_IN_PEACE: usize = 5;
 const LOGS: usize = 4;
 
-/// One listed file.
-#[derive(Debug, PartialEq)]
-struct Listed {
-    rows: Vec<Row>,
-    bytes: Vec<u8>,
-    warns: bool,
-}
-
-type Listing = BTreeMap<String, Listed>;
-
 pub struct Arrivals {
     record: Record,
     gateway: Gateway,
+    cards: usize,
     root: TempDir,
 }
 
@@ -40,7 +32,7 @@ impl Arrivals {
     pub fn play(mut record: Record) -> Result<Tally> {
         let root = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir())?;
         let gateway = Gateway::new(root.path(), Image::default(), false, &mut record)?;
-        let mut history = Self { record, gateway, root };
+        let mut history = Self { record, gateway, cards: 1, root };
         for _ in 0..history.record.dice.u32(STEPS) {
             history.step()?;
         }
@@ -61,6 +53,7 @@ impl Arrivals {
                 let files =
                     if self.record.one_in(2) { self.gateway.image().files } else { Default::default() };
                 self.record.tell(format_args!("a new card, beside {} files", files.len()));
+                self.cards += 1;
                 let image = Image { files, ..Image::default() };
                 self.gateway = Gateway::new(self.root.path(), image, false, &mut self.record)?;
             }
@@ -100,19 +93,20 @@ impl Arrivals {
 
     fn deliver(&mut self) -> Result<Tally> {
         let [watching, fresh] = ["watching", "fresh"].map(|name| Oracle::new(&self.root.path().join(name)));
-        let (mut watching, mut fresh, mut arrived) = (watching?, fresh?, Vec::new());
+        let (mut watching, mut fresh, mut arrived) = (watching?, fresh?, BTreeSet::new());
         for (number, batch) in self.order_of_arrival().iter().enumerate() {
             self.record.tell(format_args!("{:?} arrives", batch.objects));
             watching.take_batch(number, batch, &self.record)?;
             fresh.take_batch(number, batch, &self.record)?;
             arrived.extend(&batch.objects);
-            self.check_none_is_hidden(&watching, &arrived)?;
+            promises::check(&watching, usize::MAX, &arrived, &self.record)?;
         }
-        let (listing, afresh) = (self.list(&watching)?, self.list(&fresh)?);
+        let list = |reader| promises::list(reader, usize::MAX, &self.record);
+        let (listing, afresh) = (list(&watching)?, list(&fresh)?);
         let differs = |name: &&String| listing.get(*name) != afresh.get(*name);
         let name = listing.keys().chain(afresh.keys()).find(differs);
         ensure!(name.is_none(), "remembered: a reader that watched differs from a fresh one on {name:?}");
-        self.check_counts(&listing)?;
+        self.check_counts(&fresh, &listing)?;
         Ok(Tally {
             histories: 1,
             reads: listing.len() as u64,
@@ -122,52 +116,34 @@ impl Arrivals {
         })
     }
 
-    fn list(&self, reader: &Oracle) -> Result<Listing> {
-        let mut listing = Listing::new();
-        for line in reader.names.list(usize::MAX)? {
-            let answer = reader.names.latest(&line.name)?.context("listed, and not found")?;
-            let (mut bytes, objects) = (Vec::new(), &self.record.objects);
-            for (id, range) in answer.pieces.iter().filter_map(|(id, range)| Some(((*id)?, range))) {
-                bytes.extend(&objects[index_of(&id)].bytes[range.start as usize..range.end as usize]);
-            }
-            let listed =
-                Listed { rows: readings_of(&bytes), bytes, warns: line.shares_rows || answer.shares_rows };
-            listing.insert(line.name, listed);
-        }
-        Ok(listing)
-    }
-
-    /// Each row that has arrived can be read in a listed file, even beside a gap. An overwritten state is warned of.
-    fn check_none_is_hidden(&self, reader: &Oracle, arrived: &[usize]) -> Result<()> {
-        let listing = self.list(reader)?;
-        let objects = || arrived.iter().map(|&index| &self.record.objects[index]);
-        let accounted = BTreeSet::from_iter(listing.values().flat_map(|it| it.rows.iter().cloned()));
-        for object in objects().filter(|it| it.label.name != STATE) {
-            let row = readings_of(&object.bytes).into_iter().find(|row| !accounted.contains(row));
-            ensure!(row.is_none(), "hidden: {} had the row {:?}", object.label.name, row.map(text));
-        }
-        let mut states = objects().filter(|it| it.label.name == STATE).map(|it| &it.whole);
-        let is_hidden = states.any(|state| listing.values().all(|it| it.bytes != *state));
-        ensure!(!is_hidden || reader.names.warns_of_a_guess(STATE)?, "silent: a guess has hidden a {STATE}");
-        Ok(())
-    }
-
-    /// Each row is listed as often as the loggers wrote it, and more often only with a warning.
-    fn check_counts(&self, listing: &Listing) -> Result<()> {
-        let mut places = BTreeMap::<&Row, Vec<&String>>::new();
+    /// Each row is listed as often as it was measured. It is more often only if a logger wrote it again, and less only in a fold.
+    fn check_counts(&self, reader: &Oracle, listing: &Listing) -> Result<()> {
+        let (ledger, mut places) = (&self.record.ledger, BTreeMap::<&Row, Vec<&String>>::new());
         for (name, file) in listing {
             file.rows.iter().for_each(|row| places.entry(row).or_default().push(name));
         }
-        for (row, &count) in &self.record.ledger.written {
+        for (row, &count) in &ledger.written {
             let names = places.remove(row).unwrap_or_default();
-            let said = || format!("{:?} was written {count} times, and is in {names:?}", text(row.clone()));
-            ensure!(names.len() >= count, "missing: {}", said());
+            let said = || format!("{:?} was written {count} times, and is in {names:?}", text(row));
+            let mut holders = self.record.objects.iter().filter(|it| rows_of(&it.bytes).contains(row));
+            let is_folded = ledger.overwritten.contains(row)
+                && holders.any(|it| reader.names.warns_of_a_guess(&it.label.name).unwrap_or(false));
+            ensure!(names.len() >= count || is_folded, "missing: {}", said());
+            ensure!(names.len() <= count || ledger.rewritten.contains(row), "twice: {}", said());
+        }
+        for line in &ledger.unended {
             ensure!(
-                names.len() == count || names.iter().any(|name| listing[*name].warns),
-                "twice: {}",
-                said()
+                listing.values().any(|it| it.bytes.ends_with(line)),
+                "missing: the unended line {:?}",
+                text(line)
             );
         }
+        let states = listing.keys().filter(|name| name.starts_with("state")).count();
+        ensure!(
+            states <= self.cards,
+            "{STATE}: cluttered: {} cards have listed it {states} times",
+            self.cards
+        );
         Ok(())
     }
 }
@@ -177,8 +153,4 @@ pub fn look_in_peace(gateway: &mut Gateway, record: &mut Record) {
         gateway.now += LOOK_INTERVAL;
         gateway.watch(false, record);
     }
-}
-
-fn text(row: Row) -> String {
-    String::from_utf8_lossy(&row).into_owned()
 }

@@ -39,6 +39,8 @@ pub struct Ledger {
     pub overwritten: BTreeSet<Row>,
     /// Those that a logger has written again in place. If their file had grown, it stays listed beside the new one.
     pub rewritten: BTreeSet<Row>,
+    /// The lines that a look saw unended, and that never were ended.
+    pub unended: Vec<Row>,
     /// Rows of files that have left the folder, which a gateway that keeps running can still read.
     pub moved_out: Vec<Row>,
     /// Whether the gateway is told which files are logs.

@@ -11,6 +11,7 @@
 //! - `history` chooses what happens, and `oracle` judges the reads.
 //! - With `--rows`, `loggers` writes as real loggers do, and `rows` checks that a listing has each of their rows once.
 //! - With `--arrivals`, `habits` writes as misleading loggers do, and `arrivals` checks the listing after each object comes.
+//! - Both check the `promises` at each delivery.
 //! - With `--lazy`, `lazy` reads each finished history again, as a laptop does that has not listed it.
 
 mod arrivals;
@@ -23,6 +24,7 @@ mod lazy;
 mod logger;
 mod loggers;
 mod oracle;
+mod promises;
 mod publish;
 mod record;
 mod rows;

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tempfile::TempDir;
 
 use crate::gateway::{FINISHED_AFTER, Gateway, Image};
-use crate::loggers::{HEADER, Loggers, Row, STATE, Sightings, rows_of};
+use crate::loggers::{Loggers, Row, STATE, Sightings, rows_of};
 use crate::oracle::{Oracle, Tally};
+use crate::promises::{self, Listing, text};
 use crate::publish::Session;
-use crate::record::{Record, brief, index_of};
+use crate::record::{Record, brief};
 
 const STEPS: std::ops::Range<u32> = 20..140;
 const LOOK_INTERVAL: Duration = Duration::from_secs(5);
@@ -202,73 +203,39 @@ impl Station {
         Ok(())
     }
 
-    /// The rows of each listed file, and whether it warns that another may have them too.
-    fn read_all(&mut self) -> Result<BTreeMap<String, (Vec<Row>, bool)>> {
+    fn read_all(&mut self) -> Result<Listing> {
         self.oracle.take_new(&mut self.record)?;
-        let (mut files, page) = (BTreeMap::new(), self.record.pick(&[1, 3, 1000]));
-        for line in self.oracle.names.list(page)? {
-            let name = line.name;
-            let answer =
-                self.oracle.names.latest(&name)?.with_context(|| format!("{name}: listed, and not found"))?;
-            let mut bytes = Vec::new();
-            for (object, range) in &answer.pieces {
-                let Some(id) = object else { continue };
-                bytes.extend(
-                    &self.record.objects[index_of(id)].bytes[range.start as usize..range.end as usize],
-                );
-            }
-            self.record.tell(format_args!(
-                "{name} reads as object {}: {}",
-                index_of(&answer.id),
-                brief(&bytes)
-            ));
-            let rows = rows_of(&bytes);
-            let mut rest = bytes.rsplit(|&byte| byte == b'\n').next().unwrap_or_default().iter();
-            let is_flagged = self.record.objects[index_of(&answer.id)]
-                .label
-                .part
-                .and_then(|it| it.marks)
-                .is_some_and(|it| it.ends_in_half_a_row());
-            let is_whole = (is_flagged || rest.all(|&byte| byte == 0))
-                && rows.iter().all(|it| self.record.ledger.written.contains_key(it));
-            ensure!(is_whole, "{name}: torn: it has part of a row, in {}", brief(&bytes));
-            ensure!(
-                bytes.windows(HEADER.len()).skip(1).all(|it| it != HEADER),
-                "{name}: joined: it has two headers"
-            );
-            let is_new = files.insert(name.clone(), (rows, line.shares_rows || answer.shares_rows)).is_none();
-            ensure!(is_new, "{name}: listed twice");
-        }
-        Ok(files)
+        let page = self.record.pick(&[1, 3, 1000]);
+        promises::check(&self.oracle, page, &self.record.published().collect(), &self.record)
     }
 
+    /// What is owed beyond the promises, once the gateway has been left in peace.
     fn check_rows(&mut self) -> Result<()> {
         let (files, mut places) = (self.read_all()?, BTreeMap::<&Row, Vec<&str>>::new());
         let (ledger, tally) = (&self.record.ledger, &mut self.oracle.tally);
-        for (name, (rows, _)) in &files {
-            rows.iter().for_each(|row| places.entry(row).or_default().push(name));
+        for (name, file) in &files {
+            file.rows.iter().for_each(|row| places.entry(row).or_default().push(name));
         }
         if let Some(row) = ledger.owed.iter().find(|row| !places.contains_key(row)) {
-            anyhow::bail!("missing: no listed file has the row {:?}", String::from_utf8_lossy(row));
+            anyhow::bail!("missing: no listed file has the row {:?}", text(row));
         }
         let doubled = places.iter().filter(|(row, names)| names.len() > ledger.written[**row]);
         for (row, names) in doubled.filter(|_| !self.record.goes_past_doubles) {
-            let said = format!("{names:?} have the row {:?}", String::from_utf8_lossy(row));
-            ensure!(names.iter().any(|name| files[*name].1), "twice: with no warning, {said}");
             ensure!(
                 ledger.is_past_unknown || ledger.crashed_on.contains(*row) || ledger.rewritten.contains(*row),
-                "twice: though the gateway could know, {said}"
+                "twice: though the gateway had the proof, {names:?} have the row {:?}",
+                text(row)
             );
         }
-        for (name, (rows, _)) in files.iter().filter(|(_, (_, warns))| *warns) {
+        for (name, file) in files.iter().filter(|(_, it)| it.warns) {
             // The file that it shares them with may be the start of one that has since been overwritten.
             let is_shared = |row: &Row| places[row].len() > 1 || ledger.overwritten.contains(row);
-            ensure!(rows.iter().any(is_shared), "{name}: false alarm: it shares no row");
+            ensure!(file.rows.iter().any(is_shared), "{name}: false alarm: it shares no row");
             tally.sharing_rows += 1;
         }
         // Each of the logger's files reads as it is, under its own name.
         for (&name, file) in &self.gateway.logger.files {
-            let is_right = files.get(name).is_some_and(|(rows, _)| *rows == rows_of(&file.bytes));
+            let is_right = files.get(name).is_some_and(|it| it.rows == rows_of(&file.bytes));
             ensure!(is_right || ledger.is_past_unknown, "{name}: stale: it has {}", brief(&file.bytes));
         }
         let states =

@@ -102,6 +102,24 @@ fn an_order_releases_rows_that_were_being_gathered_and_changes_what_is_held_back
 }
 
 #[test]
+fn an_order_declares_a_log_whose_tables_then_stay_listed() -> Result<()> {
+    let fleet = enrolled(1, 3)?;
+    let (ada, gateway, logger) = (&fleet[ADA], &fleet[WEIR], fleet.root().join("logger"));
+    fs::create_dir(&logger)?;
+    configure(gateway, &format!("watch = {logger:?}\nwatch-interval = '100ms'"))?;
+    fleet.start_all()?;
+    wait_for_key(ada, WEIR)?;
+    let order = give(ada, &["set", WEIR, "watch-logs=day.csv"])?;
+    wait_for_state(ada, WEIR, &order, "applied")?;
+    for day in ["2027-01-01,1.42\n", "2027-01-02,1.57\n"] {
+        fs::write(logger.join("day.csv"), day)?;
+        gateway.sync()?;
+    }
+    assert_eq!(lines(ada, &["ls", "gateway-0/day"])?.len(), 2);
+    Ok(())
+}
+
+#[test]
 fn an_order_for_a_while_ends_with_no_link_and_no_clock_and_the_one_before_holds_again() -> Result<()> {
     let fleet = enrolled(1, 3)?;
     let (ada, gateway) = (&fleet[ADA], &fleet[WEIR]);

@@ -20,7 +20,7 @@ pub fn cursor(cbor: &[u8], watched: &File) -> bool {
     let Some(decoded @ Slot::Cursor(_, cursor)) = &Slot::decode(&slot) else { return false };
     let watched = Source::of(watched.try_clone().expect("a file can be opened"), None);
     _ = cursor.is_start_of(&watched, true);
-    _ = cursor.landmarks.map(|it| it.compare(&watched, 1, true));
+    _ = cursor.outline.map(|it| it.ends_in(&watched, 1));
     assert!(decoded.encode().is_ok(), "a cursor has outgrown its slot");
     true
 }

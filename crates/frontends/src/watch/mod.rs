@@ -5,15 +5,13 @@
 //! a scan can at worst save some bytes again, which a reader reads once.
 //!
 //! Each file that the logger wrote is one file here, with one number, which follows it through renames: see
-//! `matching`. A file that takes a name says what it is to the one that had it: see `succession`.
+//! `matching`.
 //!
 //! The folder is polled, since loggers write to cards and shares that send no notifications.
 
 mod asked;
 mod cards;
 mod claimed;
-mod closings;
-mod contents;
 mod cursors;
 mod database;
 mod doomed;
@@ -25,11 +23,11 @@ mod found;
 pub mod fuzz;
 mod gathering;
 mod handles;
-mod landmarks;
 mod losses;
 mod matching;
 mod missed;
 mod outlet;
+mod outline;
 mod overtaking;
 mod packer;
 mod piece;
@@ -42,7 +40,6 @@ mod round;
 mod sides;
 mod source;
 mod spool;
-mod succession;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -377,9 +374,10 @@ async fn raise_if_hung(node: Node, Options { folders, interval, .. }: Options) {
 fn make_rounds(node: &Node, outlet: &NodeOutlet, mut tracker: Tracker, requests: &Receiver<Request>) {
     let Ok(saver) = node.saver() else { return };
     let (looks, mut asked, mut last_outcome) = (saver.looks(), Asked::default(), None);
-    let own_timing = tracker.options().timing();
+    let (own_timing, own_logs) = (tracker.options().timing(), tracker.options().policy.logs.clone());
     loop {
         tracker.set_timing(node.watch_timing(own_timing));
+        tracker.set_logs([own_logs.clone(), node.ordered_logs()].concat());
         asked.take_up(looks, &mut tracker);
         let began = Instant::now();
         // A row that is saved and not yet in its cursor would keep all held rows from being gathered.

@@ -9,10 +9,12 @@ use blindmesh_sync::orders::OwnSettings;
 use parking_lot::Mutex;
 
 use super::WatchTiming;
-use super::setting::{BUDGET, GATHER_FOR, SETTING_NAMES, SYNC_INTERVAL, Value, WATCH_INTERVAL, key_of};
+use super::setting::{
+    BUDGET, GATHER_FOR, SETTING_NAMES, SYNC_INTERVAL, Value, WATCH_INTERVAL, WATCH_LOGS, key_of,
+};
 use crate::budget::Budget;
 use crate::driver::Driver;
-use crate::{Options, Priorities, Role, Saver};
+use crate::{Options, Pattern, Priorities, Role, Saver};
 
 pub(crate) struct Controls {
     own_budget: Option<u64>,
@@ -100,6 +102,14 @@ impl Controls {
     /// Whether any setting has changed since this was last asked.
     pub fn take_change(&self) -> bool {
         self.has_changed.swap(false, Relaxed)
+    }
+
+    /// These are added to the gateway's own, so that no order can have a log folded.
+    pub fn ordered_logs(&self) -> Vec<Pattern> {
+        match &self.values.lock()[usize::from(WATCH_LOGS)] {
+            Value::Patterns(texts) => texts.iter().filter_map(|it| it.parse().ok()).collect(),
+            _ => Vec::new(),
+        }
     }
 
     /// An order can only shorten the pause between scans, since a file may come and go within a longer one.

@@ -11,7 +11,9 @@ use blindmesh_sync::orders::{
 use serde::{Deserialize, Serialize};
 
 use super::instruction::Instruction;
-use super::setting::{BUDGET, GATHER_FOR, PATTERNS, SETTING_NAMES, SYNC_INTERVAL, Value, WATCH_INTERVAL};
+use super::setting::{
+    BUDGET, GATHER_FOR, PATTERNS, SETTING_NAMES, SYNC_INTERVAL, Value, WATCH_INTERVAL, WATCH_LOGS,
+};
 use super::{Setting, clock, this_program};
 
 /// The fleet as one machine knew it at one moment.
@@ -303,7 +305,7 @@ impl Fleet {
         }
         let own_ms = self.bag.description(gateway)?.station?.settings.watch_interval_ms;
         instruction.settings().iter().find_map(|setting| match (setting.key, &setting.value, own_ms) {
-            (WATCH_INTERVAL | GATHER_FOR, Value::Millis(_), None) => {
+            (WATCH_INTERVAL | GATHER_FOR | WATCH_LOGS, Value::Millis(_) | Value::Patterns(_), None) => {
                 Some("but the gateway watches no folder".to_owned())
             }
             (WATCH_INTERVAL, &Value::Millis(ms), Some(own_ms)) if ms > own_ms => Some(format!(

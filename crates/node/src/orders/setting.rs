@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Pattern;
 
 /// As in `config.toml`. A setting's *key* is its place here.
-pub const SETTING_NAMES: [&str; 8] = [
+pub const SETTING_NAMES: [&str; 9] = [
     "monthly-budget",
     "sync-interval",
     "watch-interval",
@@ -23,6 +23,7 @@ pub const SETTING_NAMES: [&str; 8] = [
     "priority-normal",
     "priority-low",
     "hold-back",
+    "watch-logs",
 ];
 pub(super) const BUDGET: u8 = 0;
 pub(super) const SYNC_INTERVAL: u8 = 1;
@@ -30,6 +31,7 @@ pub(super) const WATCH_INTERVAL: u8 = 2;
 pub(super) const GATHER_FOR: u8 = 3;
 /// The keys of the four priorities begin here, the most urgent first.
 pub(super) const PATTERNS: u8 = 4;
+pub(super) const WATCH_LOGS: u8 = 8;
 const HOUR_MS: u64 = 3_600_000;
 
 /// One `KEY=VALUE`.

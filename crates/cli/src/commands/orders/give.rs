@@ -24,6 +24,7 @@ The settings that an order can change, as `blindmesh run --help` describes them:
   sync-interval=TIME         from 1s to 1h
   watch-gather-for=TIME      up to 24h
   watch-interval=TIME        from 100ms; it never lengthens the gateway's own
+  watch-logs=PATTERN|none    added to the gateway's own
   priority-high=PATTERN|none, and so priority-normal, priority-low and hold-back; give the key once for each pattern
 KEY=default goes back to the gateway's own setting.
 

@@ -9,11 +9,10 @@ use blindmesh_seal::{Anchor, Displaces, Extent, Lineage, Mark, Priority, Warrant
 use minicbor::{Decode, Encode};
 
 use super::NameHash;
-use crate::watch::contents::Contents;
 use crate::watch::files::Stamp;
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::gathering::Held;
-use crate::watch::landmarks::{Landmarks, Rows, Stretch};
+use crate::watch::outline::{Outline, Rows, Stretch};
 use crate::watch::source::Source;
 use crate::watch::tables::Tables;
 
@@ -86,15 +85,12 @@ pub struct Cursor {
     /// Whether the file that had its name before had grown, and stays listed.
     #[cbor(n(28), default)]
     pub follows_a_log: bool,
-    /// Those of what has been saved or offered.
+    /// That of what has been saved or offered.
     #[n(29)]
-    pub landmarks: Option<Landmarks>,
+    pub outline: Option<Outline>,
     /// The same, of a database's rows. Until it has its own, they are those of the file that it has overwritten.
     #[n(49)]
     pub tables: Option<Tables>,
-    /// Those of what has been saved or offered, unless it is a database.
-    #[n(50)]
-    pub contents: Option<Contents>,
     /// The time that its database had when that was seen to be whole only with its journal.
     #[n(51)]
     pub torn_at: Option<u64>,
@@ -211,9 +207,6 @@ pub struct Merge {
     /// Zero if the two may be alike only by chance.
     #[n(1)]
     pub end: u64,
-    /// The number and length of a second file, if that has the rest of them.
-    #[n(3)]
-    pub rest: Option<(u64, u64)>,
 }
 
 /// The deleted files that an earlier build joined this one to. A reader finds their bytes before its own.
@@ -294,7 +287,7 @@ impl Progress {
 impl Merge {
     /// Into a file that begins with so many bytes of this one.
     pub fn at_start_of(into: u64, end: u64) -> Self {
-        Self { into, start: 0, end, rest: None }
+        Self { into, start: 0, end }
     }
 
     pub fn twin(other: u64) -> Self {
@@ -302,9 +295,8 @@ impl Merge {
     }
 
     pub fn warrant(self) -> Warrant {
-        let Self { into: file, start, end, rest } = self;
-        let rest = rest.map(|(file, end)| Extent { file, start: 0, end });
-        if end == 0 { Warrant::Twin(file) } else { Warrant::Within(Extent { file, start, end }, rest) }
+        let Self { into: file, start, end } = self;
+        if end == 0 { Warrant::Twin(file) } else { Warrant::Within(Extent { file, start, end }, None) }
     }
 }
 
@@ -369,9 +361,8 @@ impl Cursor {
             displaces: Some(displaces),
             is_arriving: true,
             follows_a_log: false,
-            landmarks: None,
+            outline: None,
             tables: None,
-            contents: None,
             torn_at: None,
             is_repeated: false,
             repeated_lens: None,
@@ -407,7 +398,7 @@ impl Cursor {
             (self.displaces, self.is_arriving) = (Some(Displaces::Unknown), true);
         }
         // An earlier build hashed rows in another way. They are hashed again when the file is next compared.
-        self.landmarks.take_if(|it| it.rows().is_some_and(|rows| rows.words == 0));
+        self.outline.take_if(|it| it.rows().is_some_and(|rows| rows.words == 0));
         let is_possible = self.saved.is_possible()
             && self.earlier.len < 1 << 61
             && self.forerunner.is_none_or(|it| it.len < 1 << 62)
@@ -429,7 +420,7 @@ impl Cursor {
             forerunner,
             is_announced,
             is_arriving,
-            displaces: if follows_an_unsaved_file { Some(Displaces::Unknown) } else { self.displaces },
+            displaces: if follows_an_unsaved_file { Some(Displaces::Log) } else { self.displaces },
             offered: self.offered.or(is_ahead.then(|| Offered::of(self.saved))),
             last_part_from: self.last_part_from.filter(|&it| it < saved.len),
             durable: None,
@@ -444,11 +435,11 @@ impl Cursor {
             return it;
         }
         let saved = if it.saved.len < LONG_BYTES { Fingerprint::blank(it.saved.len) } else { it.saved };
-        let (held, landmarks, tables, contents, offered, unended) = Default::default();
-        Self { saved, held, landmarks, tables, contents, offered, unended, ..it }
+        let (held, outline, tables, offered, unended) = Default::default();
+        Self { saved, held, outline, tables, offered, unended, ..it }
     }
 
-    /// The same, without the hint that is cheapest to lose. A last line then waits afresh, or the landmarks are hashed again,
+    /// The same, without the hint that is cheapest to lose. A last line then waits afresh, or the outline is hashed again,
     /// or a file with held rows is saved again.
     pub(super) fn with_fewer_hints(&self) -> Option<Self> {
         let mut it = self.clone();
@@ -463,11 +454,10 @@ impl Cursor {
         };
         (it.last_part_from.take().is_some()
             || it.replicated.take().is_some()
-            || it.contents.take().is_some()
             || it.written_before_its_wal.take().is_some()
             || it.tables.take().is_some()
             || it.unended.take().is_some()
-            || it.landmarks.take().is_some()
+            || it.outline.take().is_some()
             || it.held.take().is_some()
             || lose_the_rest(&mut it))
         .then_some(it)
@@ -479,7 +469,7 @@ impl Cursor {
     }
 
     pub fn rows(&self) -> Option<Rows> {
-        self.landmarks?.rows()
+        self.outline?.rows()
     }
 
     /// How much of its file may have been saved.

@@ -13,11 +13,12 @@ use crate::watch::database::{
 };
 use crate::watch::files::Stamp;
 use crate::watch::found::{Found, ToSave};
-use crate::watch::landmarks::Landmarks;
 use crate::watch::missed::Missed;
+use crate::watch::outline::Outline;
+use crate::watch::policy::Kind;
 use crate::watch::records::{Shape, is_named_for_rows};
 use crate::watch::source::Source;
-use crate::watch::tables::{Fate, Tables};
+use crate::watch::tables::Tables;
 
 /// The most snapshots that one scan takes, since each is an open file until it is saved.
 const MAX_SNAPSHOTS: usize = 32;
@@ -78,10 +79,18 @@ impl Scan<'_> {
             && stamp.len > cursor.stamp.len
             && !stamp.is_of_the_same_file(cursor.stamp)
             && !self.presence.is_in_sight(self.folder, name);
-        if is_made_again || may_be_another_log || !cursor.can_go_on() && !is_as_gzipped {
+        let is_a_database = cursor.snapshot_len.is_some();
+        if is_made_again && !is_a_database || may_be_another_log || !cursor.can_go_on() && !is_as_gzipped {
             return Ok(false);
         }
         (found.has_rows, found.is_database) = (cursor.rows().is_some(), cursor.snapshot_len.is_some());
+        if self.options.policy.kind_of(name) == Some(Kind::Log) && cursor.is_written_again(stamp) {
+            // A listing may see a write's time before its bytes.
+            found.to_save = ToSave::Nothing;
+            return Ok(!found.holds_still()
+                && !found.is_overdue()
+                && cursor.is_start_of(&self.open(name, found)?, true)?);
+        }
         let is_as_before_its_wal = cursor.written_before_its_wal.is_some()
             && cursor.written_before_its_wal == stamp.written_ns()
             && stamp.len == cursor.stamp.len
@@ -96,7 +105,7 @@ impl Scan<'_> {
         {
             return Ok(true);
         }
-        if cursor.landmarks == Some(Landmarks::Database(None))
+        if cursor.outline == Some(Outline::Database(None))
             && !self.sides.wals.contains(name)
             && self.database(name, &self.open(name, found)?, found, &cursor)?.has_its_log_elsewhere()?
         {
@@ -106,7 +115,7 @@ impl Scan<'_> {
         let needs_a_snapshot =
             cursor.snapshot_len.is_some() && (cursor.has_unsaved() || !cursor.is_announced);
         // A new cursor has the stamp of a file that nothing has looked into.
-        let is_new = cursor.is_arriving && cursor.landmarks.is_none() && cursor.unended.is_none();
+        let is_new = cursor.is_arriving && cursor.outline.is_none() && cursor.unended.is_none();
         let is_as_it_was = cursor.stamp == stamp && !is_new && !cursor.is_gone && !cursor.is_overwritten;
         if is_as_it_was && !needs_a_snapshot && !found.is_due(cursor.is_unchecked) {
             found.to_save = if cursor.snapshot_len.is_some() { ToSave::Nothing } else { ToSave::Bytes };
@@ -137,10 +146,13 @@ impl Scan<'_> {
             // a later comparison still finds the change.
             let _ = file.with(File::sync_data);
         }
+        if is_made_again {
+            return Ok(false);
+        }
         let has_grown = stamp.inode == cursor.stamp.inode && stamp.len > cursor.stamp.len;
         let is_whole = !has_grown || cursor.is_gone || snapshot_len.is_some() || found.is_worth_comparing();
         // Many a format rewrites its header as it grows.
-        let opening = cursor.landmarks.and_then(Landmarks::opening).filter(|it| !is_whole && it.end > 0);
+        let opening = cursor.outline.and_then(Outline::opening).filter(|it| !is_whole && it.end > 0);
         if !(opening.map_or(Ok(true), |it| it.is_in(&file))? && cursor.is_start_of(&file, is_whole)?) {
             // What was saved has moved here, and must say so before anything takes its place.
             let has_moved_here = cursor.is_arriving && cursor.is_rotated && cursor.origin != Origin::Lost;
@@ -153,24 +165,31 @@ impl Scan<'_> {
         if is_whole {
             found.note_compared();
         }
-        let landmarks = match cursor.landmarks {
-            None if cursor.saved.len > 0 => Some(landmarks_of(&cursor, name, &file, snapshot_len.is_some())?),
-            landmarks => landmarks,
+        let outline = match cursor.outline {
+            None if cursor.saved.len > 0 => Some(outline_of(&cursor, name, &file, snapshot_len.is_some())?),
+            outline => outline,
+        };
+        let tables = match &cursor.tables {
+            None if snapshot_len == Some(cursor.saved.len) => Tables::of(&file)?,
+            tables => tables.clone(),
         };
         // A write that adds nothing must still be the latest under its name, which another disk may have used.
         let is_rewritten = stamp.was_written_since(cursor.stamp) && !has_grown && snapshot_len.is_none();
+        // So must a file that was moved away and back while this card may have been an image on a shelf.
+        let may_have_been_away = stamp.is_surely_of_the_same_file(cursor.stamp)
+            && stamp.changed() != cursor.stamp.changed()
+            && !has_grown
+            && snapshot_len.is_none()
+            && !self.presence.is_in_sight(self.folder, name);
         let has_shrunk = stamp.len < cursor.stamp.len && snapshot_len.is_none();
         self.cursors.update(number, |cursor| {
-            // The document that was compared has changed again before it could be saved.
-            if cursor.known_len() == 0 && cursor.has_grown && cursor.stamp != stamp && !has_grown {
-                cursor.lineage.iter_mut().for_each(|lineage| lineage.is_sure = false);
-            }
+            cursor.tables = tables;
             (cursor.is_repeated, cursor.written_before_its_wal) = (false, written_before_its_wal);
             if stamp.len != cursor.stamp.len || stamp.was_written_since(cursor.stamp) {
                 cursor.seen_at = Some(self.now);
             }
-            cursor.is_announced &= !(is_rewritten || has_shrunk || cursor.is_gone);
-            (cursor.is_gone, cursor.landmarks, cursor.snapshot_len) = (false, landmarks, snapshot_len);
+            cursor.is_announced &= !(is_rewritten || may_have_been_away || has_shrunk || cursor.is_gone);
+            (cursor.is_gone, cursor.outline, cursor.snapshot_len) = (false, outline, snapshot_len);
             (cursor.stamp, cursor.is_unchecked) = (stamp, !(is_whole && found.is_settled()));
         });
         found.to_save = to_save;
@@ -293,6 +312,14 @@ impl Scan<'_> {
 }
 
 impl Cursor {
+    /// Whether it never grew, and has been written again at the same length, as a table of dry days is.
+    fn is_written_again(&self, stamp: Stamp) -> bool {
+        let is_one_table =
+            !self.has_grown && !self.is_rotated && self.snapshot_len.is_none() && !self.fits_any_log();
+        let is_saved = self.is_announced && self.origin == Origin::Marked && !self.has_unsaved();
+        is_one_table && is_saved && stamp.len == self.saved.len && stamp.was_written_since(self.stamp)
+    }
+
     /// Whether a file that was made again with its time may be another day's, of a logger that has no calendar and gives
     /// each file the same time. No such time has a fraction of a second.
     pub(super) fn may_have_a_stuck_time(&self, file: &Source, stamp: Stamp) -> io::Result<bool> {
@@ -302,29 +329,32 @@ impl Cursor {
         }
         let shape = Shape::of(file, stamp.len)?;
         Ok(shape.is_text()
-            && Landmarks::of_rows(file, shape.used)?.rows().is_some_and(|it| it.time != RowTime::Date))
+            && Outline::of_rows(file, shape.used)?.rows().is_some_and(|it| it.time != RowTime::Date))
     }
 
     /// Whether a snapshot is sound, and has every row of its last one, if it has had any.
     pub(super) fn has_all_its_rows_in(&self, snapshot: &Source) -> io::Result<bool> {
-        Ok(Tables::of(snapshot, self.tables.as_ref())?.is_some_and(|(_, fate)| fate == Fate::Kept))
+        match &self.tables {
+            Some(tables) => tables.are_in(snapshot),
+            None => Ok(Tables::of(snapshot)?.is_some()),
+        }
     }
 
     /// The count of commits in its database, if that keeps one and is saved.
     pub(super) fn saved_commits(&self) -> Option<u32> {
-        match self.landmarks? {
-            Landmarks::Database(count) => count.filter(|_| self.is_announced && !self.has_unsaved()),
+        match self.outline? {
+            Outline::Database(count) => count.filter(|_| self.is_announced && !self.has_unsaved()),
             _ => None,
         }
     }
 }
 
 /// Those of what an earlier build saved, or of a file that has come back.
-fn landmarks_of(cursor: &Cursor, name: &str, file: &Source, is_database: bool) -> io::Result<Landmarks> {
+fn outline_of(cursor: &Cursor, name: &str, file: &Source, is_database: bool) -> io::Result<Outline> {
     let shape = Shape::of(file, cursor.saved.len)?;
     match shape.is_text() && (cursor.has_grown || is_named_for_rows(name) || shape.looks_like_rows()) {
-        _ if is_database => Landmarks::of_database(file),
-        true => Landmarks::of_rows(file, shape.used),
-        false => Landmarks::of_bytes(file, shape.used),
+        _ if is_database => Outline::of_database(file),
+        true => Outline::of_rows(file, shape.used),
+        false => Outline::of_bytes(file, shape.used),
     }
 }

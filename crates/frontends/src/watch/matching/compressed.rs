@@ -11,7 +11,7 @@ use super::{Matcher, Remnant, Scan};
 use crate::watch::cursors::{Cursor, Merge, Origin, hash_name};
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
-use crate::watch::landmarks::{Landmarks, Stretch};
+use crate::watch::outline::{Outline, Stretch};
 use crate::watch::piece::Bytes;
 use crate::watch::records::{SAMPLE_BYTES, is_line_end, unrotated};
 use crate::watch::source::{Scrap, Source};
@@ -133,8 +133,7 @@ impl Matcher {
         scan.cursors.update(own, |it| (it.name, it.stamp, it.merge) = (None, it.stamp.of_no_file(), merge));
         scan.handles.close(own);
         self.unclaimed.insert(own);
-        copy.number =
-            Some(scan.begin(Cursor { origin: Origin::Repeat, held: None, landmarks: None, ..saved }));
+        copy.number = Some(scan.begin(Cursor { origin: Origin::Repeat, held: None, outline: None, ..saved }));
         copy.to_save = ToSave::Nothing;
         Some(())
     }
@@ -167,10 +166,10 @@ impl Matcher {
         let (mut start, mut hashes) = (Vec::new(), HashMap::new());
         unpacked()?.take(SAMPLE_BYTES).read_to_end(&mut start)?;
         let mut logs = Vec::from_iter(self.lately_gone(scan, stem).filter(|(_, it)| {
-            it.landmarks.and_then(Landmarks::opening).is_none_or(|it| it.opens(&start, &mut hashes))
+            it.outline.and_then(Outline::opening).is_none_or(|it| it.opens(&start, &mut hashes))
         }));
         logs.sort_by_key(|(_, it)| (it.was_put_aside, it.is_repeated, Reverse(it.saved.len)));
-        for (number, &Cursor { saved: from, landmarks, .. }) in logs.into_iter().take(MAX_CANDIDATES) {
+        for (number, &Cursor { saved: from, .. }) in logs.into_iter().take(MAX_CANDIDATES) {
             let (mut stream, mut unsaved) = (unpacked()?, Vec::new());
             if Fingerprint::of_stream(&mut stream, from.len)? != Some(from) {
                 continue;
@@ -182,9 +181,7 @@ impl Matcher {
             if more == MAX_UNSAVED_BYTES {
                 return Err(io::ErrorKind::OutOfMemory.into());
             }
-            // An earlier release's cursor has no landmarks, and no remnant can be saved without them.
-            if landmarks.is_some()
-                && !has_another_log(scan, number, &unsaved)
+            if !has_another_log(scan, number, &unsaved)
                 && let Some(to) = Fingerprint::of_stream(compression.unpack(copy, false)?, from.len + more)?
             {
                 let (name, copy) = (unrotated(stem).to_owned(), Bytes::Only(Scrap::of(unsaved)?));
@@ -199,7 +196,7 @@ impl Matcher {
 fn has_another_log(scan: &Scan, log: u64, bytes: &[u8]) -> bool {
     let others =
         scan.cursors.iter().filter(|&(number, it)| number != log && it.rows().is_some_and(|it| it.has_a_row));
-    let openings = Vec::from_iter(others.filter_map(|(_, it)| it.landmarks?.opening()));
+    let openings = Vec::from_iter(others.filter_map(|(_, it)| it.outline?.opening()));
     let starts = (0..bytes.len()).filter(|&at| at == 0 || is_line_end(&bytes[at - 1]));
     Stretch::opens_any(&openings, starts.map(|at| &bytes[at..]))
 }
@@ -213,7 +210,7 @@ impl Scan<'_> {
         self.cursors.update(own, |cursor| {
             let Cursor { name, stamp, .. } = *cursor;
             let (origin, is_gone) = (Origin::Repeat, false);
-            let (held, landmarks, offered, unended, merge, snapshot_len) = Default::default();
+            let (held, outline, offered, unended, merge, snapshot_len) = Default::default();
             *cursor = Cursor {
                 name,
                 stamp,
@@ -221,14 +218,13 @@ impl Scan<'_> {
                 origin,
                 is_gone,
                 held,
-                landmarks,
+                outline,
                 offered,
                 unended,
                 merge,
                 snapshot_len,
                 repeats,
                 repeated_lens: Some((log.saved.len, saved.len)),
-                contents: None,
                 tables: None,
                 ..log
             };

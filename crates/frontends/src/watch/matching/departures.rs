@@ -13,7 +13,7 @@ use crate::watch::database::{SIDE_FILES, count_of_commits, is_database};
 use crate::watch::files::Stamp;
 use crate::watch::found::{Found, ToSave};
 use crate::watch::handles::Handles;
-use crate::watch::landmarks::{Landmarks, Likeness};
+use crate::watch::outline::Outline;
 use crate::watch::source::Source;
 
 /// For so long after a file has gone, a copy of it may still turn up.
@@ -195,10 +195,10 @@ impl Cursor {
     /// Whether its own file still has what was saved of it. Once that has left the folder, it may be shredded, or used
     /// for something else.
     fn lives_on_in(&self, file: &Source, len: u64) -> io::Result<bool> {
-        Ok(match self.landmarks {
-            Some(Landmarks::Database(_)) => is_database(file)?,
+        Ok(match self.outline {
+            Some(Outline::Database(_)) => is_database(file)?,
             _ if self.saved.matches_end(file)? => true,
-            Some(landmarks) => landmarks.compare(file, len, true)? == Likeness::HasItsEnd,
+            Some(outline) => outline.ends_in(file, len)?,
             None => self.is_overwritten,
         })
     }

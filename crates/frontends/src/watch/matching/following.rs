@@ -13,7 +13,7 @@ use crate::watch::cursors::{Cursor, LONG_BYTES, Merge, Origin, hash_name};
 use crate::watch::database::has_a_commit;
 use crate::watch::files::Stamp;
 use crate::watch::found::Found;
-use crate::watch::landmarks::{Landmarks, Likeness};
+use crate::watch::outline::{Outline, Rows};
 use crate::watch::records::{SAMPLE_BYTES, unrotated};
 use crate::watch::sides::Sides;
 use crate::watch::source::Source;
@@ -33,6 +33,13 @@ pub struct Move {
 }
 
 impl Cursor {
+    /// Whether a file that appears with its bytes, as it goes, may have been made of it by a rotation.
+    pub(super) fn is_log(&self) -> bool {
+        let has_many_rows = self.saved.len >= LONG_BYTES && self.rows().is_some_and(Rows::are_several);
+        let has_several_times = self.rows().is_some_and(|it| it.is_a_series && it.time != RowTime::None);
+        self.has_grown || self.is_rotated || self.follows_a_log || has_many_rows || has_several_times
+    }
+
     /// Whether a file that begins with its bytes must be a copy of it.
     pub(super) fn is_distinct(&self) -> bool {
         let has_a_row = self.rows().is_some_and(|rows| rows.has_a_row);
@@ -45,8 +52,8 @@ impl Cursor {
 
     /// Whether its logger may write the same bytes again, as a rain gauge with no calendar does on two dry days.
     pub(super) fn may_recur(&self) -> bool {
-        match self.landmarks {
-            Some(Landmarks::Rows(rows)) => rows.time != RowTime::Date,
+        match self.outline {
+            Some(Outline::Rows(rows)) => rows.time != RowTime::Date,
             Some(_) => !self.has_grown,
             None => true,
         }
@@ -76,7 +83,7 @@ impl Matcher {
         let (start, mut hashes) = (file.read(0, SAMPLE_BYTES)?, HashMap::new());
         // The same inode first, then those that begin alike and have more than a header, and then the latest to be lost.
         candidates.sort_by_cached_key(|&(number, cursor)| {
-            let opening = cursor.landmarks.and_then(Landmarks::opening);
+            let opening = cursor.outline.and_then(Outline::opening);
             let begins_alike = opening.is_none_or(|it| it.opens(&start, &mut hashes));
             let since = self.missing.get(&number).copied().unwrap_or(scan.now);
             Reverse((
@@ -88,17 +95,21 @@ impl Matcher {
         });
         for (number, cursor) in candidates.into_iter().take(MAX_CANDIDATES) {
             let has_changed = !scan.is_in(number, cursor, &file)?;
-            // Two like files could otherwise claim each other's cursors at every look.
-            let may_have_left = !self.replaced.contains(&number)
-                || cursor.has_grown && stranger.former.is_none()
-                || scan.is_surely_at(number, cursor, stranger.found);
-            if !has_changed || may_have_left && scan.has_become(number, cursor, stranger, &file)? {
+            if !has_changed || scan.has_become(number, cursor, stranger.found) {
                 if !has_changed && self.may_be_alike_by_chance(scan, number, cursor, stranger) {
                     self.twins.entry(stranger.name.to_owned()).or_insert(number);
                     continue;
                 }
                 self.unclaimed.remove(&number);
                 return Ok(Some(Move { number, has_changed }));
+            }
+            // It may have been edited as it was put away. Both stay listed, and readers are told.
+            if cursor.has_grown
+                && !cursor.may_recur()
+                && !self.missing.contains_key(&number)
+                && cursor.outline.map_or(Ok(false), |it| it.ends_in(&file, stranger.found.stamp.len))?
+            {
+                self.twins.entry(stranger.name.to_owned()).or_insert(number);
             }
         }
         Ok(None)
@@ -110,11 +121,13 @@ impl Matcher {
         scan: &Scan,
         number: u64,
         cursor: &Cursor,
-        Stranger { name, found, .. }: &Stranger,
+        Stranger { name, found, former }: &Stranger,
     ) -> bool {
         // The next day of a log that grows would not have come whole between two looks.
         let has_other_signs = scan.may_be_at(number, cursor, found)
-            || self.replaced.contains(&number) && !cursor.is_gone
+            || self.replaced.contains(&number)
+                && !cursor.is_gone
+                && (cursor.has_grown || former.is_none() || scan.is_named_after(name, number, cursor))
             || found.stamp.has_the_time_of(cursor.stamp) && !cursor.has_a_stuck_time
             || cursor.has_grown && !cursor.is_gone && scan.presence.is_in_sight(scan.folder, name);
         // Two gauges' tables can have the same dated rows, and nothing is copied from a file that has gone.
@@ -304,7 +317,7 @@ impl Matcher {
 impl Scan<'_> {
     /// Whether a file has all that the cursor's own had.
     pub(super) fn is_in(&self, number: u64, cursor: &Cursor, file: &Source) -> io::Result<bool> {
-        let opening = cursor.landmarks.and_then(Landmarks::opening).filter(|it| it.end > 0);
+        let opening = cursor.outline.and_then(Outline::opening).filter(|it| it.end > 0);
         Ok(opening.map_or(Ok(true), |it| it.is_in(file))?
             && cursor.is_start_of(file, true)?
             && !self.leaves_rows_behind(number, cursor, file)?)
@@ -315,7 +328,8 @@ impl Scan<'_> {
         let own_name = name.rsplit('/').next().unwrap_or(name);
         let is_extended = self.handles.iter().any(|(own, it)| {
             let stem = &it.name[..ending_start(&it.name)];
-            own == number && name.strip_prefix(stem).is_some_and(|rest| rest.starts_with(['-', '_', '.']))
+            let has_more = name.strip_prefix(stem).is_some_and(|rest| rest.starts_with(['-', '_', '.']));
+            own == number && (has_more || it.name.rsplit('/').next() == Some(own_name))
         });
         is_extended || [own_name, unrotated(name)].into_iter().any(|it| cursor.name == Some(hash_name(it)))
     }
@@ -337,32 +351,15 @@ impl Scan<'_> {
     }
 
     /// Whether this is the cursor's own file, changed in place before it was moved, as when a recording is closed.
-    fn has_become(
-        &self,
-        number: u64,
-        cursor: &Cursor,
-        stranger: &Stranger,
-        file: &Source,
-    ) -> io::Result<bool> {
-        // One that has been displaced has had its verdict. Two such could otherwise take turns under a name for ever.
-        let is_displaced = cursor.name.is_none() && stranger.found.departed.is_none();
-        if is_displaced || cursor.origin == Origin::Lost {
-            return Ok(false);
-        }
-        if !self.is_surely_at(number, cursor, stranger.found) {
-            // Any two pictures of one size may differ only near their start.
-            let grows = cursor.has_grown || stranger.found.stamp.len > cursor.known_len();
-            let landmarks = cursor.landmarks.filter(|_| cursor.rows().is_some() || grows);
-            return Ok(landmarks.map_or(Ok(false), |it| it.are_all_in(file, stranger.found.stamp.len))?
-                && (cursor.rows().is_some() || cursor.contents.map_or(Ok(false), |it| it.begin(file))?));
-        }
-        let verdict = self.judge(number, cursor, stranger, file, false)?;
-        Ok(verdict.displaces != Displaces::Log || verdict.likeness != Likeness::Nothing)
+    fn has_become(&self, number: u64, cursor: &Cursor, found: &Found) -> bool {
+        // One that has been displaced has had its label. Two such could otherwise take turns under a name for ever.
+        let is_displaced = cursor.name.is_none() && found.departed.is_none();
+        !is_displaced && cursor.origin != Origin::Lost && self.is_surely_at(number, cursor, found)
     }
 
     /// Which of these files has all of one that has just gone.
     fn copy_of(&self, number: u64, cursor: &Cursor, kept: &[(&str, &mut Found)]) -> Option<usize> {
-        let opening = |cursor: &Cursor| cursor.landmarks.and_then(Landmarks::opening);
+        let opening = |cursor: &Cursor| cursor.outline.and_then(Outline::opening);
         let may_be_copy = |found: &Found| {
             let Some(copy) = found.number.and_then(|own| self.cursors.get(own)) else { return false };
             let is_begun = copy.saved.len < cursor.known_len().min(LONG_BYTES * 2);

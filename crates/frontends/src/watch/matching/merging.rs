@@ -15,7 +15,7 @@ use super::following::MAX_CANDIDATES;
 use super::{Matcher, Scan};
 use crate::watch::cursors::{Cursor, Cursors, Merge, Origin, hash_name};
 use crate::watch::found::{Found, LongPart, ToSave};
-use crate::watch::landmarks::{any_line, hash_words};
+use crate::watch::outline::{any_line, hash_words};
 use crate::watch::records::{SAMPLE_BYTES, Shape, is_line_end, is_row};
 use crate::watch::source::{Copy, Source};
 
@@ -62,7 +62,7 @@ impl Matcher {
                 let came_later = part.is_none_or(|it| seen_at < it.seen_at)
                     && scan.cursors.get(number).is_some_and(|it| !it.was_put_aside);
                 let list = if came_later { &mut places } else { &mut twins };
-                list.push((number, Merge { into, start, end, rest: None }));
+                list.push((number, Merge { into, start, end }));
             }
         }
         // A stretch stands for one file. If more are alike than were added, nothing shows which those were.

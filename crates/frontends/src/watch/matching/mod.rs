@@ -3,18 +3,18 @@
 //! A file is known by its bytes. Inodes only give a hint: they are reused, a FAT card invents new ones
 //! at every mount, and rotation by copying and truncating moves the bytes to another.
 //!
-//! A look asks three things in turn. Is this still the file that had its name (`checking`)? Is it one that has gone
-//! from elsewhere (`following`)? If not it is new, and gets a cursor here. The files that have left the folder, and
-//! are still open, then go through the same steps (`departures`). Last come those whose rows have gone into another
-//! file (`merging`, `trimming`, `compressed`), and those of which only the last bytes are left (`remnants`).
+//! A look has four rules. A file that has a cursor's inode and bytes was renamed (`following`). One that has its name and
+//! bytes goes on (`checking`). A log that has gone or been emptied was carried, if all its bytes have just appeared in another
+//! file (`following`, `merging`, `compressed`). Any other file is new (`labels`), and the last one's unended line is saved as
+//! it is (`remnants`). Files that have left the folder, and are still open, go through the same rules (`departures`).
 
 mod checking;
 mod compressed;
 mod departures;
 mod following;
+mod labels;
 mod merging;
 mod remnants;
-mod trimming;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::io;
@@ -25,6 +25,7 @@ use blindmesh_seal::{Displaces, Entropy};
 
 pub use self::checking::Allowance;
 use self::following::Move;
+use self::labels::Label;
 use self::merging::carry_long_parts;
 pub use self::remnants::Remnant;
 use super::Options;
@@ -33,15 +34,13 @@ use super::cursors::{Cursor, Cursors, Forerunner, Merge, NameHash, Origin, hash_
 use super::files::Stamp;
 use super::found::{Found, ToSave};
 use super::handles::Handles;
-use super::landmarks::{Landmarks, Likeness};
 use super::missed::Missed;
+use super::outline::Outline;
 use super::piece::MAX_PART_BYTES;
-use super::policy::Kind;
 use super::presence::Presence;
 use super::records::{Shape, is_named_for_rows};
 use super::sides::SideFiles;
 use super::source::Source;
-use super::succession::{Successor, Verdict, judge};
 use super::tracker::Queue;
 use super::trouble::Trouble;
 
@@ -57,8 +56,6 @@ pub struct Matcher {
     awaited: BTreeSet<u64>,
     /// The names of its strangers that begin with all of a deleted file, perhaps by chance, each with that file.
     twins: BTreeMap<String, u64>,
-    /// For each file that may be only the last rows of a log: that log, which is still open.
-    trims: BTreeMap<u64, (u64, Source)>,
     remnants: BTreeMap<u64, Remnant>,
     /// The last stretches into which files were merged, each with its file.
     taken: VecDeque<(u64, Merge)>,
@@ -117,7 +114,6 @@ impl Matcher {
         let mut departed = self.departed(scan, found, before);
         self.pair(scan, &mut departed);
         found.append(&mut departed);
-        self.split_trimmed(scan, found);
         self.announce_merges(scan, found);
         self.save_remnants(scan, found);
         self.end_cut_short(scan, found);
@@ -207,37 +203,32 @@ impl Matcher {
         // A card that has only just found the two cannot have seen either grow.
         let is_rotated = mover.is_some_and(|it| it.is_log() || it.displaces() == Displaces::Unknown);
         let displaced = stranger.former.as_ref().filter(|(number, _)| self.unclaimed.contains(number));
-        let verdict = match displaced {
-            Some((number, old)) => scan.judge(*number, old, stranger, &file, is_rotated)?,
-            None => Verdict {
-                displaces: scan.of_a_free_name(stranger, moved.is_none()),
-                likeness: Likeness::Nothing,
-                is_sure: false,
-                has_grown: false,
-            },
+        let Label { displaces, lineage } = match displaced {
+            Some((number, old)) => scan.label_after(*number, old, stranger, &file, is_rotated)?,
+            None => scan.label_of_a_free_name(stranger, moved.is_none()),
         };
-        let is_unsettled = displaced.is_some_and(|(_, old)| is_too_soon(old, stranger.found, verdict));
-        if moved.is_none() && is_unsettled && scan.presence.is_in_sight(scan.folder, name) {
-            stranger.found.was_put_off = true;
-            return Ok(());
-        }
         if let Some(&(number, ref old)) = displaced {
-            if verdict.displaces != Displaces::Version
-                && old.rows().is_some()
-                && old.has_unsaved()
-                && old.saved.len >= MAX_PART_BYTES / 2
+            if moved.is_none()
+                && scan.presence.is_in_sight(scan.folder, name)
+                && is_too_soon(old, stranger.found, &file, displaces)?
             {
+                stranger.found.was_put_off = true;
+                return Ok(());
+            }
+            if displaces == Displaces::Version {
+                if moved.is_none() && self.end_before_the_fold(scan, number, name, stranger.found) {
+                    return Ok(());
+                }
+                self.remnants.remove(&number);
+            } else if old.rows().is_some() && old.has_unsaved() && old.saved.len >= MAX_PART_BYTES / 2 {
                 self.cut_short.push((number, name.to_owned()));
             }
-            if verdict.displaces == Displaces::Version || verdict.likeness == Likeness::HasItsEnd {
-                self.remnants.remove(&number);
-            }
-            self.displace(scan, number, stamp, verdict.displaces);
+            self.displace(scan, number, stamp, displaces);
         }
         let number = match moved {
-            Some(moved) => scan.rename(moved, name, stranger.found, verdict.displaces),
+            Some(moved) => scan.rename(moved, name, stranger.found, displaces),
             None => {
-                let mut cursor = next_after(stranger, &file, verdict)?;
+                let mut cursor = next_after(stranger, &file, displaces)?;
                 cursor.follows_a_saved_file = displaced.is_some_and(|(_, old)| {
                     old.origin != Origin::Repeat && (old.known_len() > 0 || old.follows_a_saved_file)
                 });
@@ -245,14 +236,9 @@ impl Matcher {
                 if let Some(&twin) = self.twins.get(name) {
                     scan.cursors.update(twin, |cursor| _ = cursor.merge.get_or_insert(Merge::twin(number)));
                 }
-                if verdict.likeness == Likeness::HasItsEnd && verdict.displaces != Displaces::Version {
-                    let log = displaced.and_then(|&(old, _)| Some((old, scan.handles.get(old)?.clone())));
-                    self.trims.extend(log.map(|log| (number, log)));
-                }
                 number
             }
         };
-        let lineage = displaced.and_then(|(number, old)| verdict.lineage(*number, old));
         scan.cursors.update(number, |cursor| {
             (cursor.lineage, cursor.is_a_link) = (lineage, cursor.is_a_link || is_a_link)
         });
@@ -301,31 +287,6 @@ impl Scan<'_> {
         found.departed.clone().map_or_else(|| Source::open(&self.folder.place(name)), Ok)
     }
 
-    fn judge(
-        &self,
-        number: u64,
-        old: &Cursor,
-        Stranger { name, found, .. }: &Stranger,
-        file: &Source,
-        is_log: bool,
-    ) -> io::Result<Verdict> {
-        let (new, handle) = (file.stat()?, self.handles.get(number).and_then(|it| it.stat().ok()));
-        let mut old = old.clone();
-        if let (Some(own), Some(stat)) = (self.handles.get(number), handle.filter(|it| it.id != new.id)) {
-            old.catch_up_with(own, stat.len)?;
-        }
-        let successor = Successor {
-            file,
-            snapshot: if let ToSave::Snapshot(it) = &found.to_save { &it.source } else { file },
-            stamp: Stamp::from_stat(new),
-            declared: self.options.policy.kind_of(name),
-            is_log,
-            has_moved_the_old: handle.is_some_and(|old| old.links > 0 && old.id != new.id),
-            is_in_sight: self.presence.is_in_sight(self.folder, name),
-        };
-        judge(&old, &successor)
-    }
-
     /// Whether a file that has a cursor under another name is a log, or shows nothing else as yet.
     fn may_be_a_log(&self, name: &str, file: &Source, stamp: Stamp) -> io::Result<bool> {
         let is_a_log =
@@ -336,22 +297,6 @@ impl Scan<'_> {
                 && (shape.looks_like_rows() || shape.may_have_rows() && file.has_a_writer() == Some(true))
             || self.cursors.iter().any(|(_, it)| is_a_log(it));
         Ok(is_named_for_rows(name) || shows_it && !self.options.policy.is_overwritten(name))
-    }
-
-    /// What a file says that takes a name which no other has.
-    fn of_a_free_name(&self, stranger: &Stranger, is_new: bool) -> Displaces {
-        let name = stranger.name;
-        match &stranger.former {
-            _ if self.options.policy.kind_of(name) == Some(Kind::Overwritten) => Displaces::Version,
-            // It moved on before it had said what it displaces.
-            Some((_, former)) if former.is_arriving && former.displaces() != Displaces::Log => {
-                Displaces::Unknown
-            }
-            None if self.cursors.may_have_forgotten() => Displaces::Unknown,
-            // It may be an old copy, on a card that was put back.
-            _ if is_new && !self.presence.is_in_sight(self.folder, name) => Displaces::Unknown,
-            _ => Displaces::Log,
-        }
     }
 
     /// Returns the file's number.
@@ -381,58 +326,49 @@ impl Scan<'_> {
     }
 }
 
-impl Cursor {
-    /// Takes in the rows that its file has gained since the last look, so that they count in a verdict.
-    fn catch_up_with(&mut self, file: &Source, len: u64) -> io::Result<()> {
-        if self.rows().is_some()
-            && self.saved.matches_end(file)?
-            && let Some(end) = Shape::of(file, len)?.end_of_lines(file, self.saved.len, len)?
-        {
-            (self.landmarks, self.has_grown) = (Some(Landmarks::of_rows(file, end)?), true);
-            self.contents = self.contents.map(|it| it.extend(file, len)).transpose()?;
-        }
-        self.contents.take_if(|it| it.end < len);
-        Ok(())
-    }
-}
-
 /// Whether the file may be in the midst of being written again, so that what it lacks now shows nothing.
-fn is_too_soon(old: &Cursor, new: &Found, verdict: Verdict) -> bool {
-    let is_written_in_place = !old.is_gone && new.stamp.is_of_the_same_file(old.stamp);
-    if old.is_gone || verdict.displaces == Displaces::Version || new.has_paused() || new.is_overdue() {
-        false
-    } else if new.stamp.len == 0 {
-        true
-    } else {
-        (is_written_in_place || verdict.likeness == Likeness::HasSome) && !new.was_put_off
+fn is_too_soon(old: &Cursor, new: &Found, file: &Source, displaces: Displaces) -> io::Result<bool> {
+    let is_overwritten = displaces == Displaces::Version;
+    if old.is_gone || new.has_paused() || new.is_overdue() || new.is_database {
+        return Ok(false);
     }
+    if is_overwritten && (old.rows().is_none() || new.stamp.len >= old.saved.len) {
+        return Ok(false);
+    }
+    let begins_alike = old.outline.and_then(Outline::opening).map_or(Ok(false), |it| it.is_in(file))?;
+    let may_be_unfinished = begins_alike || !is_overwritten && new.stamp.is_of_the_same_file(old.stamp);
+    Ok(new.stamp.len == 0 || may_be_unfinished && !new.was_put_off)
 }
 
-/// The cursor of a new file, with what the last one of its name shows of its logger.
-fn next_after(stranger: &Stranger, file: &Source, verdict: Verdict) -> io::Result<Cursor> {
-    let mut cursor = Cursor::new(hash_name(stranger.name), stranger.found.stamp, verdict.displaces);
+/// The cursor of a new file, with what the last one of its name shows of when to save it.
+fn next_after(stranger: &Stranger, file: &Source, displaces: Displaces) -> io::Result<Cursor> {
+    let mut cursor = Cursor::new(hash_name(stranger.name), stranger.found.stamp, displaces);
     let Some((number, former)) = &stranger.former else { return Ok(cursor) };
     cursor.has_a_stuck_time = former.is_gone
         && former.stamp.written_ns() == cursor.stamp.written_ns()
         && (former.has_a_stuck_time || former.may_have_a_stuck_time(file, cursor.stamp)?);
-    if verdict.displaces != Displaces::Version {
-        cursor.follows_a_log = former.has_grown;
-        if verdict.likeness == Likeness::HasItsEnd && former.stamp.is_of_the_same_file(cursor.stamp) {
-            cursor.forerunner = Forerunner::of(*number, former, true);
+    let is_edited = || former.outline.map_or(Ok(false), |it| it.ends_in(file, cursor.stamp.len));
+    if displaces != Displaces::Version {
+        if !former.is_gone && is_edited()? {
+            let is_in_place = former.stamp.is_of_the_same_file(cursor.stamp);
+            cursor.forerunner = Forerunner::of(*number, former, true).filter(|_| is_in_place);
+            // Readers compare only text, so they are told of a recording that was given its header.
+            cursor.repeats = Some(*number).filter(|_| former.rows().is_none() && former.has_grown);
         }
+        cursor.follows_a_log = former.has_grown;
         return Ok(cursor);
     }
+    // A recording whose header counts its samples, or one that is filled in, grows by being rewritten.
+    let is_recording = match former.outline {
+        Some(Outline::Bytes { last, .. }) => {
+            is_edited()? && (former.has_grown || file.read(last.end, 64)?.iter().any(|&byte| byte != 0))
+        }
+        _ => false,
+    };
+    (cursor.has_grown, cursor.inherits_growth) = (is_recording, true);
     cursor.forerunner = Forerunner::of(*number, former, false);
     cursor.tables.clone_from(&former.tables);
     cursor.ends_open = former.ends_open || former.unended.is_some() && former.rows().is_some();
-    // A recording whose header counts its samples, or one that is filled in, grows by being rewritten.
-    let has_more = match former.landmarks {
-        Some(Landmarks::Bytes { last, .. }) => file.read(last.end, 64)?.iter().any(|&byte| byte != 0),
-        _ => false,
-    };
-    cursor.has_grown =
-        verdict.has_grown || verdict.likeness == Likeness::HasItsEnd && (former.has_grown || has_more);
-    cursor.inherits_growth = !verdict.has_grown;
     Ok(cursor)
 }
 

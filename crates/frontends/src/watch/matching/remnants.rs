@@ -39,7 +39,11 @@ impl Remnant {
     }
 
     fn to_save(&self) -> ToSave {
-        ToSave::Remnant { bytes: self.copy.clone(), to: self.to, is_torn: self.is_torn }
+        ToSave::Remnant {
+            bytes: self.copy.clone(),
+            to: self.to,
+            is_torn: self.is_torn || !self.is_whole && !self.is_closed,
+        }
     }
 
     /// That of a last line with no ending. To be whole, it must have as many words as the line before, and
@@ -83,6 +87,27 @@ impl Matcher {
         if self.remnants.len() < MAX_REMNANTS {
             self.remnants.extend(remnant.map(|it| (number, it)));
         }
+    }
+
+    /// Has the unended line of a file saved first, if the one that has its name is about to fold it. Says whether there is one.
+    pub(super) fn end_before_the_fold(
+        &mut self,
+        scan: &Scan,
+        number: u64,
+        name: &str,
+        found: &mut Found,
+    ) -> bool {
+        let Some((remnant, cursor)) = self.remnants.remove(&number).zip(scan.cursors.get(number)) else {
+            return false;
+        };
+        // A file that is written whole may have been seen in the midst of that.
+        let is_owed = cursor.is_announced && cursor.saved == remnant.from && cursor.saved.len > 0;
+        if !is_owed || cursor.ends_open || scan.options.policy.is_overwritten(name) {
+            return false;
+        }
+        self.claim(Some(number), found);
+        found.to_save = remnant.to_save();
+        true
     }
 
     /// Adds to `found` those of the files that have gone or been displaced, and that can no longer be read.

@@ -240,7 +240,6 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
     let full = Cursor {
         offered: Some(Offered::of(real.saved)),
         merge: Some(Merge::at_start_of(far, far)),
-        contents: None,
         ..*real.clone()
     };
     let bytes = Slot::Cursor(far, full.clone().into()).encode().unwrap();
@@ -255,7 +254,6 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
         seen_at: None,
         durable: None,
         tables: None,
-        contents: Some(crate::watch::contents::Contents::none(false)),
         torn_at: None,
         is_repeated: false,
         repeated_lens: Some((far, far)),
@@ -283,7 +281,7 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
         displaces: Some(Displaces::Unknown),
         is_arriving: true,
         follows_a_log: true,
-        landmarks: Some(real.landmarks.unwrap()),
+        outline: Some(real.outline.unwrap()),
         offered: Some(Offered::of(real.saved)),
         unended: Some(real.unended.unwrap()),
         ends_open: true,
@@ -292,7 +290,7 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
             Forerunner::of(far, &Cursor { earlier: Default::default(), ..*real.clone() }, true).unwrap(),
         ),
         is_overwritten: true,
-        merge: Some(Merge { into: far, start: far, end: far, rest: Some((far, far)) }),
+        merge: Some(Merge { into: far, start: far, end: far }),
         lineage: Some(blindmesh_seal::Lineage { first: far, is_sure: true }),
         inherits_growth: true,
         is_a_link: true,
@@ -308,10 +306,9 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
             last_part_from: None,
             was_put_aside: false,
             written_before_its_wal: None,
-            contents: None,
             repeated_lens: None,
             unended: None,
-            landmarks: None,
+            outline: None,
             held: None,
             ..fullest
         }

@@ -248,10 +248,10 @@ fn a_live_database_that_is_moved_out_does_not_go_back_to_before_its_write_ahead_
 }
 
 #[test]
-fn a_database_that_is_begun_again_between_two_looks_stays_listed_and_one_that_a_later_copy_replaces_does_not()
-{
+fn a_database_that_is_begun_again_between_two_looks_stays_listed_if_it_is_declared_and_a_later_copy_replaces_it()
+ {
     for mode in [MODES[0], MODES[2]] {
-        let mut logger = Logger::new();
+        let mut logger = Logger::with(|it| it.policy.logs = vec!["*.db".parse().unwrap()]);
         logger.database(mode).run("update r set t = 1; update r set t = 2");
         logger.rest();
         logger.remove("a.db");
@@ -416,7 +416,7 @@ fn a_databases_rows_show_whether_a_later_file_is_the_same_database() {
             "pragma synchronous=off; pragma journal_mode={mode}; create table r(site, t, note{keys}; \
              create table queue(a); create table settings(a); insert into settings values (1), (2)"
         );
-        let mut logger = Logger::new();
+        let mut logger = Logger::with(|it| it.policy.logs = vec!["*.db".parse().unwrap()]);
         let mut change = |name: &str, sql: &str, count: usize| {
             Sqlite::open(logger.path(name)).run(sql);
             logger.shell("test ! -e next.tmp || (cp next.tmp a.db && rm next.tmp)");
@@ -428,17 +428,17 @@ fn a_databases_rows_show_whether_a_later_file_is_the_same_database() {
         };
         change("a.db", &format!("{schema}; {}", day(1)), 1);
         change("a.db", &format!("{}; insert into queue select t from r, settings", day(2)), 1);
-        change("a.db", "delete from queue; vacuum", 1);
-        change("a.db", "delete from r where t < 2000; vacuum", 1);
+        change("a.db", "alter table queue rename to list; alter table r add column more; vacuum", 1);
         change("a.db", "update settings set a = a + 2; update settings set a = a - 2", 1);
-        change("next.tmp", &format!("{schema}; {}", day(3)), 2);
-        change("next.tmp", &format!("{schema}; begin; {}; {}; commit", day(4), day(5)), 3);
+        change("a.db", "delete from r where t = 1007", 2);
+        change("next.tmp", &format!("{schema}; {}", day(3)), 3);
+        change("next.tmp", &format!("{schema}; begin; {}; {}; commit", day(3), day(4)), 3);
     }
 }
 
 #[test]
-fn a_days_table_whose_ids_begin_again_stays_listed_and_one_of_latest_values_is_a_guess() {
-    for (time, count) in [("t * 300", 3), ("-t * 300", 3), ("t / 4 * 300", 3), ("0", 1), ("t * t % 59", 1)] {
+fn a_table_that_is_filled_anew_is_folded_with_a_warning() {
+    for time in ["t * 300", "0"] {
         let mut logger = Logger::new();
         let mut sqlite = Sqlite::open(logger.path("a.db"));
         sqlite.run("pragma synchronous=off; create table r(id integer primary key, time, level)");
@@ -450,9 +450,7 @@ fn a_days_table_whose_ids_begin_again_stays_listed_and_one_of_latest_values_is_a
             ));
             logger.rest();
         }
-        assert_eq!(logger.listed().len(), count, "{time}");
-        let warrant = logger.last_under("a.db").1.warrant;
-        assert_eq!(matches!(warrant, Some(Warrant::Over(it)) if !it.is_sure), count == 1, "{time}");
+        assert_eq!((logger.listed().len(), logger.warns_of_a_fold("a.db")), (1, true), "{time}");
     }
 }
 
@@ -520,8 +518,8 @@ fn a_stray_journal_holds_up_a_later_copy_of_its_own_database_and_no_other() {
 }
 
 #[test]
-fn a_database_stays_listed_if_the_least_of_many_tables_of_readings_is_emptied() {
-    let mut logger = Logger::new();
+fn a_declared_database_stays_listed_if_the_least_of_many_tables_of_readings_is_emptied() {
+    let mut logger = Logger::with(|it| it.policy.logs = vec!["*.db".parse().unwrap()]);
     let mut sqlite = Sqlite::open(logger.path("a.db"));
     sqlite.run("pragma synchronous=off");
     for day in 1..=5 {
@@ -538,8 +536,7 @@ fn a_database_stays_listed_if_the_least_of_many_tables_of_readings_is_emptied() 
         sqlite.run("commit");
         logger.rest();
         assert_eq!(logger.listed().len(), 1 + day / 4, "{day}");
-        // The disk has room for only the largest, and the rest still show that nothing else is amiss.
-        if day == 4 {
+        if day >= 3 {
             logger.restart();
         }
     }

@@ -190,7 +190,7 @@ fn nothing_stays_of_a_file_that_has_gone_against_which_to_check_a_guess_at_a_few
         else {
             panic!()
         };
-        assert_eq!((cursor.landmarks, cursor.unended, cursor.offered, cursor.held), (None, None, None, None));
+        assert_eq!((cursor.outline, cursor.unended, cursor.offered, cursor.held), (None, None, None, None));
         assert_eq!(cursor.saved.is_blank(), text.len() < 4096);
     }
 }

@@ -60,19 +60,6 @@ fn a_day_stays_listed_though_the_next_begins_with_its_last_row() {
 }
 
 #[test]
-fn a_wide_log_that_is_trimmed_is_split_between_two_characters() {
-    let wide = |text: String| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
-    let table = |minutes| wide(format!("\u{feff}time,level\n{}", readings(minutes)));
-    let mut logger = Logger::new();
-    logger.write("a.txt", table(0..300));
-    logger.rest();
-    logger.replace("a.txt", table(200..300));
-    logger.rest();
-    let dropped = logger.saved.iter().find(|(name, ..)| name.contains('~')).unwrap();
-    assert!(logger.bytes_up_to(dropped) == table(0..200));
-}
-
-#[test]
 fn lines_that_begin_with_a_word_are_listed_once_though_they_are_copied_and_truncated() {
     let (mut logger, text) = (Logger::new(), rows("level", 1000));
     logger.log("messages", &[&text[..1800], &text[1800..]]);
@@ -96,25 +83,6 @@ fn a_binary_log_stays_listed_though_the_next_has_the_same_long_header() {
     logger.write("a.dat", [samples(0..900), samples(5000..7000)].concat());
     logger.rest();
     assert_eq!(logger.listed().len(), 2);
-}
-
-#[test]
-fn a_document_that_grows_before_its_closing_lines_is_listed_once_and_stays_when_it_is_begun_again() {
-    let gpx: fn(&[String]) -> String =
-        |rows| format!("<gpx>\n  <trk>\n    <p>{}</p>\n  </trk>\n</gpx>\n", rows.join("</p>\n    <p>"));
-    let json: fn(&[String]) -> String =
-        |rows| format!("{{\"rows\": [\n  \"{}\"\n]}}\n", rows.join("\",\n  \""));
-    let rows = Vec::from_iter(readings(0..9000).lines().map(str::to_owned));
-    for (document, is_declared) in [(gpx, false), (gpx, true), (json, false), (json, true)] {
-        let mut logger =
-            Logger::with(|it| it.policy.logs.extend(is_declared.then(|| "track".parse().unwrap())));
-        for some in [0..2, 0..100, 0..8000, 8000..8001, 8000..9000] {
-            logger.write("track", document(&rows[some]));
-            logger.rest();
-        }
-        logger.assert_lists(&[("track~", &document(&rows[..8000])), ("track", &document(&rows[8000..]))]);
-        assert!(matches!(logger.last_under("track").1.warrant, Some(Warrant::Over(it)) if it.is_sure));
-    }
 }
 
 #[test]

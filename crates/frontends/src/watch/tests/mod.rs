@@ -4,13 +4,13 @@ mod crashes;
 mod crowds;
 mod databases;
 mod deleting;
+mod labels;
 mod leaving;
 mod merging;
 mod moves;
 mod records;
 mod settings;
 mod spool;
-mod succession;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -203,6 +203,11 @@ impl Logger {
 
     fn word_of(&self, name: &str) -> Displaces {
         self.last_under(name).1.displaces.unwrap()
+    }
+
+    /// Whether a listing warns that files are folded under this name.
+    fn warns_of_a_fold(&self, name: &str) -> bool {
+        matches!(self.last_under(name).1.warrant, Some(Warrant::Over(it)) if !it.is_sure)
     }
 
     /// Each file that a reader lists, in the order in which they began. One that was displaced has `~` after its name.

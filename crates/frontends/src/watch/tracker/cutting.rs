@@ -9,13 +9,12 @@ use blindmesh_platform::files::{Stat, wait_for_writes};
 use blindmesh_seal::{Displaces, Marks, Warrant, merged_name};
 
 use super::Tracker;
-use crate::watch::contents::Contents;
 use crate::watch::cursors::{Cursor, Offered, Origin, Unended};
 use crate::watch::files::Stamp;
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
-use crate::watch::landmarks::{Landmarks, Stretch};
 use crate::watch::matching::{Remnant, random};
+use crate::watch::outline::{Outline, Stretch};
 use crate::watch::piece::{Bytes, MAX_PART_BYTES, Piece};
 use crate::watch::policy::Kind;
 use crate::watch::records::{SAMPLE_BYTES, Shape, is_line_end, is_named_for_rows};
@@ -114,12 +113,9 @@ impl Tracker {
                 }
                 ToSave::Remnant { bytes, to, is_torn } => {
                     let piece = Piece { bytes, ..self.piece(name, number, &cursor, found, to) };
-                    let mut piece = cursor.landmarks.map(|landmarks| self.offer(piece, landmarks));
-                    piece
-                        .iter_mut()
-                        .filter(|_| is_torn)
-                        .for_each(|it| it.after = Marks::of_half_a_row(it.after));
-                    Ok(piece)
+                    let piece = self.offer(piece, cursor.outline);
+                    let after = if is_torn { Marks::of_half_a_row(piece.after) } else { piece.after };
+                    Ok(Some(Piece { after, ..piece }))
                 }
                 ToSave::Bytes if must_wait => {
                     self.has_backlog |= has_taken_enough;
@@ -176,15 +172,15 @@ impl Tracker {
         if is_on_allowance {
             self.allowance.spend(len);
         }
-        let landmarks = Landmarks::of_database(&snapshot)?;
-        let tables = Tables::of(&snapshot, cursor.tables.as_ref())?.map(|(tables, _)| tables);
+        let outline = Outline::of_database(&snapshot)?;
+        let tables = Tables::of(&snapshot)?;
         self.cursors.update(number, |cursor| cursor.tables = tables);
         let piece = Piece {
             bytes: Bytes::In(snapshot),
             is_on_allowance,
             ..self.piece(name, number, cursor, found, to)
         };
-        Ok(Some(self.offer(piece, landmarks)))
+        Ok(Some(self.offer(piece, Some(outline))))
     }
 
     /// The piece that has its next bytes, if any can be saved yet.
@@ -256,13 +252,8 @@ impl Tracker {
         // are worth saving even if it fails.
         let _ = file.with(File::sync_data);
         let to = from.extend(&file, end)?;
-        let landmarks = if is_rows {
-            Landmarks::of_rows(&file, end.min(used))
-        } else {
-            Landmarks::of_bytes(&file, used)
-        }?;
-        let so_far = cursor.contents.filter(|it| it.are_rows == is_rows && it.end <= from.len);
-        let contents = so_far.unwrap_or(Contents::none(is_rows)).extend(&file, end.min(used))?;
+        let outline =
+            if is_rows { Outline::of_rows(&file, end.min(used)) } else { Outline::of_bytes(&file, used) }?;
         let now = Stamp::of(&file)?;
         let has_only_grown = only_grows && now.inode == found.stamp.inode && now.len >= len;
         let Some(to) = to.filter(|_| now == found.stamp || has_only_grown) else { return Ok(None) };
@@ -284,7 +275,7 @@ impl Tracker {
             is_on_allowance,
             ..self.piece(name, number, cursor, found, to)
         };
-        let mut piece = self.offer(piece, landmarks);
+        let mut piece = self.offer(piece, Some(outline));
         if piece.to != cursor.saved {
             piece.after = Marks::ending(piece.after, is_rows && !ends_a_line);
             if is_torn {
@@ -292,7 +283,6 @@ impl Tracker {
             }
         }
         self.cursors.update(number, |cursor| {
-            cursor.contents = Some(contents);
             cursor.has_grown |= has_grown;
             cursor.inherits_growth &= !has_grown;
             cursor.ends_open |= is_rows && !ends_a_line && end > 0;
@@ -338,7 +328,7 @@ impl Tracker {
     }
 
     /// Notes a piece before it is saved. After a crash, a file that lacks it is then known to be another.
-    fn offer(&mut self, mut piece: Piece, landmarks: Landmarks) -> Piece {
+    fn offer(&mut self, mut piece: Piece, outline: Option<Outline>) -> Piece {
         let mut is_first_of_its_kind = false;
         self.cursors.update(piece.number, |cursor| {
             if piece.to != cursor.saved {
@@ -347,7 +337,7 @@ impl Tracker {
             // Once a log has a row of its own, a power cut that takes this note back changes no verdict.
             is_first_of_its_kind = !cursor.has_grown
                 || cursor.rows().is_some_and(|rows| !rows.has_a_row && cursor.saved.len < SAMPLE_BYTES);
-            (cursor.offered, cursor.landmarks) = (Some(Offered::of(piece.to)), Some(landmarks));
+            (cursor.offered, cursor.outline) = (Some(Offered::of(piece.to)), outline);
         });
         if is_first_of_its_kind {
             self.cursors.sync_soon();

@@ -336,6 +336,10 @@ impl Tracker {
         self.has_deferred
     }
 
+    pub(super) fn set_logs(&mut self, logs: Vec<blindmesh_node::Pattern>) {
+        self.options.policy.logs = logs;
+    }
+
     pub(super) fn set_timing(&mut self, timing: blindmesh_node::orders::WatchTiming) {
         (self.options.interval, self.options.gather_for) = (timing.interval, timing.gather_for);
     }

@@ -271,7 +271,7 @@ impl Tracker {
         let (piece, was_arriving) = (piece.clone(), before.is_arriving);
         for next in self.queue.waiting.iter_mut().filter(|_| was_arriving) {
             if piece.is_followed_by(&next.piece) {
-                next.piece.displaces = Displaces::Unknown;
+                next.piece.displaces = piece.displaces;
             }
         }
         self.queue.waiting.retain(|it| it.piece.number != piece.number);
@@ -296,7 +296,7 @@ impl Tracker {
         if was_arriving && piece.displaces != Displaces::Version {
             let name = Some(hash_name(&piece.name));
             let is_next = |it: &Cursor| it.name == name && it.displaces() == Displaces::Version;
-            self.cursors.update_where(is_next, |it| it.displaces = Some(Displaces::Unknown));
+            self.cursors.update_where(is_next, |it| it.displaces = Some(piece.displaces));
         }
     }
 

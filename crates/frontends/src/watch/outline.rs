@@ -1,5 +1,6 @@
-//! A few hashes of a file's first and last records. By the time that another file has taken its name, its bytes are
-//! gone, and only these can show whether the new one has its records.
+//! A few hashes of a file's first and last records, by which to seek its bytes in another once it has gone.
+//!
+//! They prove nothing. They say where to compare fingerprints, and whether equal bytes could be chance.
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -17,14 +18,10 @@ use super::source::Source;
 const TAIL_BYTES: u64 = 32 << 10;
 /// So much of a binary file stands for its last record.
 const RECORD_BYTES: u64 = 1024;
-/// A row that is longer than this has a time, or several readings.
-const TELLING_BYTES: usize = 12;
-/// So many rows are not in order by chance.
-const COUNTED_ROWS: usize = 8;
 const BLOCK_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub enum Landmarks {
+pub enum Outline {
     #[n(0)]
     Rows(#[n(0)] Rows),
     /// Of anything else.
@@ -51,15 +48,6 @@ pub struct Rows {
     /// The last row, and the two lines before it. Zero stands for one that it lacks.
     #[n(2)]
     last: [u32; 3],
-    /// The first field of the last row, if the one before has another. It is then a time, or the like.
-    #[n(3)]
-    lead: Option<u32>,
-    /// Whether the last is among those before it, as a sentence of NMEA with no time is.
-    #[n(5)]
-    is_repeated: bool,
-    /// A row from well before the last, if that is long. A table may have a count at its top and totals at its foot.
-    #[n(6)]
-    middle: Option<u32>,
     /// How many words the last row has. Only so many of any line are hashed, so another column changes no hash.
     #[cbor(n(7), default)]
     pub words: u16,
@@ -68,9 +56,6 @@ pub struct Rows {
     /// Whether it ends with two rows of one kind, and is not all of one moment, as a table of state is.
     #[cbor(n(9), default)]
     pub is_a_series: bool,
-    /// If its last rows count upwards: how many words of the last it takes to reach that count, and their hash.
-    #[n(10)]
-    count: Option<(u16, u32)>,
 }
 
 /// Some of a file's bytes, which end at `end`.
@@ -82,16 +67,6 @@ pub struct Stretch {
     len: u16,
     #[n(2)]
     hash: u32,
-}
-
-/// What a new file has of an old one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Likeness {
-    /// Its last records. So the old one has lost nothing that was new.
-    HasItsEnd,
-    /// Its first record or some other, and not its end.
-    HasSome,
-    Nothing,
 }
 
 impl Stretch {
@@ -127,7 +102,7 @@ impl Stretch {
     }
 }
 
-impl Landmarks {
+impl Outline {
     pub fn of_rows(file: &Source, end: u64) -> io::Result<Self> {
         let start = file.read(0, end.min(SAMPLE_BYTES))?;
         let with_ends = || start.split_inclusive(is_line_end);
@@ -146,9 +121,7 @@ impl Landmarks {
         let has_rows = dated.map_or_else(|| lines(&tail).any(is_row), is_row);
         let is_no_row = |line: &&[u8]| has_rows && !is_row(line) || dated.is_some() && !is_dated(line);
         let mut backwards = whole_lines.rev().skip_while(is_no_row);
-        let middle = middle.filter(|it| is_row(it) && it.len() > TELLING_BYTES);
         let last: [_; 3] = std::array::from_fn(|_| backwards.next());
-        let [lead, lead_before, _] = last.map(|line| line.map(lead_of));
         let [row, row_before, _] = last.map(Option::unwrap_or_default);
         let count = words(row).count().max(1).try_into().unwrap_or(u16::MAX);
         let are_of_a_kind =
@@ -156,7 +129,7 @@ impl Landmarks {
         let first_lead = lines(&start).find(|line| is_row(line)).map(lead_of);
         let is_only_a_day =
             lead_of(row).iter().filter(|it| it.is_ascii_digit()).count() <= 8 && is_dated(lead_of(row));
-        let is_of_one_moment = first_lead == lead
+        let is_of_one_moment = first_lead == last[0].map(lead_of)
             && !is_only_a_day
             && RowTime::of(lead_of(row)) != RowTime::None
             && RowTime::of(&row[lead_of(row).len()..]) == RowTime::None;
@@ -165,13 +138,9 @@ impl Landmarks {
             opening: Stretch::of(file, len as u64, len as u64)?,
             has_a_row: first_row.is_some(),
             last: last.map(|line| line.map_or(0, hash)),
-            is_repeated: backwards.chain(last[1..].iter().flatten().copied()).any(|line| line == row),
-            middle: middle.map(hash),
-            lead: lead.filter(|_| lead != lead_before).map(hash),
             words: count,
-            time: RowTime::of(middle.unwrap_or(row)),
+            time: RowTime::of(middle.filter(|it| is_row(it)).unwrap_or(row)),
             is_a_series: are_of_a_kind && !is_of_one_moment,
-            count: leaving_no_plaintext(|| count_in(&tail)),
         }))
     }
 
@@ -197,29 +166,15 @@ impl Landmarks {
         if let Self::Rows(rows) = self { Some(rows) } else { None }
     }
 
-    /// Whether a file has the first and last of these rows, or the end of these bytes in the same place.
-    pub fn are_all_in(self, new: &Source, len: u64) -> io::Result<bool> {
+    /// Whether a file has its last row anywhere, or its last bytes in their place, as after an edit.
+    pub fn ends_in(self, file: &Source, len: u64) -> io::Result<bool> {
         match self {
-            Self::Rows(rows) if rows.has_a_row && rows.opening.is_in(new)? => {
-                Ok(self.compare(new, len, false)? == Likeness::HasItsEnd)
+            Self::Rows(rows) => {
+                any_line(file, 0..len, |line, _| hash_words(line, rows.words) == rows.last_row())
             }
-            Self::Bytes { last, .. } if u64::from(last.len) == RECORD_BYTES => last.is_in(new),
-            _ => Ok(false),
+            Self::Bytes { last, .. } => last.is_in(file),
+            Self::Database(_) => Ok(false),
         }
-    }
-
-    /// `is_expected` says that the new file has had no time to gain many rows of its own, or that its name is overwritten.
-    pub fn compare(self, new: &Source, len: u64, is_expected: bool) -> io::Result<Likeness> {
-        let at_the_end = match self {
-            Self::Rows(rows) => match rows.find_last_in(new, len)? {
-                Likeness::HasItsEnd if rows.may_recur(is_expected) => Likeness::HasSome,
-                likeness => likeness,
-            },
-            Self::Bytes { last, .. } if last.is_in(new)? => Likeness::HasItsEnd,
-            Self::Bytes { .. } | Self::Database(_) => Likeness::Nothing,
-        };
-        let begins_alike = self.opening().map_or(Ok(false), |it| it.is_in(new))?;
-        Ok(if at_the_end == Likeness::Nothing && begins_alike { Likeness::HasSome } else { at_the_end })
     }
 }
 
@@ -231,44 +186,6 @@ impl Rows {
     /// The hash of its last row, by [`hash_words`].
     pub fn last_row(self) -> u32 {
         self.last[0]
-    }
-
-    /// Whether they are numbered, in whatever way, and no row of a new file has the last one's number. A table of state has the
-    /// same numbers each time.
-    pub fn are_numbered_unlike(self, new: &Source, len: u64) -> io::Result<bool> {
-        let Some((words, hash)) = self.count.filter(|_| self.is_a_series) else { return Ok(false) };
-        Ok(!any_line(new, 0..len, |line, _| hash_words(line, words) == hash)?)
-    }
-
-    /// Whether its last two could be in another log by chance.
-    fn may_recur(self, is_expected: bool) -> bool {
-        self.is_repeated || self.time != RowTime::Date && !is_expected
-    }
-
-    /// They may be anywhere, since a rolling window has dropped rows before them, and a correction may be of any length.
-    pub fn find_last_in(self, new: &Source, len: u64) -> io::Result<Likeness> {
-        let [last, second, third] = self.last;
-        let (mut has_some, mut has_its_end, mut has_a_row, mut before) = (false, false, false, [0; 2]);
-        let is_found = any_line(new, 0..len, |line, _| {
-            // Another day may end with the same times and readings. A window goes on after them.
-            if has_its_end {
-                return true;
-            }
-            let hash = hash_words(line, self.words);
-            let begins_with_it = !has_a_row && self.has_a_row && self.time == RowTime::Date;
-            let is_corrected = third != 0
-                && before == [second, third]
-                && self.lead == Some(hash_words(lead_of(line), self.words));
-            has_its_end = hash == last && (before[0] == second || begins_with_it) || is_corrected;
-            has_some |= has_its_end || hash == last || Some(hash) == self.middle;
-            (before, has_a_row) = ([hash, before[0]], has_a_row || is_row(line));
-            has_its_end && self.time != RowTime::OfDay
-        })?;
-        Ok(match (is_found, has_some) {
-            (true, _) => Likeness::HasItsEnd,
-            (_, true) => Likeness::HasSome,
-            _ => Likeness::Nothing,
-        })
     }
 }
 
@@ -296,19 +213,6 @@ pub fn any_line(
         }
     }
     Ok(false)
-}
-
-/// See [`Rows::count`]. Each row must be above the one before in the first word in which they differ.
-fn count_in(tail: &[u8]) -> Option<(u16, u32)> {
-    let rows = Vec::from_iter(lines(tail).rev().filter(|line| is_row(line)).take(COUNTED_ROWS));
-    let number = |word| str::from_utf8(word).ok()?.parse::<u64>().ok();
-    let mut most = 0;
-    for pair in rows.get(..COUNTED_ROWS)?.windows(2) {
-        let mut both = (1..=u16::MAX).zip(words(pair[0]).zip(words(pair[1])));
-        let (count, (later, earlier)) = both.find(|(_, (later, earlier))| later != earlier)?;
-        most = (number(later)? > number(earlier)?).then_some(most.max(count))?;
-    }
-    Some((most, hash_words(rows[0], most)))
 }
 
 fn lead_of(line: &[u8]) -> &[u8] {

@@ -1,0 +1,93 @@
+//! What a new file says of the one that had its name. This is the only place that decides, and it reads neither.
+//!
+//! It says *version* if that one held the name until this look, never grew, and is no declared log. Readers then fold that
+//! one, and warn that they have. It says *unknown* if the card has no memory of the name, and otherwise *log*.
+
+use std::io;
+
+use blindmesh_seal::{Displaces, Lineage};
+
+use super::{Scan, Stranger};
+use crate::watch::cursors::{Cursor, Origin};
+use crate::watch::found::ToSave;
+use crate::watch::policy::Kind;
+use crate::watch::source::Source;
+use crate::watch::tables::Tables;
+
+#[derive(Clone, Copy)]
+pub struct Label {
+    pub displaces: Displaces,
+    /// The files that it has overwritten, if it is a version.
+    pub lineage: Option<Lineage>,
+}
+
+impl Cursor {
+    /// Whether it was seen to grow or be rotated, or stands for a log that was.
+    fn must_stay(&self) -> bool {
+        self.has_grown && !self.inherits_growth
+            || self.is_rotated && self.snapshot_len.is_none()
+            || self.origin == Origin::Repeat
+            // An earlier build may have joined deleted files to it.
+            || self.earlier.len > 0
+    }
+}
+
+impl Scan<'_> {
+    /// That of a file which takes this cursor's name. `is_rotated` says that it is a log, which had another name.
+    pub(super) fn label_after(
+        &self,
+        number: u64,
+        old: &Cursor,
+        Stranger { name, found, .. }: &Stranger,
+        file: &Source,
+        is_rotated: bool,
+    ) -> io::Result<Label> {
+        let has_every_row = match (&found.to_save, &old.tables) {
+            // One that is made again with just the same rows may be another dry day.
+            (ToSave::Snapshot(new), Some(tables)) => {
+                tables.are_in(&new.source)?
+                    && !(old.is_gone && Tables::of(&new.source)?.as_ref() == Some(tables))
+            }
+            _ => false,
+        };
+        // The old file may have been moved out, or have grown since the last look.
+        let new_id = file.stat()?.id;
+        let own = self.handles.get(number).and_then(|it| it.stat().ok()).filter(|it| it.id != new_id);
+        let lives_on = own.is_some_and(|it| it.links > 0 || old.rows().is_some() && it.len > old.stamp.len);
+        let displaces = match self.options.policy.kind_of(name) {
+            Some(Kind::Overwritten) => Displaces::Version,
+            _ if has_every_row => after(old, Displaces::Version),
+            _ if old.is_gone || lives_on => after(old, Displaces::Log),
+            None if !old.must_stay() && !is_rotated => after(old, Displaces::Version),
+            _ => after(old, Displaces::Log),
+        };
+        let so_far = old.lineage.filter(|_| old.displaces() == Displaces::Version);
+        let Lineage { first, is_sure } = so_far.unwrap_or(Lineage { first: number, is_sure: true });
+        let lineage = Lineage { first, is_sure: is_sure && has_every_row };
+        Ok(Label { displaces, lineage: (displaces == Displaces::Version).then_some(lineage) })
+    }
+
+    /// That of a file which takes a name that no other has.
+    pub(super) fn label_of_a_free_name(&self, stranger: &Stranger, is_new: bool) -> Label {
+        let name = stranger.name;
+        let displaces = match &stranger.former {
+            _ if self.options.policy.is_overwritten(name) => Displaces::Version,
+            Some((_, former)) => after(former, Displaces::Log),
+            None if self.cursors.may_have_forgotten() => Displaces::Unknown,
+            // A card that was put back has forgotten the later names.
+            None if is_new && !self.presence.is_in_sight(self.folder, name) => Displaces::Unknown,
+            None => Displaces::Log,
+        };
+        Label { displaces, lineage: None }
+    }
+}
+
+/// A label speaks of the last file that was saved under its name. If none of the old file's parts may have had that
+/// name, the word must be true of the file before it too.
+fn after(old: &Cursor, displaces: Displaces) -> Displaces {
+    match old.displaces() {
+        own if !old.is_arriving || own == displaces => displaces,
+        Displaces::Unknown => Displaces::Unknown,
+        _ => Displaces::Log,
+    }
+}
