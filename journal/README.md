@@ -145,6 +145,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [What the watcher gives up](what-the-watcher-gives-up.md) | Deleting only what is confirmed, side files of databases, and turns for large files |
 | [What a sync waits for](sync-and-the-look.md) | When a look at the watched folder is over, and why a stand-in makes none |
 | [The spool](the-spool.md) | A look moves its cursors in memory, and another thread packs |
+| [Four rules](four-rules.md) | The guesses that the gateway no longer makes, and what stays |
 | [One file, one number](one-file-one-key.md) | Nothing is joined; what tells a log from a file of state; following a file out of the folder |
 | [What a label says of a name](displacing.md) | Two bits in every part; files aside; comparing bytes after a card is changed; the loggers' model test |
 | [Retracted rows that return](returning-rows.md) | How a read finds retracted rows in later files, and why it does not cut them out |

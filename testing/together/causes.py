@@ -23,7 +23,7 @@ UNORDERED = Cause("two disks wrote the name, and neither had heard of the other"
 COPIED = Cause("the same, and one was restored or cloned, so the guess may be wrong", may_be_older=True)
 LATE = Cause("a replaced gateway's write came too late for its replacement to have heard of it")
 OTHER_ROWS = Cause("another disk's file had rows that this one lacks")
-# WATCHING.md, "Where the gateway cannot know"
+# WATCHING.md, "When another file takes a name"
 SHARED = Cause("a later file has some of this one's rows, or cannot be compared with it")
 # DESIGN.md, "The roster", rule 6
 SUSPECT = Cause("a later version is suspect")

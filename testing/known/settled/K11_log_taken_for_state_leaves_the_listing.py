@@ -1,7 +1,7 @@
-"""The watcher takes a log for a file of state. When the logger replaces it, its confirmed rows leave the listing and
-`get -r`, with only a warning. That breaks P60 and "a station's files together have each row once".
+"""A log that the gateway never saw grow is replaced, or one that grew is trimmed.
 
-Right: the rows stay in some listed file, as if the name were declared a log (--control).
+Right: `rows` has each row once. Each row is in a listed file, or in a version of which the listing warns. With --control the name is
+declared a log, and each file stays listed.
 """
 
 # Play: 10 s, race, daily_file_of_one_row
@@ -12,16 +12,18 @@ from _known import *
 def story(*versions):
     mesh = Mesh()
     mesh.gauge.watch(mesh.logger, *["--watch-logs", "*"] * (not FAULT))
+    written = set()
     for version in versions:
         version(mesh.logger / "log.csv")
         mesh.gauge.settle()
+        written.update((mesh.logger / "log.csv").read_bytes().splitlines())
         if version is not versions[-1]:
             wanted = (mesh.logger / "log.csv").read_bytes().splitlines()
     tally, names, run = mesh.tally()
-    lacking = [row for row in wanted if row not in tally]
+    lacking, table = [row for row in wanted if row not in tally], mesh.ada("rows", "gauge/*").out.splitlines()
     return (
-        lacking,
-        f"{len(lacking)} of {len(wanted)} rows are in none of {names}; exit {run.rc}, stderr {run.err[:200]!r}",
+        lacking and not (FAULT and "Earlier files" in run.err) or len(table) != 1 + len(written),
+        f"{len(lacking)} of {len(wanted)} rows are in none of {names}; `rows` has {len(table) - 1} of {len(written)}; exit {run.rc}, stderr {run.err[:200]!r}",
     )
 
 
@@ -60,9 +62,9 @@ def recording():
         )
         mesh.gauge.settle()
     files, run = mesh.files()
-    return not any(
-        sound in it for it in files.values()
-    ), f"after a recording of 90 kB and one of 20, there are { {name: len(it) for name, it in files.items()} }"
+    versions = [mesh.ada("get", it["id"]).out for it in mesh.ada.j("ls", "--versions", "gauge/")]
+    is_told = FAULT and "Earlier files" in run.err and any(sound in it for it in versions)
+    return not (is_told or any(sound in it for it in files.values())), f"there are {sorted(files)}; {said(run)}"
 
 
 play(daily_file_of_one_row, short_rows_with_no_times, trimmed_by_a_fifth, trimmed_and_regrown, recording)

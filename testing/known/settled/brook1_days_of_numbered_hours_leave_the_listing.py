@@ -1,7 +1,5 @@
-"""Each day a script replaces a small table with that day's date and 24 hours. The earlier days leave the listing, with no warning.
+"""Each day a script replaces a small table with that day's date and 24 hours.
 
-That breaks P33, and WATCHING.md, by which commits warn if they "replace or delete most of a table's rows". The cause is
-`Reading::is_of_state` in frontends/src/watch/tables.rs. The table looks just like the latest values of 24 numbered channels.
 Right: each day is listed, or `get -r` warns. With --control the table has no column that each day shares.
 """
 

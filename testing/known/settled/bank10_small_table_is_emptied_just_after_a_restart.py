@@ -1,8 +1,6 @@
-"""A database has eight tables of readings, which all grow. The gateway restarts, and the next commit empties the one with the
-fewest rows. Its 900 earlier readings leave the listing, with no warning.
+"""A database has eight tables of readings. The gateway restarts, and the next commit empties the one with the fewest rows.
 
-It breaks P33. The cause is `Tables::shorter` in frontends/src/watch/tables.rs: a cursor on the disk has room for only the three
-or four largest tables. Right: the database stays listed, or warns. With --control the gateway does not restart.
+Right: the database stays listed, or the listing warns. With --control the gateway does not restart.
 """
 
 # Play: 15 s, steady

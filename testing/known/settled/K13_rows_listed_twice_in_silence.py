@@ -1,17 +1,15 @@
-"""A station's listed files have some rows twice, and no read warns. That breaks P58 and "each row once".
+"""A log is moved, copied, merged or compressed, and the gateway misses the proof of that.
 
-Right: each row is in one listed file, or the read warns.
+Right: `rows` has each row once, and the files are as the logger wrote them.
 """
 
 # Play: 10 s, race, moved_and_touched_while_wiped
 
-import gzip
-import lzma
-
 from _known import *
+from _table import broken_promises
 
 
-def story(change):
+def story(change, count=300, rivals=0):
     mesh = Mesh()
     mesh.log = mesh.logger / "level.csv"
     mesh.gauge.watch(mesh.logger)
@@ -21,13 +19,7 @@ def story(change):
     change(mesh)
     mesh.gauge.settle(2)
     files, run = mesh.files()
-    unpack = lambda name, data: {"gz": gzip.decompress, "xz": lzma.decompress}.get(name[-2:], bytes)(data)
-    tally = collections.Counter(row for it in files.items() for row in unpack(*it).splitlines())
-    twice = sum(count > 1 for count in tally.values())
-    return (
-        twice and is_silent(run),
-        f"{twice} rows are twice in {[it for it in sorted(files) if 'hour' not in it]}; exit {run.rc}, stderr {run.err[:200]!r}",
-    )
+    return broken_promises(mesh.ada.may("rows", "gauge/*"), files, run.err, count, rivals)
 
 
 def moved_and_touched_while_wiped():
@@ -40,7 +32,7 @@ def moved_and_touched_while_wiped():
         os.utime(mesh.log.rename(mesh.logger / "january.csv"))
         FAULT and mesh.gauge.watch(mesh.logger)
 
-    return story(change)
+    return story(change, 1300)
 
 
 def copy_of_a_file_that_has_changed():
@@ -53,7 +45,7 @@ def copy_of_a_file_that_has_changed():
             mesh.gauge.settle()
             (mesh.logger / "backup.csv").write_bytes(backup)
 
-    return story(change)
+    return story(change, 300 + 20 * FAULT, FAULT)
 
 
 def appended_to_a_file_that_grows():
@@ -68,7 +60,7 @@ def appended_to_a_file_that_grows():
             mesh.gauge.settle()
         today.unlink()
 
-    return story(change)
+    return story(change, 500 + 10 * FAULT)
 
 
 def xz_9():
@@ -82,7 +74,7 @@ def gzip_with_much_unsaved():
         sp.run(["gzip", mesh.log], check=True)
         mesh.gauge.watch(mesh.logger)
 
-    return story(change)
+    return story(change, 80_000 if FAULT else 400)
 
 
 def gzip_found_by_a_new_card():

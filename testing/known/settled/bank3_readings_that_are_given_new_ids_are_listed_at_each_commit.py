@@ -1,11 +1,6 @@
-"""A script collects a logger's whole table again each time, with `insert or replace`. Each commit lists the database once more,
-with no warning, so the first readings are in every file. Each state has every reading of the one before.
+"""A script collects a logger's whole table again each time, with `insert or replace`, which gives each reading a new id.
 
-The table is `readings(id integer primary key, time unique, ...)`, so a reading that is replaced gets a new id.
-
-It breaks Q224 and Q233. The cause is the fix of quay1: `TableRow::each` in reader/src/overlap/table_rows.rs hashes the `rowid`
-of any table with an integer key, so `fate_of` finds no earlier row. Right: one file is listed, as before that
-fix. With --control the table has no id.
+Right: one file is listed. With --control the table has no id.
 """
 
 # Play: 15 s, steady

@@ -1,9 +1,5 @@
-"""A table of the latest values of 200 channels has its database listed once more at each commit, with no warning, if the
-channels are read in turn, so that their times are in order. So it is with `fourth`, where the name follows three columns
-that all differ from row to row.
+"""A table has the latest values of 200 channels, which are read in turn. With `fourth`, the name follows three columns that all vary.
 
-It breaks Q224 and Q231. The cause is `is_of_the_same_channels` in frontends/src/watch/tables.rs. The first table looks like a
-day's whose ids begin again, and a cursor has no room for the names of the second.
 Right: one file is listed. With --control the key is a name in the first column.
 """
 

@@ -1,9 +1,6 @@
-"""Two gauges' daily tables have only times of day, and are overwritten together. North is dry on Monday and south on Tuesday. North's
-Monday then leaves the listing, so four days are listed as three, though both names are declared to be logs.
+"""Two gauges' daily tables have only times of day, and are overwritten together. North is dry on Monday and south on Tuesday.
 
-That breaks Q224 and Q236, and is what the fix of quay10 leaves. The cause is `may_be_alike_by_chance` in
-frontends/src/watch/matching/following.rs. That north's name was taken in this look counts as a sign that it moved to south, which is
-an unrelated name that was only overwritten. Right: all four days are listed. With --control south has some rain on Tuesday too.
+Right: all four days are listed, since both names are declared logs. With --control south has some rain on Tuesday too.
 """
 
 # Play: 15 s, steady
