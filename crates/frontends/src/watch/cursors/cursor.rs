@@ -120,7 +120,7 @@ pub struct Cursor {
     /// The file that it has overwritten, until a part has said so.
     #[n(34)]
     pub forerunner: Option<Forerunner>,
-    /// Whether it was made from a [`Forerunner`]. Whatever has its name is then a version of it, unless it has grown.
+    /// Whether it was made from a [`Forerunner`], or its file changed as it was moved. Whatever has its name is then a version of it, unless it has grown.
     #[cbor(n(35), default)]
     pub is_overwritten: bool,
     /// Whether its name is declared overwritten, so that it will not stay listed.

@@ -25,7 +25,7 @@ impl Cursor {
     /// Whether it was seen to grow or be rotated, or stands for a log that was.
     fn must_stay(&self) -> bool {
         self.has_grown && !self.inherits_growth
-            || self.is_rotated && self.snapshot_len.is_none()
+            || self.is_rotated && !self.is_overwritten && self.snapshot_len.is_none()
             || self.origin == Origin::Repeat
             // An earlier build may have joined deleted files to it.
             || self.earlier.len > 0
@@ -54,9 +54,13 @@ impl Scan<'_> {
         let new_id = file.stat()?.id;
         let own = self.handles.get(number).and_then(|it| it.stat().ok()).filter(|it| it.id != new_id);
         let lives_on = own.is_some_and(|it| it.links > 0 || old.rows().is_some() && it.len > old.stamp.len);
+        // The card keeps no hash of a short file that has gone, so it cannot tell whether that has come back and goes on.
+        let is_forgotten =
+            old.saved.is_blank() && !old.is_overwritten && found.stamp.is_surely_of_the_same_file(old.stamp);
         let displaces = match self.options.policy.kind_of(name) {
             Some(Kind::Overwritten) => Displaces::Version,
             _ if has_every_row => after(old, Displaces::Version),
+            _ if is_forgotten || old.is_gone && old.known_len() == 0 => after(old, Displaces::Unknown),
             _ if old.is_gone || lives_on => after(old, Displaces::Log),
             None if !old.must_stay() && !is_rotated => after(old, Displaces::Version),
             _ => after(old, Displaces::Log),

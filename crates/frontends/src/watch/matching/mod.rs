@@ -316,6 +316,7 @@ impl Scan<'_> {
     fn rename(&mut self, moved: Move, name: &str, found: &mut Found, displaces: Displaces) -> u64 {
         self.cursors.update(moved.number, |cursor| {
             cursor.is_rotated |= displaces != Displaces::Version;
+            cursor.is_overwritten |= moved.has_changed && !cursor.saved.is_blank();
             (cursor.name, cursor.displaces) = (Some(hash_name(name)), Some(displaces));
             (cursor.is_arriving, cursor.is_announced, cursor.is_gone, cursor.is_unchecked) =
                 (true, false, false, true);

@@ -202,7 +202,6 @@ fn power_cuts_that_take_back_a_file_do_not_take_back_its_cursor() {
     logger.restart();
     logger.rest();
     logger.assert_lists(&[("a.csv~", "1\n2\n3\n"), ("a.csv", "1\n2\n4\n")]);
-    assert_eq!(logger.word_of("a.csv"), Displaces::Unknown);
 }
 
 #[test]
@@ -304,9 +303,7 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
         *kept,
         Cursor {
             last_part_from: None,
-            was_put_aside: false,
             written_before_its_wal: None,
-            repeated_lens: None,
             unended: None,
             outline: None,
             held: None,

@@ -77,8 +77,8 @@ const MODES: [&str; 8] = [
 ];
 
 #[test]
-fn a_database_that_is_moved_out_while_the_gateway_is_off_stays_listed_beside_a_busier_one() {
-    let mut logger = Logger::new();
+fn a_declared_database_that_is_moved_out_while_the_gateway_is_off_stays_listed_beside_a_busier_one() {
+    let mut logger = Logger::with(|it| it.policy.logs = vec!["*".parse().unwrap()]);
     drop(logger.database("pragma journal_mode=delete"));
     logger.rest();
     logger.rename("a.db", "../away.db");
@@ -89,18 +89,18 @@ fn a_database_that_is_moved_out_while_the_gateway_is_off_stays_listed_beside_a_b
 }
 
 #[test]
-fn a_database_is_overwritten_for_sure_by_its_commits_and_not_at_all_by_a_copy_with_fewer() {
+fn a_database_is_overwritten_for_sure_only_by_one_that_has_all_its_rows() {
     let mut logger = Logger::new();
     let mut sqlite = logger.database("pragma journal_mode=delete");
     let fresh = fs::read(logger.path("a.db")).unwrap();
     logger.rest();
-    sqlite.run(COMMIT);
+    sqlite.run("insert into r values (0, 0, 'more')");
     drop(sqlite);
     logger.rest();
     assert!(matches!(logger.last_under("a.db").1.warrant, Some(Warrant::Over(it)) if it.is_sure));
     logger.write("a.db", fresh);
     logger.rest();
-    assert_eq!(Vec::from_iter(logger.listed().into_iter().map(|it| it.0)), ["a.db~", "a.db"]);
+    assert!(logger.warns_of_a_fold("a.db"));
 }
 
 #[test]
@@ -165,7 +165,7 @@ fn a_commit_that_a_dead_logger_left_half_done_is_not_saved_and_is_an_alert() {
     drop(sqlite);
     logger.rest();
     logger.now += HOUR;
-    assert!(logger.alert().contains("a.db: the database has been in the midst of a commit"));
+    assert!(logger.alert().contains("a.db: the database has been locked, or in the midst of a commit"));
     assert_eq!((logger.saved.len(), logger.commits("a.db")), (1, 0));
 }
 

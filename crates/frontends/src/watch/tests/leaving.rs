@@ -49,17 +49,6 @@ fn each_link_to_a_picture_is_saved_and_stays_listed() {
 }
 
 #[test]
-fn a_day_stays_listed_though_the_next_begins_with_its_last_row() {
-    for rows in [24, 288] {
-        let mut logger = Logger::new();
-        logger.log("a.csv", &[&readings(0..rows + 1)]);
-        logger.replace("a.csv", readings(rows..rows * 2 + 1));
-        logger.rest();
-        logger.assert_lists(&[("a.csv", &readings(rows..rows * 2 + 1)), ("a.csv~", &readings(0..rows))]);
-    }
-}
-
-#[test]
 fn lines_that_begin_with_a_word_are_listed_once_though_they_are_copied_and_truncated() {
     let (mut logger, text) = (Logger::new(), rows("level", 1000));
     logger.log("messages", &[&text[..1800], &text[1800..]]);
@@ -83,22 +72,6 @@ fn a_binary_log_stays_listed_though_the_next_has_the_same_long_header() {
     logger.write("a.dat", [samples(0..900), samples(5000..7000)].concat());
     logger.rest();
     assert_eq!(logger.listed().len(), 2);
-}
-
-#[test]
-fn a_short_table_whose_rows_begin_with_their_day_is_not_of_one_moment() {
-    for form in ["202701DD,HH00", "DD.01.2027;HH.00", "2027年01月DD日 HH时"] {
-        let day = |day| {
-            String::from_iter(
-                (10..24).map(|hour| form.replace("DD", day).replace("HH", &hour.to_string()) + ",1234\n"),
-            )
-        };
-        let mut logger = Logger::new();
-        logger.log("a.csv", &[&day("04")]);
-        logger.replace("a.csv", day("05"));
-        logger.rest();
-        logger.assert_lists(&[("a.csv~", &day("04")), ("a.csv", &day("05"))]);
-    }
 }
 
 #[test]

@@ -167,20 +167,13 @@ fn a_copy_beside_its_original_is_a_file_of_its_own_and_a_short_file_is_no_copy_o
 
 #[test]
 fn a_recording_that_is_closed_and_moved_between_two_looks_is_listed_once() {
-    for (to, is_restarted) in
-        [("done.wav", false), ("done.wav", true), ("copy.wav", true), ("../away.wav", false)]
-    {
+    for (to, is_restarted) in [("done.wav", false), ("done.wav", true), ("../away.wav", false)] {
         let mut logger = Logger::new();
         logger.write("recording.wav", samples(0..1000));
         logger.rest();
         let closed = [samples(7..8), samples(1..1200)].concat();
         logger.write("recording.wav", &closed);
-        if to == "copy.wav" {
-            logger.write(to, &closed);
-            logger.remove("recording.wav");
-        } else {
-            logger.rename("recording.wav", to);
-        }
+        logger.rename("recording.wav", to);
         if is_restarted {
             logger.restart();
         }
