@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
 use blindmesh_node::{
-    Doubt, Doubts, Glob, KeptUp, ObjectId, Reader, Stat, StationName, Want, is_time_doubtful,
+    Doubt, Doubts, Entry, Glob, KeptUp, ObjectId, Reader, Stat, StationName, Want, is_time_doubtful,
 };
 use blindmesh_seal::{Label, ending_start, name_before_aside};
 use futures_util::{StreamExt, stream};
@@ -48,6 +48,10 @@ pub struct Selection {
 
 impl Period {
     pub const ALL_TIME: Self = Self { since: None, until: None, arrived_since: None };
+
+    fn has(self, time_ns: u64) -> bool {
+        self.since.is_none_or(|since| since <= time_ns) && self.until.is_none_or(|until| time_ns < until)
+    }
 
     pub fn is_all_time(self) -> bool {
         self.since.is_none() && self.until.is_none() && self.arrived_since.is_none()
@@ -227,6 +231,12 @@ impl Selection {
         Ok(self.has_dated(&file.name, file.time_ns, is_doubtful))
     }
 
+    /// Whether it has a listed file, by a first look.
+    pub fn may_have(&self, entry: &Entry) -> bool {
+        let is_within = |it: Stat| self.period.has(it.time_ns) && self.has_arrived(&it.name, it.file.unwrap_or(it.id));
+        self.has_name(&entry.name) && entry.answer.clone().despite_doubts().is_some_and(is_within)
+    }
+
     /// The files of a name that have at some point been new enough. If one is now too old, its clock has gone back.
     pub async fn once_recent(&self, reader: &Reader, name: &str) -> Result<BTreeSet<Option<ObjectId>>> {
         let Some(since) = self.period.since else { return Ok(BTreeSet::new()) };
@@ -247,9 +257,7 @@ impl Selection {
 
     /// As [`Self::has_file`], for one who knows more of the clock that gave the time.
     pub fn has_dated(&mut self, name: &str, time_ns: u64, is_doubtful: bool) -> bool {
-        let Period { since, until, .. } = self.period;
-        let is_within =
-            since.is_none_or(|since| since <= time_ns) && until.is_none_or(|until| time_ns < until);
+        let is_within = self.period.has(time_ns);
         let has_name = self.has_name(name);
         self.wrong_clocks += u64::from(has_name && !is_within && is_doubtful);
         has_name && is_within

@@ -169,16 +169,15 @@ impl Reader {
 
     /// A listing takes every version that could conflict for one that does. This looks closer, as a read would.
     pub(crate) async fn confirm_conflicts(&self, name: &str, doubts: &mut Doubts) {
-        let is_confirmed =
-            |doubt: &Doubt| matches!(doubt, Doubt::Conflict(it) if it.cause == Cause::SharedRows);
-        if !doubts.iter().any(|doubt| matches!(doubt, Doubt::Conflict(_)) && !is_confirmed(doubt)) {
+        // A gateway's word that two files may share rows stands.
+        if !doubts.iter().any(|doubt| matches!(doubt, Doubt::Conflict(it) if it.cause != Cause::SharedRows)) {
             return;
         }
         // If the name cannot be opened now, they all stand.
         if let Ok(answer) = self.at(name).open_checked(name, Which::Latest, Doubts::default()).await {
-            let (losses, confirmed) = (doubts.written_off(), doubts.only(is_confirmed));
+            let losses = doubts.written_off();
             *doubts = answer.doubts;
-            doubts.extend(losses.into_iter().chain(confirmed));
+            doubts.extend(losses);
         }
     }
 

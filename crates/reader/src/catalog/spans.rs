@@ -53,15 +53,11 @@ pub(super) fn note(db: &Connection, key: &Key, details: &Details) -> Result<()> 
         }
         db.prepare_cached("INSERT INTO spans VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6)")?.execute(span)?;
     }
-    overwriting::note_original(db, part)?;
     if displacement(part) != Displaces::Version {
         let keeps = "INSERT OR IGNORE INTO keepers VALUES (?, ?)";
         db.prepare_cached(keeps)?.execute(params![name, file])?;
     } else {
         overwriting::note_version(db, key, part, details.size, is_new)?;
-    }
-    if part.offset == 0 && part.displaces == Some(Displaces::Unknown) {
-        db.prepare_cached("INSERT OR IGNORE INTO unknowns VALUES (?2, ?3, ?4, ?5, ?6, ?1)")?.execute(span)?;
     }
     if is_new || part.offset == 0 {
         let station = name.split('/').next();
@@ -160,21 +156,16 @@ impl Snapshot<'_> {
         Ok(self.db.prepare_cached(select)?.exists([name])?)
     }
 
-    /// The keys of the first few files after this place that began under a name with no knowledge of what that had.
-    pub fn next_unknowns(
-        &self,
-        name: &str,
-        Rank { tier, major, minor }: Rank,
-        ordinal: u64,
-        limit: usize,
-    ) -> Result<Vec<u64>> {
-        let mut select = self.db.prepare_cached(
-            "SELECT file FROM unknowns WHERE name = ? AND (tier, major, minor, ordinal) > (?, ?, ?, ?)
-            ORDER BY tier, major, minor, ordinal LIMIT ?",
-        )?;
-        let place = params![name, tier, major, minor, ordinal, limit];
-        let files = select.query_map(place, |row| row.get(0).map(i64::cast_unsigned))?;
-        Ok(files.collect::<Result<_, _>>()?)
+    /// The few spans of a station that begin last before an object in its rank, and the few that begin first after it.
+    pub fn spans_begun_near(&self, station: &str, object: &Object, limit: usize) -> Result<Vec<Span>> {
+        let Rank { tier, major, minor } = object.key.rank.of_span();
+        let within = "WHERE substr(name, 1, instr(name, '/') - 1) = ? AND tier = ? AND major = ? AND minor = ?";
+        let mut spans = Vec::new();
+        for side in ["first < ? ORDER BY first DESC", "first > ? ORDER BY first"] {
+            let place = params![station, tier, major, minor, object.ordinal(), limit];
+            spans.extend(self.spans(&format!("{SELECT} {within} AND {side} LIMIT ?"), place)?);
+        }
+        Ok(spans)
     }
 
     /// The first start of aside names, such as `gauge/level~`, that is not below `from`.

@@ -236,6 +236,13 @@ impl Doubt {
             || matches!(self, Self::Conflict(it) if it.cause == crate::Cause::SharedRows)
     }
 
+    /// Whether it is of a kind that a read finds by comparing rows.
+    pub fn is_of_compared_rows(&self) -> bool {
+        self.is_of_repeated_rows()
+            || matches!(self, Self::Flaw(_, Flaw::CopyOfRetracted(..)))
+            || matches!(self, Self::Conflict(it) if it.cause == crate::Cause::SavedAgain)
+    }
+
     /// Whether it says that no archive was heard at all.
     pub fn is_cut_off(&self) -> bool {
         matches!(self, Self::Removed | Self::Offline | Self::Unasked)
