@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
-use blindmesh_node::{
-    Doubt, Doubts, Entry, Glob, KeptUp, ObjectId, Reader, Stat, StationName, Want, is_time_doubtful,
-};
+use blindmesh_node::{Doubt, Doubts, Entry, Glob, KeptUp, ObjectId, Reader, Stat, StationName, Want};
 use blindmesh_seal::{Label, ending_start, name_before_aside};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -25,7 +23,7 @@ pub struct Period {
     /// Only files last written since then, by the logger's clock: a day or a time in UTC, such as 2027-01-04 or 2027-01-04T18:30, or an age such as 7d
     #[arg(long, value_name = "WHEN", value_parser = |text: &str| moment_ns(text, Duration::ZERO))]
     since: Option<u64>,
-    /// Only files last written before then. A day includes all of that day
+    /// Only files that were begun before then, even if they grew later. A day includes all of that day
     #[arg(long, value_name = "WHEN", value_parser = |text: &str| moment_ns(text, DAY))]
     until: Option<u64>,
     /// Only the files of which something has reached the archives since then, however long ago it was saved
@@ -203,7 +201,7 @@ impl Selection {
     /// A glob selects the names that it matches, and all in the folders that it matches. A name that itself has
     /// a wildcard in it is still found by its prefix.
     ///
-    /// A lasting name has its key before the first dot. It is selected as if that were before any, so that `PM2.5*.csv` has it.
+    /// A gateway of an earlier release put a lasting name's key before the first dot. It is selected as if that were before any, so that `PM2.5*.csv` has it.
     pub fn has_name(&self, name: &str) -> bool {
         let has_otherwise = |(first, key): (String, u64)| {
             let mut dots = first.match_indices('.').filter(|&(at, _)| at > ending_start(&first));
@@ -223,8 +221,14 @@ impl Selection {
         if file.is_folder_marker() || !self.has_arrived(&file.name, file.file.unwrap_or(file.id)) {
             return Ok(false);
         }
+        if let Some(until) =
+            self.period.until.filter(|&until| until <= file.time_ns && !file.is_time_doubtful())
+            && reader.was_begun_before(file, until).await?
+        {
+            return Ok(self.has_name(&file.name));
+        }
         let is_doubtful = match self.period.since {
-            _ if is_time_doubtful(file.time_ns) => true,
+            _ if file.is_time_doubtful() => true,
             Some(since) if file.time_ns < since => reader.has_clock_gone_back(file, since).await?,
             _ => false,
         };
@@ -233,7 +237,10 @@ impl Selection {
 
     /// Whether it has a listed file, by a first look.
     pub fn may_have(&self, entry: &Entry) -> bool {
-        let is_within = |it: Stat| self.period.has(it.time_ns) && self.has_arrived(&it.name, it.file.unwrap_or(it.id));
+        let is_within = |it: Stat| {
+            (self.period.has(it.time_ns) || it.file.is_some() && !self.is_too_old(it.time_ns))
+                && self.has_arrived(&it.name, it.file.unwrap_or(it.id))
+        };
         self.has_name(&entry.name) && entry.answer.clone().despite_doubts().is_some_and(is_within)
     }
 

@@ -8,9 +8,9 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot, is_unsent};
+use crate::comparing::{Candidates, station_of};
 use crate::evidence::Evidence;
 use crate::layout::Lookup;
-use crate::comparing::{Candidates, station_of};
 use crate::naming::{Files, Names};
 use crate::resolve::{Resolved, Which, resolve};
 use crate::visibility::Visibility;
@@ -381,7 +381,8 @@ impl Browse {
             let (mut continued, files_before) = (BTreeSet::new(), page.files.len());
             for some in candidates.chunks(CONFIRMED_AT_ONCE) {
                 let found = join_all(Vec::from_iter(some.iter().map(|it| it.continuation(evidence)))).await;
-                continued.extend(some.iter().zip(found).filter_map(|(it, found)| found.map(|_| &it.file.name)));
+                continued
+                    .extend(some.iter().zip(found).filter_map(|(it, found)| found.map(|_| &it.file.name)));
             }
             page.files.retain(|entry| !continued.contains(&entry.name));
             // Some S3 clients go on from the last name of a page, so it must have one.
@@ -394,7 +395,12 @@ impl Browse {
     }
 
     /// Seeks from name to name, so the cost follows the page, and not the versions or the folders' sizes.
-    fn answer(&self, within: &str, known: &Doubts, files: Files) -> Result<(Page, Vec<Candidates>, Vec<Fold>)> {
+    fn answer(
+        &self,
+        within: &str,
+        known: &Doubts,
+        files: Files,
+    ) -> Result<(Page, Vec<Candidates>, Vec<Fold>)> {
         let (mut names, mut candidates, mut folds) = (Names::new(files, within), Vec::new(), Vec::new());
         names.with_earlier = self.with_earlier_names;
         let (mut page, mut last, mut shown) = (Page::default(), self.after.clone().unwrap_or_default(), 0);
@@ -450,7 +456,11 @@ impl Browse {
                 }
                 let nothing = is_former.then(|| Answer { value: None, doubts: Doubts::default() });
                 let answer = folded.map(|it| it.map(Some)).or(resolved.listed(&name, known)?).or(nothing);
-                page.files.extend(answer.map(|answer| Entry { name: name.clone(), answer, is_compared_when_read }));
+                page.files.extend(answer.map(|answer| Entry {
+                    name: name.clone(),
+                    answer,
+                    is_compared_when_read,
+                }));
                 if folder.is_none() {
                     last = name;
                 }

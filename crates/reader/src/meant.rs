@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_seal::{MachineId, ObjectId};
 
 use crate::catalog::Object;
-use crate::layout::{Lookup, Parts, VersionPicker};
 use crate::comparing::past_continuations;
+use crate::layout::{Lookup, Parts, VersionPicker};
 use crate::naming::Files;
 use crate::resolve::{Which, resolve};
 use crate::{Reader, Result, Whereabouts};
@@ -95,7 +95,8 @@ impl Reader {
                 Ok(found)
             });
             for (name, file) in with_heirs.await? {
-                if let Whereabouts::Listed(heir) = past_continuations(Whereabouts::Listed(name.clone()), self).await?
+                if let Whereabouts::Listed(heir) =
+                    past_continuations(Whereabouts::Listed(name.clone()), self).await?
                     && heir != name
                 {
                     found.entry(heir).or_default().push(file);

@@ -295,11 +295,12 @@ impl Reader {
     }
 
     fn stat_of(&self, object: &Opened) -> Stat {
-        let Details { size, time_ns, media_type, has_attributes, .. } =
-            Details::new(object.plaintext_len(), object.label.clone());
+        let details = Details::new(object.plaintext_len(), object.label.clone());
+        let (is_put_when_old, Details { size, time_ns, media_type, has_attributes, .. }) =
+            (details.is_put_when_old(), details);
         let name = self.parts.store.roster().station_of(object.producer).name.full_name(&object.label.name);
         let (id, fingerprint) = (object.id, fingerprint(object.id, size, &[]));
-        Stat { name, id, size, fingerprint, time_ns, media_type, has_attributes, file: None }
+        Stat { name, id, size, fingerprint, time_ns, media_type, has_attributes, file: None, is_put_when_old }
     }
 
     /// A name is listed a moment before its pin has fetched it. If the link goes in that moment, it reads as it did.

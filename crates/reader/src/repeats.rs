@@ -9,11 +9,11 @@ use std::ops::Range;
 use blindmesh_seal::ObjectId;
 use tokio::sync::OnceCell;
 
+use crate::comparing::{Retracted, station_of};
 use crate::conflict::{Conflict, MAX_CONFLICTS};
 use crate::evidence::{Evidence, Question, SIDE_TIMEOUT, Verdicts, remembered};
 use crate::labels::Digest;
 use crate::layout::{Layout, Lookup};
-use crate::comparing::{Retracted, station_of};
 use crate::naming::{Files, is_old};
 use crate::resolve::{Choice, Reading, Which, resolve};
 use crate::versions::{Cause, Content};

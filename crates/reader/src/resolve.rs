@@ -9,9 +9,9 @@ use std::ops::Range;
 use blindmesh_seal::{Displaces, Dot, ONE_OUTBOX, ObjectId, Priority, name_before_aside};
 
 use crate::catalog::{Object, Snapshot};
+use crate::comparing::{Candidates, Compared};
 use crate::conflict::Rivals;
 use crate::layout::{Layout, Parts, each_version};
-use crate::comparing::{Candidates, Compared};
 use crate::naming::Files;
 use crate::versions::{Follow, Past};
 use crate::visibility::Visibility;
@@ -295,7 +295,9 @@ impl<'a> Choice<'a> {
     /// Whether a read of it may have doubts that only bytes can show.
     pub fn is_compared_when_read(&self) -> Result<bool> {
         let last = &self.parts.last;
-        Ok(self.aside.is_some() || self.files().may_have_retractions(&last.key.name) || self.files().may_have_neighbours(last)?)
+        Ok(self.aside.is_some()
+            || self.files().may_have_retractions(&last.key.name)
+            || self.files().may_have_neighbours(last)?)
     }
 
     /// See [`Parts::lone_unmarked`].
@@ -311,7 +313,8 @@ impl<'a> Choice<'a> {
     pub fn read(self, known: &Doubts) -> Result<Answer<Reading>> {
         let (last, files, compared) = (&self.parts.last, self.files(), self.compared()?);
         let mut layout = self.parts.layout()?.clone();
-        layout.is_branch = compared.is_some() && !files.branches(self.aside.as_ref().unwrap_or(last))?.is_empty();
+        layout.is_branch =
+            compared.is_some() && !files.branches(self.aside.as_ref().unwrap_or(last))?.is_empty();
         let is_beside_retracted = self.which == Which::Latest && files.may_have_retractions(&last.key.name);
         let value = Reading { layout, compared, beside_retracted: is_beside_retracted.then(|| last.clone()) };
         let mut doubts = self.among(known)?;

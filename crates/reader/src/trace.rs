@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Object;
-use crate::layout::{Lookup, Parts};
 use crate::comparing::past_continuations;
+use crate::layout::{Lookup, Parts};
 use crate::naming::{Files, Place, other_files_of};
 use crate::{Reader, Result, Stat};
 

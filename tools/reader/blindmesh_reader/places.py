@@ -1,5 +1,6 @@
 """FORMAT.md, "Where a file is listed": moves, the files that are aside, and those that only begin another."""
 
+import re
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, replace
@@ -14,6 +15,8 @@ from .rows import first_row, has_readings_that_vary, is_binary, is_dated, shares
 Part = Any
 
 _MAX_VERSIONS = 16
+_ENDING = re.compile(r"\.([A-Za-z][^.]*)")
+_ADDED_ENDINGS = {"gz", "bz2", "xz", "zst", "lz4", "zip", "Z", "bak", "backup", "old"}
 
 
 @dataclass
@@ -31,8 +34,10 @@ class Evidence:
 
 def aside_name(name: str, tag: int) -> str:
     dot = name.find(".", name.rfind("/") + 2)
-    stem, ending = (name, "") if dot < 0 else (name[:dot], name[dot:])
-    return f"{stem}~{tag:016x}{ending}"
+    if dot < 0:
+        return f"{name}~{tag:016x}"
+    kinds = (it for it in _ENDING.finditer(name, dot + 1) if it[1] not in _ADDED_ENDINGS)
+    return f"{name[: max((it.start() for it in kinds), default=dot)]}~{tag:016x}{name[dot:]}"
 
 
 def said(it: Part) -> str:

@@ -31,10 +31,11 @@ pub(super) struct Block {
     head: Option<Arc<Layout>>,
     /// Stands for the bytes of both.
     pub key: Key,
-    rows: OnceCell<Arc<Rows>>,
+    rows: RowsCell,
 }
 
 pub(super) type Key = [u8; 32];
+type RowsCell = OnceCell<Arc<Rows>>;
 
 #[derive(Default)]
 pub(super) struct Rows {
@@ -52,7 +53,7 @@ pub(super) struct Verdict {
 /// The rows of the blocks that were compared lately. They would confirm a guess at a row, so they are only in memory.
 pub(crate) struct RowCache {
     /// With how many bytes of text they are of.
-    kept: Mutex<(HashMap<Key, Arc<OnceCell<Arc<Rows>>>>, u64)>,
+    kept: Mutex<(HashMap<Key, Arc<RowsCell>>, u64)>,
     /// A permit for each KiB that is being parsed.
     room: Semaphore,
 }
@@ -92,7 +93,8 @@ impl Block {
                 let last = range.end - 1..range.end;
                 let objects = file.objects_at(file.pieces_within(&last).ok()?.start, &last, evidence).await;
                 // A part stands for all that comes before it.
-                let mut key = blake3::Hasher::new_keyed(&file.fingerprint_at(objects.ok()?.pop()?.0.id, range.end));
+                let mut key =
+                    blake3::Hasher::new_keyed(&file.fingerprint_at(objects.ok()?.pop()?.0.id, range.end));
                 key.update([earliest, from, head.is_some().into()].map(u64::to_le_bytes).as_flattened());
                 from = range.end;
                 let (file, key) = (file.clone(), key.finalize().into());
@@ -109,7 +111,8 @@ impl Block {
         (key, rows): (&Key, impl Future<Output = Option<Arc<Rows>>>),
         evidence: &impl Evidence,
     ) -> Option<Verdict> {
-        let question = Question::new("shares rows", &[&self.key, key, &blindmesh_rows::VERSION.to_le_bytes()]);
+        let question =
+            Question::new("shares rows", &[&self.key, key, &blindmesh_rows::VERSION.to_le_bytes()]);
         if let Some(known) = evidence.verdicts().and_then(|it| it.choice(&question, &Verdict::ALL)) {
             return Some(known);
         }
@@ -125,7 +128,9 @@ impl Block {
 
     pub async fn rows(&self, evidence: &impl Evidence) -> Option<Arc<Rows>> {
         let fetch = async || {
-            let Some(cache) = evidence.verdicts().map(|it| &it.rows) else { return self.parse(evidence).await.ok_or(()) };
+            let Some(cache) = evidence.verdicts().map(|it| &it.rows) else {
+                return self.parse(evidence).await.ok_or(());
+            };
             let bytes = self.range.end - self.range.start;
             let cell = {
                 let (kept, kept_bytes) = &mut *cache.kept.lock();
@@ -145,7 +150,8 @@ impl Block {
     }
 
     async fn parse(&self, evidence: &impl Evidence) -> Option<Arc<Rows>> {
-        let (mut gatherer, start) = (Gatherer::default(), self.range.start.saturating_sub(HEAD_BYTES).max(self.earliest));
+        let (mut gatherer, start) =
+            (Gatherer::default(), self.range.start.saturating_sub(HEAD_BYTES).max(self.earliest));
         if let Some(head) = &self.head {
             if !gatherer.feed(&evidence.bytes_of(head, 0..head.stat.size.min(HEAD_BYTES)).await?) {
                 return Some(Arc::default());

@@ -39,7 +39,11 @@ impl Compared {
         if takers.is_empty() || files.has_undecided_rows_after(&self.end, self.end.part_end())? {
             return Ok(None);
         }
-        let next = if self.is_aside && takers[0].tie == Tie::OfAnotherDisk { files.successor(&self.end)? } else { None };
+        let next = if self.is_aside && takers[0].tie == Tie::OfAnotherDisk {
+            files.successor(&self.end)?
+        } else {
+            None
+        };
         let next = next.filter(|(it, _)| files.visibility.shows(it));
         let with_side = |it: Neighbour| Ok((Side::ending_with(&it.end, files)?, it));
         Ok(Some(Candidates {
@@ -69,7 +73,10 @@ impl Candidates {
 }
 
 /// A file that is the start of the one that took its place is listed only as that.
-pub(crate) async fn past_continuations(mut found: Whereabouts, evidence: &impl Evidence) -> Result<Whereabouts> {
+pub(crate) async fn past_continuations(
+    mut found: Whereabouts,
+    evidence: &impl Evidence,
+) -> Result<Whereabouts> {
     for _ in 0..MAX_CONTINUATIONS {
         let Whereabouts::Listed(name) = found.clone() else { break };
         let candidates = evidence.query(move |snapshot, visibility| {
@@ -87,7 +94,8 @@ impl Side {
     /// Whether a later file begins with all of this one, and is not just another day with the same readings.
     pub(super) async fn goes_on_as(&self, later: &Self, tie: Tie, evidence: &impl Evidence) -> bool {
         self.is_start_of(later, evidence).await == Some(true)
-            && (self.was_found_again_as(later, tie, evidence).await || self.is_unique(evidence).await == Some(true))
+            && (self.was_found_again_as(later, tie, evidence).await
+                || self.is_unique(evidence).await == Some(true))
     }
 
     /// Whether a later file has this one's time, which a move keeps, or is what another disk found it to have grown to.
@@ -95,8 +103,10 @@ impl Side {
         let end = later.end.clone();
         let start = evidence.query(move |snapshot, visibility| Files { snapshot, visibility }.start_of(&end));
         let start = start.await.ok().flatten();
-        let was_seen_to_begin = start.as_ref().and_then(|it| it.details.part?.displaces) == Some(Displaces::Log);
-        let are_two_keys = self.end.key_of_file().zip(later.end.key_of_file()).is_some_and(|(one, other)| one != other);
+        let was_seen_to_begin =
+            start.as_ref().and_then(|it| it.details.part?.displaces) == Some(Displaces::Log);
+        let are_two_keys =
+            self.end.key_of_file().zip(later.end.key_of_file()).is_some_and(|(one, other)| one != other);
         tie == Tie::OfAnotherDisk && (!are_two_keys || later.size > self.size && !was_seen_to_begin)
             || start.iter().chain([&later.end]).any(|it| it.details.time_ns == self.end.details.time_ns)
     }
@@ -108,7 +118,10 @@ impl Side {
             if rows.is_text {
                 return Some(blindmesh_rows::shared(&rows.set, &rows.set) != Shared::Undated);
             }
-            evidence.query(move |snapshot, visibility| Files { snapshot, visibility }.had_grown(&end)).await.ok()
+            evidence
+                .query(move |snapshot, visibility| Files { snapshot, visibility }.had_grown(&end))
+                .await
+                .ok()
         };
         self.remembered("is unique", self, evidence, search).await
     }
@@ -187,7 +200,9 @@ impl Side {
 
     /// Whether both are SQLite databases, and the later has every row of this one. A database never begins with the last.
     async fn has_its_rows_in(&self, later: &Self, evidence: &impl Evidence) -> Option<bool> {
-        let may_be_one = |it: &Self| (1..=MAX_DATABASE_BYTES).contains(&it.size) && it.size.is_multiple_of(LEAST_PAGE_BYTES);
+        let may_be_one = |it: &Self| {
+            (1..=MAX_DATABASE_BYTES).contains(&it.size) && it.size.is_multiple_of(LEAST_PAGE_BYTES)
+        };
         if !may_be_one(self) || !may_be_one(later) {
             return Some(false);
         }

@@ -109,7 +109,8 @@ impl Side {
     ) -> Option<bool> {
         let (file, rank) = (later.end.file_id().unwrap_or(later.end.key.id), later.end.key.rank);
         let cut = later.end.part_end().unwrap_or_default().saturating_sub(later.size).cast_signed();
-        let numbers = [rank.tier, rank.major, rank.minor, cut, blindmesh_rows::VERSION.into()].map(i64::to_le_bytes);
+        let numbers =
+            [rank.tier, rank.major, rank.minor, cut, blindmesh_rows::VERSION.into()].map(i64::to_le_bytes);
         let beside = |[ours, theirs]: [Vec<u8>; 2]| {
             Question::new(kind, &[&self.fingerprint, file.as_bytes(), numbers.as_flattened(), &ours, &theirs])
         };

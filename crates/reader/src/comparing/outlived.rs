@@ -15,7 +15,12 @@ const MAX_LAST_FILES: usize = 64;
 impl Compared {
     /// Whether the disk that saved this version of a name has found this file again, or has found a log rotated, or grown,
     /// that this file's disk left as it was.
-    pub async fn was_outlived(&self, name: String, version: ObjectId, evidence: &impl Evidence) -> Option<bool> {
+    pub async fn was_outlived(
+        &self,
+        name: String,
+        version: ObjectId,
+        evidence: &impl Evidence,
+    ) -> Option<bool> {
         for other in self.others(evidence).await.ok()? {
             if other.it.tie != Tie::Next && self.side.goes_on_as(&other.side, other.it.tie, evidence).await {
                 return Some(true);

@@ -103,10 +103,12 @@ impl Retracted {
         });
         let ((cell, fetched), station) = (memo.await?, station.to_owned());
         let find = async || {
-            let found = evidence.query(move |snapshot, visibility| Files { snapshot, visibility }.sources(&station));
+            let found =
+                evidence.query(move |snapshot, visibility| Files { snapshot, visibility }.sources(&station));
             let (mut sources, mut key) = (Vec::new(), blake3::Hasher::new());
             for (source, bytes, head) in found.await? {
-                let blocks = Block::all_of(&Arc::new(bytes), u64::MAX, head.map(Arc::new).as_ref(), evidence).await;
+                let blocks =
+                    Block::all_of(&Arc::new(bytes), u64::MAX, head.map(Arc::new).as_ref(), evidence).await;
                 let blocks = blocks.ok_or_else(|| crate::Error::Changed(source.part.key.name.clone()))?;
                 blocks.iter().for_each(|it| _ = key.update(&it.key));
                 sources.push(Source { blocks, ..source });
@@ -127,7 +129,11 @@ impl Retracted {
         let (mut each, began) = (BTreeMap::new(), Instant::now());
         for some in self.sources.chunks(PARTS_AT_ONCE) {
             let is_given_up = each.values().any(Option::is_none) && began.elapsed() >= SIDE_TIMEOUT;
-            let found = if is_given_up { vec![None; some.len()] } else { join_all(Vec::from_iter(some.iter().map(|it| it.rows(evidence)))).await };
+            let found = if is_given_up {
+                vec![None; some.len()]
+            } else {
+                join_all(Vec::from_iter(some.iter().map(|it| it.rows(evidence)))).await
+            };
             each.extend(some.iter().map(|it| it.part.key.id).zip(found));
         }
         let blocks = || each.values().flatten().flatten();
@@ -139,12 +145,18 @@ impl Retracted {
     }
 
     /// Those of a file that ends with this object, and is read by name.
-    pub async fn doubts_of(self: &Arc<Self>, last: &Object, file: &Layout, evidence: &impl Evidence) -> Result<Vec<Doubt>> {
+    pub async fn doubts_of(
+        self: &Arc<Self>,
+        last: &Object,
+        file: &Layout,
+        evidence: &impl Evidence,
+    ) -> Result<Vec<Doubt>> {
         if self.sources.is_empty() || file.stat.size == 0 {
             return Ok(Vec::new());
         }
         let (all, last, name) = (self.clone(), last.clone(), &file.stat.name);
-        let relations = evidence.query(move |snapshot, visibility| Files { snapshot, visibility }.relations(&last, &all.sources));
+        let relations = evidence
+            .query(move |snapshot, visibility| Files { snapshot, visibility }.relations(&last, &all.sources));
         let relations = relations.await?;
         if relations.iter().all(|&it| it == Relation::Earlier) {
             return Ok(Vec::new());
@@ -156,8 +168,13 @@ impl Retracted {
         // Few files have any, and one verdict on them all says so.
         let mut may_have_any = false;
         for block in &blocks {
-            let all = async { Some(self.rows(evidence).await).filter(RetractedRows::are_all).map(|it| it.all) };
-            may_have_any = may_have_any || block.verdict_on((&self.key, all), evidence).await.is_none_or(|it| it.shared != Shared::Nothing);
+            let all =
+                async { Some(self.rows(evidence).await).filter(RetractedRows::are_all).map(|it| it.all) };
+            may_have_any = may_have_any
+                || block
+                    .verdict_on((&self.key, all), evidence)
+                    .await
+                    .is_none_or(|it| it.shared != Shared::Nothing);
         }
         let (mut conflicts, mut worst) = (Vec::new(), None);
         for (source, relation) in self.sources.iter().zip(relations) {
@@ -167,12 +184,19 @@ impl Retracted {
             let Key { name: other_name, id: version, .. } = source.part.key.clone();
             match Box::pin(self.likeness(source, relation, &blocks, may_have_any, evidence)).await {
                 Some(Likeness::DatedRows | Likeness::Unknown) if relation == Relation::Sequel => {
-                    conflicts.push(Conflict { name: name.clone(), other_name, version, cause: Cause::SavedAgain });
+                    conflicts.push(Conflict {
+                        name: name.clone(),
+                        other_name,
+                        version,
+                        cause: Cause::SavedAgain,
+                    });
                 }
                 likeness => worst = worst.max(likeness.map(|it| (it, version))),
             }
         }
-        let flaw = worst.filter(|_| conflicts.is_empty()).map(|(likeness, part)| Flaw::CopyOfRetracted(part, likeness));
+        let flaw = worst
+            .filter(|_| conflicts.is_empty())
+            .map(|(likeness, part)| Flaw::CopyOfRetracted(part, likeness));
         let conflicts = conflicts.into_iter().take(MAX_CONFLICTS).map(Doubt::Conflict);
         Ok(conflicts.chain(flaw.map(|it| Doubt::Flaw(name.clone(), it))).collect())
     }
@@ -187,10 +211,15 @@ impl Retracted {
     ) -> Option<Likeness> {
         let mut found = None;
         for (index, theirs) in source.blocks.iter().enumerate() {
-            let rows = async || self.rows(evidence).await.each.get(&source.part.key.id)?.as_ref()?.get(index).cloned();
+            let rows = async || {
+                self.rows(evidence).await.each.get(&source.part.key.id)?.as_ref()?.get(index).cloned()
+            };
             for block in blocks {
                 let likeness = async {
-                    if relation == Relation::Sequel && index == 0 && has_run(block, theirs, rows(), evidence).await? {
+                    if relation == Relation::Sequel
+                        && index == 0
+                        && has_run(block, theirs, rows(), evidence).await?
+                    {
                         return Some(Some(Likeness::DatedRows));
                     }
                     if !may_have_rows {
@@ -200,7 +229,9 @@ impl Retracted {
                     Some(match verdict.shared {
                         _ if relation == Relation::Correction && !verdict.has_all => None,
                         Shared::Dated => Some(Likeness::DatedRows),
-                        Shared::Undated if source.is_of_a_log || verdict.has_all => Some(Likeness::UndatedRows),
+                        Shared::Undated if source.is_of_a_log || verdict.has_all => {
+                            Some(Likeness::UndatedRows)
+                        }
                         Shared::Undated | Shared::Nothing => None,
                     })
                 };
@@ -228,7 +259,10 @@ async fn has_run(
         let from = retracted.range.start;
         let run = evidence.bytes_of(&retracted.file, from..retracted.range.end.min(from + RUN_BYTES)).await?;
         let start = block.range.start.saturating_sub(run.len() as u64).max(block.earliest);
-        Some(memchr::memmem::find(&evidence.bytes_of(&block.file, start..block.range.end).await?, &run).is_some())
+        Some(
+            memchr::memmem::find(&evidence.bytes_of(&block.file, start..block.range.end).await?, &run)
+                .is_some(),
+        )
     };
     remembered(Question::new("has the bytes", &[&block.key, &retracted.key]), evidence, search).await
 }
@@ -238,7 +272,9 @@ impl Source {
     async fn rows(&self, evidence: &impl Evidence) -> Option<Vec<Arc<Rows>>> {
         let mut all = Vec::new();
         for block in &self.blocks {
-            evidence.unless_slow(evidence.bytes_of(&block.file, block.range.start..block.range.start + 1)).await?;
+            evidence
+                .unless_slow(evidence.bytes_of(&block.file, block.range.start..block.range.start + 1))
+                .await?;
             all.push(block.rows(evidence).await?);
         }
         Some(all)
@@ -256,7 +292,9 @@ impl RetractedRows {
         let row = (!self.all.set.is_empty()).then(|| RowSet::of(row))?;
         let has_it = |rows: &Arc<Rows>| blindmesh_rows::shared(&row, &rows.set) == Shared::Dated;
         let mut each = self.each.iter();
-        has_it(&self.all).then(|| each.find(|(_, rows)| rows.iter().flatten().any(has_it)))?.map(|(id, _)| *id)
+        has_it(&self.all)
+            .then(|| each.find(|(_, rows)| rows.iter().flatten().any(has_it)))?
+            .map(|(id, _)| *id)
     }
 }
 
@@ -272,7 +310,9 @@ impl Files<'_> {
         let roster = &self.visibility.roster;
         roster.retracted().next().is_some()
             && (!roster.unplaced_retractions().is_empty()
-                || roster.producers_with_retractions().any(|it| name.starts_with(&roster.station_of(it).name.prefix())))
+                || roster
+                    .producers_with_retractions()
+                    .any(|it| name.starts_with(&roster.station_of(it).name.prefix())))
     }
 
     /// All that is retracted at a station and not settled: each with its bytes, and its file's first part if it lacks that.
@@ -280,7 +320,8 @@ impl Files<'_> {
         let (Self { snapshot, visibility }, mut sources) = (*self, Vec::new());
         let parts_to = |it: &Object| Parts::new(it.clone(), snapshot, visibility);
         for (file, any) in self.files_with_retractions(station)? {
-            let (is_whole, mut parts) = (any.file_id().is_none() || visibility.roster.is_retracted(&file), Vec::new());
+            let (is_whole, mut parts) =
+                (any.file_id().is_none() || visibility.roster.is_retracted(&file), Vec::new());
             snapshot.parts_backwards(&any, |it| {
                 if it.details.size > 0 && visibility.is_retracted(&it) && self.is_trusted(&it) {
                     parts.push(it);
@@ -347,7 +388,9 @@ impl Files<'_> {
                 Relation::Other
             } else if self.is_later(&source.start, &start)? {
                 // A card that knew nothing of a watched file may have saved its very rows again.
-                let may_be_it = !is_put && source.part.details.part.is_some() && !self.is_on_disk_of(&start, &source.start)?;
+                let may_be_it = !is_put
+                    && source.part.details.part.is_some()
+                    && !self.is_on_disk_of(&start, &source.start)?;
                 if may_be_it { Relation::Other } else { Relation::Earlier }
             } else if has_its_name {
                 if is_put { Relation::Correction } else { Relation::Sequel }

@@ -45,7 +45,11 @@ impl Compared {
             let files = Files { snapshot, visibility };
             let with_side = |it: Neighbour| {
                 let least = file.side.size.saturating_add(HEAD_BYTES);
-                let compared_bytes = if it.tie == Tie::FoundAgain { HEAD_BYTES } else { files.first_length(&it.end)?.max(least) };
+                let compared_bytes = if it.tie == Tie::FoundAgain {
+                    HEAD_BYTES
+                } else {
+                    files.first_length(&it.end)?.max(least)
+                };
                 Ok(Other { side: Side::ending_with(&it.end, files)?, it, compared_bytes })
             };
             file.neighbours(files)?.into_iter().map(with_side).collect()
@@ -61,7 +65,8 @@ impl Compared {
         }
         let others = self.others(evidence).await?;
         let verdicts = self.verdicts(layout, &others, evidence).await;
-        let Some((other, shared @ (Shared::Undated | Shared::Dated))) = others.iter().zip(verdicts).rev().max_by_key(|it| it.1)
+        let Some((other, shared @ (Shared::Undated | Shared::Dated))) =
+            others.iter().zip(verdicts).rev().max_by_key(|it| it.1)
         else {
             return Ok(None);
         };
@@ -70,10 +75,17 @@ impl Compared {
     }
 
     /// Each neighbour that goes on from it, or else shares its rows with this doubt: its name, if it is listed, and its bytes.
-    pub async fn kin(&self, evidence: &impl Evidence) -> Result<Vec<(Option<String>, Layout, Option<Doubt>)>> {
+    pub async fn kin(
+        &self,
+        evidence: &impl Evidence,
+    ) -> Result<Vec<(Option<String>, Layout, Option<Doubt>)>> {
         let (others, mut found) = (self.others(evidence).await?, Vec::new());
-        let Some(layout) = self.side.layout(evidence).await.filter(|_| !others.is_empty()) else { return Ok(found) };
-        for (Other { side, it, .. }, shared) in others.iter().zip(self.verdicts(&layout, &others, evidence).await) {
+        let Some(layout) = self.side.layout(evidence).await.filter(|_| !others.is_empty()) else {
+            return Ok(found);
+        };
+        for (Other { side, it, .. }, shared) in
+            others.iter().zip(self.verdicts(&layout, &others, evidence).await)
+        {
             let goes_on = it.tie != Tie::Next && self.side.goes_on_as(side, it.tie, evidence).await;
             if (goes_on || shared != Shared::Nothing && !matches!(it.tie, Tie::Next | Tie::SameLook))
                 && let Some(theirs) = side.layout(evidence).await
@@ -108,20 +120,23 @@ impl Compared {
             let is_a_taker = !matches!(other.it.tie, Tie::SameLook | Tie::FoundAgain);
             verdict.await.unwrap_or(if is_a_taker { Shared::Dated } else { Shared::Undated })
         };
-        join_all(Vec::from_iter(others.iter().map(|it| judge(it)))).await
+        join_all(Vec::from_iter(others.iter().map(&judge))).await
     }
 
     /// [`Shared::Dated`] also stands for other bytes that no logger writes twice.
     async fn shared_with(&self, own: &Own, other: &Other, evidence: &impl Evidence) -> Option<Shared> {
-        let (Other { side, it: Neighbour { tie, .. }, compared_bytes }, mut shared) = (other, Shared::Nothing);
+        let (Other { side, it: Neighbour { tie, .. }, compared_bytes }, mut shared) =
+            (other, Shared::Nothing);
         let file = Arc::new(side.layout(evidence).await?);
-        let mut theirs = Block::all_of(&file, after_gaps(&file).saturating_add(*compared_bytes), None, evidence).await?;
+        let mut theirs =
+            Block::all_of(&file, after_gaps(&file).saturating_add(*compared_bytes), None, evidence).await?;
         if theirs.len() > 2 * BLOCKS_AT_AN_END {
             theirs.drain(BLOCKS_AT_AN_END..theirs.len() - BLOCKS_AT_AN_END);
         }
         for ours in if *tie == Tie::FoundAgain { &own.head } else { &own.whole } {
             for block in &theirs {
-                shared = shared.max(block.verdict_on((&ours.key, ours.rows(evidence)), evidence).await?.shared);
+                shared =
+                    shared.max(block.verdict_on((&ours.key, ours.rows(evidence)), evidence).await?.shared);
                 if shared == Shared::Dated {
                     return Some(shared);
                 }
@@ -143,12 +158,20 @@ impl Compared {
                 self.side.remembered("shares records", side, evidence, compare).await?
             };
             let are_unique = has_them && self.side.is_unique(evidence).await?;
-            return Some(if are_unique { Shared::Dated } else if has_them { Shared::Undated } else { shared });
+            return Some(if are_unique {
+                Shared::Dated
+            } else if has_them {
+                Shared::Undated
+            } else {
+                shared
+            });
         }
         // Another gauge may have the same undated rows by chance. The very same file is another matter.
         Some(if self.side.goes_on_as(side, *tie, evidence).await {
             Shared::Dated
-        } else if matches!(tie, Tie::SameLook | Tie::FoundAgain) && self.side.is_start_of(side, evidence).await != Some(true) {
+        } else if matches!(tie, Tie::SameLook | Tie::FoundAgain)
+            && self.side.is_start_of(side, evidence).await != Some(true)
+        {
             Shared::Nothing
         } else {
             shared
@@ -160,9 +183,15 @@ impl Files<'_> {
     /// How long a file was when it was first saved, in however many parts.
     fn first_length(&self, end: &crate::catalog::Object) -> Result<u64> {
         let mut part = self.start_of(end)?;
-        while let Some(at) = part.as_ref().filter(|it| it.details.part.is_some_and(|it| it.more_follows)).and_then(|it| it.part_end()) {
+        while let Some(at) = part
+            .as_ref()
+            .filter(|it| it.details.part.is_some_and(|it| it.more_follows))
+            .and_then(|it| it.part_end())
+        {
             part = None;
-            self.snapshot.parts_beside(end, at..=at, |it| part = part.take().or(Some(it).filter(|it| it.details.size > 0)))?;
+            self.snapshot.parts_beside(end, at..=at, |it| {
+                part = part.take().or(Some(it).filter(|it| it.details.size > 0))
+            })?;
         }
         match part.filter(|it| it.details.size > 0).and_then(|it| it.part_end()) {
             Some(length) => Ok(length),
@@ -177,7 +206,8 @@ async fn shares_records(older: &Layout, newer: &Layout, evidence: &impl Evidence
     let is_filled = BEYOND_A_HEADER.end <= last.end.min(newer_last.end);
     let readable = after_gaps(older).max(after_gaps(newer))..older.stat.size.min(newer.stat.size);
     let is_in_both = |it: &Range<u64>| !it.is_empty() && readable.start <= it.start && it.end <= readable.end;
-    for range in [last, newer_last].into_iter().chain(is_filled.then_some(BEYOND_A_HEADER)).filter(is_in_both) {
+    for range in [last, newer_last].into_iter().chain(is_filled.then_some(BEYOND_A_HEADER)).filter(is_in_both)
+    {
         let sample = evidence.bytes_of(older, range.clone()).await?;
         if sample.iter().any(|&byte| byte != 0) && evidence.bytes_of(newer, range).await? == sample {
             return Some(true);
@@ -191,7 +221,9 @@ async fn last_records(file: &Layout, evidence: &impl Evidence) -> Option<Range<u
     let (start, size) = (after_gaps(file), file.stat.size);
     for back in stretches(0..size - start) {
         let from = size - back.end;
-        if let Some(last) = evidence.bytes_of(file, from..size - back.start).await?.iter().rposition(|&byte| byte != 0) {
+        if let Some(last) =
+            evidence.bytes_of(file, from..size - back.start).await?.iter().rposition(|&byte| byte != 0)
+        {
             let end = from + last as u64 + 1;
             return Some(end.saturating_sub(RECORDS_BYTES).max(start)..end);
         }

@@ -116,11 +116,7 @@ impl Knowledge {
 
     fn of_file(&self, name: &str, last_bytes: Option<u64>, files: Files) -> Result<Needs> {
         let (mut needs, folder) = (Needs::default(), format!("{}/", name.trim_end_matches('/')));
-        self.add(
-            &self.grounds((name, Which::Latest), last_bytes, Purpose::Read, files)?,
-            files,
-            &mut needs,
-        )?;
+        self.add(&self.grounds((name, Which::Latest), last_bytes, Purpose::Read, files)?, files, &mut needs)?;
         // Whoever names a folder is told that it is one.
         let is_under_folder = |it: String| it == name || it.starts_with(&folder);
         let is_known = |from| files.snapshot.first_name(from).map(|it| it.is_some_and(is_under_folder));
@@ -134,8 +130,7 @@ impl Knowledge {
     fn of_version(&self, name: &str, which: Which, files: Files) -> Result<Needs> {
         let may_be_folded = resolve(name, which, files.snapshot, files.visibility)?.found().is_none();
         let mut needs = Needs { may_be_folded, ..Needs::default() };
-        self.add(&self.grounds((name, which), None, Purpose::Read, files)?, files, &mut needs)
-            .map(|()| needs)
+        self.add(&self.grounds((name, which), None, Purpose::Read, files)?, files, &mut needs).map(|()| needs)
     }
 
     fn of_listing(&self, prefix: &str, since_ns: Option<u64>, files: Files) -> Result<Needs> {
@@ -216,8 +211,9 @@ impl Knowledge {
         let may_be_cleared = |doubt: &Doubt| {
             matches!(doubt, Doubt::Conflict(_) | Doubt::Absent(_) | Doubt::Flaw(_, Flaw::Twin(..)))
         };
-        grounds.is_in_doubt =
-            has_doubtful_neighbours || answer.doubts.iter().any(may_be_cleared) || self.may_repeat_other_files();
+        grounds.is_in_doubt = has_doubtful_neighbours
+            || answer.doubts.iter().any(may_be_cleared)
+            || self.may_repeat_other_files();
         let mut lack_base_of =
             |it: &Object| grounds.bases.extend(it.bases.missing().map(|base| (it.producer(), base.position)));
         files.snapshot.parts_backwards(&last, |part| {
@@ -229,7 +225,8 @@ impl Knowledge {
             Ok(version.key > last.key)
         })?;
         if which == Which::Latest {
-            grounds.listed = Some(last.clone()).filter(|it| purpose == Purpose::Listing || it.details.part.is_some());
+            grounds.listed =
+                Some(last.clone()).filter(|it| purpose == Purpose::Listing || it.details.part.is_some());
             grounds.is_aside = files.aside(name)?.is_some();
         }
         grounds.is_from_its_start = purpose == Purpose::Listing || grounds.is_aside;

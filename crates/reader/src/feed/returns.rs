@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use blindmesh_roster::StationName;
 
 use super::{Arrived, Bookmark, Feed};
-use crate::excerpt::Source;
 use crate::comparing::Retracted;
+use crate::excerpt::Source;
 use crate::{Cause, Doubt, Doubts, Result, RetractedRows};
 
 impl Feed {

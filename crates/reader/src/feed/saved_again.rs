@@ -298,7 +298,9 @@ impl Reader {
             });
             let (Some(last), overlaps) = page.await? else { return Ok(pairs) };
             for some in overlaps.chunks(FILES_AT_ONCE) {
-                for (file, kin) in some.iter().zip(join_all(Vec::from_iter(some.iter().map(|it| it.kin(self)))).await) {
+                for (file, kin) in
+                    some.iter().zip(join_all(Vec::from_iter(some.iter().map(|it| it.kin(self)))).await)
+                {
                     for (name, layout, doubt) in kin? {
                         let other = name.unwrap_or_else(|| {
                             let id = layout.stat.id.to_string();

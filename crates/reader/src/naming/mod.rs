@@ -11,15 +11,15 @@
 //! - `suspects` keeps a name for each file that would be aside if an admin vouched for it.
 
 mod asides;
-mod neighbours;
 mod leaving;
+mod neighbours;
 mod order;
 mod place;
 mod suspects;
 
 pub(crate) use asides::Names;
-pub(crate) use neighbours::{Neighbour, Tie};
 pub(crate) use leaving::other_files_of;
+pub(crate) use neighbours::{Neighbour, Tie};
 pub(crate) use place::{Place, is_merged, is_old, possible_tags};
 
 use crate::catalog::Snapshot;

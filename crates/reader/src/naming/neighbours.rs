@@ -58,7 +58,8 @@ impl Files<'_> {
         }
         if end.part_end() > Some(0) {
             // What old labels alone have left stays listed as it was.
-            let again = self.found_again(end, next.as_ref())?.into_iter().filter(|it| is_aside || !is_old(it));
+            let again =
+                self.found_again(end, next.as_ref())?.into_iter().filter(|it| is_aside || !is_old(it));
             found.extend(again.map(|it| (it, Tie::FoundAgain)));
         }
         self.as_neighbours(end, found)

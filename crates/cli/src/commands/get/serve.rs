@@ -212,7 +212,10 @@ impl Source {
     }
 
     /// A name of another date is offered too: the folder may have a copy from when its date was different.
-    async fn offer(&mut self, (Entry { name, answer, .. }, mut doubts): (Entry, Doubts)) -> Result<Option<(String, Offer)>> {
+    async fn offer(
+        &mut self,
+        (Entry { name, answer, .. }, mut doubts): (Entry, Doubts),
+    ) -> Result<Option<(String, Offer)>> {
         if !self.selection.has_name(&name) {
             return Ok(None);
         }
