@@ -28,6 +28,7 @@ mod promises;
 mod publish;
 mod record;
 mod rows;
+mod table;
 
 use std::panic::{self, AssertUnwindSafe};
 use std::process::ExitCode;

@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use blindmesh_reader::model::Answer;
-use blindmesh_rows::{Kind, Line, Options, Parser};
 use blindmesh_seal::{ObjectId, name_before_aside};
 
 use crate::loggers::{HEADER, Row, rows_of};
 use crate::oracle::Oracle;
 use crate::record::{Object, Record, brief, id_bytes, index_of};
+use crate::table::Table;
 
 /// One listed file.
 #[derive(Debug, PartialEq)]
@@ -42,7 +42,7 @@ pub fn list(reader: &Oracle, page: usize, record: &Record) -> Result<Listing> {
     let mut listing = Listing::new();
     for name in reader.names.list(page)?.into_iter().map(|it| it.name) {
         let answer = reader.names.latest(&name)?.with_context(|| format!("{name}: listed, and not found"))?;
-        let (last, bytes) = (index_of(&answer.id), stretches_of(&answer, record).concat());
+        let (last, bytes) = (index_of(&answer.id), bytes_of(&answer, record));
         record.tell(format_args!("{name} reads as object {last}: {}", brief(&bytes)));
         let (object, is_whole) = (&record.objects[last], answer.pieces.iter().all(|it| it.0.is_some()));
         ensure!(!is_whole || bytes == object.whole, "{name}: mixed: it has {}", brief(&bytes));
@@ -64,18 +64,11 @@ pub fn list(reader: &Oracle, page: usize, record: &Record) -> Result<Listing> {
     Ok(listing)
 }
 
-/// The bytes between its gaps.
-fn stretches_of(answer: &Answer, record: &Record) -> Vec<Vec<u8>> {
-    let bytes_of = |(id, range): &(Option<ObjectId>, std::ops::Range<u64>)| {
-        id.map_or(&[][..], |id| {
-            &record.objects[index_of(&id)].bytes[range.start as usize..range.end as usize]
-        })
-    };
-    answer
-        .pieces
-        .split(|it| it.0.is_none())
-        .map(|it| it.iter().flat_map(bytes_of).copied().collect())
-        .collect()
+/// Without its gaps.
+fn bytes_of(answer: &Answer, record: &Record) -> Vec<u8> {
+    let parts =
+        answer.pieces.iter().filter_map(|(id, range)| Some((&record.objects[index_of(id.as_ref()?)], range)));
+    parts.flat_map(|(it, range)| &it.bytes[range.start as usize..range.end as usize]).copied().collect()
 }
 
 fn file_of(object: &Object) -> Option<u64> {
@@ -123,49 +116,31 @@ fn check_made_up_names(listing: &Listing, arrived: &[(usize, &Object)], record: 
 
 /// No two dated rows of these loggers are alike, so each that has arrived must come once.
 fn check_table(reader: &Oracle, arrived: &[(usize, &Object)], record: &Record) -> Result<()> {
+    let logs =
+        Vec::from_iter(arrived.iter().filter(|it| !it.1.bytes.is_empty() && it.1.whole.starts_with(HEADER)));
     let is_continued = |it: &Object| {
-        arrived.iter().any(|(_, next)| {
+        logs.iter().any(|(_, next)| {
             file_of(next) == file_of(it)
                 && next.whole.len() > it.whole.len()
                 && next.whole.starts_with(&it.whole)
         })
     };
-    let logs = || arrived.iter().filter(|it| !it.1.bytes.is_empty() && !it.1.label.name.ends_with(".gz"));
-    let (mut table, mut owed) = (BTreeMap::new(), BTreeSet::new());
-    for &(index, end) in logs().filter(|it| !is_continued(it.1)) {
+    let (mut table, mut owed) = (Table::default(), BTreeSet::new());
+    for &&(index, end) in logs.iter().filter(|it| !is_continued(it.1)) {
         let answer = reader.names.version(&end.label.name, ObjectId::from_bytes(id_bytes(index)))?;
         let answer =
             answer.with_context(|| format!("lost: object {index} is no version of {}", end.label.name))?;
         // Without its start, a file has no names for its columns, and `rows` says that it is incomplete.
-        if !end.whole.starts_with(HEADER) || answer.pieces.first().is_some_and(|it| it.0.is_none()) {
-            continue;
+        if answer.pieces.first().is_some_and(|it| it.0.is_some()) {
+            table.add(&end.whole, &answer);
+            let parts =
+                logs.iter().filter(|it| file_of(it.1) == file_of(end) && end.whole.starts_with(&it.1.whole));
+            owed.extend(parts.flat_map(|it| rows_of(&it.1.bytes)).filter(|row| is_dated(row)));
         }
-        let (mut parser, mut own) = (Parser::new(Options::default()), BTreeMap::new());
-        let mut sink = |line: Line| {
-            if let Kind::Row(row) = &line.kind
-                && row.is_dated()
-            {
-                own.entry(row.id()).or_insert((0, line.text.trim_end().to_owned())).0 += 1;
-            }
-        };
-        for (at, bytes) in stretches_of(&answer, record).iter().enumerate() {
-            if at > 0 {
-                parser.skip(false, &mut sink)?;
-            }
-            parser.feed(bytes, &mut sink)?;
-        }
-        parser.finish(&mut sink)?;
-        table.extend(own.into_iter().map(|(id, (count, text))| ((id, text), count)));
-        let parts = logs().filter(|it| file_of(it.1) == file_of(end) && end.whole.starts_with(&it.1.whole));
-        owed.extend(parts.flat_map(|it| rows_of(&it.1.bytes)).filter(|row| is_dated(row)));
     }
-    let mut counts = BTreeMap::<_, usize>::new();
-    table.into_iter().for_each(|((_, text), count)| *counts.entry(text).or_default() += count);
-    for row in owed.iter().map(|it| text(it.trim_ascii_end())) {
-        let count = counts.remove(&row).unwrap_or(0);
-        ensure!(count == 1, "table: it has the row {row:?} {count} times");
-    }
-    ensure!(counts.is_empty(), "table: it has rows that no logger wrote, {counts:?}");
+    let count = table.count_dated_rows()?;
+    record.tell(format_args!("the table has {count} dated rows"));
+    ensure!(count == owed.len(), "table: it has {count} dated rows, and {} have arrived", owed.len());
     Ok(())
 }
 

@@ -14,7 +14,7 @@ from _gate import Station
 from _mesh import FAULT, ROOT, mesh, rows, verdict
 
 mesh()
-gauge = Station().start()
+gauge = Station("gauge", "--watch-logs", "*.db").start()
 for day in range(3):
     db = sqlite3.connect(ROOT / f"day{day}.db")
     db.execute("create table readings(time, record, level, temp, battery)")

@@ -350,7 +350,7 @@ impl Files<'_> {
     }
 
     /// One retracted object of each such file, by the file's id, or its own if it was put.
-    fn files_with_retractions(&self, station: &str) -> Result<BTreeMap<ObjectId, Object>> {
+    pub(crate) fn files_with_retractions(&self, station: &str) -> Result<BTreeMap<ObjectId, Object>> {
         let (roster, mut files) = (&self.visibility.roster, BTreeMap::new());
         let note = |it: Object| {
             let is_within = it.key.name.starts_with(station);
