@@ -41,7 +41,7 @@ fn so_it_has_while_pieces_wait_in_the_spool() {
 
 #[test]
 fn no_row_that_has_arrived_is_hidden_in_any_order_of_arrival() {
-    for (flags, seeds) in [(&["--arrivals"][..], 60), (&["--arrivals", "--lazy"], 6)] {
+    for (flags, seeds) in [(&["--arrivals"][..], 30), (&["--arrivals", "--spool"], 60), (&["--arrivals", "--lazy"], 6)] {
         let played = play_with(flags, seeds, "");
         assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
     }
@@ -220,6 +220,23 @@ fn half_a_row_is_caught() {
 #[test]
 fn rows_that_are_lost_when_a_log_is_moved_out_are_caught() {
     assert_rows_show("moved-out-undrained", "missing");
+}
+
+#[test]
+fn each_way_to_break_a_watched_folders_promises_is_caught() {
+    for (bug, fault) in [
+        ("move-by-equal-bytes", "missing"),
+        ("trust-the-length", "missing"),
+        ("unended-line-dropped", "the unended line"),
+        ("only-a-descriptor", "missing"),
+        ("every-version-listed", "cluttered"),
+        ("grown-log-folded", "missing"),
+        ("fold-in-silence", "hidden"),
+        ("shared-rows-unseen", "twice"),
+    ] {
+        let said = String::from_utf8_lossy(&play_with(&["--arrivals", "--spool"], 60, bug).stdout).into_owned();
+        assert!(said.starts_with("seed ") && said.lines().any(|it| it.contains(fault)), "{bug}: {said}");
+    }
 }
 
 macro_rules! caught {

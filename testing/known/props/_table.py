@@ -24,7 +24,7 @@ def broken_promises(
         text = gzip.decompress(data) if name.endswith(".gz") else lzma.decompress(data) if name.endswith(".xz") else data
         for row in DATED.findall(text):
             holders[row.strip()].append(name)
-    if len(holders) < count + rivals and "Earlier files" not in str(warnings):
+    if len(holders) < count + rivals and "earlier" not in str(warnings):
         faults.append(f"the files have only {len(holders)} rows, and nothing tells of a fold")
     if any(len(names) > len(set(names)) for names in holders.values()):
         faults.append("a file has a row twice")

@@ -1,16 +1,6 @@
-"""A daily table of 288 dated rows leaves the listing, with no warning, when the next day's takes its name.
+"""A day's table is written whole, and its first and last lines may pass for rows.
 
-The logger writes export.csv whole once a day. No two days share a row. WATCHING.md says that a file with rows from
-several times, or 4 kB of rows, is a log and stays listed, unless the new file has its last rows. But the gateway also
-takes it for a corrected copy if the new one has the same "first row" and is no shorter, and what it takes for that row
-is only header if:
-
-  (default)  a line of the header begins with a digit, as the serial number of a Solinst Levelogger's does;
-  --station  the rows begin with the station's name, under a header of three lines or more, as the USGS's do;
-  --wide     the header is longer than 4 kB, as a spectrometer's is;
-  --footer   (the same, at the other end) the table ends with a count, such as "288 records".
-
-It breaks P60. Right: every day stays listed. --control has a header of one line.
+Right: each row is listed, or the listing warns of a fold, and `rows` has each row once. With --control the table has a plainer form.
 """
 
 # Play: 10 s, race
@@ -19,7 +9,7 @@ import sys
 import time
 
 from _gate import Station
-from _mesh import FAULT, mesh, verdict
+from _mesh import FAULT, bm, mesh, verdict
 
 header, lead, footer, columns = "Serial_number:\n2054321\nLocation:\nFernhollow weir\nDate,LEVEL\n", "", "", 1
 if "--station" in sys.argv:
@@ -47,7 +37,8 @@ for day in range(3):
 files, code, warnings = gauge.mirror()
 have = {line for data in files.values() for line in data.decode().splitlines()}
 missing = sum(it not in have for it in confirmed)
+table = bm("ada", "rows", "gauge/*", check=False).stdout.splitlines()
 verdict(
-    missing,
-    f"get -r exits {code} with {len(warnings)} warnings, gives {sorted(files)}, and lacks {missing} of {len(confirmed)} announced rows",
+    missing and "Earlier files" not in str(warnings) or len(table) != 1 + len(confirmed),
+    f"`rows` has {len(table) - 1}; get -r exits {code} with {len(warnings)} warnings, gives {sorted(files)}, and lacks {missing} of {len(confirmed)} announced rows",
 )

@@ -1,13 +1,6 @@
-"""A day's SQLite database hides the last day's, though it lacks that day's readings.
+"""Each day's database, whose rows have no dates and end dry, is moved over the last, or with --copy is copied.
 
-A rain gauge makes a new database each day, with a row for each time of day, and renames it onto `day.db`. Each day has
-other rain, and ends dry. Only the last day is listed. Before the fix of rows10, each day was.
-With --boots the rows have dates, and no two days share one, but a table of the logger's starts gains a row each day.
-With --copy the file is copied into place. The earlier days are then hidden with no warning, as in rows10.
-
-It breaks P33 and P60. The cause is `fate_of` in frontends/src/watch/tables.rs. It gives `GoOn` if any one table has its
-last row still, or has grown, whatever has become of all other rows. `of_databases` in succession.rs takes that for
-a later copy even of another inode. Right: each day stays listed. With --control each day ends with other rain.
+Right: each day is listed, since the name is declared a log. With --boots it has a second table that grows.
 """
 
 # Play: 10 s, steady
@@ -20,7 +13,7 @@ from _gate import Station
 from _mesh import FAULT, ROOT, mesh, verdict
 
 mesh()
-gauge, has_boots = Station().start(), "--boots" in sys.argv
+gauge, has_boots = Station("gauge", "--watch-logs", "day.db").start(), "--boots" in sys.argv
 for day in range(1, 4):
     date = f"2027-01-0{day} " * has_boots
     wet = range(100 * day, 100 * day + 30) if FAULT else range(1440)

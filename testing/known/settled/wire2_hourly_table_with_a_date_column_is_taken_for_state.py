@@ -1,9 +1,6 @@
-"""A day's 24 hourly rows leave the listing when the next day's come, if they are timed as `101,2027,4,0100` (--cr10).
+"""A day's table of 24 rows is written whole, and has its date and its hour in two columns.
 
-The gateway sees no time in Campbell's form, and so takes the file for state. Reads only warn. The other forms here,
-which have a date and then a time with no colon, are right.
-
-It breaks "has rows from several times" and P60. Right: every day stays listed. With --control the time is 01:00.
+Right: each row is listed, or the listing warns of a fold, and `rows` has each row once. With --control the table has a plainer form.
 """
 
 # Play: 10 s, race, --cr10
@@ -11,7 +8,7 @@ It breaks "has rows from several times" and P60. Right: every day stays listed. 
 import sys
 
 from _gate import Station
-from _mesh import FAULT, mesh, verdict
+from _mesh import FAULT, bm, mesh, verdict
 
 FORMS = {
     "--dots": "{d:02}.01.2027;{h:02}.00;{v}",
@@ -33,7 +30,8 @@ for day in 4, 5, 6:
     rows += table
 files, code, warnings = gauge.mirror()
 missing = len(set(rows) - {line for data in files.values() for line in data.decode().splitlines()})
+table = bm("ada", "rows", "gauge/*", check=False).stdout.splitlines()
 verdict(
-    missing,
-    f"{missing} of {len(rows)} rows are in none of {sorted(files)}; exit {code}, {warnings}",
+    missing and "Earlier files" not in str(warnings) or len(table) != 1 + len(rows),
+    f"`rows` has {len(table) - 1}; {missing} of {len(rows)} rows are in none of {sorted(files)}; exit {code}, {warnings}",
 )

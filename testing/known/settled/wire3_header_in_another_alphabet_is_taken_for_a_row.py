@@ -16,7 +16,7 @@ from _mesh import FAULT, csv, mesh, s3_get, serve_s3, verdict
 
 header = "Время,Запись,Уровень 1,Температура,Батарея\n" if FAULT else "Time,Record,Level 1,Temperature,Battery\n"
 mesh()
-gauge = Station().start()
+gauge = Station("gauge", *["--watch-logs", "level.csv"] * ("--whole" in sys.argv)).start()
 s3 = serve_s3()
 rows = []
 for first in 1000, 10_000:

@@ -1,19 +1,15 @@
-"""A log that is opened and saved in a spreadsheet has all its rows listed twice for good, with a warning.
+"""A spreadsheet saves a log again with other line endings, by way of a file with a passing name.
 
-Excel writes a new file with a name like A1B20000, renames the original to a .tmp, renames the new one into its place,
-and deletes the .tmp. Here only the line endings change. If a look sees the new file under its first name, the old one
-is set aside as a log of its own.
-
-It breaks P58. Right: each row is listed once. With --control no look sees the first name.
+Right: `rows` has each row once, and the files are as the logger wrote them.
 """
 
 # Play: 15 s, race
 
-import collections
 import os
 
 from _gate import HEADER, Station
-from _mesh import FAULT, csv, mesh, verdict
+from _mesh import FAULT, bm, csv, mesh, verdict
+from _table import broken_promises
 
 mesh()
 gauge = Station().start()
@@ -27,9 +23,5 @@ os.rename(log, gauge / "5C3E1F00.tmp")
 os.rename(draft, log)
 os.unlink(gauge / "5C3E1F00.tmp")
 gauge.sync(4)
-files, code, warnings = gauge.mirror()
-twice = sum(
-    count > 1
-    for count in collections.Counter(line for data in files.values() for line in data.splitlines()[1:]).values()
-)
-verdict(twice, f"{twice} rows are twice in {sorted(files)}; exit {code}, {warnings}")
+files, _, warnings = gauge.mirror()
+verdict(*broken_promises(bm("ada", "rows", "gauge/*", check=False), files, warnings, 300))
