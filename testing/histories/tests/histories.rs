@@ -41,7 +41,9 @@ fn so_it_has_while_pieces_wait_in_the_spool() {
 
 #[test]
 fn no_row_that_has_arrived_is_hidden_in_any_order_of_arrival() {
-    for (flags, seeds) in [(&["--arrivals"][..], 30), (&["--arrivals", "--spool"], 60), (&["--arrivals", "--lazy"], 6)] {
+    for (flags, seeds) in
+        [(&["--arrivals"][..], 30), (&["--arrivals", "--spool"], 60), (&["--arrivals", "--lazy"], 6)]
+    {
         let played = play_with(flags, seeds, "");
         assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
     }
@@ -234,7 +236,8 @@ fn each_way_to_break_a_watched_folders_promises_is_caught() {
         ("fold-in-silence", "hidden"),
         ("shared-rows-unseen", "twice"),
     ] {
-        let said = String::from_utf8_lossy(&play_with(&["--arrivals", "--spool"], 60, bug).stdout).into_owned();
+        let said =
+            String::from_utf8_lossy(&play_with(&["--arrivals", "--spool"], 60, bug).stdout).into_owned();
         assert!(said.starts_with("seed ") && said.lines().any(|it| it.contains(fault)), "{bug}: {said}");
     }
 }

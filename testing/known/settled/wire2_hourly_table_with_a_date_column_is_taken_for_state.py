@@ -30,8 +30,11 @@ for day in 4, 5, 6:
     rows += table
 files, code, warnings = gauge.mirror()
 missing = len(set(rows) - {line for data in files.values() for line in data.decode().splitlines()})
-table = bm("ada", "rows", "gauge/*", check=False).stdout.splitlines()
+run = bm("ada", "rows", "gauge/*", check=False)
+table = run.stdout.splitlines()
+# With --cr10 the rows have more columns than the header, which `rows` must refuse.
+is_wrong = run.returncode == 0 if "--cr10" in sys.argv and FAULT else len(table) != 1 + len(rows)
 verdict(
-    missing and "Earlier files" not in str(warnings) or len(table) != 1 + len(rows),
+    missing and "Earlier files" not in str(warnings) or is_wrong,
     f"`rows` has {len(table) - 1}; {missing} of {len(rows)} rows are in none of {sorted(files)}; exit {code}, {warnings}",
 )
