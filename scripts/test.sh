@@ -45,7 +45,14 @@ finish() {
     ! grep -q ^FAILED "$logs/summary" || exit 1
     exit 0
 }
-trap 'for it in "${lanes[@]}"; do kill -- "-$it" 2>/dev/null || true; done' EXIT
+
+# nextest needs a moment to end its tests, and `unshare` ignores SIGTERM.
+end_lanes() {
+    [ ${#lanes[@]} != 0 ] && kill -- "${lanes[@]/#/-}" 2>/dev/null || return 0
+    sleep 3
+    kill -KILL -- "${lanes[@]/#/-}" 2>/dev/null || true
+}
+trap end_lanes EXIT
 
 # Lints run no code, so they need no optimised dependencies. In a folder of their own, they wait for no build.
 lints() {
@@ -71,12 +78,17 @@ planted_tests() {
     scripts/build-planted.py && BLINDMESH_PLANTED_IS_BUILT=1 rust_tests "$needs_planted"
 }
 
+models() {
+    experiments/model/receipts_model.py check 100 && experiments/model/receipts_model.py omit
+}
+
 lane lints lints
 if [ $# != 0 ]; then
     lane rust cargo nextest run --workspace --locked --test-threads="$RUST_TEST_THREADS" "$@"
     finish
 fi
 lane earlier-releases scripts/build-earlier-releases.sh
+lane models models
 step build build || finish
 
 lane rust rust_tests "not ($needs_planted)"

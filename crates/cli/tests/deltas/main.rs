@@ -1,9 +1,11 @@
 //! Only what has changed crosses the radio, and every way of reading gives the whole file.
 
 mod bases;
+mod changes;
 mod model;
 mod put;
 mod retraction;
+mod unchanged;
 mod watched;
 
 use std::fs;
@@ -66,7 +68,7 @@ impl Site {
     fn rescue(&self) -> Result<PathBuf> {
         let (phrase, out) = (self.fleet.root().join("phrase"), self.fleet.root().join("out"));
         fs::write(&phrase, self.fleet.recovery_phrase())?;
-        let mut rescue = self.analyst().plain_command(["recover", "read", "--from"]);
+        let mut rescue = self.analyst().plain_command(["recover", "read", "--stale", "--from"]);
         rescue.arg(self.fleet["archive-0"].dir()).arg("-o").arg(&out).arg("--phrase-file").arg(phrase);
         self.analyst().output(rescue)?;
         Ok(out)
@@ -89,6 +91,18 @@ impl Site {
         fs::create_dir_all(path.parent().expect("it is in the folder"))?;
         fs::write(&draft, bytes)?;
         Ok(fs::rename(draft, path)?)
+    }
+
+    /// The same, and waits only until the gateway has saved an object. Gives its id.
+    fn save(&self, name: &str, bytes: &[u8]) -> Result<String> {
+        let ids = || self.gateway().ls().map(|all| Vec::from_iter(all.iter().map(|it| it.id.to_string())));
+        let (before, mut new) = (ids()?, None);
+        self.drop_in(name, bytes)?;
+        wait_until("a save", || {
+            new = ids()?.into_iter().find(|id| !before.contains(id));
+            Ok(new.is_some())
+        })?;
+        Ok(new.expect("it was waited for"))
     }
 
     /// The same, and waits until it reads. Gives the version's id.
@@ -123,6 +137,10 @@ impl Site {
     /// Spoils every copy of every large object that is replicated, and waits until each archive knows that none is left.
     fn lose_large_objects(&self) -> Result {
         self.fleet.converge()?;
+        self.lose_large_objects_of_the_archives()
+    }
+
+    fn lose_large_objects_of_the_archives(&self) -> Result {
         let archives = Vec::from_iter(self.fleet.of(Role::Archive).map(|it| &**it));
         self.gateway().stop();
         for node in archives.iter().copied().chain([self.gateway()]) {
