@@ -59,6 +59,9 @@ pub(super) fn note(db: &Connection, key: &Key, details: &Details) -> Result<()> 
     } else {
         overwriting::note_version(db, key, part, details.size, is_new)?;
     }
+    if part.offset == 0 && part.displaces == Some(Displaces::Unknown) {
+        db.prepare_cached("INSERT OR IGNORE INTO unknowns VALUES (?2, ?3, ?4, ?5, ?6, ?1)")?.execute(span)?;
+    }
     if is_new || part.offset == 0 {
         let station = name.split('/').next();
         let size = (!part.more_follows).then_some(part.offset.saturating_add(details.size)).map_or(-1, clamp);
@@ -167,6 +170,23 @@ impl Snapshot<'_> {
             spans.extend(self.spans(&format!("{SELECT} {within} AND {side} LIMIT ?"), place)?);
         }
         Ok(spans)
+    }
+
+    /// The keys of the first few files after this place that began under a name with no knowledge of what that had.
+    pub fn next_unknowns(
+        &self,
+        name: &str,
+        Rank { tier, major, minor }: Rank,
+        ordinal: u64,
+        limit: usize,
+    ) -> Result<Vec<u64>> {
+        let mut select = self.db.prepare_cached(
+            "SELECT file FROM unknowns WHERE name = ? AND (tier, major, minor, ordinal) > (?, ?, ?, ?)
+            ORDER BY tier, major, minor, ordinal LIMIT ?",
+        )?;
+        let place = params![name, tier, major, minor, ordinal, limit];
+        let files = select.query_map(place, |row| row.get(0).map(i64::cast_unsigned))?;
+        Ok(files.collect::<Result<_, _>>()?)
     }
 
     /// The first start of aside names, such as `gauge/level~`, that is not below `from`.

@@ -153,7 +153,8 @@ impl Block {
         let (mut gatherer, start) =
             (Gatherer::default(), self.range.start.saturating_sub(HEAD_BYTES).max(self.earliest));
         if let Some(head) = &self.head {
-            if !gatherer.feed(&evidence.bytes_of(head, 0..head.stat.size.min(HEAD_BYTES)).await?) {
+            let head = evidence.bytes_of(head, 0..head.stat.size.min(HEAD_BYTES)).await?;
+            if is_binary(&head) || !gatherer.feed(&head) {
                 return Some(Arc::default());
             }
             gatherer.skip(false);
@@ -164,13 +165,23 @@ impl Block {
         }
         let mut is_text = true;
         for range in stretches(start..self.range.end) {
-            is_text = gatherer.feed(&evidence.bytes_of(&self.file, range).await?);
+            let (is_first, bytes) =
+                (self.head.is_none() && range.start == start, evidence.bytes_of(&self.file, range).await?);
+            is_text = !(is_first && is_binary(&bytes)) && gatherer.feed(&bytes);
             if !is_text {
                 break;
             }
         }
         Some(Arc::new(Rows { set: gatherer.finish(), is_text }))
     }
+}
+
+/// Whether a file begins as no text does. A log may have zeros after its rows, and the parser unpacks gzip and UTF-16.
+fn is_binary(start: &[u8]) -> bool {
+    let start = &start[..start.len().min(512)];
+    !matches!(start, [0x1f, 0x8b, ..] | [0xff, 0xfe, ..] | [0xfe, 0xff, ..])
+        && (start.iter().take_while(|it| !b"\r\n".contains(it)).any(|&it| it == 0)
+            || start.iter().filter(|it| matches!(it, 1..=8 | 14..=25)).count() > 1)
 }
 
 /// Ranges that cover this one, each longer than the last.

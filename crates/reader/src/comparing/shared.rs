@@ -166,12 +166,12 @@ impl Compared {
                 shared
             });
         }
-        // Another gauge may have the same undated rows by chance. The very same file is another matter.
-        Some(if self.side.goes_on_as(side, *tie, evidence).await {
+        // Another gauge may have the same undated rows by chance. The very same file, moved or grown, is another matter.
+        let is_its_start = self.side.is_start_of(side, evidence).await == Some(true);
+        let has_grown = is_its_start && *tie != Tie::SameLook && side.size > self.side.size;
+        Some(if has_grown || self.side.goes_on_as(side, *tie, evidence).await {
             Shared::Dated
-        } else if matches!(tie, Tie::SameLook | Tie::FoundAgain)
-            && self.side.is_start_of(side, evidence).await != Some(true)
-        {
+        } else if *tie == Tie::SameLook && !is_its_start {
             Shared::Nothing
         } else {
             shared

@@ -5,11 +5,13 @@ use blindmesh_seal::Displaces;
 use super::place::is_merged;
 use super::{Files, Place, is_old, other_files_of};
 use crate::catalog::{Object, Span, Written};
-use crate::versions::{Follow, Past};
+use crate::versions::{Follow, Past, Rank};
 use crate::{Result, Whereabouts};
 
 /// Each search gives no more files than this.
 const MAX_FOUND: usize = 32;
+/// The same, of those that began under a name with no memory of it.
+const MAX_UNKNOWNS: usize = 128;
 /// Files that are saved further apart than this were not found by one look.
 const ONE_LOOK_NS: u64 = 60_000_000_000;
 /// A file may have grown unseen if it was among the last objects of its disk: so many if it had been growing, and so many if not.
@@ -123,7 +125,8 @@ impl Files<'_> {
         } else if let Some(start) = self.start_of(end)?.filter(|it| it.details.time_ns < last_ns) {
             times.push(Written::Between(start.details.time_ns, last_ns));
         }
-        let (mut rank, names) = (own_rank, self.spans_beside(end.key_of_file(), end)?);
+        let (mut rank, mut names) = (own_rank, self.spans_beside(end.key_of_file(), end)?);
+        names.dedup_by(|one, other| one.name == other.name);
         while let Some(later) = self.snapshot.next_rank_with_files(station, rank)? {
             found.extend(self.begun_in(end, later, &times)?);
             for span in &names {
@@ -138,11 +141,18 @@ impl Files<'_> {
             let are_known = self.is_on_disk_of(end, &other)? || self.is_on_disk_of(&other, end)?;
             unseen.extend((is_new || !are_known).then_some(other));
         }
+        // A logger's folder can be put back with an earlier card, and so bring back a file that a later card has known.
+        let is_possible = self.may_have_neighbours(end)?;
+        for span in names.iter().filter(|_| is_possible) {
+            for file in self.snapshot.next_unknowns(&span.name, span.rank, span.first, MAX_UNKNOWNS)? {
+                unseen.extend(self.ends_beside(file, end)?.pop().filter(|it| it.file_id() != end.file_id()));
+            }
+        }
         Ok(unseen)
     }
 
     /// The last part in one rank of each file that began there with one of these times.
-    fn begun_in(&self, end: &Object, rank: crate::versions::Rank, times: &[Written]) -> Result<Vec<Object>> {
+    fn begun_in(&self, end: &Object, rank: Rank, times: &[Written]) -> Result<Vec<Object>> {
         let mut found = Vec::new();
         for &written in times {
             for file in self.snapshot.files_begun(station_of(end), rank, written, MAX_FOUND)? {
