@@ -8,6 +8,7 @@ mod cast;
 mod confirming;
 mod erasure;
 mod faults;
+mod hiding;
 #[cfg(test)]
 mod idle;
 mod ledger;
@@ -43,6 +44,7 @@ use std::time::Duration;
 
 pub use confirming::run_confirming;
 pub use erasure::run_erasure;
+pub use hiding::run_hiding;
 pub use ledger::Violation;
 pub use lists::run_lists;
 pub use mishaps::run_mishaps;
@@ -68,7 +70,7 @@ pub struct Tally {
     pub syncs_to_hear: u64,
     /// Waits that ended with three signatures.
     pub announced: u64,
-    /// Deltas that were confirmed once their gateway had sent a base again.
+    /// Deltas that were confirmed once a base that had rotted was mended.
     pub mended_bases: u64,
     /// Reads that were certain, and so were checked.
     pub certain_reads: u64,

@@ -1,9 +1,11 @@
 //! Only what has changed crosses the radio, and every way of reading gives the whole file.
 
 mod bases;
+mod changes;
 mod model;
 mod put;
 mod retraction;
+mod unchanged;
 mod watched;
 
 use std::fs;
@@ -91,6 +93,18 @@ impl Site {
         Ok(fs::rename(draft, path)?)
     }
 
+    /// The same, and waits only until the gateway has saved an object. Gives its id.
+    fn save(&self, name: &str, bytes: &[u8]) -> Result<String> {
+        let ids = || self.gateway().ls().map(|all| Vec::from_iter(all.iter().map(|it| it.id.to_string())));
+        let (before, mut new) = (ids()?, None);
+        self.drop_in(name, bytes)?;
+        wait_until("a save", || {
+            new = ids()?.into_iter().find(|id| !before.contains(id));
+            Ok(new.is_some())
+        })?;
+        Ok(new.expect("it was waited for"))
+    }
+
     /// The same, and waits until it reads. Gives the version's id.
     fn deliver(&self, name: &str, bytes: &[u8]) -> Result<String> {
         self.drop_in(name, bytes)?;
@@ -123,6 +137,10 @@ impl Site {
     /// Spoils every copy of every large object that is replicated, and waits until each archive knows that none is left.
     fn lose_large_objects(&self) -> Result {
         self.fleet.converge()?;
+        self.lose_large_objects_of_the_archives()
+    }
+
+    fn lose_large_objects_of_the_archives(&self) -> Result {
         let archives = Vec::from_iter(self.fleet.of(Role::Archive).map(|it| &**it));
         self.gateway().stop();
         for node in archives.iter().copied().chain([self.gateway()]) {

@@ -32,6 +32,8 @@ pub struct Found {
     pub is_database: bool,
     /// Whether it is a database of which this scan could take no snapshot.
     pub is_refused: bool,
+    /// Whether a snapshot of it as it now is has been thrown away, since that may have been torn.
+    pub was_doubted: bool,
     /// Its cursor's number.
     pub number: Option<u64>,
     /// What this scan may save of it, if it has a cursor.
@@ -196,6 +198,7 @@ impl Found {
             has_rows: before.is_some_and(|before| before.has_rows),
             is_database: false,
             is_refused: false,
+            was_doubted: unchanged.is_some_and(|before| before.was_doubted),
             number: None,
             to_save: ToSave::Nothing,
             departed: None,
@@ -250,7 +253,7 @@ impl Found {
         self.announced = (piece.size() == 0).then_some((piece.number, self.now));
         if piece.size() > 0 {
             self.long_parts.retain(|LongPart { bytes: it, .. }| {
-                it.start > 0 && it.end <= piece.from.len && it.end - it.start > piece.size()
+                it.start > 0 && it.end <= piece.from.len && it.end.saturating_sub(it.start) > piece.size()
             });
             self.long_parts.drain(..self.long_parts.len().saturating_sub(MAX_LONG_PARTS));
             let seen_at = piece.waiting_since.or(Some(self.now));

@@ -18,7 +18,7 @@ mod upload;
 use blindmesh_seal::{ObjectId, Part, Priority};
 use serde::{Deserialize, Serialize};
 
-pub use deltas::{Asker, Memos, hash_name};
+pub use deltas::{Memos, hash_name};
 pub use held::Gatherer;
 pub use looks::{Look, Looked, Looks};
 pub use marks::{OutboxMarks, Unreleased};
@@ -38,7 +38,7 @@ pub struct Meta {
     pub media_type: Option<String>,
     /// Set if the object is a piece of a file that grows.
     pub part: Option<Part>,
-    /// Of a part: a hash of its file up to the part's end, under [`Node::digest_key`](crate::Node::digest_key).
+    /// A hash of its file, up to its end if it is a part, under [`Node::digest_key`](crate::Node::digest_key).
     pub digest: Option<u64>,
     /// Set by a librarian on the objects of its library.
     pub filing: Option<blindmesh_seal::Filing>,
