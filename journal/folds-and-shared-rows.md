@@ -29,7 +29,7 @@ No new state, message or timer was needed, and nothing new crosses the radio: no
 - **The second row of that table.** The plan compared only made-up names. But a log that is moved while a card is replaced keeps its own name, and was listed once before. It would have been doubled in silence.
   So the search by time stays, at under half its size. It runs at a read, and can no longer hide anything.
 - **Databases across cards.** We had meant to list both. But "the later has every row" is exact, and is the test that the gateway makes itself, so the older is still left out.
-- **Equal undated bytes across cards.** Hiding whatever begins the next file would have lost one of two dry days, of which reads warned before. The later file must be longer, or have the same time.
+- **Equal undated bytes across cards.** Hiding whatever begins the next file would have lost one of two dry days, of which reads warned before. The later file must be longer, or have the same time, or the readings must vary. We deleted that last test, and a gateway that had lost its cursors then had its undated logs listed twice.
 - **A corrected upload.** Comparing every file with retracted rows made S3 refuse the correction that an admin puts after a retraction, since most of its rows are the same. A `put` under the same name warns only if it has them all.
 - **Unended lines.** "Every file with two parts has grown" was wrong. A table that is written whole with no final newline is saved in two goes, and all of those would have been refused. A log needs two saves before its last.
 

@@ -17,7 +17,7 @@ use crate::layout::{Layout, Lookup};
 use crate::naming::{Files, is_old};
 use crate::resolve::{Choice, Reading, Which, resolve};
 use crate::versions::{Cause, Content};
-use crate::{Answer, Doubt, Doubts, File, Reader, Result, Stat, Version};
+use crate::{Answer, Doubt, Doubts, File, Flaw, Reader, Result, Stat, Version};
 
 /// Up to this much of both versions is fetched, to compare them.
 const MAX_COMPARED_BYTES: u64 = 16 << 20;
@@ -31,7 +31,10 @@ impl Answer<Reading> {
         }
         if let Some(last) = beside_retracted {
             let retracted = Retracted::at(station_of(&layout.stat.name), evidence).await?;
-            doubts.extend(Box::pin(retracted.doubts_of(&last, &layout, evidence)).await?);
+            let is_told = |id| doubts.iter().any(|it| matches!(it, Doubt::Conflict(it) if it.version == id));
+            let mut more = Box::pin(retracted.doubts_of(&last, &layout, evidence)).await?;
+            more.retain(|it| !matches!(it, Doubt::Flaw(_, Flaw::CopyOfRetracted(id, _)) if is_told(*id)));
+            doubts.extend(more);
         }
         Ok(Answer { value: layout, doubts })
     }

@@ -9,7 +9,7 @@ from typing import Any
 
 from .conventions import derive
 from .databases import has_its_rows_in
-from .rows import dated_rows, is_binary, rows
+from .rows import dated_rows, has_readings_that_vary, is_binary, rows
 
 # An object of `dataset`, which imports this module.
 Part = Any
@@ -215,7 +215,7 @@ class Places:
             return False
         if is_binary(text):
             return not self._had_grown(end)
-        return bool(rows(text)) and not dated_rows(text)
+        return bool(rows(text)) and not dated_rows(text) and not has_readings_that_vary(text)
 
     def _read(self, last: Part) -> bytes | None:
         self._by_id[last.producer, last.id] = last

@@ -1,6 +1,6 @@
 //! Whether the file that took another's place begins with all of it, where its gateway could not know of that one.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use blindmesh_rows::Shared;
@@ -21,6 +21,8 @@ const MAX_CONTINUATIONS: usize = 64;
 /// A database is compared in memory, so a larger one stays listed.
 const MAX_DATABASE_BYTES: u64 = 128 << 20;
 const LEAST_PAGE_BYTES: u64 = 512;
+/// A clock or a count steps from row to row in far fewer ways than this.
+const VARIED_STEPS: usize = 32;
 
 /// A file, and those that may go on from it.
 pub(crate) struct Candidates {
@@ -111,12 +113,17 @@ impl Side {
             || start.iter().chain([&later.end]).any(|it| it.details.time_ns == self.end.details.time_ns)
     }
 
-    /// Whether no logger writes its bytes twice: it has dated rows, or records that were added one by one, or no row at all.
+    /// Whether no logger writes its bytes twice: it has rows that are dated or vary, or records that were added one by one, or no row at all.
     pub(super) async fn is_unique(&self, evidence: &impl Evidence) -> Option<bool> {
         let search = async {
             let (rows, end) = (self.first_rows(evidence).await?, self.end.clone());
             if rows.is_text {
-                return Some(blindmesh_rows::shared(&rows.set, &rows.set) != Shared::Undated);
+                if blindmesh_rows::shared(&rows.set, &rows.set) != Shared::Undated {
+                    return Some(true);
+                }
+                let layout = self.layout(evidence).await?;
+                let head = after_gaps(&layout)..self.size.min(after_gaps(&layout) + HEAD_BYTES);
+                return Some(has_readings_that_vary(&evidence.bytes_of(&layout, head).await?));
             }
             evidence
                 .query(move |snapshot, visibility| Files { snapshot, visibility }.had_grown(&end))
@@ -234,6 +241,21 @@ impl Side {
         };
         TableRow::each(self.size, &read, &mut visit).ok()
     }
+}
+
+/// Whether its numbers step from row to row in so many ways that no other day would have the same.
+fn has_readings_that_vary(text: &[u8]) -> bool {
+    let value = |digits: &[u8]| {
+        digits.iter().fold(0_u64, |sum, it| sum.wrapping_mul(10).wrapping_add((it - b'0').into()))
+    };
+    let numbers = |line: &[u8]| {
+        Vec::from_iter(line.split(|it| !it.is_ascii_digit()).filter(|it| !it.is_empty()).map(value))
+    };
+    let rows = Vec::from_iter(text.split(|&byte| byte == b'\n').map(numbers));
+    let steps = rows
+        .windows(2)
+        .map(|it| Vec::from_iter(it[1].iter().zip(&it[0]).map(|(now, &before)| now.wrapping_sub(before))));
+    HashSet::<_>::from_iter(steps).len() >= VARIED_STEPS
 }
 
 /// Digests that differ settle nothing, since each gateway has a key of its own for them.

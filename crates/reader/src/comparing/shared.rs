@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use blindmesh_rows::Shared;
-use futures_util::future::join_all;
+use futures_util::future::{OptionFuture, join_all};
 
 use super::blocks::{Block, HEAD_BYTES, stretches};
 use super::continued::after_gaps;
@@ -29,6 +29,8 @@ pub(super) struct Other {
     pub it: Neighbour,
     /// What it gains later is its logger's new rows, so no verdict has to be given again for those.
     compared_bytes: u64,
+    /// See [`Files::namesake_beside`].
+    namesake: Option<Side>,
 }
 
 /// A file's own blocks: all of them, and those of its head.
@@ -50,11 +52,22 @@ impl Compared {
                 } else {
                     files.first_length(&it.end)?.max(least)
                 };
-                Ok(Other { side: Side::ending_with(&it.end, files)?, it, compared_bytes })
+                let is_far = matches!(it.tie, Tie::SameLook | Tie::FoundAgain);
+                let namesake = if is_far { files.namesake_beside(&it.end, &file.end)? } else { None };
+                let namesake = namesake.map(|it| Side::ending_with(&it, files)).transpose()?;
+                Ok(Other { side: Side::ending_with(&it.end, files)?, it, compared_bytes, namesake })
             };
-            file.neighbours(files)?.into_iter().map(with_side).collect()
+            file.neighbours(files)?.into_iter().map(with_side).collect::<Result<Vec<_>>>()
         });
-        others.await
+        let mut own = Vec::new();
+        for other in others.await? {
+            let is_anothers =
+                OptionFuture::from(other.namesake.as_ref().map(|it| it.is_start_of(&other.side, evidence)));
+            if Box::pin(is_anothers).await != Some(Some(true)) {
+                own.push(other);
+            }
+        }
+        Ok(own)
     }
 
     /// The worst that its neighbours make of it, unless an admin has settled that.
@@ -125,7 +138,7 @@ impl Compared {
 
     /// [`Shared::Dated`] also stands for other bytes that no logger writes twice.
     async fn shared_with(&self, own: &Own, other: &Other, evidence: &impl Evidence) -> Option<Shared> {
-        let (Other { side, it: Neighbour { tie, .. }, compared_bytes }, mut shared) =
+        let (Other { side, it: Neighbour { tie, .. }, compared_bytes, .. }, mut shared) =
             (other, Shared::Nothing);
         let file = Arc::new(side.layout(evidence).await?);
         let mut theirs =
@@ -141,6 +154,10 @@ impl Compared {
                     return Some(shared);
                 }
             }
+        }
+        // Gauges that begin their files together may well have the same undated rows.
+        if *tie == Tie::SameLook && !self.side.is_unique(evidence).await? {
+            return Some(Shared::Nothing);
         }
         // Pictures that take each other's place are not compared any further.
         if *tie == Tie::Next && (shared != Shared::Nothing || !self.side.is_unique(evidence).await?) {
@@ -168,10 +185,10 @@ impl Compared {
         }
         // Another gauge may have the same undated rows by chance. The very same file, moved or grown, is another matter.
         let is_its_start = self.side.is_start_of(side, evidence).await == Some(true);
-        let has_grown = is_its_start && *tie != Tie::SameLook && side.size > self.side.size;
+        let has_grown = is_its_start && side.size > self.side.size;
         Some(if has_grown || self.side.goes_on_as(side, *tie, evidence).await {
             Shared::Dated
-        } else if *tie == Tie::SameLook && !is_its_start {
+        } else if *tie == Tie::SameLook {
             Shared::Nothing
         } else {
             shared

@@ -164,6 +164,18 @@ impl Files<'_> {
         Ok(found)
     }
 
+    /// The end of the file whose name this part's file began under, if `end`'s disk had that beside its own. A neighbour
+    /// that begins with that one goes on from it, and not from `end`: two rain gauges have the same bytes on a dry day.
+    pub fn namesake_beside(&self, part: &Object, end: &Object) -> Result<Option<Object>> {
+        let Some(start) = self.start_of(part)? else { return Ok(None) };
+        let namesake = self.before(&start, |it| it.file_id() != start.file_id())?;
+        let Some(namesake) = namesake.filter(|it| it.part_end() >= end.part_end()) else { return Ok(None) };
+        let is_beside = namesake.file_id() != end.file_id()
+            && (self.is_on_disk_of(&namesake, end)? || self.is_on_disk_of(end, &namesake)?)
+            && matches!(self.place_of(&namesake)?, Place::Aside(_));
+        if is_beside { self.shown_end(&namesake) } else { Ok(None) }
+    }
+
     /// Whether this part is among the last that its era has.
     fn was_live(&self, end: &Object) -> Result<bool> {
         let eras = self.snapshot.history(end.producer())?.outside(&Past::empty(Follow::All));
