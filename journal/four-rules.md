@@ -29,6 +29,6 @@ Readers warn of each fold, and of a made-up name that shares rows with its succe
 **New state.** There is none. A cursor loses its checksum of records, and most of each table's record. The fields that stay keep their numbers, so earlier cursors are read as they are.
 An order's `watch-logs` are added to the gateway's own, so a thief's order cannot have a log folded.
 
-**What it costs.** MEASURED
+**What it costs.** RADIO
 
 **The model.** `testing/histories` checks both promises after each delivery, in `promises.rs`. It used to excuse a row that was listed twice after a crash or a new card, if some file warned. Now nothing excuses a promise.

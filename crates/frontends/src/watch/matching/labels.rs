@@ -57,10 +57,15 @@ impl Scan<'_> {
         // The card keeps no hash of a short file that has gone, so it cannot tell whether that has come back and goes on.
         let is_forgotten =
             old.saved.is_blank() && !old.is_overwritten && found.stamp.is_surely_of_the_same_file(old.stamp);
+        // An earlier build may not have noted that a file grew.
+        let is_unrecorded = old.outline.is_none()
+            && old.saved.len > 0
+            && !(old.is_gone || old.is_overwritten || found.is_database);
         let displaces = match self.options.policy.kind_of(name) {
             Some(Kind::Overwritten) => Displaces::Version,
             _ if has_every_row => after(old, Displaces::Version),
             _ if is_forgotten || old.is_gone && old.known_len() == 0 => after(old, Displaces::Unknown),
+            _ if is_unrecorded => after(old, Displaces::Unknown),
             _ if old.is_gone || lives_on => after(old, Displaces::Log),
             None if !old.must_stay() && !is_rotated => after(old, Displaces::Version),
             _ => after(old, Displaces::Log),
