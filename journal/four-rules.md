@@ -29,6 +29,15 @@ Readers warn of each fold, and of a made-up name that shares rows with its succe
 **New state.** There is none. A cursor loses its checksum of records, and most of each table's record. The fields that stay keep their numbers, so earlier cursors are read as they are.
 An order's `watch-logs` are added to the gateway's own, so a thief's order cannot have a log folded.
 
-**What it costs.** RADIO
+**What it costs.** A log of 162 kB was rotated in four ways. These are the bytes that the gateway then sent, with two syncs, in one run each. The listings were the same.
+
+| | Before | After |
+|---|--:|--:|
+| Renamed | 615 | 610 |
+| Copied and truncated | 860 | 860 |
+| Compressed | 316 | 316 |
+| Merged into another | 10,643 | 10,638 |
+
+Users pay in warnings. A GPX track that is begun again, or a daily table that nobody has declared, used to list rightly with no setting.
 
 **The model.** `testing/histories` checks both promises after each delivery, in `promises.rs`. It used to excuse a row that was listed twice after a crash or a new card, if some file warned. Now nothing excuses a promise.
