@@ -229,9 +229,10 @@ impl Knowledge {
                 Some(last.clone()).filter(|it| purpose == Purpose::Listing || it.details.part.is_some());
             grounds.is_aside = files.aside(name)?.is_some();
         }
-        grounds.is_from_its_start = purpose == Purpose::Listing || grounds.is_aside;
+        let spans = last.key_of_file().map_or(Ok(Vec::new()), |file| files.snapshot.spans_of(file))?;
+        let has_moved = which == Which::Latest && spans.iter().any(|span| span.name != last.key.name);
+        grounds.is_from_its_start = purpose == Purpose::Listing || grounds.is_aside || has_moved;
         if grounds.is_from_its_start {
-            let spans = last.key_of_file().map_or(Ok(Vec::new()), |file| files.snapshot.spans_of(file))?;
             spans.iter().try_for_each(|span| grounds.add_name(&span.name, files))?;
         }
         // A later version may have given way only because some of it is unread.

@@ -67,11 +67,12 @@ impl Files<'_> {
         self.as_neighbours(end, found)
     }
 
-    /// False if a file that has its own name has no neighbours, as none has at a station with one card.
+    /// False if a file that has its own name has no neighbours, as few have at a station with one card.
     pub fn may_have_neighbours(&self, end: &Object) -> Result<bool> {
         Ok(end.details.part.is_some()
             && (self.snapshot.next_rank_with_files(station_of(end), end.key.rank.of_span())?.is_some()
-                || self.snapshot.history(end.producer())?.may_be_forked()))
+                || self.snapshot.history(end.producer())?.may_be_forked()
+                || !self.unknowns_under_its_names(end)?.is_empty()))
     }
 
     fn parts_of_takers(&self, end: &Object, is_aside: bool) -> Result<Vec<(Object, Tie)>> {
@@ -141,14 +142,21 @@ impl Files<'_> {
             let are_known = self.is_on_disk_of(end, &other)? || self.is_on_disk_of(&other, end)?;
             unseen.extend((is_new || !are_known).then_some(other));
         }
-        // A logger's folder can be put back with an earlier card, and so bring back a file that a later card has known.
-        let is_possible = self.may_have_neighbours(end)?;
-        for span in names.iter().filter(|_| is_possible) {
-            for file in self.snapshot.next_unknowns(&span.name, span.rank, span.first, MAX_UNKNOWNS)? {
-                unseen.extend(self.ends_beside(file, end)?.pop().filter(|it| it.file_id() != end.file_id()));
-            }
+        for file in self.unknowns_under_its_names(end)? {
+            unseen.extend(self.ends_beside(file, end)?.pop());
         }
         Ok(unseen)
+    }
+
+    /// The keys of the files that have since come under this file's names from an unknown past. A logger's folder that is
+    /// put back can bring an old copy of a file that has long been rotated away.
+    fn unknowns_under_its_names(&self, end: &Object) -> Result<Vec<u64>> {
+        let mut found = Vec::new();
+        for span in self.spans_beside(end.key_of_file(), end)? {
+            found.extend(self.snapshot.next_unknowns(&span.name, span.rank, span.first, MAX_UNKNOWNS)?);
+        }
+        found.retain(|&file| Some(file) != end.key_of_file());
+        Ok(found)
     }
 
     /// The last part in one rank of each file that began there with one of these times.
