@@ -12,9 +12,17 @@ DATED = re.compile(rb"20\d\d-\d\d-\d\d.*")
 
 
 def broken_promises(
-    table: CompletedProcess[bytes], files: Mapping[str, bytes], warnings: object, count: int, rivals: int = 0
+    table: CompletedProcess[bytes],
+    files: Mapping[str, bytes],
+    warnings: object,
+    count: int,
+    rivals: int = 0,
+    is_told: bool = True,
 ) -> tuple[bool, str]:
-    """Judges what `rows` and `get -r` gave of `count` rows with times of their own, and of so many corrections."""
+    """Judges what `rows` and `get -r` gave of `count` rows with times of their own, and of so many corrections.
+
+    Unless `is_told`, files under the logger's own names need no warning that they repeat each other.
+    """
     found = list(csv.DictReader(table.stdout.decode().splitlines()))
     times, faults = {row["time"] for row in found}, []
     if table.returncode or (len(times), len(found)) != (count, count + rivals):
@@ -24,10 +32,10 @@ def broken_promises(
         text = gzip.decompress(data) if name.endswith(".gz") else lzma.decompress(data) if name.endswith(".xz") else data
         for row in DATED.findall(text):
             holders[row.strip()].append(name)
-    if len(holders) < count + rivals and "earlier" not in str(warnings):
+    if len(holders) < count + rivals and "Earlier files" not in str(warnings):
         faults.append(f"the files have only {len(holders)} rows, and nothing tells of a fold")
     if any(len(names) > len(set(names)) for names in holders.values()):
         faults.append("a file has a row twice")
-    if any(len(names) > 1 for names in holders.values()) and not warnings:
+    if any(len(names) > 1 and (is_told or "~" in "".join(names)) for names in holders.values()) and not warnings:
         faults.append("files repeat each other in silence")
     return bool(faults), f"{faults or 'each row is once in `rows`'}; the files are {sorted(files)[:8]}; {str(warnings)[:200]}"
