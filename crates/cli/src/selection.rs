@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
-use blindmesh_node::{
-    Doubt, Doubts, Glob, KeptUp, ObjectId, Reader, Stat, StationName, Want, is_time_doubtful,
-};
+use blindmesh_node::{Doubt, Doubts, Entry, Glob, KeptUp, ObjectId, Reader, Stat, StationName, Want};
 use blindmesh_seal::{Label, ending_start, name_before_aside};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -25,7 +23,7 @@ pub struct Period {
     /// Only files last written since then, by the logger's clock: a day or a time in UTC, such as 2027-01-04 or 2027-01-04T18:30, or an age such as 7d
     #[arg(long, value_name = "WHEN", value_parser = |text: &str| moment_ns(text, Duration::ZERO))]
     since: Option<u64>,
-    /// Only files last written before then. A day includes all of that day
+    /// Only files that were begun before then, even if they grew later. A day includes all of that day
     #[arg(long, value_name = "WHEN", value_parser = |text: &str| moment_ns(text, DAY))]
     until: Option<u64>,
     /// Only the files of which something has reached the archives since then, however long ago it was saved
@@ -48,6 +46,10 @@ pub struct Selection {
 
 impl Period {
     pub const ALL_TIME: Self = Self { since: None, until: None, arrived_since: None };
+
+    fn has(self, time_ns: u64) -> bool {
+        self.since.is_none_or(|since| since <= time_ns) && self.until.is_none_or(|until| time_ns < until)
+    }
 
     pub fn is_all_time(self) -> bool {
         self.since.is_none() && self.until.is_none() && self.arrived_since.is_none()
@@ -205,7 +207,7 @@ impl Selection {
     /// A glob selects the names that it matches, and all in the folders that it matches. A name that itself has
     /// a wildcard in it is still found by its prefix.
     ///
-    /// A lasting name has its key before the first dot. It is selected as if that were before any, so that `PM2.5*.csv` has it.
+    /// A gateway of an earlier release put a lasting name's key before the first dot. It is selected as if that were before any, so that `PM2.5*.csv` has it.
     pub fn has_name(&self, name: &str) -> bool {
         let has_otherwise = |(first, key): (String, u64)| {
             let mut dots = first.match_indices('.').filter(|&(at, _)| at > ending_start(&first));
@@ -225,12 +227,27 @@ impl Selection {
         if file.is_folder_marker() || !self.has_arrived(&file.name, file.file.unwrap_or(file.id)) {
             return Ok(false);
         }
+        if let Some(until) =
+            self.period.until.filter(|&until| until <= file.time_ns && !file.is_time_doubtful())
+            && reader.was_begun_before(file, until).await?
+        {
+            return Ok(self.has_name(&file.name));
+        }
         let is_doubtful = match self.period.since {
-            _ if is_time_doubtful(file.time_ns) => true,
+            _ if file.is_time_doubtful() => true,
             Some(since) if file.time_ns < since => reader.has_clock_gone_back(file, since).await?,
             _ => false,
         };
         Ok(self.has_dated(&file.name, file.time_ns, is_doubtful))
+    }
+
+    /// Whether it has a listed file, by a first look.
+    pub fn may_have(&self, entry: &Entry) -> bool {
+        let is_within = |it: Stat| {
+            (self.period.has(it.time_ns) || it.file.is_some() && !self.is_too_old(it.time_ns))
+                && self.has_arrived(&it.name, it.file.unwrap_or(it.id))
+        };
+        self.has_name(&entry.name) && entry.answer.clone().despite_doubts().is_some_and(is_within)
     }
 
     /// The files of a name that have at some point been new enough. If one is now too old, its clock has gone back.
@@ -253,9 +270,7 @@ impl Selection {
 
     /// As [`Self::has_file`], for one who knows more of the clock that gave the time.
     pub fn has_dated(&mut self, name: &str, time_ns: u64, is_doubtful: bool) -> bool {
-        let Period { since, until, .. } = self.period;
-        let is_within =
-            since.is_none_or(|since| since <= time_ns) && until.is_none_or(|until| time_ns < until);
+        let is_within = self.period.has(time_ns);
         let has_name = self.has_name(name);
         self.wrong_clocks += u64::from(has_name && !is_within && is_doubtful);
         has_name && is_within

@@ -2,40 +2,24 @@
 //!
 //! Each answer is kept as a hash of its question and its answer. So it says nothing of the bytes, and one that rots is only asked again.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use blindmesh_seal::ObjectId;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use tokio::sync::OnceCell;
 
+use crate::comparing::RowCache;
 use crate::labels::Digest;
 use crate::layout::{Layout, Lookup};
 
 /// They are all forgotten when there are this many, which take 16 MiB.
 const MAX_VERDICTS: usize = 1 << 20;
 
-/// The same for openings, which take about 8 MiB.
-const MAX_OPENINGS: usize = 1 << 16;
-
 /// See [`Evidence::unless_slow`].
 pub(crate) const SIDE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
-
-/// How a file begins.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Opening {
-    /// With the row that has this hash.
-    Row(blake3::Hash),
-    /// It is not text. There is a hash if it is long enough to have more than a header.
-    Binary(Option<blake3::Hash>),
-    /// With a row that any day may begin with.
-    Undated,
-    NoRow,
-}
 
 type Verdict = [u8; 16];
 
@@ -62,8 +46,7 @@ pub(crate) struct Verdicts {
     file: PathBuf,
     /// They are read when the first is needed.
     known: Mutex<Option<HashSet<Verdict>>>,
-    /// These would confirm a guess at a row, so they are only in memory.
-    openings: Mutex<HashMap<Verdict, Arc<OnceCell<Opening>>>>,
+    pub rows: RowCache,
 }
 
 /// The answer to a question, for which bytes are compared only if there is none yet.
@@ -76,7 +59,7 @@ pub(crate) async fn remembered(
         return Some(answer);
     }
     let answer = compare.await?;
-    evidence.verdicts().inspect(|verdicts| verdicts.note(&question, answer));
+    evidence.verdicts().inspect(|verdicts| verdicts.note_choice(&question, &[false, true], &answer));
     Some(answer)
 }
 
@@ -89,33 +72,30 @@ impl Question {
         Self(hasher)
     }
 
-    fn answered(&self, answer: bool) -> Verdict {
+    fn answered(&self, answer: usize) -> Verdict {
         let mut verdict = Verdict::default();
-        self.0.clone().update(&[answer.into()]).finalize_xof().fill(&mut verdict);
+        self.0.clone().update(&(answer as u64).to_le_bytes()).finalize_xof().fill(&mut verdict);
         verdict
     }
 }
 
 impl Verdicts {
     pub fn new(file: PathBuf) -> Self {
-        Self { file, known: Mutex::new(None), openings: Mutex::default() }
-    }
-
-    /// Where a file's opening is kept, so that it is fetched once however many files it is compared with.
-    pub fn opening(&self, file: &Question) -> Arc<OnceCell<Opening>> {
-        let mut openings = self.openings.lock();
-        if openings.len() >= MAX_OPENINGS {
-            openings.clear();
-        }
-        openings.entry(file.answered(true)).or_default().clone()
+        Self { file, known: Mutex::new(None), rows: RowCache::default() }
     }
 
     pub fn answer(&self, question: &Question) -> Option<bool> {
-        let known = self.known();
-        [false, true].into_iter().find(|&answer| known.contains(&question.answered(answer)))
+        self.choice(question, &[false, true])
     }
 
-    pub fn note(&self, question: &Question, answer: bool) {
+    /// The answer to a question that has these.
+    pub fn choice<T: Copy>(&self, question: &Question, choices: &[T]) -> Option<T> {
+        let known = self.known();
+        (0..choices.len()).find(|&at| known.contains(&question.answered(at))).map(|at| choices[at])
+    }
+
+    pub fn note_choice<T: PartialEq>(&self, question: &Question, choices: &[T], answer: &T) {
+        let Some(answer) = choices.iter().position(|it| it == answer) else { return };
         let (mut known, verdict) = (self.known(), question.answered(answer));
         if known.len() >= MAX_VERDICTS {
             known.clear();

@@ -14,7 +14,7 @@ use crate::catalog::Object;
 use crate::layout::{Layout, fingerprint};
 use crate::object::Located;
 use crate::tasks::ahead;
-use crate::{Fingerprint, Reader, Result, Step};
+use crate::{Fingerprint, Reader, Result, Step, is_time_doubtful};
 
 /// What to read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +45,7 @@ pub struct Stat {
     pub size: u64,
     /// Stands for its bytes.
     pub fingerprint: Fingerprint,
-    /// When it was last written, by its producer's clock, which may be wrong: see [`crate::is_time_doubtful`].
+    /// When it was last written, by its producer's clock, which may be wrong: see [`Self::is_time_doubtful`].
     pub time_ns: u64,
     /// If its producer gave one.
     pub media_type: Option<String>,
@@ -53,12 +53,19 @@ pub struct Stat {
     pub has_attributes: bool,
     /// If it is a file that grew, the id by which all its parts are retracted at once.
     pub file: Option<ObjectId>,
+    /// Whether it was put under a sound clock, with an old date that is no clock's first.
+    pub is_put_when_old: bool,
 }
 
 impl Stat {
     /// Whether it is the empty object that an S3 client writes under the key `folder/`, only to show a folder.
     pub fn is_folder_marker(&self) -> bool {
         self.size == 0 && self.has_attributes && self.name.ends_with("/ ")
+    }
+
+    /// Whether its time cannot be right. A logger's card may be dated by any clock, but a file that was put may truly be old.
+    pub fn is_time_doubtful(&self) -> bool {
+        is_time_doubtful(self.time_ns) && !self.is_put_when_old
     }
 
     /// Of the file that ends with `latest`, if nothing before that is hidden.
@@ -74,6 +81,7 @@ impl Stat {
             media_type: details.media_type.clone(),
             has_attributes: details.has_attributes && details.part.is_none(),
             file: latest.file_id(),
+            is_put_when_old: details.is_put_when_old(),
         }
     }
 }

@@ -17,7 +17,7 @@ pub enum Flaw {
     /// Parts of it are retracted, and were left out.
     RetractedParts,
     /// It has a row that this retracted part of its station has too.
-    CopyOfRetracted(ObjectId),
+    CopyOfRetracted(ObjectId, Likeness),
     /// It was asked for by its id, which has stood for more rows than are left since some were retracted.
     CutVersion,
     /// It, or a part of it, was retracted under this id by an admin who is out, and is read again.
@@ -31,7 +31,7 @@ pub enum Flaw {
     Joined(u64, ObjectId),
     /// A gateway of an earlier release said that another file has its rows, and not which. The id stands for all such words of its.
     SaidMerged(ObjectId),
-    /// This file has its bytes too, and may be its copy, or its original. The id ends the warning.
+    /// This file has its bytes or its undated rows too, and may be its copy, or its original. The id ends the warning.
     Twin(String, ObjectId),
     /// Its last line has no ending, and may have been cut short. The id ends the warning.
     HalfRow(ObjectId),
@@ -60,12 +60,23 @@ pub enum Flaw {
     StaleSideFile,
 }
 
+/// What a file has in common with retracted data. The least comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Likeness {
+    /// Rows with no date, which any two readings may have.
+    UndatedRows,
+    /// The retracted data cannot be fetched now.
+    Unknown,
+    /// Dated rows, or other bytes that no logger writes twice.
+    DatedRows,
+}
+
 impl Flaw {
     pub(crate) fn code(&self) -> &'static str {
         match self {
             Self::Gap(_) => "gap",
             Self::SuspectParts | Self::LaterSuspect | Self::Suspect => "suspect",
-            Self::RetractedParts | Self::CopyOfRetracted(_) | Self::Retracted | Self::CutVersion => {
+            Self::RetractedParts | Self::CopyOfRetracted(..) | Self::Retracted | Self::CutVersion => {
                 "retracted"
             }
             Self::Unfinished | Self::LaterUnfinished(_) => "unfinished",
@@ -103,7 +114,12 @@ impl Flaw {
                 f,
                 "{name} has retracted parts, which were left out. An admin has hidden them as wrong."
             ),
-            Self::CopyOfRetracted(part) => write!(
+            Self::CopyOfRetracted(part, Likeness::Unknown) => write!(
+                f,
+                "{name} could not be compared with retracted rows of its station, since those cannot be fetched now. If they \
+                 are lost, an admin can end this warning with `blindmesh settle {part}`."
+            ),
+            Self::CopyOfRetracted(part, _) => write!(
                 f,
                 "{name} has rows that are equal to retracted ones, so it may be a copy of those. An admin who has looked \
                  can end this warning with `blindmesh settle {part}`."
@@ -142,7 +158,7 @@ impl Flaw {
             ),
             Self::Twin(other, id) => write!(
                 f,
-                "{name} may have rows that {other} has too: their gateway found all of one in the other, so one may be a copy. \
+                "{name} may have rows that {other} has too, so one may be a copy. \
                  Both are listed. An admin can end this warning with `blindmesh settle {id}`."
             ),
             Self::HalfRow(id) => write!(

@@ -1,6 +1,6 @@
 //! The alarm for a name whose earlier files are folded, for those who cannot be warned or are to end the warning.
 
-use blindmesh_seal::name_before_earlier;
+use blindmesh_seal::{name_before_earlier, stem_of};
 
 use crate::layout::Lookup;
 use crate::naming::Files;
@@ -25,6 +25,7 @@ impl Files<'_> {
             media_type: None,
             has_attributes: false,
             file: None,
+            is_put_when_old: false,
         };
         Ok(Some(Answer { value, doubts: Doubt::Flaw(earlier.to_owned(), Flaw::Folded(fold)).into() }))
     }
@@ -34,7 +35,7 @@ impl Reader {
     /// What a listing [`with_earlier_names`](crate::Browse::with_earlier_names) has under this name, unless that is a file.
     pub async fn stand_in_for_folded(&self, earlier: &str) -> Result<Option<Answer<Stat>>> {
         let Some(name) = name_before_earlier(earlier) else { return Ok(None) };
-        let stem = earlier.rsplit_once('~').map_or(earlier, |(stem, _)| stem).to_owned();
+        let stem = stem_of(&name).to_owned();
         let (reader, _) = self.check_for(&name, &[Want::Listing { prefix: stem, since_ns: None }]).await?;
         let earlier = earlier.to_owned();
         reader

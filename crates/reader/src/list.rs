@@ -8,12 +8,11 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot, is_unsent};
+use crate::comparing::{Candidates, station_of};
 use crate::evidence::Evidence;
 use crate::layout::Lookup;
-use crate::naming::{Files, Names, Reach};
-use crate::overlap::{Finding, Overlap};
+use crate::naming::{Files, Names};
 use crate::resolve::{Resolved, Which, resolve};
-use crate::returns::{Returns, station_of};
 use crate::visibility::Visibility;
 use crate::whole::{contest_over, producers_under};
 use crate::{Answer, Doubt, Doubts, Error, Flaw, Fold, Reader, Result, Stat};
@@ -83,6 +82,8 @@ pub struct Entry {
     pub name: String,
     /// What it reads as. `None` if all its versions are suspect or retracted.
     pub answer: Answer<Option<Stat>>,
+    /// Whether a read compares it with other files or with retracted rows, and so may have more doubts.
+    pub is_compared_when_read: bool,
 }
 
 /// One version of a name: an object, or one history of a file that grew.
@@ -220,7 +221,7 @@ impl Reader {
             Ok(gaps)
         });
         let mut gaps = gaps.await?;
-        for Entry { name, answer } in entries {
+        for Entry { name, answer, .. } in entries {
             let own = gaps.remove(name).unwrap_or_default();
             answer.doubts.extend(own.into_iter().map(|gap| Doubt::Flaw(name.clone(), Flaw::Gap(gap))));
         }
@@ -375,25 +376,15 @@ impl Browse {
             let query = evidence.query(move |snapshot, visibility| {
                 request.answer(&within, &known, Files { snapshot, visibility })
             });
-            let (mut page, overlaps, folds) = query.await?;
+            let (mut page, candidates, folds) = query.await?;
             doubts.extend(Doubt::of_folds(folds));
-            let (mut findings, files_before) = (BTreeMap::new(), page.files.len());
-            for some in overlaps.chunks(CONFIRMED_AT_ONCE) {
-                let found = join_all(Vec::from_iter(some.iter().map(|it| it.judge(evidence)))).await;
-                findings.extend(some.iter().map(|it| it.name.clone()).zip(found));
+            let (mut continued, files_before) = (BTreeSet::new(), page.files.len());
+            for some in candidates.chunks(CONFIRMED_AT_ONCE) {
+                let found = join_all(Vec::from_iter(some.iter().map(|it| it.continuation(evidence)))).await;
+                continued
+                    .extend(some.iter().zip(found).filter_map(|(it, found)| found.map(|_| &it.file.name)));
             }
-            page.files.retain_mut(|entry| match findings.remove(&entry.name) {
-                Some(Finding::Repeated(_)) => false,
-                Some(Finding::Shared(conflict)) => {
-                    entry.answer.doubts.extend([Doubt::Conflict(conflict)]);
-                    true
-                }
-                Some(Finding::Apart) | None => true,
-            });
-            for entries in by_station(&mut page.files) {
-                let returns = Returns::at(station_of(&entries[0].name), evidence).await?;
-                entries.iter_mut().for_each(|it| it.answer.doubts.extend(returns.doubts_of(&it.name)));
-            }
+            page.files.retain(|entry| !continued.contains(&entry.name));
             // Some S3 clients go on from the last name of a page, so it must have one.
             let is_emptied = files_before > 0 && page.files.is_empty() && page.folders.is_empty();
             if !is_emptied || page.next.is_none() {
@@ -404,8 +395,13 @@ impl Browse {
     }
 
     /// Seeks from name to name, so the cost follows the page, and not the versions or the folders' sizes.
-    fn answer(&self, within: &str, known: &Doubts, files: Files) -> Result<(Page, Vec<Overlap>, Vec<Fold>)> {
-        let (mut names, mut overlaps, mut folds) = (Names::new(files, within), Vec::new(), Vec::new());
+    fn answer(
+        &self,
+        within: &str,
+        known: &Doubts,
+        files: Files,
+    ) -> Result<(Page, Vec<Candidates>, Vec<Fold>)> {
+        let (mut names, mut candidates, mut folds) = (Names::new(files, within), Vec::new(), Vec::new());
         names.with_earlier = self.with_earlier_names;
         let (mut page, mut last, mut shown) = (Page::default(), self.after.clone().unwrap_or_default(), 0);
         let mut from = self.after.as_deref().map(just_after).unwrap_or_default().max(within.to_owned());
@@ -444,7 +440,7 @@ impl Browse {
             {
                 page.seam = self.seam_at(&last, within, files.snapshot)?;
                 page.next = Some(last);
-                return Ok((page, overlaps, folds));
+                return Ok((page, candidates, folds));
             }
             shown += usize::from(is_shown);
             let is_in_folder = |entry: &Entry| folder.is_some_and(|folder| entry.name.starts_with(folder));
@@ -453,18 +449,24 @@ impl Browse {
                 page.folders.push(folder.to_owned());
                 last = folder.to_owned();
             } else if !page.files.last().is_some_and(is_in_folder) {
+                let mut is_compared_when_read = false;
                 if let Resolved::Found(choice) = &resolved {
-                    overlaps.extend(choice.overlap(Reach::Station)?);
+                    candidates.extend(choice.candidates()?);
+                    is_compared_when_read = choice.is_compared_when_read()?;
                 }
                 let nothing = is_former.then(|| Answer { value: None, doubts: Doubts::default() });
                 let answer = folded.map(|it| it.map(Some)).or(resolved.listed(&name, known)?).or(nothing);
-                page.files.extend(answer.map(|answer| Entry { name: name.clone(), answer }));
+                page.files.extend(answer.map(|answer| Entry {
+                    name: name.clone(),
+                    answer,
+                    is_compared_when_read,
+                }));
                 if folder.is_none() {
                     last = name;
                 }
             }
         }
-        Ok((page, overlaps, folds))
+        Ok((page, candidates, folds))
     }
 
     fn folder_of<'a>(&self, name: &'a str) -> Option<&'a str> {

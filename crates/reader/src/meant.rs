@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_seal::{MachineId, ObjectId};
 
 use crate::catalog::Object;
+use crate::comparing::past_continuations;
 use crate::layout::{Lookup, Parts, VersionPicker};
-use crate::naming::{Files, Reach};
+use crate::naming::Files;
 use crate::resolve::{Which, resolve};
 use crate::{Reader, Result, Whereabouts};
 
@@ -86,7 +87,7 @@ impl Reader {
                 let mut found = Vec::new();
                 for name in &names {
                     if let Some(choice) = resolve(name, Which::Latest, snapshot, visibility)?.found()
-                        && choice.overlap(Reach::Station)?.is_some()
+                        && choice.candidates()?.is_some()
                     {
                         found.push((name.clone(), Placed::file(&choice.into_last())));
                     }
@@ -94,7 +95,8 @@ impl Reader {
                 Ok(found)
             });
             for (name, file) in with_heirs.await? {
-                if let Whereabouts::Listed(heir) = self.past_heirs(Whereabouts::Listed(name.clone())).await?
+                if let Whereabouts::Listed(heir) =
+                    past_continuations(Whereabouts::Listed(name.clone()), self).await?
                     && heir != name
                 {
                     found.entry(heir).or_default().push(file);

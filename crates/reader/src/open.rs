@@ -169,16 +169,15 @@ impl Reader {
 
     /// A listing takes every version that could conflict for one that does. This looks closer, as a read would.
     pub(crate) async fn confirm_conflicts(&self, name: &str, doubts: &mut Doubts) {
-        let is_confirmed =
-            |doubt: &Doubt| matches!(doubt, Doubt::Conflict(it) if it.cause == Cause::SharedRows);
-        if !doubts.iter().any(|doubt| matches!(doubt, Doubt::Conflict(_)) && !is_confirmed(doubt)) {
+        // A gateway's word that two files may share rows stands.
+        if !doubts.iter().any(|doubt| matches!(doubt, Doubt::Conflict(it) if it.cause != Cause::SharedRows)) {
             return;
         }
         // If the name cannot be opened now, they all stand.
         if let Ok(answer) = self.at(name).open_checked(name, Which::Latest, Doubts::default()).await {
-            let (losses, confirmed) = (doubts.written_off(), doubts.only(is_confirmed));
+            let losses = doubts.written_off();
             *doubts = answer.doubts;
-            doubts.extend(losses.into_iter().chain(confirmed));
+            doubts.extend(losses);
         }
     }
 
@@ -296,11 +295,12 @@ impl Reader {
     }
 
     fn stat_of(&self, object: &Opened) -> Stat {
-        let Details { size, time_ns, media_type, has_attributes, .. } =
-            Details::new(object.plaintext_len(), object.label.clone());
+        let details = Details::new(object.plaintext_len(), object.label.clone());
+        let (is_put_when_old, Details { size, time_ns, media_type, has_attributes, .. }) =
+            (details.is_put_when_old(), details);
         let name = self.parts.store.roster().station_of(object.producer).name.full_name(&object.label.name);
         let (id, fingerprint) = (object.id, fingerprint(object.id, size, &[]));
-        Stat { name, id, size, fingerprint, time_ns, media_type, has_attributes, file: None }
+        Stat { name, id, size, fingerprint, time_ns, media_type, has_attributes, file: None, is_put_when_old }
     }
 
     /// A name is listed a moment before its pin has fetched it. If the link goes in that moment, it reads as it did.

@@ -12,6 +12,7 @@ use blindmesh_seal::{ObjectId, name_before_aside};
 use crate::catalog::Object;
 use crate::layout::Lookup;
 use crate::naming::Files;
+use crate::resolve::{Choice, Which, resolve};
 use crate::{File, Reader, Result, Stat, Want, is_time_doubtful};
 
 impl Reader {
@@ -22,6 +23,22 @@ impl Reader {
         self.at(&name)
             .query(move |snapshot, visibility| Files { snapshot, visibility }.dated_since(&name, since_ns))
             .await
+    }
+
+    /// Whether a file that grew had been begun by some time. If its start has not arrived, it may have been.
+    pub async fn was_begun_before(&self, file: &Stat, time_ns: u64) -> Result<bool> {
+        let (reader, name, id) = (self.at(&file.name), labelled(file), file.id);
+        let start = reader.query(move |snapshot, visibility| {
+            let last =
+                resolve(&name, Which::Version(id), snapshot, visibility)?.found().map(Choice::into_last);
+            let last = last.filter(|it| it.details.part.is_some());
+            last.map(|it| Files { snapshot, visibility }.start_of(&it)).transpose()
+        });
+        Ok(match start.await? {
+            None => false,
+            Some(None) => true,
+            Some(Some(start)) => reader.first_time_of(&start).await? < time_ns,
+        })
     }
 
     /// Whether a file that is dated before some time may have been written since, because its clock has gone back.

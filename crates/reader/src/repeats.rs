@@ -9,33 +9,32 @@ use std::ops::Range;
 use blindmesh_seal::ObjectId;
 use tokio::sync::OnceCell;
 
+use crate::comparing::{Retracted, station_of};
 use crate::conflict::{Conflict, MAX_CONFLICTS};
 use crate::evidence::{Evidence, Question, SIDE_TIMEOUT, Verdicts, remembered};
 use crate::labels::Digest;
 use crate::layout::{Layout, Lookup};
-use crate::naming::{Files, Reach, is_old};
-use crate::overlap::{Finding, Overlap};
+use crate::naming::{Files, is_old};
 use crate::resolve::{Choice, Reading, Which, resolve};
-use crate::returns::{Returns, station_of};
 use crate::versions::{Cause, Content};
-use crate::{Answer, Doubt, Doubts, File, Reader, Result, Stat, Version};
+use crate::{Answer, Doubt, Doubts, File, Flaw, Reader, Result, Stat, Version};
 
 /// Up to this much of both versions is fetched, to compare them.
 const MAX_COMPARED_BYTES: u64 = 16 << 20;
 
 impl Answer<Reading> {
     pub(crate) async fn without_repeats(self, evidence: &impl Evidence) -> Result<Answer<Layout>> {
-        let Reading { mut layout, overlap, may_have_returns } = self.value;
-        layout.is_branch = overlap.as_ref().is_some_and(Overlap::is_branch);
+        let Reading { layout, compared, beside_retracted } = self.value;
         let mut doubts = layout.confirmed(self.doubts, evidence).await;
-        if let Some(overlap) = overlap
-            && let Finding::Shared(conflict) = overlap.judge(evidence).await
-        {
-            doubts.extend([Doubt::Conflict(conflict)]);
+        if let Some(compared) = compared {
+            doubts.extend(Box::pin(compared.doubt(&layout, evidence)).await?);
         }
-        if may_have_returns {
-            let returns = Returns::at(station_of(&layout.stat.name), evidence).await?;
-            doubts.extend(Box::pin(returns.doubts_of_read(&layout, evidence)).await);
+        if let Some(last) = beside_retracted {
+            let retracted = Retracted::at(station_of(&layout.stat.name), evidence).await?;
+            let is_told = |id| doubts.iter().any(|it| matches!(it, Doubt::Conflict(it) if it.version == id));
+            let mut more = Box::pin(retracted.doubts_of(&last, &layout, evidence)).await?;
+            more.retain(|it| !matches!(it, Doubt::Flaw(_, Flaw::CopyOfRetracted(id, _)) if is_told(*id)));
+            doubts.extend(more);
         }
         Ok(Answer { value: layout, doubts })
     }
@@ -112,16 +111,13 @@ impl Layout {
                 _ if end.key.name != name => Ok(Some(None)),
                 Some(aside) if aside != name && !seems_later => {
                     let choice = resolve(&aside, Which::Latest, snapshot, visibility)?.found();
-                    Ok(choice.map(|it| it.overlap(Reach::Station)).transpose()?.flatten().map(Some))
+                    Ok(choice.map(|it| it.compared()).transpose()?.flatten().map(Some))
                 }
                 _ => Ok(None),
             }
         });
-        let Some(overlap) = found.await.ok()?? else { return Some(true) };
-        if matches!(overlap.judge(evidence).await, Finding::Repeated(_)) {
-            return Some(true);
-        }
-        overlap.was_outlived(self.stat.name.clone(), ours, evidence).await
+        let Some(theirs) = found.await.ok()?? else { return Some(true) };
+        Box::pin(theirs.was_outlived(self.stat.name.clone(), ours, evidence)).await
     }
 
     /// Whether this file has the bytes of that one part, where its own file had them.

@@ -9,10 +9,10 @@ use std::ops::Range;
 use blindmesh_seal::{Displaces, Dot, ONE_OUTBOX, ObjectId, Priority, name_before_aside};
 
 use crate::catalog::{Object, Snapshot};
+use crate::comparing::{Candidates, Compared};
 use crate::conflict::Rivals;
 use crate::layout::{Layout, Parts, each_version};
-use crate::naming::{Files, Reach};
-use crate::overlap::Overlap;
+use crate::naming::Files;
 use crate::versions::{Follow, Past};
 use crate::visibility::Visibility;
 use crate::{Absent, Answer, Doubt, Doubts, Flaw, Result, Stat};
@@ -54,9 +54,10 @@ pub(crate) struct Choice<'a> {
 /// How a version is read, and what it is still to be compared with.
 pub(crate) struct Reading {
     pub layout: Layout,
-    pub overlap: Option<Overlap>,
-    /// Whether it is read by name, in a mesh in which something is retracted.
-    pub may_have_returns: bool,
+    /// If it may have neighbours.
+    pub compared: Option<Compared>,
+    /// Its last object, if it is read by name, and anything of its station may be retracted.
+    pub beside_retracted: Option<Object>,
 }
 
 /// Chooses the version that a name reads as, or finds the one that is asked for.
@@ -273,13 +274,30 @@ impl<'a> Choice<'a> {
         self.parts.last
     }
 
-    /// Its heirs, if it is what its name reads as, and has any.
-    pub fn overlap(&self, reach: Reach) -> Result<Option<Overlap>> {
-        let Parts { last, snapshot, visibility, .. } = &self.parts;
-        if self.which != Which::Latest || last.details.part.is_none() && self.aside.is_none() {
+    fn files(&self) -> Files<'a> {
+        Files { snapshot: self.parts.snapshot, visibility: self.parts.visibility }
+    }
+
+    /// It, if it is what its name reads as, and a later file may have its rows.
+    pub fn compared(&self) -> Result<Option<Compared>> {
+        let last = &self.parts.last;
+        if self.which != Which::Latest || self.aside.is_none() && !self.files().may_have_neighbours(last)? {
             return Ok(None);
         }
-        Overlap::find(Files { snapshot, visibility }, self.aside.as_ref().unwrap_or(last), &self.parts, reach)
+        Compared::new(self.aside.as_ref().unwrap_or(last), &self.parts).map(Some)
+    }
+
+    /// The files for which a listing may leave it out.
+    pub fn candidates(&self) -> Result<Option<Candidates>> {
+        self.compared()?.map_or(Ok(None), |it| it.candidates(self.files()))
+    }
+
+    /// Whether a read of it may have doubts that only bytes can show.
+    pub fn is_compared_when_read(&self) -> Result<bool> {
+        let last = &self.parts.last;
+        Ok(self.aside.is_some()
+            || self.files().may_have_retractions(&last.key.name)
+            || self.files().may_have_neighbours(last)?)
     }
 
     /// See [`Parts::lone_unmarked`].
@@ -293,13 +311,12 @@ impl<'a> Choice<'a> {
 
     /// For a read. `known` are the doubts of a check that covered the name.
     pub fn read(self, known: &Doubts) -> Result<Answer<Reading>> {
-        let may_have_returns =
-            self.which == Which::Latest && self.parts.visibility.roster.retracted().next().is_some();
-        let value = Reading {
-            may_have_returns,
-            layout: self.parts.layout()?.clone(),
-            overlap: self.overlap(Reach::OwnNames)?,
-        };
+        let (last, files, compared) = (&self.parts.last, self.files(), self.compared()?);
+        let mut layout = self.parts.layout()?.clone();
+        layout.is_branch =
+            compared.is_some() && !files.branches(self.aside.as_ref().unwrap_or(last))?.is_empty();
+        let is_beside_retracted = self.which == Which::Latest && files.may_have_retractions(&last.key.name);
+        let value = Reading { layout, compared, beside_retracted: is_beside_retracted.then(|| last.clone()) };
         let mut doubts = self.among(known)?;
         doubts.extend(self.doubts()?);
         Ok(Answer { value, doubts })

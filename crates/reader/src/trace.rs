@@ -3,16 +3,13 @@
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Object;
+use crate::comparing::past_continuations;
 use crate::layout::{Lookup, Parts};
-use crate::naming::{Files, Place, Reach, other_files_of};
-use crate::overlap::Finding;
-use crate::resolve::{Which, resolve};
+use crate::naming::{Files, Place, other_files_of};
 use crate::{Reader, Result, Stat};
 
 /// A file that has rows cut out must be laid out to be recognised. No more parts than this are tried so.
 const MAX_LAID_OUT: usize = 8;
-/// A file is followed through no more heirs than this.
-const MAX_HEIRS: usize = 64;
 /// The rows of a file that an earlier release merged are looked for in so many others.
 const MAX_MERGED_INTO: usize = 64;
 
@@ -83,28 +80,13 @@ impl Reader {
                 }
             })
             .await?;
-        let found = reader.past_heirs(found).await?;
+        let found = past_continuations(found, &reader).await?;
         let Whereabouts::Within(names) = found else { return Ok(found) };
         let mut listed = Vec::new();
         for name in names {
-            listed.extend_from_slice(reader.past_heirs(Whereabouts::Listed(name)).await?.names());
+            listed.extend_from_slice(past_continuations(Whereabouts::Listed(name), &reader).await?.names());
         }
         Ok(Whereabouts::Within(listed))
-    }
-
-    /// A file that is the start of its heir is listed only as that.
-    pub(crate) async fn past_heirs(&self, mut found: Whereabouts) -> Result<Whereabouts> {
-        for _ in 0..MAX_HEIRS {
-            let Whereabouts::Listed(name) = found.clone() else { break };
-            let overlap = self.query(move |snapshot, visibility| {
-                let choice = resolve(&name, Which::Latest, snapshot, visibility)?.found();
-                Ok(choice.map(|it| it.overlap(Reach::Station)).transpose()?.flatten())
-            });
-            let Some(overlap) = overlap.await? else { break };
-            let Finding::Repeated(heir) = overlap.judge(self).await else { break };
-            found = heir;
-        }
-        Ok(found)
     }
 }
 

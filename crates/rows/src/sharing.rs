@@ -65,6 +65,14 @@ impl RowSet {
         *self == Self::default()
     }
 
+    /// Whether it has every row of another text that has a header just if this one has.
+    pub fn has_all_of(&self, other: &Self) -> bool {
+        let has_all = |own: &[u64], theirs: &[u64]| theirs.iter().all(|id| own.binary_search(id).is_ok());
+        [(&self.dated, &other.dated), (&self.undated, &other.undated)]
+            .iter()
+            .all(|(own, theirs)| has_all(&own.named, &theirs.named) && has_all(&own.bare, &theirs.bare))
+    }
+
     /// Adds the rows of another text.
     pub fn join(&mut self, mut other: Self) {
         self.lists().into_iter().zip(other.lists()).for_each(|(own, more)| own.append(more));
@@ -104,6 +112,17 @@ impl RowSet {
             list.sort_unstable();
             list.dedup();
         }
+    }
+}
+
+impl<'a> FromIterator<&'a Self> for RowSet {
+    fn from_iter<I: IntoIterator<Item = &'a Self>>(sets: I) -> Self {
+        let mut all = Self::default();
+        for mut set in sets.into_iter().cloned() {
+            all.lists().into_iter().zip(set.lists()).for_each(|(own, more)| own.append(more));
+        }
+        all.sort();
+        all
     }
 }
 

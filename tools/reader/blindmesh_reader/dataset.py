@@ -27,7 +27,7 @@ from .losses import (
 from .places import Evidence, Places, file_of, join_id, said
 from .records import Role
 from .roster import Roster
-from .rows import has_retracted_rows
+from .rows import is_binary, rows
 from .side_files import is_stale
 from .stretches import sound_stretches
 
@@ -150,25 +150,26 @@ class Dataset:
             latest, doubts = self._choose(versions) if _has_a_version_to_read(versions) else (None, [])
             if latest and not (latest.label.part and self._places.has_left_name(latest)):
                 listed[name] = latest, latest, doubts
-        files, returns = {}, self._returns()
+        files, retracted = {}, self._retracted_texts()
         undecided = (o for o in self.objects if o.suspect and o.label.part and not self._retracted & o.ids())
         suspect_ends = {file_of(o): o.end() for o in sorted(undecided, key=Object.end)}
         for name, (end, latest, doubts) in listed.items():
             if self._only_names_retracted_bytes(latest):
                 continue
-            overlap = (latest.label.part or self.is_aside(name, latest)) and self._places.overlap(end, latest)
-            if overlap == "start" and end.label.part and suspect_ends.get(file_of(end), 0) > end.end():
-                overlap = "shared"
+            is_compared = latest.label.part or self.is_aside(name, latest)
+            is_undecided = end.label.part and suspect_ends.get(file_of(end), 0) > end.end()
+            if is_compared and not is_undecided and self._places.is_continued(end, latest):
+                continue
             id = join_id(latest.id) if end.label.part and not end.label.part.displaces else latest.id
-            ids = [id] if overlap == "shared" and not self._is_id_settled(id) else []
+            ids = [id] if is_compared and not self._is_id_settled(id) and self._places.shares_rows(end, latest) else []
             for id in ids + self._places.unsettled_merges(end):
                 doubts.append(f"may have rows that another file has too: {id.hex()}")
-            for id in returns.get(latest.id, []):
+            for id in self._retracted_within(latest, retracted):
                 doubts.append(f"has rows again that an admin retracted: {id.hex()}")
             if is_stale(name, latest, named):
                 doubts.append("belongs to an earlier version of its database")
                 files[f"{name}@{latest.id.hex()[:12]}"] = latest, doubts
-            elif overlap != "start":
+            else:
                 files[name] = latest, doubts
         return files
 
@@ -179,21 +180,19 @@ class Dataset:
         hidden = [o for o in self._parts[file_of(latest)] if o.hidden]
         return bool(hidden) and self._text(latest, False) == b""
 
-    def _returns(self) -> dict[bytes, list[bytes]]:
-        """The ids of the retracted parts whose rows each later file has, by the id of its last part."""
-        found = defaultdict(list)
-        for (producer, key), parts in self._parts.items():
-            with_bytes = [o for o in parts if o.label.part.offset < o.end()]
-            retracted = [o for o in with_bytes if o.hidden]
-            is_whole = derive("blindmesh/2 file", producer + key.to_bytes(8, "little")) in self._retracted
-            for part in retracted[-1:] if is_whole else retracted:
-                if not self._is_settled(part) and (place := part.sound_place()):
-                    whole = self._text(part, True) if is_whole else None
-                    rows, is_a_start = whole or b"".join(part.plaintext(place)), bool(whole) or not part.label.part.offset
-                    has_rows = partial(has_retracted_rows, rows, is_a_start, with_bytes[-1].label.part.offset > 0)
-                    for carrier in self._places.carriers(part, has_rows):
-                        found[carrier.id].append(part.id)
-        return found
+    def _retracted_texts(self) -> list[tuple[Object, bytes]]:
+        """Each retracted object that is not settled, with its own bytes."""
+        hidden = (o for o in self.objects if o.hidden and not o.suspect and not self._is_settled(o))
+        return [(o, b"".join(o.plaintext(place))) for o in hidden if (place := o.sound_place())]
+
+    def _retracted_within(self, latest: Object, retracted: list[tuple[Object, bytes]]) -> list[bytes]:
+        """The id of the first retracted object of which a file that was begun later has a row."""
+        start = self._parts[file_of(latest)][0] if latest.label.part else latest
+        others = (it for it in retracted if self._station(it[0]) == self._station(latest))
+        earlier = [(o, theirs) for o, theirs in others if theirs and self._is_later(start, o)]
+        text = (self._text(latest, False) if earlier else None) or b""
+        own = rows(text)
+        return [o.id for o, theirs in earlier if (theirs in text if is_binary(theirs) else own & rows(theirs))][:1]
 
     def stations(self) -> set[str]:
         return set(map(self._station, self.objects))

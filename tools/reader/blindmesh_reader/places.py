@@ -1,5 +1,6 @@
 """FORMAT.md, "Where a file is listed": moves, the files that are aside, and those that only begin another."""
 
+import re
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, replace
@@ -8,12 +9,14 @@ from typing import Any
 
 from .conventions import derive
 from .databases import has_its_rows_in
-from .rows import first_row, has_readings_that_vary, is_binary, is_dated, shares_rows
+from .rows import dated_rows, has_readings_that_vary, is_binary, rows
 
 # An object of `dataset`, which imports this module.
 Part = Any
 
 _MAX_VERSIONS = 16
+_ENDING = re.compile(r"\.([A-Za-z][^.]*)")
+_ADDED_ENDINGS = {"gz", "bz2", "xz", "zst", "lz4", "zip", "Z", "bak", "backup", "old"}
 
 
 @dataclass
@@ -31,8 +34,10 @@ class Evidence:
 
 def aside_name(name: str, tag: int) -> str:
     dot = name.find(".", name.rfind("/") + 2)
-    stem, ending = (name, "") if dot < 0 else (name[:dot], name[dot:])
-    return f"{stem}~{tag:016x}{ending}"
+    if dot < 0:
+        return f"{name}~{tag:016x}"
+    kinds = (it for it in _ENDING.finditer(name, dot + 1) if it[1] not in _ADDED_ENDINGS)
+    return f"{name[: max((it.start() for it in kinds), default=dot)]}~{tag:016x}{name[dot:]}"
 
 
 def said(it: Part) -> str:
@@ -108,7 +113,7 @@ class Places:
         before = (it for it in self._parts[file_of(other)] if it.label.part.offset < it.end() == start)
         has_grown_since = start < other.end() and any(time_of(latest) < time_of(it) < time_of(other) for it in before)
         seems_later = time_of(other) > time_of(latest) and not has_grown_since
-        return bool(is_aside and shown and not seems_later and self.overlap(end, shown) == "start")
+        return bool(is_aside and shown and not seems_later and self._is_found_again(end, shown))
 
     def asides(self) -> dict[str, Part]:
         """The last part of each file that is aside, by its full name."""
@@ -135,26 +140,9 @@ class Places:
         ids = (it.id if it.label.warrant else derive("blindmesh/4 bare merges", it.producer) for it in bearing)
         return [id for id in ids if not self._is.is_settled(id)]
 
-    def carriers(self, part: Part, has_rows: Callable[[bytes], bool]) -> list[Part]:
-        """What each file reads as that may have been made from this part's, and still has its rows."""
-        ends, found = [self._follow(it) for it in self._ends[file_of(part)].values()], []
-        for end in ends:
-            for last in map(self._follow, self._sequels(end)):
-                shown = None if any(last is it for it in ends) else self.shown_end(last)
-                if shown and ((text := self._read(shown)) is None or has_rows(text)):
-                    ends.append(last)
-                    found.append(shown)
-        return found
-
     def _markers(self, end: Part) -> list[Part]:
         keys = [end.label.part.file, 2**64 - 1 - end.label.part.file] if end.label.part else []
         return [it for key in keys for it in self._ends.get((end.producer, key), {}).values() if _is_merged(it)]
-
-    def _sequels(self, end: Part) -> list[Part]:
-        keys = (key for it in self._markers(end) for key in _other_keys(it))
-        merges = [it for key in keys for it in self._ends.get((end.producer, key), {}).values()]
-        heirs = [it for it, *_ in self._heirs(end)]
-        return [it for it in [self._successor(end)[0], *heirs, *merges] if it and file_of(it)]
 
     def shown_end(self, end: Part) -> Part | None:
         """What a file reads as under the name of its last part, though that be retracted."""
@@ -174,77 +162,64 @@ class Places:
                     )
         return None
 
-    def overlap(self, end: Part, shown: Part) -> str | None:
-        """Says "start" if an heir begins with this file, and "shared" if one may have a row of it."""
-        heirs = [(it, is_near, hides) for last, is_near, hides in self._heirs(end) if (it := self.shown_end(last))]
-        if not heirs:
-            return None
-        # A file with a gap cannot be read here, and so is named as one that was not written.
+    def is_continued(self, end: Part, shown: Part) -> bool:
+        """Whether a file that took this one's place, and could not know of it, begins with all of it."""
         ours, (after, word) = self._read(shown), self._successor(end)
         is_its_disks = after and file_of(end) and file_of(after) and self._is.is_on_disk_of(end, after)
         if word == "unknown" and not (is_its_disks or after.hidden) and has_its_rows_in(ours, self._read(after)):
-            return "start"
-        starts = tuple(it for it in (ours, self._is.text(shown, True)) if it is not None)
-        is_named = self._place(end) == end.label.name
-        may_go = not is_named or bool(ours and (is_binary(ours) or first_row(ours)))
-        beginning_with_it = [
-            (it, is_near)
-            for it, is_near, may_hide in heirs
-            if may_hide and (is_near or may_go and not (is_named and self._is.is_on_disk_of(end, it)))
-            if (text := self._read(it)) is not None and text.startswith(starts)
-        ]
-        if any(not self._may_recur(end, starts[0], *heir) for heir in beginning_with_it):
-            return "start"
-        shares = (shares_rows(ours, self._read(it), is_near) for it, is_near, _ in heirs)
-        return "shared" if beginning_with_it or any(shares) else None
+            return True
+        takers = self._branches(end) + [after] * (word == "unknown")
+        lasts = (it for it in map(self._follow, takers) if self._has_listed_rows(it, end))
+        return any(self._goes_on_as(end, shown, it) for it in lasts)
 
-    def _may_recur(self, end: Part, text: bytes, heir: Part, is_near: bool) -> bool:
+    def shares_rows(self, end: Part, shown: Part) -> bool:
+        """Whether a file that took its place has a row of it, or one that a later disk found begins with it."""
+        after, ours = self._successor(end)[0], self._read(shown)
+        lasts = (self._last_version(self._follow(it)) for it in self._branches(end) + [after] * bool(after))
+        takers = (self.shown_end(it) for it in lasts if self._has_listed_rows(it, end))
+        texts = [self._read(it) for it in takers if it]
+        if any(ours is None or it is None or rows(ours) & rows(it) for it in texts):
+            return True
+        return self._is_found_again(end, shown)
+
+    def _is_found_again(self, end: Part, shown: Part) -> bool:
+        """Whether it is continued, or a file of a disk that did not know of it begins with it."""
+        if self.is_continued(end, shown):
+            return True
+        firsts = (it for it, *_ in self._parts.values() if self._is.station(it) == self._is.station(end))
+        later = (it for it in firsts if not self._is.is_on_disk_of(end, it) and self._is.is_later(it, end))
+        lasts = [it for it in map(self._follow, later) if file_of(it) != file_of(end) and self._place(it)]
+        ours = self._read(shown) if lasts and file_of(end) else None
+        return bool(ours and rows(ours)) and any((self._read(it) or b"").startswith(ours or b"") for it in lasts)
+
+    def _goes_on_as(self, end: Part, shown: Part, last: Part) -> bool:
+        later = self.shown_end(last)
+        starts = tuple(it for it in (self._read(shown), self._is.text(shown, True)) if it is not None)
+        text = self._read(later) if later else None
+        return text is not None and text.startswith(starts) and not self._may_recur(end, starts[0], later)
+
+    def _branches(self, end: Part) -> list[Part]:
+        return [it for it in self._later_ends(end) if not self._goes_on(end, it)]
+
+    def _has_listed_rows(self, last: Part, end: Part) -> bool:
+        """Whether the file that ends so is listed, or is merged into listed files that all end later than `end`."""
+        holders = self._listed_with_rows_of(last) if _is_merged(last) and self._merge_counts(last) else []
+        return bool(self._place(last) or holders and all(self._is.is_later(it, end) for it in holders))
+
+    def _may_recur(self, end: Part, text: bytes, heir: Part) -> bool:
         """Whether the logger may have written the same bytes a second time."""
         start = self._parts.get(file_of(heir), [heir])[0]
         are_two_keys = file_of(end) and file_of(heir) not in (None, file_of(end))
         has_grown_unseen = not self._is.is_on_disk_of(end, heir) and heir.size() > end.size() and said(start) != "log"
-        if is_near and (has_grown_unseen or not are_two_keys) or time_of(end) in map(time_of, (start, heir)):
+        if has_grown_unseen or not are_two_keys or time_of(end) in map(time_of, (start, heir)):
             return False
         if is_binary(text):
             return not self._had_grown(end)
-        row = first_row(text)
-        return row is not None and not is_dated(row) and not has_readings_that_vary(text)
+        return bool(rows(text)) and not dated_rows(text) and not has_readings_that_vary(text)
 
     def _read(self, last: Part) -> bytes | None:
         self._by_id[last.producer, last.id] = last
         return self._text((last.producer, last.id))
-
-    def _heirs(self, end: Part) -> list[tuple[Part, bool, bool]]:
-        """The last part of each, whether it has taken this file's name or key, and whether it may hide the file."""
-        near = [it for it in self._later_ends(end) if not self._goes_on(end, it)]
-        after, word = self._successor(end)
-        near += [after] if word == "unknown" else []
-        names = {it.label.name for it in self._ends.get(file_of(end), {}).values()}
-        far = [
-            first
-            for first, *_ in self._parts.values()
-            if names and end.end() and file_of(first) != file_of(end)
-            if self._is.station(first) == self._is.station(end)
-            if self._is.is_later(first, end) and (first.label.part.displaces or self._place(end) != end.label.name)
-            if not self._is.is_on_disk_of(end, first)
-            or first.label.name in names and said(first) == "unknown"
-            or self._may_be_moved_unseen(end, first, after)
-        ]
-        far = [first for first in far if not self._is_anothers_copy(first, end)]
-        heirs = []
-        for some, is_near in [(near, True), (far, False)]:
-            for own in map(self._follow, some):
-                last = self._last_version(own)
-                holders = self._listed_with_rows_of(last) if _is_merged(last) and self._merge_counts(last) else []
-                if self._place(last) or holders and all(self._is.is_later(it, end) for it in holders):
-                    heirs.append((last, is_near, last is own))
-        return heirs
-
-    def _may_be_moved_unseen(self, end: Part, first: Part, after: Part) -> bool:
-        """Whether a file of its own disk began with an aside file's time and size, and did not lie beside it."""
-        is_alike = time_of(first) == time_of(end) and (first.end() == end.end() or first.label.part.more_follows)
-        is_found_anew = said(first) == "unknown" and not (first.dot and end.dot and first.dot.life == end.dot.life)
-        return bool(is_alike and after and (is_found_anew or self._is.is_later(first, after)))
 
     def _last_version(self, end: Part) -> Part:
         for _ in range(_MAX_VERSIONS):
@@ -301,18 +276,6 @@ class Places:
         if kind == "guessed" or after.end() % 512:
             return "guess"
         return "proof" if self._is.is_on_disk_of(end, after) else None
-
-    def _is_anothers_copy(self, first: Part, end: Part) -> bool:
-        """Whether this file begins with the one whose name it took, which `end`'s disk had beside its own."""
-        earlier = [it for it in self._named[self._is.station(first), first.label.name] if self._is.is_later(first, it)]
-        other = earlier[-1] if earlier else None
-        if not other or file_of(other) in (None, file_of(end)) or other.end() < end.end():
-            return False
-        is_beside = self._is.is_on_disk_of(other, end) or self._is.is_on_disk_of(end, other)
-        if not is_beside or self._place(other) in (None, other.label.name):
-            return False
-        ours, theirs = self._read(self._follow(first)), self._read(other)
-        return ours is not None and theirs is not None and ours.startswith(theirs)
 
     def _follow(self, part: Part) -> Part:
         return next((it for it in reversed(self._later_ends(part)) if self._goes_on(part, it)), part)

@@ -128,7 +128,7 @@ class Watched(unittest.TestCase):
         self.mesh.run("ada", "settle", self.assert_both_read(b"1\n3\n", [b"1\n2\n"], doubted=b"1\n2\n"))
         self.assert_both_read(b"1\n3\n", [b"1\n2\n"])
 
-    def test_a_file_that_is_the_start_of_a_wiped_cards_is_left_out_under_any_name(self):
+    def test_a_file_that_is_the_start_of_a_wiped_cards_under_another_name_is_named(self):
         self.rotate_across_a_wipe(b"".join(b"%d,%d\n" % (row, row * row) for row in range(50)), b"2\n")
 
     def test_so_is_a_short_one_whose_rows_are_dated(self):
@@ -148,7 +148,7 @@ class Watched(unittest.TestCase):
         self.send()
         with self.watching():
             self.write(b"4\n")
-        self.assert_both_read(b"4\n", [first + second + b"3\n"])
+        self.assert_both_read(b"4\n", [first + second, first + second + b"3\n"], doubted=first + second)
 
     def test_a_log_that_a_wiped_card_saves_again_and_merges_is_listed_once(self):
         self.take_image()

@@ -170,27 +170,14 @@ fn a_copy_that_was_moved_goes_on_growing_and_its_old_name_says_where_it_is() -> 
 }
 
 #[test]
-fn a_copy_leaves_a_name_that_its_file_left_while_the_gateway_was_wiped() -> Result<()> {
-    crate::superseded::rows_that_cannot_recur(1).iter().try_for_each(|rows| move_while_wiped(rows))
-}
-
-fn move_while_wiped(rows: &str) -> Result<()> {
-    let (station, folder) = rotated_across_a_wipe(rows, "2027-01-02,1.43\n")?;
-    assert_eq!(
-        Vec::from_iter(update(&station, &folder)?.1.into_values().map(|it| it.0)),
-        [Path::new("january.csv")]
-    );
-    Ok(())
-}
-
-#[test]
-fn a_copy_whose_rows_could_come_again_stays_and_is_named_beside_the_file_that_begins_with_them() -> Result<()>
-{
-    let (station, folder) = rotated_across_a_wipe("1,1.42\n", "2,1.43\n")?;
-    let (_, warned) = mirror(station.analyst(), &folder, &[])?;
-    assert!(warned.lines().count() == 1 && has_line(&warned, "level.csv", "january.csv"), "{warned}");
-    assert_eq!(fs::read_to_string(folder.join("gateway-0/level.csv"))?, "1,1.42\n");
-    assert_eq!(fs::read_to_string(folder.join("gateway-0/january.csv"))?, "1,1.42\n2,1.43\n");
+fn a_copy_whose_file_was_moved_while_the_gateway_was_wiped_stays_and_is_named_beside_that() -> Result<()> {
+    for first in crate::superseded::rows_that_cannot_recur(1).into_iter().chain(["1,1.42\n".to_owned()]) {
+        let (station, folder) = rotated_across_a_wipe(&first, "2,1.43\n")?;
+        let (_, warned) = mirror(station.analyst(), &folder, &[])?;
+        assert!(warned.lines().count() == 1 && has_line(&warned, "level.csv", "january.csv"), "{warned}");
+        assert_eq!(fs::read_to_string(folder.join("gateway-0/level.csv"))?, first);
+        assert_eq!(fs::read_to_string(folder.join("gateway-0/january.csv"))?, first + "2,1.43\n");
+    }
     Ok(())
 }
 

@@ -249,7 +249,9 @@ fn nor_does_one_whose_log_has_grown_and_been_rotated_before_it_hears_of_any_arch
     station.watch(&[])?;
     let files =
         [("level.2.csv", "1\n"), ("level.1.csv", "2\n"), ("level.csv", "3\n"), ("rain.csv", "5\n6\n")];
-    assert_eq!(station.wait_to_list(&files)?, 0);
+    // No gateway saw them move, so the old files stay listed, and each warns of its copy. Neither is a conflict.
+    let earlier = [("level.1.csv~", "1\n"), ("level.csv~", "2\n")];
+    assert_eq!(station.wait_to_list(&[&files[..], &earlier].concat())?, 2);
     Ok(())
 }
 

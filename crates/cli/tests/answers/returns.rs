@@ -40,7 +40,7 @@ fn a_log_that_is_edited_again_and_again_is_in_conflict_while_it_has_a_retracted_
         let read = station.rewrite(&format!("{header}{HEADER}{}", rows(first..300)))?;
         assert_eq!(read.rivals.len(), 1, "from row {first}");
     }
-    assert!(station.run(&["ls", "--names", "gateway-0/level.csv"])?.2.contains(&wrong));
+    assert!(station.run(&["ls", "--exact", "--stale", "gateway-0/level.csv"])?.2.contains(&wrong));
     assert!(station.rewrite(&format!("e{HEADER}{}", rows(200..300)))?.rivals.is_empty());
     Ok(())
 }

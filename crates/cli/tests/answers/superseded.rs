@@ -178,7 +178,7 @@ fn a_gateways_own_card_from_before_a_rotation_hides_no_row_whether_or_not_it_has
 }
 
 #[test]
-fn a_rotation_while_a_gateway_is_put_back_to_before_its_log_began_repeats_no_row() -> Result<()> {
+fn a_rotation_while_a_gateway_is_put_back_to_before_its_log_began_repeats_no_row_in_silence() -> Result<()> {
     let station = Station::with_a_log()?;
     station.sync_and_kill()?;
     let image = Image::of(station.gateway())?;
@@ -190,7 +190,9 @@ fn a_rotation_while_a_gateway_is_put_back_to_before_its_log_began_repeats_no_row
     station.rename("level.csv", "tuesday.csv")?;
     station.write("level.csv", "3,1\n")?;
     station.watch(&[])?;
-    station.assert_lists(&[("monday.csv", OLD_ROWS), ("tuesday.csv", "2,1\n2,2\n"), ("level.csv", "3,1\n")]);
+    let tuesday = ["tuesday.csv", "level.csv~"].map(|name| (name, "2,1\n2,2\n"));
+    let files = [[("monday.csv", OLD_ROWS), ("level.csv", "3,1\n")], tuesday].concat();
+    assert_eq!(station.wait_to_list(&files)?, 1);
     Ok(())
 }
 

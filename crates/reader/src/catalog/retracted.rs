@@ -10,8 +10,8 @@ use crate::Result;
 pub(crate) type Stamp = Option<(i64, [u8; 32], i64, Option<i64>)>;
 
 impl Snapshot<'_> {
-    /// Visits the parts at these positions of a station's producers, and perhaps a few others.
-    pub fn parts_at(
+    /// Visits the objects at these positions of a station's producers, and perhaps a few others.
+    pub fn objects_at(
         &self,
         station: &str,
         places: impl Iterator<Item = (MachineId, u64)>,
@@ -26,7 +26,7 @@ impl Snapshot<'_> {
                 ordinals.push(ordinal?);
             }
         }
-        let clauses = "WHERE o.name > ?1 AND o.name < ?1 || char(1114111) AND +o.file IS NOT NULL
+        let clauses = "WHERE o.name > ?1 AND o.name < ?1 || char(1114111)
             AND +o.ordinal IN (SELECT value FROM json_each(?2))";
         self.objects(clauses, params![station, format!("{ordinals:?}")], visit)
     }

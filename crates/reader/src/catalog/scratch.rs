@@ -10,7 +10,7 @@ use crate::Result;
 pub(crate) struct Scratch {
     writer: Mutex<Writer>,
     last_history: LastHistory,
-    returns: crate::returns::Memo,
+    retracted: crate::comparing::Memo,
 }
 
 impl Scratch {
@@ -22,7 +22,7 @@ impl Scratch {
         Ok(Self {
             writer: Writer::new(db)?.into(),
             last_history: LastHistory::default(),
-            returns: Default::default(),
+            retracted: Default::default(),
         })
     }
 
@@ -32,6 +32,6 @@ impl Scratch {
 
     pub fn read<R>(&self, queries: impl FnOnce(&Snapshot) -> Result<R>) -> Result<R> {
         let mut writer = self.writer.lock();
-        queries(&Snapshot::new(writer.db.transaction()?, &self.last_history, &self.returns))
+        queries(&Snapshot::new(writer.db.transaction()?, &self.last_history, &self.retracted))
     }
 }

@@ -3,7 +3,7 @@
 //! A file can have half a million parts, and a name as many versions. Spans let a query go straight to a file's last
 //! part under each of its names, and to the files that a name has had.
 
-use blindmesh_seal::{Displaces, Part, ending_start};
+use blindmesh_seal::{Displaces, Part, stem_of};
 use rusqlite::{Connection, OptionalExtension, Params, params};
 
 use super::row::{Details, Key, Object};
@@ -85,7 +85,7 @@ fn has_spans(db: &Connection, name: &str) -> Result<bool> {
 
 /// A name can have a file aside only once it has had a span and something else, so most names are in no family.
 fn note_family(db: &Connection, name: &str) -> Result<()> {
-    let start = format!("{}~", &name[..ending_start(name)]);
+    let start = format!("{}~", stem_of(name));
     Ok(db
         .prepare_cached("INSERT OR IGNORE INTO families VALUES (?, ?)")?
         .execute([&start, name])
@@ -158,6 +158,19 @@ impl Snapshot<'_> {
         let select = "SELECT 1 FROM spans s WHERE name = ?1
             AND NOT EXISTS (SELECT 1 FROM keepers k WHERE k.name = ?1 AND k.file = s.file)";
         Ok(self.db.prepare_cached(select)?.exists([name])?)
+    }
+
+    /// The few spans of a station that begin last before an object in its rank, and the few that begin first after it.
+    pub fn spans_begun_near(&self, station: &str, object: &Object, limit: usize) -> Result<Vec<Span>> {
+        let Rank { tier, major, minor } = object.key.rank.of_span();
+        let within =
+            "WHERE substr(name, 1, instr(name, '/') - 1) = ? AND tier = ? AND major = ? AND minor = ?";
+        let mut spans = Vec::new();
+        for side in ["first < ? ORDER BY first DESC", "first > ? ORDER BY first"] {
+            let place = params![station, tier, major, minor, object.ordinal(), limit];
+            spans.extend(self.spans(&format!("{SELECT} {within} AND {side} LIMIT ?"), place)?);
+        }
+        Ok(spans)
     }
 
     /// The keys of the first few files after this place that began under a name with no knowledge of what that had.

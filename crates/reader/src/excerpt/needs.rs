@@ -2,7 +2,7 @@
 //!
 //! The excerpt is judged as if it were the whole catalog. An unread stretch cannot change that answer if it has none of
 //! the answer's names and files, which only a sheet can say, or if all of it was saved before the answer's last object.
-//! An answer with a conflict, an heir or a loss behind it may depend on anything, and so needs everything.
+//! An answer with a conflict, another card or a loss behind it may depend on anything, and so needs everything.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,9 +12,9 @@ use rangemap::RangeSet;
 use super::log::{LIFE_POSITIONS, Log, Unread};
 use super::times::Times;
 use crate::catalog::Object;
-use crate::layout::Layout;
+use crate::layout::{Layout, Parts};
 use crate::library::{Line, Summary};
-use crate::naming::{Files, Reach, other_files_of};
+use crate::naming::{Files, Tie, other_files_of};
 use crate::resolve::{Which, resolve};
 use crate::versions::Follow;
 use crate::{Doubt, Doubts, Flaw, Result};
@@ -73,6 +73,14 @@ pub(super) struct Needs {
     pub may_be_folded: bool,
 }
 
+/// What a name's answer is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Read,
+    /// Its files may be read next, from the same excerpt.
+    Listing,
+}
+
 /// All that one name's answer rests on.
 #[derive(Default)]
 struct Grounds {
@@ -83,13 +91,15 @@ struct Grounds {
     around: RangeSet<u64>,
     /// Nothing that was saved before this matters, unless it is retracted.
     horizon: Option<Object>,
-    /// In a listing, any file of a later era than this one's may be an heir.
+    /// Any file of a later era than this one's may have its rows.
     listed: Option<Object>,
     /// Whether it is listed aside, so that a later file of any name may be its copy.
     is_aside: bool,
     /// The positions of the objects that its deltas rest on, and that the excerpt lacks.
     bases: BTreeSet<(MachineId, u64)>,
     is_in_doubt: bool,
+    /// Whether the files that took its earlier names matter too.
+    is_from_its_start: bool,
     positions: u64,
 }
 
@@ -106,11 +116,7 @@ impl Knowledge {
 
     fn of_file(&self, name: &str, last_bytes: Option<u64>, files: Files) -> Result<Needs> {
         let (mut needs, folder) = (Needs::default(), format!("{}/", name.trim_end_matches('/')));
-        self.add(
-            &self.grounds((name, Which::Latest), last_bytes, Reach::OwnNames, files)?,
-            files,
-            &mut needs,
-        )?;
+        self.add(&self.grounds((name, Which::Latest), last_bytes, Purpose::Read, files)?, files, &mut needs)?;
         // Whoever names a folder is told that it is one.
         let is_under_folder = |it: String| it == name || it.starts_with(&folder);
         let is_known = |from| files.snapshot.first_name(from).map(|it| it.is_some_and(is_under_folder));
@@ -124,8 +130,7 @@ impl Knowledge {
     fn of_version(&self, name: &str, which: Which, files: Files) -> Result<Needs> {
         let may_be_folded = resolve(name, which, files.snapshot, files.visibility)?.found().is_none();
         let mut needs = Needs { may_be_folded, ..Needs::default() };
-        self.add(&self.grounds((name, which), None, Reach::OwnNames, files)?, files, &mut needs)
-            .map(|()| needs)
+        self.add(&self.grounds((name, which), None, Purpose::Read, files)?, files, &mut needs).map(|()| needs)
     }
 
     fn of_listing(&self, prefix: &str, since_ns: Option<u64>, files: Files) -> Result<Needs> {
@@ -149,7 +154,7 @@ impl Knowledge {
             for name in names {
                 if since_ns.map_or(Ok(true), |since_ns| files.may_be_since(&name, since_ns))? {
                     self.add(
-                        &self.grounds((&name, Which::Latest), None, Reach::Station, files)?,
+                        &self.grounds((&name, Which::Latest), None, Purpose::Listing, files)?,
                         files,
                         &mut needs,
                     )?;
@@ -168,7 +173,7 @@ impl Knowledge {
         &self,
         (name, which): (&str, Which),
         last_bytes: Option<u64>,
-        reach: Reach,
+        purpose: Purpose,
         files: Files,
     ) -> Result<Grounds> {
         let mut grounds = Grounds::default();
@@ -176,7 +181,7 @@ impl Knowledge {
             grounds.add_name(&labelled, files)?;
         }
         // A merge counts only once the other file has arrived, and the warning of a name's folds goes by the first of them.
-        let mut has_no_horizon = reach == Reach::Station && files.snapshot.last_fold(name)?.is_some();
+        let mut has_no_horizon = purpose == Purpose::Listing && files.snapshot.last_fold(name)?.is_some();
         for file in grounds.files.clone() {
             for marker in files.markers_of(file)?.iter().filter(|it| !other_files_of(it).is_empty()) {
                 if !files.merge_counts(marker)? {
@@ -193,7 +198,12 @@ impl Knowledge {
             }
             return Ok(grounds);
         };
-        let has_heirs = choice.overlap(reach)?.is_some();
+        let mut has_doubtful_neighbours = false;
+        for it in choice.compared()?.map_or(Ok(Vec::new()), |it| it.neighbours(files))? {
+            let parts = Parts::new(it.end, files.snapshot, files.visibility);
+            has_doubtful_neighbours |=
+                !matches!(it.tie, Tie::Next | Tie::SameLook) || parts.layout()?.gaps().next().is_some();
+        }
         let (answer, last) = (choice.read(&self.holes)?, again.into_last());
         grounds.files.extend(other_files_of(&last));
         grounds.files.extend(last.key_of_file().map(key_of_twin_note));
@@ -201,8 +211,9 @@ impl Knowledge {
         let may_be_cleared = |doubt: &Doubt| {
             matches!(doubt, Doubt::Conflict(_) | Doubt::Absent(_) | Doubt::Flaw(_, Flaw::Twin(..)))
         };
-        grounds.is_in_doubt =
-            has_heirs || answer.doubts.iter().any(may_be_cleared) || self.may_repeat_other_files();
+        grounds.is_in_doubt = has_doubtful_neighbours
+            || answer.doubts.iter().any(may_be_cleared)
+            || self.may_repeat_other_files();
         let mut lack_base_of =
             |it: &Object| grounds.bases.extend(it.bases.missing().map(|base| (it.producer(), base.position)));
         files.snapshot.parts_backwards(&last, |part| {
@@ -213,11 +224,16 @@ impl Knowledge {
             lack_base_of(&version);
             Ok(version.key > last.key)
         })?;
-        if reach == Reach::Station {
-            let spans = last.key_of_file().map_or(Ok(Vec::new()), |file| files.snapshot.spans_of(file))?;
-            spans.iter().try_for_each(|span| grounds.add_name(&span.name, files))?;
-            grounds.listed = Some(last.clone());
+        if which == Which::Latest {
+            grounds.listed =
+                Some(last.clone()).filter(|it| purpose == Purpose::Listing || it.details.part.is_some());
             grounds.is_aside = files.aside(name)?.is_some();
+        }
+        let spans = last.key_of_file().map_or(Ok(Vec::new()), |file| files.snapshot.spans_of(file))?;
+        let has_moved = which == Which::Latest && spans.iter().any(|span| span.name != last.key.name);
+        grounds.is_from_its_start = purpose == Purpose::Listing || grounds.is_aside || has_moved;
+        if grounds.is_from_its_start {
+            spans.iter().try_for_each(|span| grounds.add_name(&span.name, files))?;
         }
         // A later version may have given way only because some of it is unread.
         has_no_horizon |=
@@ -249,8 +265,7 @@ impl Knowledge {
         }
         let wanted_from = last_bytes.filter(|_| !is_out).map_or(0, |bytes| size.saturating_sub(bytes));
         let Some(gap) = layout.gaps().find(|gap| wanted_from < gap.end) else {
-            // In a listing, a file that took one of its earlier names may be its heir.
-            grounds.horizon = if grounds.listed.is_some() && last.details.part.is_some() {
+            grounds.horizon = if grounds.is_from_its_start && last.details.part.is_some() {
                 files.start_of(&last)?
             } else {
                 Some(last)

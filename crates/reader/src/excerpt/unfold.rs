@@ -188,6 +188,13 @@ impl Reader {
         Ok(false)
     }
 
+    /// The time of a part or, if it stands for several that a manifest leaves out, of the first of those.
+    pub(crate) async fn first_time_of(&self, part: &crate::catalog::Object) -> Result<u64> {
+        let Some(view) = self.view() else { return Ok(part.details.time_ns) };
+        let fold = view.excerpt.folds_of(&part.key.name).await?.into_iter().find(|it| it.id == part.key.id);
+        Ok(fold.map_or(part.details.time_ns, |it| it.times_ns.start))
+    }
+
     async fn unfold(&self, view: &Arc<View>, fold: &Folded, wanted: Range<u64>) -> Tried<Bytes> {
         let cut = |bytes: Bytes, start: u64| {
             bytes.slice(saturating_usize(wanted.start - start)..saturating_usize(wanted.end - start))

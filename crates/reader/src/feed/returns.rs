@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use blindmesh_roster::StationName;
 
 use super::{Arrived, Bookmark, Feed};
+use crate::comparing::Retracted;
 use crate::excerpt::Source;
-use crate::returns::Returns;
-use crate::{Doubts, Result, RetractedRows};
+use crate::{Cause, Doubt, Doubts, Result, RetractedRows};
 
 impl Feed {
     /// The conflicts that a read would give of the files which begin among these objects. It costs nothing unless something
@@ -19,8 +19,9 @@ impl Feed {
             return Ok(Doubts::default());
         }
         self.reader.check(&station.prefix()).await?;
-        let returns = Returns::at(&station.prefix(), &self.reader).await?;
-        Ok(names.into_iter().flat_map(|name| returns.doubts_of(name)).collect())
+        let doubts = self.reader.doubts_of_reads(names.into_iter().cloned().collect()).await;
+        let is_a_return = |it: &Doubt| matches!(it, Doubt::Conflict(it) if it.cause == Cause::SavedAgain);
+        Ok(doubts.into_iter().flatten().filter(is_a_return).collect())
     }
 
     /// The station's rows that are retracted. They are fetched once for each roster.
@@ -37,7 +38,7 @@ impl Feed {
             return Ok(rows.clone());
         }
         let doubts = self.reader.check(&station.prefix()).await?;
-        let rows = Returns::at(&station.prefix(), &self.reader).await?.rows(&self.reader).await;
+        let rows = Retracted::at(&station.prefix(), &self.reader).await?.rows(&self.reader).await;
         bookmark.retracted = (rows.are_all() && !doubts.is_cut_off()).then(|| (roster, rows.clone()));
         Ok(rows)
     }

@@ -20,9 +20,8 @@ use crate::evidence::Evidence;
 use crate::excerpt::{Outline, batches_at, head_at};
 use crate::layout::{Layout, Lookup, Parts};
 use crate::list::common_start;
-use crate::naming::{Files, Reach};
+use crate::naming::Files;
 use crate::object::Located;
-use crate::overlap::Finding;
 use crate::period::labelled;
 use crate::resolve::{Which, resolve};
 use crate::{Doubt, Doubts, Reader, Result, Want};
@@ -292,32 +291,24 @@ impl Reader {
                     (Files { snapshot, visibility }.names(&prefix, after.as_deref())?, Vec::new());
                 for name in &names {
                     if let Some(choice) = resolve(name, Which::Latest, snapshot, visibility)?.found() {
-                        overlaps.extend(choice.overlap(Reach::Station)?);
+                        overlaps.extend(choice.compared()?);
                     }
                 }
                 Ok((names.pop(), overlaps))
             });
             let (Some(last), overlaps) = page.await? else { return Ok(pairs) };
             for some in overlaps.chunks(FILES_AT_ONCE) {
-                for (overlap, finding) in
-                    some.iter().zip(join_all(Vec::from_iter(some.iter().map(|it| it.judge(self)))).await)
+                for (file, kin) in
+                    some.iter().zip(join_all(Vec::from_iter(some.iter().map(|it| it.kin(self)))).await)
                 {
-                    let (other, doubt) = match finding {
-                        Finding::Repeated(crate::Whereabouts::Listed(heir)) => (heir, None),
-                        Finding::Shared(conflict) => {
-                            (conflict.other_name.clone(), Some(Doubt::Conflict(conflict)))
-                        }
-                        Finding::Repeated(found) => {
-                            for copy in overlap.copies(&found, self).await {
-                                let id = copy.stat.id.to_string();
-                                pairs.push(Pair { names: [overlap.name.clone(), id.clone()], doubt: None });
-                                unlisted.insert(id, copy);
-                            }
-                            continue;
-                        }
-                        Finding::Apart => continue,
-                    };
-                    pairs.push(Pair { names: [overlap.name.clone(), other], doubt });
+                    for (name, layout, doubt) in kin? {
+                        let other = name.unwrap_or_else(|| {
+                            let id = layout.stat.id.to_string();
+                            unlisted.insert(id.clone(), layout);
+                            id
+                        });
+                        pairs.push(Pair { names: [file.name.clone(), other], doubt });
+                    }
                 }
             }
             after = Some(last);

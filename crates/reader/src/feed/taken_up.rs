@@ -15,7 +15,7 @@ use memchr::memmem;
 use super::debts::Turn;
 use super::recent::{End, Recent};
 use super::{Arrived, Bookmark, Feed, SavedAgain};
-use crate::overlap::{RowTime, fields_of};
+use crate::RowTime;
 
 /// A gateway takes no more of a file than this for its header.
 const HEADER_BYTES: u64 = 4096;
@@ -267,4 +267,9 @@ fn is_a_series<'a>(rows: impl Iterator<Item = &'a [u8]>) -> bool {
         }
     }
     false
+}
+
+/// A row without its separators, quotes and ending, which a spreadsheet changes when it saves a file again.
+fn fields_of(row: &[u8]) -> impl Iterator<Item = &[u8]> {
+    row.split(|byte| b",;\"".contains(byte) || byte.is_ascii_whitespace()).filter(|field| !field.is_empty())
 }

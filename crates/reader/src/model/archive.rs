@@ -225,7 +225,7 @@ impl Reading<'_> {
         given.warn_of(&holes);
         let page = request.list(Doubts::default(), self).await?;
         given.warn_of(&page.doubts);
-        for Entry { name, answer } in page.value.files {
+        for Entry { name, answer, .. } in page.value.files {
             let went_back =
                 match since_ns.zip(answer.value.clone()).filter(|(since_ns, it)| it.time_ns < *since_ns) {
                     Some((since_ns, file)) => {

@@ -310,3 +310,14 @@ pub(super) fn branch_tag(file: u64, era: Option<EraId>) -> u64 {
     let era = era.map_or(0, |era| u64::from(era.number) << 32 | u64::from(era.tag));
     file ^ !era
 }
+
+impl Place {
+    /// The name under which the file that ends with this part is listed, if it is.
+    pub fn name(&self, end: &Object) -> Option<String> {
+        match self {
+            Self::Named => Some(end.key.name.clone()),
+            Self::Aside(name) => Some(name.clone()),
+            Self::GoesOn(_) | Self::Overwritten | Self::Merged => None,
+        }
+    }
+}

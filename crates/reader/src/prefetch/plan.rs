@@ -101,7 +101,17 @@ mod tests {
         let (mut plan, id) = (Plan::default(), ObjectId::from_bytes([0; 32]));
         for name in (0..2000).flat_map(|day| ["csv", "jpg"].map(|ending| format!("g/{day:04}.{ending}"))) {
             let (fingerprint, time_ns, media_type, has_attributes, file) = Default::default();
-            plan.list(&Stat { name, id, size: 9000, fingerprint, time_ns, media_type, has_attributes, file });
+            plan.list(&Stat {
+                name,
+                id,
+                size: 9000,
+                fingerprint,
+                time_ns,
+                media_type,
+                has_attributes,
+                file,
+                is_put_when_old: false,
+            });
         }
         let (mut fetched, mut fetches, mut found) = (0, 0, 0);
         for name in (0..2000).step_by(step).map(|day| format!("g/{day:04}.csv")) {

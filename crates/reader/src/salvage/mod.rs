@@ -36,9 +36,8 @@ use crate::evidence::Evidence;
 use crate::indexer::describe;
 use crate::labels::Digest;
 use crate::layout::{Layout, Lookup, each_version};
-use crate::naming::{Files, Reach};
+use crate::naming::Files;
 use crate::object::{Body, Located, Opened};
-use crate::overlap::Finding;
 use crate::rebuild::{Plaintext, Unpack};
 use crate::resolve::{Resolved, Which, resolve};
 use crate::seeds::Seeds;
@@ -256,19 +255,17 @@ impl Salvage {
         let visibility = self.visibility();
         let found = self.catalog.read(|snapshot| {
             resolve(name, which, snapshot, &visibility)?
-                .try_map(|choice| Ok((choice.overlap(Reach::Station)?, choice.read(&self.doubts)?)))
+                .try_map(|choice| Ok((choice.candidates()?, choice.read(&self.doubts)?)))
         })?;
-        let (overlap, answer) = match found {
+        let (candidates, answer) = match found {
             Resolved::Found(found) => found,
             Resolved::Hidden { is_suspect } => return Ok(Resolved::Hidden { is_suspect }),
             Resolved::Absent => return Ok(Resolved::Absent),
         };
-        let mut answer = at_once(answer.without_repeats(self))?;
-        match overlap.map(|it| at_once(it.judge(self))) {
-            Some(Finding::Repeated(_)) => return Ok(Resolved::Absent),
-            Some(Finding::Shared(conflict)) => answer.doubts.extend([Doubt::Conflict(conflict)]),
-            Some(Finding::Apart) | None => {}
+        if candidates.is_some_and(|it| at_once(it.continuation(self)).is_some()) {
+            return Ok(Resolved::Absent);
         }
+        let answer = at_once(answer.without_repeats(self))?;
         Ok(Resolved::Found(answer.map(|layout| SalvagedFile { salvage: self, layout: Box::new(layout) })))
     }
 

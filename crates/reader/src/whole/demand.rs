@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Absence, Doubt, Doubts};
-use crate::{Answer, Cause, Error, Flaw, Hint, Result};
+use crate::{Answer, Cause, Error, Flaw, Hint, Likeness, Result};
 
 /// How much a doubt matters. The lightest comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,8 +120,9 @@ impl Flaw {
             Self::HalfRow(_) => Weight::Accepted,
             // A pattern that takes it in would miss those files.
             Self::Folded(_) => Weight::Accepted,
-            // It may be the original of a needless copy, or another sensor's.
-            Self::CopyOfRetracted(_) => Weight::Note,
+            // It may be another sensor's, and equal undated rows show nothing.
+            Self::CopyOfRetracted(_, Likeness::DatedRows) => Weight::Accepted,
+            Self::CopyOfRetracted(..) => Weight::Note,
             Self::RetractedParts | Self::Retracted | Self::SaidMerged(_) | Self::StaleSideFile => {
                 Weight::Accepted
             }

@@ -236,6 +236,13 @@ impl Doubt {
             || matches!(self, Self::Conflict(it) if it.cause == crate::Cause::SharedRows)
     }
 
+    /// Whether it is of a kind that a read finds by comparing rows.
+    pub fn is_of_compared_rows(&self) -> bool {
+        self.is_of_repeated_rows()
+            || matches!(self, Self::Flaw(_, Flaw::CopyOfRetracted(..)))
+            || matches!(self, Self::Conflict(it) if it.cause == crate::Cause::SavedAgain)
+    }
+
     /// Whether it says that no archive was heard at all.
     pub fn is_cut_off(&self) -> bool {
         matches!(self, Self::Removed | Self::Offline | Self::Unasked)
@@ -584,7 +591,7 @@ impl Display for Doubt {
                 f,
                 "Earlier files are not listed under {}, because they were overwritten. `ls --versions NAME` has them, and \
                  `rows` has their rows. If such a name is a log, declare it in `watch-logs`. To leave its earlier files and rows \
-                 out with no warning, declare it in `watch-overwritten`, or have an admin settle its name, or run `blindmesh settle {}`.",
+                 out with no warning, declare it in `watch-overwritten`, or have an admin run `blindmesh settle {}`, which also takes a pattern.",
                 spell_out(&Vec::from_iter(folds.iter().map(|it| &it.name)), ", "),
                 Vec::from_iter(folds.iter().take(SPELLED_OUT).map(|it| it.id.to_string())).join(" ")
             ),

@@ -14,7 +14,7 @@ pub use delta::{Base, Delta, MAX_DELTA_BYTES};
 pub use filing::Filing;
 pub use name::{
     MAX_NAME_BYTES, aside_name, earlier_name, ending_start, escape_name, key_of_twin_note, merged_name,
-    name_before_aside, name_before_earlier, unescape_name,
+    name_before_aside, name_before_earlier, stem_of, unescape_name,
 };
 pub use warrant::{Extent, Lineage, Warrant};
 

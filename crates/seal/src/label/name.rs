@@ -75,16 +75,36 @@ pub fn earlier_name(name: &str) -> String {
     with_tag(name, "earlier")
 }
 
+/// The tag goes before the name's ending. If the stem has a dot too, what follows that is on both sides of the tag, so that
+/// `PM2.5*.csv` and `PM2*.5.csv` both match `PM2.5~TAG.5.csv`.
 fn with_tag(name: &str, tag: &str) -> String {
-    let (stem, ending) = name.split_at(ending_start(name));
-    format!("{stem}~{tag}{ending}")
+    format!("{}~{tag}{}", stem_of(name), &name[ending_start(name)..])
 }
 
-/// The name and the tag that [`with_tag`] could have been given.
+/// The name and the tag that [`with_tag`] could have been given, or that an earlier release put before the first dot.
 fn without_tag(tagged: &str) -> Option<(String, &str)> {
-    let (stem, ending) = tagged.split_at(ending_start(tagged));
-    let (stem, tag) = stem.rsplit_once('~')?;
-    Some((format!("{stem}{ending}"), tag))
+    let step = tagged.rfind('/').map_or(0, |slash| slash + 1);
+    tagged[step..].rmatch_indices('~').find_map(|(at, _)| {
+        let (stem, rest) = (&tagged[..step + at], &tagged[step + at + 1..]);
+        let (tag, ending) = rest.split_at(rest.find('.').unwrap_or(rest.len()));
+        let name = format!("{}{ending}", &stem[..ending_start(stem)]);
+        let is_of_it = [stem_of(&name), &name[..ending_start(&name)]].contains(&stem);
+        is_of_it.then_some((name, tag))
+    })
+}
+
+/// A name up to its kind, such as `.csv`. That is the last of its endings that no rotation or compression adds.
+pub fn stem_of(name: &str) -> &str {
+    const ADDED: [&str; 10] = ["gz", "bz2", "xz", "zst", "lz4", "zip", "Z", "bak", "backup", "old"];
+    let (first, mut end) = (ending_start(name), name.len());
+    while let Some(dot) = name[..end].rfind('.').filter(|&dot| dot > first) {
+        let ending = &name[dot + 1..end];
+        if ending.starts_with(|it: char| it.is_ascii_alphabetic()) && !ADDED.contains(&ending) {
+            return &name[..dot];
+        }
+        end = dot;
+    }
+    &name[..first]
 }
 
 /// Where a file is moved to once another has all its rows. No reader lists it there, and no watched file has such a name.
@@ -102,7 +122,7 @@ pub fn key_of_twin_note(file: u64) -> u64 {
 pub fn name_before_aside(aside: &str) -> Option<(String, u64)> {
     let (name, tag) = without_tag(aside)?;
     let file = u64::from_str_radix(tag, 16).ok()?;
-    (aside_name(&name, file) == aside).then_some((name, file))
+    (format!("{file:016x}") == tag).then_some((name, file))
 }
 
 /// The name that [`earlier_name`] gives this one for, if there is any.
@@ -134,6 +154,8 @@ mod tests {
     fn an_aside_name_keeps_its_folder_and_its_whole_ending() {
         for (name, aside) in [
             ("v1.2/level.csv.gz", "v1.2/level~00000000000000ab.csv.gz"),
+            ("PM2.5.csv.1.gz", "PM2.5~00000000000000ab.5.csv.1.gz"),
+            ("site.north~1.csv", "site.north~1~00000000000000ab.north~1.csv"),
             ("messages", "messages~00000000000000ab"),
             (".state.json", ".state~00000000000000ab.json"),
             ("a~0000000000000001.csv", "a~0000000000000001~00000000000000ab.csv"),
@@ -141,6 +163,7 @@ mod tests {
             assert_eq!(aside_name(name, 0xab), aside);
             assert_eq!(name_before_aside(aside), Some((name.to_owned(), 0xab)));
         }
+        assert_eq!(name_before_aside("PM2~00000000000000ab.5.csv"), Some(("PM2.5.csv".to_owned(), 0xab)));
         for plain in ["level~ab.csv", "level~00000000000000AB.csv", "a~00000000000000ab/b.csv", "level.csv"] {
             assert_eq!(name_before_aside(plain), None);
         }

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::copy;
+use super::repeating::count_repeating;
 use crate::commands::Context;
 use crate::destination::{Change, Destination, Stamp};
 use crate::local::{Client, Failure, Receiver, Sender};
@@ -117,6 +118,8 @@ struct Pass<'a> {
     untraced: Vec<Wanted>,
     moved: BTreeMap<String, Whereabouts>,
     spares: Vec<Spare>,
+    /// The copies that have been written from their start.
+    new: BTreeSet<String>,
 }
 
 /// A copy whose rows the mesh says are in other files.
@@ -154,6 +157,7 @@ impl Mirror {
                 Reply::Passed => {
                     pass.delete_spares(last.as_ref())?;
                     pass.summarise(last.is_none())?;
+                    pass.tell_of_repeats()?;
                     last = Some(mem::replace(&mut pass, Pass::new(folder, context)));
                 }
             }
@@ -195,6 +199,7 @@ impl<'a> Pass<'a> {
             untraced,
             moved,
             spares: Vec::new(),
+            new: BTreeSet::new(),
         }
     }
 
@@ -406,6 +411,7 @@ impl<'a> Pass<'a> {
         let (fetched, replaced) = (stamp.size - at, change == Change::Replaced);
         self.written += 1;
         self.bytes += fetched;
+        self.new.extend((*at == 0).then(|| name.clone()));
         if self.json {
             say_json(&json!({"name": name, "size": stamp.size, "fetched": fetched, "replaced": replaced}))?;
         }
@@ -423,6 +429,16 @@ impl<'a> Pass<'a> {
             self.bar.suspend(|| say!("Replaced {name} with another version"))?;
         }
         Ok(())
+    }
+
+    /// The logger wrote those rows twice, so the copies are right, and this is no warning.
+    fn tell_of_repeats(&self) -> io::Result<()> {
+        let copies @ 1.. = count_repeating(self.folder, &self.new) else { return Ok(()) };
+        let said = format!(
+            "Dated rows of other files are repeated in {}. `blindmesh rows` gives each row once.",
+            count(copies, "file")
+        );
+        if self.json { remark(said) } else { say!("{said}") }
     }
 
     fn summarise(&self, is_first: bool) -> io::Result<()> {

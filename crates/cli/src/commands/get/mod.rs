@@ -1,6 +1,7 @@
 //! `get`: one file. `folder` and `serve` have `get -r`.
 
 mod folder;
+mod repeating;
 mod serve;
 
 use std::io::{self, Write};

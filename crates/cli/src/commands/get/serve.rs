@@ -144,7 +144,7 @@ impl Source {
                 }
                 let page = page?.tell(&mut of_pages);
                 request = asked.following(&page);
-                for entry in page.files {
+                for entry in self.with_doubts_of_reads(page.files).await {
                     let Some((name, offer)) = self.offer(entry).await? else { continue };
                     selected += usize::from(matches!(offer, Offer::Selected(_) | Offer::Doubtful));
                     offers.push((name, offer));
@@ -205,12 +205,26 @@ impl Source {
         self.reader.open_some(vec![name.to_owned()], known).await.pop()
     }
 
+    /// A copy that is current is not read again, so its entry gets the doubts that only its bytes show.
+    async fn with_doubts_of_reads(&self, entries: Vec<Entry>) -> Vec<(Entry, Doubts)> {
+        let is_compared = |it: &Entry| it.is_compared_when_read && self.selection.may_have(it);
+        let names = entries.iter().filter(|it| is_compared(it)).map(|it| it.name.clone()).collect();
+        let mut doubts = self.reader.doubts_of_reads(names).await.into_iter();
+        let with_doubts = |it: Entry| {
+            let own = if is_compared(&it) { doubts.next() } else { None };
+            (it, own.unwrap_or_default().only(Doubt::is_of_compared_rows))
+        };
+        entries.into_iter().map(with_doubts).collect()
+    }
+
     /// A name of another date is offered too: the folder may have a copy from when its date was different.
-    async fn offer(&mut self, Entry { name, answer }: Entry) -> Result<Option<(String, Offer)>> {
+    async fn offer(
+        &mut self,
+        (Entry { name, answer, .. }, mut doubts): (Entry, Doubts),
+    ) -> Result<Option<(String, Offer)>> {
         if !self.selection.has_name(&name) {
             return Ok(None);
         }
-        let mut doubts = Doubts::default();
         let offer = match answer.tell(&mut doubts) {
             Some(file) if doubts.keep_it_out_of_a_folder() => Offer::Harmful(self.stamper.stamp(&file)),
             Some(file) if self.selection.has_file(&self.reader, &file).await? => {

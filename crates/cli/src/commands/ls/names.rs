@@ -3,9 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use blindmesh_node::{
-    Browse, Doubts, ObjectId, Page, ReadError, Reader, Stat, Target, Warn, is_time_doubtful,
-};
+use blindmesh_node::{Browse, Doubts, ObjectId, Page, ReadError, Reader, Stat, Target, Warn};
 use futures_util::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 
@@ -124,15 +122,10 @@ pub async fn tell_if_absent(error: ReadError, output: &mut Output) -> Result<()>
 }
 
 impl Line {
-    pub fn of(Stat { name, size, time_ns, id, fingerprint, .. }: Stat) -> Self {
-        Self {
-            name,
-            size,
-            time_ns,
-            time_doubtful: is_time_doubtful(time_ns),
-            id,
-            fingerprint: hex::encode(fingerprint),
-        }
+    pub fn of(file: Stat) -> Self {
+        let (time_doubtful, Stat { name, size, time_ns, id, fingerprint, .. }) =
+            (file.is_time_doubtful(), file);
+        Self { name, size, time_ns, time_doubtful, id, fingerprint: hex::encode(fingerprint) }
     }
 
     pub fn describe(&self, out: &mut dyn Write) -> io::Result<()> {

@@ -86,9 +86,10 @@ async fn list_pages(
 
 impl Line {
     fn of(Version { stat, latest, suspect, retracted }: Version, earlier: Option<&Version>) -> Self {
-        let Stat { name, id, size, time_ns, fingerprint, .. } = stat;
+        let (is_doubtful, Stat { name, id, size, time_ns, fingerprint, .. }) =
+            (stat.is_time_doubtful(), stat);
         let went_back = |it: &Version| time_ns < it.stat.time_ns && !is_time_doubtful(it.stat.time_ns);
-        let time_doubtful = is_time_doubtful(time_ns) || earlier.is_some_and(went_back);
+        let time_doubtful = is_doubtful || earlier.is_some_and(went_back);
         Self {
             name,
             id,

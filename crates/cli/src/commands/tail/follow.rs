@@ -492,7 +492,12 @@ impl Follower {
         output: &mut Output,
     ) -> Result<()> {
         let Some(part) = saved_again.retracted.part_with(row) else { return Ok(()) };
-        self.warn(Doubt::Flaw(name.to_owned(), Flaw::CopyOfRetracted(part)).to_string(), output).await
+        self.warn(
+            Doubt::Flaw(name.to_owned(), Flaw::CopyOfRetracted(part, blindmesh_node::Likeness::DatedRows))
+                .to_string(),
+            output,
+        )
+        .await
     }
 
     /// Says each loss once.

@@ -2,25 +2,30 @@
 
 use blindmesh_seal::ObjectId;
 
-use super::{Overlap, Side};
+use super::{Compared, Side};
 use crate::Result;
 use crate::catalog::{Object, Written};
 use crate::evidence::Evidence;
-use crate::layout::Parts;
-use crate::naming::{Files, Reach};
+use crate::naming::{Files, Tie};
 use crate::resolve::{Choice, Which, resolve};
 
 /// So many of the files that a disk began last are asked.
 const MAX_LAST_FILES: usize = 64;
 
-impl Overlap {
-    /// Whether the disk that saved this version of a name has found a log rotated, or grown, that this file's disk left as it was.
+impl Compared {
+    /// Whether the disk that saved this version of a name has found this file again, or has found a log rotated, or grown,
+    /// that this file's disk left as it was.
     pub async fn was_outlived(
         &self,
         name: String,
         version: ObjectId,
         evidence: &impl Evidence,
     ) -> Option<bool> {
+        for other in self.others(evidence).await.ok()? {
+            if other.it.tie != Tie::Next && self.side.goes_on_as(&other.side, other.it.tie, evidence).await {
+                return Some(true);
+            }
+        }
         let theirs = self.end.clone();
         let pairs = evidence.query(move |snapshot, visibility| {
             let ours =
@@ -28,7 +33,7 @@ impl Overlap {
             ours.map_or(Ok(Vec::new()), |ours| later_states(Files { snapshot, visibility }, &theirs, &ours))
         });
         for (log, later) in pairs.await.ok()? {
-            if log.is_start_of(&later, evidence).await? && log.begins_with_a_date(evidence).await? {
+            if log.is_start_of(&later, evidence).await? && log.has_dated_rows(evidence).await? {
                 return Some(true);
             }
         }
@@ -38,7 +43,6 @@ impl Overlap {
 
 /// The last logs of one object's disk, each with a file of the other's that would be a later state of it.
 fn later_states(files: Files, theirs: &Object, ours: &Object) -> Result<Vec<(Side, Side)>> {
-    let side = |end: &Object| Side::of(&Parts::new(end.clone(), files.snapshot, files.visibility));
     let (station, rank) = (theirs.key.name.split('/').next().unwrap_or_default(), theirs.key.rank);
     let mut pairs = Vec::new();
     for file in
@@ -50,11 +54,11 @@ fn later_states(files: Files, theirs: &Object, ours: &Object) -> Result<Vec<(Sid
         if !is_last || !(files.is_on_disk_of(theirs, &end)? || files.is_on_disk_of(&end, theirs)?) {
             continue;
         }
-        for heir in files.heirs(&end, true, Reach::Station)? {
-            let has_moved = heir.end.key.name != end.key.name && files.had_grown(&end)?;
-            let is_ours = files.is_on_disk_of(ours, &heir.end)? || files.is_on_disk_of(&heir.end, ours)?;
-            if is_ours && (has_moved || heir.end.part_end() > end.part_end()) {
-                pairs.push((side(&end)?, side(&heir.end)?));
+        for later in files.neighbours(&end, true)?.into_iter().map(|it| it.end) {
+            let has_moved = later.key.name != end.key.name && files.had_grown(&end)?;
+            let is_ours = files.is_on_disk_of(ours, &later)? || files.is_on_disk_of(&later, ours)?;
+            if is_ours && (has_moved || later.part_end() > end.part_end()) {
+                pairs.push((Side::ending_with(&end, files)?, Side::ending_with(&later, files)?));
             }
         }
     }

@@ -1,8 +1,8 @@
 """A warning says that one file may share rows with another, and that both are listed. The other is not listed, and does not read.
 
 Three cards save one log in turn. The second lacks the first's last rows, so those two are in conflict. The third has all of the
-second's, which therefore leaves the listing. That breaks P38, by which a warning names a version that can be read. The cause is
-that `Overlap::judge` in reader/src/overlap names the next card's file, whether or not that is listed. Right: the warning names
+second's, which therefore leaves the listing. That breaks P38, by which a warning names a version that can be read.
+Right: the warning names
 the file that has those rows now. With --control there is no third card.
 """
 
@@ -20,6 +20,7 @@ for last in [300, 200, *FAULT * [250]]:
     gauge.settle()
     gauge.stop(), gauge.wipe()
 listing = mesh.ada.may("ls", "--names", "gauge/")
-named = re.findall(r"may have rows that (\S+) has too", listing.err)
-assert named, listing.err
-verdict([it for it in named if it not in listing.out.decode()], f"{listing.err} It lists {listing.out.decode()}")
+warned = mesh.ada.may("get", "-r", "gauge/", "-o", mesh.logger.with_name("copy")).err
+named = re.findall(r"may have rows that (\S+) has too", warned)
+assert named, warned
+verdict([it for it in named if it not in listing.out.decode()], f"{warned} It lists {listing.out.decode()}")

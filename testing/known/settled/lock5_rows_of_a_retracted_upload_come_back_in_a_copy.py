@@ -1,8 +1,6 @@
 """An admin retracts a table that was saved with `put`. Its dated rows are put again, and are read with no warning.
 
-That breaks P44, and READING.md ("Any other file of that station warns if it has one of those rows, with its date"). The cause is
-`files_with_retractions` in reader/src/returns/mod.rs, which takes only parts of watched files for sources.
-Right: the read warns. With --control the retracted table came from a watched folder.
+That breaks P44. Right: the read warns. With --control the retracted table came from a watched folder.
 """
 
 # Play: 10 s, race
