@@ -208,6 +208,7 @@ mod tests {
     #[test]
     fn a_stolen_gateway_cannot_put_its_own_headers_or_parts_in_a_reply() {
         let file = Stat {
+            is_put_when_old: false,
             name: "gauge/level".to_owned(),
             id: ObjectId::from_bytes([0; 32]),
             size: 10,
