@@ -126,16 +126,26 @@ impl Files<'_> {
         } else if let Some(start) = self.start_of(end)?.filter(|it| it.details.time_ns < last_ns) {
             times.push(Written::Between(start.details.time_ns, last_ns));
         }
-        let (mut rank, mut names) = (own_rank, self.spans_beside(end.key_of_file(), end)?);
-        names.dedup_by(|one, other| one.name == other.name);
+        let (mut rank, names, mut unseen) = (own_rank, self.spans_of_its_rows(end)?, Vec::new());
         while let Some(later) = self.snapshot.next_rank_with_files(station, rank)? {
             found.extend(self.begun_in(end, later, &times)?);
+            // A disk that is put back does not know that it was, so its first word under a name is doubted whatever it is.
             for span in &names {
-                found.extend(self.first_above(&span.name, rank.top_of_span())?);
+                let first = self.first_above(&span.name, rank.top_of_span())?;
+                let Some(first) =
+                    first.filter(|it| it.details.part.is_some() && it.file_id() != end.file_id())
+                else {
+                    continue;
+                };
+                let last = self.before(&first, |_| true)?;
+                if !self.is_on_disk_of(end, &first)?
+                    || !self.is_on_disk_of(last.as_ref().unwrap_or(end), &first)?
+                {
+                    unseen.push(first);
+                }
             }
             rank = later;
         }
-        let mut unseen = Vec::new();
         for other in found.into_iter().filter(|it| it.details.part.is_some()) {
             let start = self.start_of(&other)?.unwrap_or_else(|| other.clone());
             let is_new = next.is_some() && self.is_later(&start, end)? && is_unknown(&start);
@@ -152,11 +162,21 @@ impl Files<'_> {
     /// put back can bring an old copy of a file that has long been rotated away.
     fn unknowns_under_its_names(&self, end: &Object) -> Result<Vec<u64>> {
         let mut found = Vec::new();
-        for span in self.spans_beside(end.key_of_file(), end)? {
+        for span in self.spans_of_its_rows(end)? {
             found.extend(self.snapshot.next_unknowns(&span.name, span.rank, span.first, MAX_UNKNOWNS)?);
         }
         found.retain(|&file| Some(file) != end.key_of_file());
         Ok(found)
+    }
+
+    /// The first span under each name that this file has had, or one of which it is the copy.
+    fn spans_of_its_rows(&self, end: &Object) -> Result<Vec<Span>> {
+        let mut spans = self.spans_beside(end.key_of_file(), end)?;
+        for original in end.key_of_file().map_or(Ok(Vec::new()), |copy| self.snapshot.originals_of(copy))? {
+            spans.extend(self.spans_beside(Some(original), end)?);
+        }
+        spans.dedup_by(|one, other| one.name == other.name);
+        Ok(spans)
     }
 
     /// The last part in one rank of each file that began there with one of these times.
