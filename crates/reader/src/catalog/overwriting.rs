@@ -1,6 +1,6 @@
 //! Where to look for the files that an overwriting may not hide, or only folds.
 
-use blindmesh_seal::{Lineage, Part, Warrant};
+use blindmesh_seal::{Extent, Lineage, Part, Warrant};
 use rusqlite::{Connection, OptionalExtension, params};
 
 use super::Snapshot;
@@ -44,6 +44,15 @@ pub(super) fn note_version(db: &Connection, key: &Key, part: Part, size: u64, is
     Ok(())
 }
 
+/// Takes in any part, which may say that its file was merged into a copy.
+pub(super) fn note_original(db: &Connection, part: Part) -> Result<()> {
+    if let Some(Warrant::Within(Extent { file: copy, start: 0, .. }, _)) = part.warrant {
+        db.prepare_cached("INSERT OR IGNORE INTO originals VALUES (?, ?)")?
+            .execute([copy, part.file].map(u64::cast_signed))?;
+    }
+    Ok(())
+}
+
 /// Takes in an object that is no part, under a name that has parts.
 pub(super) fn note_put(db: &Connection, Key { name, rank, ordinal, id }: &Key) -> Result<()> {
     let row = params![name, id.as_bytes(), rank.tier, rank.major, rank.minor, ordinal];
@@ -58,6 +67,13 @@ pub(super) fn note_earlier_puts(db: &Connection, name: &str) -> Result<bool> {
 }
 
 impl Snapshot<'_> {
+    /// The keys of the files that were merged into the start of this one.
+    pub fn originals_of(&self, copy: u64) -> Result<Vec<u64>> {
+        let mut select = self.db.prepare_cached("SELECT file FROM originals WHERE copy = ?")?;
+        let files = select.query_map([copy.cast_signed()], |row| row.get(0).map(i64::cast_unsigned))?;
+        Ok(files.collect::<Result<_, _>>()?)
+    }
+
     /// The key of the last file of each lineage under this name.
     pub fn lasts_of_lineages(&self, name: &str) -> Result<Vec<u64>> {
         let mut select = self.db.prepare_cached("SELECT DISTINCT file FROM lineages WHERE name = ?")?;

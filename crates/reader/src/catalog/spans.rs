@@ -53,6 +53,7 @@ pub(super) fn note(db: &Connection, key: &Key, details: &Details) -> Result<()> 
         }
         db.prepare_cached("INSERT INTO spans VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6)")?.execute(span)?;
     }
+    overwriting::note_original(db, part)?;
     if displacement(part) != Displaces::Version {
         let keeps = "INSERT OR IGNORE INTO keepers VALUES (?, ?)";
         db.prepare_cached(keeps)?.execute(params![name, file])?;

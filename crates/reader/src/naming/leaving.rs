@@ -182,6 +182,12 @@ impl Files<'_> {
                 );
                 continue;
             };
+            // Another disk has gone on with it since, and a copy of that kind is compared with it byte for byte.
+            if matches!(warrant, Warrant::Within(Extent { start: 0, .. }, None))
+                && self.merge_counts(&marker)?
+            {
+                continue;
+            }
             // A log that grew, and went once all of it had come whole under another name, was most likely put away.
             let mut was_put_away = is_merged(&marker) && self.had_grown(last)?;
             for file in other_files_of(&marker) {
