@@ -29,6 +29,8 @@ mod publish;
 mod record;
 mod rows;
 mod table;
+#[cfg(test)]
+mod unsent;
 
 use std::panic::{self, AssertUnwindSafe};
 use std::process::ExitCode;

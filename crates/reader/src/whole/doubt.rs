@@ -9,6 +9,7 @@ use blindmesh_seal::{MachineId, ONE_OUTBOX, ObjectId, Priority};
 use blindmesh_store::Run;
 use blindmesh_sync::{Certainty, Roll};
 
+use super::Untold;
 use super::accounts::Named;
 use crate::catalog::Object;
 use crate::guest::AWAITS_AN_ANALYST;
@@ -151,6 +152,8 @@ pub enum Absence {
     NotInFolder,
     /// If there are any, they went with archives that were put out.
     Unaccounted,
+    /// There may be none.
+    Untold(Untold),
 }
 
 impl Absence {
@@ -276,6 +279,8 @@ impl Doubt {
                 Absence::SealedSuspect | Absence::Capped => "suspect",
                 Absence::NotInFolder => "damaged",
                 Absence::Unaccounted => "lost",
+                Absence::Untold(Untold::FirstCards) => "conflict",
+                Absence::Untold(_) => "unsent",
             },
         }
     }
@@ -344,6 +349,12 @@ impl Absent {
         self.add_before(positions, next_outbox);
     }
 
+    /// Adds what stands for objects that may lie anywhere on their disk.
+    pub(super) fn add_untold(&mut self, positions: Range<u64>, next_outbox: Option<u64>) {
+        self.is_located = false;
+        self.add_before(positions, next_outbox);
+    }
+
     pub(super) fn add_named(&mut self, named: &[Named]) {
         self.named.extend_from_slice(named);
     }
@@ -378,6 +389,9 @@ impl Absent {
     pub(crate) fn precedes(&self, object: &Object, is_after: impl Fn(u64) -> Result<bool>) -> Result<bool> {
         if object.producer() != self.producer {
             return Ok(self.successors.contains(&object.producer()));
+        }
+        if self.why == Absence::Untold(Untold::FirstCards) {
+            return Ok(object.era().is_some());
         }
         for Span { positions, next_outbox } in &self.spans {
             let is_of_later_disk =
@@ -626,7 +640,10 @@ impl Display for Absent {
         let sure = self.objects.saturating_sub(self.perhaps_replicated);
         let objects = if sure == 0 { self.objects } else { sure };
         let (noun, are) = if objects == 1 { ("object", "is") } else { ("objects", "are") };
-        write!(f, "At least {objects} {noun} of {folder} {are} ")?;
+        match why {
+            Absence::Untold(_) => write!(f, "Some objects of {folder} may be ")?,
+            _ => write!(f, "At least {objects} {noun} of {folder} {are} ")?,
+        }
         f.write_str(match why {
             _ if sure == 0 => {
                 "either lost, or on archives that are not in reach. Any of its older files may be short, or an old \
@@ -675,6 +692,21 @@ impl Display for Absent {
                 "suspect, and beyond what this laptop takes from a removed machine, so any of its names may have a later \
                  version that was left out. If that is honest data, an admin can run `blindmesh vouch`. If not, \
                  `blindmesh write-off` on your laptop ends this warning."
+            }
+            Absence::Untold(Untold::Retired) => {
+                "unsent: its gateway was retired before it had run `blindmesh close`. Its files may be missing, \
+                 short, or an old version. If `blindmesh status` on that card shows nothing unsent, or the card is gone, an \
+                 admin can run `blindmesh write-off`."
+            }
+            Absence::Untold(Untold::Overtaken) => {
+                "unsent: a card that is no longer in use ran an earlier release, which did not sign what it had yet to \
+                 send. Its files may be missing, short, or an old version. To accept that, an admin can run \
+                 `blindmesh write-off`."
+            }
+            Absence::Untold(Untold::FirstCards) => {
+                "out of order: the first release saved them on two cards, and only a clock says which was later. A name \
+                 that both saved may read as its older version, which `ls --versions` shows. To accept that, an admin must \
+                 run `blindmesh write-off`."
             }
             Absence::Unaccounted => "perhaps lost, with archives that were put out.",
             Absence::NotInFolder => "missing or damaged in this folder: try another archive's.",
