@@ -128,7 +128,9 @@ impl Tracker {
             found.awaits_ending = found.has_rows && matches!(more, Ok(None));
             let more = self.trouble.attempt(name, more);
             let is_rewritten = needs_a_name && cursor.saved.len > 0 && more.is_none() && found.may_announce();
-            if has_moved || is_rewritten && self.is_unchanged(name, number, found) {
+            // A crash may have hidden that these rows were saved, and a move that ended before them would hide them.
+            let is_saved_again = more.is_some() && cursor.known_len() > cursor.saved.len;
+            if has_moved && !is_saved_again || is_rewritten && self.is_unchanged(name, number, found) {
                 pieces.push(name_alone);
             }
             taken_bytes += more.as_ref().map_or(0, Piece::size);
