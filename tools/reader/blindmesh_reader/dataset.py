@@ -15,9 +15,12 @@ from .conventions import Refused, derive
 from .folder import Place
 from .losses import (
     announced_head,
-    by_disk,
     gaps,
-    overtaken,
+    has_two_first_cards,
+    left_waiting,
+    unsigned_losses,
+    silent_last_batches,
+    was_retired_unheard,
     possible_losses,
     signed_losses,
     unused_spans,
@@ -48,6 +51,7 @@ class Object:
     ordinal: int
     era: tuple
     dot: Dot | None
+    heard_of: tuple = ()
     hidden: bool = True
     suspect: bool = True
     past_cutoff: bool = True
@@ -410,10 +414,11 @@ class Dataset:
         return roster.state()
 
     def _report_what_never_came(self, batches):
-        losses, unused, logs = set(), set(), defaultdict(list)
+        losses, unsigned, unused, logs = set(), set(), set(), defaultdict(list)
 
         def read(contents):
-            losses.update(signed_losses(self._key.mesh, contents))
+            losses.update(signed := set(signed_losses(self._key.mesh, contents)))
+            unsigned.update(it for it in unsigned_losses(contents) if it[0] not in dict(signed))
             unused.update(unused_spans(contents))
 
         for folder in self._folders:
@@ -440,7 +445,7 @@ class Dataset:
         for producer, position in sorted(losses):
             if producer in self._producers and not any(it.first <= position < it.end for it in logs[producer]):
                 self._report(self.roster.machines[producer].station, f"has lost the object at {position}, {doubt}")
-        told = set()
+        told = {(producer, range(at, at + 1)) for producer, at in unsigned if producer in self._producers}
         for batch in (it for it in self._accounts.values() if it.producer in self._producers):
             unused.update((batch.producer, *it) for it in batch.account.unused)
             unread = [] if batch.id in followed else batch.account.unread
@@ -452,10 +457,21 @@ class Dataset:
                 said = f"has lost the objects from {gap.start} to {gap.stop}, or has yet to send them, {doubt}"
                 tell(producer, said, is_written_off(producer, gap))
         for producer, log in logs.items():
-            if (count := overtaken(log)) > 0:
-                said = f"has lost {count} of the objects that more urgent ones overtook, or has yet to send them, {doubt}"
-                lasts = [disk[-1] for disk in by_disk(log) if overtaken(disk)]
-                tell(producer, said, bool(lasts) and all(write_off_id(producer, it.first) in retracted for it in lasts))
+            known = [(it.start, it.stop) for of, it in told if of == producer] + [it[1:] for it in unused if it[0] == producer]
+            for positions, waiting, is_replaced in sorted(left_waiting(log), key=lambda it: (it[0].start, it[0].stop)):
+                for gap in [positions] if is_replaced else without(positions, known):
+                    known.append((gap.start, gap.stop))
+                    said = f"has lost the objects from {gap.start} to {gap.stop}, or has yet to send them, {doubt}"
+                    ends = [(gap.stop, 0), *([(gap.stop, waiting.life)] if gap.stop == waiting.positions.stop else [])]
+                    tell(producer, said, all(write_off_id(producer, *it) in retracted for it in ends))
+        for producer in sorted(self._producers):
+            machine = self.roster.machines[producer]
+            ends = [it.first for it in silent_last_batches(logs[producer], machine.standing != "member")]
+            ends += [2**61] if machine.role == Role.GATEWAY and was_retired_unheard(self.roster, producer) else []
+            if any(write_off_id(producer, end) not in retracted for end in ends):
+                tell(producer, f"may have had unsent objects on a card that is no longer in use, {doubt}", True)
+            if has_two_first_cards(logs[producer]) and write_off_id(producer, 2**61 - 1) not in retracted:
+                tell(producer, "has two cards of the first release, so a name may read as its older version", False)
         for producer in sorted(self._producers):
             writes = self.roster.machines[producer].role in (Role.GATEWAY, Role.ANALYST)
             if writes and (were_certain := possible_losses(self.roster, producer)):
@@ -520,6 +536,7 @@ class Dataset:
                 dot = None if not batch.has_life else Dot(batch.capsule[:8], batch.first_link + index + 1, False)
                 position, ordinal = batch.first + index, batch.ordinal + index
                 new = Object(item, batch.producer, bound, label, position, ordinal, batch.era_id, dot)
+                new.heard_of = batch.era.frontier[0] if batch.era and batch.era.frontier else ()
                 known = found.setdefault((batch.producer, item.id), new)
                 known.places += [Place(place.path, place.offset + offset) for place in places[batch.id]]
                 if self._with_hidden or batch.id in trusted:
