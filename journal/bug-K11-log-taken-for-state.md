@@ -1,5 +1,7 @@
 # K11: a log that is taken for a file of state leaves the listing
 
+Status: replaced by [the four rules](four-rules.md)
+
 **How it showed.** A model that tested the recorded limits found it. Five kinds of file lost rows from the listing in silence: a log that was trimmed by a fifth, one that had regrown, a daily file of one row, a short table with no times, and a recording whose header and index were rewritten.
 
 **Cause.** The gateway's guess was believed.

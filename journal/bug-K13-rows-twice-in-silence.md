@@ -1,5 +1,7 @@
 # K13: rows were listed twice in silence
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Who found it.** A model that replayed the recorded limits.
 
 **How it showed.** Six ways of moving, merging and compressing a log each doubled its rows.

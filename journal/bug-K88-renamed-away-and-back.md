@@ -7,3 +7,7 @@
 **What could be done.** Only the gateway can give the evidence. Once it learns that its card was put back, it could save an empty part for each file whose `ctime` has changed, naming nothing that it has heard. Readers would make a conflict of that.
 
 **Why that was not done.** The file's inode, size and `mtime` are as in the image, and only its `ctime` is later. A whole card that is put back, and on which `chown` then runs, shows just that for every file, while the archives have newer rows of each. So the part must never become the latest. It has to be a new kind of word, which only raises a doubt, and which earlier readers do not take for a version. No label has room for that today.
+
+## Mended
+
+After a start, a file whose inode has changed with no write gets a part with its name. So it is the latest again, whatever another card saved.

@@ -1,5 +1,7 @@
 # bank10: a fourth table of readings is emptied in silence
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Who found it.** A model that attacked the watcher's fixes. It is the rest of quay2.
 
 **How it showed.** A database had four tables that grew, and the smallest was emptied. Of its 1,200 readings, 300 were listed, with no warning.

@@ -1,5 +1,7 @@
 # bank2: a long table of latest values is listed at each commit
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Found by** a model that attacked the watcher's fixes. It is a regression from left24's fix.
 
 **How it shows.** A table of the latest values of 200 channels has its database listed once more at each commit, with no warning.

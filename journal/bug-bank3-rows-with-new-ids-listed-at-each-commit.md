@@ -1,5 +1,7 @@
 # bank3: rows that get new ids are listed at each commit
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Found by** a model that attacked the watcher's fixes. It is a regression from quay1's fix.
 
 **How it shows.** A script fills a table again with `insert or replace`, so each reading gets a new id. Each commit lists the database once more, with no warning. So does a `VACUUM` of a table with no key, if a column is named `primary_volts`.

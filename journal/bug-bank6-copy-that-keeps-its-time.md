@@ -1,5 +1,7 @@
 # bank6: a copy that keeps its time is listed twice
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Found by** a model that attacked the watcher's fixes. It is a regression from quay9's fix.
 
 **How it shows.** Each night a script copies the day's table with `cp -p`, and deletes the original later. Each earlier day is listed twice, with a warning.

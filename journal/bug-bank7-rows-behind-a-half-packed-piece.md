@@ -1,5 +1,7 @@
 # bank7: rows behind a half-packed piece are lost in silence
 
+Status: replaced by [the spool](the-spool.md)
+
 **Who found it.** A model that attacked the watcher's fixes.
 
 **How it showed.** A log gained twenty rows while its first 13 MB were packed, and was begun again four seconds later. Those twenty were lost, with no alert.

@@ -1,5 +1,7 @@
 # brook1: a day's readings pass for a table of latest values
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Who found it.** A model that tested the clients.
 
 **How it showed.** A table had 24 dated hours of two sensors, and was replaced each day. `get -r` gave only the last day, with no warning. Without the sensors' column it warned.

@@ -1,5 +1,7 @@
 # brook10: one gauge's dry day passes for another's, moved
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Who found it.** A model that tested the clients.
 
 **How it showed.** North was dry on Monday, and south on Tuesday. Four days were listed as three, with no warning, though both were declared logs.

@@ -1,5 +1,7 @@
 # brook15: a log that is edited while it waits is listed twice
 
+Status: replaced by [the spool](the-spool.md)
+
 **Who found it.** A model that tested the clients.
 
 **How it showed.** `sed -i` changed the header of a 13 MB log, four seconds after it came. 30,020 rows were in two files, with no warning. Once it had been saved, the same edit gave the warning. A log with saved rows that gains 13 MB does the same.

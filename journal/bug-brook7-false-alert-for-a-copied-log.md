@@ -1,5 +1,7 @@
 # brook7: a false alert for rows that a copy has
 
+Status: replaced by [the spool](the-spool.md)
+
 **Who found it.** A model that tested the clients.
 
 **How it showed.** All 30,025 rows were listed once, and the alert stood. It came with the fix of bank7.

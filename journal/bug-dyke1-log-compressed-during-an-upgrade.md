@@ -1,5 +1,7 @@
 # dyke1: a log that is compressed during an upgrade loses rows
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Who found it.** A model that tested the operator's tools, on real processes.
 
 **How it showed.** A gateway of `090a275` was stopped for its upgrade. Its log gained 100 rows, and was rotated to `level.csv.1.gz`. The new program saved neither those rows nor the copy, and saved an empty object at every look. `sync` exited 0, with no alert. If the earlier release had not seen the log grow, 500 rows were listed twice instead. `3246982c` doubled the rows in both cases.

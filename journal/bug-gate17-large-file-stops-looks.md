@@ -1,5 +1,7 @@
 # gate17: One large file stopped all looks
 
+Status: replaced by [the spool](the-spool.md)
+
 A model that tested the watcher found it. Beside a 40 MB recording, an urgent row took 46 seconds, and a short-lived file was never saved.
 
 **Cause.** A round packed each piece to its end.

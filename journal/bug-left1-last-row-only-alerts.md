@@ -1,5 +1,7 @@
 # left1: a last row with no ending is lost at a truncation
 
+Status: replaced by [the spool](the-spool.md)
+
 **Who found it.** A model that compared the known issues with what each fix had left. It is the rest of [K7](bug-K7-last-row-at-a-truncation.md).
 
 **How it showed.** The logger kept the file open. The row was in no object, and the gateway raised `watch_unsaved`.

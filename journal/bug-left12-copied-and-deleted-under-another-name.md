@@ -1,5 +1,7 @@
 # left12: a log that is copied and deleted is listed twice
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Who found it.** A model that compared the known issues with what each fix had left. It is the rest of [rows5](bug-rows5-copied-and-deleted.md).
 
 **How it showed.** `get -r` gave 576 rows for 288, with a warning.

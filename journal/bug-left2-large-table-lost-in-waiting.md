@@ -1,5 +1,7 @@
 # left2: a table of over 1 MiB is lost while it waits
 
+Status: replaced by [the spool](the-spool.md)
+
 **Who found it.** A model that compared the known issues with what each fix had left. It is the rest of [port17](bug-port17-rows-lost-in-waiting.md).
 
 **How it showed.** All 40,000 rows were lost behind a recording of 60 MB, with `watch_unsaved`. Behind one of 200 MB they were lost with no alert, in two runs of two. That was not traced, but fits a look that takes over ten seconds.

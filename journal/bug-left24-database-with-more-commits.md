@@ -1,5 +1,7 @@
 # left24: a database with more commits hides the one that it is copied over
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Who found it.** A model that compared the known issues with what each fix had left. It is the rest of [rows10](bug-rows10-daily-database-hidden.md).
 
 **How it showed.** `get -r` gave 288 readings of 828, with a warning.

@@ -1,5 +1,7 @@
 # left27: a log with one corrected row is listed twice
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Who found it.** A model that read the changes to older tests. The loggers' model had been taught to allow it (`Ledger::rewritten`).
 
 **How it showed.** `get -r` gave 1,200 rows for 600, with a warning. `3246982c` gave 600.

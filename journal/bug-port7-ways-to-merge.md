@@ -1,5 +1,7 @@
 # port7: common ways of merging listed a day twice
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Who found it.** A model that tested the watched folder with loggers' own habits.
 
 **How it showed.** The day had a header of its own, or was first renamed to `.tmp`, or the longer log was compressed at once.

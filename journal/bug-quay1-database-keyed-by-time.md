@@ -1,5 +1,7 @@
 # quay1: a database that is keyed by time hid the day before
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Who found it.** A model that tested the newest fixes.
 
 **How it showed.** With `tips(time integer primary key, mm)`, one day of three was listed, in silence.

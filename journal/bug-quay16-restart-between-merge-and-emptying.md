@@ -1,5 +1,7 @@
 # quay16: a day is listed twice if a restart comes between its merge and its emptying
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Who found it.** A model that tested the newest fixes.
 
 **How it showed.** Its rows were in both files, in silence.

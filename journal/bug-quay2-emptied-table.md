@@ -1,5 +1,7 @@
 # quay2: a table of readings that was emptied left the listing
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Who found it.** A model that tested the newest fixes.
 
 **How it showed.** Beside a rating curve, a second table of readings, or one row that was kept, 1,200 rows of 3,600 were listed, in silence.

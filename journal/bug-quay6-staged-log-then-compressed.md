@@ -1,5 +1,7 @@
 # quay6: a log that is put aside, and copied after the next has begun, is listed twice
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Who found it.** A model that tested the newest fixes.
 
 **How it showed.** `mv level.csv level.tmp`, a new `level.csv`, and then `gzip -c level.tmp > day.csv.gz` gave each row twice, in silence.

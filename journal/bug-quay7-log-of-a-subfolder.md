@@ -1,5 +1,7 @@
 # quay7: a log in a subfolder that is copied under its own name is listed twice
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Who found it.** A model that tested the newest fixes.
 
 **How it showed.** `cp current/level.csv done/` and then `rm` gave both files, with a warning. 3246982c lists one.

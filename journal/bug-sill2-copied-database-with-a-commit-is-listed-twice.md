@@ -9,3 +9,7 @@
 **Not fixed.** The move could be allowed if the database that has gone had rows in its own file, and the copy still has those.
 
 **Test.** Its script in `testing/known/bugs`.
+
+## Mended
+
+The move is now allowed if the copy has a new name, and the database that has gone had rows.

@@ -1,5 +1,7 @@
 # sill6: bad sector under the shelfs records
 
+Status: replaced by [the spool](the-spool.md)
+
 **Who found it.** A model that attacked the last fixes, on real processes.
 
 **How it showed.** In a folder of over 16,384 files, one bad sector on a card that is slow to fail can hold up a look so long that a short-lived file is lost in silence.

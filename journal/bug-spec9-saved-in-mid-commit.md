@@ -21,3 +21,7 @@ A model that tested the documents' claims found it. After `mv readings.db* elsew
 **Test.** `a_database_that_is_deleted_with_its_journal_hides_no_row_of_its_last_snapshot`, and a script in `testing/known/bugs` for what is left.
 
 **Cost.** A database whose last commits changed a row, and that is deleted before the next look, is listed twice.
+
+## Mended
+
+Such a snapshot is now saved only if it has every row of the last. Otherwise the last stays, and there is an alert. That gives up the commits of one look, of a database that its logger has deleted.

@@ -1,5 +1,7 @@
 # weir3: a database of latest values was listed at each commit
 
+Status: replaced by [the four rules](four-rules.md)
+
 **Who found it.** A model that attacked the fix.
 
 **How it showed.** Five commits gave five files.

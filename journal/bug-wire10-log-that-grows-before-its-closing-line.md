@@ -1,5 +1,7 @@
 # wire10: a GPX, XML or JSON log was wrong under every setting
 
+Status: replaced by [the four rules](four-rules.md)
+
 **How it showed.** A model that tested files as loggers really write them found it. Each append overwrote the closing line. By default the log left the listing when it was begun again. If it was declared, each append was one more listed file.
 
 **Cause.** The file never counted as grown, and the gateway could not tell that the new one had all its rows.
