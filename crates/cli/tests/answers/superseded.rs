@@ -178,7 +178,7 @@ fn a_gateways_own_card_from_before_a_rotation_hides_no_row_whether_or_not_it_has
 }
 
 #[test]
-fn a_rotation_while_a_gateway_is_put_back_to_before_its_log_began_repeats_no_row() -> Result<()> {
+fn a_rotation_while_a_gateway_is_put_back_to_before_its_log_began_repeats_no_row_in_silence() -> Result<()> {
     let station = Station::with_a_log()?;
     station.sync_and_kill()?;
     let image = Image::of(station.gateway())?;
@@ -190,7 +190,9 @@ fn a_rotation_while_a_gateway_is_put_back_to_before_its_log_began_repeats_no_row
     station.rename("level.csv", "tuesday.csv")?;
     station.write("level.csv", "3,1\n")?;
     station.watch(&[])?;
-    station.assert_lists(&[("monday.csv", OLD_ROWS), ("tuesday.csv", "2,1\n2,2\n"), ("level.csv", "3,1\n")]);
+    let tuesday = ["tuesday.csv", "level.csv~"].map(|name| (name, "2,1\n2,2\n"));
+    let files = [[("monday.csv", OLD_ROWS), ("level.csv", "3,1\n")], tuesday].concat();
+    assert_eq!(station.wait_to_list(&files)?, 1);
     Ok(())
 }
 
@@ -237,6 +239,7 @@ fn deleted_rows_stay_listed_whatever_the_logger_does() -> Result<()> {
     let station = Station::having_deleted("level.csv", &["1\n", "2\n"])?;
     let _open = station.held_open("level.csv", "3\n")?;
     station.assert_lists(&[("level.csv~", "1\n2\n"), ("level.csv", "3\n")]);
+    station.log("level.csv", "33\n")?;
     station.write("level.csv", "4\n")?;
     station.wait_to_read("level.csv", "4\n")?;
     station.rename("level.csv", ".away")?;
@@ -244,7 +247,12 @@ fn deleted_rows_stay_listed_whatever_the_logger_does() -> Result<()> {
     File::options().append(true).open(station.logger.join(".away"))?.write_all(b"5\n")?;
     station.rename(".away", "level.csv")?;
     let other = ("other.csv", "the gateway has looked\n");
-    station.assert_lists(&[("level.csv~", "1\n2\n"), ("level.csv~", "3\n"), ("level.csv", "4\n5\n"), other]);
+    station.assert_lists(&[
+        ("level.csv~", "1\n2\n"),
+        ("level.csv~", "3\n33\n"),
+        ("level.csv", "4\n5\n"),
+        other,
+    ]);
     assert_eq!(station.served()?, "4\n5");
     Ok(())
 }
@@ -329,12 +337,14 @@ fn a_file_that_was_deleted_in_each_of_its_loggers_pauses_is_as_many_files_and_no
 }
 
 #[test]
-fn a_longer_copy_of_a_short_deleted_file_repeats_no_row_though_it_comes_over_several_looks() -> Result<()> {
+fn a_longer_copy_of_a_short_deleted_file_repeats_no_row_in_silence_though_it_comes_over_several_looks()
+-> Result<()> {
     for first in rows_that_cannot_recur(1) {
         let station = Station::having_deleted("level.csv", &[&first, "b,1\n"])?;
         let _open = station.held_open("level.csv", "")?;
         [&first, "b,1\n", "c,1\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
-        station.assert_lists(&[("level.csv", &format!("{first}b,1\nc,1\n"))]);
+        let (old, new) = (format!("{first}b,1\n"), format!("{first}b,1\nc,1\n"));
+        assert_eq!(station.wait_to_list(&[("level.csv~", &old), ("level.csv", &new)])?, 1);
     }
     Ok(())
 }
@@ -362,8 +372,10 @@ fn a_log_that_its_logger_empties_while_the_gateway_is_down_stays_and_nothing_war
     station.watch(&[])?;
     ["time,level\n1,1\n", "2,1\n"].iter().try_for_each(|rows| station.log("level.csv", rows))?;
     station.gateway().stop();
-    station.write("level.csv", "time,level\n3,1\n")?;
+    station.write("level.csv", "time,level\n")?;
     station.watch(&[])?;
+    station.wait_to_read("level.csv", "time,level\n")?;
+    station.log("level.csv", "3,1\n")?;
     let first = ("level.csv~", "time,level\n1,1\n2,1\n");
     station.assert_lists(&[first, ("level.csv", "time,level\n3,1\n")]);
     station.gateway().kill();

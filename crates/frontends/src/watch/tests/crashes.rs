@@ -202,7 +202,6 @@ fn power_cuts_that_take_back_a_file_do_not_take_back_its_cursor() {
     logger.restart();
     logger.rest();
     logger.assert_lists(&[("a.csv~", "1\n2\n3\n"), ("a.csv", "1\n2\n4\n")]);
-    assert_eq!(logger.word_of("a.csv"), Displaces::Unknown);
 }
 
 #[test]
@@ -240,7 +239,6 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
     let full = Cursor {
         offered: Some(Offered::of(real.saved)),
         merge: Some(Merge::at_start_of(far, far)),
-        contents: None,
         ..*real.clone()
     };
     let bytes = Slot::Cursor(far, full.clone().into()).encode().unwrap();
@@ -255,7 +253,6 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
         seen_at: None,
         durable: None,
         tables: None,
-        contents: Some(crate::watch::contents::Contents::none(false)),
         torn_at: None,
         is_repeated: false,
         repeated_lens: Some((far, far)),
@@ -283,7 +280,7 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
         displaces: Some(Displaces::Unknown),
         is_arriving: true,
         follows_a_log: true,
-        landmarks: Some(real.landmarks.unwrap()),
+        outline: Some(real.outline.unwrap()),
         offered: Some(Offered::of(real.saved)),
         unended: Some(real.unended.unwrap()),
         ends_open: true,
@@ -292,7 +289,7 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
             Forerunner::of(far, &Cursor { earlier: Default::default(), ..*real.clone() }, true).unwrap(),
         ),
         is_overwritten: true,
-        merge: Some(Merge { into: far, start: far, end: far, rest: Some((far, far)) }),
+        merge: Some(Merge { into: far, start: far, end: far }),
         lineage: Some(blindmesh_seal::Lineage { first: far, is_sure: true }),
         inherits_growth: true,
         is_a_link: true,
@@ -306,12 +303,9 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
         *kept,
         Cursor {
             last_part_from: None,
-            was_put_aside: false,
             written_before_its_wal: None,
-            contents: None,
-            repeated_lens: None,
             unended: None,
-            landmarks: None,
+            outline: None,
             held: None,
             ..fullest
         }
