@@ -8,7 +8,7 @@
 
 **Fix.** **None.** No look can tell, so an alert would have to come at every rotation. Notifications from the kernel would shorten the gap on a local disk, and would not close it.
 
-**Test.** Its script in `testing/known/bugs`.
+It is now [a stated limit](../docs/KNOWN-LIMITS.md#watched-folders).
 
 ## Why no fix is whole
 

@@ -11,6 +11,5 @@
 **A second look.** A card that takes over now [signs an account](what-a-card-signs.md#what-a-new-card-says), so readers can tell that it was put back. They could then make a conflict of each name whose latest file only the
 abandoned side saved, and which displaced a file that the restored card has. Its watcher saves such a name again, unless the old file is back or the name is gone. That needs the account to name the card's last dot,
 and the same rule in the lazy read and the Python reader. It was not built, so this is no proof that there is no fix.
-## Mended
 
-After a start, a file whose inode has changed with no write gets a part with its name. So it is the latest again, whatever another card saved.
+**A third try.** A part with the name of each such file passed the script. It was taken back, since it makes an old file the latest after that `chown`.

@@ -129,6 +129,9 @@ impl Arrivals {
             let is_folded = ledger.overwritten.contains(row)
                 && holders.any(|it| reader.names.warns_of_a_guess(&it.label.name).unwrap_or(false));
             ensure!(names.len() >= count || is_folded, "missing: {}", said());
+            let is_told =
+                names.iter().any(|name| listing[*name].warns) || !names.iter().any(|name| name.contains('~'));
+            ensure!(names.len() <= count || is_told, "twice: with no warning, {}", said());
             ensure!(names.len() <= count || ledger.rewritten.contains(row), "twice: {}", said());
         }
         for line in &ledger.unended {

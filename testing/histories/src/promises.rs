@@ -116,8 +116,8 @@ fn check_made_up_names(listing: &Listing, arrived: &[(usize, &Object)], record: 
 
 /// No two dated rows of these loggers are alike, so each that has arrived must come once.
 fn check_table(reader: &Oracle, arrived: &[(usize, &Object)], record: &Record) -> Result<()> {
-    let logs =
-        Vec::from_iter(arrived.iter().filter(|it| !it.1.bytes.is_empty() && it.1.whole.starts_with(HEADER)));
+    let is_a_table = |it: &Object| it.whole.starts_with(HEADER) || it.whole.starts_with(b"Serial_number:");
+    let logs = Vec::from_iter(arrived.iter().filter(|it| !it.1.bytes.is_empty() && is_a_table(it.1)));
     let is_continued = |it: &Object| {
         logs.iter().any(|(_, next)| {
             file_of(next) == file_of(it)

@@ -221,6 +221,13 @@ impl Station {
         }
         let doubled = places.iter().filter(|(row, names)| names.len() > ledger.written[**row]);
         for (row, names) in doubled.filter(|_| !self.record.goes_past_doubles) {
+            let is_the_loggers =
+                ledger.rewritten.contains(*row) && !names.iter().any(|name| name.contains('~'));
+            ensure!(
+                is_the_loggers || names.iter().any(|name| files[*name].warns),
+                "twice: with no warning, {names:?} have the row {:?}",
+                text(row)
+            );
             ensure!(
                 ledger.is_past_unknown || ledger.crashed_on.contains(*row) || ledger.rewritten.contains(*row),
                 "twice: though the gateway had the proof, {names:?} have the row {:?}",

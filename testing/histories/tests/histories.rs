@@ -42,7 +42,7 @@ fn so_it_has_while_pieces_wait_in_the_spool() {
 #[test]
 fn no_row_that_has_arrived_is_hidden_in_any_order_of_arrival() {
     for (flags, seeds) in
-        [(&["--arrivals"][..], 30), (&["--arrivals", "--spool"], 60), (&["--arrivals", "--lazy"], 6)]
+        [(&["--arrivals"][..], 60), (&["--arrivals", "--spool"], 60), (&["--arrivals", "--lazy"], 6)]
     {
         let played = play_with(flags, seeds, "");
         assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));

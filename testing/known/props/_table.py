@@ -17,12 +17,8 @@ def broken_promises(
     warnings: object,
     count: int,
     rivals: int = 0,
-    is_told: bool = True,
 ) -> tuple[bool, str]:
-    """Judges what `rows` and `get -r` gave of `count` rows with times of their own, and of so many corrections.
-
-    Unless `is_told`, files under the logger's own names need no warning that they repeat each other.
-    """
+    """Judges what `rows` and `get -r` gave of `count` rows with times of their own, and of so many corrections."""
     found = list(csv.DictReader(table.stdout.decode().splitlines()))
     times, faults = {row["time"] for row in found}, []
     if table.returncode or (len(times), len(found)) != (count, count + rivals):
@@ -36,6 +32,12 @@ def broken_promises(
         faults.append(f"the files have only {len(holders)} rows, and nothing tells of a fold")
     if any(len(names) > len(set(names)) for names in holders.values()):
         faults.append("a file has a row twice")
-    if any(len(names) > 1 and (is_told or "~" in "".join(names)) for names in holders.values()) and not warnings:
+    if any(len(names) > 1 for names in holders.values()) and not warnings:
         faults.append("files repeat each other in silence")
     return bool(faults), f"{faults or 'each row is once in `rows`'}; the files are {sorted(files)[:8]}; {str(warnings)[:200]}"
+
+
+def lacks_a_row(table: CompletedProcess[bytes], count: int) -> bool:
+    """Whether `rows` has failed, or has not given this many rows that all differ, whichever files they are of."""
+    found = [tuple({**row, "file": ""}.values()) for row in csv.DictReader(table.stdout.decode().splitlines())]
+    return table.returncode != 0 or not len(found) == len(set(found)) == count

@@ -7,6 +7,7 @@ declared a log, and each file stays listed.
 # Play: 10 s, race, daily_file_of_one_row
 
 from _known import *
+from _table import lacks_a_row
 
 
 def story(*versions):
@@ -20,10 +21,10 @@ def story(*versions):
         if version is not versions[-1]:
             wanted = (mesh.logger / "log.csv").read_bytes().splitlines()
     tally, names, run = mesh.tally()
-    lacking, table = [row for row in wanted if row not in tally], mesh.ada("rows", "gauge/*").out.splitlines()
+    lacking, table = [row for row in wanted if row not in tally], mesh.ada.may("rows", "gauge/*")
     return (
-        lacking and not (FAULT and "Earlier files" in run.err) or len(table) != 1 + len(written),
-        f"{len(lacking)} of {len(wanted)} rows are in none of {names}; `rows` has {len(table) - 1} of {len(written)}; exit {run.rc}, stderr {run.err[:200]!r}",
+        lacking and not (FAULT and "Earlier files" in run.err) or lacks_a_row(table, len(written)),
+        f"{len(lacking)} of {len(wanted)} rows are in none of {names}; `rows`: {said(table)}; exit {run.rc}, stderr {run.err[:200]!r}",
     )
 
 

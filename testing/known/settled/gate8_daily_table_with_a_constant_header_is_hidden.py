@@ -10,6 +10,7 @@ import time
 
 from _gate import Station
 from _mesh import FAULT, bm, mesh, verdict
+from _table import lacks_a_row
 
 header, lead, footer, columns = "Serial_number:\n2054321\nLocation:\nFernhollow weir\nDate,LEVEL\n", "", "", 1
 if "--station" in sys.argv:
@@ -37,8 +38,8 @@ for day in range(3):
 files, code, warnings = gauge.mirror()
 have = {line for data in files.values() for line in data.decode().splitlines()}
 missing = sum(it not in have for it in confirmed)
-table = bm("ada", "rows", "gauge/*", check=False).stdout.splitlines()
+table = bm("ada", "rows", "gauge/*", check=False)
 verdict(
-    missing and "Earlier files" not in str(warnings) or len(table) != 1 + len(confirmed),
-    f"`rows` has {len(table) - 1}; get -r exits {code} with {len(warnings)} warnings, gives {sorted(files)}, and lacks {missing} of {len(confirmed)} announced rows",
+    missing and "Earlier files" not in str(warnings) or lacks_a_row(table, len(confirmed)),
+    f"`rows` exits {table.returncode}: {table.stderr[:200]}; get -r exits {code} with {len(warnings)} warnings, gives {sorted(files)}, and lacks {missing} of {len(confirmed)} announced rows",
 )

@@ -46,4 +46,4 @@ gauge.sync(2)
 gauge.sync()
 
 files, _, warnings = gauge.mirror()
-verdict(*broken_promises(bm("ada", "rows", "gauge/*", check=False), files, warnings, 400 + 2 * IS_STAGED, is_told=not IS_PACKED))
+verdict(*broken_promises(bm("ada", "rows", "gauge/*", check=False), files, warnings, 400 + 2 * IS_STAGED))

@@ -9,7 +9,7 @@ import collections
 import sys
 
 from _gate import Station
-from _mesh import FAULT, mesh, rows, verdict
+from _mesh import FAULT, bm, lines, mesh, rows, verdict
 
 foot = b"</gpx>\n" if FAULT else b""
 mesh()
@@ -27,7 +27,10 @@ for first in range(0, 600, 100):
 files, code, warnings = gauge.mirror()
 tally = collections.Counter(line for data in files.values() for line in data.splitlines(keepends=True))
 missing, twice = sum(tally[it] == 0 for it in points), sum(tally[it] > 1 for it in points)
+versions = b"".join(bm("ada", "get", it["id"]).stdout for it in lines("ada", "ls", "--versions", "gauge/"))
+is_folded = "Earlier files" in str(warnings) and "--declared" not in sys.argv
+is_shared = "may have rows" in str(warnings) or "are repeated" in str(warnings)
 verdict(
-    missing and ("--declared" in sys.argv or not warnings) or twice and not warnings,
+    any(it not in versions for it in points) or missing and not is_folded or twice and not is_shared,
     f"of 600 rows, {missing} are missing and {twice} repeated, in {len(files)} files; exit {code}, {len(warnings)} warnings",
 )

@@ -8,7 +8,8 @@ Right: each row is listed, or the listing warns of a fold, and `rows` has each r
 import sys
 
 from _gate import Station
-from _mesh import FAULT, bm, mesh, verdict
+from _mesh import FAULT, bm, lines, mesh, verdict
+from _table import lacks_a_row
 
 FORMS = {
     "--dots": "{d:02}.01.2027;{h:02}.00;{v}",
@@ -33,8 +34,10 @@ missing = len(set(rows) - {line for data in files.values() for line in data.deco
 run = bm("ada", "rows", "gauge/*", check=False)
 table = run.stdout.splitlines()
 # With --cr10 the rows have more columns than the header, which `rows` must refuse.
-is_wrong = run.returncode == 0 if "--cr10" in sys.argv and FAULT else len(table) != 1 + len(rows)
+is_wrong = run.returncode != 3 if "--cr10" in sys.argv and FAULT else lacks_a_row(run, len(rows))
+versions = b"".join(bm("ada", "get", it["id"]).stdout for it in lines("ada", "ls", "--versions", "gauge/"))
+is_wrong |= any(row.encode() not in versions for row in rows)
 verdict(
     missing and "Earlier files" not in str(warnings) or is_wrong,
-    f"`rows` has {len(table) - 1}; {missing} of {len(rows)} rows are in none of {sorted(files)}; exit {code}, {warnings}",
+    f"`rows` exits {run.returncode} with {len(table) - 1}; {missing} of {len(rows)} rows are in none of {sorted(files)}; exit {code}, {warnings}",
 )

@@ -175,12 +175,6 @@ impl Scan<'_> {
         };
         // A write that adds nothing must still be the latest under its name, which another disk may have used.
         let is_rewritten = stamp.was_written_since(cursor.stamp) && !has_grown && snapshot_len.is_none();
-        // So must a file that was moved away and back while this card may have been an image on a shelf.
-        let may_have_been_away = stamp.is_surely_of_the_same_file(cursor.stamp)
-            && stamp.changed() != cursor.stamp.changed()
-            && !has_grown
-            && snapshot_len.is_none()
-            && !self.presence.is_in_sight(self.folder, name);
         let has_shrunk = stamp.len < cursor.stamp.len && snapshot_len.is_none();
         self.cursors.update(number, |cursor| {
             cursor.tables = tables;
@@ -188,7 +182,7 @@ impl Scan<'_> {
             if stamp.len != cursor.stamp.len || stamp.was_written_since(cursor.stamp) {
                 cursor.seen_at = Some(self.now);
             }
-            cursor.is_announced &= !(is_rewritten || may_have_been_away || has_shrunk || cursor.is_gone);
+            cursor.is_announced &= !(is_rewritten || has_shrunk || cursor.is_gone);
             (cursor.is_gone, cursor.outline, cursor.snapshot_len) = (false, outline, snapshot_len);
             (cursor.stamp, cursor.is_unchecked) = (stamp, !(is_whole && found.is_settled()));
         });

@@ -184,6 +184,19 @@ fn a_recording_that_is_closed_and_moved_between_two_looks_is_listed_once() {
 }
 
 #[test]
+fn a_recording_that_is_closed_and_copied_and_deleted_while_the_gateway_is_off_has_both_names() {
+    let (mut logger, closed) = (Logger::new(), [samples(7..8), samples(1..1200)].concat());
+    logger.write("recording.wav", samples(0..1000));
+    logger.rest();
+    logger.write("copy.wav", &closed);
+    logger.remove("recording.wav");
+    logger.restart();
+    logger.rest();
+    let [first, last] = [samples(0..1000), closed].map(|it| String::from_utf8_lossy(&it).into_owned());
+    logger.assert_lists(&[("recording.wav", &first), ("copy.wav", &last)]);
+}
+
+#[test]
 fn any_other_file_that_grew_and_was_renamed_has_all_its_bytes_under_its_new_name_at_once() {
     let mut logger = Logger::new();
     logger.log("recording.wav", &["first", ""]);

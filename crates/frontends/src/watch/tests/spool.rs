@@ -174,3 +174,16 @@ fn a_full_spool_is_an_alert_and_so_are_the_rows_that_it_loses() {
         assert_eq!(logger.read("a.csv"), readings(if is_begun_again { 50_000..50_010 } else { 0..40_000 }));
     }
 }
+
+#[test]
+fn a_correction_of_rows_that_wait_is_saved_too_though_their_log_is_then_begun_again() {
+    let mut logger = Logger::with(|it| it.policy.logs = vec!["a.csv".parse().unwrap()]);
+    let (first, next) = (readings(0..40_000), readings(50_000..50_010));
+    let corrected = readings(0..40_010).replacen("1800600000,1.", "1800600000,2.", 1);
+    for rows in [&first, &corrected, &next] {
+        logger.write("a.csv", rows);
+        (0..3).for_each(|_| _ = logger.look_alone());
+    }
+    logger.let_all_be_packed();
+    logger.assert_lists(&[("a.csv~", &first), ("a.csv~", &corrected), ("a.csv", &next)]);
+}

@@ -1,6 +1,8 @@
-"""After an image of the card is taken, a file is moved aside, and another takes its name. The first is moved back, and the card is put back.
+"""After an image of the gateway's card is taken, a file is moved aside, and another takes its name and is saved. The
+first is moved back, and the card is put back from the image. The name goes on reading as the other file, with no
+warning. That breaks P60 and P61.
 
-Right: the name reads as the file that has it now, as it does if the card is not put back (--control), or the read warns.
+Right: it reads as the file that has it now, as it does if the card is not put back (--control), or the read warns.
 """
 
 # Play: 15 s, race
