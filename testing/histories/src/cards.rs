@@ -37,9 +37,11 @@ impl Cards {
         index
     }
 
-    /// Each name, and whether it warns of shared rows.
+    /// Each name, and whether a read of it warns of shared rows.
     fn listed(&self) -> Vec<(String, bool)> {
-        self.oracle.names.list(usize::MAX).unwrap().into_iter().map(|it| (it.name, it.shares_rows)).collect()
+        let names = &self.oracle.names;
+        let warns = |name: &str| names.latest(name).unwrap().unwrap().shares_rows;
+        names.list(usize::MAX).unwrap().into_iter().map(|it| (it.name.clone(), warns(&it.name))).collect()
     }
 }
 
@@ -88,7 +90,10 @@ fn a_log_that_was_renamed_between_two_cards_is_found_behind_many_pictures() {
     (10..90).for_each(|it| _ = cards.save(1, found(&format!("{it}.jpg"), it, 0, it), "\x01"));
     cards.save(1, found("b.csv", 2, 0, 100), &days(1..20));
     cards.save(1, found("a.csv", 3, 0, 101), &days(20..30));
-    assert_eq!(cards.listed()[80..], [("a.csv".into(), false), ("b.csv".into(), false)]);
+    assert_eq!(
+        cards.listed()[80..],
+        [("a.csv".into(), false), ("a~0000000000000001.csv".into(), true), ("b.csv".into(), false)]
+    );
 }
 
 #[test]
@@ -117,7 +122,7 @@ fn a_label_with_no_warrant_hides_no_file_that_grew_and_no_merged_file() {
 }
 
 #[test]
-fn a_log_that_is_rotated_during_an_upgrade_that_keeps_no_cursors_is_listed_once() {
+fn a_log_that_is_rotated_during_an_upgrade_that_keeps_no_cursors_warns_of_its_copy() {
     let (mut cards, rows) = (Cards::new(), days(1..10));
     for (offset, text) in [(0, &rows), (rows.len(), &days(10..12))] {
         let mut old = found("a.csv", 1, offset, 2);
@@ -126,5 +131,8 @@ fn a_log_that_is_rotated_during_an_upgrade_that_keeps_no_cursors_is_listed_once(
     }
     cards.save(0, found("a.csv", 2, 0, 3), &days(20..30));
     cards.save(0, found("b.csv", 3, 0, 1), &days(1..12));
-    assert_eq!(cards.listed(), [("a.csv".into(), false), ("b.csv".into(), false)]);
+    assert_eq!(
+        cards.listed(),
+        [("a.csv".into(), false), ("a~0000000000000001.csv".into(), true), ("b.csv".into(), false)]
+    );
 }

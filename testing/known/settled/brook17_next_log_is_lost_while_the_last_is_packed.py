@@ -13,7 +13,7 @@ def table(first, last):
 
 
 mesh = Mesh()
-mesh.gauge.watch(mesh.logger)
+mesh.gauge.watch(mesh.logger, "--watch-logs", "burst.csv")
 log, second = mesh.logger / "burst.csv", table(40_000, 49_999)
 (mesh.root / "table").write_bytes(table(0, 29_999))
 (mesh.root / "table").rename(log)

@@ -131,18 +131,19 @@ class History:
         self.table += self.new_rows()
         put("table.csv", self.table.encode(), self.name)
 
-    def work_unseen(self):
-        self.draw.choice([self.grow, self.rotate])()
+    def work_unseen(self, *deeds):
+        self.draw.choice(deeds)()
         self.gauge.start()
 
     def kill(self):
         self.gauge.stop(signal.SIGKILL)
-        self.work_unseen()
+        self.work_unseen(self.grow, self.rotate)
 
     def wipe(self):
         self.gauge.stop()
         shutil.rmtree(ROOT / self.name / "data")
-        self.work_unseen()
+        # A new card cannot know of a rotation, so both names would be listed. K13 checks that with `rows`.
+        self.work_unseen(self.grow, self.grow)
 
     def expect(self, client, rows):
         got, due = Counter(it for it in rows if it != HEADER.strip()), Counter(self.written)

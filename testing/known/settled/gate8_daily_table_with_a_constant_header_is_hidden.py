@@ -38,7 +38,8 @@ for day in range(3):
 files, code, warnings = gauge.mirror()
 have = {line for data in files.values() for line in data.decode().splitlines()}
 missing = sum(it not in have for it in confirmed)
-table = bm("ada", "rows", "gauge/*", check=False)
+# A footer is a line that is not understood, for which `rows` rightly fails.
+table = bm("ada", "rows", "gauge/*", *["--stale"] * bool(footer), check=False)
 verdict(
     missing and "Earlier files" not in str(warnings) or lacks_a_row(table, len(confirmed)),
     f"`rows` exits {table.returncode}: {table.stderr[:200]}; get -r exits {code} with {len(warnings)} warnings, gives {sorted(files)}, and lacks {missing} of {len(confirmed)} announced rows",

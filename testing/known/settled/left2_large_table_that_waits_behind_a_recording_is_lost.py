@@ -14,7 +14,7 @@ from _mesh import FAULT, csv, mesh, verdict
 
 burst = csv(0, 40_000)
 mesh()
-gauge = Station("gauge", "--priority-high", "burst*.csv", "--hold-back", "*.raw").start()
+gauge = Station("gauge", "--watch-logs", "burst*.csv", "--priority-high", "burst*.csv", "--hold-back", "*.raw").start()
 if FAULT:
     samples = bytearray(random.randbytes(60_000_000))
     samples[1::2] = samples[1::2].translate(bytes(range(4)) * 64)

@@ -25,7 +25,7 @@ if IS_ALONE:
     burst = "".join(f"{row},{random.randbytes(900).hex()}\n" for row in burst.splitlines())
 
 mesh()
-gauge = Station("gauge", "--priority-high", "burst*.csv", "--hold-back", "*.raw").start()
+gauge = Station("gauge", "--watch-logs", "burst*.csv", "--priority-high", "burst*.csv", "--hold-back", "*.raw").start()
 if FAULT and not IS_ALONE:
     samples = bytearray(random.randbytes(60_000_000))
     samples[1::2] = samples[1::2].translate(bytes(range(4)) * 64)

@@ -12,7 +12,7 @@ import gzip
 import sys
 
 from _gate import HEADER, Station
-from _mesh import FAULT, bm, csv, mesh, verdict
+from _mesh import FAULT, ROOT, bm, csv, mesh, verdict
 from _table import broken_promises
 
 IS_PACKED, IS_STAGED = "--packed" in sys.argv, "--staged" in sys.argv
@@ -46,4 +46,7 @@ gauge.sync(2)
 gauge.sync()
 
 files, _, warnings = gauge.mirror()
+# Where both names are the logger's own, that is said on standard output.
+said = bm("ada", "get", "-r", "gauge/", "-o", ROOT / "again", check=False).stdout.decode()
+warnings += [line for line in said.splitlines() if "are repeated" in line]
 verdict(*broken_promises(bm("ada", "rows", "gauge/*", check=False), files, warnings, 400 + 2 * IS_STAGED))

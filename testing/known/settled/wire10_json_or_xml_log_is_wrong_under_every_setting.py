@@ -6,10 +6,11 @@ Right: each point is listed once, or the listing warns. No point is missing if i
 # Play: 15 s, race
 
 import collections
+import json
 import sys
 
 from _gate import Station
-from _mesh import FAULT, bm, lines, mesh, rows, verdict
+from _mesh import FAULT, bm, mesh, rows, verdict
 
 foot = b"</gpx>\n" if FAULT else b""
 mesh()
@@ -27,7 +28,8 @@ for first in range(0, 600, 100):
 files, code, warnings = gauge.mirror()
 tally = collections.Counter(line for data in files.values() for line in data.splitlines(keepends=True))
 missing, twice = sum(tally[it] == 0 for it in points), sum(tally[it] > 1 for it in points)
-versions = b"".join(bm("ada", "get", it["id"]).stdout for it in lines("ada", "ls", "--versions", "gauge/"))
+listed = bm("ada", "ls", "--versions", "--json", "gauge/").stdout.splitlines()
+versions = b"".join(bm("ada", "get", it["id"]).stdout for it in map(json.loads, listed))
 is_folded = "Earlier files" in str(warnings) and "--declared" not in sys.argv
 is_shared = "may have rows" in str(warnings) or "are repeated" in str(warnings)
 verdict(

@@ -5,10 +5,11 @@ Right: each row is listed, or the listing warns of a fold, and `rows` has each r
 
 # Play: 10 s, race, --cr10
 
+import json
 import sys
 
 from _gate import Station
-from _mesh import FAULT, bm, lines, mesh, verdict
+from _mesh import FAULT, bm, mesh, verdict
 from _table import lacks_a_row
 
 FORMS = {
@@ -35,7 +36,8 @@ run = bm("ada", "rows", "gauge/*", check=False)
 table = run.stdout.splitlines()
 # With --cr10 the rows have more columns than the header, which `rows` must refuse.
 is_wrong = run.returncode != 3 if "--cr10" in sys.argv and FAULT else lacks_a_row(run, len(rows))
-versions = b"".join(bm("ada", "get", it["id"]).stdout for it in lines("ada", "ls", "--versions", "gauge/"))
+listed = bm("ada", "ls", "--versions", "--json", "gauge/").stdout.splitlines()
+versions = b"".join(bm("ada", "get", it["id"]).stdout for it in map(json.loads, listed))
 is_wrong |= any(row.encode() not in versions for row in rows)
 verdict(
     missing and "Earlier files" not in str(warnings) or is_wrong,

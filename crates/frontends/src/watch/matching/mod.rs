@@ -353,8 +353,10 @@ fn next_after(stranger: &Stranger, file: &Source, displaces: Displaces) -> io::R
         if !former.is_gone && is_edited()? {
             let is_in_place = former.stamp.is_of_the_same_file(cursor.stamp);
             cursor.forerunner = Forerunner::of(*number, former, true).filter(|_| is_in_place);
-            // Readers compare only text, so they are told of a recording that was given its header.
-            cursor.repeats = Some(*number).filter(|_| former.rows().is_none() && former.has_grown);
+            // Readers compare only plain text, so they are told of a recording that was given its header, or of framed rows.
+            let is_framed = file.read(0, 512)?.iter().filter(|it| matches!(it, 1..=8 | 14..=25)).count() > 1;
+            cursor.repeats =
+                Some(*number).filter(|_| former.has_grown && (former.rows().is_none() || is_framed));
         }
         cursor.follows_a_log = former.has_grown;
         return Ok(cursor);
