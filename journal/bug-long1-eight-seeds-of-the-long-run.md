@@ -12,6 +12,6 @@
 
 **Not fixed.** A ninth, 8003995, [was](bug-crowd1-copied-in-a-crowded-folder.md).
 
-**Later.** Under [the four rules](four-rules.md), all but 10019732 pass. Rows that a logger wrote under two names may now be listed under both. Why 10018741 passes was not traced.
+**Later.** Under [the four rules](four-rules.md), all but 10019732, 10007228 and 10008214 pass. Why 10018741 passes was not traced.
 
-**Test.** `known_issue_long1_this_seed_still_fails`, in `testing/histories`.
+**Test.** `known_issue_long1_these_seeds_still_fail`, in `testing/histories`.

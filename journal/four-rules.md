@@ -40,5 +40,5 @@ An order's `watch-logs` are added to the gateway's own, so a thief's order canno
 
 Users pay in warnings. A GPX track that is begun again, or a daily table that nobody has declared, used to list rightly with no setting.
 
-**The model.** `testing/histories` checks both promises after each delivery, in `promises.rs`. It used to excuse a row that was listed twice after a crash or a new card, if some file warned. Now nothing excuses a promise.
+**The model.** `testing/histories` checks both promises after each delivery, in `promises.rs`. It used to excuse a row that was listed twice after a crash or a new card, if some file warned. Now nothing excuses a promise, and the older checks stay beside them.
 Its first find was old: a file that was renamed after a kill had its move saved at the last offset that its cursor knew, which hid later rows until they came again.

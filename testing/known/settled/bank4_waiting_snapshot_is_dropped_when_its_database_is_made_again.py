@@ -26,7 +26,7 @@ def log(first, count):
 
 
 mesh()
-gauge = Station("gauge", "--hold-back", "*.raw").start()
+gauge = Station("gauge", "--watch-logs", "today.db", "--hold-back", "*.raw").start()
 samples = bytearray(random.randbytes(60_000_000))
 samples[1::2] = samples[1::2].translate(bytes(range(4)) * 64)
 gauge.add("sound.raw", bytes(samples))

@@ -81,10 +81,10 @@ impl Scan<'_> {
         let name = stranger.name;
         let displaces = match &stranger.former {
             _ if self.options.policy.is_overwritten(name) => Displaces::Version,
-            Some((_, former)) => after(former, Displaces::Log),
             None if self.cursors.may_have_forgotten() => Displaces::Unknown,
             // A card that was put back has forgotten the later names.
-            None if is_new && !self.presence.is_in_sight(self.folder, name) => Displaces::Unknown,
+            _ if is_new && !self.presence.is_in_sight(self.folder, name) => Displaces::Unknown,
+            Some((_, former)) => after(former, Displaces::Log),
             None => Displaces::Log,
         };
         Label { displaces, lineage: None }
