@@ -50,7 +50,8 @@ impl Habits<'_> {
             24 => self.replace_with_a_longer(log),
             _ => {
                 let day = self.record.pick(&DAYS);
-                self.measure_rain(day)
+                self.measure_rain(day)?;
+                self.follow_with_an_equal_day(day)
             }
         }
     }
@@ -173,6 +174,18 @@ impl Habits<'_> {
             self.append(name, &rows)?;
         }
         Ok(())
+    }
+
+    /// A day is deleted, and another gauge's table then comes whole, with just the same bytes.
+    fn follow_with_an_equal_day(&mut self, day: &'static str) -> io::Result<()> {
+        let rows = readings_of(&self.gateway.logger.files[day].bytes);
+        self.look();
+        self.delete(day)?;
+        self.look();
+        rows.iter().for_each(|row| *self.record.ledger.written.entry(row.clone()).or_default() += 1);
+        self.replace("south.csv", [HEADER, &rows.concat()].concat())?;
+        self.look();
+        self.delete("south.csv")
     }
 
     /// The rows of a log, once the gateway has seen it grow.

@@ -163,7 +163,7 @@ fn a_gateway_refuses_whatever_is_off_the_list_though_an_admin_has_signed_it() {
     weir.take(&order("ben", 1, 0, budget(7)));
     let names = ["../config.toml", "/etc/cron.d/x", "..", ".profile", "-rf", "a\\b", "a\nb", ""];
     let settings = [
-        set(8, Value::Own),
+        set(9, Value::Own),
         set(255, Value::Patterns(vec!["x".into()])),
         set(BUDGET, Value::Millis(1)),
         set(SYNC_INTERVAL, Value::Millis(u64::MAX)),

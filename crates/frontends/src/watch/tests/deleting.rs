@@ -222,7 +222,7 @@ fn by_default_a_file_is_deleted_only_once_it_is_confirmed() {
     for (released, lacks, stays) in
         [(0, &none, true), (1, &none, true), (2, &unannounced, true), (2, &none, false)]
     {
-        let confirmed = serde_json::json!({ "released": [released], "lacks": lacks });
+        let confirmed = serde_json::json!({ "released": [released], "lacks": lacks, "has_untold_loss": false, "is_in_doubt": false });
         logger.tracker.note_confirmed(serde_json::from_value(confirmed).unwrap());
         logger.now += HOUR;
         assert_eq!((logger.rest(), logger.path("a.csv").exists()), (0, stays));
