@@ -18,3 +18,6 @@ A query that named a CSV twice mixed two versions in silence, in one round of 15
 
 **Later.** Each query begins with a `glob`, so a new query of a Parquet file that an older result holds open now raises `NotWhole`: see `test_a_new_query_is_refused_the_older_version_that_an_unfinished_result_holds`.
 A CSV file that is named twice still only warns. Its calls are just those of a second query beside a result that was left open, and that one's answer is right.
+
+We later tried raising `NotWhole` there, and took it back. A trace showed `glob`, `open`, `seek`, `size` and two reads, twice over, in both cases, and the first file was never read again. So the refusal also
+failed the next query after any `fetchone`, as `test_a_result_that_is_left_open_holds_back_no_other_query_of_a_csv` showed.

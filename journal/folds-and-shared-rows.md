@@ -37,10 +37,13 @@ No new state, message or timer was needed, and nothing new crosses the radio: no
 
 `PM2.5*.csv` missed `PM2~KEY.5.csv`. Moving the key to `PM2.5~KEY.csv` would have made the pattern that the manual gave, `PM2*.5.csv`, miss it instead, in silence. `PM2.5~KEY.5.csv` matches both.
 
-## Two faults of S3 that have no fix
+## Two faults of S3 that stay
 
 **A listing, a rotation, and a `GET` on another connection.** Take a client that lists `level.csv` before a rotation and reads it after, and one that never listed and reads it after. Their `GET`s are the same bytes on a new connection.
-The second must get the new file, or no rotated log could be read by name. So the first gets it too, unless the server goes by other connections' earlier requests. Then any client's listing would fail every other's read, and a restart would change the answer.
+The second must get the new file, or no rotated log could be read by name. So the first gets it too, unless the server goes by other connections' earlier requests.
+It could: it already keeps each name's last listing, in `LastListed`, and might refuse a `GET` if that gave another file. Reads would then fail needlessly between a rotation and the next listing.
+The miss would still be silent if a second client listed in between, or after a restart. So no answer is right for both clients, and this is a choice between a silent miss and some needless refusals.
+We kept the miss, so that no client's answer is refused for another's request.
 The listing could carry the state instead, by giving lasting keys only, but then no logger's own name would be listed. A further key that fails after a rotation does not help either, since a client may read it first.
 A client that sends the listed ETag in `If-Match` gets 412.
 

@@ -82,7 +82,7 @@ class Queries:
             details = self._choose(latest, lambda opening: opening.is_dated, is_opening=True)
             # A file that is not dated is read afresh each time, so a query that names it twice can get two versions.
             if any(it["fingerprint"] != details["fingerprint"] for it in self._open_versions(details["name"])):
-                raise NotWhole(f"{details['name']} was saved again while a query had it open: close that, and run it again")
+                _warn(f"{details['name']} was saved again while a query had it open, which may mix two versions.")
             sniffed = self._sniffed.get(details["name"]) or details
             file = make_file(details, sniffed["fingerprint"] != details["fingerprint"])
             begun_by = self._begun_by.get(details["name"])

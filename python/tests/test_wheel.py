@@ -325,7 +325,7 @@ class Reading(unittest.TestCase):
             return really_open(*arguments)
 
         with unittest.mock.patch.object(self.mesh, "open", save_and_open):
-            with self.assertRaisesRegex(Exception, "NotWhole.*saved again"):
+            with self.assertWarnsRegex(sys.modules["blindmesh"].Doubt, "saved again"):
                 database.execute(f"{table} union {table}").fetchall()
 
     def test_a_query_that_opens_a_name_twice_gets_one_version_and_others_get_the_latest(self):

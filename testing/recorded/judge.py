@@ -25,7 +25,10 @@ SCAN_S = 4  # With no `sync`, a watched row is saved once its gateway has run un
 NORMAL_BYTES = 64 << 10  # A larger object may be bulky, and so be kept from the link by a budget's reserve.
 MILD = "You still have all that was replicated"
 # None of these says that an answer may be old or short.
-NO_EXCUSE = re.compile(rf"{MILD}|^! Left out \d+|was replaced by a version|is joined from several files|may have rows that|they were overwritten")
+NO_EXCUSE = re.compile(
+    rf"{MILD}|^! Left out \d+|was replaced by a version|is joined from several files|may have rows that|they were overwritten"
+    r"|Dated rows of other files are repeated"
+)
 # Without `--stale`, a read that exits 0 may lack only what an admin has accepted, or what a gap that it names leaves out.
 ACCEPTED = re.compile(r"and written off|has retracted parts|has a gap|has suspect parts")
 # These doubts are about one file, and stay in a healed mesh until an admin decides. S3 answers 409 for them.

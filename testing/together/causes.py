@@ -87,6 +87,7 @@ CODES = {
     "retracted": [GAP, SAVED_AGAIN],
     "unfinished": [GAP],
     "conflict": [UNORDERED, COPIED, LATE, OTHER_ROWS, SHARED, SAVED_AGAIN],
+    "twin": [SHARED],
     "suspect": [SUSPECT, GAP],
     "lapsed": [LAPSED],
     "hidden": [LEFT_OUT],

@@ -225,13 +225,14 @@ fn a_gateway_restored_from_an_image_never_splices_the_rows_of_its_two_lives() ->
         Ok(read.len() == restored.len())
     })?;
     assert_eq!(String::from_utf8_lossy(&read), restored);
-    // The first life's rows are listed aside, and warn that both files have the early ones.
+    // The first life's rows are listed aside, and a read warns that both files have the early ones.
     let listed = analyst.plain_command(["ls", "gateway-0/"]).output()?;
-    let (names, said) = (String::from_utf8_lossy(&listed.stdout), String::from_utf8_lossy(&listed.stderr));
+    let names = String::from_utf8_lossy(&listed.stdout);
     let aside = names.split_whitespace().find(|it| it.starts_with("gateway-0/level~")).expect("it is listed");
+    let first = analyst.plain_command(["get", aside]).output()?;
+    let said = String::from_utf8_lossy(&first.stderr);
     assert!(said.contains(&format!("{aside} may have rows that gateway-0/level.csv has too")), "{said}");
-    let first = analyst.plain_command(["get", aside]).output()?.stdout;
-    assert_eq!(String::from_utf8_lossy(&first), rows("early", 10) + "from the first life\n");
+    assert_eq!(String::from_utf8_lossy(&first.stdout), rows("early", 10) + "from the first life\n");
     Ok(())
 }
 
