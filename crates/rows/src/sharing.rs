@@ -73,6 +73,11 @@ impl RowSet {
             .all(|(own, theirs)| has_all(&own.named, &theirs.named) && has_all(&own.bare, &theirs.bare))
     }
 
+    /// Whether a dated row of each has the same time and values, whatever their headers call them.
+    pub fn has_dated_values_of(&self, other: &Self) -> bool {
+        other.dated.stripped.iter().any(|id| self.dated.stripped.binary_search(id).is_ok())
+    }
+
     /// Adds the rows of another text.
     pub fn join(&mut self, mut other: Self) {
         self.lists().into_iter().zip(other.lists()).for_each(|(own, more)| own.append(more));

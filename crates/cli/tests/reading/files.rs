@@ -68,7 +68,11 @@ async fn any_range_reads_as_written_and_costs_only_its_chunks() -> Result {
 async fn pages_of_any_size_give_each_file_and_folder_once() -> Result {
     let fleet = mesh(2, 3, 1)?;
     let names = ["a", "a", "a.csv", "a/1", "a/2", "a/b/3", "b/\u{10ffff}/1", "b/\u{10ffff}x", "c"];
-    fleet["gateway-0"].put_many(&["--wait"], names.map(|name| (name.to_owned(), name)), drop)?;
+    fleet["gateway-0"].put_many(
+        &["--wait", "--new-versions"],
+        names.map(|name| (name.to_owned(), name)),
+        drop,
+    )?;
     fleet["gateway-1"].put_replicated("z", b"")?;
     let analyst = adopt(&fleet["analyst-0"]).await?;
     let reader = analyst.reader()?;

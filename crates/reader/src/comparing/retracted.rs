@@ -217,8 +217,8 @@ impl Retracted {
             for block in blocks {
                 let likeness = async {
                     if relation == Relation::Sequel
-                        && index == 0
-                        && has_run(block, theirs, rows(), evidence).await?
+                        && (index == 0 && has_run(block, theirs, rows(), evidence).await?
+                            || Box::pin(has_values(block, theirs, rows(), evidence)).await?)
                     {
                         return Some(Some(Likeness::DatedRows));
                     }
@@ -243,6 +243,22 @@ impl Retracted {
         }
         found
     }
+}
+
+/// Whether a block has a retracted row's time and values. A logger that renames a column does not make the row right.
+async fn has_values(
+    block: &Block,
+    retracted: &Block,
+    rows: impl Future<Output = Option<Arc<Rows>>>,
+    evidence: &impl Evidence,
+) -> Option<bool> {
+    let search = async {
+        let theirs = rows.await?;
+        Some(!theirs.set.is_empty() && block.rows(evidence).await?.set.has_dated_values_of(&theirs.set))
+    };
+    let version = blindmesh_rows::VERSION.to_le_bytes();
+    remembered(Question::new("has the values", &[&block.key, &retracted.key, &version]), evidence, search)
+        .await
 }
 
 /// Whether a block has the start of some retracted bytes that are not text.

@@ -56,8 +56,7 @@ impl Feed {
         }
         let lasts = Vec::from_iter(lasts.into_values().filter(|it| it.turn == Turn::News).cloned());
         for some in lasts.chunks(AT_ONCE) {
-            let logs =
-                join_all(Vec::from_iter(some.iter().map(|it| self.log_within(it, &bookmark.recent)))).await;
+            let logs = join_all(Vec::from_iter(some.iter().map(|it| self.log_within(it, bookmark)))).await;
             for (object, log) in some.iter().zip(logs) {
                 if log.is_some_and(|log| bookmark.hold(object, log)) {
                     objects.retain(|it| it.id() != object.id());
@@ -194,7 +193,8 @@ impl Feed {
     }
 
     /// Another log that an object may have all the rows of, and that is not yet said to be merged.
-    async fn log_within(&self, object: &Arrived, recent: &Recent) -> Option<ObjectId> {
+    async fn log_within(&self, object: &Arrived, bookmark: &Bookmark) -> Option<ObjectId> {
+        let recent = &bookmark.recent;
         let may_be_within = |End { part: last, .. }: &&End| {
             let fits = last.size < object.size && last.end() <= object.size + HEADER_BYTES;
             let is_replaced = object.offset == 0 && last.name == object.name;
@@ -213,11 +213,26 @@ impl Feed {
                 .last_bytes(self)
                 .await
                 .filter(|it| it.len() >= TELLING_BYTES || RowTime::of(it) == RowTime::Date);
-            if last.is_some_and(|it| memmem::find(&ending, it).is_some()) {
+            let after = last.and_then(|it| Some(ending.len() - memmem::rfind(&ending, it)? - it.len()));
+            if let Some(after) = after
+                && !self.is_trimmed(&log.part, object.end() - after as u64, bookmark).await
+            {
                 return Some(log.part.file);
             }
         }
         None
+    }
+
+    /// Whether the log that ends with this part must lose rows to fit in `room` bytes. A gateway says nothing more of a
+    /// log that is trimmed, so a follower has nothing to wait for.
+    async fn is_trimmed(&self, last: &Arrived, room: u64, bookmark: &Bookmark) -> bool {
+        let lost = last.end().saturating_sub(room);
+        if lost == 0 || lost > HEADER_BYTES {
+            return lost > 0;
+        }
+        let mut parts = self.passed_parts(bookmark, last, |_| false).await.unwrap_or_default();
+        parts.sort_by_key(|it| it.offset);
+        is_a_series(self.bytes_in(&parts, 0..lost).await.split_inclusive(is_line_end))
     }
 }
 

@@ -69,7 +69,7 @@ struct KnownRows {
 }
 
 impl KnownRows {
-    /// Whether it is the first time that this file has had this row at this offset.
+    /// Whether it is the first time that this file has had this row at this offset. A row is new again once it is ended.
     fn is_new(&mut self, file: ObjectId, offset: u64, text: impl std::hash::Hash) -> bool {
         if self.hashes[0].len() >= KNOWN_ROWS {
             self.hashes = [HashSet::new(), mem::take(&mut self.hashes[0])];
@@ -405,7 +405,7 @@ impl Follower {
                     first_noise = first_noise.or(is_due.then_some(line.bytes.start));
                     continue;
                 };
-                if is_due && self.known.is_new(object.file, line.bytes.start, line.text()) {
+                if is_due && self.known.is_new(object.file, line.bytes.start, (line.text(), row.ended)) {
                     self.warn_if_retracted(&object.name, line.text(), saved_again, output).await?;
                     output.message(&Reply::Row(row)).await?;
                 }
