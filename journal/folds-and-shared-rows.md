@@ -20,7 +20,7 @@ No new state, message or timer was needed, and nothing new crosses the radio: no
 
 | A file that is read | Is compared with | Equal dated rows | Equal undated rows |
 |---|---|---|---|
-| Under a made-up name | What took its name, and up to 64 files begun within a minute of that | Warning, and S3 refuses | Warning, for the taker |
+| Under a made-up name | What took its name, and up to 64 files begun within a minute of that | Warning, and S3 refuses | Warning, for the taker, or for the very file with its time kept |
 | Of a card that was replaced | The first 16 kB of later cards' files whose times or names fit | The same | The same as dated, if one is the very file with its time kept |
 | Any | Its station's retracted rows | The same, and `get` refuses a file that took their place | Warning |
 

@@ -155,9 +155,10 @@ impl Compared {
                 }
             }
         }
-        // Gauges that begin their files together may well have the same undated rows.
+        // Gauges that begin their files together may well have the same undated rows. Only a move also keeps the time.
         if *tie == Tie::SameLook && !self.side.is_unique(evidence).await? {
-            return Some(Shared::Nothing);
+            let was_moved = shared != Shared::Nothing && self.side.goes_on_as(side, *tie, evidence).await;
+            return Some(if was_moved { shared } else { Shared::Nothing });
         }
         // Pictures that take each other's place are not compared any further.
         if *tie == Tie::Next && (shared != Shared::Nothing || !self.side.is_unique(evidence).await?) {
