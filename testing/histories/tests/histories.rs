@@ -41,7 +41,9 @@ fn so_it_has_while_pieces_wait_in_the_spool() {
 
 #[test]
 fn no_row_that_has_arrived_is_hidden_in_any_order_of_arrival() {
-    for (flags, seeds) in [(&["--arrivals"][..], 60), (&["--arrivals", "--lazy"], 6)] {
+    for (flags, seeds) in
+        [(&["--arrivals"][..], 60), (&["--arrivals", "--spool"], 60), (&["--arrivals", "--lazy"], 6)]
+    {
         let played = play_with(flags, seeds, "");
         assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
     }
@@ -209,7 +211,7 @@ fn a_moved_file_that_is_counted_twice_is_caught() {
 
 #[test]
 fn a_rotation_that_hides_older_rows_is_caught() {
-    assert_rows_show("superseded-log-goes", "missing");
+    assert_rows_show("superseded-log-goes", "hidden");
 }
 
 #[test]
@@ -220,6 +222,24 @@ fn half_a_row_is_caught() {
 #[test]
 fn rows_that_are_lost_when_a_log_is_moved_out_are_caught() {
     assert_rows_show("moved-out-undrained", "missing");
+}
+
+#[test]
+fn each_way_to_break_a_watched_folders_promises_is_caught() {
+    for (bug, fault) in [
+        ("move-by-equal-bytes", "missing"),
+        ("trust-the-length", "missing"),
+        ("unended-line-dropped", "the unended line"),
+        ("only-a-descriptor", "missing"),
+        ("every-version-listed", "cluttered"),
+        ("grown-log-folded", "missing"),
+        ("fold-in-silence", "hidden"),
+        ("shared-rows-unseen", "twice"),
+    ] {
+        let said =
+            String::from_utf8_lossy(&play_with(&["--arrivals", "--spool"], 60, bug).stdout).into_owned();
+        assert!(said.starts_with("seed ") && said.lines().any(|it| it.contains(fault)), "{bug}: {said}");
+    }
 }
 
 macro_rules! caught {
@@ -254,12 +274,15 @@ fn a_file_that_is_renamed_onto_an_empty_one_is_followed_there_and_not_into_its_t
     assert_each_row_once(&[100_235, 8_003_995]);
 }
 
+#[test]
+fn moves_around_cards_that_are_put_back_keep_both_promises() {
+    assert_each_row_once(&[10_018_741, 10_011_458, 10_017_998, 10_020_212, 8_005_480]);
+}
+
 /// The open bug long1. Move a seed to a test of its own once it passes.
 #[test]
 fn known_issue_long1_these_seeds_still_fail() {
-    for seed in
-        [10_018_741, 10_019_732, 10_007_228, 10_008_214, 10_011_458, 10_017_998, 10_020_212, 8_005_480]
-    {
+    for seed in [10_019_732, 10_007_228, 10_008_214] {
         let played = play_with(&["--rows", &format!("--from={seed}")], 1, "");
         let said = String::from_utf8_lossy(&played.stdout);
         assert!(!played.status.success() && said.contains(&format!("seed {seed}: ")), "{seed}: {said}");

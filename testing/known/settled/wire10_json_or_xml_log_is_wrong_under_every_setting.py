@@ -1,18 +1,16 @@
-"""A GPX, XML or JSON log that grows before its closing line leaves the listing in silence when it is begun again.
+"""A GPX track grows before its closing line, and is then begun again. With --declared its name is declared a log.
 
-With the documented cure (--declared, which sets `watch-logs`), each append is instead listed as one more file with all
-the earlier rows. So no setting gives such a logger's rows once each.
-
-It breaks P60. Right: each row is listed once. With --control the file has no closing line.
+Right: each point is listed once, or the listing warns. No point is missing if it is declared. With --control it has no closing line.
 """
 
 # Play: 15 s, race
 
 import collections
+import json
 import sys
 
 from _gate import Station
-from _mesh import FAULT, mesh, rows, verdict
+from _mesh import FAULT, bm, mesh, rows, verdict
 
 foot = b"</gpx>\n" if FAULT else b""
 mesh()
@@ -30,7 +28,11 @@ for first in range(0, 600, 100):
 files, code, warnings = gauge.mirror()
 tally = collections.Counter(line for data in files.values() for line in data.splitlines(keepends=True))
 missing, twice = sum(tally[it] == 0 for it in points), sum(tally[it] > 1 for it in points)
+listed = bm("ada", "ls", "--versions", "--json", "gauge/").stdout.splitlines()
+versions = b"".join(bm("ada", "get", it["id"]).stdout for it in map(json.loads, listed))
+is_folded = "Earlier files" in str(warnings) and "--declared" not in sys.argv
+is_shared = "may have rows" in str(warnings) or "are repeated" in str(warnings)
 verdict(
-    missing or twice,
+    any(it not in versions for it in points) or missing and not is_folded or twice and not is_shared,
     f"of 600 rows, {missing} are missing and {twice} repeated, in {len(files)} files; exit {code}, {len(warnings)} warnings",
 )

@@ -107,7 +107,7 @@ fn each_file_that_is_made_again_after_its_deletion_is_a_file_of_its_own() {
 }
 
 #[test]
-fn a_copy_of_a_deleted_file_repeats_no_row_whether_it_comes_at_once_or_over_several_looks() {
+fn a_copy_of_a_deleted_file_is_another_whether_it_comes_at_once_or_over_several_looks() {
     for (count, steps) in
         [(2, &[5][..]), (2, &[1, 2, 5]), (900, &[900]), (900, &[910]), (900, &[5, 10, 600, 910])]
     {
@@ -118,7 +118,8 @@ fn a_copy_of_a_deleted_file_repeats_no_row_whether_it_comes_at_once_or_over_seve
         for (&from, &to) in [0].iter().chain(steps).zip(steps) {
             logger.log("a.csv", &[&readings(from..to)]);
         }
-        logger.assert_lists(&[("a.csv", &readings(0..steps[steps.len() - 1]))]);
+        let all = [("a.csv~", &*readings(0..count)), ("a.csv", &*readings(0..steps[steps.len() - 1]))];
+        logger.assert_lists(&all);
     }
 }
 
@@ -190,7 +191,7 @@ fn nothing_stays_of_a_file_that_has_gone_against_which_to_check_a_guess_at_a_few
         else {
             panic!()
         };
-        assert_eq!((cursor.landmarks, cursor.unended, cursor.offered, cursor.held), (None, None, None, None));
+        assert_eq!((cursor.outline, cursor.unended, cursor.offered, cursor.held), (None, None, None, None));
         assert_eq!(cursor.saved.is_blank(), text.len() < 4096);
     }
 }
@@ -221,7 +222,7 @@ fn by_default_a_file_is_deleted_only_once_it_is_confirmed() {
     for (released, lacks, stays) in
         [(0, &none, true), (1, &none, true), (2, &unannounced, true), (2, &none, false)]
     {
-        let confirmed = serde_json::json!({ "released": [released], "lacks": lacks });
+        let confirmed = serde_json::json!({ "released": [released], "lacks": lacks, "has_untold_loss": false, "is_in_doubt": false });
         logger.tracker.note_confirmed(serde_json::from_value(confirmed).unwrap());
         logger.now += HOUR;
         assert_eq!((logger.rest(), logger.path("a.csv").exists()), (0, stays));
