@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::limits::{ALL_BACKLOG_BYTES, BACKLOG_BYTES, BACKLOG_PAUSE_BYTES};
 use crate::news::News;
+use crate::rush::SigningPace;
 use crate::{Action, ConnId, Now, wire};
 
 /// About what one packet carries.
@@ -20,6 +21,7 @@ pub(crate) struct Outputs {
     next_tick: Now,
     commit_due: Option<Now>,
     last_number: u64,
+    pub signing: SigningPace,
     /// The hash of what each part's file was last known to have.
     pub files: BTreeMap<&'static str, blake3::Hash>,
 }
@@ -121,8 +123,8 @@ impl Outputs {
     }
 
     /// Whether to begin a commit. If one is wanted later, a tick is asked for then.
-    pub fn take_due_commit(&mut self, now: Now) -> bool {
-        let Some(due) = self.commit_due else { return false };
+    pub fn take_due_commit(&mut self, now: Now, not_before: Now) -> bool {
+        let Some(due) = self.commit_due.map(|at| at.max(not_before)) else { return false };
         if due <= now {
             self.commit_due = None;
         } else {

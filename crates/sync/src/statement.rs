@@ -3,8 +3,10 @@
 //! Both name the signer's roster heads, so the archive that passes them on cannot hide a removal.
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{BatchId, Domain, Heads, MachineId, MeshId, Signature, Signer};
+use blindmesh_seal::{BatchId, BundledSignature, Domain, Heads, MachineId, MeshId, Signature, Signer};
 use minicbor::{Decode, Encode};
+
+use crate::rush::Signing;
 
 /// Makes a challenge fresh.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -21,7 +23,7 @@ pub struct Receipt {
     pub signer: u32,
     /// The signature, over the batch's id, what is unread and the signer's heads.
     #[n(1)]
-    pub signature: Signature,
+    pub signature: BundledSignature,
     /// The signer's heads, unless they are those that the sender last declared.
     #[n(2)]
     pub heads: Option<Heads>,
@@ -67,7 +69,7 @@ impl Unread {
 pub(crate) struct VerifiedReceipt {
     signer: MachineId,
     heads: Heads,
-    signature: Signature,
+    signature: BundledSignature,
     unread: Unread,
     pub life: Option<u32>,
 }
@@ -78,7 +80,7 @@ impl Receipt {
     pub(crate) fn senders_word() -> Self {
         Self {
             signer: 0,
-            signature: Signature::from_bytes([0; Signature::BYTES]),
+            signature: Signature::from_bytes([0; Signature::BYTES]).into(),
             heads: None,
             life: None,
             unread: None,
@@ -100,7 +102,7 @@ impl Receipt {
         let word = || VerifiedReceipt {
             signer: sender,
             heads: declared.clone(),
-            signature: self.signature,
+            signature: self.signature.clone(),
             unread: self.unread.unwrap_or_default(),
             life: None,
         };
@@ -127,13 +129,13 @@ impl Receipt {
         is_signed.then(|| VerifiedReceipt {
             signer,
             heads: heads.clone(),
-            signature: self.signature,
+            signature: self.signature.clone(),
             unread: self.unread.unwrap_or_default(),
             life: self.life,
         })
     }
 
-    fn new(signer: MachineId, signature: Signature, heads: &Heads, declared: &Heads) -> Self {
+    fn new(signer: MachineId, signature: BundledSignature, heads: &Heads, declared: &Heads) -> Self {
         Self {
             signer: key_prefix(signer),
             signature,
@@ -154,9 +156,27 @@ impl VerifiedReceipt {
         Self::sign_but_for(Unread::default(), signer, batch, heads)
     }
 
+    #[cfg(test)]
     pub fn sign_but_for(unread: Unread, signer: &Signer, batch: BatchId, heads: &Heads) -> Self {
-        let signature = signer.sign(Domain::Receipt, &unread.signed_with(batch, heads));
-        Self { signer: signer.id(), heads: heads.clone(), signature, unread, life: None }
+        Self::sign_all(signer, Signing::Singly, &[(batch, unread)], heads).remove(0)
+    }
+
+    /// A receipt for each batch, in order.
+    pub fn sign_all(
+        signer: &Signer,
+        signing: Signing,
+        held: &[(BatchId, Unread)],
+        heads: &Heads,
+    ) -> Vec<Self> {
+        let statements = Vec::from_iter(held.iter().map(|&(batch, unread)| unread.signed_with(batch, heads)));
+        let receipt = |(&(_, unread), signature)| Self {
+            signer: signer.id(),
+            heads: heads.clone(),
+            signature,
+            unread,
+            life: None,
+        };
+        held.iter().zip(signing.sign(signer, Domain::Receipt, &statements)).map(receipt).collect()
     }
 
     pub fn is_word(&self) -> bool {
@@ -174,7 +194,7 @@ impl VerifiedReceipt {
     /// The wire form, for a peer to whom we last declared these heads.
     pub fn to_wire(&self, declared: &Heads) -> Receipt {
         let unread = Some(self.unread).filter(|it| !it.is_empty());
-        Receipt { unread, ..Receipt::new(self.signer, self.signature, &self.heads, declared) }
+        Receipt { unread, ..Receipt::new(self.signer, self.signature.clone(), &self.heads, declared) }
     }
 }
 
@@ -222,7 +242,7 @@ impl BriefAnswer {
 impl Answer {
     /// The form for a publisher to whom we last declared these heads.
     pub fn in_brief(self, declared: &Heads) -> BriefAnswer {
-        BriefAnswer(Receipt::new(self.signer, self.signature, &self.heads, declared))
+        BriefAnswer(Receipt::new(self.signer, self.signature.into(), &self.heads, declared))
     }
 
     pub(crate) fn sign(signer: &Signer, nonce: Nonce, heads: &Heads, list: Option<[u8; 32]>) -> Self {

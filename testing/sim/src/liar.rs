@@ -84,7 +84,9 @@ impl World {
         match (lie, &mut message) {
             (Lie::GarblesCapsules, Message::Capsule(keyed)) => keyed.capsule = garbled(&keyed.capsule),
             (Lie::ForgesReceipts, Message::Receipts { receipts, .. }) => {
-                receipts.iter_mut().for_each(|receipt| receipt.signature = Signature::from_bytes([7; 64]));
+                receipts
+                    .iter_mut()
+                    .for_each(|receipt| receipt.signature = Signature::from_bytes([7; 64]).into());
             }
             (Lie::RepeatsOneReceipt, Message::Receipts { receipts, .. }) => {
                 *receipts = vec![receipts[0].clone(); 3]

@@ -129,8 +129,13 @@ impl Scene {
                     [&signed[..], head.as_bytes()].concat()
                 });
                 let signature = archive.signer.sign(Domain::Receipt, &signed);
-                let receipt =
-                    Receipt { signer, signature, heads: Some(heads.clone()), life: None, unread: None };
+                let receipt = Receipt {
+                    signer,
+                    signature: signature.into(),
+                    heads: Some(heads.clone()),
+                    life: None,
+                    unread: None,
+                };
                 match proofs.iter_mut().find(|(batch, _)| *batch == found.batch) {
                     Some((_, receipts)) if receipts.len() < 3 => receipts.push(receipt),
                     Some(_) => {}

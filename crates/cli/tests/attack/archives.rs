@@ -400,7 +400,7 @@ fn receipt(named: &Signer, signer: &Signer, batch: BatchId, heads: &Heads) -> Re
     let signature = signer.sign(Domain::Receipt, &signed(batch.as_bytes(), heads));
     Receipt {
         signer: u32::from_be_bytes(*named.id().as_bytes().first_chunk().unwrap()),
-        signature,
+        signature: signature.into(),
         heads: None,
         life: None,
         unread: None,

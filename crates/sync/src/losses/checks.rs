@@ -425,10 +425,10 @@ impl Signing {
     }
 
     fn signed_loss(&self, cx: &Cx) -> SignedLoss {
-        let brief = |(&signer, &signature)| Receipt {
+        let brief = |(&signer, &signature): (_, &Signature)| Receipt {
             unread: None,
             signer: key_prefix(signer),
-            signature,
+            signature: signature.into(),
             heads: None,
             life: None,
         };

@@ -72,7 +72,9 @@ impl ProvedLoss {
     ) -> Option<Self> {
         let has_signed = |&archive: &MachineId| {
             let mut theirs = signatures.iter().filter(|it| it.signer == key_prefix(archive));
-            theirs.any(|it| asked.is_signed_by(roster.mesh(), archive, loss, &it.signature))
+            theirs.any(|it| {
+                it.signature.lone().is_some_and(|it| asked.is_signed_by(roster.mesh(), archive, loss, &it))
+            })
         };
         let signers = roster.archives().map(|archive| archive.id).filter(has_signed).count();
         (signers >= rosters_needed(roster).max(1)).then(|| Self {
@@ -116,7 +118,7 @@ mod tests {
             let sign = |&it| Receipt {
                 unread: None,
                 signer: key_prefix(id(it)),
-                signature: asked(count).sign(&signer(it), &loss(end)),
+                signature: asked(count).sign(&signer(it), &loss(end)).into(),
                 heads: None,
                 life: None,
             };

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{BatchId, BatchRef, Domain, Head, MachineId, MeshId, Signer};
+use blindmesh_seal::{BatchId, BatchRef, Domain, Head, MachineId, MeshId};
 use blindmesh_store::{Run, Shelf, Store};
 
 use super::Announced;
 use crate::wire::{self, Passes, Pledge};
 
-/// What an announcement takes on the wire, beside its head and its passes.
+/// What an announcement takes on the wire, beside its head, its passes and the paths of bundles.
 const FRAMING_BYTES: usize = 350;
 const PASS_BYTES: usize = 44;
 
@@ -38,7 +38,7 @@ impl std::ops::Deref for Verified {
 impl Announcement {
     pub fn parse(mesh: MeshId, sent: wire::Announcement) -> Option<Self> {
         let head = Head::parse_trusted(mesh, sent.head.clone()).ok()?;
-        let [a, b, c] = sent.pledges;
+        let [a, b, c] = &sent.pledges;
         let start = a.start.max(b.start).max(c.start);
         let are_three = a.signer != b.signer && b.signer != c.signer && a.signer != c.signer;
         (are_three && start <= head.first()).then(|| Self {
@@ -64,7 +64,8 @@ impl Announcement {
     }
 
     pub fn wire_bytes(&self) -> usize {
-        FRAMING_BYTES + self.sent.head.len() + PASS_BYTES * self.sent.passes.0.len()
+        let path_bytes: usize = self.sent.pledges.iter().map(|it| it.signature.path_bytes()).sum();
+        FRAMING_BYTES + self.sent.head.len() + PASS_BYTES * self.sent.passes.0.len() + path_bytes
     }
 
     pub fn producer(&self) -> MachineId {
@@ -80,7 +81,7 @@ impl Announcement {
     }
 
     pub fn announced(&self) -> Announced {
-        Announced { run: self.run(), holders: self.sent.pledges.map(|it| it.signer) }
+        Announced { run: self.run(), holders: self.sent.pledges.each_ref().map(|it| it.signer) }
     }
 
     /// Its three archives, each with as much of the run as it has pledged.
@@ -131,8 +132,9 @@ pub(super) fn is_behind(store: &Store, producer: MachineId, run: &Run, (end, id)
 }
 
 impl Pledge {
-    pub(crate) fn sign(signer: &Signer, tip: BatchId, passes: &Passes, start: u64) -> Self {
-        let signature = signer.sign(Domain::Pledge, &pledged_bytes(tip, passes, start));
+    #[cfg(test)]
+    pub(crate) fn sign(signer: &blindmesh_seal::Signer, tip: BatchId, passes: &Passes, start: u64) -> Self {
+        let signature = signer.sign(Domain::Pledge, &pledged_bytes(tip, passes, start)).into();
         Self { signer: signer.id(), start, signature }
     }
 
@@ -142,7 +144,7 @@ impl Pledge {
     }
 }
 
-fn pledged_bytes(tip: BatchId, passes: &Passes, start: u64) -> Vec<u8> {
+pub(super) fn pledged_bytes(tip: BatchId, passes: &Passes, start: u64) -> Vec<u8> {
     let mut bytes = [&tip.as_bytes()[..], &start.to_le_bytes()].concat();
     for (end, id) in &passes.0 {
         bytes.extend(end.to_le_bytes());

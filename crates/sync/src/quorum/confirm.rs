@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindmesh_seal::{Domain, MachineId, MeshId, Signature, Signer};
+use blindmesh_seal::{BundledSignature, Domain, MachineId, MeshId, Signer};
 use blindmesh_store::Run;
 use rangemap::RangeSet;
 
@@ -62,8 +62,8 @@ impl Awaited {
     }
 
     /// Says that they are announced.
-    pub fn sign(self, signer: &Signer) -> Signature {
-        signer.sign(Domain::Announced, &self.0)
+    pub fn sign(self, signer: &Signer) -> BundledSignature {
+        signer.sign(Domain::Announced, &self.0).into()
     }
 
     /// How many of the archives have made one of these signatures.
@@ -75,7 +75,7 @@ impl Awaited {
         roster.archives().map(|archive| archive.id).filter(has_signed).count()
     }
 
-    pub(crate) fn is_signed_by(self, mesh: MeshId, archive: MachineId, signature: &Signature) -> bool {
+    pub(crate) fn is_signed_by(self, mesh: MeshId, archive: MachineId, signature: &BundledSignature) -> bool {
         signature.verify(mesh, archive, Domain::Announced, &self.0).is_ok()
     }
 }
@@ -100,9 +100,10 @@ enum Whose {
 struct Wait {
     producer: MachineId,
     runs: Vec<Run>,
+    awaited: Awaited,
     /// When the others' answers were last excused: our own check was not done, or some line had a queue.
     excused_at: Now,
-    signatures: Collector<Signature>,
+    signatures: Collector<BundledSignature>,
     /// Once our own check has passed: who answered it.
     heard: Option<BTreeSet<MachineId>>,
 }
@@ -114,6 +115,7 @@ struct Check {
     wait: Option<Whose>,
     producer: MachineId,
     runs: Vec<Run>,
+    awaited: Awaited,
     since: Now,
     /// When a quorum last answered, or else when it began.
     quorum_at: Now,
@@ -144,8 +146,8 @@ impl Confirmations {
             }
             pledging.hurry(producer);
         }
-        let wait =
-            Wait { producer, runs, excused_at: cx.now, signatures: Collector::new(cx.now), heard: None };
+        let (awaited, signatures) = (Awaited::of(producer, &runs), Collector::new(cx.now));
+        let wait = Wait { producer, runs, awaited, excused_at: cx.now, signatures, heard: None };
         self.waits.insert((asker.conn, whose), wait);
         Ok(())
     }
@@ -165,12 +167,14 @@ impl Confirmations {
         if runs.len() > AWAITED_RUNS || runs.iter().any(|run| run.start >= run.end) {
             return Err(Refusal::Malformed);
         }
+        let awaited = Awaited::of(producer, &runs);
         if self.checks.iter().filter(|check| check.asker.conn == asker.conn).count() < 16 * CALLS_PER_CONN {
             self.checks.push(Check {
                 asker,
                 wait,
                 producer,
                 runs,
+                awaited,
                 since: cx.now,
                 quorum_at: cx.now,
                 progress: (u64::MAX, cx.now),
@@ -179,10 +183,7 @@ impl Confirmations {
                 call: None,
             });
         } else {
-            cx.send(
-                asker.conn,
-                &Message::Checked { awaited: Awaited::of(producer, &runs).prefix(), signature: None },
-            );
+            cx.send(asker.conn, &Message::Checked { awaited: awaited.prefix(), signature: None });
         }
         cx.wake_by(cx.now);
         Ok(())
@@ -229,7 +230,7 @@ impl Confirmations {
         id: CallId,
         roll: &Roll,
     ) {
-        let has_quorum = roll.certainty == Certainty::Certain;
+        let (has_quorum, mut passed) = (roll.certainty == Certainty::Certain, Vec::new());
         for mut check in
             Vec::from_iter(self.checks.extract_if(.., |it| it.call.is_some_and(|call| call.0 == id)))
         {
@@ -251,22 +252,33 @@ impl Confirmations {
                 self.checks.push(check);
                 continue;
             }
-            let awaited = Awaited::of(check.producer, &check.runs);
-            let signature = (has_quorum && was_covered).then(|| awaited.sign(cx.signer));
-            let Some(key) = check.wait.map(|whose| (check.asker.conn, whose)) else {
-                cx.send(check.asker.conn, &Message::Checked { awaited: awaited.prefix(), signature });
-                continue;
-            };
-            if let Some((wait, signature)) = self.waits.get_mut(&key).zip(signature) {
-                wait.signatures.add(cx.me(), signature);
-                wait.excused_at = cx.now;
-                wait.heard = Some(roll.answered.clone());
-                wait.signatures.allow(cx, FIRST_WORD + cost_of_call(cx));
-            } else if let Some(wait) = self.waits.remove(&key) {
-                wait.tell(cx, check.asker.conn);
+            if has_quorum && was_covered {
+                passed.push(check);
+            } else {
+                self.end_check(cx, &check, roll, None);
             }
         }
+        let statements = Vec::from_iter(passed.iter().map(|it| it.awaited.0.to_vec()));
+        for (check, signature) in passed.iter().zip(cx.sign_all(Domain::Announced, &statements)) {
+            self.end_check(cx, check, roll, Some(signature));
+        }
         cx.wake_by(cx.now);
+    }
+
+    /// A check that has failed has no signature.
+    fn end_check(&mut self, cx: &mut Cx, check: &Check, roll: &Roll, signature: Option<BundledSignature>) {
+        let Some(key) = check.wait.map(|whose| (check.asker.conn, whose)) else {
+            return cx
+                .send(check.asker.conn, &Message::Checked { awaited: check.awaited.prefix(), signature });
+        };
+        if let Some((wait, signature)) = self.waits.get_mut(&key).zip(signature) {
+            wait.signatures.add(cx.me(), signature);
+            wait.excused_at = cx.now;
+            wait.heard = Some(roll.answered.clone());
+            wait.signatures.allow(cx, FIRST_WORD + cost_of_call(cx));
+        } else if let Some(wait) = self.waits.remove(&key) {
+            wait.tell(cx, check.asker.conn);
+        }
     }
 
     pub fn on_checked(
@@ -274,16 +286,15 @@ impl Confirmations {
         cx: &mut Cx,
         archive: Peer,
         prefix: u64,
-        signature: Option<Signature>,
+        signature: Option<BundledSignature>,
     ) -> Handled {
         for wait in self.waits.values_mut().filter(|wait| wait.signatures.is_waiting_for(archive.conn)) {
-            let awaited = Awaited::of(wait.producer, &wait.runs);
-            if awaited.prefix() == prefix {
+            if wait.awaited.prefix() == prefix {
                 wait.signatures.stop_waiting_for(archive.conn);
-                if signature.is_some_and(|it| !awaited.is_signed_by(cx.roster.mesh(), archive.id, &it)) {
+                if signature.iter().any(|it| !wait.awaited.is_signed_by(cx.roster.mesh(), archive.id, it)) {
                     return Err(Refusal::BadStatement);
                 }
-                signature.into_iter().for_each(|signature| _ = wait.signatures.add(archive.id, signature));
+                signature.iter().for_each(|it| _ = wait.signatures.add(archive.id, it.clone()));
             }
         }
         cx.wake_by(cx.now);
@@ -377,18 +388,15 @@ impl Wait {
     fn tell(&self, cx: &mut Cx, publisher: ConnId) {
         let signatures = self.signatures.answers();
         let count = if signatures.len() >= COPIES { COPIES } else { usize::from(self.heard.is_some()) };
-        let brief = |(&signer, &signature)| Receipt {
+        let brief = |(&signer, signature): (_, &BundledSignature)| Receipt {
             signer: key_prefix(signer),
-            signature,
+            signature: signature.clone(),
             heads: None,
             life: None,
             unread: None,
         };
         let signatures = signatures.iter().take(count).map(brief).collect();
-        cx.send(
-            publisher,
-            &Message::Announced { awaited: Awaited::of(self.producer, &self.runs).prefix(), signatures },
-        );
+        cx.send(publisher, &Message::Announced { awaited: self.awaited.prefix(), signatures });
     }
 }
 

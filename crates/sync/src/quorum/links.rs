@@ -73,7 +73,7 @@ impl Links {
         knowledge: &mut Knowledge,
         archive: Peer,
         batch: BatchRef,
-        pledge: Pledge,
+        pledge: &Pledge,
     ) {
         let Some(question) = self.open.get_mut(&batch.producer).filter(|it| it.tip == batch) else { return };
         // A pledge says nothing of a pass that lies before its start.

@@ -39,7 +39,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{BatchRef, MachineId, Signature};
+use blindmesh_seal::{BatchRef, BundledSignature, MachineId};
 use blindmesh_store::Run;
 
 pub(crate) use self::absence::Absences;
@@ -439,7 +439,7 @@ impl RollCalls {
         batch: BatchRef,
         answer: Option<Pledge>,
     ) -> Handled {
-        if let Some(pledge) = answer {
+        if let Some(pledge) = &answer {
             self.links.on_pledged(cx, &mut self.knowledge, archive, batch, pledge);
         }
         self.pledging.on_pledged(cx, archive.conn, batch, answer)
@@ -482,7 +482,7 @@ impl RollCalls {
         cx: &mut Cx,
         archive: Peer,
         awaited: u64,
-        signature: Option<Signature>,
+        signature: Option<BundledSignature>,
     ) -> Handled {
         self.confirmations.on_checked(cx, archive, awaited, signature)
     }

@@ -8,11 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use blindmesh_seal::{BatchId, BatchRef, MachineId};
+use blindmesh_seal::{BatchId, BatchRef, Domain, MachineId};
 use blindmesh_store::{Error, Run, Shelf, WriteNumber};
 use bytes::Bytes;
 
-use super::announcement::{Announcement, in_frames, is_behind};
+use super::announcement::{Announcement, in_frames, is_behind, pledged_bytes};
 use super::{Knowledge, View};
 use crate::collector::Collector;
 use crate::cx::Cx;
@@ -171,31 +171,53 @@ impl Pledging {
 /// The side that is asked.
 impl Pledging {
     pub fn on_want_pledge(&mut self, cx: &mut Cx, view: View, conn: ConnId, batch: BatchRef, passes: Passes) {
-        let has_room = self.unsigned.iter().filter(|(_, it)| it.asker == Some(conn)).count() < REREADS;
-        match has_room.then(|| Request::of(cx, view, Some(conn), batch, passes)).flatten() {
+        if !self.has_room_for(conn) {
+            self.sign_what_is_durable(cx);
+        }
+        match self.has_room_for(conn).then(|| Request::of(cx, view, Some(conn), batch, passes)).flatten() {
             Some(request) => self.unsigned.push_back(request),
             None => cx.send(conn, &Message::Pledged { batch, pledge: None }),
         }
-        self.sign_what_is_durable(cx);
+        if cx.is_rush() {
+            // The tick signs it, together with those that have come in the same packets.
+            cx.wake_by(cx.now);
+        } else {
+            self.sign_what_is_durable(cx);
+        }
+    }
+
+    fn has_room_for(&self, asker: ConnId) -> bool {
+        self.unsigned.iter().filter(|(_, it)| it.asker == Some(asker)).count() < REREADS
     }
 
     /// This is the only place where a pledge is signed.
     pub fn sign_what_is_durable(&mut self, cx: &mut Cx) {
-        let (durable, can_commit) = (cx.store.durable(), cx.store.can_commit());
-        let (due, waiting): (VecDeque<_>, _) =
-            self.unsigned.drain(..).partition(|(mark, _)| *mark <= durable || !can_commit);
-        self.unsigned = waiting;
-        for (mark, Request { asker, batch, passes, start }) in due {
-            let is_held = mark <= durable && !cx.store.is_failed();
-            let pledge = is_held.then(|| Pledge::sign(cx.signer, batch.id, &passes, start));
-            match (asker, self.attempt_at(batch)) {
-                (Some(conn), _) => cx.send(conn, &Message::Pledged { batch, pledge }),
-                (None, Some(attempt)) if attempt.passes.0 == passes.0 => {
-                    pledge.into_iter().for_each(|pledge| _ = attempt.pledges.add(pledge.signer, pledge));
-                    cx.wake_by(cx.now);
-                }
-                (None, _) => {}
+        let (mut held, durable) = (Vec::new(), cx.store.durable());
+        for (mark, request) in std::mem::take(&mut self.unsigned) {
+            if mark <= durable && !cx.store.is_failed() {
+                held.push(request);
+            } else if mark > durable && cx.store.can_commit() {
+                self.unsigned.push_back((mark, request));
+            } else {
+                self.answer(cx, request, None);
             }
+        }
+        let statements =
+            Vec::from_iter(held.iter().map(|it| pledged_bytes(it.batch.id, &it.passes, it.start)));
+        for (request, signature) in held.into_iter().zip(cx.sign_all(Domain::Pledge, &statements)) {
+            let pledge = Pledge { signer: cx.me(), start: request.start, signature };
+            self.answer(cx, request, Some(pledge));
+        }
+    }
+
+    fn answer(&mut self, cx: &mut Cx, Request { asker, batch, passes, .. }: Request, pledge: Option<Pledge>) {
+        match (asker, self.attempt_at(batch)) {
+            (Some(conn), _) => cx.send(conn, &Message::Pledged { batch, pledge }),
+            (None, Some(attempt)) if attempt.passes.0 == passes.0 => {
+                pledge.into_iter().for_each(|pledge| _ = attempt.pledges.add(pledge.signer, pledge));
+                cx.wake_by(cx.now);
+            }
+            (None, _) => {}
         }
     }
 }
@@ -374,9 +396,9 @@ impl Attempt {
     }
 
     fn into_announcement(self, cx: &Cx) -> Option<Announcement> {
-        let mut pledges = Vec::from_iter(self.pledges.answers().values().copied());
+        let mut pledges = Vec::from_iter(self.pledges.answers().values().cloned());
         pledges.sort_by_key(|it| it.start);
-        let pledges = *pledges.first_chunk()?;
+        let pledges = pledges.first_chunk()?.clone();
         tracing::debug!(producer = cx.name_of(self.batch.producer), end = self.run.end, "announcing");
         Announcement::parse(
             cx.roster.mesh(),

@@ -13,7 +13,7 @@ fn announcement(kit: &Kit, position: u64) -> Verified {
     let pledge = |name| Pledge {
         signer: id(name),
         start: position,
-        signature: signer(name).sign(Domain::Response, &[]),
+        signature: signer(name).sign(Domain::Response, &[]).into(),
     };
     let head = Sample::new(GATEWAYS[0], position, 10).batch.head().bytes().clone();
     let pledges = [ARCHIVES[0], ARCHIVES[1], ARCHIVES[2]].map(pledge);

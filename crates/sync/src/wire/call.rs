@@ -2,7 +2,7 @@
 
 #![allow(missing_docs, reason = "a message's comment covers its fields")]
 
-use blindmesh_seal::{BatchId, Heads, MachineId, Signature};
+use blindmesh_seal::{BatchId, BundledSignature, Heads, MachineId, Signature};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
@@ -25,12 +25,12 @@ pub struct Announcement {
 pub struct Passes(#[cbor(n(0), decode_with = "bounded::list::<_, _, PASSED_TIPS>")] pub Vec<(u64, BatchId)>);
 
 /// An archive's word that it durably holds a run from `start` onwards, and that the run has those of its passes which end later.
-#[derive(Clone, Copy, Debug, Encode, Decode)]
+#[derive(Clone, Debug, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Pledge {
     #[n(0)] pub signer: MachineId,
     #[n(1)] pub start: u64,
-    #[n(2)] pub signature: Signature,
+    #[n(2)] pub signature: BundledSignature,
 }
 
 /// The hash of a part of what two machines compare, such as some announced runs.

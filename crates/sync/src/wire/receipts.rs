@@ -18,7 +18,7 @@ pub(super) fn encode(message: &Message) -> Option<Vec<u8>> {
     let mut bytes = batch.to_be_bytes().to_vec();
     for receipt in signed {
         bytes.extend(receipt.signer.to_be_bytes());
-        bytes.extend(receipt.signature.as_bytes());
+        bytes.extend(receipt.signature.lone()?.as_bytes());
     }
     Some(bytes)
 }
@@ -31,6 +31,6 @@ pub(super) fn decode(mut bytes: &[u8]) -> Option<Message> {
 
 fn read_signed(bytes: &mut &[u8]) -> Option<Receipt> {
     let signer = bytes.try_get_u32().ok()?;
-    let signature = Signature::from_bytes(bytes.split_off(..Signature::BYTES)?.try_into().ok()?);
+    let signature = Signature::from_bytes(bytes.split_off(..Signature::BYTES)?.try_into().ok()?).into();
     Some(Receipt { signer, signature, heads: None, life: None, unread: None })
 }

@@ -236,7 +236,7 @@ pub fn courier_files() -> Vec<Vec<u8>> {
     let parcel = minicbor::decode(&minicbor::to_vec((signed, [capsule], body)).unwrap()).unwrap();
     let receipt = Receipt {
         signer: 1,
-        signature: Signature::from_bytes([1; 64]),
+        signature: Signature::from_bytes([1; 64]).into(),
         heads: None,
         life: None,
         unread: None,

@@ -242,8 +242,8 @@ fn an_announcement_is_not_taken_if_anything_in_it_is_changed() {
         let (mut ring, mut sent) = (Ring::of([ARCHIVES[0]], |_| {}), made.clone().unwrap());
         match change {
             0 => sent.pledges.iter_mut().for_each(|it| it.start -= 1),
-            1 => sent.pledges[2] = sent.pledges[1],
-            2 => sent.pledges[2].signature = Signature::from_bytes([7; 64]),
+            1 => sent.pledges[2] = sent.pledges[1].clone(),
+            2 => sent.pledges[2].signature = Signature::from_bytes([7; 64]).into(),
             3 => sent.passes.0.push((1, BatchId::from_bytes([7; 32]))),
             4 => {
                 sent.head =
@@ -416,4 +416,63 @@ fn a_wait_outlasts_pledges_that_are_slow_while_a_quorum_answers() {
     ring.tap = Box::new(|_, sent| vec![sent]);
     ring.run_for(30 * SECOND);
     assert_eq!(ring.announced, [true]);
+}
+
+#[test]
+fn what_archives_sign_in_a_rush_comes_in_bundles_that_convince_gateways_and_laptops_and_outlast_a_restart() {
+    let ([archives @ .., asker], gateways) = (ARCHIVES, [GATEWAY, STOLEN_GATEWAY]);
+    let mut ring = Ring::of(archives.into_iter().chain(gateways), |_| {});
+    let heard = record(&mut ring);
+    let bundled_kinds = || {
+        let mut found = [false; 3];
+        for (_, it) in heard.borrow().iter() {
+            match it {
+                Message::Receipts { receipts, .. } if receipts.len() == 3 => {
+                    found[0] |= receipts.iter().any(|it| it.signature.lone().is_none())
+                }
+                Message::Announcements(made) => {
+                    found[1] |= made.iter().flat_map(|it| &it.pledges).any(|it| it.signature.lone().is_none())
+                }
+                Message::Announced { signatures, .. } => {
+                    found[2] |= signatures.iter().any(|it| it.signature.lone().is_none())
+                }
+                _ => {}
+            }
+        }
+        found
+    };
+    let write_together = |ring: &mut Ring, meanwhile: &dyn Fn(&mut Ring)| {
+        let now = ring.now;
+        for gateway in gateways {
+            // Each fills a batch.
+            (0..2).for_each(|_| _ = ring.save_sized(gateway, 140_000));
+            ring.engine(gateway).await_announced(now);
+        }
+        while ring.announced.len() < 2 {
+            assert!(ring.now < now + 60 * SECOND, "the waits never end");
+            meanwhile(ring);
+            ring.run_for(SECOND / 100);
+        }
+        assert_eq!(std::mem::take(&mut ring.announced), [true, true]);
+    };
+    (0..3).for_each(|_| write_together(&mut ring, &|_| {}));
+    assert_eq!(bundled_kinds(), [false; 3], "a quiet mesh has spent bytes on paths");
+
+    let question =
+        heard.borrow().iter().find(|(_, it)| matches!(it, Message::WantPledge { .. })).unwrap().1.clone();
+    let lines = archives.map(|archive| ring.break_in(asker, archive));
+    let keep_busy =
+        |ring: &mut Ring| lines.repeat(1_000).into_iter().for_each(|line| ring.say(line, &question));
+    (0..2).for_each(|_| write_together(&mut ring, &keep_busy));
+    assert_eq!(bundled_kinds(), [true; 3]);
+
+    archives.into_iter().for_each(|archive| ring.restart(archive));
+    // With all unsure, a read needs the whole of a small list.
+    ring.start(asker, |_| {});
+    let roll = read(&mut ring);
+    assert_eq!(roll.certainty, Certainty::Certain);
+    for gateway in gateways {
+        let found = &roll.announced[&CAST.signers[gateway].id()];
+        assert_eq!(found.iter().map(|it| it.run.end - it.run.start).sum::<u64>(), 10);
+    }
 }

@@ -78,7 +78,7 @@ fn a_partner_that_signs_for_made_up_heads_gets_no_honest_archive_left() {
         {
             let head = RecordId::from_bytes([7; 32]);
             let signed = [*batch.unwrap().as_bytes(), *head.as_bytes()].concat();
-            receipts[0].signature = CAST.signers[from].sign(Domain::Receipt, &signed);
+            receipts[0].signature = CAST.signers[from].sign(Domain::Receipt, &signed).into();
             receipts[0].heads = Some(Heads::new([head]));
             vec![frame(&Message::Receipts { batch: prefix, receipts })]
         }
