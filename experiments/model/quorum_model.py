@@ -92,6 +92,8 @@ PARTS = {
     "announce-needs-steady": "4-no-liar",
     "read-needs-steady": "3-no-liar",
     "three-signers": "5",
+    "catching-up-consults": "3-no-liar",
+    "calm-is-from-before-the-call": "3-no-liar",
     "announce-ends-certain": "changes-even",
     "small-hand-over-needs-all": "changes-small",
     "old-list-stays-live": "changes",
@@ -119,12 +121,19 @@ class Answer(NamedTuple):
     start: int
     is_sure: bool
     known: Known
+    # How often it has answered one that was catching up or handing over.
+    consulted: int = 0
+
+    @property
+    def count(self) -> tuple[int, int]:
+        """An archive is *calm* while this stays the same."""
+        return self.start, self.consulted
 
 
 class Archive:
     def __init__(self, known: Known) -> None:
         self.known, self.images = known, [known]
-        self.start, self.is_sure = 0, True
+        self.start, self.is_sure, self.consulted = 0, True, 0
         self.has_forgotten = False  # Only the model knows this. It bounds the faults.
 
     def store(self, rule: Rule, known: Known) -> None:
@@ -148,6 +157,8 @@ class World:
         self.dead: set[int] = set()
         self.cut_off: set[int] = set()
         self.writes = 0
+        # The last count that a checker has heard from each archive.
+        self.last_counts = dict.fromkeys(range(len(self.archives)), (0, 0))
         self.announced: set[int] = set()
         self.excused: set[int] = set()
         self.running: list[tuple[str, Operation[object]]] = []
@@ -188,10 +199,16 @@ class World:
     # What honest machines do.
 
     def poll(
-        self, known: Known, purpose: Purpose = "read", gift: Known | None = None, target: Roster | None = None
+        self,
+        known: Known,
+        purpose: Purpose = "read",
+        gift: Known | None = None,
+        target: Roster | None = None,
+        consults: bool = False,
     ) -> Operation[Known | None]:
         """Asks in rounds, and has the gift stored. Returns all that it has learned, or None if it gave up."""
         order, stage = self.reachable(), known.stage
+        before = dict(self.last_counts) if self.has("calm-is-from-before-the-call") else self.last_counts
         earlier: dict[int, Answer] = {}
         for _ in range(6):
             answers: dict[int, Answer] = {}
@@ -202,7 +219,7 @@ class World:
                 who = next((it for it in order if it not in answers and it in members), None)
                 if who is None:
                     return None
-                answer = yield from self.ask(who, gift)
+                answer = yield from self.ask(who, gift, consults or purpose == "hand-over")
                 if answer is None:
                     order.remove(who)
                     continue
@@ -212,10 +229,20 @@ class World:
                 if known.stage != stage and self.has("new-lists-are-asked-afresh"):
                     # What a new list said before its hand-over had ended must not count once it stands alone.
                     stage, answers, earlier = known.stage, {}, {}
+            if purpose == "write":
+                self.last_counts.update({who: it.count for who, it in answers.items()})
+                if self.are_calm(known, answers, before):
+                    self.counts["in one round"] += not earlier
+                    return known
             if self.rule.is_enough(purpose, known, self.tally(purpose, known, answers, earlier), target):
                 return known
             earlier = answers
         return None
+
+    def are_calm(self, known: Known, answers: dict[int, Answer], before: dict[int, tuple[int, int]]) -> bool:
+        """One round announces a write, if no archive of its quorum has restarted or been consulted since it began."""
+        calm = {who: it for who, it in answers.items() if it.is_sure and it.count == before.get(who)}
+        return self.rule.is_enough("write", known, self.tally("write", known, calm, calm), None)
 
     def tally(self, purpose: Purpose, known: Known, answers: dict[int, Answer], earlier: dict[int, Answer]) -> Tally:
         members = self.rule.list_of(known.records)
@@ -257,7 +284,8 @@ class World:
     def catch_up(self, who: int) -> Operation[None]:
         archive = self.archives[who]
         start = archive.start
-        known = (yield from self.poll(archive.known)) if self.has("catch-up") else archive.known
+        consults = self.has("catching-up-consults")
+        known = (yield from self.poll(archive.known, consults=consults)) if self.has("catch-up") else archive.known
         if known and archive.start == start:
             archive.store(self.rule, known)
             archive.is_sure, archive.has_forgotten = True, False
@@ -368,7 +396,7 @@ class World:
             return Answer(0, True, self.forged if self.rng.random() < 0.9 else self.forgery())
         return Answer(0, True, self.rng.choice([Known(), self.rng.choice(self.laptops)]))
 
-    def ask(self, who: int, gift: Known | None) -> Operation[Answer | None]:
+    def ask(self, who: int, gift: Known | None, consults: bool = False) -> Operation[Answer | None]:
         yield who
         if who in self.dead:
             return None
@@ -380,7 +408,8 @@ class World:
             shown = archive.known
             if not self.is_calm and self.rng.random() < 0.1:  # The proof of its list may not reach us.
                 shown = shown._replace(completions=tuple(Signed(it.roster, frozenset()) for it in shown.completions))
-            answer = Answer(archive.start, archive.is_sure, shown)
+            archive.consulted += consults
+            answer = Answer(archive.start, archive.is_sure, shown, archive.consulted)
             self.say(" ", who, "answers", archive.start, archive.is_sure)
         yield who  # The answer may be long on its way.
         return answer

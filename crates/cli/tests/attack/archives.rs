@@ -104,8 +104,15 @@ impl Lair {
             }
             Message::Call { call, .. } | Message::PassCall { call, .. } => {
                 let (heads, differing, stage) = (heads.clone(), Vec::new(), stage.clone());
-                let response =
-                    Response { start_number: 1, is_sure: true, heads, is_kept: true, differing, stage };
+                let response = Response {
+                    start_number: 1,
+                    is_sure: true,
+                    heads,
+                    is_kept: true,
+                    differing,
+                    stage,
+                    consulted: 0,
+                };
                 Some((
                     Message::Called { nonce: call.nonce, piece: Piece::Response(response.into(), None) },
                     true,

@@ -66,18 +66,24 @@ impl Call {
         give_up_after: Option<Duration>,
     ) -> Self {
         let gift = aim.gives().then(|| cx.roster.heads().clone());
+        let consults = matches!(caller, Caller::CatchUp | Caller::HandOver);
+        let mut spells = BTreeMap::new();
+        if caller == Caller::Check {
+            spells.clone_from(&knowledge.spells);
+            spells.insert(cx.me(), knowledge.spell());
+        }
         Self {
             id,
             caller,
             aim,
-            subject: Subject { parts: parts_for(cx, &scope), gift },
+            subject: Subject { parts: parts_for(cx, &scope), gift, consults },
             scope,
             began: cx.now,
             give_up_at: give_up_after.map(|patience| cx.now.saturating_add(patience)),
             our_mark: (knowledge.start_number, knowledge.mark()),
             stage: knowledge.lists.stage().clone(),
             lines: BTreeMap::new(),
-            rounds: Rounds::default(),
+            rounds: Rounds::after(spells),
             cut_at: None,
             first_answer_took: None,
             next_detours: cx.now,
@@ -162,7 +168,7 @@ impl Call {
         Some(self.roll(knowledge, certainty, archives))
     }
 
-    fn take_answers(&mut self, cx: &mut Cx, knowledge: &Knowledge, learnt: &mut Learnt) {
+    fn take_answers(&mut self, cx: &mut Cx, knowledge: &mut Knowledge, learnt: &mut Learnt) {
         if self.lines.is_empty() {
             // An archive that lags will name these parts once ours have moved on.
             learnt.extend(knowledge.book.digests(&self.subject.parts).into_iter().enumerate());
@@ -181,7 +187,7 @@ impl Call {
                 None => {}
             }
         }
-        let mut ours = Ours::new(&self.subject, knowledge);
+        let (mut ours, mut spells) = (Ours::new(&self.subject, knowledge), Vec::new());
         let mut paging =
             self.lines.values().filter_map(Line::paging_since).filter(|&at| !cx.is_due(at + HEDGE)).count();
         // One archive can lie, and send useless pages for ever. So after a moment a second is asked too.
@@ -190,7 +196,8 @@ impl Call {
             match line.unlearnt(&mut ours, learnt) {
                 Some(0) => {
                     if let Some(it) = line.conclude(self.aim.gives(), &knowledge.lists) {
-                        self.rounds.count(archive, it.asked, it.start_number, it.is_sure);
+                        self.rounds.count(archive, it.asked, it.spell, it.is_sure);
+                        spells.push((archive, it.spell));
                         self.first_answer_took.get_or_insert(cx.now - self.began);
                     }
                 }
@@ -203,6 +210,7 @@ impl Call {
                 Some(_) | None => {}
             }
         }
+        knowledge.spells.extend(spells);
     }
 
     /// A mesh that has only just been founded, or has only just lost archives, is a moment away from lists that will do.
@@ -224,7 +232,7 @@ impl Call {
             return knowledge.cannot_save() || cx.is_due(self.began + QUERY_SILENCE);
         }
         let asked = self.rounds.next_moment();
-        self.rounds.count(cx.me(), asked, knowledge.start_number, knowledge.is_sure());
+        self.rounds.count(cx.me(), asked, knowledge.spell(), knowledge.is_sure());
         true
     }
 

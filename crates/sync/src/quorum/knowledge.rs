@@ -1,5 +1,7 @@
 //! What a node knows of announcements and lists, and whether its disk has that.
 
+use std::collections::BTreeMap;
+
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 use blindmesh_store::WriteNumber;
@@ -7,6 +9,7 @@ use blindmesh_store::WriteNumber;
 use super::announcement::{Announcement, Verified};
 use super::book::Added;
 use super::book_file::{self, BookFile, Saved};
+use super::rounds::Spell;
 use super::{Book, LiveLists};
 use crate::cx::Cx;
 use crate::news::News;
@@ -30,6 +33,10 @@ pub(crate) struct Knowledge {
     pub(super) start_number: u64,
     /// Whether it has since made a certain read, and stored the result.
     pub(super) has_stored_read: bool,
+    /// How many calls it has answered of archives that were catching up, or handing over.
+    pub(super) consulted: u64,
+    /// What each archive has last said of itself in a call.
+    pub(super) spells: BTreeMap<MachineId, Spell>,
 }
 
 impl Knowledge {
@@ -48,6 +55,10 @@ impl Knowledge {
     pub(super) fn doubt_disk(&mut self, cx: &mut Cx) {
         (self.start_number, self.has_stored_read) = (cx.random_below(u64::MAX), false);
         self.file.distrust(cx);
+    }
+
+    pub(super) fn spell(&self) -> Spell {
+        Spell { start_number: self.start_number, consulted: self.consulted }
     }
 
     /// Whether this archive has caught up, in the list that is completed now.

@@ -12,7 +12,7 @@ use super::announcement::{Announcement, Verified};
 use super::book::Parts;
 use super::respond::signed_bytes;
 use super::roll::Aim;
-use super::rounds::Moment;
+use super::rounds::{Moment, Spell};
 use super::{Knowledge, LiveLists, View};
 use crate::cx::Cx;
 use crate::limits::{
@@ -37,6 +37,7 @@ pub(super) struct Subject {
     pub parts: Parts,
     /// If the call gives: our roster when it began.
     pub gift: Option<Heads>,
+    pub consults: bool,
 }
 
 #[derive(Default)]
@@ -103,8 +104,8 @@ struct Question {
     nonce: Nonce,
     way: Way,
     moment: Moment,
-    /// The hash of the call, which the archive signs if it is passed on.
-    digest: [u8; 32],
+    /// The hash of a call that is passed on, which the archive signs.
+    digest: Option<[u8; 32]>,
     wants_page: bool,
     /// How many of the owed announcements went with it.
     given: usize,
@@ -119,7 +120,7 @@ struct Question {
 /// An answer that counts.
 pub(super) struct Counted {
     pub asked: Moment,
-    pub start_number: u64,
+    pub spell: Spell,
     pub is_sure: bool,
 }
 
@@ -206,13 +207,14 @@ impl Line {
             have,
             max_bytes: max_bytes.try_into().expect("a page fits a frame"),
             gift,
+            consults: ours.subject.consults,
         };
         self.questions += 1;
         self.state = State::Asked(Question {
             nonce: call.nonce,
             way,
             moment,
-            digest: call.digest(),
+            digest: matches!(way, Way::Through(_)).then(|| call.digest()),
             wants_page,
             given,
             at: cx.now,
@@ -250,13 +252,13 @@ impl Line {
         signature: Option<Signature>,
     ) {
         let State::Asked(question) = &self.state else { return };
-        let is_signed = |it: Signature| {
-            let signed = signed_bytes(question.digest, &response);
+        let is_signed = |(it, call): (Signature, _)| {
+            let signed = signed_bytes(call, &response);
             it.verify(cx.roster.mesh(), archive, Domain::Response, &signed).is_ok()
         };
         match question.way {
             way if way.conn() != conn => {}
-            Way::Through(_) if !signature.is_some_and(is_signed) => {
+            Way::Through(_) if !signature.zip(question.digest).is_some_and(is_signed) => {
                 cx.penalise(conn);
                 self.fail();
             }
@@ -386,13 +388,13 @@ impl Line {
     pub fn conclude(&mut self, gives: bool, lists: &LiveLists) -> Option<Counted> {
         let State::Unlearnt(question, response) = std::mem::take(&mut self.state) else { return None };
         self.its_parts.clear();
-        let (start_number, is_sure) =
-            (response.start_number, response.is_sure && lists.is_ours(&response.stage));
+        let spell = Spell { start_number: response.start_number, consulted: response.consulted };
+        let is_sure = response.is_sure && lists.is_ours(&response.stage);
         let (asked, is_sure) = match self.long_answer.take() {
             Some(LongAnswer { asked, was_sure, .. }) => (asked, was_sure && is_sure),
             None => (question.moment, is_sure),
         };
-        (!gives || matches!(self.owed, Owed::Nothing)).then_some(Counted { asked, start_number, is_sure })
+        (!gives || matches!(self.owed, Owed::Nothing)).then_some(Counted { asked, spell, is_sure })
     }
 
     /// The parts that a response names, less those that an earlier page of the same answer has settled.

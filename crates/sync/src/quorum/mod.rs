@@ -393,7 +393,7 @@ impl RollCalls {
         call: wire::Call,
         is_passed_on: bool,
     ) -> Handled {
-        self.responses.on_call(cx, &self.knowledge, conn, call, is_passed_on)?;
+        self.responses.on_call(cx, &mut self.knowledge, conn, call, is_passed_on)?;
         self.responses.advance(cx, view, &mut self.knowledge);
         Ok(())
     }

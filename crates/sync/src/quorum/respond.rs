@@ -66,7 +66,7 @@ impl Responses {
     pub fn on_call(
         &mut self,
         cx: &mut Cx,
-        knowledge: &Knowledge,
+        knowledge: &mut Knowledge,
         conn: ConnId,
         call: Call,
         is_passed_on: bool,
@@ -205,13 +205,16 @@ impl Waiting {
         });
     }
 
-    fn begin_storing(&mut self, cx: &Cx, knowledge: &Knowledge) {
-        self.stage = Stage::Storing(knowledge.mark(), self.question.answer(cx, knowledge));
+    fn begin_storing(&mut self, cx: &mut Cx, knowledge: &mut Knowledge) {
+        let answer = self.question.answer(cx, knowledge);
+        self.stage = Stage::Storing(knowledge.mark(), answer);
     }
 }
 
 impl Question {
-    fn answer(&self, cx: &Cx, knowledge: &Knowledge) -> Answer {
+    /// This is the only place where an answer is made.
+    fn answer(&self, cx: &mut Cx, knowledge: &mut Knowledge) -> Answer {
+        knowledge.consulted += u64::from(self.call.consults);
         let digests = knowledge.book.digests(&self.parts).into_iter().zip(&self.call.have).zip(0..);
         let differing = Vec::from_iter(
             digests.filter(|((ours, theirs), _)| ours != *theirs).map(|((ours, _), part)| (part, ours)),
@@ -228,6 +231,7 @@ impl Question {
                 is_kept: false,
                 differing,
                 stage: knowledge.lists.stage().clone(),
+                consulted: knowledge.consulted,
             },
         }
     }

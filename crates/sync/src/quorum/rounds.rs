@@ -5,13 +5,17 @@
 //! steady across a cut if it answered before it, and again to a question that was put after it.
 //!
 //! One of those may then fall silent. If others have answered late, a further cut lets them stand in.
+//!
+//! The second round of a write guards against one race: an archive stores the write, forgets it, and catches up from others
+//! that have yet to store it. One of those has then been consulted. So one round will do if every archive of its quorum is
+//! *calm*: it is sure, and still in the [`Spell`] that it had told of before the call began.
 
 use std::collections::BTreeMap;
 
 use blindmesh_seal::MachineId;
 
 use super::roll::Aim;
-use super::{Certainty, Heard, LiveLists, Tally};
+use super::{Certainty, Heard, LiveLists, Tally, at_best};
 
 /// An archive that gives a new start number each time could otherwise keep a call going.
 const CUTS: usize = 6;
@@ -20,8 +24,17 @@ const CUTS: usize = 6;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Moment(u64);
 
+/// A time in which an archive has not restarted, and no other has caught up from it or taken a hand-over from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Spell {
+    pub start_number: u64,
+    pub consulted: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Rounds {
+    /// Those that were known before the call began. With none, no archive is calm.
+    spells: BTreeMap<MachineId, Spell>,
     clock: Moment,
     cuts: Vec<Moment>,
     answers: BTreeMap<MachineId, Answers>,
@@ -33,20 +46,27 @@ struct Answers {
     first_heard: Moment,
     last_asked: Moment,
     is_sure: bool,
+    is_calm: bool,
 }
 
 impl Rounds {
+    pub fn after(spells: BTreeMap<MachineId, Spell>) -> Self {
+        Self { spells, ..Self::default() }
+    }
+
     pub fn next_moment(&mut self) -> Moment {
         self.clock.0 += 1;
         self.clock
     }
 
     /// Counts the answer to a question that was put at `asked`.
-    pub fn count(&mut self, archive: MachineId, asked: Moment, start_number: u64, is_sure: bool) {
-        let now = self.next_moment();
+    pub fn count(&mut self, archive: MachineId, asked: Moment, spell: Spell, is_sure: bool) {
+        let (now, start_number) = (self.next_moment(), spell.start_number);
+        let is_calm = is_sure && self.spells.get(&archive) == Some(&spell);
         let earlier = self.answers.get(&archive).filter(|earlier| earlier.start_number == start_number);
         let first_heard = earlier.map_or(now, |earlier| earlier.first_heard);
-        self.answers.insert(archive, Answers { start_number, first_heard, last_asked: asked, is_sure });
+        self.answers
+            .insert(archive, Answers { start_number, first_heard, last_asked: asked, is_sure, is_calm });
     }
 
     /// Each archive that has answered, and whether it is sure.
@@ -67,7 +87,14 @@ impl Rounds {
 
     pub fn judge(&self, aim: Aim, lists: &LiveLists) -> Certainty {
         let cuts = if self.cuts.is_empty() { &[Moment::default()][..] } else { &self.cuts };
-        cuts.iter().map(|&cut| aim.judge(lists, &self.tally(aim, cut))).max().unwrap_or_default()
+        // A calm answer cannot be added to steady ones, since it may be older than their first round.
+        let tallies = cuts.iter().map(|&cut| self.tally(aim, cut)).chain(self.tally_of_the_calm());
+        tallies.map(|tally| aim.judge(lists, &tally)).max().unwrap_or_default()
+    }
+
+    fn tally_of_the_calm(&self) -> Option<Tally> {
+        let calm = self.answers.iter().filter(|(_, it)| it.is_calm).map(|(&archive, _)| archive);
+        Some(at_best(calm)).filter(|tally| !tally.is_empty())
     }
 
     fn tally(&self, aim: Aim, cut: Moment) -> Tally {
@@ -99,6 +126,23 @@ mod tests {
     use super::*;
     use crate::kit::{ARCHIVES, id};
 
+    fn start(start_number: u64) -> Spell {
+        Spell { start_number, consulted: 0 }
+    }
+
+    #[test]
+    fn only_a_sure_archive_that_is_in_the_spell_that_was_known_before_the_call_is_calm() {
+        let [same, restarted, consulted, unsure, unknown] = ARCHIVES.map(id);
+        let mut rounds = Rounds::after([same, restarted, consulted, unsure].map(|it| (it, start(1))).into());
+        let asked = rounds.next_moment();
+        rounds.count(same, asked, start(1), true);
+        rounds.count(restarted, asked, start(2), true);
+        rounds.count(consulted, asked, Spell { start_number: 1, consulted: 1 }, true);
+        rounds.count(unsure, asked, start(1), false);
+        (0..2).for_each(|_| rounds.count(unknown, asked, start(1), true));
+        assert_eq!(rounds.tally_of_the_calm(), Some(at_best([same])));
+    }
+
     fn steady(rounds: &Rounds, aim: Aim) -> Vec<bool> {
         let tally = rounds.tally(aim, *rounds.cuts.last().unwrap());
         ARCHIVES.iter().map(|name| tally.get(&id(name)).is_some_and(|it| it.is_steady)).collect()
@@ -109,21 +153,23 @@ mod tests {
         let (mut rounds, [kept, restarted, asked_early, late, silent]) =
             (Rounds::default(), ARCHIVES.map(id));
         let early = rounds.next_moment();
-        [kept, restarted, asked_early, silent].into_iter().for_each(|it| rounds.count(it, early, 1, true));
+        [kept, restarted, asked_early, silent]
+            .into_iter()
+            .for_each(|it| rounds.count(it, early, start(1), true));
         rounds.cut();
         let after = rounds.next_moment();
-        rounds.count(kept, after, 1, true);
-        rounds.count(restarted, after, 2, true);
-        rounds.count(asked_early, early, 1, true);
-        rounds.count(late, early, 1, true);
-        rounds.count(late, after, 1, true);
+        rounds.count(kept, after, start(1), true);
+        rounds.count(restarted, after, start(2), true);
+        rounds.count(asked_early, early, start(1), true);
+        rounds.count(late, early, start(1), true);
+        rounds.count(late, after, start(1), true);
         assert_eq!(steady(&rounds, Aim::Quorum(crate::Purpose::Read)), [true, false, false, false, false]);
 
         // A further cut lets the late one, and the one that has restarted, stand in.
         rounds.cut();
         let after = rounds.next_moment();
-        rounds.count(restarted, after, 2, true);
-        rounds.count(late, after, 1, true);
+        rounds.count(restarted, after, start(2), true);
+        rounds.count(late, after, start(1), true);
         assert_eq!(steady(&rounds, Aim::Quorum(crate::Purpose::Read)), [false, true, false, true, false]);
     }
 
@@ -131,7 +177,7 @@ mod tests {
     fn an_answer_from_before_the_cut_counts_for_a_read_and_not_for_an_announcement() {
         let mut rounds = Rounds::default();
         let early = rounds.next_moment();
-        rounds.count(id(ARCHIVES[0]), early, 1, true);
+        rounds.count(id(ARCHIVES[0]), early, start(1), true);
         rounds.cut();
         let counted = |purpose| rounds.tally(Aim::Quorum(purpose), rounds.cuts[0]).len();
         assert_eq!([crate::Purpose::Read, crate::Purpose::Announce].map(counted), [1, 0]);

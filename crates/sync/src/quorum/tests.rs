@@ -40,8 +40,15 @@ fn asks_for(kit: &mut Kit, calls: &mut RollCalls, conn: ConnId, part: PartDigest
     calls.advance(&mut kit.cx(), view, number);
     let Some(Message::Call { call, .. }) = kit.sent(conn).pop() else { panic!("no call") };
     let (heads, stage) = (kit.roster.heads().clone(), calls.knowledge.lists.stage().clone());
-    let response =
-        Response { start_number: 1, is_sure: true, heads, is_kept: false, differing: vec![(0, part)], stage };
+    let response = Response {
+        start_number: 1,
+        is_sure: true,
+        heads,
+        is_kept: false,
+        differing: vec![(0, part)],
+        stage,
+        consulted: 0,
+    };
     calls.on_called(&mut kit.cx(), view, conn, call.nonce, Piece::Response(Box::new(response), None));
     !kit.sent(conn).is_empty()
 }

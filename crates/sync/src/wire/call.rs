@@ -56,6 +56,8 @@ pub struct Call {
     #[n(3)] pub max_bytes: u32,
     /// With this, the archive answers only once all that it says is durable.
     #[n(4)] pub gift: Option<Gift>,
+    /// The caller is catching up, or handing over. So it will speak for whatever the answer lacks.
+    #[n(5)] pub consults: bool,
 }
 
 /// What an archive is to store before it answers.
@@ -79,6 +81,8 @@ pub struct Response {
     /// The parts in which it has something else than the caller, by number.
     #[cbor(n(4), decode_with = "bounded::list::<_, _, PARTS_PER_CALL>")] pub differing: Vec<(u32, PartDigest)>,
     #[n(5)] pub stage: Stage,
+    /// How many calls that consult it has answered.
+    #[n(6)] pub consulted: u64,
 }
 
 /// One of the frames that answer a [`Call`].
