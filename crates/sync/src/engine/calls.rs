@@ -96,7 +96,7 @@ impl Engine {
 
     /// A producer's announced runs, as far as this node has heard of them.
     pub fn announced(&self, producer: MachineId) -> Vec<Announced> {
-        self.roll_calls.knowledge.book.of(producer).iter().map(|it| it.announced()).collect()
+        self.roll_calls.knowledge.announced(self.roster.mesh(), producer)
     }
 
     /// How many more archives could go dark with reads still certain, by their last heartbeats.

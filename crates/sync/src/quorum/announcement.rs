@@ -76,6 +76,22 @@ impl Announcement {
         self.batch
     }
 
+    pub fn prev(&self) -> Option<BatchId> {
+        self.prev
+    }
+
+    pub fn passed(&self) -> impl Iterator<Item = BatchId> {
+        self.sent.passes.0.iter().map(|&(_, tip)| tip)
+    }
+
+    pub fn is_copy_of(&self, other: &Self) -> bool {
+        self.batch.id == other.batch.id && self.sent == other.sent
+    }
+
+    pub fn is_pledged_by(&self, archive: MachineId) -> bool {
+        self.sent.pledges.iter().any(|it| it.signer == archive)
+    }
+
     pub fn run(&self) -> Run {
         Run { start: self.start, end: self.batch.end(), base: None, tip: self.batch.id }
     }

@@ -148,6 +148,22 @@ impl Book {
             .any(|it| it.spans(run) && it.is_current(roster) && it.covers(run, roster, store))
     }
 
+    /// For each run, an announcement that has its very tip and all its positions. Those need no batch to show that they cover it.
+    pub(super) fn matches(&self, producer: MachineId, runs: &[Run]) -> Option<Vec<Verified>> {
+        let matching = |run: &Run| {
+            self.of(producer)
+                .iter()
+                .rev()
+                .find(|it| it.tip().id == run.tip && it.run().end == run.end && it.spans(run))
+        };
+        runs.iter().map(|run| matching(run).cloned()).collect()
+    }
+
+    /// Whether a producer's page is far from full.
+    pub(super) fn has_room_to_spare(&self, producer: MachineId) -> bool {
+        bytes_of(self.of(producer)) < ANNOUNCED_BYTES_PER_PRODUCER / 16
+    }
+
     /// Whether to add this one would change nothing. A run that members pledge afresh is worth having, since a
     /// newcomer may not know the keys of archives that left long ago.
     pub(super) fn has(&self, new: &super::Announcement, roster: &Roster, store: &Store) -> bool {

@@ -11,6 +11,7 @@ use blindmesh_store::log::{Log, LogName};
 use blindmesh_store::{Disk, Result, Run};
 
 use super::announcement::{Announcement, Verified};
+use super::tray::Tray;
 use super::{Book, Finished};
 use crate::Now;
 use crate::cx::Cx;
@@ -18,6 +19,8 @@ use crate::job::{Effort, Outcome};
 
 const FOLDER: &str = "announced";
 const ANNOUNCEMENT: u8 = 1;
+/// One from the tray.
+const UNCHECKED: u8 = 2;
 
 /// How long changes that nobody waits for stay in memory.
 const LAZY_SAVE: Duration = Duration::from_secs(2);
@@ -33,7 +36,7 @@ pub(super) struct Mark(u64);
 pub(super) struct BookFile {
     /// `None` if the next save is to write everything afresh, and while a save is under way.
     open: Option<OpenLog>,
-    unsaved: Vec<Verified>,
+    unsaved: Vec<(u8, Announcement)>,
     written: Mark,
     durable: Mark,
     due: Option<Now>,
@@ -55,7 +58,8 @@ pub(crate) struct Saved {
 
 impl BookFile {
     /// All that can still be read. The archive is unsure after a start, so what cannot costs nothing more than an empty disk.
-    pub fn load(cx: &Cx) -> Vec<Verified> {
+    /// Those that were in the tray come second.
+    pub fn load(cx: &Cx) -> (Vec<Verified>, Vec<Announcement>) {
         Self::read(&**cx.store.disk(), cx.roster.mesh())
     }
 
@@ -64,24 +68,35 @@ impl BookFile {
         LogName::list(&**cx.store.disk(), FOLDER).is_ok_and(|names| names.is_empty())
     }
 
-    fn read(disk: &dyn Disk, mesh: MeshId) -> Vec<Verified> {
-        let mut announcements = Vec::new();
+    fn read(disk: &dyn Disk, mesh: MeshId) -> (Vec<Verified>, Vec<Announcement>) {
+        let (mut checked, mut unchecked) = (Vec::new(), Vec::new());
         for name in LogName::list(disk, FOLDER).unwrap_or_default() {
             let Ok(log) = Log::open(disk, FOLDER, name) else { continue };
-            let records = log.reader(0, log.file().size().unwrap_or(0)).map_while(Result::ok);
-            let sent = records
-                .filter(|it| it.kind == ANNOUNCEMENT)
-                .filter_map(|it| minicbor::decode(&it.payload).ok());
-            announcements
-                .extend(sent.filter_map(|it| Announcement::parse(mesh, it)).map(Announcement::trust));
+            for record in log.reader(0, log.file().size().unwrap_or(0)).map_while(Result::ok) {
+                let parsed =
+                    minicbor::decode(&record.payload).ok().and_then(|it| Announcement::parse(mesh, it));
+                match record.kind {
+                    ANNOUNCEMENT => checked.extend(parsed.map(Announcement::trust)),
+                    UNCHECKED => unchecked.extend(parsed),
+                    _ => {}
+                }
+            }
         }
-        announcements
+        (checked, unchecked)
     }
 
-    pub fn note_announcement(&mut self, cx: &mut Cx, announcement: Verified) {
-        // A log that is written afresh takes everything from the book.
+    pub fn note_announcement(&mut self, cx: &mut Cx, announcement: &Verified) {
+        self.note(cx, ANNOUNCEMENT, announcement);
+    }
+
+    pub fn note_unchecked(&mut self, cx: &mut Cx, announcement: &Announcement) {
+        self.note(cx, UNCHECKED, announcement);
+    }
+
+    fn note(&mut self, cx: &mut Cx, kind: u8, announcement: &Announcement) {
+        // A log that is written afresh takes everything from the book and the tray.
         if self.open.is_some() || self.saving.is_some() {
-            self.unsaved.push(announcement);
+            self.unsaved.push((kind, announcement.clone()));
         }
         self.note_change(cx);
     }
@@ -119,26 +134,29 @@ impl BookFile {
         self.retry_at.is_some()
     }
 
-    pub fn tick(&mut self, cx: &mut Cx, book: &Book) {
+    pub fn tick(&mut self, cx: &mut Cx, book: &Book, tray: &Tray) {
         if self.saving.is_none() && self.due.is_some_and(|at| cx.is_due(at.max(self.retry_at.unwrap_or(at))))
         {
-            let save = self.begin_save(cx, book);
+            let save = self.begin_save(cx, book, tray);
             cx.run(Effort::Disk, || Outcome::Quorum(Finished::Saved(save())));
         }
     }
 
     /// For a clean stop. It blocks.
-    pub fn flush(&mut self, cx: &mut Cx, book: &Book) {
+    pub fn flush(&mut self, cx: &mut Cx, book: &Book, tray: &Tray) {
         if self.saving.is_none() && self.due.is_some() {
-            let saved = self.begin_save(cx, book)();
+            let saved = self.begin_save(cx, book, tray)();
             self.on_saved(cx, saved);
         }
     }
 
-    fn begin_save(&mut self, cx: &Cx, book: &Book) -> impl FnOnce() -> Saved + use<> {
-        let open = self.open.take().filter(|open| open.end < 2 * book.bytes() as u64 + SLACK_BYTES);
+    fn begin_save(&mut self, cx: &Cx, book: &Book, tray: &Tray) -> impl FnOnce() -> Saved + use<> {
+        let open =
+            self.open.take().filter(|open| open.end < 2 * (book.bytes() + tray.bytes()) as u64 + SLACK_BYTES);
         let unsaved = std::mem::take(&mut self.unsaved);
-        let announcements = if open.is_some() { unsaved } else { book.iter().cloned().collect() };
+        let all = book.iter().map(|it| (ANNOUNCEMENT, &**it)).chain(tray.iter().map(|it| (UNCHECKED, it)));
+        let announcements =
+            if open.is_some() { unsaved } else { all.map(|(kind, it)| (kind, it.clone())).collect() };
         let (disk, through) = (cx.store.disk().clone(), self.written);
         (self.due, self.saving) = (None, Some(true));
         move || Saved { through, log: save(&disk, open, &announcements) }
@@ -160,10 +178,16 @@ impl BookFile {
     }
 }
 
-fn save(disk: &Arc<dyn Disk>, open: Option<OpenLog>, announcements: &[Verified]) -> Result<OpenLog> {
-    let encode = |it: &Verified| minicbor::to_vec(it.to_wire()).expect("a Vec takes any write");
+fn save(
+    disk: &Arc<dyn Disk>,
+    open: Option<OpenLog>,
+    announcements: &[(u8, Announcement)],
+) -> Result<OpenLog> {
+    let encode = |(kind, it): &(u8, Announcement)| {
+        (*kind, minicbor::to_vec(it.to_wire()).expect("a Vec takes any write"))
+    };
     let encoded = Vec::from_iter(announcements.iter().map(encode));
-    let records = Vec::from_iter(encoded.iter().map(|bytes| (ANNOUNCEMENT, &bytes[..])));
+    let records = Vec::from_iter(encoded.iter().map(|(kind, bytes)| (*kind, &bytes[..])));
     match open {
         Some(open) => append(open, &records),
         None => write_afresh(&**disk, &records),
@@ -194,7 +218,8 @@ fn write_afresh(disk: &dyn Disk, records: &[(u8, &[u8])]) -> Result<OpenLog> {
 
 /// The runs that an archive's folder shows to have been announced, but for those that a later announcement passes.
 pub fn announced_in(disk: &dyn Disk, mesh: MeshId) -> Vec<(MachineId, Run)> {
-    let all = BookFile::read(disk, mesh);
+    let (mut all, unchecked) = BookFile::read(disk, mesh);
+    all.extend(unchecked.into_iter().filter_map(|it| it.verify(mesh)));
     let passed = std::collections::BTreeSet::from_iter(all.iter().flat_map(|it| it.to_wire().passes.0));
     let last = all.iter().filter(|it| !passed.contains(&(it.run().end, it.run().tip)));
     last.filter_map(|it| Announcement::clone(it).verify(mesh)).map(|it| (it.producer(), it.run())).collect()

@@ -60,12 +60,14 @@ pub(super) struct Call {
 impl Call {
     pub fn new(
         cx: &mut Cx,
-        knowledge: &Knowledge,
+        knowledge: &mut Knowledge,
         (id, caller): (CallId, Caller),
         (aim, scope): (Aim, Scope),
         give_up_after: Option<Duration>,
     ) -> Self {
         let gift = aim.gives().then(|| cx.roster.heads().clone());
+        let parts = parts_for(cx, &scope);
+        knowledge.empty_tray(cx, &parts);
         let consults = matches!(caller, Caller::CatchUp | Caller::HandOver);
         let mut spells = BTreeMap::new();
         if caller == Caller::Check {
@@ -76,7 +78,7 @@ impl Call {
             id,
             caller,
             aim,
-            subject: Subject { parts: parts_for(cx, &scope), gift, consults },
+            subject: Subject { parts, gift, consults, presents: Vec::new() },
             scope,
             began: cx.now,
             give_up_at: give_up_after.map(|patience| cx.now.saturating_add(patience)),
@@ -89,6 +91,11 @@ impl Call {
             next_detours: cx.now,
             has_seen_room_made: false,
         }
+    }
+
+    /// For a call that has just been made, and compares no parts.
+    pub fn present(&mut self, announcements: Vec<Verified>) {
+        self.subject.presents = announcements;
     }
 
     /// The archive that this nonce was put to.

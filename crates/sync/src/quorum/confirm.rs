@@ -14,13 +14,18 @@ use blindmesh_store::Run;
 use rangemap::RangeSet;
 
 use super::ancestry::Ancestry;
+use super::announcement::{Verified, in_frames};
 use super::book::runs_as_bytes;
+use super::clerks::{self, Crowd};
 use super::pledge::{Pledging, Wish};
 use super::sweep::wishes_for;
 use super::{Book, CallId, Certainty, Knowledge, Roll, View};
 use crate::collector::Collector;
 use crate::cx::Cx;
-use crate::limits::{ANNOUNCING, AWAITED_RUNS, CALLS_PER_CONN, COPIES, FIRST_WORD, NAMED_PRODUCERS, REDIAL};
+use crate::limits::{
+    ANNOUNCEMENT_PAGE_BYTES, ANNOUNCING, AWAITED_RUNS, CALLS_PER_CONN, COPIES, FIRST_WORD, NAMED_PRODUCERS,
+    REDIAL,
+};
 use crate::news::News;
 use crate::peers::Peer;
 use crate::refusal::Handled;
@@ -42,6 +47,11 @@ const SAVINGS: Duration = Duration::from_secs(1);
 fn cost_of_call(cx: &Cx) -> Duration {
     let pairs = blindmesh_seal::saturating_u32(cx.roster.archives().len().pow(2));
     (Duration::from_micros(50) * pairs).min(SAVINGS)
+}
+
+/// The same for a call that only gives. Only the clerks make those.
+fn cost_of_giving(cx: &Cx) -> Duration {
+    Duration::from_millis(1) * blindmesh_seal::saturating_u32(cx.roster.archives().len())
 }
 
 /// What three archives sign: some runs of one producer.
@@ -87,8 +97,28 @@ pub(super) struct Confirmations {
     /// What we are to check, for those and for other archives.
     checks: Vec<Check>,
     pub ancestry: Ancestry,
+    pub crowd: Crowd,
     /// When the calls so far will have been earned.
     spent_until: Now,
+    /// When the next call that only gives may begin. None of that is saved up.
+    next_giving: Now,
+}
+
+/// What a roll call is to have a quorum store: the pages of some producers, or else just some announcements.
+#[derive(Default)]
+pub(super) struct Errand {
+    pub producers: BTreeSet<MachineId>,
+    pub presents: Vec<Verified>,
+}
+
+/// Who checks for a wait.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Checkers {
+    /// We do, and two holders.
+    Holders,
+    /// Our own check is put off, and they have yet to be asked or do not include us.
+    Clerks,
+    ClerksWithUs,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,6 +131,7 @@ struct Wait {
     producer: MachineId,
     runs: Vec<Run>,
     awaited: Awaited,
+    checkers: Checkers,
     /// When the others' answers were last excused: our own check was not done, or some line had a queue.
     excused_at: Now,
     signatures: Collector<BundledSignature>,
@@ -139,30 +170,33 @@ impl Confirmations {
     ) -> Handled {
         let whose = if producer == asker.id { Whose::Own } else { Whose::Carried };
         self.checks.retain(|check| (check.asker.conn, check.wait) != (asker.conn, Some(whose)));
-        self.begin_check(cx, asker, Some(whose), producer, runs.clone())?;
+        let is_for_clerks = whose == Whose::Own && self.crowd.needs_clerks(cx);
+        let not_before = cx.now + if is_for_clerks { clerks::PATIENCE } else { Duration::ZERO };
+        self.begin_check(cx, (asker, Some(whose)), producer, runs.clone(), not_before)?;
         if cx.is_writer(producer) {
             if !pledging.is_busy_with(producer) {
                 wish_all(cx, view, book, pledging, producer, &runs);
             }
-            pledging.hurry(producer);
+            if is_for_clerks { pledging.hurry_for_clerks(producer) } else { pledging.hurry(producer) }
         }
+        let checkers = if is_for_clerks { Checkers::Clerks } else { Checkers::Holders };
         let (awaited, signatures) = (Awaited::of(producer, &runs), Collector::new(cx.now));
-        let wait = Wait { producer, runs, awaited, excused_at: cx.now, signatures, heard: None };
+        let wait = Wait { producer, runs, awaited, checkers, excused_at: cx.now, signatures, heard: None };
         self.waits.insert((asker.conn, whose), wait);
         Ok(())
     }
 
     pub fn add_check(&mut self, cx: &mut Cx, asker: Peer, producer: MachineId, runs: Vec<Run>) -> Handled {
-        self.begin_check(cx, asker, None, producer, runs)
+        self.begin_check(cx, (asker, None), producer, runs, cx.now)
     }
 
     fn begin_check(
         &mut self,
         cx: &mut Cx,
-        asker: Peer,
-        wait: Option<Whose>,
+        (asker, wait): (Peer, Option<Whose>),
         producer: MachineId,
         runs: Vec<Run>,
+        not_before: Now,
     ) -> Handled {
         if runs.len() > AWAITED_RUNS || runs.iter().any(|run| run.start >= run.end) {
             return Err(Refusal::Malformed);
@@ -178,7 +212,7 @@ impl Confirmations {
                 since: cx.now,
                 quorum_at: cx.now,
                 progress: (u64::MAX, cx.now),
-                not_before: cx.now,
+                not_before,
                 next_search: cx.now + PAUSE,
                 call: None,
             });
@@ -189,21 +223,51 @@ impl Confirmations {
         Ok(())
     }
 
-    /// The producers that a new roll call is to announce, if one is due. It must be begun at once, under this id.
-    pub fn next_call(
+    /// What a new roll call is to announce, if one is due. It must be begun at once, under this id.
+    pub fn next_call(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge) -> Option<(CallId, Errand)> {
+        let open = BTreeSet::from_iter(self.checks.iter().filter_map(|check| Some(check.call?.0)));
+        if self.checks.iter().all(|check| check.call.is_some()) || open.len() >= CALLS {
+            return None;
+        }
+        let has_clerks = self.crowd.needs_clerks(cx);
+        let giving = has_clerks.then(|| self.next_giving(cx, &knowledge.book)).flatten();
+        giving.or_else(|| self.next_comparing(cx, view, knowledge, has_clerks))
+    }
+
+    /// Takes the checks whose runs the book matches.
+    fn next_giving(&mut self, cx: &mut Cx, book: &Book) -> Option<(CallId, Errand)> {
+        if !cx.is_due(self.next_giving) {
+            return None;
+        }
+        let (mut id, mut presents) = (None, Vec::new());
+        for check in self.checks.iter_mut().filter(|check| check.call.is_none()) {
+            if cx.is_due(check.not_before)
+                && let Some(matches) = book.matches(check.producer, &check.runs)
+            {
+                check.call = Some((*id.get_or_insert_with(|| CallId(cx.next_number())), true));
+                presents.extend(matches);
+            }
+        }
+        let id = id?;
+        self.next_giving = cx.now + cost_of_giving(cx);
+        Some((id, Errand { presents, ..Errand::default() }))
+    }
+
+    fn next_comparing(
         &mut self,
         cx: &mut Cx,
         view: View,
         knowledge: &Knowledge,
-    ) -> Option<(CallId, BTreeSet<MachineId>)> {
-        let open = BTreeSet::from_iter(self.checks.iter().filter_map(|check| Some(check.call?.0)));
-        let are_all_called = self.checks.iter().all(|check| check.call.is_some());
-        if are_all_called || open.len() >= CALLS || !cx.is_due(self.spent_until.saturating_sub(SAVINGS)) {
+        has_clerks: bool,
+    ) -> Option<(CallId, Errand)> {
+        if !cx.is_due(self.spent_until.saturating_sub(SAVINGS)) {
             return None;
         }
         let (mut id, mut producers) = (None, BTreeSet::new());
         for check in self.checks.iter_mut().filter(|check| check.call.is_none()) {
-            if !cx.is_due(check.not_before) {
+            let awaits_giving =
+                || has_clerks && knowledge.book.matches(check.producer, &check.runs).is_some();
+            if !cx.is_due(check.not_before) || awaits_giving() {
                 continue;
             }
             let is_covered =
@@ -218,7 +282,7 @@ impl Confirmations {
         }
         let id = id?;
         self.spent_until = self.spent_until.max(cx.now) + cost_of_call(cx);
-        Some((id, producers))
+        Some((id, Errand { producers, ..Errand::default() }))
     }
 
     pub fn on_called(
@@ -303,11 +367,15 @@ impl Confirmations {
 
     /// Asks other archives to check too, and tells each publisher whose wait is over.
     pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge) {
-        self.waits.retain(|&(conn, _), wait| {
+        self.waits.retain(|&(conn, whose), wait| {
+            let is_ours = |check: &Check| (check.asker.conn, check.wait) == (conn, Some(whose));
             if wait.signatures.answers().len() < COPIES
                 && (wait.signatures.has_asked_any()
                     || self.ancestry.uncovered(cx, &knowledge.book, wait.producer, &wait.runs).is_empty())
             {
+                if wait.must_check_too(cx, view, knowledge) {
+                    self.checks.iter_mut().filter(|it| is_ours(it)).for_each(|it| it.not_before = cx.now);
+                }
                 wait.ask_others(cx, view, knowledge);
             }
             if view.follower.load().is_any_queuing() {
@@ -322,6 +390,12 @@ impl Confirmations {
             let is_over = wait.signatures.answers().len() >= COPIES || is_hopeless || have_all_declined;
             if is_over {
                 wait.tell(cx, conn);
+            }
+            if is_over && wait.checkers == Checkers::Clerks {
+                self.checks.retain(|check| !is_ours(check) || check.call.is_some());
+                // We have had to stand in for these, so the next wait asks others.
+                let late = wait.signatures.unanswered().filter(|_| wait.heard.is_some());
+                late.filter_map(|it| cx.conns.to_archive(it)).for_each(|conn| cx.penalise(conn));
             }
             !is_over
         });
@@ -357,9 +431,23 @@ impl Check {
 }
 
 impl Wait {
-    /// Keeps two others asked. Once our own check has passed and they are slow, two more are.
+    /// For when the book covers the runs. Says whether our own check, which was put off, is wanted after all.
+    fn must_check_too(&mut self, cx: &Cx, view: View, knowledge: &Knowledge) -> bool {
+        if self.checkers != Checkers::Clerks || self.signatures.has_asked_any() {
+            return false;
+        }
+        if knowledge.book.matches(self.producer, &self.runs).is_none() {
+            self.checkers = Checkers::Holders;
+        } else if clerks::include_us(cx, view, &knowledge.lists) {
+            self.checkers = Checkers::ClerksWithUs;
+        }
+        self.checkers != Checkers::Clerks
+    }
+
+    /// Keeps enough others asked. Once our own check has passed and they are slow, as many more are.
     fn ask_others(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge) {
-        let mut wanted = self.signatures.missing(cx, COPIES - 1);
+        let counts_on_us = self.checkers != Checkers::Clerks || self.heard.is_some();
+        let mut wanted = self.signatures.missing(cx, COPIES - usize::from(counts_on_us));
         if self.signatures.is_late(cx) {
             self.signatures.allow(cx, self.signatures.age(cx.now).max(FIRST_WORD));
         } else {
@@ -368,6 +456,22 @@ impl Wait {
         if wanted == 0 {
             return;
         }
+        let conns = if self.checkers == Checkers::Holders {
+            self.choose_holders(cx, view, knowledge, wanted)
+        } else {
+            let conns = self
+                .signatures
+                .choose(cx, wanted, |open| Some(clerks::rank(cx, view, &knowledge.lists, open)));
+            let matches = knowledge.book.matches(self.producer, &self.runs).unwrap_or_default();
+            for announcements in in_frames(&matches, ANNOUNCEMENT_PAGE_BYTES / 8) {
+                cx.send_all(&conns, &Message::Announcements(announcements));
+            }
+            conns
+        };
+        cx.send_all(&conns, &Message::Check { producer: self.producer, runs: self.runs.clone() });
+    }
+
+    fn choose_holders(&mut self, cx: &Cx, view: View, knowledge: &Knowledge, wanted: usize) -> Vec<ConnId> {
         // Those that pledged have just been heard from, and hold the batches that link the runs to their announcements.
         let latest = knowledge
             .book
@@ -376,12 +480,11 @@ impl Wait {
             .rev()
             .find(|it| self.runs.last().is_some_and(|run| it.spans(run)));
         let holders = latest.map(|it| it.announced().holders);
-        let conns = self.signatures.choose(cx, wanted, |open| {
+        self.signatures.choose(cx, wanted, |open| {
             let was_silent = self.heard.as_ref().is_some_and(|heard| !heard.contains(&open.peer));
             let is_holder = holders.is_some_and(|holders| holders.contains(&open.peer));
             Some((was_silent, view.follower.claims().is_last_choice(cx, open), !is_holder, open.rtt))
-        });
-        cx.send_all(&conns, &Message::Check { producer: self.producer, runs: self.runs.clone() });
+        })
     }
 
     /// Fewer than three signatures prove nothing. One says that our own check has passed, so another archive may do better.

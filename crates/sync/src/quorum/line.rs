@@ -38,6 +38,8 @@ pub(super) struct Subject {
     /// If the call gives: our roster when it began.
     pub gift: Option<Heads>,
     pub consults: bool,
+    /// What a call that compares no parts gives with its first question.
+    pub presents: Vec<Verified>,
 }
 
 #[derive(Default)]
@@ -197,6 +199,9 @@ impl Line {
             self.its_parts.iter().for_each(|&(part, digest)| have[part] = digest);
         } else {
             self.long_answer = None;
+        }
+        if matches!(self.owed, Owed::Unknown) && !ours.subject.presents.is_empty() {
+            self.owed = Owed::These(ours.subject.presents.iter().cloned().collect());
         }
         let gift = ours.subject.gift.as_ref().and_then(|heads| self.owed.next_gift(heads));
         let given = gift.as_ref().map_or(0, |gift| gift.announcements.len());

@@ -4,10 +4,11 @@
 //!   and `absence` tells when they should be. An `inquiry` is a read of the roster for a gateway that has just started.
 //! - An `announcement` says that three archives hold a run. `pledge` makes them, and `sweep` finds what was left out.
 //! - The `book` keeps them, `links` keeps that short, and `book_file` stores it. With the lists, they are a node's `knowledge`.
+//!   In a rush, some wait in the `tray` to be checked.
 //! - A roll `call` asks the archives what they know, or has them store what we do. It has a `line` to each, counts their
 //!   `rounds`, and ends in a `roll`. `respond` is the archives' side.
 //! - An archive calls the roll to `catch_up` after a start, which leaves a `proof`, and to `confirm` to a publisher that its runs are announced.
-//!   `ancestry` links those to announcements where it lacks the batches.
+//!   `ancestry` links those to announcements where it lacks the batches. In a rush, three `clerks` confirm for all.
 
 mod absence;
 mod ancestry;
@@ -16,6 +17,7 @@ mod book;
 mod book_file;
 mod call;
 mod catch_up;
+mod clerks;
 mod confirm;
 mod hand_over;
 mod inquiry;
@@ -34,6 +36,7 @@ mod succession;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod tray;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -50,7 +53,7 @@ pub use self::book_file::announced_in;
 use self::call::{Call, verify_all};
 use self::catch_up::CatchUp;
 pub use self::confirm::Awaited;
-use self::confirm::Confirmations;
+use self::confirm::{Confirmations, Errand};
 pub(crate) use self::hand_over::{HandOver, Outlook, at_best};
 pub(crate) use self::inquiry::Inquiries;
 pub(crate) use self::knowledge::Knowledge;
@@ -192,6 +195,7 @@ impl RollCalls {
         self.calls.values_mut().for_each(|call| call.expire(cx));
         if cx.role == Role::Archive {
             self.responses.expire(cx);
+            self.knowledge.keep_house(cx);
             self.confirmations.ancestry.keep_house(cx.now);
             self.sweep.keep_house(cx, view, &mut self.knowledge, &mut self.pledging);
             self.links.keep_house(cx, view, &mut self.knowledge);
@@ -292,7 +296,7 @@ impl RollCalls {
     ) {
         self.prune(cx);
         self.memory.on_new_call(cx, who.1);
-        self.calls.insert(who.0, Call::new(cx, &self.knowledge, who, what, give_up_after));
+        self.calls.insert(who.0, Call::new(cx, &mut self.knowledge, who, what, give_up_after));
     }
 
     fn begin_own_calls(&mut self, cx: &mut Cx, view: View) {
@@ -308,13 +312,12 @@ impl RollCalls {
                 Some(QUERY_TIMEOUT / 6),
             );
         }
-        while let Some((id, producers)) = self.confirmations.next_call(cx, view, &self.knowledge) {
-            self.begin_as(
-                cx,
-                (id, Caller::Check),
-                (Aim::Quorum(Purpose::Announce), Scope::Producers(producers)),
-                None,
-            );
+        while let Some((id, Errand { producers, presents })) =
+            self.confirmations.next_call(cx, view, &self.knowledge)
+        {
+            let what = (Aim::Quorum(Purpose::Announce), Scope::Producers(producers));
+            self.begin_as(cx, (id, Caller::Check), what, None);
+            self.calls.entry(id).and_modify(|call| call.present(presents));
         }
     }
 
@@ -393,6 +396,10 @@ impl RollCalls {
         call: wire::Call,
         is_passed_on: bool,
     ) -> Handled {
+        if let Some(gift) = call.gift.as_ref().filter(|_| !call.consults) {
+            let named = call.producers.as_ref().map_or(0, Vec::len);
+            self.confirmations.crowd.note(cx, named.max(gift.announcements.len()));
+        }
         self.responses.on_call(cx, &mut self.knowledge, conn, call, is_passed_on)?;
         self.responses.advance(cx, view, &mut self.knowledge);
         Ok(())

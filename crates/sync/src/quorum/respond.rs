@@ -195,7 +195,10 @@ impl Waiting {
         else {
             return;
         };
-        let (news, mesh) = (knowledge.news_among(cx, gift.announcements), cx.roster.mesh());
+        let (mut news, mesh) = (knowledge.news_among(cx, gift.announcements), cx.roster.mesh());
+        if self.question.parts.count() == 0 {
+            news = knowledge.put_off(cx, news);
+        }
         if news.is_empty() {
             return self.begin_storing(cx, knowledge);
         }
@@ -214,6 +217,7 @@ impl Waiting {
 impl Question {
     /// This is the only place where an answer is made.
     fn answer(&self, cx: &mut Cx, knowledge: &mut Knowledge) -> Answer {
+        knowledge.empty_tray(cx, &self.parts);
         knowledge.consulted += u64::from(self.call.consults);
         let digests = knowledge.book.digests(&self.parts).into_iter().zip(&self.call.have).zip(0..);
         let differing = Vec::from_iter(

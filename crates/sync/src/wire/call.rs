@@ -11,7 +11,7 @@ use crate::Nonce;
 use crate::limits::{COPIES, PARTS_PER_CALL, PASSED_TIPS};
 
 /// A batch's head, and three archives' word that each durably holds the run that ends with it.
-#[derive(Clone, Debug, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Announcement {
     #[cbor(n(0), with = "blob")] pub head: Bytes,
@@ -20,12 +20,12 @@ pub struct Announcement {
 }
 
 /// Earlier batches on a run's chain, each with its end. An archive that lacks the chain can then tell what the run replaces.
-#[derive(Clone, Debug, Default, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Passes(#[cbor(n(0), decode_with = "bounded::list::<_, _, PASSED_TIPS>")] pub Vec<(u64, BatchId)>);
 
 /// An archive's word that it durably holds a run from `start` onwards, and that the run has those of its passes which end later.
-#[derive(Clone, Debug, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Pledge {
     #[n(0)] pub signer: MachineId,

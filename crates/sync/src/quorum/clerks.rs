@@ -1,0 +1,47 @@
+//! The *clerks*: the three archives that check for all the others, while a large mesh is crowded with checks.
+//!
+//! Each check is a roll call, which every archive answers. If all ask the same three, then all waiting writes share each call.
+//! Nobody elects them, and no promise rests on them: the word of any three archives is as good.
+
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+
+use super::{LiveLists, View};
+use crate::cx::Cx;
+use crate::limits::{COPIES, HEDGE};
+use crate::peers::{Conn, listens};
+use crate::rush::Pace;
+
+/// How long the clerks have to themselves, before a publisher's archive checks too.
+pub(super) const PATIENCE: Duration = HEDGE;
+
+/// Counts the writes that other archives' checks have had us store.
+#[derive(Default)]
+pub(super) struct Crowd(Pace<50, 60>);
+
+impl Crowd {
+    pub fn note(&mut self, cx: &Cx, writes: usize) {
+        self.0.spend(cx.now, writes);
+    }
+
+    pub fn needs_clerks(&self, cx: &Cx) -> bool {
+        !cx.is_small_mesh() && (cx.config.is_always_rushed || self.0.is_rush(cx.now))
+    }
+}
+
+type Rank = (bool, bool, MachineId);
+
+/// The lowest are the clerks. They send every announcement to every archive, so thin lines come last.
+pub(super) fn rank(cx: &Cx, view: View, lists: &LiveLists, open: &Conn) -> Rank {
+    rank_of(cx, lists, open.peer, view.follower.claims().is_last_choice(cx, open) || open.is_thin)
+}
+
+fn rank_of(cx: &Cx, lists: &LiveLists, archive: MachineId, is_unfit: bool) -> Rank {
+    (is_unfit || lists.leaves_out(archive), !listens(cx.roster, archive), archive)
+}
+
+pub(super) fn include_us(cx: &Cx, view: View, lists: &LiveLists) -> bool {
+    let ours = rank_of(cx, lists, cx.me(), false);
+    cx.conns.archives().filter(|(_, open)| rank(cx, view, lists, open) < ours).nth(COPIES - 1).is_none()
+}
