@@ -27,6 +27,7 @@ mod reads;
 #[cfg(test)]
 mod refills;
 mod region;
+mod rush;
 #[cfg(test)]
 mod scenes;
 mod shares;
@@ -54,6 +55,7 @@ pub use multitude::run_multitude;
 pub use quorums::run_quorums;
 pub use reads::run_reads;
 pub use region::run_region;
+pub use rush::run_rush;
 pub use shares::{run_reads_of_shares, run_shares};
 pub use theft::{run_eclipse, run_siege, run_theft};
 pub use tricks::run_tricks;

@@ -72,6 +72,9 @@ struct Args {
     /// Have one or two archives keep away from a removal, and cut a running publisher off from the others.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "shares", "priorities", "crowd", "region"])]
     hiding: bool,
+    /// Have archives share work among writes as they do in a rush, and race the one round of a write against a lost disk.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "shares", "priorities", "crowd", "region", "confirming", "lists", "losses", "hiding"])]
+    rush: bool,
     /// Instead, start this many archives, and say how long they take to meet, to count copies, and to miss one.
     #[arg(long, exclusive = true, value_parser = clap::value_parser!(u16).range(4..=300))]
     archives: Option<u16>,
@@ -98,6 +101,8 @@ impl Args {
             blindmesh_sim::run_mishaps(seed, verbose)
         } else if self.confirming {
             blindmesh_sim::run_confirming(seed, verbose)
+        } else if self.rush {
+            blindmesh_sim::run_rush(seed, verbose)
         } else if self.losses {
             blindmesh_sim::run_losses(seed, verbose)
         } else if self.quorums {

@@ -233,32 +233,43 @@ impl World {
         let admin = self.dice.usize(..2 * ADMINS);
         let is_inside = |it| is_inside(it) || it == admin && it < ADMINS;
         self.keep_links(|a, b| is_inside(a) == is_inside(b))?;
-        let Some(process) = self.process(gateway) else { return Ok(()) };
+        if self.process(gateway).is_none() {
+            return Ok(());
+        }
         let mut wait = None;
         for _ in 0..self.dice.u8(1..=2) {
-            let plaintext = vec![self.dice.u8(..); 40];
-            let saved = self.machines[gateway]
-                .save(std::slice::from_ref(&plaintext), &mut self.dice)
-                .expect("its card is sound");
-            if let Some(readings) = &mut self.readings {
-                readings.note_saved(gateway, saved[0], plaintext);
-            }
-            self.tally.objects += saved.len() as u64;
-            let all = self.promises.saved.entry(gateway).or_default();
-            all.extend(saved);
-            let count = all.len();
-            let id = self.call(process, |engine, now| {
-                engine.saved(now);
-                engine.replicate(now);
-                engine.await_announced(now)
-            });
-            self.promises.waits.insert((process, id), count);
-            self.carry_out(process)?;
-            wait = Some((process, id));
+            wait = Some(self.save_and_wait(gateway)?);
             let pause = Duration::from_millis(self.dice.u64(..600));
             self.run_for(pause)?;
         }
-        self.run_while(12 * SECOND, |world| wait.is_some_and(|it| world.promises.waits.contains_key(&it)))
+        wait.map_or(Ok(()), |wait| self.await_end(wait))
+    }
+
+    /// Begins a `put --wait` on a gateway that runs.
+    pub fn save_and_wait(&mut self, gateway: usize) -> Result<(Process, SyncId), Violation> {
+        let (process, plaintext) = (self.process(gateway).expect("it runs"), vec![self.dice.u8(..); 40]);
+        let saved = self.machines[gateway]
+            .save(std::slice::from_ref(&plaintext), &mut self.dice)
+            .expect("its card is sound");
+        if let Some(readings) = &mut self.readings {
+            readings.note_saved(gateway, saved[0], plaintext);
+        }
+        self.tally.objects += saved.len() as u64;
+        let all = self.promises.saved.entry(gateway).or_default();
+        all.extend(saved);
+        let count = all.len();
+        let id = self.call(process, |engine, now| {
+            engine.saved(now);
+            engine.replicate(now);
+            engine.await_announced(now)
+        });
+        self.promises.waits.insert((process, id), count);
+        self.carry_out(process)?;
+        Ok((process, id))
+    }
+
+    pub fn await_end(&mut self, wait: (Process, SyncId)) -> Result<(), Violation> {
+        self.run_while(12 * SECOND, |world| world.promises.waits.contains_key(&wait))
     }
 
     pub fn read_among(&mut self, archives: &BTreeSet<usize>) -> Result<(), Violation> {

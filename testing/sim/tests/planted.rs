@@ -194,6 +194,14 @@ fn a_certain_read_misses_an_announced_write_if_any_part_of_the_rule_is_left_out(
 }
 
 #[test]
+fn a_certain_read_misses_an_announced_write_if_a_shortcut_of_the_rush_is_not_guarded() {
+    for bug in ["always-calm", "never-consulted", "speak-past-the-tray", "tray-in-memory"] {
+        let violation = first_violation(bug, &["--rush"]);
+        assert!(violation.contains(": read: "), "{bug}: {violation}");
+    }
+}
+
+#[test]
 fn a_certain_read_misses_an_announced_write_if_it_need_not_be_for_the_one_true_list() {
     for (bug, when) in [
         ("sure-in-any-list", "read: beside old disks"),

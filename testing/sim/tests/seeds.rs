@@ -177,6 +177,21 @@ fn a_certain_read_has_all_that_was_announced_across_splits_lost_disks_a_liar_and
 }
 
 #[test]
+fn archives_in_a_rush_keep_every_promise() {
+    let (mut announced, mut certain_reads) = (0, 0);
+    for seed in 0..48 {
+        match blindmesh_sim::run_rush(seed, false) {
+            Ok(tally) => {
+                (announced, certain_reads) =
+                    (announced + tally.announced, certain_reads + tally.certain_reads)
+            }
+            Err(violation) => panic!("seed {seed}: {violation}\nreplay it with --rush --replay {seed}"),
+        }
+    }
+    assert!(announced > 50 && certain_reads > 50, "{announced} announced, {certain_reads} certain");
+}
+
+#[test]
 fn archives_that_keep_shares_keep_every_promise() {
     for seed in 0..40 {
         if let Err(violation) = blindmesh_sim::run_shares(seed, false) {

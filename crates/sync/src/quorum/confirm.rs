@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindmesh_seal::{BundledSignature, Domain, MachineId, MeshId, Signer};
+use blindmesh_seal::{BatchRef, BundledSignature, Domain, MachineId, MeshId, Signer};
 use blindmesh_store::Run;
 use rangemap::RangeSet;
 
@@ -177,7 +177,7 @@ impl Confirmations {
             if !pledging.is_busy_with(producer) {
                 wish_all(cx, view, book, pledging, producer, &runs);
             }
-            if is_for_clerks { pledging.hurry_for_clerks(producer) } else { pledging.hurry(producer) }
+            pledging.hurry(producer);
         }
         let checkers = if is_for_clerks { Checkers::Clerks } else { Checkers::Holders };
         let (awaited, signatures) = (Awaited::of(producer, &runs), Collector::new(cx.now));
@@ -306,7 +306,7 @@ impl Confirmations {
                 continue;
             }
             if has_quorum && !was_covered && check.is_worth_waiting_for(cx, view, book) {
-                if check.wait.is_some() && !pledging.is_busy_with(check.producer) {
+                if check.wait.is_some() && !pledging.is_announcing(check.producer) {
                     // Its holders may not have told us of it yet.
                     cx.tell(News::SeekHolders(check.producer));
                     wish_all(cx, view, book, pledging, check.producer, &check.runs);
@@ -399,6 +399,13 @@ impl Confirmations {
             }
             !is_over
         });
+    }
+
+    /// Whether the clerks are about to be sent the announcement that ends with this batch.
+    pub fn is_for_clerks(&self, tip: BatchRef) -> bool {
+        self.waits.values().any(|wait| {
+            wait.checkers == Checkers::Clerks && matches!(wait.runs[..], [run] if run.tip == tip.id)
+        })
     }
 
     pub fn is_checking(&self) -> bool {

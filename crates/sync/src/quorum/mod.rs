@@ -208,7 +208,7 @@ impl RollCalls {
         }
         self.next_step = cx.now + pause_between_steps(cx);
         if cx.role == Role::Archive {
-            self.pledging.advance(cx, view, &mut self.knowledge);
+            self.pledging.advance(cx, view, &mut self.knowledge, |tip| self.confirmations.is_for_clerks(tip));
             self.confirmations.advance(cx, view, &self.knowledge);
             self.begin_own_calls(cx, view);
             if self.catch_up.finish(cx, view, &mut self.knowledge) {

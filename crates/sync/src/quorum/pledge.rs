@@ -61,9 +61,6 @@ struct Queue {
     lull: Duration,
     /// Its publisher waits for the next round.
     is_awaited: bool,
-    /// The same, and the clerks will tell the others. And whether that is so of this round.
-    is_for_clerks: bool,
-    is_round_for_clerks: bool,
 }
 
 /// A run to announce, and the other archives that are most likely to hold it.
@@ -108,24 +105,30 @@ impl Pledging {
         self.producers.entry(producer).or_default().is_awaited = true;
     }
 
-    /// The same, and the clerks will tell the other archives. If they do not, the sweep of another holder does.
-    pub fn hurry_for_clerks(&mut self, producer: MachineId) {
-        let queue = self.producers.entry(producer).or_default();
-        (queue.is_awaited, queue.is_for_clerks) = (true, true);
+    /// Whether a round is under way. Wishes that only await the gap are none.
+    pub fn is_announcing(&self, producer: MachineId) -> bool {
+        self.producers.get(&producer).is_some_and(|it| it.attempt.is_some() || !it.round.is_empty())
     }
 
     pub fn is_busy_with(&self, producer: MachineId) -> bool {
         self.producers.get(&producer).is_some_and(Queue::is_busy)
     }
 
-    pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge) {
+    /// The clerks tell the other archives of what `is_for_clerks`. If they do not, the sweep of another holder does.
+    pub fn advance(
+        &mut self,
+        cx: &mut Cx,
+        view: View,
+        knowledge: &mut Knowledge,
+        is_for_clerks: impl Fn(BatchRef) -> bool,
+    ) {
         let mut made = Vec::new();
         let are_lines_full = view.follower.load().are_most_queuing(cx);
         for (&producer, queue) in &mut self.producers {
             if let Some(attempt) = queue.attempt.take_if(|attempt| attempt.is_over(cx)) {
                 let announcement = attempt.into_announcement(cx).map(Announcement::trust);
                 knowledge.add_fresh(cx, announcement.iter().cloned().collect());
-                made.extend(announcement.filter(|_| !queue.is_round_for_clerks));
+                made.extend(announcement.filter(|it| !is_for_clerks(it.tip())));
             }
             if queue.attempt.is_none() && queue.has_work_due(cx, producer, are_lines_full) {
                 queue.attempt = queue.next_attempt(cx, view, knowledge, producer);
@@ -271,7 +274,6 @@ impl Queue {
         {
             self.round = std::mem::take(&mut self.wishes);
             (self.last_round, self.is_awaited) = (Some(cx.now), false);
-            self.is_round_for_clerks = std::mem::take(&mut self.is_for_clerks);
         }
         !self.round.is_empty()
     }
