@@ -1,4 +1,4 @@
-//! A *rush* is when an archive has so many writes that it pays to share work among them.
+//! A *rush* is when a machine has so many writes that it pays to share work among them.
 //!
 //! Sharing costs a write a few milliseconds, and some bytes of radio. So it begins only at rates that no storm on radios brings.
 //! journal/sharing-among-writes.md has the figures.

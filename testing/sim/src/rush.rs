@@ -110,3 +110,60 @@ impl World {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Seven archives and one gateway, which has had a write confirmed.
+    fn settled(prepare: fn(&mut Machine)) -> Result<(World, usize), Violation> {
+        let mut dice = Rng::with_seed(1);
+        let cast = Cast { analysts: ADMINS + 1, archives: 7, gateways: 1 };
+        let (recovery, mut machines) = cast::found_on(&Terms::default(), cast, &mut dice);
+        machines.iter_mut().for_each(|machine| quorums::calm(machine, &mut dice));
+        machines.iter_mut().for_each(prepare);
+        let mut world = World::among(recovery, machines, dice, false);
+        world.join_all(4 * SECOND)?;
+        let gateway = world.pick(|it| it.role == Role::Gateway).expect("there is a gateway");
+        time_a_write(&mut world, gateway)?;
+        Ok((world, gateway))
+    }
+
+    fn time_a_write(world: &mut World, gateway: usize) -> Result<Duration, Violation> {
+        let (began, before, wait) = (world.now, world.tally.announced, world.save_and_wait(gateway)?);
+        world.await_end(wait)?;
+        assert_eq!(world.tally.announced, before + 1);
+        Ok(world.now - began)
+    }
+
+    #[test]
+    fn a_wait_behind_a_busy_logger_does_not_sit_out_the_gap_when_a_holder_dies() -> Result<(), Violation> {
+        for victim in 0..7 {
+            let (mut world, gateway) = settled(|_| ())?;
+            let log = |world: &mut World| {
+                let rows = [vec![0; 50]];
+                world.machines[gateway].save(&rows, &mut world.dice).expect("its card is sound");
+                world.drive(world.process(gateway).expect("it runs"), |engine, now| engine.saved(now))?;
+                world.run_for(SECOND / 5)
+            };
+            (0..45).try_for_each(|_| log(&mut world))?;
+            world.stop(world.archives()[victim], false)?;
+            let (began, before) = (world.now, world.tally.announced);
+            world.save_and_wait(gateway)?;
+            while world.tally.announced == before {
+                assert!(world.now < began + 6 * SECOND, "archive {victim}");
+                log(&mut world)?;
+            }
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn writes_in_a_rush_are_confirmed_though_the_clerks_fall_silent() -> Result<(), Violation> {
+        let (mut world, gateway) = settled(hurry)?;
+        let mut archives = world.archives();
+        archives.sort_by_key(|&it| world.machines[it].id());
+        archives[..2].iter().try_for_each(|&clerk| world.stop(clerk, true))?;
+        (0..3).try_for_each(|_| time_a_write(&mut world, gateway).map(drop))
+    }
+}

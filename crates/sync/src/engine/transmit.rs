@@ -30,6 +30,9 @@ impl Engine {
                 if out.len() == start {
                     self.side.with_publisher(|it| it.transmit(cx!(self), conn, out));
                     self.credit(conn, &out[start..]);
+                    if out.len() > start && !self.waits.is_empty() {
+                        self.side.with_publisher(|it| it.ask_ahead(cx!(self)));
+                    }
                 }
                 let start_of_copies = out.len();
                 // What an archive asks for again has been replicated, so it gets only the turns that the upload leaves.

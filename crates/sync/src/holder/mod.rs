@@ -133,6 +133,11 @@ impl Holder {
         }
     }
 
+    /// Whether a batch is on its way to three receipts.
+    pub fn is_relaying(&self, batch: BatchId) -> bool {
+        self.relays.contains_key(&batch)
+    }
+
     /// Whether our visitors bring more than our line passes on.
     pub fn is_crowded(&self, now: Now) -> bool {
         self.bookings.is_crowded(now)

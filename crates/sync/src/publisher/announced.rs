@@ -1,15 +1,17 @@
 //! Waiting until what is replicated is also announced, for a user who has asked.
 //!
 //! Archives announce without being asked, so a publisher that does not wait sends and hears nothing of it. One that waits
-//! names its runs to its archive, and is sent three signatures.
+//! names its runs to its archive, and is sent three signatures. A lone write names its run right behind its batch, so that the
+//! receipts and those signatures take one round trip.
 
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{Batch, BatchId, MachineId};
 use blindmesh_store::{Run, Shelf};
 
 use super::Publisher;
+use super::flight::Stage;
 use crate::courier::AnnouncedRuns;
 use crate::cx::Cx;
-use crate::limits::{ANNOUNCING, COPIES};
+use crate::limits::{ANNOUNCING, COPIES, FRESH_BYTES};
 use crate::quorum::Awaited;
 use crate::refusal::Handled;
 use crate::wire::Message;
@@ -28,11 +30,14 @@ pub(super) struct Announcing {
     /// How often this wait has left an archive that said nothing, and one that could not gather three signatures.
     silences: u32,
     referrals: usize,
+    /// The last batch that has been asked about ahead of its receipts.
+    asked_ahead: Option<BatchId>,
 }
 
 struct Asked {
     conn: ConnId,
-    wait: SyncId,
+    /// `None` if it was asked ahead of the receipts. Only a yes then counts.
+    wait: Option<SyncId>,
     runs: Vec<Run>,
     /// Whether there were too many for one question.
     has_more: bool,
@@ -50,12 +55,38 @@ impl Publisher {
         cx.wake_by(cx.now);
     }
 
+    /// A wait's objects have yet to be replicated. If they are one small batch that has just left, asks about that.
+    pub fn ask_ahead(&mut self, cx: &mut Cx) {
+        let Some(conn) =
+            self.session.as_ref().filter(|it| it.is_welcomed() && !cx.frugal).map(|it| it.conn())
+        else {
+            return;
+        };
+        let (mut flights, announcing) = (self.flights.iter(), self.flights.announcing());
+        let Some(flight) = flights.next().filter(|_| flights.next().is_none()) else { return };
+        drop(flights);
+        let is_lone = matches!(flight.stage, Stage::Sent(_))
+            && flight.has_range()
+            && flight.bytes() <= FRESH_BYTES
+            && self.flights.uncut() == 0
+            && !self.flights.owed.has_runs();
+        let is_free = announcing.asked.is_none() && announcing.denied_by.is_none();
+        let is_new = |batch: &&Batch| announcing.asked_ahead != Some(batch.id());
+        let Some(batch) = flight.batch().filter(|it| is_lone && is_free && is_new(it)) else { return };
+        let run = Run { start: batch.first(), end: batch.end(), base: None, tip: batch.id() };
+        cx.send(conn, &Message::AwaitAnnounced(vec![run]));
+        let announcing = self.flights.announcing_mut();
+        announcing.asked_ahead = Some(run.tip);
+        announcing.asked = Some(Asked { conn, wait: None, runs: vec![run], has_more: false, at: cx.now });
+    }
+
     pub(super) fn ask_if_announced(&mut self, cx: &mut Cx) {
         // An archive that has no room can still answer, and with nothing to send we stay with it.
         let session = self.session.as_ref().map(|it| (it.conn(), it.rtt(), it.is_welcomed() || it.is_full()));
         let (announcing, owed) = (&mut self.flights.announcing, &self.flights.owed);
         let Some(wait) = announcing.wait else { return };
         announcing.asked.take_if(|asked| session.is_none_or(|(conn, ..)| conn != asked.conn));
+        announcing.asked.take_if(|asked| asked.wait.is_none() && asked.runs != owed.runs_to_name());
         match (session, &announcing.asked) {
             _ if !owed.has_runs() => self.end_wait(cx, wait, true),
             // Only the roster moves while the budget is spent.
@@ -71,8 +102,13 @@ impl Publisher {
             (Some((conn, _, true)), None) => {
                 let runs = owed.runs_to_name();
                 cx.send(conn, &Message::AwaitAnnounced(runs.clone()));
-                announcing.asked =
-                    Some(Asked { conn, wait, runs, has_more: owed.has_unnamed_runs(), at: cx.now });
+                announcing.asked = Some(Asked {
+                    conn,
+                    wait: Some(wait),
+                    runs,
+                    has_more: owed.has_unnamed_runs(),
+                    at: cx.now,
+                });
                 cx.wake_by(cx.now + PATIENCE);
             }
             (Some(_), None) => {}
@@ -101,12 +137,22 @@ impl Publisher {
             return Ok(());
         }
         let signers = awaited.signers(cx.roster, signatures);
-        if (1..COPIES).contains(&signers) && announcing.referrals < COPIES {
+        if asked.wait.is_none() {
+            // Without its receipts, the run is not yet among those that are owed.
+            if let Some(Asked { runs, .. }) = announcing.asked.take()
+                && signers >= COPIES
+                && runs == self.flights.owed.runs_to_name()
+            {
+                self.flights.owed.on_announced(&runs);
+                self.flights.keep_owed(cx);
+            }
+            cx.wake_by(cx.now);
+        } else if (1..COPIES).contains(&signers) && announcing.referrals < COPIES {
             announcing.referrals += 1;
             self.ask_another(cx);
         } else if signers < COPIES {
             self.on_denied(cx);
-        } else if let Some(Asked { wait, runs, has_more, .. }) = announcing.asked.take() {
+        } else if let Some(Asked { wait: Some(wait), runs, has_more, .. }) = announcing.asked.take() {
             self.flights.owed.on_announced(&runs);
             self.flights.keep_owed(cx);
             if has_more { cx.wake_by(cx.now) } else { self.end_wait(cx, wait, true) }
@@ -143,9 +189,9 @@ impl Publisher {
 
     fn on_denied(&mut self, cx: &mut Cx) {
         let announcing = self.flights.announcing_mut();
-        if let Some(asked) = announcing.asked.take() {
-            announcing.denied_by = cx.conns.get(asked.conn).map(|open| open.peer);
-            self.end_wait(cx, asked.wait, false);
+        if let Some(Asked { conn, wait: Some(wait), .. }) = announcing.asked.take() {
+            announcing.denied_by = cx.conns.get(conn).map(|open| open.peer);
+            self.end_wait(cx, wait, false);
         }
     }
 

@@ -71,7 +71,7 @@ use self::sweep::Sweep;
 use crate::cx::Cx;
 use crate::follower::Follower;
 use crate::job::{Effort, Outcome};
-use crate::limits::QUERY_TIMEOUT;
+use crate::limits::{QUERY_TIMEOUT, RECEIPTS_DUE};
 use crate::news::News;
 use crate::peers::{Dialler, Peer};
 use crate::refusal::Handled;
@@ -91,6 +91,8 @@ pub(crate) struct RollCalls {
     links: Links,
     catch_up: CatchUp,
     confirmations: Confirmations,
+    /// The publishers that have asked about a batch ahead of its receipts, and when. Their waits begin with those.
+    ahead: BTreeMap<ConnId, (Peer, Run, crate::Now)>,
     next_step: crate::Now,
 }
 
@@ -189,6 +191,7 @@ impl RollCalls {
         self.responses.on_closed(cx, conn);
         self.pledging.on_closed(conn);
         self.confirmations.on_closed(conn);
+        self.ahead.remove(&conn);
     }
 
     pub fn keep_house(&mut self, cx: &mut Cx, view: View) {
@@ -196,6 +199,8 @@ impl RollCalls {
         if cx.role == Role::Archive {
             self.responses.expire(cx);
             self.knowledge.keep_house(cx);
+            let now = cx.now;
+            self.begin_waits(cx, view, |_, asked_at| asked_at + RECEIPTS_DUE <= now);
             self.confirmations.ancestry.keep_house(cx.now);
             self.sweep.keep_house(cx, view, &mut self.knowledge, &mut self.pledging);
             self.links.keep_house(cx, view, &mut self.knowledge);
@@ -423,9 +428,25 @@ impl RollCalls {
     }
 
     /// A batch that we relayed has these three receipts.
-    pub fn on_replicated(&mut self, cx: &mut Cx, batch: BatchRef, holders: Vec<MachineId>) {
+    pub fn on_replicated(&mut self, cx: &mut Cx, view: View, batch: BatchRef, holders: Vec<MachineId>) {
         let run = Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
         self.pledging.wish(cx, batch.producer, Wish { run, holders });
+        self.begin_waits(cx, view, |awaited, _| awaited.tip == batch.id);
+    }
+
+    /// A publisher waits for a run whose last batch we are still relaying.
+    pub fn on_await_ahead(&mut self, cx: &Cx, asker: Peer, run: Run) {
+        self.ahead.insert(asker.conn, (asker, run, cx.now));
+    }
+
+    fn begin_waits(&mut self, cx: &mut Cx, view: View, is_due: impl Fn(&Run, crate::Now) -> bool) {
+        for (conn, (asker, run, _)) in
+            Vec::from_iter(self.ahead.extract_if(.., |_, (_, run, at)| is_due(run, *at)))
+        {
+            if let Err(reason) = self.on_await(cx, view, asker, asker.id, vec![run]) {
+                cx.refuse(conn, reason);
+            }
+        }
     }
 
     /// A commit has ended, and these producers' durable runs have changed.
@@ -460,6 +481,9 @@ impl RollCalls {
         producer: MachineId,
         runs: Vec<Run>,
     ) -> Handled {
+        if producer == asker.id {
+            self.ahead.remove(&asker.conn);
+        }
         self.confirmations.on_await(
             cx,
             view,

@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use blindmesh_seal::{BatchId, Signature};
 use blindmesh_store::Bodies;
-use blindmesh_sync::wire::{Message, Piece};
-use blindmesh_sync::{Certainty, Keep, Purpose, Roll, Scope};
+use blindmesh_sync::wire::{Call, Gift, Message, PartDigest, Piece};
+use blindmesh_sync::{Certainty, Keep, Nonce, Purpose, Roll, Scope};
 
 use crate::*;
 
@@ -475,4 +475,63 @@ fn what_archives_sign_in_a_rush_comes_in_bundles_that_convince_gateways_and_lapt
         let found = &roll.announced[&CAST.signers[gateway].id()];
         assert_eq!(found.iter().map(|it| it.run.end - it.run.start).sum::<u64>(), 10);
     }
+}
+
+#[test]
+fn a_forgery_that_an_archive_has_stored_unchecked_is_never_served_and_hides_nothing() {
+    let mut ring = with_a_gateway();
+    let heard = record(&mut ring);
+    assert!(write_and_wait(&mut ring));
+    let genuine = heard.borrow().iter().find_map(|(_, it)| match it {
+        Message::Announcements(made) => Some(made[0].clone()),
+        _ => None,
+    });
+    let (genuine, mut forged) = (genuine.clone().unwrap(), genuine.unwrap());
+    forged.pledges[2].signature = Signature::from_bytes([7; 64]).into();
+    // One that has pledged would check at once.
+    let has_pledged = |who: Who| genuine.pledges.iter().any(|it| it.signer == CAST.signers[who].id());
+    let [victim, liar] =
+        [false, true].map(|so| ARCHIVES.into_iter().find(|&it| has_pledged(it) == so).unwrap());
+    let call = |producers, have, gift| {
+        let call = Call { nonce: Nonce([1; 16]), producers, have, max_bytes: 10_000, gift, consults: false };
+        Message::Call { call: Box::new(call), is_passed_on: false }
+    };
+
+    let cases = [(vec![forged.clone()], vec![]), (vec![forged, genuine.clone()], vec![genuine.clone()])];
+    for ((given, due), restarts) in cases.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut ring = Ring::of([victim], |_| {});
+        let mut line = ring.break_in(liar, victim);
+        let gift = Gift { heads: ring.roster.heads().clone(), announcements: given.clone() };
+        ring.say(line, &call(Some(Vec::new()), Vec::new(), Some(gift)));
+        ring.run_for(SECOND / 2);
+        let is_kept =
+            |it: &Message| matches!(it, Message::Called { piece: Piece::Response(it, _), .. } if it.is_kept);
+        assert!(ring.overhear(line).iter().any(is_kept));
+        if restarts {
+            ring.stop(victim);
+            ring.resume(victim);
+            line = ring.break_in(liar, victim);
+        }
+        ring.say(line, &call(None, vec![PartDigest([0; 16])], None));
+        let served = ring.overhear(line).into_iter().flat_map(|it| match it {
+            Message::Called { piece: Piece::Announcements(served), .. } => served,
+            _ => Vec::new(),
+        });
+        assert_eq!(Vec::from_iter(served), *due);
+    }
+}
+
+#[test]
+fn a_lone_write_is_asked_about_before_its_receipts_come_and_only_once() {
+    let mut ring = with_a_gateway();
+    assert!(write_and_wait(&mut ring));
+    let heard = record(&mut ring);
+    assert!(write_and_wait(&mut ring));
+    let steps = Vec::from_iter(heard.borrow().iter().filter_map(|(_, it)| match it {
+        Message::AwaitAnnounced(_) => Some("question"),
+        Message::Receipts { receipts, .. } if receipts.len() == 3 => Some("receipts"),
+        Message::Announced { .. } => Some("answer"),
+        _ => None,
+    }));
+    assert_eq!(steps, ["question", "receipts", "answer"]);
 }
