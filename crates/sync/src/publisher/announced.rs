@@ -11,7 +11,7 @@ use super::Publisher;
 use super::flight::Stage;
 use crate::courier::AnnouncedRuns;
 use crate::cx::Cx;
-use crate::limits::{ANNOUNCING, COPIES, FRESH_BYTES};
+use crate::limits::{ANNOUNCING, COPIES, FRESH_BYTES, RECEIPTS_DUE};
 use crate::quorum::Awaited;
 use crate::refusal::Handled;
 use crate::wire::Message;
@@ -36,7 +36,7 @@ pub(super) struct Announcing {
 
 struct Asked {
     conn: ConnId,
-    /// `None` if it was asked ahead of the receipts. Only a yes then counts.
+    /// `None` while it is ahead of the receipts. Only a yes counts then.
     wait: Option<SyncId>,
     runs: Vec<Run>,
     /// Whether there were too many for one question.
@@ -86,7 +86,11 @@ impl Publisher {
         let (announcing, owed) = (&mut self.flights.announcing, &self.flights.owed);
         let Some(wait) = announcing.wait else { return };
         announcing.asked.take_if(|asked| session.is_none_or(|(conn, ..)| conn != asked.conn));
-        announcing.asked.take_if(|asked| asked.wait.is_none() && asked.runs != owed.runs_to_name());
+        // Receipts that took longer may have made the archive give up on a question that came ahead of them.
+        let still_stands =
+            |asked: &Asked| cx.now < asked.at + RECEIPTS_DUE && asked.runs == owed.runs_to_name();
+        announcing.asked.take_if(|asked| asked.wait.is_none() && !still_stands(asked));
+        announcing.asked.iter_mut().for_each(|asked| _ = asked.wait.get_or_insert(wait));
         match (session, &announcing.asked) {
             _ if !owed.has_runs() => self.end_wait(cx, wait, true),
             // Only the roster moves while the budget is spent.

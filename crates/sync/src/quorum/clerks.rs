@@ -9,12 +9,14 @@ use blindmesh_seal::MachineId;
 
 use super::{LiveLists, View};
 use crate::cx::Cx;
-use crate::limits::{COPIES, HEDGE};
+use crate::limits::{COPIES, HEDGE, SILENCE};
 use crate::peers::{Conn, listens};
 use crate::rush::Pace;
 
-/// How long the clerks have to themselves, before a publisher's archive checks too.
-pub(super) const PATIENCE: Duration = HEDGE;
+/// How long a publisher's archive puts off its own check: until the runs are in its book, and again once it has asked the clerks.
+/// The second is long, since clerks that are all slow are overloaded, and more calls would make that worse.
+pub(super) const TO_ANNOUNCE: Duration = HEDGE;
+pub(super) const TO_ANSWER: Duration = SILENCE;
 
 /// Counts the writes that other archives' checks have had us store.
 #[derive(Default)]

@@ -171,7 +171,7 @@ impl Confirmations {
         let whose = if producer == asker.id { Whose::Own } else { Whose::Carried };
         self.checks.retain(|check| (check.asker.conn, check.wait) != (asker.conn, Some(whose)));
         let is_for_clerks = whose == Whose::Own && self.crowd.needs_clerks(cx);
-        let not_before = cx.now + if is_for_clerks { clerks::PATIENCE } else { Duration::ZERO };
+        let not_before = cx.now + if is_for_clerks { clerks::TO_ANNOUNCE } else { Duration::ZERO };
         self.begin_check(cx, (asker, Some(whose)), producer, runs.clone(), not_before)?;
         if cx.is_writer(producer) {
             if !pledging.is_busy_with(producer) {
@@ -359,6 +359,10 @@ impl Confirmations {
                     return Err(Refusal::BadStatement);
                 }
                 signature.iter().for_each(|it| _ = wait.signatures.add(archive.id, it.clone()));
+                // One clerk has answered, so the others get about as long again before the next in rank are asked.
+                if wait.checkers == Checkers::Clerks && wait.signatures.answers().len() == 1 {
+                    wait.signatures.allow(cx, wait.signatures.age(cx.now) + FIRST_WORD + cost_of_giving(cx));
+                }
             }
         }
         cx.wake_by(cx.now);
@@ -373,8 +377,8 @@ impl Confirmations {
                 && (wait.signatures.has_asked_any()
                     || self.ancestry.uncovered(cx, &knowledge.book, wait.producer, &wait.runs).is_empty())
             {
-                if wait.must_check_too(cx, view, knowledge) {
-                    self.checks.iter_mut().filter(|it| is_ours(it)).for_each(|it| it.not_before = cx.now);
+                if let Some(at) = wait.choose_checkers(cx, view, knowledge) {
+                    self.checks.iter_mut().filter(|it| is_ours(it)).for_each(|it| it.not_before = at);
                 }
                 wait.ask_others(cx, view, knowledge);
             }
@@ -393,9 +397,6 @@ impl Confirmations {
             }
             if is_over && wait.checkers == Checkers::Clerks {
                 self.checks.retain(|check| !is_ours(check) || check.call.is_some());
-                // We have had to stand in for these, so the next wait asks others.
-                let late = wait.signatures.unanswered().filter(|_| wait.heard.is_some());
-                late.filter_map(|it| cx.conns.to_archive(it)).for_each(|conn| cx.penalise(conn));
             }
             !is_over
         });
@@ -438,20 +439,20 @@ impl Check {
 }
 
 impl Wait {
-    /// For when the book covers the runs. Says whether our own check, which was put off, is wanted after all.
-    fn must_check_too(&mut self, cx: &Cx, view: View, knowledge: &Knowledge) -> bool {
+    /// For when the book covers the runs. If our own check was put off, says until when.
+    fn choose_checkers(&mut self, cx: &Cx, view: View, knowledge: &Knowledge) -> Option<Now> {
         if self.checkers != Checkers::Clerks || self.signatures.has_asked_any() {
-            return false;
+            return None;
         }
         if knowledge.book.matches(self.producer, &self.runs).is_none() {
             self.checkers = Checkers::Holders;
         } else if clerks::include_us(cx, view, &knowledge.lists) {
             self.checkers = Checkers::ClerksWithUs;
         }
-        self.checkers != Checkers::Clerks
+        Some(if self.checkers == Checkers::Clerks { cx.now + clerks::TO_ANSWER } else { cx.now })
     }
 
-    /// Keeps enough others asked. Once our own check has passed and they are slow, as many more are.
+    /// Keeps enough others asked. Once one check has passed and they are slow, as many more are.
     fn ask_others(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge) {
         let counts_on_us = self.checkers != Checkers::Clerks || self.heard.is_some();
         let mut wanted = self.signatures.missing(cx, COPIES - usize::from(counts_on_us));
