@@ -12,7 +12,7 @@ use minicbor::{Decode, Decoder, Encode};
 use crate::limits::{MAX_RECORD_BYTES, MAX_RESTATEMENT_BYTES};
 use crate::list::Source;
 use crate::notice::Notice;
-use crate::{Error, Invitation, Objects, Offer, Role, Text, Tips, Unheard};
+use crate::{Charter, Error, Invitation, Objects, Offer, Role, Text, Tips, Unheard};
 
 /// The layout's version, which every release can read. A [`Sequel`] makes a record one of version 2.
 const LAYOUT: u8 = 1;
@@ -308,6 +308,8 @@ struct Sequel {
     unheard: Option<Box<Unheard>>,
     #[cbor(n(4), decode_with = "value_or_ignored")]
     notice: Option<Box<Notice>>,
+    #[cbor(n(5), decode_with = "value_or_ignored")]
+    charter: Option<Box<Charter>>,
 }
 
 /// Earlier versions took a record whatever it had in this place.
@@ -427,6 +429,12 @@ impl Record {
         Self::of(signer, Body { author: signer.id(), parents, deed: NOTHING, sequel })
     }
 
+    /// Signs a record that only has a charter. That counts if the signer is the recovery key.
+    pub fn sign_charter(signer: &Signer, parents: Heads, charter: Charter) -> Result<Self, Error> {
+        let sequel = Some(Sequel { charter: Some(charter.into()), ..Sequel::default() });
+        Self::of(signer, Body { author: signer.id(), parents, deed: NOTHING, sequel })
+    }
+
     /// Signs a record in which the first release sees no deed.
     pub fn sign_hidden(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
         let sequel = Some(Sequel { deed: Some(deed.into()), ..Sequel::default() });
@@ -508,6 +516,10 @@ impl Record {
 
     pub(crate) fn notice(&self) -> Option<&Notice> {
         self.0.body.sequel.as_ref()?.notice.as_deref()
+    }
+
+    pub(crate) fn charter(&self) -> Option<&Charter> {
+        self.0.body.sequel.as_ref()?.charter.as_deref()
     }
 
     pub(crate) fn unheard(&self) -> Option<&Unheard> {

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod cast;
+mod charter;
 mod copies;
 mod costs;
 mod deeds;
