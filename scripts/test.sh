@@ -3,7 +3,8 @@
 # With arguments, it runs the lints and only the Rust tests that they name: `scripts/test.sh --test demo` runs one file.
 #
 # The checks are in lanes. With 16 cores or more the lanes run side by side, and otherwise in turn. A lane that fails
-# stops no other, and fails this script. Each lane's output is printed whole when it ends, and is kept in target/logs.
+# stops no other, and fails this script. Each lane's output is kept in target/logs, and is printed when it ends, less
+# the tests that passed. The last lines name each test that failed, and say why.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -25,7 +26,7 @@ step() {
     shift
     "$@" </dev/null >"$logs/$name.log" 2>&1 || result=FAILED
     echo "$result: $name, from $began s to $SECONDS s" | tee -a "$logs/$name.log" >>"$logs/summary"
-    flock "$logs" cat "$logs/$name.log"
+    flock "$logs" grep -avE '^ +(PASS|SLOW) \[|^passed +[0-9]+ s |^ +(Compiling|Checking|Documenting) ' "$logs/$name.log"
     [ $result = passed ]
 }
 
@@ -43,6 +44,7 @@ finish() {
     for it in "${lanes[@]}"; do wait "$it" || status=1; done
     lanes=()
     cat "$logs/summary"
+    [ "$status" = 0 ] || scripts/failures.py "$logs"
     exit "$status"
 }
 
