@@ -1,6 +1,6 @@
 //! A *rush* is when a machine has so many writes that it pays to share work among them.
 //!
-//! Sharing costs a write a few milliseconds, and some bytes of radio. So it begins only at rates that no storm on radios brings.
+//! Sharing costs a write a few milliseconds, and some bytes of radio. So it begins only once a high rate has lasted.
 //! journal/sharing-among-writes.md has the figures.
 
 use std::time::Duration;
@@ -16,8 +16,8 @@ pub(crate) struct Pace<const EARNING_MS: u64, const SAVED: u32> {
     spent_until: Now,
 }
 
-/// Of the receipts, pledges and confirmations that an archive signs.
-pub(crate) type SigningPace = Pace<1, 500>;
+/// Of the receipts, pledges and confirmations that an archive signs. A slow archive must get there before it is saturated.
+pub(crate) type SigningPace = Pace<4, 250>;
 
 impl<const EARNING_MS: u64, const SAVED: u32> Pace<EARNING_MS, SAVED> {
     const EARNING: Duration = Duration::from_millis(EARNING_MS);
@@ -63,9 +63,9 @@ mod tests {
             pace.spend(now, events);
             pace.is_rush(now)
         };
-        assert!(!is_rush(0, 400));
-        assert!((1..100).all(|tenths| !is_rush(tenths, 90)));
-        assert!((100..200).all(|tenths| is_rush(tenths, 1_000)));
-        assert!(!is_rush(201, 10));
+        assert!(!is_rush(0, 200));
+        assert!((1..100).all(|tenths| !is_rush(tenths, 24)));
+        assert!((100..200).all(|tenths| is_rush(tenths, 100)));
+        assert!(!is_rush(203, 10));
     }
 }

@@ -1,6 +1,7 @@
 //! What is announced, when, and by whom; and what a roll call believes.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use blindmesh_seal::{BatchId, Signature};
@@ -421,7 +422,7 @@ fn a_wait_outlasts_pledges_that_are_slow_while_a_quorum_answers() {
 #[test]
 fn what_archives_sign_in_a_rush_comes_in_bundles_that_convince_gateways_and_laptops_and_outlast_a_restart() {
     let ([archives @ .., asker], gateways) = (ARCHIVES, [GATEWAY, STOLEN_GATEWAY]);
-    let mut ring = Ring::of(archives.into_iter().chain(gateways), |_| {});
+    let mut ring = Ring::of(ARCHIVES.into_iter().chain(gateways), |_| {});
     let heard = record(&mut ring);
     let bundled_kinds = || {
         let mut found = [false; 3];
@@ -460,20 +461,22 @@ fn what_archives_sign_in_a_rush_comes_in_bundles_that_convince_gateways_and_lapt
 
     let question =
         heard.borrow().iter().find(|(_, it)| matches!(it, Message::WantPledge { .. })).unwrap().1.clone();
+    ring.stop(asker);
     let lines = archives.map(|archive| ring.break_in(asker, archive));
     let keep_busy =
-        |ring: &mut Ring| lines.repeat(1_000).into_iter().for_each(|line| ring.say(line, &question));
+        |ring: &mut Ring| lines.repeat(100).into_iter().for_each(|line| ring.say(line, &question));
+    (0..3).for_each(|_| keep_busy(&mut ring));
     (0..2).for_each(|_| write_together(&mut ring, &keep_busy));
     assert_eq!(bundled_kinds(), [true; 3]);
 
     archives.into_iter().for_each(|archive| ring.restart(archive));
     // With all unsure, a read needs the whole of a small list.
-    ring.start(asker, |_| {});
+    ring.resume(asker);
     let roll = read(&mut ring);
     assert_eq!(roll.certainty, Certainty::Certain);
     for gateway in gateways {
         let found = &roll.announced[&CAST.signers[gateway].id()];
-        assert_eq!(found.iter().map(|it| it.run.end - it.run.start).sum::<u64>(), 10);
+        assert_eq!(BTreeSet::from_iter(found.iter().flat_map(|it| it.run.positions())).len(), 10);
     }
 }
 
@@ -513,6 +516,7 @@ fn a_forgery_that_an_archive_has_stored_unchecked_is_never_served_and_hides_noth
             line = ring.break_in(liar, victim);
         }
         ring.say(line, &call(None, vec![PartDigest([0; 16])], None));
+        ring.settle();
         let served = ring.overhear(line).into_iter().flat_map(|it| match it {
             Message::Called { piece: Piece::Announcements(served), .. } => served,
             _ => Vec::new(),
