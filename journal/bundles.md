@@ -1,7 +1,6 @@
 # One signature for many statements
 
-**Bundles are not in the product.** They were finished too late to be checked as a new format, because the time went on the gathering below, which gained nothing.
-They are kept whole as [a patch](../experiments/bundles/bundles.patch) to `50b51bac`. With it the engine's tests and the attacks on it pass. The simulator has no rush, and there are no vectors for a path.
+Status: replaced by [sharing work among writes](sharing-among-writes.md), which put bundles in the product. They had been finished too late to be checked as a new format.
 
 **The problem.** A live write that waits cost an archive two to three times the processor time that it had at `090a275`. For each write, three archives sign
 a receipt, a pledge and a confirmation, and check most of each other's. A profile gave signatures 30% of the time.

@@ -1,6 +1,6 @@
 # Confirming a write in one round
 
-Status: current. It is a model, and the product does not follow it yet.
+Status: replaced by [sharing work among writes](sharing-among-writes.md). It is a model, and the product does not follow it.
 
 ## The problem
 

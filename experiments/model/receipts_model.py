@@ -4,7 +4,7 @@
     receipts_model.py check [RUNS [SETTING...]]   no run may fail
     receipts_model.py omit [RUNS [PART...]]       each part left out in turn: some run must fail
 
-The product does not follow these rules. It asks a quorum twice, and counts those that did not restart in between.
+The product does not follow these rules. It has a quorum store an announcement, as in quorum_model.py.
 
 Here it asks once. Each receipt also names the start numbers that its signer has heard from the other signers, and the
 receipts confirm a write only if they agree. A write that they do not confirm is announced as the product does it.
