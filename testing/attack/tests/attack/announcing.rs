@@ -459,12 +459,17 @@ fn what_archives_sign_in_a_rush_comes_in_bundles_that_convince_gateways_and_lapt
     (0..3).for_each(|_| write_together(&mut ring, &|_| {}));
     assert_eq!(bundled_kinds(), [false; 3], "a quiet mesh has spent bytes on paths");
 
-    let question =
-        heard.borrow().iter().find(|(_, it)| matches!(it, Message::WantPledge { .. })).unwrap().1.clone();
+    // The fourth archive makes the rush, and gives every statement company.
+    let earlier =
+        |is_it: fn(&Message) -> bool| heard.borrow().iter().find(|(_, it)| is_it(it)).unwrap().1.clone();
+    let pledge = earlier(|it| matches!(it, Message::WantPledge { .. }));
+    let check = earlier(|it| matches!(it, Message::Check { .. }));
     ring.stop(asker);
     let lines = archives.map(|archive| ring.break_in(asker, archive));
-    let keep_busy =
-        |ring: &mut Ring| lines.repeat(100).into_iter().for_each(|line| ring.say(line, &question));
+    let keep_busy = |ring: &mut Ring| {
+        lines.repeat(100).into_iter().for_each(|line| ring.say(line, &pledge));
+        lines.into_iter().for_each(|line| ring.say(line, &check));
+    };
     (0..3).for_each(|_| keep_busy(&mut ring));
     (0..2).for_each(|_| write_together(&mut ring, &keep_busy));
     assert_eq!(bundled_kinds(), [true; 3]);
