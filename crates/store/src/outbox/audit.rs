@@ -60,7 +60,7 @@ impl Outbox {
             {
                 // A capsule is blanked only once nothing under it is left to send.
                 let is_proved =
-                    self.gate.lock().has_proved(&entry.item.id) || spent.contains(&entry.capsule.offset);
+                    self.gate.lock().proofs.has(log.name(), &entry) || spent.contains(&entry.capsule.offset);
                 audit.add(entry, is_proved);
             }
         }

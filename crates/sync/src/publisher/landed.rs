@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchId, Capsule, CapsuleId, MachineId};
-use blindmesh_store::{Bodies, CutBodies, OutboxCursor, Result, Run, Shelf, Store, WriteNumber};
+use blindmesh_store::{Bodies, CutBodies, Outbox, OutboxCursor, Result, Run, Shelf, Store, WriteNumber};
 use rangemap::RangeSet;
 
 use super::WRITES;
@@ -15,8 +15,6 @@ use crate::statement::VerifiedReceipt;
 
 /// What the store had of ours when this gateway was first known not to follow archives. Earlier builds left no such file.
 const FETCHED_FILE: &str = "may-be-fetched";
-/// The outbox keeps the id of each object that has landed, until it has let go of that. These take about 1.5 MB.
-const MOST_UNRELEASED: u64 = 1 << 15;
 
 #[derive(Default)]
 pub(super) struct Landed {
@@ -100,21 +98,16 @@ impl Landed {
         self.released = self.released.saturating_add_signed(by);
     }
 
-    /// Whether no more should be sent until the outbox has let go of what has landed.
-    pub fn is_far_ahead(&self) -> bool {
-        self.cursor.position.saturating_sub(self.released) > MOST_UNRELEASED
-    }
-
     pub fn is_unreleased(&self) -> bool {
         self.released < self.cursor.position
     }
 
-    /// What the outbox is to let go of now, if anything. A store that can take no copy is not waited for.
-    pub fn begin_release(&mut self, store: &Store) -> Option<OutboxCursor> {
+    /// What the outbox is to let go of now, if it has that or its proofs to see to. A store that can take no copy is not waited for.
+    pub fn begin_release(&mut self, store: &Store, outbox: &Outbox) -> Option<OutboxCursor> {
         // The store may have yet to link to a large file of the outbox.
         let is_full = store.is_full() && store.queued_bytes() == 0;
         let is_stored = self.stored_at <= store.durable() || store.is_failed() || is_full;
-        if !self.is_unreleased() || !is_stored || self.is_releasing {
+        if !is_stored || self.is_releasing || !self.is_unreleased() && !outbox.has_proofs_to_condense() {
             return None;
         }
         self.is_releasing = true;

@@ -289,3 +289,38 @@ fn of_two_uploads_that_were_cut_the_one_that_the_archive_has_the_start_of_goes_f
     assert_eq!(offered[0], (first, 10_000), "{offered:?}");
     assert!(offered.len() > 1 && offered[1..].iter().all(|&(contents, _)| contents != first));
 }
+
+#[test]
+fn what_lands_beyond_a_backlog_does_not_pile_up_in_memory_even_across_a_restart() {
+    const LOTS: usize = 60;
+    let mut gateway = Gateway::new();
+    let backlog = gateway.save_backlog(60);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    gateway.kit.advance(SECOND);
+    // The archive signs for all but the first batch of the backlog.
+    let (mut most_ids, mut replicated, mut upload) = (0, 0, Upload::default());
+    for _ in 0..LOTS {
+        let lot = Vec::from_iter((0..500).map(|_| gateway.seal(8)));
+        gateway.outbox.save(gateway.chain.capsule(), &lot).unwrap();
+        gateway.publisher.on_saved(&mut gateway.kit.cx());
+        while gateway.turn(conn, &mut upload) || !upload.batches.is_empty() {
+            for batch in upload.batches.drain(..).filter(|it| it.items().all(|it| it.id != backlog[0])) {
+                replicated += gateway.receipts(conn, &batch, &ARCHIVES[..3]).len();
+                most_ids = most_ids.max(gateway.outbox.proved_ids());
+                gateway.commit();
+            }
+        }
+    }
+    assert!(replicated >= LOTS * 500 && gateway.outbox.pending() > LOTS as u64 * 500, "{replicated}");
+    assert!(most_ids < 10_000, "{most_ids}");
+
+    gateway.publisher.flush(&mut gateway.kit.cx());
+    let disk = Arc::new(gateway.kit.disk.clone());
+    gateway.outbox = Arc::new(Outbox::open(disk, gateway.kit.roster.mesh(), &mut gateway.entropy).unwrap());
+    gateway.restart();
+    assert!(gateway.outbox.proved_ids() < 10_000, "{}", gateway.outbox.proved_ids());
+    let conn = gateway.check_in(ARCHIVES[0]);
+    assert!(gateway.drain(conn).iter().all(|id| backlog.contains(id)), "nothing else is sent again");
+    assert_eq!((gateway.outbox.pending(), gateway.outbox.aside().first), (0, None));
+    assert_eq!(gateway.outbox.proved_ids(), 0);
+}
