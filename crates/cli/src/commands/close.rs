@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use blindmesh_node::{Node, Role};
+use blindmesh_node::{Fault, Looked, Node, Role};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, sync};
@@ -13,6 +13,8 @@ use crate::settings;
 
 /// A logger may write between a sync and the closing.
 const TRIES: usize = 5;
+const UNFINISHED: &str = "a watched file is still being written, or its last row is unended. Stop its logger, and close again once \
+                          `watch-finished-after` has passed";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,9 +47,10 @@ impl Args {
                 return Ok(());
             }
             let synced = sync::Args { timeout: self.timeout, ..Default::default() }.wait(&client)?;
-            sync::expect_nothing_left(
-                synced.confirmed.owed().map(|_| sync::UNANNOUNCED.to_owned()).filter(|_| !self.undo),
-            )
+            let orphans = (synced.bereft > 0).then(|| sync::explain_orphans(synced.bereft));
+            let unannounced = synced.confirmed.owed().map(|_| sync::UNANNOUNCED.to_owned());
+            let left = [orphans, unannounced].into_iter().flatten().chain(sync::losses_of(&synced.confirmed));
+            sync::expect_nothing_left(left.filter(|_| !self.undo))
         };
         let mut waiting = 0;
         for _ in 0..TRIES {
@@ -80,6 +83,26 @@ impl Call for SetClosed {
     type Reply = u64;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        if self.0 && !node.status().has_alert(Fault::Closed) {
+            sync::expect_nothing_left(left_outside_the_outbox(node).await)?;
+        }
         caller.output.message(&node.set_closed(self.0).await?).await
     }
+}
+
+/// What else would be lost with this card. It asks no archive, so it holds with `--offline` too.
+async fn left_outside_the_outbox(node: &Node) -> Vec<String> {
+    let looked = match node.saver() {
+        Ok(saver) => saver.looks().ask().ended().await,
+        Err(_) => Looked::NoFolder,
+    };
+    let is_unfinished = matches!(looked, Looked::Saved { unended, changing, .. } if unended > 0 || changing > 0);
+    let orphans = node.orphans(false).await.len() as u64;
+    let left = [
+        sync::unseen_by(&looked, "close"),
+        is_unfinished.then(|| UNFINISHED.to_owned()),
+        node.status().has_alert(Fault::SavedLost).then(|| sync::ROTTED.to_owned()),
+        (orphans > 0).then(|| sync::explain_orphans(orphans)),
+    ];
+    left.into_iter().flatten().chain(sync::losses_of(&node.confirmed())).collect()
 }

@@ -19,6 +19,8 @@ const SLOW_LOOK: Duration = Duration::from_millis(1500);
 pub const LOST: &str = "every archive has lost some data of this machine's, as when all are put back from backups. Files that are still \
                         in a watched folder go again by themselves: put the others again, and then run `blindmesh write-off` here";
 const IN_DOUBT: &str = "the archives in reach do not have some earlier data of this machine's, and too few answer to tell whether it is lost";
+pub const ROTTED: &str = "an object may have rotted on this disk before it was sent, and the rest are replicated: check the disk, \
+                          and then run `blindmesh write-off`";
 
 #[derive(clap::Args, Default, Serialize, Deserialize)]
 pub struct Args {
@@ -83,6 +85,12 @@ pub fn explain_orphans(orphans: u64) -> String {
     )
 }
 
+/// What to say of writes that the archives have lost, or may have.
+pub fn losses_of(confirmed: &Confirmed) -> impl Iterator<Item = String> + use<> {
+    let said = [confirmed.has_untold_loss().then_some(LOST), confirmed.is_in_doubt().then_some(IN_DOUBT)];
+    said.into_iter().flatten().map(str::to_owned)
+}
+
 /// Fails with the exit code 3, and says all that is left, if anything is.
 pub fn expect_nothing_left(left: impl IntoIterator<Item = String>) -> Result<()> {
     let message = Vec::from_iter(left).join(". Besides, ");
@@ -138,11 +146,7 @@ impl Args {
             output::remark(format!("Held back, and so {said}."))?;
         }
         // A sync does not wait for what can no longer be sent.
-        ensure!(
-            !status.has_alert(Fault::SavedLost),
-            "an object may have rotted on this disk before it was sent, and the rest are replicated: check the disk, \
-             and then run `blindmesh write-off`"
-        );
+        ensure!(!status.has_alert(Fault::SavedLost), ROTTED);
         let orphans = bereft.max(orphans.len() as u64);
         let orphans = (orphans > 0).then(|| explain_orphans(orphans));
         let behind = "too few archives answered for this machine to have caught up, so it may lack what the others know of";
@@ -151,11 +155,9 @@ impl Args {
             held_back.map(|said| format!("some files are held back, and so are {said}")),
             orphans,
             confirmed.owed().map(|_| UNANNOUNCED.to_owned()),
-            confirmed.has_untold_loss().then(|| LOST.to_owned()),
-            confirmed.is_in_doubt().then(|| IN_DOUBT.to_owned()),
-            (!is_caught_up).then(|| behind.to_owned()),
         ];
-        expect_nothing_left(left.into_iter().flatten())
+        let behind = (!is_caught_up).then(|| behind.to_owned());
+        expect_nothing_left(left.into_iter().flatten().chain(losses_of(&confirmed)).chain(behind))
     }
 
     /// Waits for a `run` that began while a stand-in had the folder, since only that can look at the watched folders.
