@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use blindmesh_node::{Fault, Looked, Node, Role};
 use serde::{Deserialize, Serialize};
 
-use super::{Context, sync};
-use crate::local::{Call, Caller};
+use super::Context;
+use super::sync::{self, Synced};
+use crate::local::{Call, Caller, Client};
 use crate::output::{count, say, say_json};
 use crate::settings;
 
@@ -29,9 +30,15 @@ pub struct Args {
     timeout: Option<Duration>,
 }
 
-/// Replies with how many objects keep it from closing.
+/// It has what came of a look at the watched folders, unless it is to make one. Replies with how many objects keep it from closing.
 #[derive(Serialize, Deserialize)]
-pub struct SetClosed(bool);
+pub struct Close(Option<Looked>);
+
+#[derive(Serialize, Deserialize)]
+pub struct Reopen {
+    offline: bool,
+    timeout: Option<Duration>,
+}
 
 #[derive(Serialize)]
 struct Printed {
@@ -42,31 +49,14 @@ impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         ensure!(context.folder.profile()?.role == Role::Gateway, "only a gateway can be closed");
         let client = context.client()?;
-        let sync = || -> Result<()> {
-            if self.offline {
-                return Ok(());
+        if self.undo {
+            if !self.offline {
+                client.go_online()?;
             }
-            let synced = sync::Args { timeout: self.timeout, ..Default::default() }.wait(&client)?;
-            let orphans = (synced.bereft > 0).then(|| sync::explain_orphans(synced.bereft));
-            let unannounced = synced.confirmed.owed().map(|_| sync::UNANNOUNCED.to_owned());
-            let left = [orphans, unannounced].into_iter().flatten().chain(sync::losses_of(&synced.confirmed));
-            sync::expect_nothing_left(left.filter(|_| !self.undo))
-        };
-        let mut waiting = 0;
-        for _ in 0..TRIES {
-            if !self.undo {
-                sync()?;
-            }
-            waiting = client.ask(&SetClosed(!self.undo))?;
-            if waiting == 0 {
-                break;
-            }
+            client.ask(&Reopen { offline: self.offline, timeout: self.timeout })?;
+        } else {
+            self.close(&client)?;
         }
-        sync::expect_nothing_left((waiting > 0).then(|| {
-            let objects = count(waiting, "unsent object");
-            format!("not closed: this machine has {objects}. A courier can collect what is held back, with `blindmesh export`")
-        }))?;
-        sync()?;
         let next =
             if self.offline { " Give a courier an `export`, so that the office hears of that." } else { "" };
         match self.undo {
@@ -76,30 +66,72 @@ impl Args {
         }
         Ok(())
     }
+
+    fn close(&self, client: &Client) -> Result<()> {
+        let sync = || -> Result<Option<Synced>> {
+            let args = sync::Args { timeout: self.timeout, ..Default::default() };
+            (!self.offline).then(|| args.wait(client)).transpose()
+        };
+        let mut waiting = 0;
+        for _ in 0..TRIES {
+            let synced = sync()?;
+            sync::expect_nothing_left(synced.iter().flat_map(left_by))?;
+            waiting = client.ask(&Close(synced.map(|it| it.looked)))?;
+            if waiting == 0 {
+                break;
+            }
+        }
+        sync::expect_nothing_left((waiting > 0).then(|| {
+            let objects = count(waiting, "unsent object");
+            format!("not closed: this machine has {objects}. A courier can collect what is held back, with `blindmesh export`")
+        }))?;
+        sync::expect_nothing_left(sync()?.iter().flat_map(left_by))
+    }
 }
 
-impl Call for SetClosed {
-    const NAME: &str = "set-closed";
+fn left_by(synced: &Synced) -> impl Iterator<Item = String> {
+    let orphans = (synced.bereft > 0).then(|| sync::explain_orphans(synced.bereft));
+    let unannounced = synced.confirmed.owed().map(|_| sync::UNANNOUNCED.to_owned());
+    orphans.into_iter().chain(unannounced).chain(sync::losses_of(&synced.confirmed))
+}
+
+impl Call for Close {
+    const NAME: &str = "close";
     type Reply = u64;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        if self.0 && !node.status().has_alert(Fault::Closed) {
-            sync::expect_nothing_left(left_outside_the_outbox(node).await)?;
+        if !node.status().has_alert(Fault::Closed) {
+            let looked = match self.0 {
+                Some(looked) => looked,
+                None => node.saver()?.looks().ask().ended().await,
+            };
+            sync::expect_nothing_left(left_outside_the_outbox(node, &looked).await)?;
         }
-        caller.output.message(&node.set_closed(self.0).await?).await
+        caller.output.message(&node.close_card().await?).await
+    }
+}
+
+impl Call for Reopen {
+    const NAME: &str = "reopen";
+    type Reply = ();
+
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        let reopened =
+            tokio::time::timeout(self.timeout.unwrap_or(Duration::MAX), node.reopen_card(self.offline));
+        reopened
+            .await
+            .context("timed out before an archive had heard of it, so this gateway stays closed")??;
+        caller.output.message(&()).await
     }
 }
 
 /// What else would be lost with this card. It asks no archive, so it holds with `--offline` too.
-async fn left_outside_the_outbox(node: &Node) -> Vec<String> {
-    let looked = match node.saver() {
-        Ok(saver) => saver.looks().ask().ended().await,
-        Err(_) => Looked::NoFolder,
-    };
-    let is_unfinished = matches!(looked, Looked::Saved { unended, changing, .. } if unended > 0 || changing > 0);
+async fn left_outside_the_outbox(node: &Node, looked: &Looked) -> Vec<String> {
+    let is_unfinished =
+        matches!(*looked, Looked::Saved { unended, changing, .. } if unended > 0 || changing > 0);
     let orphans = node.orphans(false).await.len() as u64;
     let left = [
-        sync::unseen_by(&looked, "close"),
+        sync::unseen_by(looked, "close"),
         is_unfinished.then(|| UNFINISHED.to_owned()),
         node.status().has_alert(Fault::SavedLost).then(|| sync::ROTTED.to_owned()),
         (orphans > 0).then(|| sync::explain_orphans(orphans)),

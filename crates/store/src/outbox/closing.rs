@@ -1,6 +1,7 @@
 //! A disk that is *closed* has sent all that it saved, and saves no more. So its gateway can be retired with no doubt.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::{DIR, Outbox, Outboxes};
@@ -32,6 +33,16 @@ impl Outboxes {
         }
         normal.is_closed.store(false, SeqCst);
         Ok(())
+    }
+
+    /// Until what this gives is dropped, the disk does not [say that it is closed](Self::says_closed).
+    pub fn take_word_back(&self) -> Arc<()> {
+        self.reopening.clone()
+    }
+
+    /// Whether it is closed, and is not about to be opened again.
+    pub fn says_closed(&self) -> bool {
+        self.is_closed() && Arc::strong_count(&self.reopening) == 1
     }
 
     /// Whether it is closed.

@@ -17,6 +17,8 @@ pub struct Outboxes {
     all: PerPriority<OnceLock<Arc<Outbox>>>,
     /// Held while a group is given its ordinals and saved.
     pub(super) saving: Mutex<()>,
+    /// Whoever is about to reopen the disk has a clone.
+    pub(super) reopening: Arc<()>,
 }
 
 /// The objects of a group that have one priority.
@@ -31,7 +33,7 @@ impl From<Arc<Outbox>> for Outboxes {
     fn from(normal: Arc<Outbox>) -> Self {
         let mut all = PerPriority::<OnceLock<_>>::default();
         all[Priority::Normal] = normal.into();
-        Self { all, saving: Mutex::default() }
+        Self { all, saving: Mutex::default(), reopening: Arc::default() }
     }
 }
 
