@@ -22,7 +22,9 @@ A loss that was written off takes a second `write-off` if another life then save
 
 **Second fix.** A batch's life is noted again as it is lost, from its row in the index. Up to 256 more stretches are kept for lost positions.
 
-**What stays.** If the index is lost together with the batch, and 256 lives have passed, nothing on the disk has its life. The read still warns.
+**Third fix.** That still failed if the index was lost with the batch. Our objection to keeping all lives was wrong: a life takes 30 bytes, beside its capsule of 2.4 kB. Only the memory needs a bound.
+So the lives that leave it go to `held/lives-PRODUCER`, 128 at a time. A commit reads that file when a new life comes to a position that was held before. The special case for lost positions has gone.
+`nor_does_it_hundreds_of_lives_later_with_the_index_lost_too` is the test.
 
 Two more are by reading, and not shown by a test. A running process that is copied with its memory forks within one life, which this does not see.
 What an allowance keeps out ([W105](bug-W105-whole-without-what-was-declined.md)) is still told to readers by position alone.

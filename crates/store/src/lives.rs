@@ -6,12 +6,11 @@
 use std::ops::Range;
 
 use blindmesh_seal::{Life, Priority};
-use rangemap::{RangeMap, RangeSet};
+use rangemap::RangeMap;
 
 use crate::Band;
 
-/// Beyond this many, the stretches at the lowest positions of the longest log are forgotten. Their batches tell them again as they
-/// are lost, and as many more are kept for those.
+/// Beyond this many, the stretches at the lowest positions of the longest log leave the memory.
 const MAX_STRETCHES: usize = 256;
 
 /// Some positions, and the life that wrote them.
@@ -57,24 +56,29 @@ impl Lives {
         self.0.iter().flat_map(|layer| layer.iter().map(|(positions, life)| (positions.clone(), *life)))
     }
 
-    /// Forgets the lowest stretches, and those at positions that are `lost` only if they are too many themselves.
-    pub fn trim(&mut self, lost: &RangeSet<u64>) {
-        for is_lost in [false, true] {
-            while let Some(lowest) = self.lowest_of_too_many(|it| lost.overlaps(it) == is_lost) {
-                // A position goes from every layer at once, or a life could come to be in two.
-                self.0.iter_mut().for_each(|layer| layer.remove(lowest.clone()));
+    /// If it has too many stretches, gives up half: the lowest, and of the longest logs.
+    pub fn trim(&mut self) -> Vec<Stretch> {
+        let mut old = Vec::new();
+        let is_due = self.len() > MAX_STRETCHES;
+        while is_due && self.len() > MAX_STRETCHES / 2 {
+            let all = Vec::from_iter(self.stretches().map(|(it, _)| it));
+            let of = |log| all.iter().filter(move |it| Priority::at(it.start) == log);
+            let longest = Priority::ALL.into_iter().max_by_key(|&log| of(log).count());
+            let Some(lowest) = longest.and_then(|log| of(log).min_by_key(|it| it.end)) else { break };
+            // A position goes from every layer at once, or a life could come to be in two.
+            for layer in &mut self.0 {
+                let within = |(it, life): (&Range<u64>, &Life)| {
+                    (it.start.max(lowest.start)..it.end.min(lowest.end), *life)
+                };
+                old.extend(layer.overlapping(lowest).map(within));
+                layer.remove(lowest.clone());
             }
         }
+        old
     }
 
-    fn lowest_of_too_many(&self, is_counted: impl Fn(&Range<u64>) -> bool) -> Option<Range<u64>> {
-        if self.0.iter().map(RangeMap::len).sum::<usize>() <= MAX_STRETCHES {
-            return None;
-        }
-        let counted = Vec::from_iter(self.stretches().map(|(it, _)| it).filter(is_counted));
-        let of = |log| counted.iter().filter(move |it| Priority::at(it.start) == log);
-        let longest = Priority::ALL.into_iter().max_by_key(|&log| of(log).count())?;
-        of(longest).min_by_key(|it| it.end).filter(|_| counted.len() > MAX_STRETCHES).cloned()
+    fn len(&self) -> usize {
+        self.0.iter().map(RangeMap::len).sum()
     }
 }
 
@@ -83,7 +87,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_life_is_counted_once_at_a_position_and_only_the_highest_and_the_lost_are_kept() {
+    fn a_life_is_counted_once_at_a_position_and_the_lowest_are_given_up() {
         let mut lives = Lives::default();
         assert_eq!(
             [(0..4, 1), (2..6, 2), (1..3, 1), (2..6, 2)].map(|it| lives.add(it)),
@@ -91,9 +95,10 @@ mod tests {
         );
         assert_eq!(Vec::from_iter(lives.rivals()), [Band::new(2..4, 1)]);
         (10..1000).for_each(|at| _ = lives.add((at..at + 1, at)));
-        lives.trim(&RangeSet::from_iter(Some(20..21)));
-        assert_eq!(lives.stretches().count(), MAX_STRETCHES + 1);
-        assert!(lives.add((2..4, 2)) && lives.add((20..22, 3)) && lives.add((999..1000, 3)));
-        assert_eq!(Vec::from_iter(lives.rivals()), [Band::new(20..21, 1), Band::new(999..1000, 1)]);
+        let old = lives.trim();
+        assert_eq!((lives.stretches().count(), old.len()), (MAX_STRETCHES / 2, 993 - MAX_STRETCHES / 2));
+        assert_eq!(old[..3], [(0..4, 1), (2..4, 2), (4..6, 2)]);
+        assert!(lives.add((2..4, 2)) && lives.add((999..1000, 3)) && lives.trim().is_empty());
+        assert_eq!(Vec::from_iter(lives.rivals()), [Band::new(999..1000, 1)]);
     }
 }

@@ -2,7 +2,7 @@
 that. Its card is then put back to before the file, and a courier brings another in its place. The alert once ended, though
 nothing was repaired. That broke B12 and P18.
 
-Right: the alert stands, as it does after only a few starts (--control).
+Right: the alert stands, as it does after only a few starts (--control). The holder loses its index too, unless it is played --with-its-index.
 """
 
 # Play: 120 s, race, heavy
@@ -28,6 +28,8 @@ for archive in mesh.A[1:]:
     archive.wipe()
 for segment in doomed:
     segment.unlink()
+for index in holder.dir.glob("data/index*") if "--with-its-index" not in sys.argv else []:
+    shutil.rmtree(index) if index.is_dir() else index.unlink()
 for archive in mesh.A:
     archive.start()
 until(lambda: "damaged" in holder.alerts(), "the loss raises no alert")

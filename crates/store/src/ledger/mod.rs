@@ -176,7 +176,6 @@ impl Ledger {
     fn note_life(&mut self, row: &Row) {
         let lives = self.unnoted.entry(row.batch.producer).or_default();
         lives.add((row.batch.positions(), life_of(row.filed.capsule)));
-        lives.trim(&Default::default());
     }
 
     fn unshelve(&mut self, shelf: Shelf, row: &Row) -> Result<()> {

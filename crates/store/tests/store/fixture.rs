@@ -54,12 +54,18 @@ impl Producer {
 
     /// The same machine, under another capsule.
     pub fn in_another_life(number: u64) -> Self {
+        Self::in_life(number, 2)
+    }
+
+    pub fn in_life(number: u64, life: u16) -> Self {
+        let mut seed = [2; 32];
+        seed[..2].copy_from_slice(&life.to_le_bytes());
         let Self { signer, .. } = Self::new(number);
         let key = SealingKey::from_seed(&[1; 32]);
         let readers = Readers::Generation(GENERATION, key.clone());
         let audience = Audience { heads: Heads::new([GENERATION]), recovery: key, readers };
         let capsule =
-            Chain::start(MESH, signer.id(), &audience, &mut SeededEntropy::new([2; 32])).capsule().clone();
+            Chain::start(MESH, signer.id(), &audience, &mut SeededEntropy::new(seed)).capsule().clone();
         Self { signer, capsule }
     }
 

@@ -70,6 +70,32 @@ fn what_another_life_puts_in_the_place_of_a_lost_object_does_not_stand_for_it() 
 }
 
 #[test]
+fn nor_does_it_hundreds_of_lives_later_with_the_index_lost_too() {
+    let options = Options { keep_reader_seals: true, notes_what_it_holds: true, ..options() };
+    let (disk, producer, put_back) = (MemDisk::new(), Producer::new(0), Producer::in_another_life(0));
+    let lost = parcel(&producer, 0, &[0]);
+    producer.fill(&mut open(&disk, &options), std::slice::from_ref(&lost));
+    let mut store = open(&disk, &options);
+    for life in 1..600 {
+        let later = Producer::in_life(0, 2 + life);
+        later.fill(&mut store, &[parcel(&later, life.into(), &[1])]);
+    }
+    drop(store);
+    disk.remove(&find(&disk, &lost.bodies)[0].0).unwrap();
+    let image = disk.snapshot();
+    for (filler, body, left) in [(put_back, 10, vec![Band::new(0..1, 1)]), (producer, 0, vec![])] {
+        disk.restore(&image);
+        // This start leaves out the old lives as it writes its notes afresh.
+        Producer::new(1).fill(&mut open(&disk, &options), &[parcel(&Producer::new(1), 0, &[2])]);
+        let mut store = open(&disk, &options);
+        filler.fill(&mut store, &[parcel(&filler, 0, &[body])]);
+        assert_eq!(lacks(&store), left);
+        drop(store);
+        assert_eq!(lacks(&open(&disk, &options)), left);
+    }
+}
+
+#[test]
 fn twins_in_the_place_of_lost_objects_end_the_damage() {
     let producer = Producer::new(0);
     let parcels = [(0, &[0][..]), (1, &[1, 2])].map(|(at, it)| parcel(&producer, at, it));
