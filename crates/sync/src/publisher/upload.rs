@@ -142,21 +142,22 @@ impl Upload<'_> {
     /// Until the roster is checked, the newest batch cannot follow its bodies. Older bodies fill that round
     /// trip, but only as many as the link takes meanwhile: the batch would have to wait behind the rest.
     fn is_held_for_newest(&self, range: usize) -> bool {
+        // A lost packet must not leave the link idle.
+        if self.session.has_fresh_roster() || self.session.is_check_late() {
+            return false;
+        }
         let early_bytes = self.session.head_start_bytes().unwrap_or(0);
         let first_flight_bytes = FIRST_FLIGHT_BYTES.max(early_bytes * 3 / 2);
-        let room = early_bytes + first_flight_bytes.max(self.flights.pace().moved_in(self.session.rtt()));
-        if self.session.has_fresh_roster() || self.session.sent() < room {
-            return false;
-        }
-        // A lost packet must not leave the link idle.
-        if self.session.is_check_late() {
-            return false;
-        }
-        let has_work = |newest: &SendRange| {
-            self.flights.of(newest).next().is_some()
-                || newest.uncut(self.flights.saved_end(newest.priority())) > 0
+        let ranges = self.flights.ranges().all();
+        let holds_it = |newest: &SendRange| {
+            // The rate is that of the last connection, and an alarm must not depend on the link being as fast now.
+            let is_more_urgent = newest.priority() < ranges[range].priority();
+            let moved = if is_more_urgent { 0 } else { self.flights.pace().moved_in(self.session.rtt()) };
+            let has_work = self.flights.of(newest).next().is_some()
+                || newest.uncut(self.flights.saved_end(newest.priority())) > 0;
+            has_work && self.session.sent() >= early_bytes + first_flight_bytes.max(moved)
         };
-        self.flights.ranges().all()[range + 1..].iter().filter(|it| it.closed.is_none()).any(has_work)
+        ranges[range + 1..].iter().filter(|it| it.closed.is_none()).any(holds_it)
     }
 
     /// One lane is kept for the readings that go first, whenever there is anything for them to overtake.

@@ -1,10 +1,7 @@
 """A gateway sends a large file on a fast link, and is then cut off. It saves photographs and an alarm. When the link
 returns at 20 kB/s, with a round trip of 0.1 s, a whole photograph crosses it before the alarm is replicated.
 
-That breaks docs/PRIORITIES.md, by which high objects are sent first. `412e7ab7` does the same.
-
-The likely cause: `Pace` (sync/src/publisher/pace.rs) keeps the old connection's rate. While the alarm's page waits for the
-new session, `Upload::is_held_for_newest` lets other bodies fill what that rate would move in a round trip.
+That broke docs/PRIORITIES.md, by which high objects are sent first.
 
 Right: the alarm waits behind only a part of a photograph, as it does if the fast link carried no large file (--control).
 """
