@@ -1,4 +1,4 @@
-# K3: one flipped bit loses a saved file that is not sent (partly fixed)
+# K3: one flipped bit loses a saved file that is not sent
 
 **How it showed.** A model that tested the known limits flipped one bit in a gateway's outbox. The loss was reported, but the file was gone.
 
@@ -15,7 +15,19 @@ A read that meets damage writes those sectors again, if the result has the CRC t
 
 **Cost.** A sixteenth more room for what waits, which a full card gives up before it refuses a save. A log that still grows has up to 270 kB of parity written again every ten minutes.
 
-**Not fixed.** An object has no parity for its first ten minutes or so, and the bug's script rots it at once. A gateway that only ever runs `put` and `export` has none, and a log that is set aside is not mended.
+**What that left.** An object had no parity for its first ten minutes or so, and the bug's script rots it at once. A gateway that only ever runs `put` and `export` has none, and a log that is set aside is not mended.
 To close the window, write the parity as a node stops, and soon after each save. About twenty tests provoke a loss by a small damage just then, and would need a larger one first.
 
 **Tests.** `store/outbox/tests/mending.rs`, and `settled/parity1_*.py` on real processes.
+
+## One bit, from the moment of the save
+
+Status: current
+
+Parity as the node stops would have left a running node's ten minutes open, and cost each `put` another reading of its file. So we built the second option after all (`store/outbox/bits.rs`).
+A CRC is linear, so its difference names the one bit that would explain it. A record had a CRC already, and a large body's is now saved in its record. Other damage passes for one bit in about 1 of 2,000 records of 256 KiB, so a mended object must have its id again.
+A search by the body's own hash tree would have needed no new field, but takes half a million hashes for each damaged group, whether or not it is one bit.
+
+**Cost.** Four bytes on the card for each large file, a CRC over it as it is written, and nothing on the radio. Tests that provoke a loss now flip two bits.
+
+**What is left** is a limit: a bad sector in a file that has no parity yet. Covering that takes a second sector and fsync before each save is confirmed.

@@ -54,7 +54,7 @@ def within(seconds, holds):
 
 def flip(path, at):
     with open(path, "r+b") as file:
-        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1]), at)
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 3]), at)
 
 
 def verdict(failed, why):

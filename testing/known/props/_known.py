@@ -324,10 +324,11 @@ def overwrite(path, at, data):
         file.write(data)
 
 
-def flip(path, at=None):
+def flip(path, at=None, bits=0b110):
+    """An outbox would undo a single bit."""
     data = path.read_bytes()
     at = len(data) // 2 if at is None else at
-    overwrite(path, at, bytes([data[at] ^ 4]))
+    overwrite(path, at, bytes([data[at] ^ bits]))
 
 
 def entries(log):
@@ -339,13 +340,13 @@ def entries(log):
         at += 21 + length
 
 
-def rot_unsent(gateway):
-    """Flips a bit in the longest entry of a stopped gateway's newest outbox log."""
+def rot_unsent(gateway, bits=0b110):
+    """Damages the longest entry of a stopped gateway's newest outbox log."""
     log = max(
         (gateway.dir / "data/outbox").glob("[0-9]*-*"), key=lambda it: (it.stat().st_size > 0, it.stat().st_mtime_ns)
     )
     at, _, length = max(entries(log), key=lambda it: it[2])
-    flip(log, at + 21 + length * 3 // 4)
+    flip(log, at + 21 + length * 3 // 4, bits)
 
 
 def rows(first, last):

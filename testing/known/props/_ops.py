@@ -256,12 +256,12 @@ NO_LINK = ["--proxy", "socks5://127.0.0.1:1"]
 
 
 def rot(folder, ciphertext):
-    """Flips one bit of this object, in whichever file of the folder has it."""
+    """Flips two bits of this object, in whichever file of the folder has it."""
     paths = [p for p in folder.iterdir() if p.is_file() and ciphertext in p.read_bytes()]
     assert paths, "the object was not found"
     for path in paths:
         data = bytearray(path.read_bytes())
-        data[data.find(ciphertext) + 5] ^= 1
+        data[data.find(ciphertext) + 5] ^= 3
         path.write_bytes(data)
 
 

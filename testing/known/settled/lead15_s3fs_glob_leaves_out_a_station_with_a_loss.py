@@ -27,7 +27,7 @@ if FAULT:
         (it for it in (ROOT / "gauge/data/outbox").glob("[0-9]*-*")), key=lambda it: len(it.read_bytes().rstrip(b"\0"))
     )
     data = bytearray(outbox.read_bytes())
-    data[len(data.rstrip(b"\0")) // 2] ^= 1
+    data[len(data.rstrip(b"\0")) // 2] ^= 3
     outbox.write_bytes(data)
 assert bool(bm("gauge", "sync", check=False).returncode) == FAULT
 assert within(20, lambda: bm("ada", "ls", "gauge/", check=False).returncode == (3 if FAULT else 0))

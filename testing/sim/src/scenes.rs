@@ -112,7 +112,7 @@ fn with_rot_everywhere(place: fn(usize) -> usize) -> Result<(World, Vec<MemDisk>
     let disks: Vec<_> = archives.map(|archive| archive.disk.clone()).collect();
     for (n, disk) in disks.iter().enumerate() {
         let (path, _) = disk.files().into_iter().max_by_key(|(_, len)| *len).unwrap();
-        assert!(disk.flip_bit(&path, 8 * place(n) as u64));
+        assert!(disk.flip_two_bits(&path, 8 * place(n) as u64));
     }
     Ok((world, disks))
 }

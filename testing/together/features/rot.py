@@ -20,7 +20,7 @@ class Rot(Feature):
         darken(mesh)
         mesh.alerts |= {"damaged", "audit_failed"}
         mesh.tell(f"a bit flips on {archive.name}", depth=2)
-        _flip_a_bit(dice.choice(files), dice.random())
+        _flip_two_bits(dice.choice(files), dice.random())
         archive.ask("verify")
 
     @step(1.5)
@@ -35,7 +35,7 @@ class Rot(Feature):
         gateway.stop()
         new = set(gateway.folder.glob("data/outbox/**/*")) - known
         mesh.tell(f"{lost} rots", depth=2)
-        _flip_a_bit(max(new, key=lambda path: path.stat().st_size), 0.5)
+        _flip_two_bits(max(new, key=lambda path: path.stat().st_size), 0.5)
         gateway.disk.outbox.remove(lost)
         gateway.station.abandoned.add(lost)
         gateway.start()
@@ -55,10 +55,10 @@ def _accept(mesh):
     mesh.administer("write-off", "--yes")
 
 
-def _flip_a_bit(path, share):
+def _flip_two_bits(path, share):
     with open(path, "r+b") as file:
         at = int(share * file.seek(0, 2))
         file.seek(at)
-        flipped = bytes(byte ^ 1 for byte in file.read(1))
+        flipped = bytes(byte ^ 3 for byte in file.read(1))
         file.seek(at)
         file.write(flipped)

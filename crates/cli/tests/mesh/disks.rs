@@ -144,7 +144,7 @@ fn rot_largest_file(node: &Node) -> Result<()> {
     let saved = files_under(&node.data_dir().join("outbox")).into_iter().filter(is_saved);
     let path = saved.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
     let mut contents = fs::read(&path)?;
-    contents[MIB / 2] ^= 1;
+    contents[MIB / 2] ^= 3;
     Ok(fs::write(path, contents)?)
 }
 

@@ -178,6 +178,11 @@ impl MemDisk {
             .is_some()
     }
 
+    /// Rots that bit and its neighbour, which is more than a CRC can undo.
+    pub fn flip_two_bits(&self, path: &str, bit: u64) -> bool {
+        self.flip_bit(path, bit) && self.flip_bit(path, bit ^ 1)
+    }
+
     /// Makes reads of a file fail beyond an offset, or work again.
     pub fn fail_reads(&self, path: &str, beyond: Option<(u64, ErrorKind)>) {
         self.with_inode(path, |inode| inode.unreadable = beyond);

@@ -26,7 +26,7 @@ impl Outbox {
     fn scrub_capsules_of(&self, name: LogName) -> Result<bool> {
         let Some(len) = self.view.lock().len_of(name) else { return Ok(false) };
         // A damaged record must not be taken for a second copy while it can be mended.
-        self.mend_logs(name.number..name.number + 1);
+        self.mend_logs(name.number..name.number + 1, false);
         let (log, mut needed) = (Log::open(&*self.disk, DIR, name)?, BTreeMap::new());
         for record in log.reader(0, len) {
             let record = record?;

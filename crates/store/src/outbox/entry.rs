@@ -6,7 +6,7 @@
 //! spent    zeros in place of a capsule that nothing needs, in a log that is set aside
 //! object   position (8) | capsule's offset (8) and length (4) | link (4) | id (32) | size (8)
 //!          | access record (32) | label's length (2) | ordinal (8), unless that is its position
-//!          | what waited in the other logs | what a delta awaits | label | body, unless it is large
+//!          | what waited in the other logs | what a delta awaits | label | body, or the CRC (4) of a large body's file
 //! commit   the position after a group of objects (8)
 //! hold     the same, after a group that is held
 //! ```
@@ -69,6 +69,8 @@ pub struct Entry {
     pub item: OwnedItem,
     /// Empty if the object is large.
     pub body: Bytes,
+    /// Of a large body's file. Earlier releases saved none.
+    pub file_crc: Option<u32>,
 }
 
 /// Refuses what no batch could carry, since it would block all that is saved after it.
@@ -130,7 +132,10 @@ pub fn encode(
         }
     }
     out.put_slice(&item.label);
-    out.put_slice(body.inline());
+    match body {
+        SavedBody::Small(bytes) => out.put_slice(bytes),
+        SavedBody::Large(file) => out.put_u32_le(file.crc),
+    }
     out
 }
 
@@ -184,9 +189,21 @@ impl Entry {
         };
         let label = payload.get(..usize::from(label_len & !(NEW_LABEL | HAS_ORDINAL | AWAITS)))?.to_vec();
         payload.advance(label.len());
+        let file_crc = (size > LARGE_OBJECT_BYTES).then(|| payload.try_get_u32_le().ok()).flatten();
         let item = OwnedItem { id, size, label, label_version };
-        Some(Self { position, ordinal, waiting, awaits, capsule, link, record, item, body: payload })
-            .filter(Self::is_sendable)
+        Some(Self {
+            position,
+            ordinal,
+            waiting,
+            awaits,
+            capsule,
+            link,
+            record,
+            item,
+            body: payload,
+            file_crc,
+        })
+        .filter(Self::is_sendable)
     }
 
     /// What [`check`] asked when it was saved. Signing anything else would end the process.

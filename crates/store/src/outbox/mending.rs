@@ -145,13 +145,15 @@ impl Outbox {
         spent.into_iter().for_each(|(file, _)| _ = self.disk.remove(&file.parity_path()));
     }
 
-    /// Mends the logs that should have these positions.
-    pub(super) fn mend_logs(&self, positions: Range<u64>) {
+    /// Mends the logs that should have these positions. One with no parity is read only if it `has_rotted`, since a sector may hang.
+    pub(super) fn mend_logs(&self, positions: Range<u64>, has_rotted: bool) {
         let first = self.view.lock().log_for(positions.start).map(|(log, _)| log);
         let logs = self.view.lock().logs_before(positions.end);
         for name in logs.into_iter().filter(|&log| Some(log) >= first) {
-            if let Some(parity) = self.parity_of(Waiting::Log(name))
-                && let Ok(log) = Log::open(&*self.disk, DIR, name)
+            let (parity, len) = (self.parity_of(Waiting::Log(name)), self.view.lock().len_of(name));
+            let Some(len) = len.filter(|_| has_rotted || parity.is_some()) else { continue };
+            let Ok(log) = Log::open(&*self.disk, DIR, name) else { continue };
+            if let Some(parity) = parity
                 && let Ok((gaps, _)) = survey(&log, parity.cover.len)
                 && !gaps.is_empty()
             {
@@ -160,6 +162,9 @@ impl Outbox {
                 let has_copy = |stretch: &Range<u64>| capsules::has_other_copy(&log, stretch);
                 let spare = Spare { left_out: &has_copy, beyond_the_end: no_save.is_some() };
                 self.mend(&parity, Waiting::Log(name), gaps, spare);
+            }
+            if has_rotted && let Ok((gaps, _)) = survey(&log, len) {
+                gaps.into_iter().for_each(|gap| self.unflip_records(&log, gap));
             }
         }
     }
@@ -181,9 +186,13 @@ impl Outbox {
         if let Ok(file) = self.disk.open(&file.path())
             && stretches.into_iter().filter(|it| parity.mend(&*file, it.clone(), spare)).count() > 0
         {
-            tracing::warn!("unsent data was damaged on this disk, and has been mended: check the disk");
-            self.mended.fetch_add(1, Relaxed);
+            self.note_mended();
         }
+    }
+
+    pub(super) fn note_mended(&self) {
+        tracing::warn!("unsent data was damaged on this disk, and has been mended: check the disk");
+        self.mended.fetch_add(1, Relaxed);
     }
 
     fn parity_of(&self, file: Waiting) -> Option<Parity> {
@@ -198,7 +207,7 @@ impl Outbox {
         let cover = match file {
             Waiting::Log(name) => {
                 // Or the new parity would keep the damage that the old could still undo.
-                self.mend_logs(name.number..name.number + 1);
+                self.mend_logs(name.number..name.number + 1, false);
                 let (gaps, capsules) = survey(&Log::open(&*self.disk, DIR, name)?, size)?;
                 Cover { tag: [0; 32], len: size, left_out: &gaps | &capsules }
             }

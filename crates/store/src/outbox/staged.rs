@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use blindmesh_seal::ObjectId;
 
-use super::DIR;
-use crate::large::LargeWriter;
+use super::{DIR, bits};
+use crate::large::{LargeWriter, file_bytes};
 use crate::{Disk, Error, Result};
 
 const STAGED: &str = "staged-";
@@ -17,6 +17,7 @@ pub const OF_TWIN: &str = "-twin";
 /// Takes a large object's ciphertext.
 pub struct StagedWriter {
     writer: LargeWriter,
+    crc: crc32fast::Hasher,
     name: Temporary,
     has_disk_failed: Arc<AtomicBool>,
 }
@@ -25,6 +26,8 @@ pub struct StagedWriter {
 pub struct StagedFile {
     pub(super) id: ObjectId,
     pub(super) size: u64,
+    /// Of all its file.
+    pub(super) crc: u32,
     name: Temporary,
 }
 
@@ -37,17 +40,20 @@ pub(super) struct Temporary {
 impl StagedWriter {
     pub(super) fn create(disk: Arc<dyn Disk>, has_disk_failed: Arc<AtomicBool>) -> Result<Self> {
         let name = Temporary::new(disk)?;
-        Ok(Self { writer: LargeWriter::create(&*name.disk, &name.path)?, name, has_disk_failed })
+        let writer = LargeWriter::create(&*name.disk, &name.path)?;
+        Ok(Self { writer, crc: crc32fast::Hasher::new(), name, has_disk_failed })
     }
 
     /// Adds to the ciphertext.
     pub fn append(&mut self, ciphertext: &[u8]) -> Result<()> {
-        self.writer.append(ciphertext)
+        self.writer.append(ciphertext).inspect(|()| self.crc.update(ciphertext))
     }
 
     /// Hashes what reached the file, and syncs it. That takes about a second a gigabyte.
     pub fn finish(self) -> Result<StagedFile> {
         let id = self.writer.add_outboard()?;
+        let size = self.writer.size();
+        let crc = bits::crc_with(self.crc, self.writer.file(), size..file_bytes(size))?;
         let file = self.writer.sync(id).map_err(|error| match error {
             Error::Full => error,
             _ => {
@@ -55,7 +61,7 @@ impl StagedWriter {
                 Error::Failed
             }
         })?;
-        Ok(StagedFile { id: file.id(), size: file.size(), name: self.name })
+        Ok(StagedFile { id: file.id(), size, crc, name: self.name })
     }
 }
 

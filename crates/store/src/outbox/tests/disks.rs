@@ -27,7 +27,7 @@ fn a_base_outlasts_a_flipped_bit_anywhere_and_its_second_copy_goes_once_it_is_re
         for (path, len) in producer.disk.files().into_iter().filter(|(path, _)| !path.contains("cursor")) {
             for offset in (0..len).step_by(len as usize / 40 + 1) {
                 producer.disk.restore(&image);
-                producer.disk.flip_bit(&path, 8 * offset);
+                producer.disk.flip_two_bits(&path, 8 * offset);
                 let producer = producer.restart(1);
                 assert_eq!(sendable(&producer), ids, "{path} at {offset}");
                 assert_eq!(producer.outbox.lost(), 0, "{path} at {offset}");
@@ -48,7 +48,7 @@ fn a_scrub_makes_either_copy_of_a_large_base_again() {
     producer.save(&[LARGE]).unwrap();
     producer.outbox.keep_twice(base).unwrap();
     for suffix in ["", staged::OF_TWIN, ""] {
-        assert!(producer.disk.flip_bit(&(staged::large_path(base) + suffix), 999));
+        assert!(producer.disk.flip_two_bits(&(staged::large_path(base) + suffix), 999));
         assert_eq!([0, 1].map(|_| producer.outbox.scrub_twins(base..base + 1)), [1, 0]);
     }
 }
@@ -58,7 +58,7 @@ fn an_object_that_has_rotted_is_no_base() {
     let mut producer = Producer::new();
     let base = producer.outbox.end();
     producer.save(&[LARGE]).unwrap();
-    producer.disk.flip_bit(&staged::large_path(base), 999);
+    producer.disk.flip_two_bits(&staged::large_path(base), 999);
     assert!(producer.outbox.keep_twice(base).is_err());
 }
 
@@ -113,6 +113,6 @@ fn a_scrub_mends_the_cursors_file() {
     let mut producer = Producer::new();
     producer.save(&[100]).unwrap();
     assert!(producer.outbox.scrub_cursor());
-    producer.disk.flip_bit("outbox/cursor", 9);
+    producer.disk.flip_two_bits("outbox/cursor", 9);
     assert_eq!([0, 1].map(|_| producer.outbox.scrub_cursor()), [false, true]);
 }

@@ -30,7 +30,7 @@ fn what_has_waited_outlasts_a_flipped_bit_or_a_sector_of_zeros_anywhere() {
         {
             producer.disk.restore(&image);
             if index % 2 == 0 {
-                assert!(producer.disk.flip_bit(&path, 8 * offset));
+                assert!(producer.disk.flip_two_bits(&path, 8 * offset));
             } else {
                 let start = offset / 4096 * 4096;
                 let zeros = vec![0; (len - start).min(4096) as usize];
@@ -76,7 +76,7 @@ fn parity_that_has_rotted_is_found_and_made_again() {
     let (producer, _) = waiting();
     let parity = files_named(&producer, |it| it.contains("parity"));
     for (path, len) in &parity {
-        producer.disk.flip_bit(path, 4 * len);
+        producer.disk.flip_two_bits(path, 4 * len);
         assert_eq!(producer.outbox.scrub_parity(), std::slice::from_ref(path));
         protect(&producer.outbox);
         assert_eq!(files_named(&producer, |it| it.contains("parity")), parity);
@@ -128,7 +128,7 @@ fn a_rotten_copy_of_a_capsule_is_found_and_mended_from_the_other() {
     let second = producer.chain.capsule().to_bytes().len() as u64 + 2 * 21 + 4096;
     for copy in [0, second, 0] {
         assert!(producer.outbox.scrub_capsules().is_empty());
-        assert!(producer.disk.flip_bit(&log, 8 * (copy + 60)));
+        assert!(producer.disk.flip_two_bits(&log, 8 * (copy + 60)));
         assert_eq!(producer.outbox.scrub_capsules(), std::slice::from_ref(&log));
     }
     assert_eq!(sendable(&producer.restart(1)), ids);
@@ -142,9 +142,9 @@ fn a_rotten_second_copy_is_mended_beside_a_rotten_spacer() {
         let ids = producer.save(&[100, 100]).unwrap();
         let (log, _) = files_named(&producer, |path| !path.contains("cursor")).remove(0);
         let spacer = producer.chain.capsule().to_bytes().len() as u64 + 21;
-        assert!(producer.disk.flip_bit(&log, 8 * (spacer + in_spacer)));
+        assert!(producer.disk.flip_two_bits(&log, 8 * (spacer + in_spacer)));
         for copy in [spacer + 21 + 4096, 0] {
-            assert!(producer.disk.flip_bit(&log, 8 * (copy + 60)));
+            assert!(producer.disk.flip_two_bits(&log, 8 * (copy + 60)));
             assert_eq!(producer.outbox.scrub_capsules(), std::slice::from_ref(&log));
         }
         assert_eq!(sendable(&producer.restart(1)), ids);
@@ -159,10 +159,10 @@ fn a_rotten_second_copy_is_mended_between_a_rotten_spacer_and_a_rotten_object() 
     let spacer = producer.chain.capsule().to_bytes().len() as u64 + 21;
     let second = spacer + 21 + 4096;
     for at in [spacer + 2, second + spacer + 60] {
-        assert!(producer.disk.flip_bit(&log, 8 * at));
+        assert!(producer.disk.flip_two_bits(&log, 8 * at));
     }
     for copy in [second, 0] {
-        assert!(producer.disk.flip_bit(&log, 8 * (copy + 60)));
+        assert!(producer.disk.flip_two_bits(&log, 8 * (copy + 60)));
         assert_eq!(producer.outbox.scrub_capsules(), std::slice::from_ref(&log));
     }
     assert_eq!(sendable(&producer.restart(1)), ids[1..]);
@@ -184,7 +184,7 @@ fn held_objects_have_parity_until_they_are_replaced() {
     assert_eq!(files_named(&producer, |it| it.contains("parity")), []);
 
     producer.disk.restore(&image);
-    assert!(producer.disk.flip_bit(&log, 8 * (len - 80)));
+    assert!(producer.disk.flip_two_bits(&log, 8 * (len - 80)));
     assert_eq!(sendable(&producer.restart(1)), ids);
 }
 
@@ -196,6 +196,24 @@ fn no_save_takes_the_room_of_the_parity_that_stands_in_for_a_second_copy() {
     producer.outbox.protect_base(base).unwrap();
     protect(&producer.outbox);
     assert_eq!([(); 2].map(|()| producer.outbox.drop_some_parity()), [true, false]);
-    assert!(producer.disk.flip_bit(&staged::large_path(base), 8 * 5000));
+    assert!(producer.disk.flip_two_bits(&staged::large_path(base), 8 * 5000));
     assert_eq!(sendable(&producer), ids);
+}
+
+#[test]
+fn one_flipped_bit_anywhere_costs_nothing_though_there_is_no_parity() {
+    let mut producer = Producer::new();
+    let ids = [producer.save(&[100, 9000, LARGE]).unwrap(), producer.save(&[100]).unwrap()].concat();
+    let image = producer.disk.snapshot();
+    for (path, len) in files_named(&producer, |path| !path.contains("cursor")) {
+        // The last bytes of a log have each field of a record, and those of a body have its hashes.
+        let last = (len - 330..len).step_by(if path.contains("large") { 40 } else { 1 });
+        for offset in (0..len).step_by(len as usize / 20 + 1).chain(last) {
+            producer.disk.restore(&image);
+            assert!(producer.disk.flip_bit(&path, 8 * offset + offset % 8));
+            let producer = producer.restart(1);
+            assert_eq!(sendable(&producer), ids, "{path} at {offset}");
+            assert_eq!(producer.outbox.lost(), 0, "{path} at {offset}");
+        }
+    }
 }

@@ -256,7 +256,7 @@ fn one_flipped_bit_costs_one_object_at_most_and_never_a_position() {
     for (path, len) in producer.disk.files() {
         for byte in (0..len).step_by(41) {
             producer.disk.restore(&image);
-            producer.disk.flip_bit(&path, byte * 8);
+            producer.disk.flip_two_bits(&path, byte * 8);
             let producer = producer.restart(1);
             let missing = (ids.len() - producer.ids().len()) as u64;
             assert!(missing <= 1);
@@ -331,7 +331,7 @@ fn rot_is_not_taken_for_a_tear_where_the_note_is_behind() {
     producer.save(&[10]).unwrap();
     let last = producer.save(&[10]).unwrap();
     producer.outbox.notes.set_reach(reach).unwrap();
-    producer.disk.flip_bit(&path, 8 * (intact + 30));
+    producer.disk.flip_two_bits(&path, 8 * (intact + 30));
     let producer = producer.restart(1);
     assert_eq!((&producer.ids()[1..], producer.outbox.lost()), (&last[..], 1));
 }
@@ -569,6 +569,6 @@ fn a_held_log_with_rot_in_it_is_not_held_after_a_restart() {
     let mut producer = Producer::new();
     producer.hold(5);
     let (path, len) = producer.files().remove(0);
-    producer.disk.flip_bit(&path, 8 * (len - 500));
+    producer.disk.flip_two_bits(&path, 8 * (len - 500));
     assert_eq!(producer.restart(1).held_count(), 0);
 }
