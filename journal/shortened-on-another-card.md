@@ -13,5 +13,23 @@ The longer won in silence unless the shorter had the later time. So a logger who
 
 A card that signs after it has heard is in use after the shorter file was saved. If the log had been cut back, its watcher would see that and save it.
 
-**What is left.** A card saves the longer log and sends nothing. A spare card saves it cut back, under a clock that has gone back. The first card returns, and sends its backlog. The read is old
-until that card's watcher sees the file, and for good if the file has gone by then.
+## A card that lay in a drawer
+
+That left a case. A card saves the longer log and sends nothing. A spare saves it cut back, under a clock that has gone back. The first card returns once the file has gone, and signs its backlog after it has heard.
+[A second one](what-a-card-signs.md#the-model) had the same cause: an old spare's backlog passed for a new card's first saves, and so for later than what a dead card took with it.
+Both rules took the time of *signing* for that of *saving*, and the archives have the same batches in the harmless history.
+
+The card knows one thing more. If one process both saved an object and heard of the other card, then this card was in the machine all the while, and the other's objects are older. That needs no clock.
+
+| Option | Why not |
+|---|---|
+| Sign the older objects in the old era | Eras also count boots from one image and notice clones, and a gateway that only runs `put` and `sync` would never sign in its new one. |
+| The watcher saves an empty part of each file once it has heard | It costs a part for each file, and does nothing for `put`. |
+| Go by the boot, and not the process | A card is swapped only across a boot, but a folder is put back without one. |
+| **A flag on each batch whose objects are older than the process that heard** | Chosen. |
+
+The file of eras keeps where each outbox ended at that start, so that a restart signs the same batches. A reader trusts the frontier only in batches without the flag, and only as far as its position.
+
+**Cost.** One byte on the radio for each flagged batch. A new card that is restarted before its first sync gets a conflict for a log that ended before that start, and warnings if the old card left a backlog. Nobody can tell that from the harmful history.
+
+**What is left.** A frontier names one era and one log. So a card that returns after two others, has no link, and exports a log that was cut back under a clock that went back, still passes for older.

@@ -44,6 +44,9 @@ No report can prove that a gateway has nothing left, since it may save again a m
 are empty. The word travels as the alert `closed`. Alerts are signed, are carried by couriers, and are outdone by a later card, so no new message was needed. It is a true
 alert too, because a gateway that is closed and forgotten saves nothing.
 
+An empty outbox was not enough. The archives may have lost a write, a delta may be an orphan, and the logger may have rows that no look has seen, so `close` refuses for all that `sync` does, with `--offline` too.
+A later loss takes the word back. `--undo` first takes it back with a sync, and only then lets the card save.
+
 `remove --not-stolen` of any other gateway signs a note of it, as a forced removal does of archives, and reads warn until `write-off`. It is a warning and no refusal,
 as for any backlog that no archive ever signed for. So a script that retires a gateway still runs, and S3 still serves. We weighed a farewell that a gateway
 signs on hearing of its removal. But a retired gateway is mostly switched off, and archives would have had to take batches from machines that are out.
@@ -84,4 +87,4 @@ an old one that was put back. The seed still failed. A lazy read took the two si
 Seed 172 found that a restored card's backlog, at the same positions, stood for the dead card's.
 
 The old rule then came back, for what the next card signs in a later era. Without it, every file that a wiped card saves before its first sync warns, and S3 refuses those after the
-write-off. Nothing tells such a save from the unsent backlog of an old spare that is put back, so that case stays a limit, and the model excuses it.
+write-off. [A flag](shortened-on-another-card.md#a-card-that-lay-in-a-drawer) now tells such a save from the unsent backlog of an old spare that is put back, and the model excuses nothing.

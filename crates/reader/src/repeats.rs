@@ -108,8 +108,9 @@ impl Layout {
                     Ok(!is_before)
                 })?;
             }
-            // Nor does a clock prove that it was earlier. But a disk that was in use after it would have seen the cut.
-            seems_later |= is_shorter && ours.details.heard_of < theirs.era();
+            // Nor does a clock prove that it was earlier. Only a disk that saved its file later would have seen the cut.
+            seems_later |=
+                is_shorter && theirs.era().is_some_and(|era| !ours.details.is_after(era, theirs.position()));
             let (end, place) = files.follow(theirs)?;
             match place.name(&end) {
                 _ if end.key.name != name => Ok(Some(None)),

@@ -382,8 +382,8 @@ impl<'a> Choice<'a> {
             let is_on_its_disk = || reaches(itself) || !lost.is_exact && last.dot.is_some_and(leads_to_it);
             let has_heard = named.news.iter().any(|&news| reaches(news));
             // A new card saves all its logger's files before it has heard of anything.
-            let is_of_next_card = named.next_card.is_some_and(|(start, era)| {
-                (start..start + ONE_OUTBOX).contains(&last.ordinal()) && last.era() > Some(era)
+            let is_of_next_card = named.next_card.is_some_and(|(start, era, position)| {
+                (start..start + ONE_OUTBOX).contains(&last.ordinal()) && last.details.is_after(era, position)
             });
             if !has_heard && !is_of_next_card && (is_behind || !is_on_its_disk()) {
                 return Ok(false);

@@ -20,7 +20,7 @@ fn a_frontier_is_news_if_it_is_further_in_our_era_or_in_another_that_is_no_older
 #[test]
 fn only_an_era_with_many_before_it_may_be_shifted() {
     let after = |eras| Era {
-        heard: Some(Heard { frontier: point(1, 1, 1), eras, is_return: false }),
+        heard: Some(Heard { frontier: point(1, 1, 1), eras, is_return: false, predates_start: false }),
         ..Era::default()
     };
     assert!(!Era::default().may_be_shifted() && !after(ERAS_BEFORE_SHIFTING).may_be_shifted());

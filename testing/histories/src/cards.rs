@@ -13,13 +13,21 @@ struct Cards {
     saved: [u32; 2],
     /// Whether the second card heard of the first before it signed, though after it had saved.
     has_synced: bool,
+    /// Whether it was restarted between the two, and so may have lain in a drawer.
+    predates_start: bool,
     _folder: TempDir,
 }
 
 impl Cards {
     fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
-        Self { oracle: Oracle::new(folder.path()).unwrap(), saved: [0; 2], has_synced: true, _folder: folder }
+        Self {
+            oracle: Oracle::new(folder.path()).unwrap(),
+            saved: [0; 2],
+            has_synced: true,
+            predates_start: false,
+            _folder: folder,
+        }
     }
 
     /// Returns the object's index.
@@ -27,9 +35,9 @@ impl Cards {
         let (link, index) = (self.saved[card], card * 1000 + self.saved[card] as usize);
         self.saved[card] += 1;
         let (first, id) = ((card as u64) << 40 | u64::from(link), BatchId::from_bytes(id_bytes(index)));
-        let frontier = Point { era: EraId::default(), end: 1 };
-        let heard =
-            Some(Heard { frontier, eras: 1, is_return: false }).filter(|_| card > 0 && self.has_synced);
+        let frontier = Point { era: EraId::default(), end: self.saved[0].into() };
+        let heard = Some(Heard { frontier, eras: 1, is_return: false, predates_start: self.predates_start })
+            .filter(|_| card > 0 && self.has_synced);
         let era = Era { id: EraId { number: card as u32, tag: 0 }, heard };
         let object = (ObjectId::from_bytes(id_bytes(index)), text.into(), label);
         let batch = BatchRef { producer: PRODUCER.id(), first, count: 1, id };
@@ -60,10 +68,14 @@ fn days(days: std::ops::Range<u32>) -> String {
 
 #[test]
 fn the_start_of_another_cards_file_is_a_conflict_if_it_seems_to_have_been_written_later() {
-    for (second, has_synced, is_a_conflict) in
-        [(1, true, false), (1, false, true), (2, true, true), (3, true, true)]
-    {
-        let mut cards = Cards { has_synced, ..Cards::new() };
+    for (second, has_synced, predates_start, is_a_conflict) in [
+        (1, true, false, false),
+        (1, true, true, true),
+        (1, false, false, true),
+        (2, true, false, true),
+        (3, true, false, true),
+    ] {
+        let mut cards = Cards { has_synced, predates_start, ..Cards::new() };
         cards.save(0, found("a.csv", 1, 0, second), &days(1..10));
         cards.save(1, found("a.csv", 2, 0, 2), &days(1..20));
         assert_eq!(

@@ -2,7 +2,6 @@
 //!
 //! The outboxes, the batches and the reader are the product's. A read may be silent about a lost object only if nothing
 //! that was saved after it on its card has come, or if it gives a later version. With nothing missing, none may warn.
-//! What a card of another origin sends after the loss counts as later, since nothing tells it from a new card's first saves.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,8 +9,8 @@ use std::sync::Arc;
 use blindmesh_reader::model::Archive;
 use blindmesh_reader::{Shortcuts, Want};
 use blindmesh_seal::{
-    Account, Batch, Chain, Era, EraId, Label, LabelCipher, ObjectId, ObjectKey, OwnedItem, Point, Priority,
-    SeededEntropy, Signer,
+    Account, Batch, Chain, Era, EraId, Heard, Label, LabelCipher, ObjectId, ObjectKey, OwnedItem, Point,
+    Priority, SeededEntropy, Signer,
 };
 use blindmesh_store::{MemDisk, OutboxCursor, Outboxes, Saved, SavedBody};
 use fastrand::Rng;
@@ -25,9 +24,6 @@ struct Object {
     name: &'static str,
     /// All that its card had saved before it.
     after: BTreeSet<usize>,
-    /// Where its card's normal outbox began, which copies share.
-    origin: u64,
-    saved_in: EraId,
     batch: Option<Batch>,
 }
 
@@ -46,6 +42,8 @@ struct Station {
     outboxes: Outboxes,
     chain: Option<Chain>,
     era: EraId,
+    /// What the card heard of when it was put in, and how many objects there were at the start before that.
+    heard: Option<(Point, usize)>,
     objects: Vec<Object>,
     archive: Archive,
 }
@@ -80,6 +78,7 @@ impl Station {
             images: Vec::new(),
             chain: None,
             era: EraId::default(),
+            heard: None,
             objects: Vec::new(),
             archive: Archive::new(ROSTER.clone().into(), GATEWAY().id()),
         }
@@ -114,13 +113,7 @@ impl Station {
                 Priority::ALL[self.dice.usize(..4)],
                 Saved { item, link, record, body, awaits: None },
             ));
-            self.objects.push(Object {
-                name,
-                after: self.card.saved.clone(),
-                origin: self.outboxes.normal().start(),
-                saved_in: self.era,
-                batch: None,
-            });
+            self.objects.push(Object { name, after: self.card.saved.clone(), batch: None });
             self.card.saved.insert(index);
         }
         let outcomes = self.outboxes.save(chain.capsule(), group, &mut self.entropy, || ());
@@ -133,8 +126,14 @@ impl Station {
         let Some(mut cut) = outbox.cut(outbox.cursor().position, 0).unwrap() else { return };
         let id = cut.draft.items[0].id;
         let batch = self.objects[index_of(&id)].batch.get_or_insert_with(|| {
+            let heard = |(frontier, older)| Heard {
+                frontier,
+                eras: 1,
+                is_return: false,
+                predates_start: index_of(&id) < older,
+            };
             (cut.draft.era, cut.draft.outbox_start) =
-                (Era { id: self.era, heard: None }, Some(outbox.start()));
+                (Era { id: self.era, heard: self.heard.map(heard) }, Some(outbox.start()));
             let batch = cut.draft.sign(&self.signer, outbox.cursor().prev, None);
             self.archive.add(batch.clone(), cut.capsule.after(), [text_of(index_of(&id)).into()].into_iter());
             batch
@@ -151,6 +150,7 @@ impl Station {
     fn swap(&mut self, card: Card) {
         self.card = card;
         self.restart();
+        let older = self.objects.len();
         if self.dice.bool() {
             self.save();
         }
@@ -159,6 +159,7 @@ impl Station {
         others.iter().for_each(|batch| self.outboxes.normal().with_trail(|trail| trail.hear(batch.dot())));
         self.outboxes.normal().note_trail();
         (self.era.number, self.chain) = (self.era.number + 1, None);
+        self.heard = others.iter().filter_map(|it| it.point()).max().map(|frontier| (frontier, older));
         let follows = others.iter().map(|it| Point { end: it.ordinal() + 1, ..it.point().unwrap() }).max();
         if follows.is_some() {
             let account = Account { follows, ..Account::default() };
@@ -166,12 +167,6 @@ impl Station {
                 account.sign(&self.signer, self.outboxes.normal().start(), self.card.account.as_ref());
             self.archive.add(self.card.account.insert(batch).clone(), &[], [].into_iter());
         }
-    }
-
-    fn is_later(&self, index: usize, lost: usize) -> bool {
-        let (object, Object { origin, saved_in, .. }) = (&self.objects[index], &self.objects[lost]);
-        let era = object.batch.as_ref().and_then(Batch::era).map(|it| it.id);
-        index > lost || object.origin != *origin && era > Some(*saved_in)
     }
 
     /// Says how many reads had to warn.
@@ -185,9 +180,9 @@ impl Station {
             let want = Want::File { name: format!("gauge/{name}"), last_bytes: None };
             let Some(given) = self.archive.give(&want, way).await? else { continue };
             let is_given = |index| given.files.iter().any(|it| it.contains(&text_of(index)));
-            let is_old = last_lost.get(name).is_some_and(|&lost| {
-                !(0..self.objects.len()).any(|it| is_given(it) && self.is_later(it, lost))
-            });
+            let is_old = last_lost
+                .get(name)
+                .is_some_and(|&lost| !(0..self.objects.len()).any(|it| is_given(it) && it > lost));
             let warns = given.warnings.iter().any(|it| it.contains("unsent"));
             if is_old && given.warnings.is_empty() || warns && missing.is_empty() {
                 return Err(format!(

@@ -8,7 +8,7 @@ from .conventions import Fields, Refused, hashed, keyed, require, signed_id
 from .objects import payload_length
 
 MOST_BYTES = 262144
-FLAGS_BELOW = {1: 4, 2: 64, 3: 32, 4: 1024}
+FLAGS_BELOW = {1: 4, 2: 64, 3: 32, 4: 2048}
 LOSS_LOG = 2**61
 
 
@@ -63,7 +63,7 @@ class Head:
         require(self.version in FLAGS_BELOW, "unknown-version")
         require(fields.uint(8) == 1, "unknown-suite")
         flags: int = fields.uint(8) if self.version == 1 else fields.varint()
-        require(flags < FLAGS_BELOW[self.version] and (self.version == 2 or flags & 24 != 16), "malformed")
+        require(flags < FLAGS_BELOW[self.version] and (self.version == 2 or flags & 8 or not flags & 1040), "malformed")
         self.producer = fields.take(32)
         self.first, self.count = fields.uint(64), fields.uint(16)
         self.end, self.ordinal = self.first + self.count, self.first
@@ -175,6 +175,7 @@ class Batch(Head):
             self.era, self.outbox_start = read_era and read_era(fields, flags), None
         self.has_life = self.version > 2 and not self.has_old_labels and not flags & 256
         self.era_id = self.era.id if self.era else ()
+        self.comes_after = self.era.frontier if self.era and not flags & 1024 else None
         self.items = [_item(fields, 1 if self.has_old_labels else 2) for _ in range(self.count)]
         self.is_large = sum(item.size for item in self.items) > MOST_BYTES
         require(self.count == 1 or not self.is_large, "out-of-bounds")

@@ -51,7 +51,7 @@ class Object:
     ordinal: int
     era: tuple
     dot: Dot | None
-    heard_of: tuple = ()
+    comes_after: tuple | None = None
     hidden: bool = True
     suspect: bool = True
     past_cutoff: bool = True
@@ -545,7 +545,7 @@ class Dataset:
                 dot = None if not batch.has_life else Dot(batch.capsule[:8], batch.first_link + index + 1, False)
                 position, ordinal = batch.first + index, batch.ordinal + index
                 new = Object(item, batch.producer, bound, label, position, ordinal, batch.era_id, dot)
-                new.heard_of = batch.era.frontier[0] if batch.era and batch.era.frontier else ()
+                new.comes_after = batch.comes_after
                 known = found.setdefault((batch.producer, item.id), new)
                 known.places += [Place(place.path, place.offset + offset) for place in places[batch.id]]
                 if self._with_hidden or batch.id in trusted:

@@ -114,7 +114,10 @@ class Places:
         has_grown_since = start < other.end() and any(time_of(latest) < time_of(it) < time_of(other) for it in before)
         is_shorter = other.end() < latest.end()
         is_dated_later = time_of(other) > time_of(latest) or is_shorter and time_of(other) == time_of(latest)
-        seems_later = is_dated_later and not has_grown_since or is_shorter and latest.heard_of < other.era
+        era, reach = latest.comes_after or ((), 0)
+        is_beyond = other.position < reach or other.position >> 56 != reach >> 56
+        is_after = not other.era or other.era < era or other.era == era and is_beyond
+        seems_later = is_dated_later and not has_grown_since or is_shorter and not is_after
         return bool(is_aside and shown and not seems_later and self._is_found_again(end, shown))
 
     def asides(self) -> dict[str, Part]:

@@ -87,8 +87,8 @@ pub(crate) struct Named {
     pub is_given_up: bool,
     /// A life that names any of these began after the loss: its own news, and that of later accounts in its log.
     pub news: Vec<Dot>,
-    /// If another card has followed its own: where that one's ordinals begin, and the era that told of this.
-    pub next_card: Option<(u64, EraId)>,
+    /// If another card has followed its own: where that one's ordinals begin, and the era and the position that told of this.
+    pub next_card: Option<(u64, EraId, u64)>,
     /// All that its disk had lost. Whatever was saved after it was saved after those before it too.
     pub(super) earlier: RangeSet<u64>,
 }

@@ -655,7 +655,7 @@ impl Display for Absent {
                  cure, an admin can run `blindmesh write-off`."
             }
             Absence::Lost => {
-                "lost: its disk damaged them before they were sent. Any of its older files may be short, or an old \
+                "lost: its disk damaged them before they were sent, or every archive has lost them. Any of its older files may be short, or an old \
                  version. To accept that and read them, an admin must run `blindmesh write-off`."
             }
             Absence::Vanished => {

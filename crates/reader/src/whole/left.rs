@@ -100,7 +100,7 @@ impl<'a> LastWords<'a> {
                     Hole::new(positions, fate, next_outbox(tip)).up_to(named(
                         &waiting,
                         tip,
-                        next_outbox(tip).map(|it| (it, reach.era)),
+                        next_outbox(tip).map(|it| (it, reach.era, tip.first())),
                     ))
                 };
                 holes.extend(missing.into_iter().map(|positions| (reach.era, hole(positions))));
@@ -122,7 +122,7 @@ fn reach_of(batch: &Batch) -> Option<Point> {
 }
 
 /// Whatever lives prove to be later than the last of those objects, or no earlier than the batch, is later than them all.
-fn named(waiting: &Waiting, batch: &Batch, next_card: Option<(u64, EraId)>) -> Named {
+fn named(waiting: &Waiting, batch: &Batch, next_card: Option<(u64, EraId, u64)>) -> Named {
     let news = vec![waiting.last, Dot::own(batch.capsule(), batch.first_link() + 1)];
     Named { next_card, ..Named::new(waiting.missed(), false, news, RangeSet::new()) }
 }

@@ -165,8 +165,13 @@ impl Place {
 pub(super) fn read_flags(fields: &mut Fields) -> Result<(u8, u64), Error> {
     const OF_VERSION_1: u64 = HAS_PREV | HAS_COVER;
     const OF_VERSION_3: u64 = OF_VERSION_1 | HAS_OLD_LABELS | era::ERA_FLAGS;
-    const OF_VERSION_4: u64 =
-        OF_VERSION_3 | HAS_OUTBOX_START | HAS_OPTIONAL_FIELDS | IS_ACCOUNT | IS_BEFORE_LIVES | HAS_BASES;
+    const OF_VERSION_4: u64 = OF_VERSION_3
+        | HAS_OUTBOX_START
+        | HAS_OPTIONAL_FIELDS
+        | IS_ACCOUNT
+        | IS_BEFORE_LIVES
+        | HAS_BASES
+        | era::PREDATES_START;
     let [version, suite] = fields.array()?;
     let (known, implied) = match version {
         EARLIER_LOSS => (0, 0),

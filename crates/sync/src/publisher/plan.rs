@@ -6,9 +6,10 @@
 //!
 //! If the backlog needs a cover after all, or part of it rots, its ids are others. That costs one more run.
 
-use blindmesh_seal::{BatchId, Draft, Era, MachineId, MeshId};
+use blindmesh_seal::{BatchId, Draft, MachineId, MeshId};
 use blindmesh_store::{Cut, OutboxCursor, Result};
 
+use super::eras::Eras;
 use super::flight::cost_of;
 use super::outbox::ShiftedOutbox;
 
@@ -32,7 +33,7 @@ pub(crate) struct Planning {
     pub plan: Plan,
     /// The newest objects are those just before this position.
     pub end: u64,
-    pub era: Era,
+    pub eras: Eras,
     pub mesh: MeshId,
     pub producer: MachineId,
 }
@@ -65,7 +66,7 @@ impl Planning {
         if cut.draft.items.is_empty() {
             return plan;
         }
-        let prev = Some(foretell(self.mesh, self.producer, self.era, &cut.draft, plan.cursor));
+        let prev = Some(foretell(self.mesh, self.producer, &self.eras, &cut.draft, plan.cursor));
         let cursor = OutboxCursor { position: cut.positions().end, prev };
         Plan { cursor, bytes: plan.bytes + cost_of(&cut.draft), ..plan }
     }
@@ -75,12 +76,12 @@ impl Planning {
 pub(super) fn foretell(
     mesh: MeshId,
     producer: MachineId,
-    era: Era,
+    eras: &Eras,
     draft: &Draft,
     before: OutboxCursor,
 ) -> BatchId {
     let mut draft = draft.clone();
-    draft.era = era;
+    draft.era = eras.of(&draft);
     draft.id(mesh, producer, batch_ending_at(draft.first, before))
 }
 

@@ -61,7 +61,12 @@ fn the_longest_header_and_each_item_take_the_bytes_that_are_planned_for() {
     let mut mesh = Mesh::new();
     let generation = mesh.generation(1);
     let id = EraId { number: u32::MAX, tag: 0 };
-    let heard = Heard { frontier: Point { era: id, end: MAX_POSITION }, eras: u32::MAX, is_return: true };
+    let heard = Heard {
+        frontier: Point { era: id, end: MAX_POSITION },
+        eras: u32::MAX,
+        is_return: true,
+        predates_start: true,
+    };
     let last = Dot { life: 0, end: u32::MAX, is_heard: false };
     let draft = Draft {
         first: MAX_POSITION - 3,
@@ -83,7 +88,12 @@ fn the_longest_header_and_each_item_take_the_bytes_that_are_planned_for() {
 #[test]
 fn a_batch_says_whether_its_disk_has_returned() {
     for is_return in [false, true] {
-        let heard = Heard { frontier: Point { era: EraId::default(), end: 1 }, eras: 1, is_return };
+        let heard = Heard {
+            frontier: Point { era: EraId::default(), end: 1 },
+            eras: 1,
+            is_return,
+            predates_start: false,
+        };
         let era = Era { heard: Some(heard), ..Era::default() };
         assert_eq!(sign(Draft { era, ..draft(&[(100, 40)]) }).unwrap().era(), Some(era));
     }

@@ -24,7 +24,7 @@ fn examples(mesh: &mut Mesh) -> (Draft, Batch, Batch) {
     let (mut draft, _) = mesh.draft(&mut chain, &["a.csv", "b.csv"]);
     draft.items.iter_mut().for_each(|item| item.label_version = LabelVersion::Two);
     let frontier = Point { era: EraId { number: 299, tag: 0x2222_2222 }, end: 1 << 41 };
-    let heard = Some(Heard { frontier, eras: 2, is_return: false });
+    let heard = Some(Heard { frontier, eras: 2, is_return: false, predates_start: false });
     let era = Era { id: EraId { number: 300, tag: 0x3333_3333 }, heard };
     let full = Draft { era, outbox_start: Some(draft.first - 70_000), ..draft.clone() };
     let full = full.sign(&mesh.gateway, Some(BatchId::from_bytes([3; 32])), Some(&mut cover));
