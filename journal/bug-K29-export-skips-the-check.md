@@ -11,3 +11,5 @@
 **Cost.** A visit over the link, or up to 10 s if that is dead. `--offline` skips it.
 
 **Test.** `a_card_that_is_put_back_hears_of_a_removal_before_it_exports`.
+
+**A second reader** tried to break this proof, and could not. The stick could carry a fresh roster, but a card cannot tell an old stick from a new one, since it has no clock to trust. It is now a stated limit, and its script in `testing/known/bugs` has gone.

@@ -19,3 +19,5 @@ It was a recorded limit, which a model replayed. There was no alert for a bind m
 **Test.** One script in each folder.
 
 **Cost.** Two more small files are read at each look, and the kernel's list once more.
+
+**A second reader** tried to break this proof, and could not. Any cure needs the operator to declare the card, and `/etc/fstab` is such a declaration. It is now a stated limit, and its script in `testing/known/bugs` has gone.

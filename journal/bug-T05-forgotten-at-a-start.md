@@ -60,3 +60,5 @@ A thief who is still an admin in the publisher's roster can change who counts as
 **Later still.** A model reproduced both cases on real processes. A clean stop no longer spares a gateway the certain read, and [the mark decides nothing](one-start-check.md). So no announced removal is missed
 (`a_gateway_that_starts_where_no_read_is_certain_sends_nothing_however_it_stopped`, `after_a_clean_stop_too_a_page_waits_for_a_certain_read`). The cost is that a gateway which starts on the small side of a split sends nothing there.
 A removal that is not announced can still be forgotten, and the two histories above show why.
+
+**A second reader** tried to break this proof, and could not. Sealing to fewer readers after a start would lock out honest ones, and asking more archives does not reach one that is cut off. It is now a stated limit, and its script in `testing/known/bugs` has gone.

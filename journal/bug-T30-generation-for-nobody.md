@@ -10,3 +10,5 @@ From then on only the recovery seal opens that backlog. It is on the gateway alo
 Archives that refused to sign for it would leave it just as closed, with one copy.
 
 **Test.** `T30` in `testing/known/bugs`, which is expected to fail.
+
+**A second reader** tried to break this proof, and could not. An honest laptop's signed word that it holds the generation would do, but the thief can remove every honest laptop first, and no write may wait for one. It is now a stated limit, and its script in `testing/known/bugs` has gone.

@@ -55,3 +55,5 @@ so a wrong clock matters only between two disks. Those leave the same batches wh
 **Attacked again.** A tester made a watching gateway's clock jump by seconds, days and a year, among held rows, cut links, kills and objects of 9 MB. Four runs of 70 steps gave every file whole, with no warning. Four more, with images put back, gave no wrong bytes in silence.
 
 **Later.** This is now in the threat model, as a history that no rule can tell from a harmless one. See [lists.md](lists.md). Its script is now an ordinary test, in `testing/known/settled/`.
+
+**A second reader** tried to break this proof, and could not. With the clock and the random bytes put back too, the two histories have the same bytes everywhere. It is now a stated limit, and its script in `testing/known/bugs` has gone.

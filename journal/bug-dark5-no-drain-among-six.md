@@ -11,3 +11,5 @@ Each looks just like a restart, and the first is nearly [core6](bug-core6-small-
 Six could do without the margin for a liar, as five do. We decided against that: one liar could then hide an announced removal from a restored card, and a wait would have been traded for a leak. From seven archives up, a third may be dark even if all the others have restarted.
 
 **Test.** Its script in `testing/known/bugs`.
+
+**A second reader** tried to break this proof, and could not. A mark of a clean stop is in an image too, and nothing else on an archive tells a restart from a restore. The same goes for H76 and H77. It is now a stated limit, and its script in `testing/known/bugs` has gone.

@@ -8,6 +8,8 @@
 
 **Fix, in part.** A forced removal with `--not-stolen` takes its turn, and goes ahead if too few archives answer.
 
-**Not fixed.** One that may be of a thief, or that has no link, takes no turn.
+**Why the rest has no fix.** A forced removal of a thief's archive, or one with no link, must wait for nobody. So take two histories: it is signed a moment before the plain one is, or a moment after.
+No message need have arrived, so the plain one's laptop sees the same in both. It must succeed in the second, or no removal ever could. The outcome is then just that of the two in turn, with the forced one last, and `--force` is what gives up the check of three copies.
+A notice that the forced one sent without waiting would arrive no sooner than its record does.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail. With `--not-stolen` it plays the part that is fixed.
+**Test.** `forced_retirement_takes_its_turn` in `testing/known/settled` has the part that is fixed.

@@ -14,3 +14,9 @@
 
 **What that left (stress34, not fixed).** Over a link that hangs, a backlog splits into ranges, and the bound counts only the first. Ids that land in the others wait for the cursor, and a million objects took 42 to 49 MiB.
 One try had the outbox read its log after each 8,192 such objects, and keep their positions in place of their ids. Its drain of a million had not ended after ten minutes, on a machine at a load of 150. We did not find out which was to blame, and took it out.
+
+**What that left (stress34).** Over a link that hangs, a backlog splits into ranges, and the bound counted only the first. Ids that landed in the others waited for the cursor, and a million objects took 42 to 49 MiB. A start in mid-drain loaded them all again.
+Stopping those ranges would hold up the newest data, and trusting positions would give up the gate's rule that only ids prove anything. So after each 8,192 objects the outbox reads their log, and keeps the positions at which it found them (`store/outbox/proofs.rs`).
+That is part of the job that releases, and one bound now covers every range. It costs one more reading of those logs, and no radio bytes.
+An earlier try had a job of its own, and its drain did not end within 600 s on a busy machine. The half of it that was in the store was not kept, so we could not find out why. Here no wait depends on a reading that succeeds.
+`what_lands_beyond_a_backlog_does_not_pile_up_in_memory_even_across_a_restart` shows the slope with 30,000 objects.

@@ -1,0 +1,31 @@
+"""A gateway saves a million small files while its link hangs. As it drained them, its memory grew by about 30 bytes for each.
+That broke P111.
+
+How the backlog is divided is luck, so there are three outages. With --control the archives refuse connections, so it stays one
+range. The bound of 32 MiB is for a release. A debug build begins higher, and is allowed 36, as for stress10.
+"""
+
+# Play: 900 s, race, heavy
+
+import re
+
+from _known import *
+
+mesh = Mesh()
+gauge = mesh.gauge.start()
+peak = lambda: int(re.search(r"VmHWM:\s+(\d+)", open(f"/proc/{gauge.p.pid}/status").read())[1]) / 1024
+bound = 36 if "/debug/" in os.environ["BLINDMESH"] else 32
+gauge.put("first", b"1", "--wait")
+for outage in range(3):
+    for archive in mesh.A:
+        archive.p.send_signal(signal.SIGSTOP) if FAULT else archive.stop(signal.SIGKILL)
+    for lot in range(10):
+        files = ((f"{outage}-{lot}/{n // 1000}/{n}", os.urandom(60)) for n in range(100_000))
+        gauge("put", "--tar", "-", data=tar(files), limit=300)
+    saved = peak()
+    for archive in mesh.A:
+        archive.p.send_signal(signal.SIGCONT) if FAULT else archive.start()
+    gauge("sync", limit=600)
+    if peak() > bound:
+        break
+verdict(peak() > bound, f"the gateway's peak was {saved:.0f} MiB once all was saved, and {peak():.0f} MiB once it was sent")
