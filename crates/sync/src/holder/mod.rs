@@ -39,7 +39,7 @@ use blindmesh_seal::{BatchId, MachineId};
 use bookings::Bookings;
 use collect::Collections;
 use crowding::Crowding;
-pub(crate) use frontier::Known;
+pub(crate) use frontier::{HAS_ROOM, Known};
 pub use frontier::{last_batches, proofs_of};
 pub(crate) use gathering::Challenge;
 use late::UsualWaits;

@@ -167,7 +167,7 @@ impl Place {
                 Ok(Bytes::copy_from_slice(&rest[..rest.len().min(max_bytes)]))
             }
             Self::Spool(spool) => spool.read(offset, max_bytes),
-            Self::Nowhere => Ok(Bytes::new()),
+            Self::Nowhere | Self::WithoutStart => Ok(Bytes::new()),
         }
     }
 }

@@ -251,11 +251,15 @@ impl Transfer {
         self.staging.forget_discarded(&cx.store);
         match spool {
             Ok(spool) if offset <= spool.len() => Some(Place::Spool(spool)),
+            // What it had forwarded has made way since. Its connection carries other uploads too, so that must last.
+            Ok(_) if sender.is_archive() => {
+                let contents = Contents::Large { id, size };
+                cx.send(sender.conn, &Message::Resume { contents, offset: 0, owner: Some(producer) });
+                Some(Place::WithoutStart)
+            }
             Ok(_) => {
                 // It was told of more than there is, as when an archive has forwarded that id with another size.
-                if !sender.is_archive() {
-                    self.spooler.note_spoiled(id);
-                }
+                self.spooler.note_spoiled(id);
                 None
             }
             Err(Error::Full) if !sender.is_archive() => {

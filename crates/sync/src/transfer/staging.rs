@@ -49,7 +49,7 @@ impl Staged {
                 let already = spool.len().saturating_sub(offset).min(bytes.len() as u64);
                 spool.append(&bytes[saturating_usize(already)..])?;
             }
-            Place::Nowhere => {}
+            Place::Nowhere | Place::WithoutStart => {}
         }
         Ok(())
     }
@@ -74,6 +74,8 @@ pub(super) enum Place {
     Spool(Spool),
     /// We cannot keep it, and will say so when its batch comes.
     Nowhere,
+    /// The same, since the start of it has gone. It is to be sent again.
+    WithoutStart,
 }
 
 /// Memory that counts against [`STAGED_BYTES`] until it is dropped.
@@ -255,7 +257,7 @@ impl Transfer {
         let bytes = self.arriving(conn).map(|staged| match &staged.place {
             Place::Memory(buffer) => buffer.reserved,
             Place::Spool(_) => SPOOL_BYTES,
-            Place::Nowhere => 0,
+            Place::Nowhere | Place::WithoutStart => 0,
         });
         bytes.sum::<usize>() + self.inbound.get(&conn).map_or(0, |it| it.parking.memory_bytes())
     }

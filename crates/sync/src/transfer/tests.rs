@@ -549,3 +549,27 @@ fn an_upload_goes_on_at_an_archive_that_was_no_standby_from_what_any_other_has()
     new.complete(&sample, 40_000);
     assert!(new.has_stored(&sample));
 }
+
+#[test]
+fn a_window_of_forwarded_photographs_is_kept_and_a_relay_that_outlasts_its_spool_is_asked_for_again() {
+    let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, LARGE));
+    let (archive, contents) = (scene.kit.peer(ARCHIVES[1]), Contents::of(&sample.batch));
+    let ids = Vec::from_iter((0..40).map(|number| ObjectId::from_bytes([number; 32])));
+    for &id in &ids {
+        scene.forward_zeros(archive, (id, LARGE), 0, 1000);
+        scene.kit.store.commit().unwrap();
+    }
+    let kept = Vec::from_iter(scene.kit.store.spools().into_iter().map(|(_, id, _)| id));
+    assert!(ids[30..].iter().all(|id| kept.contains(id)) && kept.len() < 16, "{}", kept.len());
+
+    let point = ResumePoint { offset: 1000, owner: Some(scene.gateway.id) };
+    let (lane, cx) = (Lane::UrgentLarge, &mut scene.kit.cx());
+    scene.transfer.on_offer(cx, archive, lane, contents, point).unwrap();
+    scene.transfer.on_data(cx, archive, lane, &sample.body[1000..]).unwrap();
+    scene.gateway = archive;
+    scene.send_capsule(&sample);
+    scene.finish(&sample).unwrap();
+    let sent = scene.kit.sent(archive.conn);
+    assert!(matches!(sent[..], [.., Message::Resume { offset: 0, .. }, Message::Lack(_)]), "{sent:?}");
+    assert!(!scene.kit.news().iter().any(|news| matches!(news, News::Close { .. })));
+}
