@@ -6,6 +6,9 @@
 
 **Cause.** A write ends a conflict only if it names every history that has written the name.
 
-**Not fixed.** A write names only so many earlier histories. Two cards that added different rows to one watched file were tried first, and the next row did end that conflict. No fix was built.
+**Fix.** An archive showed only the 32 greatest runs, since a disk remembers no more until a life has named them. It now shows the rest a page at a time. The digest that a visit repeats already says how far it has got, so the archive keeps nothing.
+Its lowest bit says that the disk has room. Asking for nothing while it had none would have kept it from hearing of a new run before its next save.
 
-**Test.** `K60` in `testing/known/bugs`, which is expected to fail.
+**Cost.** Nothing up to 32 runs. Each further page is 32 batches and one capsule, once. A crowd of over a thousand runs gets one page, since its gateway is empty at each boot and would pay each time.
+
+**Test.** `K60` in `testing/known/settled`.

@@ -23,6 +23,8 @@ use crate::{ConnId, Now};
 
 /// An archive answers within this, unless it lies. It is doubled once copies are offered, since those may wait in the socket.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// What each byte of a copy adds to that as it arrives. That is a link of 2 kbit/s.
+const PATIENCE_PER_BYTE: Duration = Duration::from_millis(4);
 
 #[derive(Default)]
 pub(super) struct Asking {
@@ -48,6 +50,8 @@ struct Open {
     number: u64,
     /// When it was last still on its way, or we last sent any of a copy.
     since: Now,
+    /// What its archive last said that it had received, and how much of all that we have sent that accounts for.
+    arrived: (u64, u64),
 }
 
 impl Asking {
@@ -57,6 +61,17 @@ impl Asking {
 
     pub fn is_in_doubt(&self) -> bool {
         self.is_in_doubt
+    }
+
+    /// A proxy may hold minutes of our copies, so the wait goes by their arrival. A liar can claim no more than we have sent.
+    pub fn on_progress(&mut self, cx: &Cx, conn: ConnId, received: u64) {
+        if let Some(Open { since, arrived: (told, counted), .. }) =
+            self.open.as_mut().filter(|it| it.conn == conn)
+        {
+            let more = received.saturating_sub(*told).min(cx.conns.sent_bytes.saturating_sub(*counted));
+            (*told, *counted) = (*told + more, *counted + more);
+            *since = cx.now.min(*since + PATIENCE_PER_BYTE * u32::try_from(more).unwrap_or(u32::MAX));
+        }
     }
 }
 
@@ -114,8 +129,9 @@ impl Publisher {
             let (has_copies, copies) =
                 (copies.is_some(), copies.map(|_| Copies(copies_among(cx, &question.positions(|_| true)))));
             cx.send(conn, &Message::WhatIsLost { question: question.clone(), copies, producer: None });
+            let arrived = (self.session.as_ref().map_or(0, |it| it.received()), cx.conns.sent_bytes);
             self.asking.open =
-                Some(Open { conn, question, has_copies, number: cx.next_number(), since: cx.now });
+                Some(Open { conn, question, has_copies, number: cx.next_number(), since: cx.now, arrived });
         }
     }
 

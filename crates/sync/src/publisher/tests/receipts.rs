@@ -111,8 +111,8 @@ fn a_sync_is_over_only_once_the_outbox_has_let_go_and_that_is_begun_only_once() 
     assert_eq!((landed.cursor(), landed.through(&mut kit.cx(), 111)), (at(112), None));
     assert!(landed.through(&mut kit.cx(), 110).is_some());
 
-    assert_eq!(landed.begin_release(&kit.store), Some(at(112)));
-    assert_eq!(landed.begin_release(&kit.store), None);
+    assert_eq!(landed.begin_release(&kit.store, &Gateway::new().outbox), Some(at(112)));
+    assert_eq!(landed.begin_release(&kit.store, &Gateway::new().outbox), None);
     landed.on_released(at(112));
     assert!(landed.through(&mut kit.cx(), 112).is_some() && landed.through(&mut kit.cx(), 113).is_none());
 }
