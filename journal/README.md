@@ -104,6 +104,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [What a bookmark owes](what-a-bookmark-owes.md) | Following files through moves, halves of rows and retractions, in any order |
 | [Rows that are carried over](carried-rows.md) | When a follower may leave a row out, and the test that holds every client to the same rows |
 | [Clients that believe](clients-that-believe.md) | Old ETags, seams between pages, and refusals that s3fs cannot pass over |
+| [Following by the table](following-by-the-table.md) | `tail --follow` asks the table of `rows` what repeats, and only when a row's time is not new |
 | [Following rows](following-rows.md) | `tail --follow` goes by the log, and archives note when things arrived |
 | [Audits](audits.md) | Checking claims, scrubbing, and salvaging what rotted everywhere |
 | [Long copies](long-copies.md) | An object that takes minutes to copy goes once, and a slow archive is not accused |

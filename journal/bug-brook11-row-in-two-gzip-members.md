@@ -1,5 +1,7 @@
 # brook11: a follower splits a row between two gzip members
 
+Status: replaced by [Following by the table](following-by-the-table.md)
+
 **Who found it.** A model that tested the clients.
 
 **How it showed.** A logger added a member for each full buffer. `79,9752` came as an ended row, and the true row never came whole.

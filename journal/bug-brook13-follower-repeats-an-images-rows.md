@@ -1,5 +1,7 @@
 # brook13: a follower repeats an image's unsent rows
 
+Status: replaced by [Following by the table](following-by-the-table.md)
+
 **Who found it.** A model that tested the clients.
 
 **How it showed.** 100 rows were printed as 140 lines, while `get -r` had each once. The 40 came again as a second file of the name `level.csv`.

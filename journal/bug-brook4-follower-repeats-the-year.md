@@ -1,5 +1,7 @@
 # brook4: a follower repeats the year at a merge by way of a new file
 
+Status: replaced by [Following by the table](following-by-the-table.md)
+
 **Who found it.** A model that tested the clients.
 
 **How it showed.** After `cat year.csv today.csv > year.new; mv year.new year.csv; rm today.csv` the year's rows came twice. The listing had them once.

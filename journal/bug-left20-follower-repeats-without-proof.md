@@ -1,5 +1,7 @@
 # left20: a follower repeats rows that the listing has once
 
+Status: replaced by [Following by the table](following-by-the-table.md)
+
 **Who found it.** A model that compared the known issues with what each fix had left. It is the rest of [client13](bug-client13-each-version-printed-whole.md).
 
 **How it showed.** Two versions that shared one row had it printed twice. A second case is for a copy whose original is truncated after 90 seconds.

@@ -1,5 +1,7 @@
 # lock12: a follower misses a compressed log that had a passing name
 
+Status: replaced by [Following by the table](following-by-the-table.md)
+
 **Found by** a model that attacked the readers' newest fixes.
 
 **How it showed.** `day.csv.gz.new` was saved, and then renamed to `day.csv.gz`. Its rows were never printed. It is more of hub5.

@@ -1,5 +1,7 @@
 # lock7: a follower leaves out a compressed log that begins as another does
 
+Status: replaced by [Following by the table](following-by-the-table.md)
+
 **Found by** a model that attacked the readers' newest fixes. It is a hole in the fix of hub5.
 
 **How it showed.** Yesterday's dry morning was left out, since today's undated log had the same rows so far. So was a second gauge's dry log.

@@ -1,5 +1,7 @@
 # sill3: one dry day stands for a dry week
 
+Status: replaced by [Following by the table](following-by-the-table.md)
+
 **Who found it.** A model that attacked the last fixes, on real processes.
 
 **How it showed.** `tail --follow` prints only one of several days whose undated rows are all alike, with a warning, if they are compressed.

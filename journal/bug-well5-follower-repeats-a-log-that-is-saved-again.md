@@ -1,5 +1,7 @@
 # well5: follower repeats a log that is saved again
 
+Status: replaced by [Following by the table](following-by-the-table.md)
+
 **Who found it.** A model that attacked the fix of left26.
 
 **How it showed.** A follower printed 158,931 rows of a log that had 79,466.

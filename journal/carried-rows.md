@@ -1,5 +1,7 @@
 # Rows that are carried over
 
+Status: replaced by [Following by the table](following-by-the-table.md)
+
 **The problem.** A follower printed rows again whenever a logger carried them into another file: by a merge (wire24), by copying and
 truncating (K16), or in a longer version (client13). An earlier fix remembered dated rows, [dropped new readings](bug-desk1-follower-drops-new-readings.md),
 and was taken out.

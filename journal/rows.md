@@ -67,7 +67,3 @@ An idle gateway of the full test build had 0.4 MiB more memory of its own than o
 
 - A new laptop fetches all that matches once, even for one week. A librarian's manifest does not carry the spans yet.
 - A second query fetches and parses its rows again, since a laptop keeps none. So it is quicker than the first only by its listing, and by what its period leaves out.
-- `tail --follow` still has its own guesses. It cannot simply become this follower. It prints lines and not readings, a gateway's build has it,
-  and its bookmarks let it start on a long history with no catalog, while this follower needs every file's times once.
-  The rule for rows would also change two of its answers. It joins the equal dated rows of two gauges that no header tells apart, which `lock7` calls a
-  bug, and it prints an undated backup again with a warning, where `lock13` has each row once.

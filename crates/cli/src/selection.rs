@@ -83,6 +83,10 @@ impl Selection {
         }
     }
 
+    pub fn pattern(&self) -> &str {
+        &self.pattern
+    }
+
     pub fn since(&self) -> Option<u64> {
         self.period.since
     }

@@ -95,11 +95,12 @@ pub use as_written::Written;
 #[cfg(feature = "testing")]
 #[doc(hidden)]
 pub use catalog::fuzz;
-pub use comparing::RetractedRows;
 pub use conflict::Conflict;
 pub use error::{Error, Hint, Result};
 pub use excerpt::{Shortcuts, Want};
-pub use feed::{Arrived, Bookmark, Chosen, Feed, Joint, MissingPart, SavedAgain};
+pub use feed::{
+    Arrived, Bookmark, Chosen, Feed, Given, Holding, Joint, MissingPart, Origin, RowTimes, Skimmer,
+};
 pub use file::{Contents, File, Stat, Target};
 pub use flaw::{Flaw, Likeness};
 pub use guest::Uninvited;

@@ -19,7 +19,7 @@ use crate::columns::Columns;
 use crate::input::{Listing, LoggerFile, Mesh, earlier_versions};
 use crate::plan::Window;
 use crate::query::{DAY, Span, civil};
-use crate::session::{Session, Windows, everywhere, readable};
+use crate::session::{Keeps, Session, Windows, everywhere, readable};
 use crate::table::{Places, Table};
 use crate::trouble::Notes;
 use crate::write::Parquet;
@@ -87,7 +87,7 @@ impl Dataset {
             } else {
                 self.changed_months(session, files, mesh)?
             };
-            let mut table = session.read(files, mesh, &windows, &[], false)?;
+            let mut table = session.read(files, mesh, &windows, &[], Keeps::Rows)?;
             table.check_dates()?;
             let mut columns = if is_afresh {
                 table.check_columns().map(|()| Columns::default())?

@@ -14,8 +14,8 @@ use crate::query::Span;
 pub const STRETCH_BYTES: u64 = 32 << 10;
 /// The last stretches of a file stay as short as they came, so that its newest rows cost little to read again.
 const UNJOINED: usize = 4;
-/// The indexes of so many queries are kept.
-const KEPT_QUERIES: usize = 64;
+/// The indexes of so many queries are kept. A follower of lines has one for each station.
+const KEPT_QUERIES: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Index {

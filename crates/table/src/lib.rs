@@ -3,9 +3,10 @@
 //! - `index` remembers the span of times in each stretch of a file, and `plan` picks the stretches that a query needs.
 //! - `gather` fetches those, and has threads `scan` each file into `record`s and `trouble`s.
 //! - `sorter` puts the records in order of station and time, in bounded memory. `once` drops those that repeat.
-//! - `table` is the result, which `write` spells out. `session` has each kind of query, with `gaps` and `dataset`.
+//! - `table` is the result, which `write` spells out. `session` has each kind of query, with `gaps`, `repeats` and `dataset`.
 
 mod columns;
+#[cfg(feature = "arrow")]
 mod dataset;
 mod gaps;
 mod gather;
@@ -15,6 +16,7 @@ mod once;
 mod plan;
 mod query;
 mod record;
+mod repeats;
 mod scan;
 mod session;
 mod sorter;
@@ -23,9 +25,11 @@ mod trouble;
 mod write;
 
 pub use blindmesh_rows::{DateOrder, Encoding};
+#[cfg(feature = "arrow")]
 pub use dataset::Dataset;
 pub use input::{Gap, Listing, LoggerFile, Mesh, Piece, Version};
 pub use query::{Bound, Query, Zone};
+pub use repeats::{Followed, Repeats};
 pub use session::{Follower, Session};
 pub use trouble::Notes;
 pub use write::{Format, Output};

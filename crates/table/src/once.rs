@@ -17,8 +17,11 @@ const MAX_GROUP_BYTES: usize = 64 << 20;
 const MAX_UNDATED: usize = 1 << 20;
 
 type Emit<'a> = &'a mut dyn FnMut(Record) -> Result<()>;
+/// Takes a new dated record by which the table gains nothing, and the files that have it already: none if it is retracted.
+type LeaveOut<'a> = &'a mut dyn FnMut(Record, &[usize]) -> Result<()>;
 
 pub struct Once<'a> {
+    leave_out: Option<LeaveOut<'a>>,
     table: &'a Table<'a>,
     /// The records of one station and time.
     group: Vec<u8>,
@@ -45,17 +48,24 @@ struct Tally {
     /// The file whose records are being counted, and how many of it that has.
     in_file: (usize, u32),
     is_retracted: bool,
+    /// Those that have had it so far, if anyone is to be told.
+    files: Vec<usize>,
 }
 
 impl<'a> Once<'a> {
     pub fn new(table: &'a Table) -> Self {
         Self {
+            leave_out: None,
             table,
             group: Vec::new(),
             tallies: HashMap::new(),
             undated: Default::default(),
             found: BTreeMap::new(),
         }
+    }
+
+    pub fn telling(self, leave_out: LeaveOut<'a>) -> Self {
+        Self { leave_out: Some(leave_out), ..self }
     }
 
     pub fn take(&mut self, record: Record, emit: Emit) -> Result<()> {
@@ -125,6 +135,7 @@ impl<'a> Once<'a> {
         for record in records.clone().filter(|it| it.is(OLD | RETRACTED) && it.is(DATED)) {
             let tally = self.tallies.entry(id(record)).or_default();
             tally.is_retracted |= record.is(RETRACTED);
+            tally.files.extend(self.leave_out.is_some().then(|| record.file()));
             tally.count(record, layout(record).is_numbered);
         }
         self.tallies.values_mut().for_each(|it| it.in_file = (0, 0));
@@ -137,6 +148,12 @@ impl<'a> Once<'a> {
             let tally = self.tallies.entry(id(record)).or_default();
             let (is_retracted, earlier) = (tally.is_retracted, tally.in_file);
             let is_news = tally.count(record, layout(record).is_numbered);
+            if let Some(leave_out) = self.leave_out.as_mut().filter(|_| record.is(DATED) && !record.is(OLD)) {
+                if is_retracted || !is_news {
+                    leave_out(record, if is_retracted { &[] } else { &tally.files })?;
+                }
+                tally.files.push(record.file());
+            }
             if is_retracted {
                 self.note(Finding::Retracted, record, || table.files[record.file()].name.clone());
                 continue;

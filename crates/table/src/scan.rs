@@ -10,6 +10,8 @@ use crate::input::LoggerFile;
 use crate::plan::{Plan, Role, Window};
 use crate::query::{Query, Span, ZONE_SLACK};
 use crate::record::{DATED, Head, OLD, RETRACTED};
+use crate::repeats::line_key;
+use crate::session::Keeps;
 use crate::trouble::{Trouble, What};
 
 /// Beyond this many, a file's troubles are joined with earlier ones of their kind.
@@ -31,7 +33,7 @@ pub struct Job<'a> {
     pub plan: Plan,
     pub window: Window,
     pub index: Index,
-    pub keeps_skipped: bool,
+    pub keeps: Keeps,
 }
 
 /// What was found in one file, beside its records.
@@ -45,6 +47,8 @@ pub struct Scanned {
     pub new_times: Option<Span>,
     /// The lines that are no rows, each with its number and what it is.
     pub skipped: Vec<(u64, String, String)>,
+    /// The number and the key of each new row's line.
+    pub lines: Vec<(u64, u64)>,
     /// A date whose order the file does not show.
     pub unordered: Option<(u64, String)>,
     /// That of its last row.
@@ -257,7 +261,7 @@ impl Lines<'_> {
         self.stretch.has_header |= is_a_header;
         self.ends_with_a_row =
             what.is_none() && !is_a_header && (self.open.is_empty() || self.stretch.last.is_empty());
-        if self.job.keeps_skipped
+        if self.job.keeps == Keeps::Skipped
             && is_new
             && (what.is_some() || is_a_header)
             && self.out.skipped.len() <= MAX_SKIPPED
@@ -328,6 +332,9 @@ impl Lines<'_> {
             .into_iter()
             .filter(|it| it.0)
             .for_each(|(_, what)| self.note(what.clone(), line, text, is_new || what == What::Retracted));
+        if is_new && self.job.keeps == Keeps::Lines && row.is_dated() {
+            self.out.lines.push((line, line_key(text)));
+        }
         if is_new {
             self.out.new_times.get_or_insert(Span::NEVER).widen(if times.is_empty() {
                 Span::of(i64::MAX)

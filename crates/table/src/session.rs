@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use blindmesh_rows::Value;
+use blindmesh_rows::{DateOrder, Value};
 use rangemap::RangeSet;
 
 use crate::columns::Columns;
@@ -26,6 +26,16 @@ const TRIES_AT_LAST_ROWS: usize = 6;
 /// What is wanted of each station. Nothing is read of one that is left out.
 pub(crate) type Windows<'a> = BTreeMap<&'a str, Window>;
 
+/// What is kept of new lines, beside their records.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Keeps {
+    Rows,
+    /// Those that are no rows.
+    Skipped,
+    /// What each row's text is known by.
+    Lines,
+}
+
 /// One query, and what it has learnt of its files.
 pub struct Session<'a> {
     pub(crate) query: &'a Query,
@@ -33,7 +43,7 @@ pub struct Session<'a> {
     folder: PathBuf,
     cache: PathBuf,
     /// One for each file of the last listing, once there has been one.
-    indexes: Vec<Index>,
+    pub(crate) indexes: Vec<Index>,
     has_learnt: bool,
     run_bytes: usize,
 }
@@ -102,8 +112,10 @@ impl<'a> Session<'a> {
         let mut windows = everywhere(files, period);
         windows.iter_mut().for_each(|(station, window)| window.times = next_times(station));
         loop {
-            let (table, mut last) =
-                (self.read(files, mesh, &windows, &[], false)?, BTreeMap::<_, VecDeque<Vec<u8>>>::new());
+            let (table, mut last) = (
+                self.read(files, mesh, &windows, &[], Keeps::Rows)?,
+                BTreeMap::<_, VecDeque<Vec<u8>>>::new(),
+            );
             table.each(&mut Notes::default(), |record| {
                 let kept = last.entry(files[record.file()].station()).or_default();
                 // A row with no time is the latest only where none has one.
@@ -151,7 +163,8 @@ impl<'a> Session<'a> {
         self.indexes.clear();
         self.take_up(&listing.files, mesh)?;
         let windows = everywhere(&listing.files, Span::NEVER);
-        let (table, mut notes) = (self.read(&listing.files, mesh, &windows, &[], true)?, Notes::default());
+        let (table, mut notes) =
+            (self.read(&listing.files, mesh, &windows, &[], Keeps::Skipped)?, Notes::default());
         output.begin(
             Columns::of(&[("line", false), ("why", true), ("text", true)]),
             self.query,
@@ -185,7 +198,7 @@ impl<'a> Session<'a> {
             earlier.iter().map(|it| it.map_or_else(RangeSet::new, |at| follower.had[at].1.clone())),
         );
         let windows = self.times_of_news(files, &old, mesh)?;
-        let mut table = self.read(files, mesh, &windows, &old, false)?;
+        let mut table = self.read(files, mesh, &windows, &old, Keeps::Rows)?;
         // Such a file's rows come when it can be read.
         let is_held_up = |&at: &usize| table.has_failed(at) && !files[at].is_retracted;
         table.omitted = (0..files.len()).filter(is_held_up).collect();
@@ -235,7 +248,7 @@ impl<'a> Session<'a> {
         let window = Window { times: Span::NEVER, follows: true };
         let mut windows =
             Windows::from_iter(files.iter().zip(old).filter(has_news).map(|it| (it.0.station(), window)));
-        let table = self.read(files, mesh, &windows, old, false)?;
+        let table = self.read(files, mesh, &windows, old, Keeps::Rows)?;
         for (file, scan) in files.iter().zip(&table.scans) {
             for times in scan
                 .troubles
@@ -256,7 +269,7 @@ impl<'a> Session<'a> {
     {
         self.take_up(&listing.files, mesh)?;
         let windows = everywhere(&listing.files, self.query.widest_period());
-        let table = self.read(&listing.files, mesh, &windows, &[], false)?;
+        let table = self.read(&listing.files, mesh, &windows, &[], Keeps::Rows)?;
         table.check_dates().map(|()| table)
     }
 
@@ -271,8 +284,18 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    pub(crate) fn date_orders(&self, files: &[LoggerFile]) -> Vec<Option<blindmesh_rows::DateOrder>> {
-        date_orders(files, &Vec::from_iter(self.indexes.iter().map(|it| it.orders)))
+    /// That of each file, if it has only one.
+    pub(crate) fn date_orders(&self, files: &[LoggerFile]) -> Vec<Option<DateOrder>> {
+        self.first_date_orders(files, u8::is_power_of_two)
+    }
+
+    pub(crate) fn date_orders_or_any(&self, files: &[LoggerFile]) -> Vec<Option<DateOrder>> {
+        self.first_date_orders(files, |possible| possible != 0)
+    }
+
+    fn first_date_orders(&self, files: &[LoggerFile], will_do: fn(u8) -> bool) -> Vec<Option<DateOrder>> {
+        let all = date_orders(files, &Vec::from_iter(self.indexes.iter().map(|it| it.orders)));
+        all.into_iter().map(|it| will_do(it).then(|| DateOrder::ALL[it.trailing_zeros() as usize])).collect()
     }
 
     /// `old` has the bytes of each file that a follower has had, or is empty.
@@ -282,7 +305,7 @@ impl<'a> Session<'a> {
         mesh: &mut dyn Mesh,
         windows: &Windows,
         old: &[RangeSet<u64>],
-        keeps_skipped: bool,
+        keeps: Keeps,
     ) -> Result<Table<'f>>
     where
         'a: 'f,
@@ -294,15 +317,7 @@ impl<'a> Session<'a> {
         let jobs = files.iter().zip(&self.indexes).enumerate().filter_map(|(place, (file, index))| {
             let &(station, window) = stations.get(file.station())?;
             let plan = Plan::new(file, index, window, old.get(place).unwrap_or(&none));
-            Some(Job {
-                query,
-                file,
-                place: (place, station),
-                plan,
-                window,
-                index: index.clone(),
-                keeps_skipped,
-            })
+            Some(Job { query, file, place: (place, station), plan, window, index: index.clone(), keeps })
         });
         let (sorter, mut scans) = (
             Sorter::new(&self.folder, self.run_bytes),

@@ -33,18 +33,18 @@ pub struct Table<'a> {
 /// Where the columns of each source are in the table, by its file and its place there.
 pub struct Places(Vec<Vec<Vec<Option<usize>>>>);
 
-/// The order of each file's dates: the only one that they allow, or the only one that all files of its station and columns do.
-pub fn date_orders(files: &[LoggerFile], shown: &[Option<Orders>]) -> Vec<Option<DateOrder>> {
+/// The orders that each file's dates allow, a bit for each: the only one that its own do, or else those that all files of its
+/// station and columns do.
+pub fn date_orders(files: &[LoggerFile], shown: &[Option<Orders>]) -> Vec<u8> {
     let mut of_families = HashMap::new();
     for (file, orders) in files.iter().zip(shown).filter_map(|(file, it)| Some((file, (*it)?))) {
         *of_families.entry((file.station(), orders.family)).or_insert(u8::MAX) &= orders.possible;
     }
-    let only =
-        |possible: u8| possible.is_power_of_two().then(|| DateOrder::ALL[possible.trailing_zeros() as usize]);
-    let order = |file: &LoggerFile, it: Orders| {
-        only(it.possible).or_else(|| only(of_families[&(file.station(), it.family)]))
+    let possible = |file: &LoggerFile, it: Orders| match of_families[&(file.station(), it.family)] {
+        shared if shared == 0 || it.possible.is_power_of_two() => it.possible,
+        shared => shared,
     };
-    files.iter().zip(shown).map(|(file, it)| order(file, (*it)?)).collect()
+    files.iter().zip(shown).map(|(file, it)| it.map_or(0, |it| possible(file, it))).collect()
 }
 
 impl Table<'_> {
@@ -164,8 +164,16 @@ impl Table<'_> {
     }
 
     /// Visits each reading, by station and then by time.
-    pub fn each(&self, notes: &mut Notes, mut visit: impl FnMut(Record) -> Result<()>) -> Result<()> {
-        let mut once = Once::new(self);
+    pub fn each(&self, notes: &mut Notes, visit: impl FnMut(Record) -> Result<()>) -> Result<()> {
+        self.each_by(Once::new(self), notes, visit)
+    }
+
+    pub fn each_by(
+        &self,
+        mut once: Once,
+        notes: &mut Notes,
+        mut visit: impl FnMut(Record) -> Result<()>,
+    ) -> Result<()> {
         self.sorter.each(|it| {
             if self.is_live(it.file(), self.source_of(it)) { once.take(it, &mut visit) } else { Ok(()) }
         })?;

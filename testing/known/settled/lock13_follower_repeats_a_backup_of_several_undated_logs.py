@@ -1,8 +1,6 @@
-"""`tail --follow` prints every row again, in silence, for `cat a.csv b.csv | gzip > both.csv.gz`, if the rows have no dates.
+"""`tail --follow` printed every row again, in silence, for `cat a.csv b.csv | gzip > both.csv.gz`, if the rows have no dates.
 
-That breaks Q194. The cause is `Heads::repeats_in` in cli/src/commands/tail/packed.rs, where a stretch that is not the whole text counts
-as a repeat only if it has a date, even if such stretches together are the whole text.
-Right: each row comes once, or there is a warning. With --control the backup is of one log.
+Right: a row with no date is never left out, and a warning names the file. With --control the backup is of one log.
 """
 
 # Play: 20 s, race
@@ -17,10 +15,12 @@ logs = [b"".join(b"%d,%d\n" % (n, n * n * 7919 % 997) for n in range(first, firs
 for name, log in zip("ab", logs, strict=True):
     append(mesh.logger / f"{name}.csv", log)
 mesh.gauge.watch(mesh.logger)
-lines = mesh.ada.follow("tail", "--follow", "--all", "gauge/")
-until(lambda: mesh.gauge.settle() and len(lines) == 400, "the logs are not printed")
+out, err = mesh.root / "rows", mesh.root / "words"
+spawn(mesh.ada.command("tail", "--follow", "--all", "gauge/"), stdout=out.open("wb"), stderr=err.open("wb"))
+until(lambda: mesh.gauge.settle() and out.read_bytes().count(b"\n") == 400, "the logs are not printed")
 (mesh.logger / "both.csv.gz").write_bytes(gzip.compress(b"".join(logs[: 1 + FAULT])))
 mesh.gauge.settle(3)
 append(mesh.logger / "last.csv", rows(900, 900))
-until(lambda: mesh.gauge.settle() and lines[-1]["name"] == "gauge/last.csv", "the last row is not printed")
-verdict(len(lines) > 401, f"401 rows were printed as {len(lines)} lines")
+until(lambda: mesh.gauge.settle() and b"last.csv" in out.read_bytes(), "the last row is not printed")
+again, said = out.read_bytes().count(b"both.csv.gz"), err.read_text()
+verdict(again != 200 * (1 + FAULT) or "both.csv.gz has rows with no" not in said, f"{again} rows came again: {said!r}")

@@ -22,7 +22,9 @@ def lacks(name, packed, other, plain):
     lines = mesh.ada.follow("tail", "--follow", "--all", "gauge/")
     printed = lambda: sum(name in it["name"] for it in lines)
     last = packed.splitlines()[-1].decode()
-    within(10 if plain.startswith(packed) else 120, lambda: any(it["row"] == last and name in it["name"] for it in lines))
+    within(
+        10 if plain.startswith(packed) else 120, lambda: any(it["row"] == last and name in it["name"] for it in lines)
+    )
     return printed() < packed.count(b"\n"), f"{printed()} of the {len(packed.splitlines())} rows of {name} were printed"
 
 

@@ -1,7 +1,7 @@
 """When a gateway saved a log again because the archives had lost a part, `tail --follow` printed all of its rows a second time.
 That broke Q194.
 
-Right: each row once. With --control nothing rots.
+Right: each row once, though the follower has been restarted meanwhile. With --control nothing rots.
 """
 
 # Play: 45 s, race
@@ -14,11 +14,26 @@ flags = [mesh.logger, "--disk-budget", "1kB"]
 append(log, rows(0, 99))
 gauge.watch(*flags)
 gauge.settle()
-lines = ada.follow("tail", "--follow", "--all", "gauge/")
+lines = []
+
+
+def follow(bookmarks):
+    words = ada.command("tail", "--follow", "--all", "--json", "--bookmarks", "-", "gauge/")
+    child = spawn(words, stdin=sp.PIPE, stdout=sp.PIPE)
+    child.stdin.write("".join(json.dumps(it) for it in bookmarks).encode())
+    child.stdin.close()
+    background(lambda: [lines.append(json.loads(line)) for line in child.stdout])
+    return child
+
+
+first = follow([])
 append(log, noise(5_000_000))
 gauge.settle(2)
 count = lambda row: sum(line.get("row") == row.decode().strip() for line in list(lines))
-until(lambda: count(log.read_bytes()[-63:]), "the follower stands still")
+until(lambda: count(log.read_bytes()[-63:]) and "bookmark" in lines[-1], "the follower stands still")
+first.kill()
+first.wait()
+follow(lines[-1:])
 gauge.watch(*flags)
 until(lambda: not list(gauge.dir.glob("data/large/*")), "the gateway keeps its copy", 150)
 gauge.stop()
@@ -35,4 +50,5 @@ for _ in range(4):
 append(log, rows(100, 100))
 gauge.settle()
 until(lambda: count(rows(100, 100)), "the follower stands still")
-verdict(count(rows(0, 0)) != 1, f"the first row is printed {count(rows(0, 0))} times, among {len(lines)} rows")
+places = collections.Counter((it["offset"], it["row"]) for it in lines if it.get("ended"))
+verdict(set(places.values()) != {1}, f"{len(places)} rows are printed as {places.total()} lines")

@@ -8,6 +8,7 @@ mod enrol;
 mod events;
 mod get;
 mod invitation;
+mod logger_files;
 mod ls;
 mod manual;
 mod members;

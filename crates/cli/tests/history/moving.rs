@@ -237,17 +237,17 @@ fn each_version_is_printed_though_it_equals_the_one_before() -> Result {
 }
 
 #[test]
-fn a_version_that_goes_on_from_the_last_gives_only_its_new_rows_unless_the_old_could_be_new_too() -> Result {
+fn a_version_gives_only_the_rows_that_the_table_gains_and_another_name_may_be_another_gauge() -> Result {
     let mut scene = Scene::new()?;
     for (name, minutes, due) in [
         ("in/day", "12", "12"),
         ("in/day", "123", "3"),
         ("in/day", "234", "4"),
-        ("in/day", "234", "234"),
-        ("in/day", "2356", "2356"),
+        ("in/day", "234", ""),
+        ("in/day", "2356", "56"),
         ("in/another", "23567", "23567"),
         ("in/stuck", "00", "00"),
-        ("in/stuck", "000", "000"),
+        ("in/stuck", "000", "0"),
     ] {
         let rows =
             |minutes: &str| Vec::from_iter(minutes.chars().map(|it| format!("2026-01-01 00:0{it},0.2")));

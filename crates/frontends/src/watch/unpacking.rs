@@ -16,7 +16,7 @@ const XZ_KIB: u32 = (1 << (WINDOW_LOG - 10)) + 256;
 const MOST_IN_A_WIDE_WINDOW: u64 = (1 << WINDOW_LOG) - (64 << 10);
 
 /// A way in which a rotation compresses a log.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 #[allow(missing_docs, reason = "each is named for its program")]
 pub enum Compression {
     Gzip,

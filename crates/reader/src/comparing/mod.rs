@@ -14,7 +14,6 @@ mod shared;
 
 pub(crate) use self::blocks::RowCache;
 pub(crate) use self::continued::{Candidates, past_continuations};
-pub use self::retracted::RetractedRows;
 pub(crate) use self::retracted::{Memo, Retracted};
 use crate::catalog::Object;
 use crate::evidence::{Evidence, Question, remembered};

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Instant;
 
-use blindmesh_rows::{RowSet, Shared};
+use blindmesh_rows::Shared;
 use blindmesh_seal::ObjectId;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -301,22 +301,6 @@ impl RetractedRows {
     /// False if some could not be fetched.
     pub(crate) fn are_all(&self) -> bool {
         self.each.values().all(Option::is_some)
-    }
-
-    /// The retracted part that has this dated row too.
-    pub fn part_with(&self, row: &[u8]) -> Option<ObjectId> {
-        let row = (!self.all.set.is_empty()).then(|| RowSet::of(row))?;
-        let has_it = |rows: &Arc<Rows>| blindmesh_rows::shared(&row, &rows.set) == Shared::Dated;
-        let mut each = self.each.iter();
-        has_it(&self.all)
-            .then(|| each.find(|(_, rows)| rows.iter().flatten().any(has_it)))?
-            .map(|(id, _)| *id)
-    }
-}
-
-impl std::fmt::Debug for RetractedRows {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_set().entries(self.each.keys()).finish()
     }
 }
 

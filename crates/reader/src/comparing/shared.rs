@@ -87,29 +87,6 @@ impl Compared {
         Ok(Some(self.doubt_beside(listed.names().first().unwrap_or(&other.it.name), shared)))
     }
 
-    /// Each neighbour that goes on from it, or else shares its rows with this doubt: its name, if it is listed, and its bytes.
-    pub async fn kin(
-        &self,
-        evidence: &impl Evidence,
-    ) -> Result<Vec<(Option<String>, Layout, Option<Doubt>)>> {
-        let (others, mut found) = (self.others(evidence).await?, Vec::new());
-        let Some(layout) = self.side.layout(evidence).await.filter(|_| !others.is_empty()) else {
-            return Ok(found);
-        };
-        for (Other { side, it, .. }, shared) in
-            others.iter().zip(self.verdicts(&layout, &others, evidence).await)
-        {
-            let goes_on = it.tie != Tie::Next && self.side.goes_on_as(side, it.tie, evidence).await;
-            if (goes_on || shared != Shared::Nothing && !matches!(it.tie, Tie::Next | Tie::SameLook))
-                && let Some(theirs) = side.layout(evidence).await
-            {
-                let name = matches!(it.whereabouts, Whereabouts::Listed(_)).then(|| it.name.clone());
-                found.push((name, theirs, (!goes_on).then(|| self.doubt_beside(&it.name, shared))));
-            }
-        }
-        Ok(found)
-    }
-
     fn doubt_beside(&self, other: &str, shared: Shared) -> Doubt {
         let (name, other_name, version) = (self.name.clone(), other.to_owned(), self.warning_id());
         if shared == Shared::Dated {

@@ -1,6 +1,6 @@
 //! What a bookmark has passed and still owes. Whatever is not given when it is news is noted here, or is never given.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
@@ -36,6 +36,9 @@ pub(super) struct Debts {
     /// Whether any move that may matter has been dropped from those.
     #[cbor(n(3), default)]
     pub lacks_moves: bool,
+    /// Those of the owed objects that were [held](Bookmark::hold), and have not failed.
+    #[cbor(n(4), default)]
+    held: BTreeSet<ObjectId>,
 }
 
 /// An owed object that has the rows of another log. The next news of either file shows whether that was merged into it.
@@ -75,6 +78,7 @@ pub struct MissingPart {
 pub(super) enum Turn {
     News,
     Owed,
+    Held,
     /// For only what needed the part that ends here.
     Waited(u64),
 }
@@ -116,7 +120,8 @@ impl Bookmark {
 
     /// Puts off an object until there is news of its file or of this `log`, or for a short while. False if it cannot.
     pub fn hold(&mut self, object: &Arrived, log: ObjectId) -> bool {
-        let is_held = self.owed.len() < MOST_OWED / 2 && self.put_off(object);
+        let is_held = object.turn == Turn::News && self.owed.len() < MOST_OWED / 2 && self.put_off(object);
+        self.debts.held.extend(is_held.then(|| object.id()));
         self.holds.extend(is_held.then(|| Hold { object: object.clone(), log, since: Instant::now() }));
         is_held
     }
@@ -124,8 +129,9 @@ impl Bookmark {
     /// The objects that were held for any of this news.
     pub(super) fn release(&mut self, news: &[Arrived]) -> Vec<Arrived> {
         let is_over = |hold: &mut Hold| news.iter().any(|it| [hold.log, hold.object.file].contains(&it.file));
-        let over = self.holds.extract_if(.., is_over).map(|it| Arrived { turn: Turn::Owed, ..it.object });
-        over.filter(|it| self.owed.remove(&(it.batch(), it.id()))).collect()
+        let over = self.holds.extract_if(.., is_over).map(|it| Arrived { turn: Turn::Held, ..it.object });
+        over.filter(|it| self.debts.held.remove(&it.id()) && self.owed.remove(&(it.batch(), it.id())))
+            .collect()
     }
 
     /// Notes that an object is to be given again once an earlier part can be had. One that is lost never can, so the oldest makes room.
@@ -164,7 +170,8 @@ impl Feed {
             if bookmark.holds.iter().all(|it| it.object.id() != id)
                 && let Some(object) = self.find(batch, id).await
             {
-                found.push(Arrived { turn: Turn::Owed, ..object });
+                let turn = if bookmark.debts.held.remove(&id) { Turn::Held } else { Turn::Owed };
+                found.push(Arrived { turn, ..object });
                 bookmark.owed.remove(&(batch, id));
             }
         }
@@ -193,7 +200,7 @@ impl Feed {
         found
     }
 
-    pub(super) async fn find(&self, batch: BatchRef, id: ObjectId) -> Option<Arrived> {
+    async fn find(&self, batch: BatchRef, id: ObjectId) -> Option<Arrived> {
         let runs = self.runs_of(batch.producer).ok()?;
         let run = runs.iter().find(|run| run.positions().contains(&(batch.end() - 1)))?;
         let open = self.remote.open(vec![self.remote.batch(&batch).await.ok()?]).await.ok()?;

@@ -4,17 +4,14 @@
 //! comes late is, and so is the other side of a fork.
 //!
 //! `moves` chooses the news of the files that are followed, `debts` keeps what cannot be given yet, and `neighbours` finds a file's other parts.
-//! `losses` says what a station's logs lack, and `saved_again` and `taken_up` find the news that only repeats earlier rows.
-//! `recent` is the latter's memory.
+//! `losses` says what a station's logs lack. `given` and `times` say what a follower has had, for its news to be compared with.
 
 mod debts;
+mod given;
 mod losses;
 mod moves;
 mod neighbours;
-mod recent;
-mod returns;
-mod saved_again;
-mod taken_up;
+mod times;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -30,8 +27,9 @@ use futures_util::FutureExt;
 
 pub use self::debts::MissingPart;
 use self::debts::{Debts, Hold, Turn};
+pub use self::given::{Given, Holding, Origin};
 pub use self::moves::Chosen;
-pub use self::saved_again::SavedAgain;
+pub use self::times::{RowTimes, Skimmer};
 use crate::excerpt::{
     Labelled, NoShortcut, OpenBatch, Outline, Remote, Source, Tried, batches_at, joined, stations_of,
     take_first, trusted_runs,
@@ -53,7 +51,7 @@ pub struct Feed {
     stations: BTreeMap<StationName, Vec<MachineId>>,
 }
 
-/// How far a follower has got with one station. What is written of it has no name and no row, only hashes and positions.
+/// How far a follower has got with one station. What is written of it has no name and no value, only hashes, positions and times.
 #[derive(Clone, Debug, Default)]
 pub struct Bookmark {
     runs: BTreeMap<MachineId, Vec<Run>>,
@@ -62,16 +60,15 @@ pub struct Bookmark {
     debts: Debts,
     /// Whether it began after the station's first rows.
     has_skipped: bool,
+    /// Those of the rows that it has been given.
+    pub times: RowTimes,
     /// The roster by which its debts were last found to be retracted.
     roster: Weak<Roster>,
     /// The archives' runs when there was last no more news, and those of their tips that are only twins'. These only save work.
     settled: BTreeMap<MachineId, (Vec<Run>, Vec<BatchId>)>,
     /// What was last gone by in looking for losses. That too only saves work.
     searched: losses::Searched,
-    /// The station's retracted rows, and the roster by which they are.
-    retracted: Option<([u8; 32], crate::RetractedRows)>,
-    /// These two only keep rows from coming twice, and are not written down.
-    recent: Arc<recent::Recent>,
+    /// These only keep rows from coming twice, and are not written down.
     holds: Vec<Hold>,
 }
 
@@ -408,9 +405,9 @@ impl Arrived {
         matches!(self.turn, Turn::Waited(_))
     }
 
-    /// Whether it has been news before, and could not be given then.
-    pub fn was_put_off(&self) -> bool {
-        self.turn != Turn::News
+    /// Whether it has been news before, and was unreadable or retracted then.
+    pub fn is_owed(&self) -> bool {
+        self.turn == Turn::Owed
     }
 
     /// Whether its file was already longer when it was saved, so that it may end in the middle of a row.
@@ -441,6 +438,7 @@ impl fmt::Display for Bookmark {
         let mut bytes = minicbor::to_vec((&self.runs, &self.owed)).expect("a Vec takes any write");
         minicbor::encode((self.debts.to_write(), self.has_skipped), &mut bytes)
             .expect("a Vec takes any write");
+        minicbor::encode(&self.times, &mut bytes).expect("a Vec takes any write");
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         f.write_str(&hex::encode(bytes))
     }
@@ -461,6 +459,9 @@ impl FromStr for Bookmark {
         if fields.position() < cbor.len() {
             (bookmark.debts, bookmark.has_skipped) = fields.decode().or(Err(Error::BadBookmark))?;
         }
+        let has_times = fields.position() < cbor.len();
+        bookmark.times =
+            if has_times { fields.decode().or(Err(Error::BadBookmark))? } else { RowTimes::until_now() };
         let all = bookmark
             .runs
             .values()

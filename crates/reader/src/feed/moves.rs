@@ -4,14 +4,13 @@
 //! is moved away is followed on, since its last rows are often first seen after its rotation. Parts may arrive in any order.
 
 use std::collections::HashSet;
-use std::sync::Arc;
 
 use blindmesh_roster::StationName;
 use blindmesh_seal::ObjectId;
 use minicbor::{Decode, Encode};
 
 use super::debts::{MissingPart, Turn};
-use super::{Arrived, Bookmark, Feed, SavedAgain, unfollowed};
+use super::{Arrived, Bookmark, Feed, unfollowed};
 use crate::Result;
 use crate::excerpt::Tried;
 
@@ -40,8 +39,8 @@ pub struct Chosen {
     pub objects: Vec<Arrived>,
     /// The names to which files have been moved whose earlier rows have not all been found.
     pub lacking: Vec<String>,
-    /// What the objects only repeat.
-    pub saved_again: SavedAgain,
+    /// A name that is not followed, and to which a followed log may have been moved while no card could see that.
+    pub stranger: Option<String>,
 }
 
 struct Chooser<'a> {
@@ -50,20 +49,16 @@ struct Chooser<'a> {
     followed: &'a (dyn Fn(&str) -> bool + Sync),
     /// The bookmark has passed these, and they have yet to be looked at.
     to_come: HashSet<ObjectId>,
-    /// The files that are another card's copies of followed ones.
-    heirs: HashSet<ObjectId>,
     chosen: Chosen,
 }
 
 impl Feed {
     /// Those of the news, or of what was owed, that belong to followed files, with whatever has waited for them.
-    /// `is_a_last_end` says where a file is known to end, with rows that it alone has.
     pub async fn choose(
         &self,
         (station, bookmark): (&StationName, &mut Bookmark),
         news: Vec<Arrived>,
         followed: &(dyn Fn(&str) -> bool + Sync),
-        is_a_last_end: impl Fn(&super::Joint) -> bool,
     ) -> Result<Chosen> {
         let (to_come, follows_all) = (news.iter().map(Arrived::id).collect(), followed(&station.prefix()));
         let mut chosen = Chosen::default();
@@ -72,9 +67,12 @@ impl Feed {
             self.keep_trusted(producer, &mut held).map_err(unfollowed)?;
             chosen.objects.extend(held);
         }
-        news.iter().filter(|it| it.size == 0).for_each(|it| Arc::make_mut(&mut bookmark.recent).note(it));
-        let heirs = self.heirs((station, bookmark), &news, followed, &mut chosen.saved_again.doubts).await?;
-        let mut chooser = Chooser { feed: self, bookmark, followed, to_come, heirs, chosen };
+        for object in news.iter().filter(|it| it.size > 0 && !followed(&it.name)) {
+            if chosen.stranger.is_none() && self.is_found_by_a_new_card(object, bookmark).await {
+                chosen.stranger = Some(object.name.clone());
+            }
+        }
+        let mut chooser = Chooser { feed: self, bookmark, followed, to_come, chosen };
         for object in news {
             let is_due = if follows_all { Ok(true) } else { chooser.is_due(&object).await };
             chooser.to_come.remove(&object.id());
@@ -88,14 +86,6 @@ impl Feed {
         for retracted in chosen.objects.extract_if(.., |it| self.is_retracted(it)) {
             self.withhold(bookmark, &retracted);
         }
-        let Chosen { objects, saved_again, .. } = &mut chosen;
-        let coming: HashSet<_> = objects.iter().filter_map(|it| Some(it.joints()?.1)).collect();
-        let only_adds = |it: &Arrived| {
-            it.joints().is_some_and(|(start, _)| coming.contains(&start) || is_a_last_end(&start))
-        };
-        self.find_saved_again((station, bookmark), objects, |it| !only_adds(it), followed, saved_again)
-            .await?;
-        self.find_taken_up(bookmark, objects, followed, saved_again).await;
         Ok(chosen)
     }
 }
@@ -157,10 +147,6 @@ impl Chooser<'_> {
         if is_move {
             return self.move_out(object).await.map(|()| false);
         }
-        if self.heirs.remove(&object.file) && !self.is_followed_on(object) {
-            self.follow_from_end_of(object, true).await?;
-            self.follow_from(object, 0);
-        }
         if self.bookmark.debts.lacks_moves
             && object.offset > 0
             && !self.moves().iter().any(|it| it.leads_to(object))
@@ -180,7 +166,7 @@ impl Chooser<'_> {
             }
         }
         last_move.inspect(|&index| self.bookmark.debts.moves[index..].rotate_left(1));
-        Ok(object.turn == Turn::Owed && last_move.is_none())
+        Ok(object.turn != Turn::News && last_move.is_none())
     }
 
     /// Follows the rest of a followed object's file, if that is known to have moved there, and adds what has overtaken it.
@@ -211,7 +197,7 @@ impl Chooser<'_> {
         let (followed, to_come) = (self.followed, &self.to_come);
         // One that is owed may have been brought by a later move.
         let is_earlier = |it: &Arrived| {
-            (it.end() <= object.offset || object.turn == Turn::Owed) && !to_come.contains(&it.id())
+            (it.end() <= object.offset || object.turn != Turn::News) && !to_come.contains(&it.id())
         };
         let mut parts =
             self.feed.passed_parts(self.bookmark, object, |it| is_earlier(it) && followed(&it.name)).await?;

@@ -165,19 +165,6 @@ impl Feed {
         Ok(found)
     }
 
-    /// About so many of the last trusted objects of each run.
-    pub(super) async fn last_on(&self, producer: MachineId, runs: &[Run], count: u64) -> Tried<Vec<Arrived>> {
-        let mut found = Vec::new();
-        for &run in runs {
-            let mut walk =
-                Walk::new(producer, Run { start: run.start.max(run.end.saturating_sub(count)), ..run });
-            while !walk.is_over() {
-                found.extend(walk.step(self).await?);
-            }
-        }
-        self.keep_trusted(producer, &mut found).map(|()| found)
-    }
-
     pub(super) fn keep_trusted(&self, producer: MachineId, objects: &mut Vec<Arrived>) -> Tried<()> {
         let trusted = self.runs_of(producer)?;
         objects.retain(|it| trusted.iter().any(|run| run.positions().contains(&it.position())));

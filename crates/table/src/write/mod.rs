@@ -1,5 +1,6 @@
 //! Spelling a table out.
 
+#[cfg(feature = "arrow")]
 mod arrow;
 mod text;
 
@@ -8,7 +9,9 @@ use std::io::Write;
 use anyhow::{Result, ensure};
 use blindmesh_rows::Value;
 
+#[cfg(feature = "arrow")]
 pub(crate) use self::arrow::Parquet;
+#[cfg(feature = "arrow")]
 use self::arrow::Stream;
 use self::text::Text;
 use crate::columns::Columns;
@@ -29,8 +32,10 @@ pub enum Format {
     /// An object on each line.
     Json,
     /// One file.
+    #[cfg(feature = "arrow")]
     Parquet,
     /// Arrow's stream.
+    #[cfg(feature = "arrow")]
     Arrow,
 }
 
@@ -44,7 +49,9 @@ pub struct Output<'a> {
 enum Writer<'a> {
     Unbegun(Sink<'a>),
     Text(Box<Text<Sink<'a>>>),
+    #[cfg(feature = "arrow")]
     Parquet(Box<Parquet<Sink<'a>>>),
+    #[cfg(feature = "arrow")]
     Arrow(Box<Stream<Sink<'a>>>),
 }
 
@@ -83,14 +90,21 @@ impl<'a> Output<'a> {
     }
 
     /// Begins the table, or goes on with it under columns that include those so far.
-    pub(crate) fn begin(&mut self, columns: Columns, query: &Query, notes: &mut Notes) -> Result<()> {
+    pub(crate) fn begin(
+        &mut self,
+        columns: Columns,
+        #[cfg_attr(not(feature = "arrow"), expect(unused))] query: &Query,
+        notes: &mut Notes,
+    ) -> Result<()> {
         if columns != self.columns {
             columns.tell(notes);
         }
         let mut writer = match (self.writer.take().expect("it is put back"), self.format) {
+            #[cfg(feature = "arrow")]
             (Writer::Unbegun(sink), Format::Parquet) => {
                 Writer::Parquet(Box::new(Parquet::new(sink, &columns, query)?))
             }
+            #[cfg(feature = "arrow")]
             (Writer::Unbegun(sink), Format::Arrow) => {
                 Writer::Arrow(Box::new(Stream::new(sink, &columns, query)?))
             }
@@ -112,7 +126,9 @@ impl<'a> Output<'a> {
     pub(crate) fn write(&mut self, reading: Reading) -> Result<()> {
         match &mut self.writer {
             Some(Writer::Text(text)) => text.write(reading),
+            #[cfg(feature = "arrow")]
             Some(Writer::Parquet(parquet)) => parquet.write(reading),
+            #[cfg(feature = "arrow")]
             Some(Writer::Arrow(stream)) => stream.write(reading),
             Some(Writer::Unbegun(_)) | None => unreachable!("a table is begun before it has rows"),
         }
@@ -145,7 +161,9 @@ impl<'a> Output<'a> {
     pub fn finish(mut self) -> Result<()> {
         self.flush()?;
         match self.writer {
+            #[cfg(feature = "arrow")]
             Some(Writer::Parquet(parquet)) => Ok(parquet.finish()?.flush()?),
+            #[cfg(feature = "arrow")]
             Some(Writer::Arrow(stream)) => Ok(stream.finish()?.flush()?),
             _ => Ok(()),
         }

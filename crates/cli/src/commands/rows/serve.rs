@@ -5,20 +5,18 @@ use std::ops::Range;
 use std::time::Instant;
 
 use anyhow::{Context as _, Result, ensure};
-use blindmesh_node::{Demand, Doubt, Doubts, File, Flaw, Node, Reader, Shortcuts, Step, Want, Written};
-use blindmesh_table::{Gap, LoggerFile, Version};
+use blindmesh_node::{Demand, Doubt, Doubts, File, Flaw, Node, Reader, Shortcuts, Step, Want};
+use blindmesh_table::{LoggerFile, Version};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::commands::get::wait_for_news;
+use crate::commands::logger_files::{describe, goes_on_from, is_no_text};
 use crate::local::{Call, Caller, Output};
 use crate::output::count;
 use crate::selection::Selection;
 
 pub const PAGE_FILES: usize = 16_384;
-/// Files with these endings are not fetched, since a camera's could be most of a station's bytes.
-const NO_TEXT: [&str; 11] =
-    ["jpg", "jpeg", "png", "tif", "tiff", "mp4", "avi", "wav", "db", "sqlite", "sqlite3"];
 
 #[derive(Serialize, Deserialize)]
 pub struct Files {
@@ -114,7 +112,7 @@ async fn find(reader: &Reader, selection: &Selection, known: &Doubts) -> Result<
             let mut doubts = Doubts::default();
             let file = file.tell(&mut doubts);
             let name = &file.stat().name;
-            if name.rsplit_once('.').is_some_and(|(_, ending)| NO_TEXT.contains(&&*ending.to_lowercase())) {
+            if is_no_text(name) {
                 found.no_text.insert(name.clone());
             } else if !file.stat().is_folder_marker() {
                 // The table tells of these itself, if they fall in its period.
@@ -130,14 +128,6 @@ async fn find(reader: &Reader, selection: &Selection, known: &Doubts) -> Result<
         found.files.extend(retracted.into_iter().map(|it| describe(it.file.stat().name.clone(), it, true)));
     }
     Ok(found)
-}
-
-fn describe(name: String, Written { file, cuts, gaps }: Written, is_retracted: bool) -> (LoggerFile, File) {
-    let stat = file.stat();
-    let (key, fingerprint) = (stat.file.unwrap_or(stat.id).to_string(), hex::encode(stat.fingerprint));
-    let gaps = gaps.into_iter().map(|(bytes, ends_in_a_line)| Gap { bytes, ends_in_a_line }).collect();
-    let version = Version { key, fingerprint, size: stat.size };
-    (LoggerFile { name, version, time_ns: stat.time_ns, gaps, cuts, is_retracted }, file)
 }
 
 impl Found {
@@ -172,9 +162,8 @@ impl Found {
             match input.message().await? {
                 Some(Ask::GoOn(asked)) => {
                     let mut answers = Vec::new();
-                    for (place, Version { fingerprint, size, .. }) in asked {
-                        let is_it = |it: &_, _| hex::encode(it) == fingerprint;
-                        answers.push(file(place)?.has_ended_at(size, is_it).await?);
+                    for (place, earlier) in asked {
+                        answers.push(goes_on_from(&file(place)?, &earlier).await?);
                     }
                     output.message(&Reply::GoOn(answers)).await?;
                 }

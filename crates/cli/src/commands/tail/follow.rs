@@ -1,25 +1,27 @@
 //! Each new row of the files that match, in the order in which its station saved it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::hash::BuildHasher;
 use std::mem;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use blindmesh_frontends::watch::Compression;
 use blindmesh_node::{
-    Arrived, Bookmark, Chosen, Doubt, Doubts, Feed, Flaw, Joint, MissingPart, ObjectId, ReadError, Reader,
-    SavedAgain, StationName,
+    Arrived, Bookmark, Chosen, Doubts, Feed, Joint, MissingPart, ObjectId, ReadError, Reader, StationName,
 };
+use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
 
+use super::compare::Compared;
 use super::last::send_last_rows;
-use super::packed::{self, Heads, Printed, Unpacked};
-use super::rows::{Cutter, MAX_ROW_BYTES, NotRows, is_ending};
-use super::{Place, Reply, Tail};
+use super::packed::{self, NoMember};
+use super::rows::{CHUNK_BYTES, Cutter, MAX_ROW_BYTES, NotRows, is_ending};
+use super::sift::{Sifted, Sifter};
+use super::{Place, Reply, Row, Tail};
 use crate::local::{Caller, Output};
 use crate::selection::Selection;
 
@@ -30,28 +32,21 @@ const CALLS_APART: Duration = Duration::from_secs(10);
 const RETRY_FACTOR: u32 = 30;
 const STATIONS_AT_ONCE: usize = 128;
 const OBJECTS_AT_ONCE: usize = 256;
-/// An object is read this much at a time.
-const CHUNK_BYTES: u64 = 128 << 10;
 /// What is remembered of files' ends only saves a fetch, and is forgotten when there is this much of it.
 const MOST_ENDS: usize = 1 << 16;
-/// At least so many of the last rows are known again, in 5 MB.
-const KNOWN_ROWS: usize = 200_000;
 
 struct Follower {
-    reader: Reader,
-    selection: Selection,
-    heads: Heads,
-    printed: Printed,
+    selection: Arc<Selection>,
+    sifter: Sifter,
     bookmarks: BTreeMap<String, Bookmark>,
     /// How far each file has been cut.
     ends: HashMap<Joint, Cutter>,
-    /// Those of the ends at which a part may begin that repeats earlier rows.
-    repeating: HashSet<Joint>,
+    /// How much of its file each object had given when it failed.
+    broken_off: HashMap<ObjectId, u64>,
     /// What each station was last said to lack.
     losses: BTreeMap<StationName, Doubts>,
     /// The last rows that were sent at the start, which may be news too.
     sent: HashMap<ObjectId, Range<u64>>,
-    known: KnownRows,
     /// The stations that have failed since the last roll call.
     failed: BTreeSet<StationName>,
     /// The warnings since the last roll call, and since the one before.
@@ -60,29 +55,9 @@ struct Follower {
     retry_at: Instant,
 }
 
-/// The rows that have been sent. A gateway saves a whole file again if the archives lose a part, which then cannot be compared.
-#[derive(Default)]
-struct KnownRows {
-    hasher: std::hash::RandomState,
-    /// The later ones, and those before.
-    hashes: [HashSet<u64>; 2],
-}
-
-impl KnownRows {
-    /// Whether it is the first time that this file has had this row at this offset. A row is new again once it is ended.
-    fn is_new(&mut self, file: ObjectId, offset: u64, text: impl std::hash::Hash) -> bool {
-        if self.hashes[0].len() >= KNOWN_ROWS {
-            self.hashes = [HashSet::new(), mem::take(&mut self.hashes[0])];
-        }
-        let hash = self.hasher.hash_one((file, offset, text));
-        !self.hashes[1].contains(&hash) && self.hashes[0].insert(hash)
-    }
-}
-
 /// What one look at a station has found.
 enum Found {
-    /// The objects that match, and the warnings about them.
-    News(Vec<Arrived>, SavedAgain, Vec<String>),
+    News(Sifted),
     /// With what the station lacks, if that may have changed.
     NoNews(Option<Doubts>),
 }
@@ -91,31 +66,33 @@ enum Found {
 struct Due<'a> {
     station: &'a StationName,
     object: Arrived,
-    saved_again: Arc<SavedAgain>,
+    /// Its bytes, if they are at hand.
+    kept: Option<Bytes>,
 }
 
 /// What has kept some of an object's rows from being sent. The bookmark must hear of it.
 enum Unsent {
     All(ReadError),
     FirstRow(MissingPart),
-    /// It is a compressed copy of this log, and has rows that the log may be about to give.
-    BesideLog(ObjectId),
 }
 
 /// What cuts an object's bytes, if the start of its first row can be had.
 type Lead = Result<Cutter, MissingPart>;
 
-pub async fn follow(tail: &Tail, reader: &Reader, Caller { input, output, .. }: &mut Caller) -> Result<()> {
-    let (bookmarks, ends, repeating, losses, sent, failed, said) = Default::default();
+pub async fn follow(
+    tail: &Tail,
+    reader: &Reader,
+    folder: &Path,
+    Caller { input, output, .. }: &mut Caller,
+) -> Result<()> {
+    let (bookmarks, ends, broken_off, losses, sent, failed, said) = Default::default();
+    let selection = Arc::new(Selection::new(&tail.pattern, tail.period)?);
     let mut follower = Follower {
-        reader: reader.clone(),
-        heads: Heads::default(),
-        printed: Printed::default(),
-        known: KnownRows::default(),
-        selection: Selection::new(&tail.pattern, tail.period)?,
+        sifter: Sifter::new(selection.clone(), folder.to_owned()),
+        selection,
         bookmarks,
         ends,
-        repeating,
+        broken_off,
         losses,
         sent,
         failed,
@@ -172,7 +149,8 @@ impl Follower {
         if let Err(error) = sent.verdict {
             self.warn(error.to_string(), output).await?;
         }
-        for (station, bookmark) in &self.bookmarks {
+        for (station, bookmark) in &mut self.bookmarks {
+            bookmark.times.add_until(sent.latest.get(station).copied().flatten());
             output
                 .message(&Reply::Bookmark(Place { station: station.clone(), bookmark: bookmark.to_string() }))
                 .await?;
@@ -223,18 +201,17 @@ impl Follower {
                 (self.bookmarks.get(station.as_str()).cloned().unwrap_or_default(), &*self);
             asked.push(async move { (this.look(feed, station, &mut bookmark, is_retry).await, bookmark) });
         }
-        let (mut objects, mut moved) = (Vec::new(), BTreeMap::new());
+        let (mut objects, mut moved, mut compared) = (Vec::new(), BTreeMap::new(), HashMap::new());
         for (station, (news, bookmark)) in stations.iter().zip(futures_util::future::join_all(asked).await) {
             match news {
-                Ok(Found::News(news, saved_again, warnings)) => {
-                    let saved_again = Arc::new(saved_again);
-                    objects.extend(news.into_iter().map(|object| Due {
-                        station,
-                        object,
-                        saved_again: saved_again.clone(),
-                    }));
+                Ok(Found::News(Sifted { objects: news, compared: its, warnings, mut kept })) => {
+                    let due = |object: Arrived| Due { station, kept: kept.remove(&object.id()), object };
+                    objects.extend(news.into_iter().map(due));
+                    compared.insert(station, its);
                     moved.insert(station, bookmark);
-                    self.warn(warnings.join("\n"), output).await?;
+                    for warning in warnings {
+                        self.warn(warning, output).await?;
+                    }
                 }
                 Ok(Found::NoNews(losses)) => {
                     self.bookmarks.insert(station.as_str().to_owned(), bookmark);
@@ -245,7 +222,7 @@ impl Follower {
                 Err(error) => self.fail(station, &error, output).await?,
             }
         }
-        for (index, unsent) in self.send_rows(feed, &objects, output).await? {
+        for (index, unsent) in self.send_rows(feed, &objects, compared, output).await? {
             let Due { station, object, .. } = &objects[index];
             let bookmark = moved.get_mut(station).expect("its station had news");
             let error = match unsent {
@@ -256,8 +233,6 @@ impl Follower {
                         .await?;
                     continue;
                 }
-                Unsent::BesideLog(log) if bookmark.hold(object, log) || bookmark.put_off(object) => continue,
-                Unsent::BesideLog(_) => ReadError::Unfollowed("too many of its rows are waiting".to_owned()),
             };
             match error {
                 ReadError::Hidden(_) => {
@@ -292,11 +267,9 @@ impl Follower {
         is_retry: bool,
     ) -> Result<Found, ReadError> {
         let news = if is_retry { feed.owed(bookmark).await } else { feed.news(station, bookmark).await? };
-        let is_a_last_end = |joint: &Joint| self.ends.contains_key(joint) && !self.repeating.contains(joint);
-        let Chosen { objects, lacking, mut saved_again } = match news {
+        let Chosen { objects, lacking, stranger } = match news {
             Some(news) => {
-                feed.choose((station, bookmark), news, &|name| self.selection.has_name(name), is_a_last_end)
-                    .await?
+                feed.choose((station, bookmark), news, &|name| self.selection.has_name(name)).await?
             }
             None if is_retry => return Ok(Found::NoNews(None)),
             None => return Ok(Found::NoNews(feed.losses(station, bookmark).await?)),
@@ -307,26 +280,14 @@ impl Follower {
                  arrive. `get` reads any that came long ago."
             )
         };
-        let mut warnings = Vec::from_iter(
-            lacking.iter().map(lack).chain(saved_again.doubts.iter().map(ToString::to_string)),
-        );
-        match feed.returns_among(station, &objects).await {
-            Ok(returns) => warnings.extend(returns.iter().map(ToString::to_string)),
-            Err(error) => {
-                warnings.push(format!("A new file of {station} was not searched for retracted rows: {error}"))
-            }
-        }
-        if objects.iter().any(|it| packed::compression_of(it).is_some()) {
-            saved_again.given_lately = bookmark.given_lately();
-        }
-        if !objects.is_empty() {
-            match feed.retracted_rows(station, bookmark).await {
-                Ok(rows) => saved_again.retracted = rows,
-                Err(error) => warnings
-                    .push(format!("New rows of {station} were not compared with retracted ones: {error}")),
-            }
-        }
-        Ok(Found::News(objects, saved_again, warnings))
+        let mut sifted = self.sifter.sift(feed, (station, bookmark), objects).await?;
+        sifted.warnings.extend(lacking.iter().map(lack).chain(stranger.map(|name| {
+            format!(
+                "A new card has found files that are not followed, such as {name}. If a followed log was moved to one \
+                 of those meanwhile, its last rows are not printed. `get` reads them."
+            )
+        })));
+        Ok(Found::News(sifted))
     }
 
     /// Returns those that were not sent whole, each by its index.
@@ -334,34 +295,36 @@ impl Follower {
         &mut self,
         feed: &Feed,
         objects: &[Due<'_>],
+        mut compared: HashMap<&StationName, Compared>,
         output: &mut Output,
     ) -> Result<Vec<(usize, Unsent)>> {
         if self.ends.len() > MOST_ENDS {
             self.ends.clear();
-            self.repeating.clear();
         }
-        self.heads.forget_listing();
         let (mut coming, mut starts) = (HashSet::new(), Vec::new());
-        for Due { object, .. } in objects {
+        for due @ Due { object, .. } in objects {
             let is_known = object
                 .joints()
                 .is_some_and(|(start, _)| self.ends.contains_key(&start) || coming.contains(&start));
             coming.extend(object.joints().map(|(_, end)| end));
-            starts.push(start_of(feed, object, is_known || packed::compression_of(object).is_some()));
+            starts.push(start_of(feed, due, is_known));
         }
         let mut starts = stream::iter(starts).buffered(OBJECTS_AT_ONCE);
         let mut unsent = Vec::new();
-        for (index, due) in objects.iter().enumerate() {
+        for (index, Due { station, object, .. }) in objects.iter().enumerate() {
             let start = starts.next().await.expect("each object has one");
-            let outcome = match (packed::compression_of(&due.object), start) {
-                (Some(how), _) => self.send_packed_rows(feed, due, how, output).await,
-                (None, Ok((chunk, lead))) => {
-                    self.send_rows_of(feed, due, chunk, lead, output).await.map(|it| it.map(Unsent::FirstRow))
-                }
-                (None, Err(error)) => Err(error.into()),
+            let compared = compared.get_mut(station).expect("its station had news");
+            let outcome = match start {
+                _ if compared.has_given(object, &(object.offset..object.end())) => continue,
+                Ok((chunk, lead)) => match packed::compression_shown(object, &chunk) {
+                    Some(how) => self.send_packed_rows(feed, (object, compared), how, output).await,
+                    None => self.send_rows_of(feed, (object, compared), chunk, lead, output).await,
+                },
+                Err(error) => Err(error.into()),
             };
             match outcome {
-                Ok(rest) => unsent.extend(rest.map(|rest| (index, rest))),
+                Ok(None) => compared.note_given(object),
+                Ok(Some(lack)) => unsent.push((index, Unsent::FirstRow(lack))),
                 Err(error) => unsent.push((index, Unsent::All(error.downcast()?))),
             }
         }
@@ -372,8 +335,8 @@ impl Follower {
     async fn send_rows_of(
         &mut self,
         feed: &Feed,
-        Due { object, saved_again, .. }: &Due<'_>,
-        mut chunk: Vec<u8>,
+        (object, compared): (&Arrived, &mut Compared),
+        mut chunk: Bytes,
         lead: Option<Lead>,
         output: &mut Output,
     ) -> Result<Option<MissingPart>> {
@@ -385,7 +348,8 @@ impl Follower {
         };
         let lack = lead.as_ref().err().copied();
         let mut cutter = lead.unwrap_or_else(|_| Cutter::at(object.offset, true));
-        let (mut read, mut first_noise, was_printed) = (0, None, self.printed.has(object, feed).await);
+        let (mut read, mut first_noise) = (0, None);
+        let given_until = self.broken_off.get(&object.id()).copied().unwrap_or(0);
         loop {
             read += chunk.len() as u64;
             let Ok(mut lines) = cutter.cut(&chunk) else {
@@ -396,132 +360,89 @@ impl Follower {
             lines.extend(cutter.unended().filter(|_| read == object.size && !object.is_cut_short()));
             for line in lines {
                 let was_sent = object.owes_only_first_row() && object.offset <= line.bytes.start
+                    || line.bytes.end <= given_until
                     || self
                         .sent
                         .get(&object.file)
                         .is_some_and(|sent| sent.start <= line.bytes.start && object.end() <= sent.end);
-                let is_due = !was_sent && !was_printed && !saved_again.has(object, line.bytes.clone());
-                let Some(row) = line.to_row(&object.name, object.file) else {
-                    first_noise = first_noise.or(is_due.then_some(line.bytes.start));
+                if was_sent
+                    || compared.has_given(object, &line.bytes)
+                    || compared.leaves_out(object, line.text())
+                {
                     continue;
-                };
-                if is_due && self.known.is_new(object.file, line.bytes.start, (line.text(), row.ended)) {
-                    self.warn_if_retracted(&object.name, line.text(), saved_again, output).await?;
-                    output.message(&Reply::Row(row)).await?;
+                }
+                match line.to_row(&object.name, object.file) {
+                    Some(row) => output.message(&Reply::Row(row)).await?,
+                    None => first_noise = first_noise.or(Some(line.bytes.start)),
                 }
             }
             if read >= object.size {
                 break;
             }
-            chunk = feed.read(object, read..object.size.min(read + CHUNK_BYTES)).await?.into();
+            self.broken_off.insert(object.id(), given_until.max(object.offset + read));
+            chunk = feed.read(object, read..object.size.min(read + CHUNK_BYTES)).await?;
         }
+        self.broken_off.remove(&object.id());
         if let Some(offset) = first_noise {
             self.warn(NotRows::words_of_lines(&object.name, offset), output).await?;
         }
-        if let Some((start, end)) = object.joints().filter(|_| !cutter.is_in_mid_row()) {
+        if let Some((_, end)) = object.joints().filter(|_| !cutter.is_in_mid_row()) {
             self.ends.insert(end, cutter);
-            // Only a copy of its card would go on from its start a second time.
-            self.repeating.insert(start);
-            self.repeating.extend(saved_again.may_go_on(object).then_some(end));
         }
         Ok(lack)
     }
 
-    /// Sends all the rows that a part of a compressed file completes, or none.
+    /// Sends all the rows that a part of a compressed file completes, or none. Returns what it lacks for that.
     async fn send_packed_rows(
         &mut self,
         feed: &Feed,
-        Due { station, object, saved_again }: &Due<'_>,
+        (object, compared): (&Arrived, &mut Compared),
         how: Compression,
         output: &mut Output,
-    ) -> Result<Option<Unsent>> {
+    ) -> Result<Option<MissingPart>> {
         let name = &object.name;
-        if saved_again.has(object, object.offset..object.end()) {
-            return Ok(None);
-        }
-        let (file, text) = match packed::unpack(feed, object, how).await? {
-            Unpacked::Text(file, text) => (file, text),
-            Unpacked::NotYet => return Ok(None),
-            Unpacked::NotWhole => {
+        let unpacked = async {
+            if object.is_cut_short() {
+                return Err(NoMember::NotYet);
+            }
+            let member = packed::unpack(feed, object, how).await?;
+            Ok((member.lead(feed, how).await?, member))
+        };
+        let ((first_id, first_offset, lead), member) = match unpacked.await {
+            Ok(unpacked) => unpacked,
+            Err(NoMember::NotYet) => return Ok(None),
+            Err(NoMember::NotWhole) => {
                 let said = format!(
                     "{name} was not unpacked, since it is unfinished, damaged or very long. Any rows that it has are printed \
                      only if a later part finishes it. `get` reads it."
                 );
                 return self.warn(said, output).await.map(|()| None);
             }
-            Unpacked::Lacks(part) => return Ok(Some(Unsent::FirstRow(part))),
-            Unpacked::NotRows => return self.warn(NotRows::words(name), output).await.map(|()| None),
+            Err(NoMember::Lacks(part)) => return Ok(Some(part)),
+            Err(NoMember::NotRows) => return self.warn(NotRows::words(name), output).await.map(|()| None),
+            Err(NoMember::Unread(error)) => return Err(error.into()),
         };
-        let repeats = self
-            .heads
-            .repeats_in(
-                &text,
-                (station, object, &saved_again.given_lately),
-                &self.selection,
-                (&self.reader, feed),
-            )
-            .await?;
-        if let Some(log) = repeats.iter().find_map(|it| it.may_grow).filter(|_| !object.was_put_off()) {
-            return Ok(Some(Unsent::BesideLog(log)));
-        }
-        let (mut cutter, mut read, mut first_noise) = (Cutter::at(0, false), 0, None);
-        for chunk in text.chunks(blindmesh_seal::saturating_usize(CHUNK_BYTES)) {
-            read += chunk.len();
+        let (mut cutter, mut first_noise) = (Cutter::at(0, false), None);
+        let chunks = member.text.chunks(blindmesh_seal::saturating_usize(CHUNK_BYTES));
+        let (last, lead_bytes) = (chunks.len(), lead.len() as u64);
+        for (at, chunk) in [&lead[..]].into_iter().chain(chunks).enumerate() {
             let Ok(mut lines) = cutter.cut(chunk) else {
                 return self.warn(NotRows::words(name), output).await.map(|()| None);
             };
-            lines.extend(cutter.unended().filter(|_| read == text.len()));
-            for line in lines {
-                let start = blindmesh_seal::saturating_usize(line.bytes.start);
-                let next = repeats.get(repeats.partition_point(|it| it.bytes.end <= start));
-                if next.is_some_and(|it| it.bytes.contains(&start)) {
-                    continue;
-                }
-                let Some(row) = line.to_row(name, file) else {
-                    first_noise = first_noise.or(Some(line.bytes.start));
-                    continue;
-                };
-                if saved_again.retracted.part_with(line.text()).is_some() {
-                    self.warn(
-                        format!("Some rows of {name} were left out, since they equal retracted ones."),
-                        output,
-                    )
-                    .await?;
-                } else {
-                    output.message(&Reply::Row(row)).await?;
+            lines.extend(cutter.unended().filter(|_| at == last));
+            for line in lines.into_iter().filter(|it| !compared.leaves_out(object, it.text())) {
+                let own = line.bytes.start.checked_sub(lead_bytes).map(|offset| (member.id, offset));
+                let (file, offset) = own.unwrap_or((first_id, first_offset));
+                match line.to_row(name, file) {
+                    Some(row) => output.message(&Reply::Row(Row { offset, ..row })).await?,
+                    None => first_noise = first_noise.or(Some(offset)),
                 }
             }
-        }
-        if repeats.is_empty() {
-            self.printed.note(name, &text);
-        }
-        for other in repeats.iter().map(|it| &it.name) {
-            self.warn(
-                format!("{name} has rows that {other} has too. They are printed only as that file's."),
-                output,
-            )
-            .await?;
         }
         if let Some(offset) = first_noise {
             self.warn(NotRows::words_of_lines(name, offset), output).await?;
         }
         Ok(None)
-    }
-
-    async fn warn_if_retracted(
-        &mut self,
-        name: &str,
-        row: &[u8],
-        saved_again: &SavedAgain,
-        output: &mut Output,
-    ) -> Result<()> {
-        let Some(part) = saved_again.retracted.part_with(row) else { return Ok(()) };
-        self.warn(
-            Doubt::Flaw(name.to_owned(), Flaw::CopyOfRetracted(part, blindmesh_node::Likeness::DatedRows))
-                .to_string(),
-            output,
-        )
-        .await
     }
 
     /// Says each loss once.
@@ -551,11 +472,15 @@ impl Follower {
 /// An object's first chunk, and its lead unless that `is_known`.
 async fn start_of(
     feed: &Feed,
-    object: &Arrived,
+    Due { object, kept, .. }: &Due<'_>,
     is_known: bool,
-) -> Result<(Vec<u8>, Option<Lead>), ReadError> {
-    let chunk = feed.read(object, 0..object.size.min(CHUNK_BYTES)).await?.into();
-    Ok((chunk, if is_known { None } else { Some(lead_of(feed, object).await) }))
+) -> Result<(Bytes, Option<Lead>), ReadError> {
+    let chunk = match kept {
+        Some(bytes) => bytes.clone(),
+        None => Bytes::copy_from_slice(&feed.read(object, 0..object.size.min(CHUNK_BYTES)).await?),
+    };
+    let needs_lead = !is_known && packed::compression_shown(object, &chunk).is_none();
+    Ok((chunk, if needs_lead { Some(lead_of(feed, object).await) } else { None }))
 }
 
 /// Reads the earlier parts of an object's file, back to the start of its first row.

@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 
 use anyhow::{Result, anyhow};
-use blindmesh_node::{Browse, Doubt, Doubts, File, Flaw, ObjectId, ReadError, Reader, Want, Warn};
+use blindmesh_node::{
+    Browse, Doubt, Doubts, File, Flaw, ObjectId, ReadError, Reader, RowTimes, Skimmer, Want, Warn,
+};
 use futures_util::future::join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 
@@ -28,6 +30,8 @@ const PAGE_FILES: usize = 4096;
 pub struct Sent {
     /// The bytes of each file that its rows came from, as its logger wrote them.
     pub bytes: HashMap<ObjectId, Range<u64>>,
+    /// For a follower, the latest time of those rows at each station.
+    pub latest: HashMap<String, Option<i64>>,
     /// An error, if that was not all that was asked for.
     pub verdict: Result<()>,
 }
@@ -60,6 +64,7 @@ struct Sender<'a> {
     tail: &'a Tail,
     output: &'a mut Output,
     bytes: HashMap<ObjectId, Range<u64>>,
+    latest: HashMap<String, Option<i64>>,
     /// The ids that several files have, since a card was put back.
     forked: BTreeSet<ObjectId>,
     /// The names that opened nothing.
@@ -77,6 +82,7 @@ pub async fn send_last_rows(tail: &Tail, reader: &Reader, output: &mut Output) -
         tail,
         output,
         bytes: HashMap::new(),
+        latest: HashMap::new(),
         forked: BTreeSet::new(),
         absent: BTreeSet::new(),
         moves: Moves::default(),
@@ -115,7 +121,7 @@ pub async fn send_last_rows(tail: &Tail, reader: &Reader, output: &mut Output) -
         let message = format!("{} could not be read", count(sender.failed, "file"));
         verdict = Err(Failure { message, is_lack: sender.is_lack }.into());
     }
-    Ok(Sent { bytes: sender.bytes, verdict })
+    Ok(Sent { bytes: sender.bytes, latest: sender.latest, verdict })
 }
 
 async fn check(reader: &Reader, mut selection: Selection) -> Result<(Selection, Reader, Doubts)> {
@@ -223,9 +229,11 @@ impl Sender<'_> {
         let sent_until = sent.filter(|_| !self.forked.contains(&file)).map_or(0, |it| it.end);
         let mut rest = Stretches::new(&opened, if lines.is_some() { size } else { start }, false);
         let (mut next, mut noise) = (Some(Ok(lines.unwrap_or_default())), None);
+        let mut skimmer = self.tail.follow.then(Skimmer::default);
         while let Some(lines) = next {
             let Ok(lines) = lines else { return self.output.warn(&NotRows::words(name)).await };
             for line in lines {
+                skimmer.iter_mut().for_each(|it| it.feed(&[line.text(), b"\n"].concat()));
                 let offset = opened.written_at(line.bytes.start);
                 match line.to_row(&opened.stat().name, file) {
                     Some(_) if offset < sent_until => {}
@@ -234,6 +242,10 @@ impl Sender<'_> {
                 }
             }
             next = rest.next().await?;
+        }
+        if let Some((skimmer, (station, _))) = skimmer.zip(name.split_once('/')) {
+            let latest = self.latest.entry(station.to_owned()).or_default();
+            *latest = (*latest).max(skimmer.finish().unwrap_or_else(RowTimes::until_now).last());
         }
         if let Some(offset) = noise {
             self.output.warn(&NotRows::words_of_lines(name, offset)).await?;

@@ -1,13 +1,15 @@
 //! `tail`: the last rows of every file that matches, and each new row as it arrives.
 //!
 //! This is the command's side, and `bookmarks` is its memory. On the node's, `last` gives the last rows and `follow` the
-//! new ones. `rows` cuts bytes into rows, and `packed` finds those of a compressed log.
+//! new ones. `rows` cuts bytes into rows, and `packed` unpacks them. `sift` and `compare` find those that have been given before.
 
 mod bookmarks;
+mod compare;
 mod follow;
 mod last;
 mod packed;
 mod rows;
+mod sift;
 
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -149,7 +151,7 @@ impl Call for Tail {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let reader = node.reader()?.demanding(self.demand).taking(self.shortcuts);
         if self.follow {
-            return follow::follow(&self, &reader, caller).await;
+            return follow::follow(&self, &reader, node.folder().path(), caller).await;
         }
         last::send_last_rows(&self, &reader, &mut caller.output).await?.verdict
     }

@@ -11,6 +11,9 @@ use super::Row;
 /// A line that is as long as this is no row.
 pub const MAX_ROW_BYTES: usize = 128 << 10;
 
+/// An object is read this much at a time.
+pub const CHUNK_BYTES: u64 = 128 << 10;
+
 /// Among noise, fewer bytes than this can be text by chance.
 const SCRAP_BYTES: usize = 12;
 

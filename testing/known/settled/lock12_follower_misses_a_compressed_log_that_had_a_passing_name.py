@@ -1,8 +1,6 @@
-"""A logger writes `day.csv.gz.new`, and renames it to `day.csv.gz` after the gateway has looked. No follower ever prints its rows.
+"""A logger writes `day.csv.gz.new`, and renames it to `day.csv.gz` after the gateway has looked. No follower printed its rows.
 
-It only says that the passing name is not text, even with `--all` long afterwards. That breaks Q191, and READING.md, by which such a log is unpacked.
-The cause is `compression_of` in cli/src/commands/tail/packed.rs, which goes by the name that a part was saved under. The rename has no bytes.
-Right: its rows are printed. With --control it has its last name from the start.
+Right: they are printed. With --control it has its last name from the start.
 """
 
 # Play: 20 s, race

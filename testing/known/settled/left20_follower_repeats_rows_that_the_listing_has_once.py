@@ -1,8 +1,7 @@
-"""`tail --follow` prints rows twice with no crash, wipe or restore, though `get -r` has each once.
+"""`tail --follow` printed rows twice with no crash, wipe or restore: the one row that two versions share, and a copy whose original
+stays for over a minute.
 
-It is what the fixes of K16 and client13 leave, and breaks READING.md, by which a follower's rows come twice only
-after a crash. Right: each row once. With --control the log is
-truncated at once, or the versions share two rows.
+Right: each row once. With --control the log is truncated at once, or the versions share two rows.
 """
 
 # Play: 15 s, race, versions_share_one_row

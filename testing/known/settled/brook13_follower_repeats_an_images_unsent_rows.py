@@ -1,8 +1,7 @@
-"""A card's image has unsent rows of a log. The card goes on, the log is copied and truncated, and all is sent. Once the image is put
-back, `tail --follow` prints those rows again, in silence, though `get -r` has each once.
+"""A card's image has unsent rows of a log. The card goes on, the log is copied and truncated, and all is sent. Once the image was put
+back, `tail --follow` printed those rows again.
 
-Q194 allows for that after a restore, but `find_saved_again` in reader/src/feed/saved_again.rs is meant to leave out whatever a listing
-has once. Which of its rules misses this copy was not traced. Right: each row once. With --control the image has no unsent rows.
+Right: each row once. With --control the image has no unsent rows.
 """
 
 # Play: 25 s, race

@@ -1,9 +1,6 @@
-"""`tail --follow` prints only one of four days of undated rows, if those are alike and three of them are compressed.
+"""`tail --follow` printed only one of four days of undated rows, if those were alike and three of them were compressed.
 
-A rain gauge writes `0.0` all day, and logrotate has `delaycompress`. Each compressed day gets a warning that it is rain.csv.1's.
-
-That breaks Q191. The cause is `Heads::repeats_in` in cli/src/commands/tail/packed.rs: a file may stand for only one undated stretch
-of one text, but for any number of texts. Right: all 1,159 rows come. With --control the days are not compressed.
+A rain gauge writes `0.0` all day, and logrotate has `delaycompress`. Right: all 1,159 rows come. With --control the days are not compressed.
 """
 
 # Play: 20 s, race

@@ -1,9 +1,7 @@
-"""A logger adds each full buffer to level.csv.gz as a gzip member, so a row can lie in two. `tail --follow` never prints that row
-whole. It prints its second half as an ended row, with no warning, and as if of another file.
+"""A logger adds each full buffer to level.csv.gz as a gzip member, so a row can lie in two. `tail --follow` printed its second half
+as a row.
 
-That breaks Q191 and Q197. The cause is `unpack` in cli/src/commands/tail/packed.rs, which goes back only to the last part that begins
-a stream. `send_packed_rows` then cuts that text as if it began a row. Right: each ended row is one that the logger wrote.
-With --control the buffer ends with a row.
+Right: each ended row is one that the logger wrote. With --control the buffer ends with a row.
 """
 
 # Play: 15 s, race

@@ -1,11 +1,6 @@
-"""`tail --follow` prints the whole year again, in silence, at each `cat year.csv today.csv > year.new; mv year.new year.csv`.
+"""`tail --follow` printed the whole year again at each `cat year.csv today.csv > year.new; mv year.new year.csv`.
 
-It takes one look between the `cat` and the `mv`. The day is then deleted, and `get -r` has each row once.
-
-That breaks Q194, and READING.md's "rows that a logger carries into another file, by a merge [...], are printed once". It is what
-the fix of quay8 leaves. The cause is `Recent::version_beside` in reader/src/feed/taken_up.rs. It pairs two versions by the name of
-the new one's first part, which is year.new, and the rename pairs nothing. Right: each row once. With --control the new file is
-year.tmp, which is ignored.
+It takes one look between the `cat` and the `mv`. Right: each row once. With --control the new file is year.tmp, which is ignored.
 """
 
 # Play: 20 s, race

@@ -1,0 +1,142 @@
+//! For a follower that prints lines and not readings: which of its new lines the table does not gain by.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
+
+use anyhow::Result;
+use rangemap::RangeSet;
+
+use crate::input::{LoggerFile, Mesh};
+use crate::once::Once;
+use crate::plan::{Plan, Window};
+use crate::query::{SECOND, Span};
+use crate::record::{DATED, Record};
+use crate::session::{Keeps, Session, Windows, readable};
+use crate::table::Table;
+use crate::trouble::{Notes, What};
+
+/// What is known of a follower of one station.
+pub trait Followed: Mesh {
+    /// Those of these bytes of a file that it has been given.
+    fn given(&mut self, file: usize, bytes: Range<u64>) -> Result<RangeSet<u64>>;
+
+    /// Whether two files could be those of two instruments.
+    fn are_apart(&mut self, one: usize, other: usize) -> Result<bool>;
+}
+
+/// What the table says of one file's new lines.
+#[derive(Clone, Default)]
+pub struct Repeats {
+    /// How often each [line](line_key) is to be left out.
+    lines: HashMap<u64, u32>,
+    /// The files that have given those.
+    pub givers: BTreeSet<usize>,
+    /// Whether some are left out since they equal retracted ones.
+    pub has_retracted: bool,
+    /// The files that have given equal rows, which may be other readings all the same. Such rows are not left out.
+    pub twins: BTreeSet<usize>,
+    /// Whether some have no sure date, and so are never left out.
+    pub has_undated: bool,
+    /// The latest time of the others, in microseconds by their logger's clock.
+    pub latest: Option<i64>,
+    /// Whether some of the file could not be read, so that other rows may repeat too.
+    pub is_unread: bool,
+}
+
+/// Stands for a line, whether it is as a file has it or as the parser tells it.
+pub(crate) fn line_key(text: &str) -> u64 {
+    let mut hasher = std::hash::DefaultHasher::new();
+    text.split(['\0', '\x1a', '\u{feff}'])
+        .for_each(|it| std::hash::Hasher::write(&mut hasher, it.as_bytes()));
+    std::hash::Hasher::finish(&hasher)
+}
+
+impl Repeats {
+    /// Whether any line is to be left out.
+    pub fn has_any(&self) -> bool {
+        !self.lines.is_empty()
+    }
+
+    /// Whether the file's next new line is to be left out.
+    pub fn takes(&mut self, line: &[u8]) -> bool {
+        let left = self.has_any().then(|| self.lines.get_mut(&line_key(&String::from_utf8_lossy(line))));
+        left.flatten().filter(|it| **it > 0).map(|it| *it -= 1).is_some()
+    }
+}
+
+impl Session<'_> {
+    /// One for each of a station's files. Where the `fresh` bytes of several have one row, it is the first's to give.
+    pub fn repeats(
+        &mut self,
+        files: &[LoggerFile],
+        fresh: &[RangeSet<u64>],
+        followed: &mut dyn Followed,
+    ) -> Result<Vec<Repeats>> {
+        let Some(station) = files.first().map(LoggerFile::station) else { return Ok(Vec::new()) };
+        self.take_up(files, followed)?;
+        let not_fresh = |(file, fresh): (&LoggerFile, &RangeSet<u64>)| {
+            fresh.gaps(&(0..file.version.size)).collect::<RangeSet<u64>>()
+        };
+        let old = Vec::from_iter(files.iter().zip(fresh).map(not_fresh));
+        let mut window = Window { times: Span::NEVER, follows: true };
+        let first = self.read(files, followed, &Windows::from([(station, window)]), &old, Keeps::Rows)?;
+        first.scans.iter().filter_map(|it| it.new_times).for_each(|it| window.times.widen(it));
+        // The table is made without the bytes that are still to come.
+        let mut shown = files.to_vec();
+        for (place, file) in shown.iter_mut().enumerate().filter(|it| !it.1.is_retracted) {
+            for bytes in Plan::new(file, &self.indexes[place], window, &old[place]).ranges() {
+                let had = &followed.given(place, bytes.clone())? | &fresh[place];
+                file.cuts.extend(had.gaps(&bytes));
+            }
+        }
+        let mut table =
+            self.read(&shown, followed, &Windows::from([(station, window)]), &old, Keeps::Lines)?;
+        // To know a row again, any order of its date will do.
+        table.orders = self.date_orders_or_any(files);
+        let mut all = self.judge(&table, followed)?;
+        for (place, repeats) in all.iter_mut().enumerate() {
+            let is_unread = |it: &What| matches!(it, What::Unfetched(_) | What::Unreadable(_));
+            repeats.is_unread = first.has_failed(place)
+                || table.has_failed(place)
+                || !fresh[place].is_empty()
+                    && (readable(&files[place]).is_empty()
+                        || table.troubles(place).any(|it| is_unread(&it.what)));
+        }
+        Ok(all)
+    }
+
+    fn judge(&self, table: &Table, followed: &mut dyn Followed) -> Result<Vec<Repeats>> {
+        let mut all = vec![Repeats::default(); table.files.len()];
+        let mut gained = all.clone();
+        let mut leave_out = |record: Record, givers: &[usize]| {
+            let (file, layout) = (record.file(), &table.source_of(record).layout);
+            // A day is no sure date for the rows of a file that has no other day, as if each were a bucket's tip.
+            let mut times = Span::NEVER;
+            let is_a_day = record.time().is_some_and(|it| it.is_a_day);
+            self.indexes[file].stretches.iter().take_while(|_| is_a_day).for_each(|it| times.widen(it.times));
+            let mut is_a_twin = !givers.is_empty() && !layout.is_numbered && layout.instrument.is_empty();
+            for &giver in givers.iter().filter(|&&it| it != file && times.0 != times.1) {
+                is_a_twin = is_a_twin && followed.are_apart(file, giver)?;
+            }
+            let (repeats, lines) = (&mut all[file], &table.scans[file].lines);
+            let line = lines.binary_search_by_key(&u64::from(record.key().line), |it| it.0);
+            if let (false, Ok(at)) = (is_a_twin, line) {
+                *repeats.lines.entry(lines[at].1).or_default() += 1;
+                repeats.givers.extend(givers.first());
+                repeats.has_retracted |= givers.is_empty();
+            } else {
+                repeats.twins.extend(givers.first());
+            }
+            Ok(())
+        };
+        table.each_by(Once::new(table).telling(&mut leave_out), &mut Notes::default(), |record| {
+            let its = &mut gained[record.file()];
+            let time = record.time().filter(|_| record.is(DATED));
+            its.has_undated |= time.is_none();
+            its.latest = its.latest.max(time.map(|it| it.at + i64::from(it.offset_s.unwrap_or(0)) * SECOND));
+            Ok(())
+        })?;
+        let join = |(it, Repeats { has_undated, latest, .. })| Repeats { has_undated, latest, ..it };
+        Ok(all.into_iter().zip(gained).map(join).collect())
+    }
+}
