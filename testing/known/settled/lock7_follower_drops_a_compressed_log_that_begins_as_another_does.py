@@ -4,7 +4,7 @@ Right: `tail --follow` prints both logs whole if they are plain, whether they ar
 one is byte for byte a backup of the other, so its rows come once, with a warning that names both. With --control they differ.
 """
 
-# Play: 30 s, race, plain, growing, compressed
+# Play: 60 s, race
 
 import gzip
 

@@ -149,7 +149,14 @@ impl Sifter {
             said.extend(repeats.has_any().then_some(may_repeat));
             return said;
         }
-        for other in repeats.givers.iter().map(|&at| &compared.files[at].name).filter(|it| *it != last_name) {
+        let labelled =
+            |name: &str| blindmesh_seal::name_before_aside(name).map_or_else(|| name.to_owned(), |it| it.0);
+        for other in repeats
+            .givers
+            .iter()
+            .map(|&at| &compared.files[at].name)
+            .filter(|it| labelled(it) != labelled(last_name))
+        {
             said.push(format!("{name} has rows that {other} has too. They are printed only as that file's."));
         }
         said.extend(
