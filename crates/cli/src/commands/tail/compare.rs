@@ -66,9 +66,8 @@ impl Compared {
                 (file.stat().file.unwrap_or(file.stat().id), Vec::new(), RangeSet::new());
             let news = by_file.get_mut(&id).filter(|it| !it.is_empty() && !described.is_retracted);
             if let Some(news) = news {
-                let bytes = news
-                    .iter()
-                    .fold(u64::MAX..0, |all, (_, it)| all.start.min(it.offset)..all.end.max(it.end()));
+                let start = news.iter().map(|it| it.1.offset).min().unwrap_or(0);
+                let bytes = start..news.iter().map(|it| it.1.end()).max().unwrap_or(0);
                 let holdings = given.holdings(&file, bytes, &followed).await?;
                 let holdings = BTreeMap::from_iter(holdings.into_iter().map(|it| (it.id, it)));
                 // What both sides of a fork have is the first's.
