@@ -24,7 +24,7 @@ The file is encrypted while it is hashed, and that work is thrown away if it is 
 ## When it is safe
 
 The user may delete the original next. So the earlier version must be what the name reads as, with no doubt, after a certain read, and three live archives must claim it. One that is still in the outbox is read back whole.
-In any other case the file is saved again, since that costs only room. So a laptop with no link saves again what it has sent already.
+In any other case the file is saved again, since that costs only room. So a laptop with no link saves again what it has sent already, and [what an earlier process left unsent](attack-on-losses.md#three-choices-among-the-mends).
 
 A new name never waits for the network. At first each cost a look in the catalog, and 5,000 files of 1 kB took 3.6 s instead of 1.3 s, on a busy machine. So one look now serves all the new names up to the next known one. Leaving out those 5,000 took 18 s there. One certain read serves for a minute, since only this machine writes under its station.
 Standard input, and a tar entry with no time, are always saved: a heartbeat has the same bytes each time.

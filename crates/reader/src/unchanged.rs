@@ -29,7 +29,7 @@ pub enum Safety {
 }
 
 impl Earlier {
-    /// Whether it is only in the outbox, so that no archive need be asked.
+    /// Whether it is only in the outbox.
     pub fn is_unsent(&self) -> bool {
         self.batch.is_none()
     }

@@ -39,7 +39,7 @@ fn a_file_is_left_out_only_while_its_name_reads_as_it() -> Result {
 fn an_unsent_file_is_left_out_unless_it_has_rotted() -> Result {
     let (site, file) = (Site::new()?, noise_bytes(0, 300_000));
     site.analyst().sync()?;
-    site.fleet.nodes().iter().for_each(|node| _ = node.stop());
+    site.fleet.of(Role::Archive).for_each(|node| _ = node.stop());
     let (first, _) = site.put_file(&file, &[])?;
     assert_eq!(site.put_file(&file, &[])?, (first, true));
     for path in files_under(&site.analyst().data_dir().join("outbox")) {
@@ -48,6 +48,21 @@ fn an_unsent_file_is_left_out_unless_it_has_rotted() -> Result {
         }
     }
     assert!(!site.put_file(&file, &[])?.1);
+    Ok(())
+}
+
+#[test]
+fn an_unsent_file_from_before_a_start_is_left_out_only_on_the_archives_word() -> Result {
+    let (site, file) = (Site::new()?, noise_bytes(0, 300_000));
+    site.analyst().sync()?;
+    site.analyst().stop();
+    let (first, _) = site.put_file(&file, &[])?;
+    assert_eq!(site.put_file(&file, &[])?, (first, true));
+
+    let other = noise_bytes(1, 200_000);
+    site.fleet.nodes().iter().for_each(|node| _ = node.stop());
+    site.put_file(&other, &[])?;
+    assert!(!site.put_file(&other, &[])?.1);
     Ok(())
 }
 

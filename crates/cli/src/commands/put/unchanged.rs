@@ -48,13 +48,17 @@ impl Unchanged {
             None => _ = self.reader.index_own(&self.prefix).await,
         }
         self.gap = Some((name.clone(), self.reader.first_name_from(&name).await));
-        if !self.reader.earlier(&name, size).await?.is_unsent() {
+        let earlier = self.reader.earlier(&name, size).await?;
+        if !self.is_surely_latest(&earlier) {
             self.check().await;
         }
         self.reader.index_own(&self.prefix).await.then_some(())?;
         let earlier = self.reader.earlier(&name, size).await?;
-        let (known, at) =
-            if earlier.is_unsent() { (Doubts::default(), Instant::now()) } else { self.check().await? };
+        let (known, at) = if self.is_surely_latest(&earlier) {
+            (Doubts::default(), Instant::now())
+        } else {
+            self.check().await?
+        };
         loop {
             match self.reader.safety_of(&earlier, &name, digest, &known).await {
                 Safety::Safe => return Some(earlier),
@@ -62,6 +66,11 @@ impl Unchanged {
                 Safety::Scarce | Safety::Unfit => return None,
             }
         }
+    }
+
+    /// Otherwise only the archives can say, since this disk may be an old copy.
+    fn is_surely_latest(&self, earlier: &Earlier) -> bool {
+        earlier.is_unsent() && self.node.has_saved_since_start(earlier.position)
     }
 
     async fn check(&mut self) -> Option<(Doubts, Instant)> {
