@@ -3,6 +3,7 @@
 //! Small bodies are read as soon as the store has them at hand. A large object is read by a job, one at a time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use blindmesh_seal::range::GROUP_BYTES;
 use blindmesh_seal::{BaseRef, BatchId, BatchRef};
@@ -19,6 +20,8 @@ use crate::wire::Message;
 
 #[expect(clippy::cast_possible_truncation, reason = "a group has some kilobytes")]
 const STEP_BYTES: usize = 16 * GROUP_BYTES as usize;
+/// How long a cold store may give nothing more of a base.
+const FETCH_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Rereads {
@@ -32,6 +35,8 @@ pub(super) struct Rereads {
     cold: BTreeMap<BatchRef, Now>,
     /// Large objects that wait for the one that is being read.
     large: VecDeque<Reread>,
+    /// Large bases whose next bytes are on their way from a cold store.
+    fetching: Vec<Reread>,
     is_reading: bool,
     /// Where large objects could not be read, and since when. The store must see that for itself, since
     /// the file may have been mended meanwhile.
@@ -68,22 +73,32 @@ impl Rereads {
 }
 
 /// A job: reading all of a large object.
-pub(crate) struct Reread(BatchRef, LargeRead);
+pub(crate) struct Reread {
+    batch: BatchRef,
+    large: LargeRead,
+    /// How much has been found intact, and when that last grew.
+    intact_bytes: u64,
+    moved_at: Option<Now>,
+}
 
 pub(crate) struct RereadOutcome {
-    batch: BatchRef,
-    /// Where the first step begins that is rotten, or cannot be read just now.
-    failed_at: Option<u64>,
+    reread: Box<Reread>,
+    /// Where the first step begins that is rotten, or cannot be read just now, and why.
+    failure: Option<(u64, Error)>,
 }
 
 impl Reread {
     pub fn run(self) -> RereadOutcome {
-        let failed_at = self.1.open().map_or(Some(0), |file| {
-            // The kernel's copy shows only what was meant to be written.
-            file.forget_cached();
-            (0..file.size()).step_by(STEP_BYTES).find(|&offset| file.read(offset, STEP_BYTES).is_err())
-        });
-        RereadOutcome { batch: self.0, failed_at }
+        let failure = match self.large.open() {
+            Ok(file) => {
+                // The kernel's copy shows only what was meant to be written.
+                file.forget_cached();
+                let mut steps = (self.intact_bytes..file.size()).step_by(STEP_BYTES);
+                steps.find_map(|offset| Some((offset, file.read(offset, STEP_BYTES).err()?)))
+            }
+            Err(error) => Some((0, error)),
+        };
+        RereadOutcome { reread: Box::new(self), failure }
     }
 }
 
@@ -118,9 +133,11 @@ impl Holder {
             (Ok(Some(large)), Some(_)) => {
                 // A receipt does not wait behind the bases of deltas.
                 let Rereads { askers, large: queue, .. } = &mut self.rereads;
-                let first_base =
-                    queue.iter().position(|it| askers.contains_key(&batch) && !askers.contains_key(&it.0));
-                queue.insert(first_base.unwrap_or(queue.len()), Reread(batch, large));
+                let first_base = queue
+                    .iter()
+                    .position(|it| askers.contains_key(&batch) && !askers.contains_key(&it.batch));
+                let reread = Reread { batch, large, intact_bytes: 0, moved_at: None };
+                queue.insert(first_base.unwrap_or(queue.len()), reread);
                 self.rereads.start_next(cx);
             }
             (Err(Error::Cold), Some(since)) if cx.now < since + COLD_WAIT => {
@@ -151,15 +168,29 @@ impl Holder {
 
     pub fn on_warmed(&mut self, cx: &mut Cx, view: View) {
         self.rereads.show_doubts(cx);
+        self.rereads.large.extend(self.rereads.fetching.drain(..));
+        self.rereads.start_next(cx);
         for (batch, since) in std::mem::take(&mut self.rereads.cold) {
             self.read_back(cx, batch, Some(since));
             self.advance(cx, view, batch.id);
         }
     }
 
-    pub fn on_reread(&mut self, cx: &mut Cx, view: View, RereadOutcome { batch, failed_at }: RereadOutcome) {
+    pub fn on_reread(&mut self, cx: &mut Cx, view: View, RereadOutcome { reread, failure }: RereadOutcome) {
         self.rereads.is_reading = false;
         self.rereads.start_next(cx);
+        let (batch, failed_at) = (reread.batch, failure.as_ref().map(|it| it.0));
+        // Any other archive can sign for a batch, but a base that we call unreadable is sent again over the radio.
+        if let Some((offset, Error::Cold)) = failure.filter(|_| self.rereads.sought.contains_key(&batch)) {
+            let moved_at = reread.moved_at.filter(|_| offset == reread.intact_bytes).unwrap_or(cx.now);
+            if cx.now < moved_at + FETCH_WAIT {
+                return self.rereads.fetching.push(Reread {
+                    intact_bytes: offset,
+                    moved_at: Some(moved_at),
+                    ..*reread
+                });
+            }
+        }
         self.rereads.doubted.extend(failed_at.map(|offset| (batch, (offset, cx.now))));
         self.rereads.show_doubts(cx);
         self.answer_askers(cx, batch, failed_at.is_none());
