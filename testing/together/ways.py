@@ -70,7 +70,7 @@ def s3(mesh, reader, name, part=None):
                 if s3_client(reader).head_object(**version)["ContentLength"] > part.start:
                     raise Failure("S3 refuses a range that it has", f"{name}: {way}") from error
                 return Answer(way, b"", word, part=part)
-            offered = re.search(r"VersionId ([0-9a-f]{64})", str(error))
+            offered = re.search(r"VersionId ([0-9a-f]{64}(?:-cut)?)", str(error))
             if word or not offered:
                 return Answer(way, None, str(error), is_refused=error.response["ResponseMetadata"]["HTTPStatusCode"] != 404)
             only["VersionId"], word = offered[1], str(error)

@@ -563,7 +563,8 @@ def a_file_with_a_retracted_part_or_a_suspect_successor_fails_every_client_until
     blindmesh("analyst-0", "retract", parts[0]["id"])
     blindmesh("analyst-0", "remove", "gateway-0", "--trust-through", honest, "--yes")
 
-    doubtful = {"gateway-0/rain": (honest, b"honest"), "gateway-1/level.csv": (parts[1]["id"], b"1.42\n")}
+    doubtful = {"gateway-0/rain": (honest, b"honest"), "gateway-1/level.csv": (parts[1]["id"] + "-cut", b"1.42\n")}
+    assert refusal(analyst.get_object, Key="gateway-1/level.csv", VersionId=parts[1]["id"]) == "DoubtfulFile"
     synced = aws("sync", f"s3://{BUCKET}", "out")
     assert synced.returncode and [path.name for path in Path("out").glob("*/*")] == ["sound"], synced
     for key, (version, data) in doubtful.items():

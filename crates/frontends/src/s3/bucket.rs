@@ -198,8 +198,11 @@ impl S3 for Bucket {
         &self,
         request: S3Request<GetObjectTaggingInput>,
     ) -> Answer<GetObjectTaggingOutput> {
-        let target = target(&request.input.key, request.input.version_id.as_deref())?;
         let no_tags = |_| S3Response::new(GetObjectTaggingOutput::default());
-        self.warned(async |warnings| self.open(&target, warnings).await.map(no_tags)).await
+        self.warned(async |warnings| {
+            let target = target(&request.input.key, request.input.version_id.as_deref(), warnings)?;
+            self.open(&target, warnings).await.map(no_tags)
+        })
+        .await
     }
 }

@@ -108,7 +108,7 @@ impl Bucket {
     ) -> S3Result<Opened> {
         let target = match source {
             CopySource::Bucket { bucket, key, version_id } if **bucket == *BUCKET => {
-                target(key, version_id.as_deref())?
+                target(key, version_id.as_deref(), warnings)?
             }
             _ => return Err(s3_error!(NoSuchBucket, "The only bucket is `{BUCKET}`.")),
         };

@@ -11,6 +11,8 @@ use hyper::header::{HeaderName, HeaderValue};
 use s3s::{S3Error, S3ErrorCode, S3Response, S3Result};
 
 const HEADER: HeaderName = HeaderName::from_static("x-blindmesh-doubt");
+/// After a version's id, this asks for the rows that a retraction has left.
+const CUT: &str = "-cut";
 
 /// The kinds of doubt for which a request can be refused, and so those that an operator can choose to accept.
 pub const REFUSED_DOUBTS: [&str; 12] = [
@@ -72,6 +74,16 @@ impl Warnings {
         self.accepted.iter().any(|code| code == kind)
     }
 
+    /// Gives a `VersionId` without its mark, and accepts what that stands for.
+    pub fn take_consent<'a>(&mut self, version: &'a str) -> &'a str {
+        version.strip_suffix(CUT).inspect(|_| self.accepted.push("retracted".to_owned())).unwrap_or(version)
+    }
+
+    /// Whether rows are cut out of the file, and nobody has accepted that.
+    pub fn refuses_cut(&self) -> bool {
+        self.grave.iter().any(|doubt| matches!(doubt, Doubt::Flaw(_, Flaw::RetractedParts)))
+    }
+
     /// Whether it is refused for any of these.
     pub fn refuses_any(&self, doubts: &Doubts) -> bool {
         doubts.iter().any(|doubt| self.refuses(doubt))
@@ -85,7 +97,9 @@ impl Warnings {
         }
         let is_folded = |doubt: &Doubt| matches!(doubt, Doubt::Flaw(_, Flaw::Folded(_)));
         let cure = file.filter(|_| !self.grave.iter().any(is_folded));
-        let cure = cure.map(|file| format!(" To read the file as it is, ask for VersionId {}.", file.id));
+        let mark = if self.refuses_cut() { CUT } else { "" };
+        let cure =
+            cure.map(|file| format!(" To read the file as it is, ask for VersionId {}{mark}.", file.id));
         let message = explain(&self.grave, &cure.unwrap_or_default());
         let may_pass = |doubt: &Doubt| {
             matches!(doubt, Doubt::Uncertain(_) | Doubt::NoList(_) | Doubt::Flaw(_, Flaw::Unfinished))

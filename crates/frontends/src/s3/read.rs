@@ -159,8 +159,10 @@ impl Bucket {
         request: S3Request<HeadObjectInput>,
         warnings: &mut Warnings,
     ) -> Answer<HeadObjectOutput> {
-        let (target, asked) =
-            (target(&request.input.key, request.input.version_id.as_deref())?, asked!(self, request));
+        let (target, asked) = (
+            target(&request.input.key, request.input.version_id.as_deref(), warnings)?,
+            asked!(self, request),
+        );
         if let Some(refusal) = self.refusal_of_folded(&target, warnings).await? {
             if asked.conditions.may_be_known() {
                 return Err(refusal);
@@ -193,7 +195,7 @@ impl Bucket {
         request: S3Request<GetObjectInput>,
         warnings: &mut Warnings,
     ) -> Answer<GetObjectOutput> {
-        let target = target(&request.input.key, request.input.version_id.as_deref())?;
+        let target = target(&request.input.key, request.input.version_id.as_deref(), warnings)?;
         self.refusal_of_folded(&target, warnings).await?.map_or(Ok(()), Err)?;
         let (mut asked, if_range) = (asked!(self, request), request.headers.get(IF_RANGE));
         let (expected, replying) = self.leased_tag(&asked).unzip();
@@ -243,7 +245,7 @@ impl Bucket {
         warnings: &mut Warnings,
     ) -> Answer<GetObjectAttributesOutput> {
         let Opened { file, details, tag, .. } =
-            self.open(&target(&input.key, input.version_id.as_deref())?, warnings).await?;
+            self.open(&target(&input.key, input.version_id.as_deref(), warnings)?, warnings).await?;
         let asked: Vec<_> =
             input.object_attributes.iter().flat_map(|list| list.as_str().split(',')).map(str::trim).collect();
         let mut output = GetObjectAttributesOutput {
@@ -290,9 +292,10 @@ impl Opened {
         Ok(Self { tag: details.tag(file.stat()), file, details })
     }
 
-    /// Whoever names a version has chosen it, and is refused nothing.
+    /// Whoever names a version has chosen it, and is refused nothing but other bytes than that id once gave.
     fn doubt(&self, target: &Target, warnings: &Warnings) -> Option<S3Error> {
-        if matches!(target, Target::Name(_)) { warnings.refusal(Some(self.file.stat())) } else { None }
+        let is_refused = matches!(target, Target::Name(_)) || warnings.refuses_cut();
+        warnings.refusal(Some(self.file.stat())).filter(|_| is_refused)
     }
 
     async fn describe(&self, asked: Asked, warnings: &Warnings) -> S3Result<Description> {
@@ -432,9 +435,12 @@ fn list_parts(
 }
 
 /// A version's id is that of its object or, for a file that grew, of its last part.
-pub(super) fn target(key: &str, version: Option<&str>) -> S3Result<Target> {
+pub(super) fn target(key: &str, version: Option<&str>, warnings: &mut Warnings) -> S3Result<Target> {
     Ok(match version.filter(|version| *version != "null") {
-        Some(version) => Target::Version(name_of(key), version.parse().or(Err(s3_error!(NoSuchVersion)))?),
+        Some(version) => Target::Version(
+            name_of(key),
+            warnings.take_consent(version).parse().or(Err(s3_error!(NoSuchVersion)))?,
+        ),
         None => Target::Name(name_of(key)),
     })
 }
