@@ -29,7 +29,7 @@ Lookups of names, and the payload of packets that arrive twice, are still left o
 Behind a firewall that drops everything, 150 s of dials cost 41,792 bytes, which is 24 MB a day. Counting them alone would have made things worse: a gateway with no signal pays nothing, cannot tell, and would find its budget spent when the link came back.
 Stopping them on a spent budget would keep out removals, and the order that raises it.
 
-So an outage may cost 1% of the budget, and then dials come in spells of 8 kB, paced to 5% a month. With 2 GB that is a day of dialling as before, and then pauses of under four minutes. A handshake or `sync` ends the pause.
+So an outage may cost 1% of the budget, and then dials come in spells of 8 kB, paced to 5% a month. With 2 GB that is a day of dialling as before, and then pauses of under four minutes. A handshake or `sync` ends the pause. [Each dial now has its own pause](attack-on-losses.md#three-choices-among-the-mends).
 The engine's own backoff could not serve, since it begins only when a dial fails, and knows nothing of bytes.
 
 Our first form counted a dial only when it was given up, half a minute later. A dozen more had set out by then, so a budget of 200 kB lost 20,356 bytes, twice what was meant. Dials that are under way now count against the spell.

@@ -13,11 +13,12 @@ const FREE_SHARE: u64 = 100;
 /// From then on, they cost this share of it in a month.
 const PACED_SHARE: u64 = 20;
 const MONTH_S: u64 = 31 * 86_400;
-/// What is dialled between two pauses. It is enough to get past a dozen dark archives.
+/// What is always dialled before the first pause, and after a `sync`. It is enough to get past a dozen dark archives.
 const SPELL_BYTES: u64 = 8_000;
 /// About what one costs, in the half minute before it is given up. Only then is it counted.
 const DIAL_BYTES: u64 = 700;
-const LONGEST_PAUSE: Duration = Duration::from_secs(6 * 3600);
+/// They are paced as if no budget were smaller, so that a gateway dials about twice an hour at least.
+const LEAST_BUDGET_BYTES: u64 = 20_000_000;
 
 #[derive(Debug, Default)]
 pub struct VainDials(Mutex<State>);
@@ -58,10 +59,14 @@ impl VainDials {
         let state = &mut *self.0.lock();
         let Some((budget, _)) = state.budget else { return };
         state.owed_bytes += bytes;
-        if state.owed_bytes >= state.credit_bytes() {
-            state.owed_bytes = state.credit_bytes() - SPELL_BYTES;
-            let pause = Duration::from_secs(SPELL_BYTES * PACED_SHARE * MONTH_S / budget.max(1));
-            state.paused_until = Some(now + pause.min(LONGEST_PAUSE));
+        // Each dial is made up for by a pause of its own, so a link that returns is soon found.
+        if state.owed_bytes > state.credit_bytes() {
+            let beyond_bytes = bytes.min(state.owed_bytes - state.credit_bytes());
+            state.owed_bytes = state.credit_bytes();
+            let pause_ms =
+                beyond_bytes.saturating_mul(PACED_SHARE * MONTH_S * 1000) / budget.max(LEAST_BUDGET_BYTES);
+            state.paused_until =
+                Some(state.paused_until.map_or(now, |it| it.max(now)) + Duration::from_millis(pause_ms));
         }
     }
 
@@ -79,7 +84,9 @@ impl VainDials {
 
     /// Somebody says that the link may be back.
     pub fn end_pause(&self) {
-        self.0.lock().paused_until = None;
+        let state = &mut *self.0.lock();
+        (state.owed_bytes, state.paused_until) =
+            (state.owed_bytes.min(state.credit_bytes() - SPELL_BYTES), None);
     }
 
     pub fn on_handshake(&self) {
@@ -92,10 +99,10 @@ impl VainDials {
 mod tests {
     use super::*;
 
-    /// What a month of dials that nobody answers costs, and when the first had to wait.
-    fn month_of_silence(budget: u64) -> (u64, u64) {
+    /// What a month of dials that nobody answers costs, when the first had to wait, and the longest time between two.
+    fn month_of_silence(budget: u64) -> (u64, u64, u64) {
         let (dials, start) = (VainDials::default(), Instant::now());
-        let (mut spent, mut first_wait_s) = (0, u64::MAX);
+        let (mut spent, mut first_wait_s, mut last_s, mut longest_s) = (0, u64::MAX, 0, 0);
         for second in (0..MONTH_S).step_by(3) {
             let now = start + Duration::from_secs(second);
             dials.set_budget(Some((budget, budget.saturating_sub(spent))));
@@ -104,16 +111,24 @@ mod tests {
             } else {
                 dials.count(now, DIAL_BYTES);
                 spent += DIAL_BYTES;
+                (longest_s, last_s) = (longest_s.max(second - last_s), second);
             }
         }
-        (spent, first_wait_s)
+        (spent, first_wait_s, longest_s)
     }
 
     #[test]
     fn a_month_of_silence_costs_a_small_share_of_any_budget() {
         for budget in [50_000_000, 2_000_000_000] {
-            let (spent, _) = month_of_silence(budget);
+            let (spent, ..) = month_of_silence(budget);
             assert!((budget / 25..budget / 16).contains(&spent), "{spent} of {budget}");
+        }
+    }
+
+    #[test]
+    fn a_small_budget_keeps_no_gateway_from_its_link_for_hours() {
+        for (budget, minutes) in [(1_000_000, 32), (20_000_000, 32), (100_000_000, 7)] {
+            assert!(month_of_silence(budget).2 < minutes * 60, "{budget}");
         }
     }
 
