@@ -6,8 +6,8 @@ The upgraded gateway notes the twin with a part under `.merged/`. The earlier la
 for a merge, and hides the picture.
 
 It breaks P33, and the CHANGELOG's "machines can be upgraded one at a time", though that advises laptops first.
-Since protocol 5, the archives turn that laptop away, so all that this shows is that its read says so.
-Right: each picture under some name, or a warning. --control runs the earlier program on the gateway and the archives too.
+Since protocol 5, the archives turn that laptop away, so its read must fail, and give every picture once it is upgraded.
+Right: each picture under some name. --control runs the earlier program on the gateway and the archives too.
 """
 
 # Play: 20 s, race
@@ -38,6 +38,10 @@ for number, picture in enumerate(pictures):
     (gauge / f"img{number}.jpg").unlink()
     gauge.sync()
 _mesh.PROGRAM = BEFORE
+if FAULT:
+    if gauge.mirror()[1] == 0:
+        verdict(True, "the earlier laptop's read succeeds, though no archive talks to it")
+    _mesh.PROGRAM = TODAYS
 files, code, warnings = gauge.mirror()
 found = sum(it in files.values() for it in pictures)
-verdict(found < 5 and not warnings, f"{found} of 5 pictures; exit {code}, {len(warnings)} warnings")
+verdict(found < 5, f"{found} of 5 pictures; exit {code}, {len(warnings)} warnings")

@@ -28,6 +28,8 @@ struct Life {
     /// Whether an object has been spoilt, and the gateway may not know yet.
     has_rot: bool,
     image_has_rot: bool,
+    /// The same of a card that has been taken out since. That excuses its own versions, and none that is saved later.
+    had_rot: bool,
     story: Vec<&'static str>,
 }
 
@@ -87,7 +89,7 @@ impl Life {
                 fs::remove_dir_all(&data)?;
                 fs::rename(&image, &data)?;
                 self.unchecked.clear();
-                self.has_rot |= self.image_has_rot;
+                (self.had_rot, self.has_rot) = (self.had_rot || self.has_rot, self.image_has_rot);
                 "old card"
             }
             20 | 21 => {
@@ -104,7 +106,7 @@ impl Life {
     fn check(&mut self) -> Result {
         self.site.restart(true)?;
         self.read_back()?;
-        (self.is_idle, self.has_rot) = (!self.has_rot, false);
+        (self.is_idle, self.has_rot, self.had_rot) = (!self.has_rot && !self.had_rot, false, false);
         NAMES.into_iter().try_for_each(|name| self.edit(name))?;
         self.read_back()?;
         let (site, record) = (&self.site, fs::read(self.site.folder.join("w.nc"))?);
@@ -120,12 +122,14 @@ impl Life {
             Ok(gateway.sync().is_ok())
         })?;
         for (id, bytes) in std::mem::take(&mut self.unchecked) {
-            self.compare(&id, |read| bytes.is_none_or(|bytes| bytes == read))?;
+            self.compare(&id, self.has_rot, |read| bytes.is_none_or(|bytes| bytes == read))?;
         }
         for name in NAMES {
             for id in self.site.versions(name)? {
                 if !self.checked.contains(&id) {
-                    self.compare(&id, |read| self.states.contains(&(name, read)))?;
+                    self.compare(&id, self.has_rot || self.had_rot, |read| {
+                        self.states.contains(&(name, read))
+                    })?;
                     self.checked.push(id);
                 }
             }
@@ -133,20 +137,32 @@ impl Life {
         Ok(())
     }
 
-    fn compare(&self, id: &str, is_right: impl FnOnce(Vec<u8>) -> bool) -> Result {
+    fn compare(&self, id: &str, may_be_lost: bool, is_right: impl FnOnce(Vec<u8>) -> bool) -> Result {
         match self.site.analyst().get(id) {
             Ok(read) => ensure!(is_right(read), "{id} has other bytes than were saved"),
-            Err(error) => ensure!(self.has_rot, "{id} cannot be read, though nothing was lost: {error}"),
+            Err(error) => ensure!(may_be_lost, "{id} cannot be read, though nothing was lost: {error}"),
         }
         Ok(())
     }
 }
 
 fn live(seed: u64) -> Result {
-    let (files, states, checked, unchecked, is_idle, has_rot, image_has_rot, story) = Default::default();
+    let (files, states, checked, unchecked, is_idle, has_rot, image_has_rot, had_rot, story) =
+        Default::default();
     let (site, draws) = (Site::new()?, noise_bytes(seed, 1 << 16).into_iter());
-    let mut life =
-        Life { site, draws, files, states, checked, unchecked, is_idle, has_rot, image_has_rot, story };
+    let mut life = Life {
+        site,
+        draws,
+        files,
+        states,
+        checked,
+        unchecked,
+        is_idle,
+        has_rot,
+        image_has_rot,
+        had_rot,
+        story,
+    };
     life.site.restart(seed.is_multiple_of(2))?;
     life.site.record("w.nc", 300_000)?;
     life.edit("a.db")?;
