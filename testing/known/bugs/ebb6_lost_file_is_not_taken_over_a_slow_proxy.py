@@ -1,0 +1,34 @@
+"""Every archive has lost a photograph, and its gateway sends it again through a proxy, on a link of 12 kbit/s. The gateway hangs up
+midway, on an archive that tells of its progress all along. The photograph then crosses the radio again, or `sync` says that too
+few archives answer, and readers are told that it was not found.
+
+`tick_asking` (sync/src/publisher/asking.rs) waits 60 s from the last write to the socket, and the proxy holds minutes of bytes.
+
+That breaks P6. Right: one `sync` brings it back, and sends it once. With --control the link is fast.
+"""
+
+# Play: 150 s, race, heavy
+
+from _known import *
+
+from testing.known.links import Link
+
+mesh, radio, photograph = Mesh(), Link(), os.urandom(200_000)
+gauge, backups = mesh.gauge, []
+radio.guard(gauge)
+gauge.start().put("level.txt", b"1.42", "--wait"), mesh.spread()
+for archive in mesh.A:
+    archive.stop(), backups.append(archive.image()), archive.start()
+mesh.settle()
+gauge.put("flood.jpg", photograph, "--wait"), mesh.spread()
+for archive in mesh.A:
+    archive.stop()
+radio.rate, before = 1500 if FAULT else None, gauge.status()["link"]["sent"]
+for archive, backup in zip(mesh.A, backups):
+    archive.restore(backup), archive.start()
+sync = gauge.may("sync", limit=600)
+sent, read = gauge.status()["link"]["sent"] - before, mesh.ada.may("get", "gauge/flood.jpg")
+verdict(
+    sync.rc != 0 or sent > 250_000 or read.out != photograph,
+    f"{sent} bytes were sent; sync: {said(sync)}; get: {said(read)}",
+)
