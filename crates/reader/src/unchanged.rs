@@ -71,12 +71,13 @@ impl Reader {
         found.await.ok()?
     }
 
-    /// Judges it for a file with this digest. Unless it is unsent, `known` must be the doubts of a [`check`](Self::check) that
+    /// Judges it for a file with this digest. Unless this process has it unsent, `known` must be the doubts of a [`check`](Self::check) that
     /// covered the name.
     pub async fn safety_of(&self, earlier: &Earlier, name: &str, digest: u64, known: &Doubts) -> Safety {
         let judge = async {
             self.open_label(earlier.id).await.filter(|it| it.label.digest == Some(digest))?;
             let Some(batch) = earlier.batch else {
+                (!known.iter().any(Doubt::is_real)).then_some(())?;
                 return self.reads_from_outbox(name, earlier.id).await.map(|()| Safety::Safe);
             };
             let answer = self.open_some(vec![name.to_owned()], known).await.pop()?.ok()?;

@@ -7,7 +7,7 @@ That broke P31, and "if its name is certain to read as those bytes already". Rig
 tells of a conflict. With --no-link the laptop puts the file before it has a link. With --control it is not put back.
 """
 
-# Play: 15 s, steady
+# Play: 15 s, steady, --no-link
 
 from _known import *
 
