@@ -105,6 +105,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [What a bookmark owes](what-a-bookmark-owes.md) | Following files through moves, halves of rows and retractions, in any order |
 | [Rows that are carried over](carried-rows.md) | When a follower may leave a row out, and the test that holds every client to the same rows |
 | [Clients that believe](clients-that-believe.md) | Old ETags, seams between pages, and refusals that s3fs cannot pass over |
+| [Following by the table](following-by-the-table.md) | `tail --follow` asks the table of `rows` what repeats, and only when a row's time is not new |
 | [Following rows](following-rows.md) | `tail --follow` goes by the log, and archives note when things arrived |
 | [Audits](audits.md) | Checking claims, scrubbing, and salvaging what rotted everywhere |
 | [Long copies](long-copies.md) | An object that takes minutes to copy goes once, and a slow archive is not accused |
@@ -187,6 +188,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | | |
 |---|---|
 | [The checks run in lanes](checks-in-lanes.md) | Why the tests run side by side, and what a busy machine does to them |
+| [An attack on the mends of losses](attack-on-losses.md) | What a tester tried against them, what held, and the choices among its own mends |
 | [A second reading, with protocol 5](second-reading-with-protocol-5.md) | Which changed tests had become weaker, and which proofs of no fix hold |
 | [The checker](checker.md) | How the lab knows that a promise held |
 | [Noticing what got slower](regressions.md) | Two commits in turn, with more rounds only where something looks worse |

@@ -343,7 +343,7 @@ impl World {
         Ok(())
     }
 
-    fn restart(&mut self, archive: usize) -> Result<(), Violation> {
+    pub fn restart(&mut self, archive: usize) -> Result<(), Violation> {
         self.fault(archive, "loses power");
         self.note_who_has_caught_up();
         self.stop(archive, true)?;

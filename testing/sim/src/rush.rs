@@ -1,7 +1,8 @@
 //! Archives that share work among writes, and confirm them in one round, still miss no write in a certain read.
 //!
-//! Three seeds in four play other modes' stories, with every archive in a rush. The fourth plays the race that a second round
-//! guards against: an archive stores an announcement, loses its disk, and catches up from others that have yet to get it.
+//! Three seeds in four play other modes' stories, with every archive in a rush. The rest have the clerks reach just a quorum.
+//! Half of those play the race that a second round guards against: an archive stores an announcement, loses its disk, and catches
+//! up from others that have yet to get it. In the other half, the read comes while the announcement is still in the trays.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,7 +22,7 @@ use crate::{Tally, Violation};
 /// Plays one seed.
 pub fn run_rush(seed: u64, verbose: bool) -> Result<Tally, Violation> {
     match seed % 4 {
-        0 => race(seed, verbose),
+        0 => play_narrowly(seed, verbose),
         1 => quorums::play_with(seed, verbose, false, hurry),
         2 => quorums::play_on(Terms::draw, seed, verbose, true, hurry),
         _ => {
@@ -39,7 +40,7 @@ fn hurry(machine: &mut Machine) {
     machine.config.is_always_rushed = machine.role == Role::Archive;
 }
 
-fn race(seed: u64, verbose: bool) -> Result<Tally, Violation> {
+fn play_narrowly(seed: u64, verbose: bool) -> Result<Tally, Violation> {
     let mut dice = Rng::with_seed(seed);
     let cast = Cast { analysts: ADMINS + 1, archives: dice.usize(9..=11), gateways: 1 };
     let (recovery, mut machines) = cast::found_on(&Terms::default(), cast, &mut dice);
@@ -70,30 +71,40 @@ fn race(seed: u64, verbose: bool) -> Result<Tally, Violation> {
         let wait = world.save_and_wait(gateway)?;
         world.await_end(wait)?;
     }
-    if world.dice.bool() {
-        world.take_image(forgetter);
+    let mut heard = BTreeSet::from_iter(rest.iter().copied().chain([liar, forgetter]));
+    if seed.is_multiple_of(8) {
+        let wait = world.save_and_wait(gateway)?;
+        world.await_end(wait)?;
+        world.keep_links(|_, _| false)?;
+        if seed.is_multiple_of(16) {
+            heard.extend(late);
+            late.iter().chain([&forgetter]).try_for_each(|&archive| world.restart(archive))?;
+        }
+    } else {
+        if world.dice.bool() {
+            world.take_image(forgetter);
+        }
+
+        let until = world.now + Duration::from_millis(world.dice.u64(3_500..4_800));
+        world.fault(gateway, format_args!("== writes, and {late:?} hear of it late"));
+        world
+            .network
+            .stalled
+            .extend(clerks.iter().flat_map(|&from| late.iter().map(move |&to| ((from, to), until))));
+        let wait = world.save_and_wait(gateway)?;
+        let pause = Duration::from_millis(world.dice.u64(700..2_200));
+        world.run_for(pause)?;
+        let is_a_source = |it| it == liar || late.contains(&it) || rest.contains(&it);
+        world.keep_links(|a, b| match (a == forgetter, b == forgetter) {
+            (true, _) => is_a_source(b),
+            (_, true) => is_a_source(a),
+            _ => is_with_clerks(a, b),
+        })?;
+        world.lose_disk(forgetter)?;
+        world.redial()?;
+        world.await_end(wait)?;
     }
-
-    let until = world.now + Duration::from_millis(world.dice.u64(3_500..4_800));
-    world.fault(gateway, format_args!("== writes, and {late:?} hear of it late"));
-    world
-        .network
-        .stalled
-        .extend(clerks.iter().flat_map(|&from| late.iter().map(move |&to| ((from, to), until))));
-    let wait = world.save_and_wait(gateway)?;
-    let pause = Duration::from_millis(world.dice.u64(700..2_200));
-    world.run_for(pause)?;
-    let is_a_source = |it| it == liar || late.contains(&it) || rest.contains(&it);
-    world.keep_links(|a, b| match (a == forgetter, b == forgetter) {
-        (true, _) => is_a_source(b),
-        (_, true) => is_a_source(a),
-        _ => is_with_clerks(a, b),
-    })?;
-    world.lose_disk(forgetter)?;
-    world.redial()?;
-    world.await_end(wait)?;
-
-    world.read_among(&BTreeSet::from_iter(rest.iter().copied().chain([liar, forgetter])))?;
+    world.read_among(&heard)?;
     world.reform_liar()?;
     world.join_all(SECOND)?;
     world.run_until(World::check_quorum_is_back)?;

@@ -87,7 +87,15 @@ fn a_read_ends_although_one_part_changes_again_while_the_next_is_being_sent() {
             announce(&mut kit, &mut calls, 0);
         }
         let (heads, stage) = (kit.roster.heads().clone(), calls.knowledge.lists.stage().clone());
-        let response = Response { start_number: 1, is_sure: true, heads, is_kept: false, differing, stage };
+        let response = Response {
+            start_number: 1,
+            is_sure: true,
+            heads,
+            is_kept: false,
+            differing,
+            stage,
+            consulted: 0,
+        };
         for piece in [Piece::Announcements(page), Piece::Response(Box::new(response), None)] {
             calls.on_called(&mut kit.cx(), view, conn, call.nonce, piece);
         }
