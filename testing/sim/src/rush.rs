@@ -13,6 +13,7 @@ use fastrand::Rng;
 
 use crate::cast::{self, ADMINS, Cast};
 use crate::liar::{Liar, Lie};
+use crate::line::Line;
 use crate::machine::Machine;
 use crate::quorums::{self, SECOND};
 use crate::shares::Terms;
@@ -56,6 +57,11 @@ fn play_narrowly(seed: u64, verbose: bool) -> Result<Tally, Violation> {
     let (clerks, &[liar, forgetter], late) = (&quorum[..3], &quorum[3..5], &quorum[5..]) else {
         unreachable!("the slice has two")
     };
+    // So the clerks are each other's partners too, and the others hear of a write from their calls alone.
+    for &archive in &archives {
+        let delay_ms = if clerks.contains(&archive) { 2 } else { world.dice.u64(30..60) };
+        world.machines[archive].line = Line::new(delay_ms, 10_000_000, 10_000_000);
+    }
     world.fault(liar, "lies");
     world.ledger.liars.insert(world.machines[liar].id());
     world.liar = Some(Liar::telling(liar, Lie::HidesAnnouncements));
