@@ -10,10 +10,10 @@ It is one of our own checks, and no outside audit. The machine was overloaded th
 | Promise | Tries | Result |
 |---|---|---|
 | A courier carries no receipt for what is lost (B16, P63, P66). | Seven archives with shares, two of which only dial, were all put back. The carrier had not synced, or was an archive, or two archives were dark. | Held. If the receipts had left the office before the loss, the logger's file is deleted, and reads then exit with 3. |
-| Darkness alone sends nothing again. | With three copies, all holders went dark and all others restarted. The same after 40 more writes, and after the first holders had been drained and removed. | Held. A `sync` cost about 1 kB or less. |
+| Darkness alone sends nothing again. | With three copies, all holders went dark and all others restarted. The same after 40 more writes, and after the first holders had been drained and removed, and on the small side of a split, among wiped archives. | Held. A `sync` cost about 1 kB or less. |
 | What is lost is sent again (P6). | Every archive was put back, with and without shares, behind links of 12 to 64 kbit/s. | **`ebb6`**, at 20 kbit/s and less. |
 | A gateway keeps its last copy, whenever it is killed (P7, P63). | Four priorities, deltas, `watch-delete`, a disk budget, cuts, couriers and two dead archives of eight, of which three only dial. There were 91 kills, in one run with shares and one without. | Held. Every file and all 157 versions read. |
-| Only a base that nobody can give makes an orphan. | Shares among archives that mostly only dial, with holders dark. Bases in a cold store. | **`ebb4`**, with a slow bucket. |
+| Only a base that nobody can give makes an orphan. | Shares among archives that mostly only dial, with holders dark. Bases in a cold store. | **`ebb4`**, with a slow bucket. After the mend, one bucket that is down makes no orphan either. |
 | A card signs what it has not sent (P31). | A held-back version died with a card that was wiped, put back, replaced, or wiped and reached by courier. | Held. All twelve reads warned. |
 | A closed gateway leaves no doubt. | Beside a busy logger, a stopped node, an orphan, a loss, an old card, an old courier's file, and archives that were put back or dark. | **`ebb2`** and **`ebb3`**. |
 | A version's id gives the same bytes, or none (P30). | Each part of a log and each delta was retracted, settled and restored, and the card was wiped. All ids were read, whole and in ranges. | `get` held. **`ebb5`** is in S3. |
@@ -21,7 +21,10 @@ It is one of our own checks, and no outside audit. The machine was overloaded th
 | `init` takes the first archives. | Fifteen kinds of bad or odd input. A founder that never ran, and was then removed. | Held. Each refusal left the folder free for another try. |
 | A sound address raises no `not_dialled`. | Nineteen minutes of restarts, a pause and dark archives. An archive that gained an address. | Held. |
 | `put` leaves out only what the name reads as. | After a retraction, a loss, a restored disk, and with nothing announced. Sixty puts of three contents. | **`ebb1`**. |
+| Small things are refused or told. | `1M` as a time, a key inside a text given to `send`, and a large file sent again by `put` and S3. | Held. |
 | Vain dials cost little, and the gateway comes back. | Read in the code, and played in a unit test. | A small budget kept a gateway from its link for six hours. |
+
+We did not try again the missing S3 address, waiting commands, the first visit over a long round trip, or paths that drop full packets.
 
 The lab's `blackout` ran with all 30 archives, ten of them dark, but only 42 gateways and about 9,000 objects. It drained before the ten came back, and broke no promise. The first run made only 2 live reads, so we ran it again with more: all 135 were right, and every read by name was certain.
 
