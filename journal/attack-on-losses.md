@@ -33,7 +33,7 @@ The lab's `blackout` ran with all 30 archives, ten of them dark, but only 42 gat
 | Seed 9101 | 1,773 | 706 | 106 | P111, 7 times on one gateway, the first at 33,404 KiB. A test build is larger than a release, and we did not try one. |
 | Seed 9102, with five copies among ten archives | 1,697 | 353 | 105 | None |
 
-Those runs came before the mends below.
+Those runs came before the mends. Each `ebb` has a settled script now.
 
 ## Three choices among the mends
 
