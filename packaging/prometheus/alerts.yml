@@ -47,6 +47,13 @@ groups:
         annotations:
           summary: "{{ $labels.station }} has sent no data for longer than is expected of it."
 
+      - alert: BlindmeshUpgradeFailed
+        expr: max by (station, state) (blindmesh_station_upgrade{state=~"went_back|refused"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.station }} has not taken a release. `blindmesh upgrade --status` says why."
+
       - alert: BlindmeshArchiveFilling
         expr: min by (archive) (blindmesh_archive_full_in_seconds) < 30 * 86400
         for: 1h

@@ -33,6 +33,7 @@ mod front_ends;
 #[cfg(feature = "testing")]
 #[doc(hidden)]
 pub mod fuzz;
+mod launcher;
 #[cfg(not(feature = "full"))]
 mod left_out;
 mod local;
@@ -62,7 +63,7 @@ use crate::settings::Settings;
 const HINT: &str = if cfg!(feature = "full") {
     "New here? Try `blindmesh demo`."
 } else {
-    "This is the gateway build. It leaves out `rows`, S3, the dashboard, messages, the cold store and the demo."
+    "This is the gateway build. It leaves out `rows`, `release`, S3, the dashboard, messages, the cold store and the demo."
 };
 
 const EXIT_FAILED: u8 = 1;
@@ -72,7 +73,7 @@ const EXIT_UNHEALTHY: u8 = 3;
 #[derive(Parser)]
 #[command(
     name = "blindmesh",
-    version,
+    version = version(),
     max_term_width = 110,
     after_help = format!("{HINT}\nExit codes: 0 done, 1 failed, 2 bad usage, 3 there is an alert, or the answer would be incomplete.")
 )]
@@ -95,10 +96,22 @@ struct Cli {
 
 /// Runs the command that the arguments give. The first is the program's name.
 pub fn main(arguments: Vec<OsString>) -> ExitCode {
+    let arguments = match launcher::launch(arguments) {
+        Ok(launcher::Launched::Here(arguments)) => arguments,
+        Ok(launcher::Launched::Ended(code)) => return code,
+        Err(error) => return report(error),
+    };
     let outcome = blindmesh_platform::process::on_full_stack(move || run(arguments));
     let code = outcome.map_or_else(report, |()| ExitCode::SUCCESS);
     local::see_off_others();
     code
+}
+
+fn version() -> &'static str {
+    static VERSION: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
+        format!("{} ({})", clap::crate_version!(), blindmesh_node::upgrade::stamp())
+    });
+    &VERSION
 }
 
 fn report(error: anyhow::Error) -> ExitCode {

@@ -57,6 +57,12 @@ fn the_handbook_takes_a_fleet_through_every_mishap() {
 }
 
 #[test]
+fn a_release_is_signed_rolled_out_and_stopped() {
+    let document = [&section("## Enrolling a fleet"), include_str!("../../../docs/UPGRADES.md")].join("\n");
+    follow(&document, &["blindmesh upgrade --status"]);
+}
+
+#[test]
 fn the_cure_for_a_stolen_gateway_keeps_the_rows_of_a_busy_replacement() {
     // As the handbook says, a station that has had two gateways is named by the present one.
     let cure = ["remove", "Removed", "vouch", "--replaces"]

@@ -7,6 +7,12 @@ blindmesh() {
     case $1 in
         init) command blindmesh "$@" | sed -n 's/^    //p' | xargs >"$WORLD/phrase" ;;
         recover) command blindmesh "$@" <"$WORLD/phrase" ;;
+        # The person copies each id from what the last command printed.
+        charter | release)
+            set -- "${@/#MESH/$(grep -sh -o -m1 -P '(?<=--mesh )\w+' "$WORLD/said")}"
+            set -- "${@/#KEY/$(grep -sh -o -m1 -P '(?<=--release-key )\w+' "$WORLD/said")}"
+            command blindmesh "$@" <"$WORLD/phrase" | tee -a "$WORLD/said"
+            ;;
         passphrase) echo heron >"$WORLD/passphrase" && command blindmesh "$@" --from "$WORLD/passphrase" ;;
         # It is always in the background, and `$!` must be the node.
         run) exec "$(type -P blindmesh)" "$@" ;;
@@ -34,6 +40,14 @@ systemctl() {
 # Of all that an upgrade does, only the restart touches the node. package.rs tests the rest.
 apt() {
     systemctl restart
+}
+
+# A folder with a build of this serial. It is a script that runs the real program, which would take long to compress.
+programs() {
+    local stamp
+    stamp=$(grep -a -o -m1 -P 'blindmesh stamp: \d{10} [ -~]{64}$' "$(type -P blindmesh)")
+    mkdir "$1"
+    printf '#!/bin/sh\n# %s%010d%s\nexec %s "$@"\n' "${stamp:0:17}" "$2" "${stamp:27}" "$(type -P blindmesh)" >"$1/blindmesh"
 }
 
 # Each step has a shell of its own, so the node is not this one's child.

@@ -252,6 +252,18 @@ impl Budget {
         spending.spent_on_bulky = spending.spent_on_bulky.saturating_add(new_bytes);
     }
 
+    /// Counts bytes of a patch, which the meter has counted too.
+    pub fn add_bulky(&self, bytes: u64) {
+        let spending = &mut self.account.lock().spending;
+        spending.spent_on_bulky = spending.spent_on_bulky.saturating_add(bytes);
+    }
+
+    /// Whether bulky files may still use the link.
+    pub fn has_bulky_room(&self) -> bool {
+        let spending = self.spending();
+        spending.bulky_limit(SystemTime::now()).is_none_or(|limit| spending.spent < limit)
+    }
+
     pub fn link_status(&self, refused: u64) -> LinkStatus {
         let (sent, received) = self.meter.get().map_or((0, 0), |meter| (meter.sent(), meter.received()));
         LinkStatus { sent, received, refused, spending: self.spending() }

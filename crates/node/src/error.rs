@@ -153,6 +153,8 @@ pub enum Error {
     #[error(transparent)]
     Admin(#[from] crate::admin::AdminError),
     #[error(transparent)]
+    Upgrade(#[from] crate::upgrade::UpgradeError),
+    #[error(transparent)]
     Order(#[from] crate::orders::OrderError),
     #[error(transparent)]
     Io(#[from] io::Error),

@@ -13,10 +13,15 @@ use blindmesh_seal::MeshId;
 use blindmesh_store::log::LogName;
 use serde::{Deserialize, Serialize};
 
+use crate::upgrade::{Launch, slots, stamp};
 use crate::{Error, Folder, IdentityFile, Profile, Result};
 
 /// Raise it with any change that the last release would misread, whatever file that is in.
-const VERSION: u32 = 7;
+pub(crate) const VERSION: u32 = 7;
+/// A program on trial must write a gateway's folder as [`Folder::version`] has it, so that the old program can come back.
+/// So keep each earlier version's writers, down to this one, until fleets have left it. The index and every file that
+/// `load_state` reads count too, since the old program would silently forget what it cannot decode.
+pub(crate) const OLDEST_WRITTEN: u32 = 7;
 pub(crate) const KEYS: &str = "keys";
 const MARKER_PREFIX: &str = "version-";
 
@@ -42,7 +47,7 @@ struct ProfileFile {
 impl From<Profile> for ProfileFile {
     fn from(Profile { name, role, address, site, offer, mesh }: Profile) -> Self {
         let site = Vec::from_iter(site);
-        Self { folder_version: VERSION, note: NOTE.to_owned(), name, role, address, site, offer, mesh }
+        Self { folder_version: stamp().folder, note: NOTE.to_owned(), name, role, address, site, offer, mesh }
     }
 }
 
@@ -77,10 +82,14 @@ impl Folder {
         self.write_identity(IdentityFile::Profile, &json)
     }
 
-    /// Durably marks the folder as of this version. Call it under the lock, before `data/` is written to.
+    /// Durably marks the folder as of this version, unless an older program may come back. Call it under the lock, before `data/` is written to.
     pub(crate) fn upgrade(&self, profile: &Profile) -> Result<()> {
-        match self.check_version()? {
-            Some(VERSION) => {}
+        let stated = self.check_version()?;
+        if self.version() < stamp().folder && !self.has_left_older_programs() {
+            return Ok(());
+        }
+        match stated {
+            Some(version) if version == stamp().folder => {}
             // Whoever wrote a version also looks at the marker, which takes no block. The next start tries again.
             Some(_) => {
                 if let Err(error) = self.save_profile(profile) {
@@ -89,7 +98,19 @@ impl Folder {
             }
             None => self.save_profile(profile)?,
         }
-        self.mark_data(&format!("{MARKER_PREFIX}{VERSION}"))
+        self.mark_data(&format!("{MARKER_PREFIX}{}", stamp().folder))
+    }
+
+    /// A program that came from afar must have been proved, and be in both slots. If the card has no room for that, the
+    /// next start tries again.
+    fn has_left_older_programs(&self) -> bool {
+        Launch::get()
+            .is_none_or(|it| it.is_installed || !it.is_on_trial && slots(self.path()).mend().unwrap_or(false))
+    }
+
+    /// The version in which the folder is to be written.
+    pub(crate) fn version(&self) -> u32 {
+        self.check_version().ok().flatten().max(self.version_of_data()).unwrap_or_default()
     }
 
     /// Makes the first release fail at this `data/`, whose backlog it would take for rot and delete.
@@ -114,8 +135,8 @@ impl Folder {
         let file = bytes.and_then(|bytes| serde_json::from_slice::<AnyProfileFile>(&bytes).ok());
         let of_profile = file.and_then(|file| file.folder_version);
         match of_profile.max(self.version_of_data()) {
-            Some(version) if version > VERSION => {
-                Err(Error::NewerFolder { path: self.path().to_owned(), version, known: VERSION })
+            Some(version) if version > stamp().folder => {
+                Err(Error::NewerFolder { path: self.path().to_owned(), version, known: stamp().folder })
             }
             _ => Ok(of_profile),
         }

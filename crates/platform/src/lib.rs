@@ -22,5 +22,5 @@ mod system;
 mod linux;
 
 pub use linux::uptime;
-pub use system::{fork, local, process};
+pub use system::{fork, launch, local, process};
 pub use whole_file::WholeFile;

@@ -19,6 +19,8 @@ mod pin;
 mod put;
 mod relay;
 #[cfg(feature = "full")]
+mod release;
+#[cfg(feature = "full")]
 mod rows;
 mod run;
 #[cfg(feature = "full")]
@@ -26,6 +28,7 @@ mod s3_credentials;
 mod status;
 mod sync;
 mod tail;
+mod upgrade;
 mod verify;
 
 use anyhow::{Result, bail};
@@ -92,6 +95,14 @@ pub enum Command {
     Send(orders::give::Send),
     /// Show which orders are waiting, applied or refused, or cancel one
     Orders(orders::list::Args),
+    /// Roll a signed release out to gateways, or show who runs what
+    Upgrade(upgrade::Args),
+    /// Make a release key, or sign programs with it
+    #[cfg(feature = "full")]
+    #[command(subcommand)]
+    Release(release::Release),
+    /// Show which key may sign releases, or with the recovery phrase change that
+    Charter(admin::charter::Args),
     /// Remove a stolen or retired machine, offline if need be
     Remove(admin::remove::Remove),
     /// Keep machines that a removed admin admitted, or that are otherwise in doubt
@@ -137,7 +148,7 @@ pub enum Command {
     #[command(hide = true)]
     ManPages(manual::ManPages),
     #[cfg(not(feature = "full"))]
-    #[command(hide = true, name = "demo", aliases = ["rows", "stations", "expect", "test-notify", "s3-credentials"])]
+    #[command(hide = true, name = "demo", aliases = ["rows", "release", "stations", "expect", "test-notify", "s3-credentials"])]
     LeftOut(crate::left_out::Command),
 }
 
@@ -185,6 +196,10 @@ impl Command {
             Self::Set(args) => args.run(context),
             Self::Send(args) => args.run(context),
             Self::Orders(args) => args.run(context),
+            Self::Upgrade(args) => args.run(context),
+            #[cfg(feature = "full")]
+            Self::Release(command) => command.run(context),
+            Self::Charter(args) => args.run(context),
             Self::Remove(args) => args.run(context),
             Self::Keep(args) => args.run(context),
             Self::Allow(args) => args.run(context),
@@ -216,6 +231,7 @@ impl Command {
 macro_rules! with_every_call {
     ($then:ident) => {
         $then![
+            admin::charter::Amend,
             admin::keep::Allow,
             admin::keep::Keep,
             admin::librarian::Check,
@@ -262,6 +278,7 @@ macro_rules! with_every_call {
             status::Report,
             sync::Args,
             tail::Tail,
+            upgrade::Upgrade,
             verify::Verify,
             admin::write_off::WriteOff,
         ]

@@ -7,10 +7,12 @@ use anyhow::{Context as _, Result};
 #[cfg(feature = "full")]
 use blindmesh_frontends::monitor::Monitor;
 use blindmesh_frontends::watch;
+use blindmesh_node::upgrade::{Launch, stamp};
 use blindmesh_node::{Folder, NetOptions, Node, Options, Role};
 use blindmesh_platform::files::CAN_SEE_OPEN_FILES;
 use blindmesh_platform::local::Listener;
 use blindmesh_platform::process;
+use blindmesh_upgrade::Word;
 
 use super::Context;
 use crate::local::{self, Beside, Claim, Socket};
@@ -33,6 +35,13 @@ pub struct Args {
     until_stdin_closes: bool,
 }
 
+/// What follows the node's end.
+enum Next {
+    Exit,
+    /// A new program is to be tried.
+    Launch,
+}
+
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         logging::start(context.json)?;
@@ -52,10 +61,14 @@ impl Args {
         }
         let outcome = runtime.block_on(self.run_node(&folder, &mut claim));
         runtime.shutdown_background();
-        outcome
+        drop(claim);
+        match outcome? {
+            Next::Exit => Ok(()),
+            Next::Launch => Err(crate::launcher::launch_again()),
+        }
     }
 
-    async fn run_node(&self, folder: &Folder, claim: &mut Claim) -> Result<()> {
+    async fn run_node(&self, folder: &Folder, claim: &mut Claim) -> Result<Next> {
         let options = Options {
             lock_timeout: COMMAND_TIMEOUT,
             serves_while_indexing: true,
@@ -65,17 +78,24 @@ impl Args {
         };
         let node = Node::open(folder, options).await?;
         let outcome = self.serve(&node, claim).await;
-        process::announce_stopping();
+        // To systemd the launcher is the same service, which goes on.
+        if !matches!(outcome, Ok(Next::Launch)) {
+            process::announce_stopping();
+        }
         node.shutdown().await;
-        outcome.inspect(|()| tracing::info!("stopped"))
+        outcome.inspect(|_| tracing::info!("stopped"))
     }
 
-    async fn serve(&self, node: &Node, claim: &mut Claim) -> Result<()> {
+    async fn serve(&self, node: &Node, claim: &mut Claim) -> Result<Next> {
         let stop_requested = process::stop_requested()?;
         match self.settings.watch.options() {
             Some(options) if options.delete && !CAN_SEE_OPEN_FILES => anyhow::bail!(
                 "--watch-delete works only on Linux: here blindmesh cannot tell whether a logger still has a file open"
             ),
+            // What it had saved wrongly would be all that there was.
+            Some(options) if Launch::is_trial() => {
+                watch::start(node, watch::Options { delete: false, delete_unsent: false, ..options })?
+            }
             Some(options) => watch::start(node, options)?,
             None => watch::stand_down(node),
         }
@@ -93,7 +113,7 @@ impl Args {
         let socket = claim.listen().context("cannot make the local socket")?;
 
         let listening = listening.map(tracing::field::display);
-        tracing::info!(name = node.name(), role = %node.role(), listening, version = clap::crate_version!(), "running");
+        tracing::info!(name = node.name(), role = %node.role(), listening, version = clap::crate_version!(), release = stamp().serial, "running");
         if node.role() == Role::Gateway {
             process::shed_code();
         }
@@ -102,8 +122,10 @@ impl Args {
             answered = answer_commands(socket, claim, node, Beside::Run(monitor)) => answered?,
             closed = process::stdin_closed(), if self.until_stdin_closes => closed?,
             () = stop_requested => {}
+            () = node.wants_restart() => return Ok(Next::Launch),
         }
-        Ok(())
+        Launch::tell(Word::Stopping);
+        Ok(Next::Exit)
     }
 
     /// Stations are watched where a person will see it. Else each `expect` would be needed on every archive.

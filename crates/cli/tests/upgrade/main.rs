@@ -1,5 +1,7 @@
 //! An upgrade, or going back from one, loses nothing.
 
+#[cfg(target_os = "linux")]
+mod afar;
 #[allow(dead_code, unused_imports, reason = "each helper is for whichever tests need it")]
 #[path = "../answers/field.rs"]
 mod field;

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use blindmesh_node::orders::OrderState;
+use blindmesh_node::upgrade::{self, GatewayRelease};
 use blindmesh_node::{ArchiveShare, GatewayReport, Machine, State, Status};
 
 use super::overview::Overview;
@@ -20,6 +21,7 @@ pub fn render(overview: &Overview) -> String {
     metrics.shares(overview);
     metrics.stations(&overview.stations);
     metrics.fleet(overview);
+    metrics.releases(&overview.upgrades);
     metrics.this_node(&overview.status);
     metrics.0
 }
@@ -144,6 +146,23 @@ impl Metrics {
             for code in view.alerts() {
                 self.0 += &format!("blindmesh_station_alert{{station=\"{station}\",code=\"{code}\"}} 1\n");
             }
+        }
+    }
+
+    /// A gateway's own words for why are left out, since any text would be a new series.
+    fn releases(&mut self, upgrades: &upgrade::Overview) {
+        let all = || upgrades.gateways.iter().filter(|_| upgrades.release_key.is_some());
+        let serials = all().filter_map(|it| Some((&it.station, it.release?)));
+        self.each(
+            "station_release",
+            "The serial of the release that a gateway has proved.",
+            "station",
+            serials,
+        );
+        self.describe("station_upgrade", "How a gateway's upgrade stands.");
+        for GatewayRelease { station, state, .. } in all() {
+            self.0 +=
+                &format!("blindmesh_station_upgrade{{station=\"{station}\",state=\"{}\"}} 1\n", state.code());
         }
     }
 

@@ -9,6 +9,7 @@ mod machine;
 mod metrics;
 mod overview;
 mod page;
+mod releases;
 mod shares;
 mod stations;
 

@@ -21,6 +21,7 @@ pub struct Overview {
     /// By name.
     pub machines: Vec<Machine>,
     pub fleet: Fleet,
+    pub upgrades: blindmesh_node::upgrade::Overview,
 }
 
 pub struct Archive {
@@ -95,7 +96,7 @@ impl Overview {
             (it.state != Flow::Overdue, it.alerts().is_empty(), it.state, Reverse(silent_h))
         };
         stations.sort_by(|a, b| concern(a).cmp(&concern(b)).then_with(|| in_order(&a.station, &b.station)));
-        Self { status, archives, stations, machines, fleet: node.fleet() }
+        Self { status, archives, stations, machines, fleet: node.fleet(), upgrades: node.releases() }
     }
 
     pub fn members(&self) -> impl Iterator<Item = &Machine> {

@@ -70,6 +70,7 @@ fn sections(overview: &Overview, view: &View) -> Markup {
                 section #archives data-live { (archives(overview)) }
                 section #copies data-live { (copies(overview)) }
                 section #fleet data-live { (super::fleet::summary(overview)) }
+                section #releases data-live { (super::releases::summary(overview)) }
             }
         }
     }

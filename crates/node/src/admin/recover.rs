@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use blindmesh_reader::{Doubts, Rewrapped, Salvage};
-use blindmesh_roster::{MachineName, Role, Roster, Ticket};
+use blindmesh_roster::{Charter, MachineName, Role, Roster, Ticket};
 use blindmesh_unseal::RecoveryKey;
 use serde::{Deserialize, Serialize};
 
@@ -110,6 +110,14 @@ impl Admin {
             unheld = current.and_then(|id| roster.record(&id)).map(|record| roster.name_of(record.author()));
         }
         Ok((lacking.len() as u64, unheld))
+    }
+
+    /// Signs a charter in place of those that this machine knows of.
+    pub async fn sign_charter(&self, recovery: &RecoveryKey, charter: Charter) -> Result<()> {
+        self.check_recovery(recovery)?;
+        let mut roster = self.authority.roster_to_hand_out();
+        roster.sign_charter(&recovery.signer(), charter)?;
+        self.run(move |this| this.authority.enact(&roster)).await
     }
 
     /// Whether this machine can use this recovery key.

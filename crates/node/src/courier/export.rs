@@ -136,6 +136,7 @@ impl Courier {
         if let Orders::Office(office) = &self.orders {
             export.write_orders(office, enough_bytes).await?;
         }
+        export.write_upgrades(enough_bytes).await?;
         for cursor in cursors.into_iter().filter(|_| may_carry_data) {
             export.write_outbox(cursor, enough_bytes).await?;
         }
@@ -208,6 +209,27 @@ impl Export<'_> {
                     break;
                 };
                 self.write(&Entry::Attached { file, offset, pieces }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn write_upgrades(&mut self, enough_bytes: u64) -> Result<()> {
+        let (Some(entry), spools) = self.courier.upgrades_to_export().await else { return Ok(()) };
+        self.write(&entry).await?;
+        for patch in spools {
+            if self.done.bytes + patch.size > enough_bytes {
+                self.done.unfit_files += 1;
+                continue;
+            }
+            for offset in (0..patch.size).step_by(spool::MOST_PIECES as usize * spool::PIECE_BYTES) {
+                let read =
+                    self.courier.upgrades.shelf().run(move |it| it.read(patch, offset, spool::MOST_PIECES));
+                let Some(pieces) = read.await else {
+                    self.done.missing_files += 1;
+                    break;
+                };
+                self.write(&Entry::Patch { file: crate::upgrade::file_of(patch), offset, pieces }).await?;
             }
         }
         Ok(())

@@ -50,7 +50,9 @@ impl Courier {
 impl Imports {
     /// Waits until the files' orders have been carried out. It fails if the card has not taken them.
     pub async fn finish(self) -> Result<()> {
-        self.courier.finish_orders(self.trip).await
+        self.courier.finish_orders(self.trip).await?;
+        self.courier.finish_upgrades().await;
+        Ok(())
     }
 
     /// Begins to import a courier's file.
@@ -139,6 +141,12 @@ impl Import {
                 }
                 Found::Entry(Entry::Attached { file, offset, pieces }) => {
                     self.courier.take_pieces(file, offset, pieces).await
+                }
+                Found::Entry(Entry::Upgrades { protocol, rollouts, reports }) => {
+                    self.courier.take_upgrades(protocol, rollouts, reports).await?
+                }
+                Found::Entry(Entry::Patch { file, offset, pieces }) => {
+                    self.courier.take_patch(file, offset, pieces).await?
                 }
                 Found::Entry(Entry::End { .. }) | Found::Damage(_) => {}
             }

@@ -8,6 +8,7 @@ mod import;
 mod losses;
 mod orders;
 mod report;
+mod upgrades;
 
 use std::sync::Arc;
 
@@ -19,6 +20,7 @@ use crate::Saver;
 use crate::driver::Driver;
 use crate::local_store::LocalStore;
 use crate::orders::Orders;
+use crate::upgrade::Upgrades;
 
 /// A node's side of the courier's trip.
 #[derive(Clone)]
@@ -28,6 +30,7 @@ pub struct Courier {
     dir: dir::CourierDir,
     saver: Option<Arc<Saver>>,
     orders: Orders,
+    upgrades: Upgrades,
     store: LocalStore,
     driver: Arc<Driver>,
 }
@@ -36,9 +39,18 @@ impl Courier {
     pub(crate) fn new(
         saver: Option<Arc<Saver>>,
         orders: Orders,
+        upgrades: Upgrades,
         store: LocalStore,
         driver: Arc<Driver>,
     ) -> Self {
-        Self { importing: Arc::default(), dir: dir::CourierDir::of(&store), saver, orders, store, driver }
+        Self {
+            importing: Arc::default(),
+            dir: dir::CourierDir::of(&store),
+            saver,
+            orders,
+            upgrades,
+            store,
+            driver,
+        }
     }
 }

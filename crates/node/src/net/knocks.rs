@@ -31,8 +31,8 @@ const NEXT_CALLER_DUE: Duration = Duration::from_secs(900);
 struct Knock;
 
 impl Caller for Knock {
-    fn is_knock(&self) -> bool {
-        true
+    fn alpn(&self) -> Option<&'static [u8]> {
+        Some(super::tls::KNOCK)
     }
 }
 

@@ -112,9 +112,9 @@ impl Link {
         self.socket.on_open(segments, size);
     }
 
-    /// Whether the caller wanted only the handshake.
-    pub fn is_knock(&self) -> bool {
-        tls::is_knock(&self.tls)
+    /// What the caller wanted, if that is not the ordinary protocol.
+    pub fn alpn(&self) -> Option<&[u8]> {
+        self.tls.alpn_protocol()
     }
 
     /// If the handshake shows a radio, sends only what that can carry from now on.

@@ -6,6 +6,7 @@ mod head_start;
 mod holes;
 mod intake;
 mod knocks;
+mod lifeline;
 mod link;
 mod meter;
 mod radio;
@@ -40,6 +41,7 @@ use tokio_socks::tcp::Socks5Stream;
 pub use connection::{Bell, Opened};
 use intake::Intake;
 pub use knocks::{expect_callers, knock};
+pub(crate) use lifeline::Line;
 use link::Link;
 pub use meter::Meter;
 use meter::Metered;
@@ -49,6 +51,7 @@ use segments::Segments;
 use tls::Tls;
 
 use crate::driver::Driver;
+use crate::upgrade::Counter;
 use crate::{Error, Fault, NetOptions, Result, Role};
 
 /// Long enough for a few lost packets on a satellite link.
@@ -83,9 +86,9 @@ trait Caller {
     /// The other host has answered, and the handshake has yet to end.
     fn on_answer(&self) {}
 
-    /// Whether it wants only the handshake.
-    fn is_knock(&self) -> bool {
-        false
+    /// What it wants of the archive, if that is not the ordinary protocol.
+    fn alpn(&self) -> Option<&'static [u8]> {
+        None
     }
 
     fn wants_head_start(&self) -> bool {
@@ -156,8 +159,7 @@ impl Network {
         let (first_hop, queue) =
             self.proxy.as_deref().map_or((address, queue), |proxy| (proxy, Queue::Senior));
         let addresses = self.resolver.resolve(first_hop, queue).await?;
-        let mut tls = if caller.is_knock() { self.tls.knock(peer) } else { self.tls.client(peer) }
-            .map_err(io::Error::other)?;
+        let mut tls = self.tls.client_offering(peer, caller.alpn()).map_err(io::Error::other)?;
         let mut hello = Vec::new();
         if fast_open && self.proxy.is_none() {
             tls.write_tls(&mut hello)?;
@@ -229,7 +231,7 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener> {
 }
 
 /// Accepts connections for as long as the node runs.
-pub async fn accept(driver: Arc<Driver>, listener: TcpListener) {
+pub async fn accept(driver: Arc<Driver>, listener: TcpListener, counter: Option<Arc<Counter>>) {
     let reserved = (file_limit() / 2).clamp(RESERVED_FILES, MOST_RESERVED_FILES);
     let capacity = file_limit().saturating_sub(reserved).clamp(64, MAX_ACCEPTED) as usize;
     let places = Arc::new(Semaphore::new(capacity));
@@ -237,7 +239,8 @@ pub async fn accept(driver: Arc<Driver>, listener: TcpListener) {
     while let Ok(place) = places.clone().acquire_owned().await {
         match driver.cx().alerts.track_about(Fault::CannotAccept, "a peer", listener.accept().await) {
             Some((stream, from)) => {
-                let handshake = driver.cx().tasks.spawn(answer(driver.clone(), stream, from, place));
+                let handshake =
+                    driver.cx().tasks.spawn(answer(driver.clone(), counter.clone(), stream, from, place));
                 handshakes.add(tcp::origin(from), handshake);
                 if places.available_permits() == 0 {
                     driver.with_engine(|engine, now| engine.make_room(now));
@@ -248,7 +251,13 @@ pub async fn accept(driver: Arc<Driver>, listener: TcpListener) {
     }
 }
 
-async fn answer(driver: Arc<Driver>, stream: TcpStream, from: SocketAddr, place: OwnedSemaphorePermit) {
+async fn answer(
+    driver: Arc<Driver>,
+    counter: Option<Arc<Counter>>,
+    stream: TcpStream,
+    from: SocketAddr,
+    place: OwnedSemaphorePermit,
+) {
     let network = driver.network().await;
     let began = Instant::now();
     match in_time(network.answer(stream)).await {
@@ -256,8 +265,10 @@ async fn answer(driver: Arc<Driver>, stream: TcpStream, from: SocketAddr, place:
             let opened = Opened::Call { origin: tcp::origin(from), handshake: began.elapsed() };
             let role = driver.roster().member(peer).map(|member| member.role);
             network.was_dialled.fetch_or(role.is_some(), Relaxed);
-            if link.is_knock() {
-                return;
+            match link.alpn() {
+                None => {}
+                Some(tls::KNOCK) => return,
+                Some(_) => return counter.map_or((), |it| it.serve(Line::new(link, peer), place)),
             }
             // The others are few, and what they bring, such as a removal, must not queue behind a storm.
             if role == Some(Role::Gateway) {

@@ -1,7 +1,7 @@
 //! TLS 1.3 in which both ends are known by their raw Ed25519 keys, and by nothing else.
 //!
 //! A radio pays for every byte of every handshake, so nothing optional is offered: no server name, no
-//! ALPN but in an archive's knock, one key exchange and one kind of signature. Nor is a session ever resumed.
+//! ALPN but in a knock or on the lifeline, one key exchange and one kind of signature. Nor is a session ever resumed.
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -26,7 +26,7 @@ use zeroize::Zeroizing;
 const PUBLIC_KEY_PREFIX: &[u8] = &[0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 3, 0x21, 0];
 const SECRET_KEY_PREFIX: &[u8] = &[0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
 
-const KNOCK: &[u8] = b"knock";
+pub const KNOCK: &[u8] = b"knock";
 
 /// One machine's side of any handshake.
 pub struct Tls {
@@ -47,7 +47,7 @@ impl Tls {
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(RawKey::verifier(&provider, None))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key.clone())));
-        server.alpn_protocols = vec![KNOCK.to_vec()];
+        server.alpn_protocols = vec![KNOCK.to_vec(), blindmesh_upgrade::lifeline::ALPN.to_vec()];
         server.send_tls13_tickets = 0;
         server.session_storage = Arc::new(NoServerSessionStorage {});
         Ok(Self { provider, key, server: Arc::new(server) })
@@ -59,30 +59,17 @@ impl Tls {
     }
 
     /// Takes only `peer`, and shows its own key to nobody else.
-    pub fn client(&self, peer: MachineId) -> Result<Connection, Error> {
-        self.client_offering(peer, Vec::new())
-    }
-
-    /// The same, for a caller that wants only the handshake.
-    pub fn knock(&self, peer: MachineId) -> Result<Connection, Error> {
-        self.client_offering(peer, vec![KNOCK.to_vec()])
-    }
-
-    fn client_offering(&self, peer: MachineId, protocols: Vec<Vec<u8>>) -> Result<Connection, Error> {
+    pub fn client_offering(&self, peer: MachineId, alpn: Option<&[u8]>) -> Result<Connection, Error> {
         let mut config = ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
             .with_custom_certificate_verifier(RawKey::verifier(&self.provider, Some(peer)))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.key.clone())));
-        config.alpn_protocols = protocols;
+        config.alpn_protocols = Vec::from_iter(alpn.map(<[u8]>::to_vec));
         config.resumption = Resumption::disabled();
         // rustls wants a name, and an address is one that it never sends.
         Ok(ClientConnection::new(Arc::new(config), ServerName::from(Ipv4Addr::UNSPECIFIED))?.into())
     }
-}
-
-pub fn is_knock(connection: &Connection) -> bool {
-    connection.alpn_protocol() == Some(KNOCK)
 }
 
 /// Who is at the other end of a finished handshake.

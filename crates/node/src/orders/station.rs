@@ -308,7 +308,11 @@ impl Station {
             }
         }
         self.as_addressee(|me| {
-            new.extend(mail.iter().filter(|mail| state.standing.take(me, mail)));
+            // What a program on trial made of an order could not be undone. The order is sent again afterwards.
+            new.extend(
+                mail.iter()
+                    .filter(|mail| !crate::upgrade::Launch::is_trial() && state.standing.take(me, mail)),
+            );
             state.standing.end_outranked(me);
         });
         new

@@ -2,6 +2,7 @@
 
 pub mod files;
 pub mod fork;
+pub mod launch;
 pub mod local;
 pub mod process;
 

@@ -4,6 +4,7 @@
 
 pub mod files;
 pub mod fork;
+pub mod launch;
 pub mod local;
 pub mod process;
 mod security;

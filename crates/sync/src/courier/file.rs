@@ -9,6 +9,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 
 use super::{Letter, Parcel, Proof};
@@ -37,6 +38,10 @@ pub enum Entry {
     #[n(5)] Mail(#[cbor(n(0), encode_with = "blob::list::encode", decode_with = "blob::list::at_most::<_, MAIL_PER_MESSAGE>")] Vec<Bytes>),
     /// Pieces of the file of some of those.
     #[n(6)] Attached { #[n(0)] file: Attachment, #[n(1)] offset: u64, #[cbor(n(2), with = "blob")] pieces: Bytes },
+    /// Signed rollouts and gateways' reports, and the protocol that the exporter speaks.
+    #[n(7)] Upgrades { #[n(0)] protocol: u32, #[n(1)] rollouts: Vec<ByteVec>, #[n(2)] reports: Vec<ByteVec> },
+    /// Pieces of one of their patches.
+    #[n(8)] Patch { #[n(0)] file: Attachment, #[n(1)] offset: u64, #[cbor(n(2), with = "blob")] pieces: Bytes },
 }
 
 /// What a [`Scanner`] comes to next.

@@ -9,7 +9,7 @@ use blindmesh_seal::MachineId;
 use super::{Engine, Side};
 use crate::limits::BACKLOG_PAUSE_BYTES;
 use crate::peers::{self, Conn, role_of};
-use crate::wire::{self, Message};
+use crate::wire::Message;
 use crate::{Action, ConnId, DialId, Event, Fault, Now, Refusal};
 
 impl Engine {
@@ -122,7 +122,7 @@ impl Engine {
         }
         self.conns.insert(id, conn);
         self.side.with_publisher(|it| it.on_opened(cx!(self), id));
-        let mut hello = Message::hello(wire::VERSION, mesh, heads);
+        let mut hello = Message::hello(self.config.protocol, mesh, heads);
         let is_hidden = if dial.is_some() { self.are_dials_hidden } else { self.are_calls_hidden };
         if is_hidden
             && self.pace_by_pings(id)

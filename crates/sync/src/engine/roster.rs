@@ -101,6 +101,7 @@ impl Engine {
 
     pub(super) fn on_greeted(&mut self, conn: ConnId) {
         self.side.with_keys(|it| it.on_greeted(cx!(self), conn));
+        self.beckon(conn);
         if let Some(peer) = self.conns.peer(conn) {
             self.postal.with_office(|it| it.on_greeted(cx!(self), peer));
         }

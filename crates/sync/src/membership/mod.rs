@@ -39,7 +39,7 @@ use crate::cx::Cx;
 use crate::news::News;
 use crate::peers::role_of;
 use crate::refusal::Handled;
-use crate::{ConnId, Refusal, wire};
+use crate::{ConnId, Refusal};
 
 /// Why a node publishes and exports nothing for now. It goes on saving, and on trading records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -118,7 +118,7 @@ impl Membership {
     /// A peer of our version has sent an addition that must be understood, and that we do not know.
     pub fn on_later_release(&mut self, cx: &Cx, conn: ConnId) {
         if let Some(open) = cx.conns.get(conn) {
-            self.other_versions.turn_away(cx, open.peer, wire::VERSION);
+            self.other_versions.turn_away(cx, open.peer, cx.config.protocol);
         }
     }
 
@@ -132,6 +132,8 @@ impl Membership {
     ) -> Handled {
         let Some(open) = cx.conns.get(conn) else { return Ok(()) };
         if !self.other_versions.admits(cx, open.peer, version) {
+            // The node turns to the lifeline.
+            cx.emit(crate::Event::Orders);
             return Err(Refusal::Version);
         }
         if mesh != cx.roster.mesh() {

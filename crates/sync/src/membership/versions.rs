@@ -6,7 +6,6 @@ use blindmesh_seal::MachineId;
 
 use crate::Now;
 use crate::cx::Cx;
-use crate::wire::VERSION;
 
 /// The members that were turned away at their last `Hello`.
 #[derive(Default)]
@@ -21,7 +20,7 @@ pub(crate) struct TurnedAway {
 impl OtherVersions {
     /// Whether we can talk to a machine of this version. If not, and it is a member, that is noted.
     pub fn admits(&mut self, cx: &Cx, peer: MachineId, version: u32) -> bool {
-        if version == VERSION {
+        if version == cx.config.protocol {
             self.0.remove(&peer);
             return true;
         }

@@ -20,12 +20,14 @@ const DIR: &str = "attachments";
 
 /// How far a spool has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Reach {
+pub struct Reach {
+    /// How much of it is there.
     pub bytes: u64,
     next_hash: [u8; HASH_BYTES],
 }
 
 impl Reach {
+    /// That of an empty spool.
     pub fn start_of(file: Attachment) -> Self {
         Self { bytes: 0, next_hash: file.hash }
     }
@@ -84,7 +86,7 @@ fn sync(disk: &dyn Disk, file: Attachment) -> io::Result<()> {
 }
 
 /// Where to go on from. A spool counts as whole only once it is synced, which its writer may not have lived to do.
-pub(super) fn resume(disk: &dyn Disk, file: Attachment) -> Reach {
+pub fn resume(disk: &dyn Disk, file: Attachment) -> Reach {
     let reach = scan(disk, file);
     if reach.bytes < file.size || sync(disk, file).is_ok() { reach } else { Reach::start_of(file) }
 }
@@ -130,7 +132,8 @@ pub(super) fn scan(disk: &dyn Disk, file: Attachment) -> Reach {
     reach
 }
 
-pub(super) fn list(disk: &dyn Disk) -> Vec<Attachment> {
+/// Every spool on a disk.
+pub fn list(disk: &dyn Disk) -> Vec<Attachment> {
     let parse = |name: &String| {
         let (hash, size) = name.split_once('-')?;
         Some(Attachment { hash: hex::FromHex::from_hex(hash).ok()?, size: size.parse().ok()? })
@@ -138,7 +141,8 @@ pub(super) fn list(disk: &dyn Disk) -> Vec<Attachment> {
     disk.list(DIR).unwrap_or_default().iter().filter_map(parse).collect()
 }
 
-pub(super) fn remove(disk: &dyn Disk, file: Attachment) -> io::Result<()> {
+/// Deletes one.
+pub fn remove(disk: &dyn Disk, file: Attachment) -> io::Result<()> {
     disk.remove(&path(file))
 }
 

@@ -76,6 +76,6 @@ fn import(now: Now, engine: &mut Engine, entry: Entry) {
             mail.into_iter().filter_map(Mail::parse).for_each(|it| _ = it.is_reminder_for(&it, |_| true))
         }
         Entry::Attached { file, offset, pieces } => _ = engine.take_carried_pieces(file, offset, &pieces),
-        Entry::Piece { .. } | Entry::End { .. } => {}
+        Entry::Piece { .. } | Entry::End { .. } | Entry::Upgrades { .. } | Entry::Patch { .. } => {}
     }
 }

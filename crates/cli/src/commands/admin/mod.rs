@@ -1,6 +1,7 @@
 //! The commands that change the roster after enrolment. All work offline, and use the network if
 //! they can: to learn the latest before they act, and to pass on what they did.
 
+pub mod charter;
 mod deeds;
 pub mod keep;
 pub mod librarian;

@@ -109,7 +109,7 @@ impl Recover {
 }
 
 /// Never from an argument, which other users can see and shells remember.
-fn read_phrase(file: Option<&Path>) -> Result<Zeroizing<String>> {
+pub(super) fn read_phrase(file: Option<&Path>) -> Result<Zeroizing<String>> {
     let source: Box<dyn io::Read> = match file {
         Some(path) => {
             Box::new(fs::File::open(path).with_context(|| format!("cannot read {}", path.display()))?)

@@ -25,7 +25,7 @@ pub struct Reaching {
 
 impl Reaching {
     /// A gateway's link is metered, so it shows what it has.
-    fn client(self, context: &Context) -> Result<Client> {
+    pub(super) fn client(self, context: &Context) -> Result<Client> {
         let client = context.client()?;
         if !self.sync_timeout.is_zero() && context.folder.role()? == Role::Analyst {
             client.go_online()?;
@@ -34,7 +34,7 @@ impl Reaching {
     }
 
     /// Fetches the latest roster and mail, and says whether archives are in reach.
-    async fn catch_up(self, node: &Node) -> bool {
+    pub(super) async fn catch_up(self, node: &Node) -> bool {
         let Some(office) = node.office().filter(|_| !self.sync_timeout.is_zero()) else { return false };
         let is_in_reach =
             matches!(tokio::time::timeout(self.sync_timeout, node.exchange()).await, Ok(Ok(())));
@@ -45,7 +45,7 @@ impl Reaching {
 }
 
 /// The gateways that these names, ids and patterns stand for. A word that stands for none is an error, since it is likely mistyped.
-fn gateways(node: &Node, words: &[String]) -> Result<Vec<MachineId>> {
+pub(super) fn gateways(node: &Node, words: &[String]) -> Result<Vec<MachineId>> {
     gateways_among(node, words, false)
 }
 

@@ -1,0 +1,82 @@
+//! A new program's part in its trial. It only says what it has found. The launcher, which is the old code, judges.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use blindmesh_seal::Priority;
+use blindmesh_upgrade::{Attempt, Program, Word};
+use tokio::time::sleep;
+
+use super::{Gateway, Launch, Shelf, slots, stamp, times};
+use crate::{Meta, OutboxMarks, Result};
+
+/// What a program on trial saves, under its station.
+pub(super) const FILE: &str = "blindmesh-release.txt";
+/// It speaks so many times in the silence that the launcher allows.
+const WORDS_PER_SILENCE: u32 = 60;
+
+pub(super) fn contents_of(program: Program) -> String {
+    format!("release {} {}\n", program.serial, hex::encode(*program.hash))
+}
+
+impl Launch {
+    /// Says something to the launcher, if this process is its program on trial.
+    pub fn tell(word: Word) {
+        if Self::is_trial() {
+            // If the launcher has gone, this process is about to go too.
+            let mut launcher = std::io::stdout();
+            launcher.write_all(&[word as u8]).and_then(|()| launcher.flush()).ok();
+        }
+    }
+}
+
+impl Gateway {
+    /// This process's program and the name of its trial, if it is on one.
+    pub(super) fn trial(&self) -> Option<(Program, (Attempt, u32))> {
+        let read =
+            || slots(self.shelf.driver.cx().folder.path()).trial().map(|(_, it, trial)| (it, trial.name()));
+        *self.trial.get_or_init(|| Launch::is_trial().then(read).flatten())
+    }
+
+    pub(super) async fn stand_trial(self: Arc<Self>) {
+        let pause = times().silence / WORDS_PER_SILENCE;
+        loop {
+            // It is silent if the engine, or the threads that wait for the card, are stuck.
+            self.shelf.driver.with_engine(|_, _| {});
+            self.shelf.run(|_| {}).await;
+            Launch::tell(self.findings().await.unwrap_or_else(|error| {
+                tracing::warn!(%error, "the file that would prove this release was not saved");
+                Word::Alive
+            }));
+            sleep(pause).await;
+        }
+    }
+
+    async fn findings(&self) -> Result<Word> {
+        let driver = &self.shelf.driver;
+        let (target, memory) = {
+            let papers = self.shelf.papers();
+            (papers.rollouts.target(&driver.roster(), driver.cx().signer.id()), papers.memory)
+        };
+        let wanted = target.as_ref().and_then(|it| it.release().build(&stamp().platform)).map(|it| it.hash);
+        let Some((program, name)) = self.trial().filter(|(it, _)| Some(it.hash) == wanted) else {
+            return Ok(Word::Withdrawn);
+        };
+        let marks = OutboxMarks::of_all(self.saver.outboxes());
+        // An object also leaves the outbox if it rots. Another is then saved.
+        if let Some((_, position, _)) =
+            memory.saved_by.filter(|&(by, _, lost)| by == name && lost == marks.lost)
+        {
+            let works = memory.heard_by == Some(name) && marks.is_released_through(position + 1);
+            return Ok(if works { Word::Works } else { Word::Alive });
+        }
+        // No backlog is ahead of it at this priority.
+        let meta = Meta { priority: Some(Priority::High), ..Meta::named(FILE) };
+        let mut upload = self.saver.upload().of(&meta);
+        upload.write(contents_of(program).as_bytes()).await?;
+        let saved = upload.finish(meta).await?.await?;
+        self.shelf.papers().memory.saved_by = Some((name, saved.position, marks.lost));
+        self.shelf.run(Shelf::save).await?;
+        Ok(Word::Alive)
+    }
+}
