@@ -45,6 +45,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Two at once](two-at-once.md) | Why a gateway uploads to one archive at a time |
 | [The newest first](newest-first.md) | Overtaking a backlog without splitting the log |
 | [Orders](orders.md) | What carries settings and files down to a gateway, its key for them, and a ranking that went round in a circle |
+| [Upgrades from the office](upgrades.md) | A frozen protocol beside the engine, who judges a trial, and patches within 32 MiB |
 | [Traces of deliveries](traces-of-deliveries.md) | How a new card knows that a late file must not overwrite a later one |
 | [Orders and old disks](orders-and-old-disks.md) | Gaps under a floor, vouchers against a lying archive, a lapse that can be undone, and an import that reads all first |
 | [Witnesses](witnesses.md) | Why neither a thief nor its archives can keep a removal from a gateway |

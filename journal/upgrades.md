@@ -1,57 +1,61 @@
-# Upgrades, and going back
+# Upgrades from the office
 
-**The problem.** Three things were found by running the first release beside a later build. The old program took new outbox
-entries for rot, and deleted the backlog. A gateway that was upgraded first replicated nothing, and raised no alert. And no old
-gateway could publish to a new archive, though gateways are in the field and are upgraded last.
+Status: current
 
-## Stopping a program that looks at no version
+## The problem
 
-The first release cannot be changed, so the folder has to trip it before it writes. These were weighed, from its source.
+Tried as a new user would, the first reason not to install blindmesh was that every fix cost a visit to 420 gateways. The protocol had changed four times. After each change an old gateway sent nothing, took no order and heard of no removal, and an upgraded one could not go back.
 
-| | What the old program does | |
-|---|---|---|
-| A version field in the profile | Ignores it. | |
-| New outbox entries under a new folder's name | Goes on from its old position, and so forks the log. It still meets new batches in the store. | |
-| Rename the profile | Says to run `request`, which overwrites the keys. | Worse than the bug. |
-| A directory or a looping link in the profile's place | Stops, with no advice. | Not one atomic step, or not on a card with FAT. |
-| **A profile that it cannot parse** | Stops in every command, before the lock. It advises restoring the file from a backup, which is wrong. | Chosen. The file itself says not to. Only `site` has another type, so scripts can still read the rest. |
+Mender, RAUC and balena keep two slots and commit only after a trial. Uptane has one key for what may run and another for where. We took both ideas. What none of them has is holders that are not trusted, and no server in charge.
 
-The version is also in the *name* of an empty file in `data/`, because either half of a folder can be restored without the other,
-and a name needs no free block and cannot lose a bit in a data block. The second format wrote no version. It always made
-`data/uncommitted/`, which the first never did, and is refused by that.
+## What carries an upgrade
 
-## Why the upgraded gateway had no alert
-
-The old archive read our `Hello`, refused its version, and dropped its own unsent `Hello` with the connection. To the gateway
-that was a bad link. Guessing from "TLS finished, and then nothing" would raise false alerts on radios. Instead the old archive is
-given nothing to refuse: the version moved to a last field, which it ignores, and so did a visit's witnesses. It answers, and *we* refuse.
-
-## Serving old gateways
-
-The same change lets an old gateway accept a new archive's `Hello`. What remained was small: answers go whole and not in brief, and
-a list of the messages that version 1 knows filters the rest, so a new message is withheld unless someone adds it there.
-
-At first that ended with the first roster record of a later version, which made one `allow` stop the whole fleet.
-
-| Option | |
+| Option | Why not |
 |---|---|
-| Sign version 1 while a record fits it | A roster that is all of version 1 settles a contested name by rank, which a thief can grind for. An allowance never fits. |
-| Show old gateways only the records that they can read | No new format. But a removal's past has the rest, so the first removal ends it, and every answer's heads need a second form. |
-| Sign a second roster in the old format | Two histories to keep in step, and a thief's records in only one. |
-| **Keep the old layout, and put what is new in a field that the old decoder skips** | Chosen. One history, one id for each record, and nothing to translate. |
+| An order with a file | Orders change with the protocol, and are sealed to each gateway, so archives would hold 420 copies. A gateway that most needs an upgrade takes no order. |
+| Four frozen messages on the ordinary connection | This was the first design. It also freezes `Hello`, `Records`, `KnownRecords`, the rules for outsiders' connections, and a gateway's tabs, all of which were changing that same day. Every part of the engine would have had to know of a peer that is a member and cannot be spoken to. |
+| **A protocol of its own, chosen by ALPN** | Chosen. |
 
-The record's version moved into that field, so every rule that asks for it is as it was. A settlement or an allowance travels there whole, behind a
-restoration of nothing. A removal may not, since the old program must see it. The warning before each change is gone.
+The lifeline is question and answer, outside the engine. It shares only TLS and the meter, so the budget counts it. The roster's records ride in its first two messages, so of the roster only the records' own bytes are frozen.
+Laptops and archives use the same four messages among themselves, so the frozen path is the only path, and every upgrade exercises it.
 
-The old program can now read everything, so it matters where its *rules* differ. We compared them line by line, and found three places.
-It bars any key that was ever removed, so it would refuse the record that confirms the restating laptop: such an admission is hidden too, where it adds no power.
-It knows no suspension, and would seal to the suspended analyst. And it lets a key be admitted again in another role. For those two, and for floods, archives turn it away.
-The rule that version 1 may not follow version 2 had to go, because an old laptop can now hear of new records through a gateway, and its removal must count.
+It costs a second handshake. To poll hourly would cost more than an idle gateway spends on all else, so the ordinary protocol gained one message, `Beckon`, which no existing one could stand for: `Post` reaches only a gateway whose orders work.
+A daily call remains, because the ordinary protocol may be what is broken.
 
-An archive that has turned a gateway away may never see it again. Its alert ends when any archive reports having seen that
-gateway since, which only a `Hello` that was accepted leads to.
+We lose the simulator, which drives only the engine. The rules that need it least are in a crate with no mesh, and the rest is tried on real processes.
 
-## How it is tested
+## Who judges the trial
 
-`crates/cli/tests/upgrade/` has a small mesh frozen by each earlier format, with a backlog, a half-saved watched file and a
-courier's file. `scripts/test-first-release.sh` builds the first release from the history, and runs it beside this one.
+The first design had the new program count its hour and mark itself proved. But it is the one piece of code that is under suspicion. Now it only writes a byte to a pipe, and the launcher keeps the time and writes the label.
+After the proof the launcher starts it afresh, so no process ever changes from being on trial to being proved, and the rules for a trial are read from one constant.
+
+Each slot has a label of its own, with no common file of state. One rotten sector in a common file would have sent a gateway back to an installed program that can no longer open its folder.
+
+Counting every start, as RAUC does, would fail a courier's gateway that loses power each night. So a clean stop is given back, and so is any start that lasts an hour.
+
+The file that proves a release has high priority, so that it waits behind no backlog. An object also leaves the outbox when it rots, so a release that spoiled all it saved would have passed. The proof therefore counts only if nothing was lost meanwhile.
+
+`crates/upgrade/tests/rules/power_cuts.rs` visits every state that the real slots can reach, with a cut or a refused write at every step.
+
+## Smaller choices
+
+- **The serial is text in the program's file.** `release sign` can then read a program for another processor, and give old code a higher serial with no compiler. Tests make a release with another protocol and folder by changing that text, so they build nothing.
+- **The release is inside its rollout.** That makes one kind of paper to trade, for a few hundred bytes more.
+- **Any admin can stop any rollout.** At first a rollout replaced only its author's last, so nobody could stop that of a colleague who was away.
+- **A gateway's reason is words,** and not a code, so that an office of any age can show it.
+- **Archives pass on only the reports that they had at first hand.** Otherwise each would read every report from every other.
+- **Root hands over before it opens anything** in a folder that has slots. The price is that `sudo blindmesh` then has only the service's rights.
+
+## Patches
+
+These take the stripped x86-64 release build of `1c8abb5e` to that of `412e7ab7`, which has 47.3 MB and is 196 commits later.
+
+| Method | MB | Peak MiB to apply |
+|---|--:|--:|
+| Whole, zstd -19, 1 MiB window | 16.4 | 5 |
+| `zstd -19 --patch-from` | 5.5 | 93 |
+| Debian's bsdiff | 4.8 | 101 |
+| **bsdiff's streams woven into one, then zstd -19, 1 MiB window** | **4.7** | **6** |
+
+The `bsdiff` crate finds the steps. `qbsdiff` was tried first, but it brings ten crates, C among them, and packs its streams with bzip2, which we would only undo.
+Both stock tools exceed a gateway's 32 MiB. Ours reads the old program by offset. A patch travels in the spools that orders' files already had, so it resumes at any 4 kB, and no unsigned byte reaches zstd.

@@ -38,4 +38,46 @@ kill_and_wait
 dpkg --purge blindmesh
 [ "$(pid)" = 0 ]
 [ -e /var/lib/blindmesh/identity/roster ]
+
+# The service is now a gateway, and the office gives it a release. A proof would take an hour, so the trial is made to fail.
+rm -r /var/lib/blindmesh
+dpkg --install /new.deb
+mkdir /office
+cd /office
+ada() { blindmesh --dir ada "$@"; }
+shows() {
+    for _ in $(seq 600); do
+        if [[ $("${@:2}" upgrade --status || true) == *"$1"* ]]; then return; fi
+        sleep 0.5
+    done
+    false
+}
+for n in 1 2 3; do blindmesh --dir "archive-$n" request --role archive --name "archive-$n" --address "127.0.0.1:741$n"; done >requests
+ada init --name ada --out archives.ticket requests | sed -n 's/^    //p' | xargs >phrase
+for n in 1 2 3; do
+    blindmesh --dir "archive-$n" join archives.ticket
+    blindmesh --dir "archive-$n" run >/dev/null 2>&1 &
+done
+node request --role gateway --name weir >request
+ada admit --role gateway --out ticket request
+node join - <ticket
+systemctl start blindmesh
+key=$(blindmesh release key key --mesh "$(ada charter | grep -oP '(?<=--mesh )\w+')" | grep -oP '(?<=--release-key )\w+')
+ada charter --release-key "$key" <phrase
+blindmesh release sign /usr/bin/blindmesh --serial 9999 --from /usr/bin/blindmesh --patches-only --key key -o release
+launcher=$(pid)
+ada upgrade '*' release
+shows "on trial" ada
+[ "$(pid)" = "$launcher" ]
+[[ $(blindmesh --version) == *"release 9999"* ]]
+systemctl restart blindmesh
+launcher=$(pid)
+shows "on trial" blindmesh
+echo 1.44 | blindmesh put --wait --name on-trial -
+kill -9 $(<"/proc/$launcher/task/$launcher/children")
+shows "went back: crashed" ada
+[ "$(pid)" = "$launcher" ]
+systemctl --quiet is-active blindmesh
+[ "$(ada get weir/on-trial)" = 1.44 ]
+[ -z "$(find /var/lib/blindmesh ! -user blindmesh)" ]
 echo passed

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Boots a small Debian with no network, and there starts the first release, kills it, and upgrades it to this package.
+# It then has the packaged service try a release from the office.
 # Needs root.
 # usage: testing/platforms/under-systemd.sh PACKAGE.deb
 set -euo pipefail

@@ -1,14 +1,12 @@
-//! Making a patch. bsdiff finds the steps, and its three streams are woven into one.
+//! Making a patch. bsdiff finds the steps.
 
 use std::io::{self, ErrorKind, Read};
 
-use bzip2::read::BzDecoder;
 use zstd_safe::{CCtx, CParameter};
 
 use crate::patch::{WINDOW_LOG, zstd_error};
 
 const LEVEL: i32 = 19;
-const BSDIFF_HEADER_BYTES: usize = 32;
 
 /// The patch that makes `new` of `old`. If `old` is empty, it has the whole of `new`.
 pub fn make(old: &[u8], new: &[u8]) -> io::Result<Vec<u8>> {
@@ -20,7 +18,7 @@ pub fn make(old: &[u8], new: &[u8]) -> io::Result<Vec<u8>> {
     let end = old[start..].iter().rev().zip(new[start..].iter().rev()).take_while(|(a, b)| a == b).count();
     let (old, new) = (&old[start..old.len() - end], &new[start..new.len() - end]);
     let mut steps = [head(0, start as i64, 0)?, vec![0; start]].concat();
-    let reached = weave(old, new, &mut steps)?;
+    let reached = add_steps(old, new, &mut steps)?;
     steps.extend(head(old.len() as i64 - reached, end as i64, 0)?);
     steps.resize(steps.len() + end, 0);
     let mut context = CCtx::try_create().ok_or(ErrorKind::OutOfMemory)?;
@@ -32,28 +30,21 @@ pub fn make(old: &[u8], new: &[u8]) -> io::Result<Vec<u8>> {
 }
 
 /// Adds the steps that make `new`, and says how far they move the place in `old`.
-fn weave(old: &[u8], new: &[u8], steps: &mut Vec<u8>) -> io::Result<i64> {
+fn add_steps(old: &[u8], new: &[u8], steps: &mut Vec<u8>) -> io::Result<i64> {
     if old.is_empty() || new.is_empty() {
         steps.extend([&head(0, 0, new.len() as i64)?, new].concat());
         return Ok(0);
     }
-    let mut bsdiff = Vec::new();
-    // In one piece, since each cut between threads costs bytes.
-    let differ = qbsdiff::Bsdiff::new(old, new).parallel_scheme(qbsdiff::ParallelScheme::Never);
-    differ.compression_level(1).compare(&mut bsdiff)?;
-    let (header, streams) = bsdiff.split_at(BSDIFF_HEADER_BYTES);
-    let length = |field| usize::try_from(number(header.as_chunks().0[field])).map_err(io::Error::other);
-    let (packed_controls, streams) = streams.split_at(length(1)?);
-    let (changed, extra) = streams.split_at(length(2)?);
-    let (mut changed, mut extra, mut controls) = (BzDecoder::new(changed), BzDecoder::new(extra), Vec::new());
-    BzDecoder::new(packed_controls).read_to_end(&mut controls)?;
+    let mut found = Vec::new();
+    bsdiff::diff(old, new, &mut found)?;
     // bsdiff seeks at the end of a step.
-    let (mut reached, mut seek) = (0, 0);
-    for control in controls.as_chunks().0.as_chunks().0 {
+    let (mut rest, mut reached, mut seek) = (&found[..], 0, 0);
+    while !rest.is_empty() {
+        let mut control = [[0; 8]; 3];
+        rest.read_exact(control.as_flattened_mut())?;
         let [changed_bytes, new_bytes, next_seek] = control.map(number);
         steps.extend(head(seek, changed_bytes, new_bytes)?);
-        changed.by_ref().take(changed_bytes.unsigned_abs()).read_to_end(steps)?;
-        extra.by_ref().take(new_bytes.unsigned_abs()).read_to_end(steps)?;
+        rest.by_ref().take((changed_bytes + new_bytes).unsigned_abs()).read_to_end(steps)?;
         (reached, seek) = (reached + seek + changed_bytes, next_seek);
     }
     Ok(reached)

@@ -44,7 +44,7 @@ pub(super) struct Known {
 
 #[derive(Clone, Copy, Default)]
 struct Heard {
-    /// Its beckon, and the digest of our rollouts, as of the last call.
+    /// Its beckon, and a digest of our rollouts and roster, as of the last call.
     last: (u64, u64),
     place: Place,
 }
@@ -129,7 +129,8 @@ impl Relay {
             if moves_patches { self.sort_spools().await } else { Default::default() };
         unspread.retain(|spool| !listens && !known.spread.contains(spool));
         let reports = Vec::from_iter(shelf.papers().first_hand().filter(|_| !listens).cloned());
-        let digest = shelf.papers().rollouts.digest();
+        // A rollout is not taken until its author is known to be an admin.
+        let digest = shelf.papers().rollouts.digest() ^ roster.record_count() as u64;
 
         let mut archives = driver.with_engine(|engine, _| engine.beckons());
         archives.retain(|&(archive, _)| roster.member(archive).is_some_and(|it| it.address.is_some()));
