@@ -4,7 +4,7 @@
 //! A gateway keeps its launcher for life, so this reads nothing of a later program's flags but `--dir` and the command.
 
 use std::ffi::OsString;
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitCode, Stdio};
@@ -152,7 +152,9 @@ impl Launcher<'_> {
     fn lock(&self, patience: Duration) -> Result<Option<File>> {
         let (path, began) = (self.slots.card().path(), Instant::now());
         let file = File::open(path).with_context(|| path.display().to_string())?;
-        while if patience.is_zero() { file.try_lock_shared() } else { file.try_lock() }.is_err() {
+        let attempt = || if patience.is_zero() { file.try_lock_shared() } else { file.try_lock() };
+        // A file system that cannot lock a folder must not keep the node from starting.
+        while let Err(TryLockError::WouldBlock) = attempt() {
             if began.elapsed() >= patience {
                 return Ok(None);
             }

@@ -29,7 +29,7 @@ pub struct Standing {
     #[n(1)]
     pub platform: String,
     /// How far it has come with the next. `None` if there is none, or if a later release has added the stage.
-    #[n(2)]
+    #[cbor(n(2), decode_with = "known_stage")]
     pub stage: Option<Stage>,
     /// The serial of that next release.
     #[n(3)]
@@ -61,6 +61,14 @@ pub enum Stage {
     /// It cannot take this release.
     #[n(4)]
     Refused,
+}
+
+fn known_stage<C>(
+    d: &mut minicbor::Decoder<'_>,
+    _: &mut C,
+) -> Result<Option<Stage>, minicbor::decode::Error> {
+    let stage = d.probe().decode().ok();
+    d.skip().map(|()| stage)
 }
 
 impl Paper for Report {

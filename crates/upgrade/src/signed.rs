@@ -58,7 +58,7 @@ impl<T: Paper> Signed<T> {
 }
 
 impl Signed<crate::Report> {
-    /// One that this machine checked before it stored it. Reports are many, and give no right.
+    /// With no check of the signature, for one that was checked before it was stored. Reports are many, and give no right.
     pub fn stored(bytes: &[u8]) -> Option<Self> {
         let (signed, _) = bytes.split_last_chunk::<{ Signature::BYTES }>()?;
         Some(Self(Arc::new((minicbor::decode(signed).ok()?, bytes.into(), short_hash(signed)))))

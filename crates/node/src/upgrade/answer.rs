@@ -25,8 +25,8 @@ const ANSWERS_AT_ONCE: usize = 128;
 
 pub(crate) struct Counter {
     shelf: Arc<Shelf>,
-    /// Each caller's latest call, which has ended any before it.
-    calls: Mutex<BTreeMap<MachineId, AbortHandle>>,
+    /// Each caller's last two calls. It has no others.
+    calls: Mutex<BTreeMap<MachineId, Vec<AbortHandle>>>,
     turns: Semaphore,
 }
 
@@ -51,7 +51,11 @@ impl Counter {
             }
             drop(place);
         });
-        self.calls.lock().insert(caller, call).inspect(AbortHandle::abort);
+        let mut calls = self.calls.lock();
+        let calls = calls.entry(caller).or_default();
+        calls.retain(|it| !it.is_finished());
+        calls.drain(..calls.len().saturating_sub(1)).for_each(|older| older.abort());
+        calls.push(call);
     }
 
     async fn answer_all(&self, line: &mut Line) -> io::Result<std::convert::Infallible> {

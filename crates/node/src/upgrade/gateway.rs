@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -44,6 +45,7 @@ pub(crate) struct Gateway {
     stays_running: bool,
     pub(super) program: OnceLock<Program>,
     pub(super) trial: OnceLock<Option<(Program, (Attempt, u32))>>,
+    is_nudged: AtomicBool,
     /// Held for a step.
     calls: tokio::sync::Mutex<Calls>,
     /// Set once the launcher is to run again.
@@ -80,8 +82,18 @@ impl Gateway {
             unanswered_at: None,
             carried_news: u64::MAX,
         };
-        let (program, trial, restart) = Default::default();
-        Arc::new(Self { shelf, saver, budget, stays_running, program, trial, calls: calls.into(), restart })
+        let (program, trial, is_nudged, restart) = Default::default();
+        Arc::new(Self {
+            shelf,
+            saver,
+            budget,
+            stays_running,
+            program,
+            trial,
+            is_nudged,
+            calls: calls.into(),
+            restart,
+        })
     }
 
     pub(super) fn start(self: &Arc<Self>) {
@@ -97,9 +109,9 @@ impl Gateway {
                     && tended_at.is_none_or(|at| at.elapsed() > CALL_EVERY)
                 {
                     tended_at = Some(Instant::now());
-                    gateway.work(Self::tend_slots).await.unwrap_or_else(|error| warn(&error));
+                    gateway.long_work(Self::tend_slots).await.unwrap_or_else(|error| warn(&error));
                 }
-                let again_at = gateway.step(false).await;
+                let again_at = gateway.step().await;
                 tokio::select! {
                     _ = news.changed() => {}
                     () = driver.tick_after(LOOK_EVERY) => {}
@@ -110,11 +122,17 @@ impl Gateway {
     }
 
     /// For a `sync`, which says that the link is up.
-    pub(super) async fn settle(self: &Arc<Self>) {
-        self.step(true).await;
-        // Only the node's own task begins a trial, so that this command is not cut off.
-        self.calls.lock().await.paused_until = Instant::now();
+    pub(super) fn nudge(&self) {
+        self.is_nudged.store(true, Relaxed);
         self.shelf.driver.note_order_news();
+    }
+
+    /// A node that stands in for one command has no later time for its calls.
+    pub(super) async fn settle(self: &Arc<Self>) {
+        if !self.stays_running {
+            self.is_nudged.store(true, Relaxed);
+            self.step().await;
+        }
     }
 
     /// A courier's file has rollouts, which have been taken, and says which protocol the archives speak.
@@ -189,13 +207,21 @@ impl Gateway {
         blocking(move || work(&gateway)).await
     }
 
+    async fn long_work(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let gateway = self.clone();
+        self.shelf.driver.cx().tasks.long_job(move || work(&gateway)).await
+    }
+
     /// Does what is due, and says when to look again if something is left.
-    async fn step(self: &Arc<Self>, is_asked: bool) -> Option<Instant> {
+    async fn step(self: &Arc<Self>) -> Option<Instant> {
         let (calls, driver) = (&mut *self.calls.lock().await, &self.shelf.driver);
         let (mut need, now, is_turned_away) = (self.review().await, Instant::now(), self.is_turned_away());
         let greetings = || driver.with_engine(|engine, _| engine.greetings());
         let is_link_back = calls.unanswered_at.take_if(|it| *it != greetings()).is_some();
-        if is_link_back || is_turned_away && !calls.was_turned_away {
+        if self.is_nudged.swap(false, Relaxed) || is_link_back || is_turned_away && !calls.was_turned_away {
             (calls.paused_until, calls.turned_away_at) = (now, now);
         }
         calls.was_turned_away = is_turned_away;
@@ -203,8 +229,8 @@ impl Gateway {
         let beckons = driver.with_engine(|engine, _| engine.beckons()).into_iter();
         let beckon = beckons.map(|(_, it)| it).find(|it| ![0, digest, calls.followed].contains(it));
         let is_routine = self.is_chartered() && now >= calls.routine_at;
-        let is_cut_off = is_turned_away && (is_asked || now >= calls.turned_away_at);
-        let may_switch = self.stays_running && !is_asked;
+        let is_cut_off = is_turned_away && now >= calls.turned_away_at;
+        let may_switch = self.stays_running;
         let is_worth_asking = |next: &Try| {
             let is_carried = self.is_carried(next);
             may_switch
@@ -224,7 +250,7 @@ impl Gateway {
         }
         let is_new_by_courier = matches!(&need, Need::Try(next) if self.is_carried(next))
             && std::mem::replace(&mut calls.carried_news, *self.shelf.changes.borrow()) != calls.carried_news;
-        if now < calls.paused_until && !(is_asked || is_cut_off || is_new_by_courier) {
+        if now < calls.paused_until && !(is_cut_off || is_new_by_courier) {
             return Some(calls.paused_until);
         }
 
@@ -354,7 +380,7 @@ impl Gateway {
             return;
         }
         let serial = next.may_run.program().serial;
-        match self.work(move |gateway| gateway.begin_trial(&next, is_carried)).await {
+        match self.long_work(move |gateway| gateway.begin_trial(&next, is_carried)).await {
             Ok(()) => {
                 tracing::info!(serial, "starting again, to try a new release");
                 sleep(BEFORE_RESTART).await;

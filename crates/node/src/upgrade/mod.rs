@@ -51,6 +51,13 @@ impl Upgrades {
         }
     }
 
+    /// Somebody says that the link is up.
+    pub fn nudge(&self) {
+        if let Self::Gateway(gateway) = self {
+            gateway.nudge();
+        }
+    }
+
     /// Does now whatever there is to do over the link. What fails is tried again later.
     pub async fn settle(&self) {
         match self {

@@ -88,8 +88,7 @@ impl Relay {
             self.behind(&Vec::from_iter(all.iter().copied().filter(|&it| rollout.names(it))), &release)
         });
 
-        let mut known = self.known.lock().await;
-        known.doubt_spread();
+        let _signing = self.signing.lock().await;
         let store = move |shelf: &Shelf| {
             file.spools.iter().try_for_each(|(spool, pieces)| shelf.append(*spool, 0, pieces).map(drop))
         };
@@ -111,8 +110,8 @@ impl Relay {
 
     /// Stops every admin's rollout, and says how many were in force. Gateways on trial go back.
     pub async fn stop(&self) -> Result<usize> {
-        let (roster, me, _known) =
-            (self.shelf.driver.roster(), self.expect_admin()?, self.known.lock().await);
+        let (roster, me, _signing) =
+            (self.shelf.driver.roster(), self.expect_admin()?, self.signing.lock().await);
         let rollouts = self.shelf.papers().rollouts.clone();
         let others = rollouts.iter().filter(|it| it.admin != me && it.release.is_some());
         self.sign(Rollout {
@@ -139,7 +138,7 @@ impl Relay {
             }
             Rollout { number: self.next_rollout(me).number, first: None, ..Rollout::clone(&rollout) }
         };
-        let _known = self.known.lock().await;
+        let _signing = self.signing.lock().await;
         let is_unchanged = self.shelf.papers().rollouts.of(me).is_some_and(|it| it.id() == own.id());
         Some(is_unchanged && self.sign(next).await.is_ok())
     }

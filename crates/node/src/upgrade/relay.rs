@@ -11,10 +11,11 @@ use blindmesh_seal::MachineId;
 use blindmesh_sync::affinity;
 use blindmesh_sync::limits::COPIES;
 use blindmesh_upgrade::Spool;
-use blindmesh_upgrade::lifeline::Place;
+
 use blindmesh_wait::Backoff;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::Shelf;
@@ -26,32 +27,26 @@ const PAUSE: Duration = Duration::from_millis(100);
 const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(600));
 /// No archive may hold a round up for longer with its papers. It is called again.
 const TRADE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Nor with its patches. A laptop's own line may be what is slow.
+const ARCHIVES_TURN: Duration = Duration::from_secs(60);
+const LAPTOPS_TURN: Duration = Duration::from_secs(600);
 
 /// An archive's or a laptop's side of upgrades.
 pub struct Relay {
     pub(super) shelf: Arc<Shelf>,
     pub(super) reader: Arc<LazyReader>,
-    /// Held for a round, and while a release's patches have no rollout yet.
-    pub(super) known: tokio::sync::Mutex<Known>,
-}
-
-#[derive(Default)]
-pub(super) struct Known {
-    archives: BTreeMap<MachineId, Heard>,
-    /// The spools that three archives have, as far as a machine that nobody can call has seen.
-    spread: BTreeSet<Spool>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Heard {
-    /// Its beckon, and a digest of our rollouts and roster, as of the last call.
-    last: (u64, u64),
-    place: Place,
+    /// Each archive's beckon, and a digest of our rollouts and roster, as of the last call. It is held while papers are traded.
+    heard: Mutex<BTreeMap<MachineId, (u64, u64)>>,
+    /// The spools that this machine has seen three archives have. It is held for a round that moves patches.
+    spread: Mutex<BTreeSet<Spool>>,
+    /// Held while a rollout is made. Its patches are stored first, and must not be taken for unwanted.
+    pub(super) signing: Mutex<()>,
 }
 
 impl Relay {
     pub(crate) fn new(shelf: Arc<Shelf>, reader: Arc<LazyReader>) -> Arc<Self> {
-        Arc::new(Self { shelf, reader, known: Default::default() })
+        let (heard, spread, signing) = Default::default();
+        Arc::new(Self { shelf, reader, heard, spread, signing })
     }
 
     pub(super) fn start(self: &Arc<Self>) {
@@ -122,12 +117,14 @@ impl Relay {
     }
 
     async fn round(&self, moves_patches: bool) -> bool {
-        let (shelf, known) = (&self.shelf, &mut *self.known.lock().await);
+        let mut spread = if moves_patches { Some(self.spread.lock().await) } else { None };
+        let (shelf, mut heard) = (&self.shelf, self.heard.lock().await);
         let (driver, roster, me) = (&shelf.driver, shelf.driver.roster(), shelf.driver.cx().signer.id());
         let listens = roster.member(me).is_some_and(|it| it.address.is_some());
         let (lacking, mut unspread) =
             if moves_patches { self.sort_spools().await } else { Default::default() };
-        unspread.retain(|spool| !listens && !known.spread.contains(spool));
+        // Others fetch from a machine that they can call.
+        unspread.retain(|spool| !listens && spread.as_ref().is_some_and(|it| !it.contains(spool)));
         let reports = Vec::from_iter(shelf.papers().first_hand().filter(|_| !listens).cloned());
         // A rollout is not taken until its author is known to be an admin.
         let digest = shelf.papers().rollouts.digest() ^ roster.record_count() as u64;
@@ -144,9 +141,9 @@ impl Relay {
             while (!is_laptop || abreast + calling.len() < enough)
                 && let Some((archive, beckon)) = waiting.next()
             {
-                let Heard { last, place } = known.archives.get(&archive).copied().unwrap_or_default();
+                let place = shelf.papers().places.get(&archive).copied().unwrap_or_default();
                 let address = roster.member(archive).and_then(|it| it.address.clone()).unwrap_or_default();
-                if last == (beckon, digest) && !has_errands {
+                if heard.get(&archive) == Some(&(beckon, digest)) && !has_errands {
                     abreast += 1;
                     continue;
                 }
@@ -158,8 +155,8 @@ impl Relay {
             }
             match calling.next().await {
                 Some((beckon, Ok(Ok(call)))) => {
-                    let heard = Heard { last: (beckon, digest), place: call.place.unwrap_or_default() };
-                    known.archives.insert(call.archive(), heard);
+                    heard.insert(call.archive(), (beckon, digest));
+                    shelf.papers().places.insert(call.archive(), call.place.unwrap_or_default());
                     abreast += 1;
                     calls.push(call);
                 }
@@ -172,7 +169,11 @@ impl Relay {
             shelf.papers().note_passed_on(&reports);
         }
         self.save().await;
-        let are_moved = !moves_patches || self.move_patches(calls, unspread, enough, known).await;
+        drop(heard);
+        let are_moved = match &mut spread {
+            Some(spread) => self.move_patches(calls, unspread, enough, spread).await,
+            None => true,
+        };
         is_abreast && are_moved && (is_laptop || failures == 0)
     }
 
@@ -183,6 +184,7 @@ impl Relay {
             shelf.keep_only(&wanted);
             wanted.into_iter().partition(|&spool| shelf.reach(spool) < spool.size)
         };
+        let _not_meanwhile = self.signing.lock().await;
         self.shelf.run(sort).await
     }
 
@@ -191,15 +193,18 @@ impl Relay {
         mut calls: Vec<Call>,
         unspread: Vec<Spool>,
         enough: usize,
-        known: &mut Known,
+        spread: &mut BTreeSet<Spool>,
     ) -> bool {
-        let (mut lacking, _) = self.sort_spools().await;
+        let (driver, (mut lacking, whole)) = (&self.shelf.driver, self.sort_spools().await);
+        // The archives delete a stopped rollout's patches, and may need them again.
+        spread.retain(|spool| whole.contains(spool));
+        let patience = if driver.cx().role == Role::Archive { ARCHIVES_TURN } else { LAPTOPS_TURN };
         let mut holders = vec![0; unspread.len()];
         // The first to answer first, since it is likely the nearest.
         for mut call in calls.drain(..) {
             let moving = async {
                 for spool in lacking.clone() {
-                    if call.fetch(spool, |_| true).await? {
+                    if call.fetch(spool, |_| !driver.with_engine(|engine, _| engine.is_frugal())).await? {
                         lacking.retain(|&it| it != spool);
                     }
                 }
@@ -208,19 +213,12 @@ impl Relay {
                 }
                 std::io::Result::Ok(())
             };
-            if let Err(error) = moving.await {
+            if let Err(error) = timeout(patience, moving).await.unwrap_or_else(|late| Err(late.into())) {
                 tracing::debug!(archive = self.shelf.driver.name_of(call.archive()), %error, "a patch did not move");
             }
         }
-        let spread = unspread.iter().zip(&holders).filter(|(_, it)| **it >= enough.max(1));
-        known.spread.extend(spread.map(|(&spool, _)| spool));
-        lacking.is_empty() && unspread.iter().all(|it| known.spread.contains(it))
-    }
-}
-
-impl Known {
-    /// The archives delete a stopped rollout's patches, so they may need them again.
-    pub fn doubt_spread(&mut self) {
-        self.spread.clear();
+        let given = unspread.iter().zip(&holders).filter(|(_, it)| **it >= enough.max(1));
+        spread.extend(given.map(|(&spool, _)| spool));
+        lacking.is_empty() && unspread.iter().all(|it| spread.contains(it))
     }
 }

@@ -9,6 +9,7 @@ use blindmesh_seal::{MachineId, saturating_usize};
 use blindmesh_store::{FsDisk, files};
 use blindmesh_sync::orders::Attachment;
 use blindmesh_sync::orders::spool::{self, Reach};
+use blindmesh_upgrade::lifeline::Place;
 use blindmesh_upgrade::{Attempt, Dir, Failure, Report, Rollouts, Signed, Spool};
 use bytes::Bytes;
 use minicbor::bytes::ByteVec;
@@ -39,6 +40,8 @@ pub(crate) struct Papers {
     pub reports: BTreeMap<MachineId, Filed>,
     /// How many reports have been taken since the start.
     pub reports_taken: u64,
+    /// How far each archive's reports have been read.
+    pub places: BTreeMap<MachineId, Place>,
     pub memory: Memory,
 }
 
@@ -62,15 +65,15 @@ pub(crate) struct Memory {
     #[n(3)] pub saved_by: Option<((Attempt, u32), u64, u64)>,
 }
 
-type Stored = (Vec<ByteVec>, Vec<(ByteVec, bool)>, Memory);
+type Stored = (Vec<ByteVec>, Vec<(ByteVec, bool)>, Memory, BTreeMap<MachineId, Place>);
 
 impl Shelf {
     /// It blocks. What cannot be read comes again from the archives.
     pub fn open(driver: Arc<Driver>) -> Arc<Self> {
         let (dir, roster) = (Dir::of(driver.cx().folder.path()), driver.roster());
         let file = files::load(&FsDisk::for_reading(dir.path()), FILE).ok().flatten().unwrap_or_default();
-        let (rollouts, reports, memory): Stored = minicbor::decode(&file).unwrap_or_default();
-        let mut papers = Papers { memory, ..Papers::default() };
+        let (rollouts, reports, memory, places): Stored = minicbor::decode(&file).unwrap_or_default();
+        let mut papers = Papers { memory, places, ..Papers::default() };
         rollouts.iter().for_each(|it| _ = papers.rollouts.take(&roster, it));
         for (report, is_first_hand) in reports {
             Signed::stored(&report).into_iter().for_each(|it| _ = papers.file(it, is_first_hand));
@@ -108,7 +111,9 @@ impl Shelf {
             roster.member(it.gateway).is_some_and(|it| it.role == Role::Gateway)
                 && (cx.role != Role::Gateway || it.gateway == cx.signer.id())
         };
-        let signed = reports.iter().filter_map(|it| Signed::verify(roster.mesh(), it)).filter(is_kept);
+        let is_news = |bytes: &&ByteVec| Signed::stored(bytes).is_some_and(|it| self.papers().is_later(&it));
+        let signed =
+            reports.iter().filter(is_news).filter_map(|it| Signed::verify(roster.mesh(), it)).filter(is_kept);
         self.count(signed.filter(|it| self.papers().file(it.clone(), is_first_hand)).count())
     }
 
@@ -188,10 +193,14 @@ impl Shelf {
 }
 
 impl Papers {
+    fn is_later(&self, report: &Signed<Report>) -> bool {
+        let rank = |it: &Signed<Report>| (it.number, it.id());
+        self.reports.get(&report.gateway).is_none_or(|old| rank(&old.report) < rank(report))
+    }
+
     /// Says whether it is later than what was here.
     fn file(&mut self, report: Signed<Report>, is_first_hand: bool) -> bool {
-        let rank = |it: &Signed<Report>| (it.number, it.id());
-        let is_later = self.reports.get(&report.gateway).is_none_or(|old| rank(&old.report) < rank(&report));
+        let is_later = self.is_later(&report);
         if is_later {
             self.reports_taken += 1;
             self.reports.insert(report.gateway, Filed { report, is_first_hand, place: self.reports_taken });
@@ -218,7 +227,8 @@ impl Papers {
     fn encode(&self) -> Vec<u8> {
         let rollouts = self.rollouts.iter().map(Signed::to_blob).collect();
         let reports = self.reports.values().map(|it| (it.report.to_blob(), it.is_first_hand)).collect();
-        minicbor::to_vec::<Stored>((rollouts, reports, self.memory)).expect("a Vec takes any write")
+        minicbor::to_vec::<Stored>((rollouts, reports, self.memory, self.places.clone()))
+            .expect("a Vec takes any write")
     }
 }
 

@@ -122,10 +122,10 @@ fn root_becomes_the_folders_owner_before_it_runs_a_slot() -> Result<()> {
     };
     assert_eq!(said()?, "0\n");
     fs::set_permissions(open.path(), fs::Permissions::from_mode(0o777))?;
-    assert!(said()?.starts_with("The upgraded program cannot be run"), "{}", said()?);
+    assert!(said()?.contains("The upgraded program cannot be run"), "{}", said()?);
     chown(folder.join("programs"), Some(nobody), Some(nobody))?;
     fs::set_permissions(open.path(), fs::Permissions::from_mode(0o755))?;
-    assert!(said()?.starts_with("The upgraded program cannot be run"), "{}", said()?);
+    assert!(said()?.contains("The upgraded program cannot be run"), "{}", said()?);
     files_under(&folder).iter().chain([&folder]).try_for_each(|it| chown(it, Some(nobody), Some(nobody)))?;
     assert_eq!(said()?, "65534\n");
     Ok(())

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::{Read, Write};
 
 use anyhow::Result;
 use blindmesh_lab::harness::{Role, copy_folder, files_under, noise_bytes, wait_until};
@@ -14,6 +15,8 @@ use super::scene::*;
 fn a_fleet_under_load_moves_to_another_protocol_and_folder_and_loses_nothing() -> Result<()> {
     let scene = Scene::new(2, QUICK_PROOF)?;
     let (fleet, next, file) = (&scene.fleet, scene.next_program()?, scene.path("next.release"));
+    // While the archives have another protocol, nothing beckons a gateway, and it calls at each of these.
+    fleet.of(Role::Gateway).for_each(|it| it.add_flags(["--sync-interval", "2s"]));
     let loggers = [Logger::start(&fleet[WEIR])?, Logger::start(&fleet[FORD])?];
     let sign = [
         "release",
@@ -178,4 +181,52 @@ fn a_gateway_that_hears_too_few_archives_waits() -> Result<()> {
     assert!(!scene.fleet[WEIR].dir().join("programs/blindmesh-a").exists());
     dark.start()?;
     scene.wait_for(WEIR, "running +1")
+}
+
+#[test]
+fn an_archives_dashboard_and_metrics_say_who_went_back_and_why() -> Result<()> {
+    let scene = Scene::new(1, QUICK_PROOF)?;
+    let archive = &scene.fleet["archive-0"];
+    let address = std::net::SocketAddr::new(archive.address().unwrap().ip(), 7480);
+    archive.stop();
+    archive.add_flags(["--http", &address.to_string()]);
+    archive.start()?;
+    scene.upgrade(ADA, &["*", &scene.release(1, "exit 1")?])?;
+    let get = |path: &str| {
+        let (mut socket, mut answer) = (std::net::TcpStream::connect(address)?, String::new());
+        write!(socket, "GET {path} HTTP/1.0\r\n\r\n")?;
+        socket.read_to_string(&mut answer).map(|_| answer)
+    };
+    let went_back = r#"blindmesh_station_upgrade{station="gateway-0",state="went_back"} 1"#;
+    wait_until("the metric", || Ok(get("/metrics")?.contains(went_back)))?;
+    assert!(
+        get("/metrics")?
+            .contains(&format!(r#"blindmesh_station_release{{station="gateway-0"}} {}"#, installed()))
+    );
+    let page = get("/")?;
+    assert!(page.contains("went back") && page.contains("<td>crashed</td>"), "{page}");
+    Ok(())
+}
+
+#[test]
+fn a_patch_is_cut_into_pieces_as_it_was() {
+    let (spool, pieces) = blindmesh_node::upgrade::ReleaseFile::spool(&[7; 5000]);
+    let last = [&[7; 936][..], &[0; 32]].concat();
+    let first = [&[7; 4064][..], blake3::hash(&last).as_bytes()].concat();
+    assert_eq!((*spool.hash, spool.size), (blake3::hash(&first).into(), 5064));
+    assert_eq!(pieces, [first, last].concat());
+}
+
+#[test]
+fn a_couriers_entries_for_upgrades_are_written_as_they_were() {
+    use blindmesh_sync::courier::Entry;
+    let upgrades =
+        Entry::Upgrades { protocol: 6, rollouts: vec![vec![1].into()], reports: vec![vec![2].into()] };
+    let file = blindmesh_sync::orders::Attachment { hash: [3; 32], size: 4 };
+    let patch = Entry::Patch { file, offset: 0, pieces: vec![5].into() };
+    let payloads = [upgrades, patch].map(|it| hex::encode(&it.to_bytes()[20..]));
+    assert_eq!(
+        payloads,
+        ["82078306814101814102".to_owned(), format!("820883825820{}04004105", "03".repeat(32))]
+    );
 }
