@@ -245,7 +245,9 @@ impl Gateway {
             Need::Try(next) if is_worth_asking(next) => true,
             _ => is_untold(),
         };
-        if !(is_routine || is_cut_off || beckon.is_some() || has_work(&need)) {
+        // Once the budget is spent it calls only for the roster's sake, or a thief's rollouts could cost without end.
+        let has_news = (beckon.is_some() || has_work(&need)) && !self.budget.spending().is_exhausted();
+        if !(is_routine || is_cut_off || has_news) {
             return None;
         }
         let is_new_by_courier = matches!(&need, Need::Try(next) if self.is_carried(next))
