@@ -46,9 +46,30 @@ The file that proves a release has high priority, so that it waits behind no bac
 - **Archives pass on only the reports that they had at first hand.** Otherwise each would read every report from every other.
 - **Root hands over before it opens anything** in a folder that has slots. The price is that `sudo blindmesh` then has only the service's rights.
 
+## What it costs
+
+These are a gateway's own counts of IP bytes, on loopback, with three archives. Each was taken once or twice.
+
+| | Bytes |
+|---|--:|
+| A start and a sync, with no charter, which is as before | 1,985 |
+| The same with a charter. The difference is the call that it also makes daily. | 3,459 |
+| A further sync, with or without a charter | 610 to 687 |
+| Hearing of the charter, and the first report to three archives | 5,047 |
+| A whole upgrade with a patch of 3,820 bytes, its two restarts included | 29,008 |
+| A further sync after that. The gateway then has its first log, which we did not tell apart from the rest. | 953 |
+
+Writing a program of 119 MB from a patch raised the gateway's anonymous memory from 3.4 MB to 4.8. The launcher has 2.5 MB of that while it is a parent.
+The packaged unit needed no change. `testing/platforms/under-systemd.sh` runs a trial under it.
+
+## What the tests found
+
+- minicbor takes an unknown variant in an optional field for `None`, but if that enum is a bare number it swallows the next field too. A later release's new stage would have made its reports unreadable to every older laptop.
+- A stolen admin could have had gateways fetch rollouts without end, beyond their budgets. That one was found by reading.
+
 ## Patches
 
-These take the stripped x86-64 release build of `1c8abb5e` to that of `412e7ab7`, which has 47.3 MB and is 196 commits later.
+These were measured with a prototype of the same format. They take the stripped x86-64 release build of `1c8abb5e` to that of `412e7ab7`, which has 47.3 MB and is 196 commits later.
 
 | Method | MB | Peak MiB to apply |
 |---|--:|--:|

@@ -208,6 +208,8 @@ impl Launcher<'_> {
             let mut all = BufReader::new(output).bytes().map_while(Result::ok).filter_map(Word::of);
             thread::spawn(move || all.try_for_each(|word| said.send(word)));
         }
+        // The two together have a gateway's memory.
+        process::shed_code();
         let (times, mut is_stopping) = (times(), false);
         let (mut looked_at, mut noted_at) = (Instant::now(), Instant::now());
         loop {

@@ -23,7 +23,7 @@ fn finish_saves(kit: &mut Kit, membership: &mut Membership) {
 
 fn greet(kit: &mut Kit, membership: &mut Membership, peer: &str, heads: Heads) -> ConnId {
     let (conn, mesh) = (kit.connect(peer), kit.roster.mesh());
-    membership.on_hello(&mut kit.cx(), conn, wire::VERSION, mesh, heads).unwrap();
+    membership.on_hello(&mut kit.cx(), conn, crate::wire::VERSION, mesh, heads).unwrap();
     conn
 }
 
@@ -214,7 +214,7 @@ fn a_laptop_is_shown_a_removal_ahead_of_junk() {
     kit.roster.retract(&signer(ADMIN), &junk).unwrap();
     kit.roster = without(&kit.roster, GATEWAYS[1]);
     let (conn, mesh) = (kit.connect(ADMIN), kit.roster.mesh());
-    membership.on_hello(&mut kit.cx(), conn, wire::VERSION, mesh, old).unwrap();
+    membership.on_hello(&mut kit.cx(), conn, crate::wire::VERSION, mesh, old).unwrap();
     assert!(matches!(kit.sent(conn).first(), Some(Message::Removal(..))));
 }
 
