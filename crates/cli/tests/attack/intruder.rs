@@ -31,7 +31,7 @@ impl Intruder {
 
     /// The same, claiming to have the roster behind `heads`.
     pub fn dial_knowing(key: &MachineKey, victim: &Node, heads: &Heads) -> io::Result<Self> {
-        let tls = tls::Tls::new(key).unwrap().client(key_of(victim).id()).unwrap();
+        let tls = tls::Tls::new(key).unwrap().client_offering(key_of(victim).id(), None).unwrap();
         Self::greet(tls, TcpStream::connect(victim.address().unwrap())?, mesh_of(victim), heads)
     }
 
