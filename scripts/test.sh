@@ -16,8 +16,8 @@ cores=$(nproc) target=${CARGO_TARGET_DIR:-target} lanes=()
 logs=$target/logs
 rm -rf "$logs"
 mkdir -p "$logs"
-# Most tests start meshes and wait for them, so both of the long lanes can have most of the cores.
-jobs=$((cores < 16 ? (cores < 8 ? cores : 8) : cores * 3 / 4))
+# Two long lanes start real meshes, whose deadlines a crowded machine would miss. So each has half of the cores.
+jobs=$((cores < 16 ? (cores < 8 ? cores : 8) : cores / 2))
 export RUST_TEST_THREADS="${RUST_TEST_THREADS:-$jobs}"
 
 # Runs a command, and reports it under a name.
@@ -30,13 +30,22 @@ step() {
     [ $result = passed ]
 }
 
-lane() {
+beside() {
     # Each lane has a process group, so that all of it ends with this script.
     set -m
-    step "$@" &
+    "$@" &
     set +m
     lanes+=($!)
     ((cores >= 16)) || wait $! || true
+}
+
+lane() {
+    beside step "$@"
+}
+
+# For checks that only compute. They have no deadlines, so they give way to those that have.
+yielding() {
+    (renice --priority "$(($(nice) + 10))" --pid $BASHPID >/dev/null && "$@")
 }
 
 finish() {
@@ -72,44 +81,59 @@ build() {
 
 # It takes the programs as they were built, and so does not wait while cargo builds the planted ones.
 rust_tests() {
-    cargo nextest run --binaries-metadata "$target/tests.json" --test-threads="$RUST_TEST_THREADS" --filterset "$1"
-}
-
-needs_planted='binary(planted) | binary(histories) | binary(package)'
-planted_tests() {
-    scripts/build-planted.py && BLINDMESH_PLANTED_IS_BUILT=1 rust_tests "$needs_planted"
+    BLINDMESH_PLANTED_IS_BUILT=1 \
+        cargo nextest run --binaries-metadata "$target/tests.json" --test-threads="$RUST_TEST_THREADS" --filterset "$1"
 }
 
 models() {
     experiments/model/receipts_model.py check 100 && experiments/model/receipts_model.py omit
 }
 
-lane lints lints
+fault_tests() {
+    local status=0
+    step together python3 -m unittest testing.together.test_{oracle,coverage,histories} || status=1
+    step recorded python3 -m unittest testing.recorded.test_run || status=1
+    step features python3 -m unittest testing.recorded.features.test_{run,judge} || status=1
+    return $status
+}
+
+tools() {
+    local status=0
+    step judges python3 -m unittest testing.recorded.test_{judge,rows,weather} testing.known.test_results || status=1
+    step reader python3 -m unittest discover --start-directory tools/reader || status=1
+    step python python3 -m unittest discover --start-directory python/tests || status=1
+    step drivers python3 -m unittest discover --start-directory testing/drivers || status=1
+    step fleet python3 -m unittest testing.fleet.test_fleet || status=1
+    step first-release scripts/test-first-release.sh || status=1
+    return $status
+}
+
+lane lints yielding lints
 if [ $# != 0 ]; then
     lane rust cargo nextest run --workspace --locked --test-threads="$RUST_TEST_THREADS" "$@"
     finish
 fi
 lane earlier-releases scripts/build-earlier-releases.sh
-lane models models
+lane models yielding models
 step build build || finish 1
 
-lane rust rust_tests "not ($needs_planted)"
-lane planted planted_tests
+simulated='(package(blindmesh-sim) | package(blindmesh-histories))'
+needs_planted='(binary(planted) | binary(histories))'
+lane simulated yielding rust_tests "$simulated & not $needs_planted"
+lane doctests yielding cargo test --workspace --locked --doc
 
+# No real mesh starts until all is built.
+status=0
+step planted-build scripts/build-planted.py || status=1
 # These wait for the lane that builds the earlier releases, and give their paths.
 BLINDMESH_OLDS=$(scripts/build-earlier-releases.sh)
 BLINDMESH_OLD=${BLINDMESH_OLD:-$(scripts/build-first-release.sh)}
-export BLINDMESH_OLDS BLINDMESH_OLD BLINDMESH_PROGRAMS=$target/debug
 
+lane planted yielding rust_tests "$simulated & $needs_planted"
+lane rust rust_tests "not $simulated"
+
+export BLINDMESH_OLDS BLINDMESH_OLD BLINDMESH_PROGRAMS=$target/debug
 lane known python3 -m testing.known --jobs $((jobs < 4 ? 4 : jobs))
-lane recorded python3 -m unittest testing.recorded.test_run
-lane together python3 -m unittest testing.together.test_{oracle,coverage,histories}
-lane features python3 -m unittest testing.recorded.features.test_{run,judge}
-lane judges python3 -m unittest testing.recorded.test_{judge,rows,weather} testing.known.test_results
-lane python python3 -m unittest discover --start-directory python/tests
-lane reader python3 -m unittest discover --start-directory tools/reader
-lane drivers python3 -m unittest discover --start-directory testing/drivers
-lane fleet python3 -m unittest testing.fleet.test_fleet
-lane doctests cargo test --workspace --locked --doc
-lane first-release scripts/test-first-release.sh
-finish
+beside fault_tests
+beside tools
+finish $status
