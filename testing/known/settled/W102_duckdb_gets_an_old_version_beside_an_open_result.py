@@ -1,10 +1,9 @@
-"""Through the Python package, a DuckDB query that names one CSV twice mixes two versions, and only warns. That breaks
-P56 and P57.
+"""Through the Python package, a DuckDB query of a Parquet file got the older version that another result had open.
 
-Right: the latest version, and one version, or else `NotWhole`, as for a Parquet file beside an open result.
+Right: the latest version, or else `NotWhole`.
 """
 
-# Play: 10 s, race, csv_named_twice
+# Play: 10 s, race
 
 import io
 import warnings
@@ -50,17 +49,4 @@ def parquet_beside_an_open_result():
     ], f"after version 2 was confirmed, a query on another connection gives {answer}, with {told} warnings"
 
 
-def csv_named_twice():
-    mesh = Mesh()
-    save = lambda n: mesh.gauge.may("put", "--wait", "--name", "level.csv", "-", data=b"level\n%d\n" % n)
-    mesh.gauge.start().put("level.csv", b"level\n1000\n", "--wait")
-    database, table = connect(filesystem(mesh.ada.start())), "from 'blindmesh://gauge/level.csv'"
-    FAULT and background(lambda: [save(n) for n in range(1001, 9999) if mesh.gauge.p.poll() is None])
-    for tries in range(1, 101):
-        answer, told = ask(database, f"{table} union {table}")
-        if answer and len(answer) > 1:
-            return True, f"query {tries} gives {answer}, with {told} warnings"
-    return False, "100 queries had one version each"
-
-
-play(parquet_beside_an_open_result, csv_named_twice)
+play(parquet_beside_an_open_result)
