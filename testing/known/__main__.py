@@ -55,6 +55,7 @@ def environment(program, temporary):
     return os.environ | {
         "AWS_EC2_METADATA_DISABLED": "true",
         "BLINDMESH": str(program),
+        "IN_NS": "1",
         "PATH": ":".join(map(str, [*folders, REPOSITORY / ".venv/servers/bin"])),
         "PYTHONPATH": ":".join(str(REPOSITORY / package) for package in packages),
         "PYTHONUNBUFFERED": "1",

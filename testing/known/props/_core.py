@@ -1,49 +1,9 @@
-"""A small mesh of real processes on loopback, driven through the command line. $BLINDMESH is the program.
+"""A small mesh whose machines can each be kept from some archives."""
 
-A script exits 1 while its fault is there, 0 once it is gone, and 2 if it could not set up.
-"""
+import _node
+from _node import *
 
-import atexit
-import json
-import os
-import random
-import select
-import shutil
-import signal
-import socket
-import subprocess as sp
-import sys
-import tempfile
-import threading
-import time
-from contextlib import suppress
-
-BIN = os.environ.get("BLINDMESH", "target/release/blindmesh")
-os.environ.update(AWS_EC2_METADATA_DISABLED="true", NO_COLOR="1")
-ROOT, NODES, FAULT = tempfile.mkdtemp(prefix="c"), [], "--control" not in sys.argv
-_ports = set()
-
-
-def end():
-    for node in NODES:
-        node.stop(signal.SIGKILL)
-    if not os.environ.get("KEEP"):
-        shutil.rmtree(ROOT, ignore_errors=True)
-
-
-atexit.register(end)
-sys.excepthook = lambda *e: (sys.__excepthook__(*e), end(), print("could not set up", flush=True), os._exit(2))
-signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-
-
-def port():
-    while True:
-        number = random.SystemRandom().randrange(10_000, 32_000)
-        with socket.socket() as probe, suppress(OSError):
-            probe.bind(("127.0.0.1", number))
-            if number not in _ports:
-                _ports.add(number)
-                return number
+Node.limit_s = 120
 
 
 class Link:
@@ -75,7 +35,7 @@ class Link:
             near.sendall(b"\5\0")
             take(4 if take(4)[3] == 1 else take(1)[0])
             number = int.from_bytes(take(2), "big")
-            if number in s.blocked or number not in _ports:
+            if number in s.blocked:
                 return
             with socket.create_connection(("127.0.0.1", number)) as far:
                 with s.lock:
@@ -102,90 +62,25 @@ class Link:
                 it.shutdown(socket.SHUT_RDWR)
 
 
-class Node:
-    def __init__(s, name, *flags):
-        s.name, s.dir, s.flags, s.p, s.port, s.link = name, f"{ROOT}/{name}", list(flags), None, None, None
-        NODES.append(s)
-
-    def __repr__(s):
-        return s.name
-
-    def __call__(s, *words, data=b"", ok=True, limit=120):
-        r = sp.run([BIN, "--dir", s.dir, *map(str, words)], input=data, capture_output=True, timeout=limit)
-        r.rc, r.out, r.err = r.returncode, r.stdout, r.stderr.decode(errors="replace").strip()
-        assert not ok or r.rc == 0, (s.name, words, r.rc, r.err)
-        return r
-
-    def j(s, *words, **more):
-        return [json.loads(line) for line in s(*words, "--json", **more).out.splitlines()]
-
-    def status(s):
-        return s.j("status", ok=False)[0]
-
-    def put(s, name, data, *flags, ok=True):
-        return s("put", *flags, "--name", name, "-", data=data, ok=ok)
-
-    def proxied(s):
-        """From its next start, this machine dials through a link of its own."""
-        s.link = s.link or Link()
-        with open(s.dir + "/config.toml", "a") as file:
-            print(f'proxy = "{s.link.url}"', file=file)
-        return s
-
-    def start(s, *flags):
-        with open(s.dir + ".log", "ab") as log:
-            s.p = sp.Popen(
-                [BIN, "--dir", s.dir, "run", *map(str, [*s.flags, *flags])], stdin=sp.DEVNULL, stdout=log, stderr=log
-            )
-        for _ in range(3000):
-            with socket.socket(socket.AF_UNIX) as c:
-                if c.connect_ex(s.dir + "/run/socket") == 0:
-                    return s
-            assert s.p.poll() is None, (s.name, "does not start", open(s.dir + ".log").read()[-400:])
-            time.sleep(0.02)
-        raise Exception(s.name + " does not start")
-
-    def stop(s, how=signal.SIGTERM):
-        if process := s.p:
-            s.p = None
-            process.send_signal(how)
-            process.send_signal(signal.SIGCONT)
-            process.wait()
-
-    def image(s, part="", tag="image"):
-        copy = f"{s.dir}.{tag}"
-        shutil.rmtree(copy, ignore_errors=True)
-        shutil.copytree(f"{s.dir}/{part}", copy, ignore=shutil.ignore_patterns("*sock*"))
-        return copy
-
-    def restore(s, copy, part=""):
-        shutil.rmtree(s.dir)
-        shutil.copytree(copy, f"{s.dir}/{part}")
-        if part and s.link:
-            s.proxied()
+def behind_a_link(node):
+    """From its next start, this machine dials through a link of its own."""
+    node.link = getattr(node, "link", None) or Link()
+    node.configure(f'proxy = "{node.link.url}"')
+    return node
 
 
 def enrol(by, role, names, *flags, proxied=False, request=()):
-    nodes = [Node(name, *(["--uplink", "1000mbit"] if role == "archive" else [])) for name in names]
-    path = f"{ROOT}/{names[0]}.request"
-    with open(path, "w") as file:
-        for node in nodes:
-            node.port = port() if role == "archive" else None
-            place = ["--address", f"127.0.0.1:{node.port}"] if node.port else []
-            print(node.j("request", "--role", role, "--name", node.name, *place, *request)[0]["request"], file=file)
-    is_up = any(it.port and it.p for it in NODES)
-    by("admit", "--role", role, "--sync-timeout", "3s" if is_up else "0s", *flags, "--out", path + ".ticket", path)
-    for node in nodes:
-        node("join", path + ".ticket")
-        if proxied:
-            node.proxied()
-    return nodes
+    """An archive whose name begins with `home` only dials."""
+    uplink = ["--uplink", "1000mbit"] if role == "archive" else []
+    nodes = [Node(name, *uplink, ask=request, listens=not name.startswith("home")) for name in names]
+    is_up = any(it.address and it.p for it in NODES)
+    admit(by, role, nodes, "--sync-timeout", "3s" if is_up else "0s", *flags)
+    return list(map(behind_a_link, nodes)) if proxied else nodes
 
 
 def found(proxied=False):
-    ada = Node("ada")
-    ada.phrase = ada.j("init", "--name", "ada")[0]["recovery_phrase"]
-    return ada.proxied() if proxied else ada
+    ada = found_by(Node("ada"))
+    return behind_a_link(ada) if proxied else ada
 
 
 def mesh(archives=3, gateways=("gauge",), proxied=False):
@@ -200,30 +95,11 @@ def mesh(archives=3, gateways=("gauge",), proxied=False):
 
 
 def settle(ada, group):
-    ada("sync")
-    digest = ada.status()["roster"]["digest"]
-    is_settled = lambda it: (
-        (it["state"] == "ready" or "awaits_list" in it) and it["roster"]["digest"] == digest and it["reads"]["certain"]
-    )
-    assert within(60, lambda: all(is_settled(it.status()) for it in group)), "the archives do not settle"
+    _node.settle(ada, group, lambda status: status["reads"]["certain"])
 
 
 def split(*sides):
     """Each machine reaches only the archives of its own side. With one side, the network is whole."""
     for side in sides:
         for node in side:
-            node.link.block([it for it in NODES if it.port and it not in side])
-
-
-def within(seconds, holds):
-    limit = time.monotonic() + seconds
-    while not holds():
-        if time.monotonic() > limit:
-            return False
-        time.sleep(0.1)
-    return True
-
-
-def verdict(failed, why):
-    print(("FAIL: " if failed else "ok: ") + why, flush=True)
-    sys.exit(int(bool(failed)))
+            node.link.block([it for it in NODES if it.address and it not in side])

@@ -1,13 +1,25 @@
-"""A mesh in namespaces of its own, with nodes on small ext4 disks. Needs root, and a checkout on PYTHONPATH."""
+"""A mesh whose laptop runs, with nodes on small ext4 disks."""
 
 import struct
-from pathlib import Path
 
-from _isolated import *
+from _node import *
 
 from testing.fleet.disks import Disk
 
 NO_LINK = ["--proxy", "socks5://127.0.0.1:9"]
+
+
+def enrol(by, role, nodes, *flags):
+    return admit(by, role, nodes, "--sync-timeout", "1s" if by.p else "0s", *flags)
+
+
+def mesh(archives=3, *laptop_flags):
+    lap = found_by(Node("lap", *laptop_flags))
+    A = enrol(lap, "archive", [Node(f"a{i}", "--uplink", "1000mbit") for i in range(archives)])
+    for node in [*A, lap]:
+        node.start()
+    lap("sync")
+    return lap, A
 
 
 def on_a_disk(node, mib=64):
@@ -22,44 +34,13 @@ def on_a_disk(node, mib=64):
     return disk
 
 
-def starts(node):
-    """Starts it, and says whether it came up."""
-    log = open(node.dir + ".log", "ab")
-    node.p = sp.Popen([BIN, "--dir", node.dir, "run", *node.flags], stdin=sp.DEVNULL, stdout=log, stderr=log)
-    while node.p.poll() is None:
-        with socket.socket(socket.AF_UNIX) as probe:
-            if probe.connect_ex(node.dir + "/run/socket") == 0:
-                return True
-        time.sleep(0.02)
-    node.p = None
-    return False
-
-
 def last_logged(node):
-    return Path(node.dir + ".log").read_text().splitlines()[-1]
-
-
-def alerts(node):
-    return [alert["code"] for alert in node.j("status", ok=False)[0]["alerts"]]
-
-
-def within(seconds, holds):
-    deadline = time.monotonic() + seconds
-    while not holds():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(0.3)
-    return True
+    return node.log.read_text().splitlines()[-1]
 
 
 def flip(path, at):
     with open(path, "r+b") as file:
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1]), at)
-
-
-def verdict(failed, why):
-    print(("FAIL: " if failed else "ok: ") + why)
-    sys.exit(int(bool(failed)))
 
 
 _FAULTS = r"""
@@ -98,13 +79,13 @@ class Faults:
     """Has calls fail with EIO, in a node that `start` has started."""
 
     def __init__(self):
-        self.state, self.library = Path(ROOT, "faults"), ROOT + "/faults.so"
+        self.state, self.library = Path(ROOT, "faults"), f"{ROOT}/faults.so"
         self.state.write_bytes(bytes(4096))
         sp.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", self.library], input=_FAULTS.encode(), check=True)
 
     def start(self, node):
         os.environ.update(LD_PRELOAD=self.library, FAULTS=str(self.state))
-        is_up = starts(node)
+        is_up = node.starts()
         del os.environ["LD_PRELOAD"]
         return is_up
 

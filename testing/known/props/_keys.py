@@ -1,139 +1,25 @@
-"""A small mesh on loopback, driven through the command line alone. $BLINDMESH is the program.
+"""What the scripts about keys share. `opened_by` uses the Python reader, so it needs the checkout on PYTHONPATH."""
 
-`opened_by` uses the project's own Python reader (tools/reader), so it needs the checkout on PYTHONPATH.
-"""
-
-import atexit
 import contextlib
-import json
-import os
-import random
-import shutil
-import signal
-import socket
 import subprocess
-import sys
-import tempfile
-import time
-from pathlib import Path
 
-PROGRAM = os.environ.get("BLINDMESH", "target/release/blindmesh")
-os.environ.update(AWS_EC2_METADATA_DISABLED="true", NO_COLOR="1")
-ROOT, NODES = Path(tempfile.mkdtemp(prefix="k")), []
-FAULT = "--control" not in sys.argv
-_ports = iter(range(10_000, 32_000))
-
-
-@atexit.register
-def clean_up():
-    for node in NODES:
-        node.stop(signal.SIGKILL)
-    if not os.environ.get("KEEP"):
-        shutil.rmtree(ROOT, ignore_errors=True)
-
-
-sys.excepthook = lambda *error: (
-    sys.__excepthook__(*error),
-    clean_up(),
-    print("could not set up", flush=True),
-    os._exit(2),
-)
-
-
-class Node:
-    def __init__(self, name, *flags, folder=None):
-        self.name, self.dir, self.flags, self.process = name, ROOT / (folder or name), list(flags), None
-        NODES.append(self)
-
-    def __call__(self, *words, data=b"", ok=True, limit=120):
-        run = subprocess.run(
-            [PROGRAM, "--dir", self.dir, *map(str, words)], input=data, capture_output=True, timeout=limit
-        )
-        run.code, run.out, run.err = run.returncode, run.stdout, run.stderr.decode(errors="replace").strip()
-        assert not ok or run.code == 0, (self.name, words, run.code, run.err)
-        return run
-
-    def json(self, *words, **how):
-        return [json.loads(line) for line in self(*words, "--json", **how).out.splitlines()]
-
-    def status(self):
-        return self.json("status", ok=False)[0]
-
-    def put(self, name, data, *flags):
-        return self.json("put", *flags, "--name", name, "-", data=data)[0]["id"]
-
-    def configure(self, text):
-        with open(self.dir / "config.toml", "a") as file:
-            file.write(text + "\n")
-
-    def start(self):
-        log = open(f"{self.dir}.log", "ab")
-        command = [PROGRAM, "--dir", self.dir, "run", *map(str, self.flags)]
-        self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-        for _ in range(1500):
-            with socket.socket(socket.AF_UNIX) as probe:
-                if probe.connect_ex(str(self.dir / "run/socket")) == 0:
-                    return self
-            time.sleep(0.02)
-        raise RuntimeError(f"{self.name} does not start")
-
-    def stop(self, how=signal.SIGTERM):
-        if self.process:
-            self.process.send_signal(how)
-            self.process.send_signal(signal.SIGCONT)
-            self.process.wait()
-            self.process = None
-
-
-def port():
-    """A port below those that the kernel hands out. It is free, since each script has its own network."""
-    return next(_ports)
+from _node import *
 
 
 def enrol(admin, role, nodes, *flags, offline=False):
-    requests = Path(f"{nodes[0].dir}.requests")
-    place = lambda: ["--address", f"127.0.0.1:{port()}"] if role == "archive" else []
-    requests.write_text(
-        "".join(n.json("request", "--role", role, "--name", n.name, *place())[0]["request"] + "\n" for n in nodes)
-    )
-    admin(
-        "admit",
-        "--role",
-        role,
-        *(["--sync-timeout", "0s"] if offline else []),
-        *flags,
-        "--out",
-        f"{requests}.ticket",
-        requests,
-    )
-    for node in nodes:
-        node("join", f"{requests}.ticket")
+    admit(admin, role, nodes, *(["--sync-timeout", "0s"] if offline else []), *flags)
     return nodes if len(nodes) > 1 else nodes[0]
 
 
 def mesh(count=3, *archive_flags):
     """The admin `ada`, which is stopped, and running archives."""
-    ada = Node("ada")
-    (ROOT / "phrase").write_text(ada.json("init", "--name", "ada")[0]["recovery_phrase"])
+    Node.limit_s = 120
+    ada = found_by(Node("ada"))
     archives = enrol(ada, "archive", [Node(f"a{n}", *archive_flags) for n in range(count)], offline=True)
     for archive in archives:
         archive.start()
     ada("sync")
     return ada, archives
-
-
-def within(seconds, holds):
-    end = time.monotonic() + seconds
-    while not holds():
-        if time.monotonic() > end:
-            return False
-        time.sleep(0.2)
-    return True
-
-
-def verdict(failed, why):
-    print(("FAIL: " if failed else "ok: ") + why)
-    sys.exit(int(bool(failed)))
 
 
 def opened_by(laptop, disks, ciphertext):

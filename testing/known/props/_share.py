@@ -1,141 +1,20 @@
-"""A mesh with shares, in a network and process namespace of its own, driven through the command line alone.
+"""Meshes with shares."""
 
-Needs root (for unshare) and $BLINDMESH. A script exits 1 while its bug is there, 0 if not, and 2 if it could not set
-up.
-"""
-
-import atexit
-import glob
-import json
-import os
-import shutil
-import signal
-import socket
-import subprocess as sp
-import sys
-import tempfile
-import time
-
-BIN = os.environ.get("BLINDMESH", "target/release/blindmesh")
-os.environ.update(AWS_EC2_METADATA_DISABLED="true", NO_COLOR="1")
-if not os.environ.get("IN_NS"):
-    os.execvpe(
-        "unshare",
-        ["unshare", "-npf", "--kill-child", "--mount-proc", sys.executable, "-B", "-u", *sys.argv],
-        os.environ | {"IN_NS": "1"},
-    )
-sp.run(["ip", "link", "set", "lo", "up"], check=True)
-ROOT, NODES, T0 = tempfile.mkdtemp(prefix="t"), [], time.time()
-FAULT = "--control" not in sys.argv
-
-
-def end():
-    for n in NODES:
-        n.stop(9)
-    if os.environ.get("KEEP"):
-        print("kept", ROOT, file=sys.stderr)
-    else:
-        shutil.rmtree(ROOT, ignore_errors=True)
-
-
-atexit.register(end)
-sys.excepthook = lambda *e: (sys.__excepthook__(*e), end(), os._exit(2))
-
-
-def say(*words):
-    print(f"[{time.time() - T0:5.1f}]", *words, flush=True)
-
-
-class Node:
-    def __init__(s, name, *flags, ask=()):
-        s.name, s.dir, s.flags, s.ask, s.p = name, f"{ROOT}/{name}", list(flags), list(ask), None
-        s.port = 7400 + len(NODES)
-        NODES.append(s)
-
-    def __repr__(s):
-        return s.name
-
-    def __call__(s, *w, data=b"", ok=True, limit=90):
-        try:
-            r = sp.run([BIN, "--dir", s.dir, *map(str, w)], input=data, capture_output=True, timeout=limit)
-        except sp.TimeoutExpired as e:
-            r = sp.CompletedProcess(w, "timeout", e.stdout or b"", e.stderr or b"")
-        r.rc, r.out, r.err = r.returncode, r.stdout, r.stderr.decode(errors="replace").strip()
-        assert not ok or r.rc == 0, (s.name, w, r.rc, r.err)
-        return r
-
-    def j(s, *w, **k):
-        return [json.loads(line) for line in s(*w, "--json", **k).out.splitlines()]
-
-    def status(s):
-        return s.j("status", ok=False)[0]
-
-    def held(s):
-        return s.status()["objects"]["held"]
-
-    def ids(s):
-        return {o["id"] for o in s.j("ls", "--objects", ok=False) if o["held"]}
-
-    def alerts(s):
-        return [a["code"] for a in s.status()["alerts"]]
-
-    def put(s, name, data, *f, **k):
-        return s.j("put", *f, "--name", name, "-", data=data, **k)[0]["id"]
-
-    def start(s):
-        log = open(s.dir + ".log", "ab")
-        s.p = sp.Popen([BIN, "--dir", s.dir, "run", *s.flags], stdin=sp.DEVNULL, stdout=log, stderr=log)
-        for _ in range(1500):
-            for path in glob.glob(s.dir + "/run/*"):
-                with socket.socket(socket.AF_UNIX) as c:
-                    if c.connect_ex(path) == 0:
-                        return s
-            time.sleep(0.02)
-        raise Exception(s.name + " does not start")
-
-    def stop(s, sig=15):
-        if s.p:
-            s.p.send_signal(sig)
-            s.p.send_signal(signal.SIGCONT)
-            s.p.wait()
-            s.p = None
-
-    def wipe(s):
-        shutil.rmtree(s.dir + "/data")
-
-    def image(s):
-        to = tempfile.mkdtemp(dir=ROOT) + "/image"
-        shutil.copytree(s.dir, to, ignore=shutil.ignore_patterns("*sock*"))
-        return to
-
-    def restore(s, image):
-        shutil.rmtree(s.dir)
-        shutil.copytree(image, s.dir)
+from _node import *
 
 
 def archive(name, room="1GB", listens=True, ask=(), flags=()):
-    n = Node(name, "--uplink", "1000mbit", *flags, ask=[*ask, *(["--room", room] if room else [])])
-    n.listens = listens
-    if listens:
-        n.ask += ["--address", f"127.0.0.1:{n.port}"]
-    return n
+    ask = [*ask, *(["--room", room] if room else [])]
+    return Node(name, "--uplink", "1000mbit", *flags, ask=ask, listens=listens)
 
 
-def enrol(by, role, nodes, *f):
-    r = f"{ROOT}/{nodes[0].name}.req"
-    open(r, "w").write(
-        "".join(n.j("request", "--role", role, "--name", n.name, *n.ask)[0]["request"] + "\n" for n in nodes)
-    )
-    by("admit", "--role", role, "--sync-timeout", "3s" if any(n.p for n in NODES) else "0s", *f, "--out", r + ".t", r)
-    for n in nodes:
-        n("join", r + ".t")
-    return nodes
+def enrol(by, role, nodes, *flags):
+    return admit(by, role, nodes, "--sync-timeout", "3s" if any(n.p for n in NODES) else "0s", *flags)
 
 
 def mesh(archives, copies, gateways=("gauge",)):
     """The admin `lap` and the archives, all running, and gateways that are stopped."""
-    lap = Node("lap")
-    open(ROOT + "/phrase", "w").write(lap.j("init", "--name", "lap")[0]["recovery_phrase"])
+    lap = found_by(Node("lap"))
     if copies:
         lap("copies", copies, "--yes", "--sync-timeout", "0s")
     enrol(lap, "archive", archives)
@@ -146,22 +25,6 @@ def mesh(archives, copies, gateways=("gauge",)):
     return lap, G
 
 
-def within(seconds, holds, pause=0.3):
-    until = time.time() + seconds
-    while not holds():
-        if time.time() > until:
-            return False
-        time.sleep(pause)
-    return True
-
-
-def settle(lap, archives):
-    lap("sync")
-    digest = lap.status()["roster"]["digest"]
-    ready = lambda s: (s["state"] == "ready" or "awaits_list" in s) and s["roster"]["digest"] == digest
-    assert within(60, lambda: all(ready(a.status()) for a in archives if a.p)), "the archives do not settle"
-
-
 def analyst(lap, name, *flags):
     [n] = enrol(lap, "analyst", [Node(name, *flags)])
     lap("sync")
@@ -170,11 +33,6 @@ def analyst(lap, name, *flags):
 
 def holders(archives, id):
     return [a for a in archives if a.p and id in a.ids()]
-
-
-def verdict(failed, why):
-    print(("FAIL: " if failed else "ok: ") + why)
-    sys.exit(int(bool(failed)))
 
 
 def mesh_with_a_small_first_keeper(fill, gateways=("gauge", "other")):

@@ -15,11 +15,6 @@ With --control the disk is not filled. It needs root, for a small file system in
 
 # Play: 40 s, race
 
-import os
-import sys
-
-if not os.environ.get("IN_NS"):
-    os.execvpe("unshare", ["unshare", "-m", sys.executable, "-B", *sys.argv], os.environ | {"IN_NS": "1"})
 from _core import *
 
 os.mkdir(f"{ROOT}/a1")
@@ -40,6 +35,6 @@ if removal.rc == 0:
     a2.stop()
 enrol(ada, "archive", ["b2"])[0].start()("sync", "--timeout", "20s", ok=False)
 
-put = gauge.put("level.csv", b"new", "--wait", ok=False)
+put = gauge.may_put("level.csv", b"new", "--wait")
 alerts = lambda: [it["code"] for it in a4.status()["alerts"]]
 verdict(put.rc, f"remove exits {removal.rc}, and put --wait {put.rc}; a4's alerts are {alerts()}")

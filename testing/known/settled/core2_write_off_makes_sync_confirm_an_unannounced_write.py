@@ -22,7 +22,7 @@ gauge.put("level.csv", b"old", "--wait")
 assert within(40, lambda: all(it.status()["objects"]["held"] == 1 for it in archives))
 
 split(archives[:3] + [gauge], archives[3:] + [ada])
-assert gauge.put("level.csv", b"new", "--wait", ok=False).rc == 3, "the write should be replicated, and not announced"
+assert gauge.may_put("level.csv", b"new", "--wait").rc == 3, "the write should be replicated, and not announced"
 write_off = gauge("write-off", ok=False).rc if FAULT else None
 
 sync = gauge("sync", "--timeout", "30s", ok=False)

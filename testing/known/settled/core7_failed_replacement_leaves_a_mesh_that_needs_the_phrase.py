@@ -33,7 +33,7 @@ assert within(30, lambda: b2.status()["objects"]["held"] == 1)
 ada("remove", "a3", "b1", "--force", "--yes", "--not-stolen")
 
 within(30, lambda: ada("get", "gauge/level.csv", ok=False).rc == 0)
-put, read = gauge.put("level.csv", b"new", "--wait", ok=False), ada("get", "gauge/level.csv", ok=False)
+put, read = gauge.may_put("level.csv", b"new", "--wait"), ada("get", "gauge/level.csv", ok=False)
 verdict(
     put.rc != 0 or read.out != b"new",
     f"with all three members up, put --wait exits {put.rc}, and get {read.rc}: {read.err[-130:]!r}",

@@ -30,7 +30,7 @@ assert ada("get", "gauge/level.csv").out == b"1.42"
 
 for it in first:
     it.stop()
-shutil.rmtree(a3.dir + "/data")
+shutil.rmtree(a3.dir / "data")
 more = enrol(ada, "archive", ["b1", "b2", "b3", "b4"])
 (ben,) = enrol(ada, "analyst", ["ben"])
 for it in [a3] + more:

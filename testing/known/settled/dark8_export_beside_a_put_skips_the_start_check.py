@@ -16,7 +16,7 @@ from _core import *
 ada, (gauge,), archives = mesh(3)
 (ben,) = enrol(ada, "analyst", ["ben"], "--admin")
 settle(ada, archives)
-stick = ROOT + "/stick"
+stick = ROOT / "stick"
 knows = lambda: any(it["name"] == "ben" and it["removed"] for it in gauge.j("members"))
 
 

@@ -16,7 +16,7 @@ for spare in spares:
     if FAULT:
         ada("remove", spare.name, "--yes")
     (ROOT / f"{spare.name}.cr1").write_text("BeginProg")
-    assert ada.json("send", "gauge", ROOT / f"{spare.name}.cr1")[0]["synced"]
+    assert ada.j("send", "gauge", ROOT / f"{spare.name}.cr1")[0]["synced"]
     gauge("sync")
     missed += not (gauge.dir / f"inbox/{spare.name}.cr1").exists()
     gauge("sync")

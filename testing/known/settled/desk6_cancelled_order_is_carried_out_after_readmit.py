@@ -26,16 +26,16 @@ def go_out():
 
 
 if "--before" in sys.argv:
-    order = ada.json("set", "gauge", "monthly-budget=5GB")[0]["order"]
+    order = ada.j("set", "gauge", "monthly-budget=5GB")[0]["order"]
     di("sync"), ada("orders", "--cancel", order), go_out(), di("sync")
     cy("readmit", "gauge", ok=FAULT)
     di("sync"), gauge("sync"), di("sync"), gauge("sync")
-    states = [it["state"] for it in di.json("orders")]
+    states = [it["state"] for it in di.j("orders")]
     verdict("applied" in states, f"the cancelled order is {states}")
 (ROOT / "logger.cr1").write_text("bad")
-order = ada.json("send", "*", ROOT / "logger.cr1")[0]["order"]
+order = ada.j("send", "*", ROOT / "logger.cr1")[0]["order"]
 go_out(), ada("sync"), ada("orders", "--cancel", order)
-shown = [it["state"] for it in ada.json("orders")]
+shown = [it["state"] for it in ada.j("orders")]
 ada("readmit", "gauge", ok=FAULT)
 for _ in range(3):
     ada("sync"), gauge("sync")

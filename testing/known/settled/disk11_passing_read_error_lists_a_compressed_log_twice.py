@@ -48,7 +48,7 @@ gauge.start()
 time.sleep(2)
 gauge("sync")
 
-read = lap("get", "-r", "gauge/", "-o", ROOT + "/copy", ok=False)
+read = lap("get", "-r", "gauge/", "-o", ROOT / "copy", ok=False)
 files = sorted(path for path in Path(ROOT, "copy").rglob("level*"))
 count = sum(len((gzip.open if path.suffix == ".gz" else open)(path).readlines()) for path in files)
 verdict(

@@ -31,8 +31,8 @@ assert refused.rc and "full" in refused.err, refused
 gauge.stop()
 
 gauge.flags = []
-if not any(starts(gauge) for _ in range(3)):
-    others = [gauge(*words, ok=False).rc for words in (["sync", "--timeout", "20s"], ["export", ROOT + "/stick"])]
+if not any(gauge.starts() for _ in range(3)):
+    others = [gauge(*words, ok=False).rc for words in (["sync", "--timeout", "20s"], ["export", ROOT / "stick"])]
     verdict(
         True,
         f"three starts ended with {last_logged(gauge)!r}; sync and export exit {others}; {len(saved)} saved files cannot leave",

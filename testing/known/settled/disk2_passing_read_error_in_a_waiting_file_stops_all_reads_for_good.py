@@ -35,11 +35,11 @@ for archive in archives * (not FAULT):
 def is_well():
     global synced, read
     synced, read = gauge("sync", "--timeout", "10s", ok=False), lap("get", "gauge/level.csv", ok=False)
-    return read.out == b"1,2\n" and "saved_lost" not in alerts(gauge) or time.sleep(5)
+    return read.out == b"1,2\n" and "saved_lost" not in gauge.alerts() or time.sleep(5)
 
 
 is_stuck = not within(60, is_well)
 verdict(
     is_stuck,
-    f"after the errors ended, the alerts are {alerts(gauge)}, sync exits {synced.rc} and get {read.rc}; verify finds {gauge.j('verify', ok=False)[-1]['damaged']} damaged",
+    f"after the errors ended, the alerts are {gauge.alerts()}, sync exits {synced.rc} and get {read.rc}; verify finds {gauge.j('verify', ok=False)[-1]['damaged']} damaged",
 )

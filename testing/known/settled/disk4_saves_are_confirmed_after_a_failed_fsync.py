@@ -21,6 +21,6 @@ gauge.put("0.jpg", os.urandom(100_000))
 faults.fail(FSYNCS, "/data/outbox/", 1)
 assert gauge("put", "--name", "1.jpg", "-", data=os.urandom(100_000), ok=False).rc == 1
 faults.end()
-standing = alerts(gauge)
+standing = gauge.alerts()
 later = gauge("put", "--name", "later", "-", data=os.urandom(100 if FAULT else 100_000), ok=False)
 verdict(later.rc == 0, f"with the alerts {standing}, the next put exits {later.rc}")

@@ -23,7 +23,7 @@ picture = os.urandom(400_000)
 (camera / "weir.jpg").write_bytes(picture)
 assert within(30, lambda: gauge("sync", "--allow-held-back") and gauge.j("status")[0]["objects"]["held_back"])
 
-(body,) = glob.glob(gauge.dir + "/data/outbox/large-*")
+(body,) = glob.glob(f"{gauge.dir}/data/outbox/large-*")
 flip(body, 200_000)
 if not FAULT:
     gauge("verify", ok=False)
@@ -32,8 +32,8 @@ codes = [gauge(*words, ok=False).rc for words in (["sync"], ["status", "--check"
 
 (camera / "weir.jpg").unlink()
 time.sleep(1)
-gauge("export", ROOT + "/stick", ok=False)
-lap("import", ROOT + "/stick", ok=False)
+gauge("export", ROOT / "stick", ok=False)
+lap("import", ROOT / "stick", ok=False)
 has_come = lap("get", "--stale", "gauge/weir.jpg", ok=False).out == picture
 verdict(
     not has_come,

@@ -22,7 +22,7 @@ lap("sync")
 
 Path(ROOT, "logger.cr1").write_bytes(os.urandom(50_000))
 faults.fail(FSYNCS if FAULT else 0, "/data/attachments/")
-(sent,) = lap.j("send", "gauge", ROOT + "/logger.cr1", ok=False)
+(sent,) = lap.j("send", "gauge", ROOT / "logger.cr1", ok=False)
 if not sent["synced"]:
     verdict(not FAULT, "send says that the archives do not have it")
 lap.stop()
@@ -30,7 +30,7 @@ for archive in failing:
     archive.stop(9)
 for disk in disks:
     disk.cut_power()
-sizes = [sum(map(os.path.getsize, glob.glob(archive.dir + "/data/attachments/*"))) for archive in archives]
+sizes = [sum(map(os.path.getsize, glob.glob(f"{archive.dir}/data/attachments/*"))) for archive in archives]
 for archive in failing:
     archive.start()
 is_there = within(

@@ -30,5 +30,5 @@ status = gauge.j("sync", "--allow-held-back")[0]
 sent, held = status["link"]["sent"], status["objects"].get("held_back", 0)
 verdict(
     sent > 100_000,
-    f"after the restart the radio has carried {sent} bytes, {held} of 20 files are still held back, and the alerts are {alerts(gauge)}",
+    f"after the restart the radio has carried {sent} bytes, {held} of 20 files are still held back, and the alerts are {gauge.alerts()}",
 )

@@ -42,5 +42,5 @@ def has_come():
 is_stuck = not within(20, has_come)
 verdict(
     is_stuck,
-    f"the new row {'never comes' if is_stuck else 'comes'}; sync exits {synced.rc}, and the alerts are {alerts(gauge)}",
+    f"the new row {'never comes' if is_stuck else 'comes'}; sync exits {synced.rc}, and the alerts are {gauge.alerts()}",
 )

@@ -15,7 +15,7 @@ everything.
 from _core import *
 
 ada, (gauge,), archives = mesh(3, proxied=True)
-os.mkdir(logger := ROOT + "/logger")
+os.mkdir(logger := ROOT / "logger")
 flags = "--watch", logger, "--watch-interval", "200ms", "--watch-gather-for", "0s", "--rate-limit", "50kB"
 
 
@@ -28,8 +28,8 @@ write("2027-01-01 00:00,first")
 gauge.start(*flags), ada.start()
 gauge("sync")
 follower = Node("follower")
-follower.p = sp.Popen([BIN, "--dir", ada.dir, "tail", "--follow", "gauge/level.csv"], stdout=open(ROOT + "/rows", "w"))
-printed = lambda word: open(ROOT + "/rows").read().count(word)
+follower.p = sp.Popen([BIN, "--dir", ada.dir, "tail", "--follow", "gauge/level.csv"], stdout=open(ROOT / "rows", "w"))
+printed = lambda word: open(ROOT / "rows").read().count(word)
 assert within(30, lambda: printed("first"))
 
 gauge.link.block(archives)
@@ -50,7 +50,7 @@ before = waiting()
 gauge.start(*flags)
 assert within(30, lambda: waiting() > before)
 
-gauge("export", ROOT + "/stick")
-ada("import", ROOT + "/stick")
+gauge("export", ROOT / "stick")
+ada("import", ROOT / "stick")
 assert within(40, lambda: printed("last"))
-verdict(printed("newest") != 1, f"the follower printed {open(ROOT + '/rows').read().splitlines()}")
+verdict(printed("newest") != 1, f"the follower printed {open(ROOT / 'rows').read().splitlines()}")

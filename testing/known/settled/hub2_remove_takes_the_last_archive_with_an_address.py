@@ -18,12 +18,12 @@ ada = found()
 archives = [rented] = enrol(ada, "archive", ["rented"])
 for home in [Node(f"home{n}") for n in range(3)]:
     request = home("request", "--role", "archive", "--name", home).out
-    ada("admit", "--role", "archive", "--sync-timeout", "0s", "--out", home.dir + ".ticket", "-", data=request)
-    home("join", home.dir + ".ticket")
+    ada("admit", "--role", "archive", "--sync-timeout", "0s", "--out", f"{home.dir}.ticket", "-", data=request)
+    home("join", f"{home.dir}.ticket")
     archives = archives + [home]
 [gauge] = enrol(ada, "gateway", ["gauge"])
 settle(ada, [it.start() for it in archives])
-assert within(30, lambda: gauge.put("level.csv", b"1.42", "--wait", ok=False).rc == 0)
+assert within(30, lambda: gauge.may_put("level.csv", b"1.42", "--wait").rc == 0)
 assert within(30, lambda: all(it.status()["objects"]["held"] for it in archives))
 if not FAULT:
     settle(ada, archives + [enrol(ada, "archive", ["new"])[0].start()])

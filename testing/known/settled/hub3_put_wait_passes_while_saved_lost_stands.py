@@ -7,22 +7,20 @@ That breaks P9 (rot "fails `sync`, `put --wait` and `export` until `write-off`")
 replicated). With --control nothing rots.
 """
 
-from glob import glob
-
 from _core import *
 
 ada, (gauge,), archives = mesh(3, proxied=True)
 gauge.link.block(archives)
 gauge.put("first.bin", os.urandom(40_000))
 if FAULT:
-    [log] = [path for path in glob(gauge.dir + "/data/outbox/*") if os.path.getsize(path) > 40_000]
+    [log] = [path for path in glob.glob(f"{gauge.dir}/data/outbox/*") if os.path.getsize(path) > 40_000]
     with open(log, "r+b") as file:
         file.seek(20_480), file.write(bytes(512))
 gauge.link.block([])
 assert (gauge("sync", ok=False).rc != 0) == FAULT
 assert ("saved_lost" in json.dumps(gauge.status()["alerts"])) == FAULT
 
-put = gauge.put("second.bin", b"second", "--wait", ok=False)
+put = gauge.may_put("second.bin", b"second", "--wait")
 ada("sync", ok=False)
 has_first = b"first.bin" in ada("ls", "gauge/", ok=False).out
 verdict(

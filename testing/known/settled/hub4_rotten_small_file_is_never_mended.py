@@ -7,20 +7,18 @@ That breaks Q70 (an archive "checks all of its disk", "raises `damaged` for what
 With --control the sector is an object's, which is mended.
 """
 
-from glob import glob
-
 from _core import *
 
 ada, (gauge,), (archive, other, _) = mesh(3)
 gauge.put("big.bin", os.urandom(400_000), "--wait")
-pattern = archive.dir + ("/data/files/dark-since" if FAULT else "/data/large/*")
+pattern = str(archive.dir / ("data/files/dark-since" if FAULT else "data/large/*"))
 other.stop()
-assert within(30, lambda: glob(pattern))
-size = os.path.getsize(glob(pattern)[0])
+assert within(30, lambda: glob.glob(pattern))
+size = os.path.getsize(glob.glob(pattern)[0])
 other.start()
 assert not FAULT or within(30, lambda: os.path.getsize(pattern) < size)
 archive.stop()
-with open(path := glob(pattern)[0], "r+b") as file:
+with open(path := glob.glob(pattern)[0], "r+b") as file:
     file.write(bytes(min(512, os.path.getsize(path))))
 
 is_intact = lambda: archive("verify", ok=False).rc == 0

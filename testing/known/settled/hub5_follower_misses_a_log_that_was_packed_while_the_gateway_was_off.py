@@ -16,7 +16,7 @@ ada, (gauge,), archives = mesh(3)
 (logger := Path(ROOT, "logger")).mkdir()
 log, flags = logger / "level.csv", ("--watch", logger, "--watch-interval", "200ms", "--watch-gather-for", "0s")
 write = lambda day: log.write_text(f"2027-01-0{day} 00:00,day{day}\n")
-printed = lambda day: f"day{day}" in open(ROOT + "/rows").read()
+printed = lambda day: f"day{day}" in open(ROOT / "rows").read()
 
 
 def rotate(day):
@@ -28,8 +28,8 @@ write(1), gauge.start(*flags), ada.start(), gauge("sync")
 follower = Node("follower")
 follower.p = sp.Popen(
     [BIN, "--dir", ada.dir, "tail", "--follow", "gauge/"],
-    stdout=open(ROOT + "/rows", "w"),
-    stderr=open(ROOT + "/said", "w"),
+    stdout=open(ROOT / "rows", "w"),
+    stderr=open(ROOT / "said", "w"),
 )
 assert within(30, lambda: printed(1))
 
@@ -41,6 +41,6 @@ FAULT and gauge.start(*flags)
 assert within(30, lambda: printed(3))
 gauge("sync")
 verdict(
-    not within(15, lambda: printed(2)) or open(ROOT + "/rows").read().count("day1") > 1,
-    f"the follower printed {open(ROOT + '/rows').read().splitlines()}, and said {open(ROOT + '/said').read()!r}",
+    not within(15, lambda: printed(2)) or open(ROOT / "rows").read().count("day1") > 1,
+    f"the follower printed {open(ROOT / 'rows').read().splitlines()}, and said {open(ROOT / 'said').read()!r}",
 )

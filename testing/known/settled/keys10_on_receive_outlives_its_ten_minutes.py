@@ -40,9 +40,9 @@ ada("send", "gauge", ROOT / "logger.cr1")
 with contextlib.suppress(subprocess.TimeoutExpired):
     gauge("sync", ok=False, limit=3)
 assert within(70, running)
-assert within(60, lambda: gauge.json("orders")[0]["state"] == "failed")
+assert within(60, lambda: gauge.j("orders")[0]["state"] == "failed")
 time.sleep(5)
 verdict(
     running(),
-    f"the order says {gauge.json('orders')[0]['why']!r}, and five minutes later {len(running())} loader still runs",
+    f"the order says {gauge.j('orders')[0]['why']!r}, and five minutes later {len(running())} loader still runs",
 )

@@ -21,7 +21,7 @@ ben("sync")
 
 
 def invite(admin, *flags):
-    admin("admit", "--role", "guest", *flags, "--out", ROOT / f"ticket-{time.time_ns()}", f"{sam.dir}.requests")
+    admin("admit", "--role", "guest", *flags, "--out", ROOT / f"ticket-{time.time_ns()}", f"{sam.dir}.request")
 
 
 enrol(ada, "gateway", [Node("ford")])  # Any other work of Ada's. Without it, the order of the two is by chance.
@@ -30,9 +30,9 @@ time.sleep(1)
 invite(ben, "--stations", "weir", *(["--sync-timeout", "0s"] if FAULT else []))
 ben("sync"), secret("sync")
 secret.put("level.csv", b"not for sam", "--wait")
-alerts = [it["code"] for it in ben.json("sync")[0]["alerts"]]
+alerts = [it["code"] for it in ben.j("sync")[0]["alerts"]]
 run = sam("get", "secret/level.csv", ok=False)
 verdict(
-    run.code == 0 and not alerts,
-    f"after the narrowing the guest's read of secret/ exits {run.code} with {run.out}; alerts: {alerts}",
+    run.rc == 0 and not alerts,
+    f"after the narrowing the guest's read of secret/ exits {run.rc} with {run.out}; alerts: {alerts}",
 )

@@ -28,14 +28,14 @@ for day in range(3):
 new = enrol(ada, "analyst", [Node("ada-new")], "--admin")
 ada("sync"), new("sync"), ada("sync")
 removal = new("remove", "ada", "--not-stolen", "--keep-deeds", "--yes", ok=False)
-if removal.code:
+if removal.rc:
     verdict(False, f"remove refused: {removal.err[-200:]}")
 new("keep", "--admitted-by", "ada", "--yes")
 new.start()
 within(20, lambda: left_to_do(archives)[0] == 0)
 reads = [new("get", f"gauge/day-{day}.csv", ok=False) for day in range(3)]
 verdict(
-    any(it.code for it in reads),
-    f"on the only laptop, reads of three confirmed files exit {[it.code for it in reads]}, "
+    any(it.rc for it in reads),
+    f"on the only laptop, reads of three confirmed files exit {[it.rc for it in reads]}, "
     f"with {left_to_do(archives[:1])[0]} capsules left to rewrap",
 )

@@ -22,7 +22,7 @@ RESTATE = "--restate" in sys.argv
 gauge = enrol(ada if RESTATE else ben, "gateway", [Node("gauge")])
 gauge("sync")
 (ROOT / "logger.cr1").write_text("BeginProg")
-given = ada.json("send", "gauge", ROOT / "logger.cr1") + ada.json("set", "gauge", "monthly-budget=5GB")
+given = ada.j("send", "gauge", ROOT / "logger.cr1") + ada.j("set", "gauge", "monthly-budget=5GB")
 assert all(it["synced"] for it in given)
 
 if RESTATE:
@@ -39,7 +39,7 @@ for _ in range(3):
     ada("sync"), gauge("sync")
 gauge.put("level.csv", b"1.42\n", "--wait")
 
-states = {it["order"]: it["state"] for it in ada.json("orders", "gauge")}
+states = {it["order"]: it["state"] for it in ada.j("orders", "gauge")}
 states = [states.get(it["order"], "not listed") for it in given]
 has_file = (gauge.dir / "inbox/logger.cr1").exists()
 verdict(

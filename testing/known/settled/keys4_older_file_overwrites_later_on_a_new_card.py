@@ -38,7 +38,7 @@ weir("sync"), ben("sync"), weir("sync"), ford("sync")
 
 inbox = {it.name: (it.dir / "inbox/logger.cr1").read_text().strip() for it in gateways}
 loaded = {it.name: Path(f"{it.dir}.loaded").read_text().split() for it in gateways}
-bens = {it["station"]: it["state"] for it in ada.json("orders") if it["by"] == "ben"}
+bens = {it["station"]: it["state"] for it in ada.j("orders") if it["by"] == "ben"}
 verdict(
     set(inbox.values()) != {"new"} or any(it[-1] != "new" for it in loaded.values()),
     f"the inboxes have {inbox}, the commands loaded {loaded}, and the earlier order is {bens}",

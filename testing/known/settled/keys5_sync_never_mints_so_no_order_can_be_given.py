@@ -23,7 +23,7 @@ ben("remove", "old-2", "--not-stolen", "--yes")
 for tries in range(1, 6):
     ada("sync"), ben("sync"), gauge("sync")
     run = ada("set", "gauge", "monthly-budget=5GB", ok=False)
-    if run.code == 0:
+    if run.rc == 0:
         break
     time.sleep(1)
-verdict(run.code or tries > 2, f"after {tries} rounds of sync on both admins, set exits {run.code}: {run.err}")
+verdict(run.rc or tries > 2, f"after {tries} rounds of sync on both admins, set exits {run.rc}: {run.err}")

@@ -22,7 +22,7 @@ ben("sync")
 
 
 def invite(admin, *flags):
-    admin("admit", "--role", "guest", *flags, "--out", ROOT / f"ticket-{time.time_ns()}", f"{sam.dir}.requests")
+    admin("admit", "--role", "guest", *flags, "--out", ROOT / f"ticket-{time.time_ns()}", f"{sam.dir}.request")
 
 
 invite(ada, "--stations", "*", "--until", "90d", *(["--sync-timeout", "0s"] if FAULT else []))
@@ -33,13 +33,13 @@ invite(ben, "--stations", "weir")
 secret("sync")
 secret.put("level.csv", b"not for sam", "--wait")
 ada("sync")
-assert sam("get", "secret/level.csv", ok=False).code == 1
+assert sam("get", "secret/level.csv", ok=False).rc == 1
 
 ada("remove", "ben", "--not-stolen", "--yes")
 ada("sync")
 run = sam("get", "secret/level.csv", ok=False)
-stations = [it.get("stations") for it in ada.json("members") if it.get("name") == "sam"]
+stations = [it.get("stations") for it in ada.j("members") if it.get("name") == "sam"]
 verdict(
-    run.code == 0,
-    f"after the removal the guest's stations are {stations}, and its read of secret/ exits {run.code} with {run.out}",
+    run.rc == 0,
+    f"after the removal the guest's stations are {stations}, and its read of secret/ exits {run.rc} with {run.out}",
 )

@@ -25,6 +25,6 @@ secret.put("level.csv", b"after the removal", "--wait")
 ada("sync")
 run = sam("get", "secret/level.csv", ok=False)
 verdict(
-    run.code == 0 and is_said_to_end,
-    f"the plan says that the invitation ends: {is_said_to_end}; the guest's read of later data exits {run.code} with {run.out}",
+    run.rc == 0 and is_said_to_end,
+    f"the plan says that the invitation ends: {is_said_to_end}; the guest's read of later data exits {run.rc} with {run.out}",
 )

@@ -33,7 +33,7 @@ sam = enrol(cy, "guest", [Node("sam")], "--stations", "weir")
 def state():
     cy("sync")
     reads = {"vouched": (cy, "old"), "restored": (cy, "weir"), "guest": (sam, "weir")}
-    codes = {what: node("get", f"{station}/level.csv", ok=False).code for what, (node, station) in reads.items()}
+    codes = {what: node("get", f"{station}/level.csv", ok=False).rc for what, (node, station) in reads.items()}
     return codes | {"librarians": cy.status().get("librarians", [])}
 
 
@@ -41,6 +41,6 @@ before = state()
 assert before == {"vouched": 0, "restored": 0, "guest": 0, "librarians": ["cy"]}
 cy("recover", "restate", "--yes", "--phrase-file", ROOT / "phrase")
 weir.put("later.csv", b"1.61")
-assert within(60, lambda: weir("sync", ok=False).code == 0 == cy("get", "weir/later.csv", ok=False).code)
+assert within(60, lambda: weir("sync", ok=False).rc == 0 == cy("get", "weir/later.csv", ok=False).rc)
 after = state()
 verdict(after != before, f"exit codes before the restatement {before}, and after it {after}")

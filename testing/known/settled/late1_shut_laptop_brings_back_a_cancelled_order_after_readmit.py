@@ -17,15 +17,15 @@ di = enrol(ada, "analyst", [Node("di")])
 ben("sync"), cy("sync")
 gauge = enrol(ben, "gateway", [Node("gauge")])
 gauge("sync")
-order = ada.json("set", "gauge", "monthly-budget=5GB")[0]["order"]
+order = ada.j("set", "gauge", "monthly-budget=5GB")[0]["order"]
 di("sync")
 assert within(20, lambda: di.status()["state"] == "stopped")
 ada("orders", "--cancel", order), ada("sync")
-before = [it["state"] for it in ada.json("orders")]
+before = [it["state"] for it in ada.j("orders")]
 assert within(20, lambda: ada.status()["state"] == "stopped")
 cy("remove", "ben", "--not-stolen", "--yes", *(["--sync-timeout", "0s"] if FAULT else []))
 cy("sync")
 cy("readmit", "gauge", ok=FAULT)
 di("sync"), gauge("sync"), di("sync"), gauge("sync"), di("sync")
-states = [it["state"] for it in di.json("orders")]
+states = [it["state"] for it in di.j("orders")]
 verdict("applied" in states, f"the order was {before}, and is now {states}")

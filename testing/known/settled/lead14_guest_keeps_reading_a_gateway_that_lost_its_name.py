@@ -30,21 +30,21 @@ if FAULT:
     cy("sync"), ada("sync")
     ada(
         "keep",
-        next(it["name"] for it in ada.json("members") if it["role"] == "gateway" and it["admitted_by"] == "cy"),
+        next(it["name"] for it in ada.j("members") if it["role"] == "gateway" and it["admitted_by"] == "cy"),
         "--yes",
     )
 else:
-    ada("admit", "--role", "guest", "--stations", "weir", "--out", ROOT / "again", f"{sam.dir}.requests")
+    ada("admit", "--role", "guest", "--stations", "weir", "--out", ROOT / "again", f"{sam.dir}.request")
 first("sync")
 assert within(20, lambda: first.status()["roster"]["digest"] == ada.status()["roster"]["digest"])
 first.put("after.csv", b"not for the guest", "--wait")
 ada("sync")
-[name] = [it["name"] for it in ada.json("ls", "--names") if it["name"].endswith("after.csv")]
+[name] = [it["name"] for it in ada.j("ls", "--names") if it["name"].endswith("after.csv")]
 read = sam("get", name, ok=False)
-assert read.code
+assert read.rc
 disk = copy_of(archives[0], "disk")
 opened = opened_by(sam.dir, [handed], disk)
 verdict(
     "after.csv" in opened,
-    f"the guest's get of {name} exits {read.code} ({read.err[:70]!r}); with an archive's disk it opens {sorted(opened)}",
+    f"the guest's get of {name} exits {read.rc} ({read.err[:70]!r}); with an archive's disk it opens {sorted(opened)}",
 )

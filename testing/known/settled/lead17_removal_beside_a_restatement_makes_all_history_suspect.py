@@ -24,10 +24,10 @@ if FAULT:
 di("sync")
 assert "1 object trusted, 0 suspect" in di("remove", "old", "--not-stolen", "--yes", "--sync-timeout", "0s").err
 cy("recover", "restate", "--yes", "--phrase-file", ROOT / "phrase")
-assert within(60, lambda: cy("get", "old/level.csv", ok=False).code == 0)
+assert within(60, lambda: cy("get", "old/level.csv", ok=False).rc == 0)
 di("sync"), cy("sync")
 read = cy("get", "old/level.csv", ok=False)
 verdict(
     read.out != b"1.42",
-    f"get exits {read.code} with {read.out} {read.err[:70]!r}; alerts: {[it['code'] for it in cy.status()['alerts']]}",
+    f"get exits {read.rc} with {read.out} {read.err[:70]!r}; alerts: {[it['code'] for it in cy.status()['alerts']]}",
 )

@@ -38,7 +38,7 @@ gauge.put("level.csv", b"new", "--wait")
 for archive in a1, a2, b1:
     archive.stop(signal.SIGKILL)
 a1.restore(backup)
-shutil.rmtree(a2.dir + "/data")
+shutil.rmtree(a2.dir / "data")
 split(*([[a3, a1]] if FAULT else [[a3], [a1]]), [ada, b2, b3, a2])
 a1.start()
 time.sleep(8)

@@ -24,7 +24,7 @@ stolen, backup = copy_of(ben, "stolen"), copy_of(cy, "backup")
 unaware, aware = archives[:3], archives[3:]
 for archive in unaware:
     archive.stop()
-assert ada.json("remove", "ben", "--trust-nothing", "--yes", "--sync-timeout", "20s")[-1]["announced"]
+assert ada.j("remove", "ben", "--trust-nothing", "--yes", "--sync-timeout", "20s")[-1]["announced"]
 cy("sync")
 assert within(20, lambda: digest(cy) == digest(ada))
 
@@ -40,4 +40,4 @@ sync = cy("sync", "--timeout", "30s", ok=False)
 disks = [copy_of(it, f"disk-{it.name}") for it in unaware]
 opened = {name for disk in disks for name in opened_by(stolen, [disk], disk)}
 assert "old.txt" in opened
-verdict("new.txt" in opened, f"the removed laptop opens {sorted(opened)}; sync exits {sync.code}: {sync.err[:140]!r}")
+verdict("new.txt" in opened, f"the removed laptop opens {sorted(opened)}; sync exits {sync.rc}: {sync.err[:140]!r}")

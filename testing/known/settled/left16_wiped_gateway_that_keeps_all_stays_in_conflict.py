@@ -11,7 +11,7 @@ it does if the holder stays up (--control).
 from _share import *
 
 lap, rented, homes, [gauge] = mesh_with_homes()
-open(gauge.dir + "/config.toml", "a").write('keep = "all"\n')
+open(gauge.dir / "config.toml", "a").write('keep = "all"\n')
 gauge.put("f", b"old card", "--wait")
 assert within(30, lambda: all(h.held() == 1 for h in homes) and gauge.status()["state"] == "stopped")
 time.sleep(1)

@@ -8,11 +8,11 @@ The handbook's daily check is on "any archive or running laptop". Needs the earl
 
 from _ops import *
 
-ada, A = mesh(3, bin=old("294150e"))
-[gauge] = enrol(ada, "gateway", [Node("gauge", bin=old("294150e"))])
+ada, A = mesh(3, program=old("294150e"))
+[gauge] = enrol(ada, "gateway", [Node("gauge", program=old("294150e"))])
 ada("sync")
 for node in A + [ada] + ([] if FAULT else [gauge]):
-    node.stop().bin = BIN
+    node.stop().program = BIN
 [node.start() for node in A + [ada, gauge]]
 gauge.put("level.csv", b"1.42\n")
 gauge("sync", "--timeout", "5s", ok=False)

@@ -10,7 +10,7 @@ from _ops import *
 
 ada, A = mesh(3)
 ada.put("level.csv", b"1.42\n", "--wait")
-words, ticket, refused = phrase().decode() + "\r\n", (ROOT / "a0.req.t").read_text(), []
+words, ticket, refused = phrase().decode() + "\r\n", (ROOT / "a0.request.ticket").read_text(), []
 for n, form in enumerate(["utf-8-sig", "utf-16"] if FAULT else ["utf-8"]):
     (ROOT / "words.txt").write_bytes(words.encode(form)), (ROOT / "ticket.txt").write_bytes(ticket.encode(form))
     read = Node("nobody")(

@@ -25,7 +25,7 @@ print(
     "objects that wait",
 )
 done = ada("remove", "gauge", "--not-stolen", "--yes", ok=False)
-print(done.said), print(gauge("sync", ok=False, limit=20).err)
+print(done.said), print(gauge("sync", ok=False, limit=20, may_hang=True).err)
 read = ada.mirror()
 is_told = (
     done.rc

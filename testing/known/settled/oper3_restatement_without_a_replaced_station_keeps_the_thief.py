@@ -19,6 +19,6 @@ if FAULT:
     ada("sync"), gauge("sync")
 done = ada("recover", "restate", "--without", "gauge-3", "--yes", data=phrase(), ok=False)
 print(done.said)
-gauge("put", "--wait", "--name", "level.csv", "-", data=b"forged", ok=False, limit=15)
+gauge("put", "--wait", "--name", "level.csv", "-", data=b"forged", ok=False, limit=15, may_hang=True)
 read = ada("get", "gauge-3/level.csv", ok=False)
 verdict(done.rc == 0 and read.out == b"forged", f"the restatement exits {done.rc}, and then get gives {read.said}")

@@ -18,11 +18,11 @@ for n in range(30):
     gauge.put(f"{n}.dat", os.urandom(50_000))
 assert within(30, lambda: "budget_spent" in gauge.alerts() or not gauge.status()["objects"]["unreplicated"])
 runs = {
-    "sync": gauge("sync", ok=False, limit=15),
-    "put --wait": gauge("put", "--wait", "--name", "level.csv", "-", data=b"1\n", ok=False, limit=15),
+    "sync": gauge("sync", ok=False, limit=15, may_hang=True),
+    "put --wait": gauge("put", "--wait", "--name", "level.csv", "-", data=b"1\n", ok=False, limit=15, may_hang=True),
 }
-runs["sync with no node"] = gauge.stop()("sync", ok=False, limit=15)
+runs["sync with no node"] = gauge.stop()("sync", ok=False, limit=15, may_hang=True)
 for name, run in runs.items():
     print(name, run.rc, repr(run.err))
-hung = [name for name, run in runs.items() if run.rc == 124]
+hung = [name for name, run in runs.items() if run.rc == HUNG]
 verdict(any("sync" in name for name in hung), f"these had not ended after 15 s: {hung}")

@@ -26,6 +26,6 @@ done = ada("remove", "north", "--not-stolen", "--yes", "--sync-timeout", "10s", 
 print(done.said)
 if done.rc == 0:
     rented[0].stop()
-read = ada("get", "gauge/level.csv", ok=False, limit=20)
-write = gauge("put", "--wait", "--name", "next.csv", "-", data=b"1.43\n", ok=False, limit=15)
+read = ada("get", "gauge/level.csv", ok=False, limit=20, may_hang=True)
+write = gauge("put", "--wait", "--name", "next.csv", "-", data=b"1.43\n", ok=False, limit=15, may_hang=True)
 verdict(read.rc or write.rc, f"remove exits {done.rc}; then get exits {read.rc} and put --wait {write.rc}. {read.err}")

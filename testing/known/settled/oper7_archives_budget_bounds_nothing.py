@@ -18,7 +18,7 @@ try:
 except AssertionError as error:
     home.p = None
     verdict("budget" not in str(error), "the setting is refused")
-put = lambda name: gauge("put", "--wait", "--name", name, "-", data=os.urandom(1_000_000), ok=False, limit=10).rc
+put = lambda name: gauge("put", "--wait", "--name", name, "-", data=os.urandom(1_000_000), ok=False, limit=10, may_hang=True).rc
 put("first")
 assert not FAULT or within(20, lambda: "budget_spent" in home.alerts())
 before = home.status()["link"]["spent"]

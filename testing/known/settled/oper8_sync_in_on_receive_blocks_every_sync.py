@@ -17,9 +17,9 @@ line = f"echo loaded | {own} put --name loader.log - && {own + ' sync' if FAULT 
 gauge.start()("sync")
 (ROOT / "logger.cr1").write_text("BeginProg\n")
 ada("send", "gauge", ROOT / "logger.cr1")
-synced = gauge("sync", ok=False, limit=25)
+synced = gauge("sync", ok=False, limit=25, may_hang=True)
 has_ended = within(5, (ROOT / "done").exists)
 verdict(
-    synced.rc == 124 or not has_ended,
+    synced.rc == HUNG or not has_ended,
     f"sync exits {synced.rc} (124 is no end in 25 s); the command has ended: {has_ended}",
 )

@@ -19,17 +19,17 @@ import gzip
 from _ops import *
 
 release = next((word for word in sys.argv[1:] if not word.startswith("-")), "313f794")
-ada, archives = mesh(bin=old(release))
-(gauge,) = enrol(ada, "gateway", [Node("gauge", *WATCH[:4], bin=old(release))])
+ada, archives = mesh(program=old(release))
+(gauge,) = enrol(ada, "gateway", [Node("gauge", *WATCH[:4], program=old(release))])
 gauge.start()
 log = LOGGER / "level.csv"
 for hour in range(4):
     append(log, rows(hour * 24, 24)), time.sleep(1.5), gauge("sync")
 
 for node in archives:
-    node.stop().bin = BIN
+    node.stop().program = BIN
     node.start()
-ada.bin = gauge.stop().bin = BIN
+ada.program = gauge.stop().program = BIN
 if not FAULT:
     gauge.start(), time.sleep(2), gauge("sync")
 if release == "294150e":

@@ -17,12 +17,12 @@ Right: the removal goes through, as it does if the archive is alive (--control).
 from _ops import *
 
 program = old("3246982c") if "--earlier" in sys.argv else BIN
-ada, A = mesh(3, bin=program)
-[gauge] = enrol(ada, "gateway", [Node("gauge", bin=program)])
+ada, A = mesh(3, program=program)
+[gauge] = enrol(ada, "gateway", [Node("gauge", program=program)])
 ada("sync"), gauge.put("level.txt", b"1.42", "--wait")
 if FAULT:
     A[0].stop(9)
-[west] = enrol(ada, "archive", [Node("west", bin=program)])
+[west] = enrol(ada, "archive", [Node("west", program=program)])
 west.start()("sync")
 assert west.status()["objects"]["held"] == 1, "the new archive has no copy"
 

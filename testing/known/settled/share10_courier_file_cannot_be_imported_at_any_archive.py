@@ -19,9 +19,9 @@ lap("allow", "2MB", "gauge")
 settle(lap, A)
 for n in range(30):
     gauge.put(f"f{n}", os.urandom(60_000))
-gauge("export", ROOT + "/trip")
+gauge("export", ROOT / "trip")
 at = A[-1] if FAULT else A[0]
-runs = [at("import", "--json", ROOT + "/trip", ok=False) for _ in range(3)]
+runs = [at("import", "--json", ROOT / "trip", ok=False) for _ in range(3)]
 verdict(
     runs[-1].rc,
     f"three imports exit {[r.rc for r in runs]}; the last had the problems {json.loads(runs[-1].out)['problems']}; alerts {at.alerts()}",

@@ -48,5 +48,5 @@ s = gauge.status()
 verdict(
     s["objects"]["unreplicated"],
     f"`sync` exits {r.rc} after {time.time() - began:.0f} s, with {s['objects']['unreplicated']} unreplicated and archives {lap.status()['holders']}; "
-    f"the gateway changed archives {open(gauge.dir + '.log').read().count('leaving an archive')} times, and has the alerts {gauge.alerts()}",
+    f"the gateway changed archives {gauge.log.read_text().count('leaving an archive')} times, and has the alerts {gauge.alerts()}",
 )

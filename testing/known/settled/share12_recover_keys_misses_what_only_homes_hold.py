@@ -21,8 +21,8 @@ assert within(30, lambda: all(h.held() == 4 for h in homes))
 retire(lap, A, [a for a in rented if a.held()] if FAULT else [a for a in rented if not a.held()][:1])
 lap.stop()
 new = Node("new")
-new("recover", "join", "--phrase-file", ROOT + "/phrase", "--name", "new", "--from", homes[0].dir)
+new("recover", "join", "--phrase-file", ROOT / "phrase", "--name", "new", "--from", homes[0].dir)
 new.start()
 assert within(60, lambda: new.status()["holders"]["live"] == len(A))
-runs = [new.j("recover", "keys", "--phrase-file", ROOT + "/phrase", ok=False)[0]["missed"] for _ in range(3)]
+runs = [new.j("recover", "keys", "--phrase-file", ROOT / "phrase", ok=False)[0]["missed"] for _ in range(3)]
 verdict(runs[-1], f"with {new.status()['holders']}, three runs of `recover keys` missed {runs} of 4 capsules")

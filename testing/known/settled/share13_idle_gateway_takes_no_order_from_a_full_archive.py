@@ -25,10 +25,10 @@ for n in range(30):
     lap.put(f"x{n}", os.urandom(60_000))
 lap("sync")
 time.sleep(5)
-open(ROOT + "/program.txt", "w").write("hello")
-lap("send", *[g.name for g in G], ROOT + "/program.txt")
+open(ROOT / "program.txt", "w").write("hello")
+lap("send", *[g.name for g in G], ROOT / "program.txt")
 codes = list(ThreadPoolExecutor(8).map(lambda g: g("sync", "--timeout", "20s", ok=False).rc, G))
 verdict(
     any(codes),
-    f"the eight syncs exit {codes}, and {len(glob.glob(ROOT + '/*/inbox/program.txt'))} stations have the file",
+    f"the eight syncs exit {codes}, and {len(list(ROOT.glob('*/inbox/program.txt')))} stations have the file",
 )

@@ -43,14 +43,14 @@ r = Node("rescuer")(
     "read",
     "--stale",
     "--phrase-file",
-    ROOT + "/phrase",
+    ROOT / "phrase",
     "-o",
-    ROOT + "/out",
+    ROOT / "out",
     *[w for a in A for w in ("--from", a.dir)],
     ok=False,
 )
 assert r.rc in (0, 3), r.err
-got = open(ROOT + "/out/gauge/level.csv", "rb").read() if r.rc == 0 else None
+got = open(ROOT / "out/gauge/level.csv", "rb").read() if r.rc == 0 else None
 verdict(
     r.rc == 0 and got != b"NEW",
     f"`get` gives b'NEW'; `recover read` exits {r.rc}, wrote {got}, and said {r.err[:160]!r}",

@@ -11,7 +11,7 @@ dropping.
 
 # Play: 105 s, race
 
-from _isolated import *
+from _disk import *
 
 
 def sh(*words, **more):
@@ -31,23 +31,23 @@ sh(
     "add",
     *(["2001:db8:2::/64", "via", "2001:db8:1::2"] if FAULT else ["unreachable", "2001:db8:2::/64"]),
 )
-hosts = ROOT + "/hosts"
+hosts = ROOT / "hosts"
 open(hosts, "w").write("127.0.0.1 localhost\n" + "".join(f"192.0.2.1 a{i}.example\n" for i in range(3)))
 sh("mount", "--bind", hosts, "/etc/hosts")  # only within this script's own mount namespace
 
 lap = Node("lap")
 lap("init", "--name", "lap")
 A = [Node(f"a{i}") for i in range(3)]
-open(ROOT + "/r", "w").write(
+open(ROOT / "r", "w").write(
     "".join(
         n.j("request", "--role", "archive", "--name", n.name, "--address", f"a{i}.example:{7400 + i}")[0]["request"]
         + "\n"
         for i, n in enumerate(A)
     )
 )
-lap("admit", "--role", "archive", "--sync-timeout", "0s", "--out", ROOT + "/t", ROOT + "/r")
+lap("admit", "--role", "archive", "--sync-timeout", "0s", "--out", ROOT / "t", ROOT / "r")
 for n in A:
-    n("join", ROOT + "/t")
+    n("join", ROOT / "t")
     n.start()
 lap.start()("sync")
 (gauge,) = enrol(lap, "gateway", [Node("gauge", "--sync-interval", "5s")])

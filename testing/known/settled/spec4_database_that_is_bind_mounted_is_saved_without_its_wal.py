@@ -14,10 +14,10 @@ Right: `get` gives a sound database with every row, or `sync` or an alert says t
 
 import sqlite3
 
-from _isolated import *
+from _disk import *
 
 lap, _ = mesh()
-watched, home = ROOT + "/watched", ROOT + "/logger"
+watched, home = ROOT / "watched", ROOT / "logger"
 os.makedirs(watched + "/db")
 os.mkdir(home)
 logger = sqlite3.connect(home + "/readings.db", isolation_level=None)
@@ -53,9 +53,9 @@ sync = gauge("sync", "--json", ok=False)
 said = json.loads(sync.out.splitlines()[-1])
 alerts = gauge.j("status")[0]["alerts"]
 read = lap("get", "gauge/db/readings.db", ok=False)
-open(ROOT + "/copy.db", "wb").write(read.out)
+open(ROOT / "copy.db", "wb").write(read.out)
 try:
-    copy = sqlite3.connect(ROOT + "/copy.db")
+    copy = sqlite3.connect(ROOT / "copy.db")
     found = (
         copy.execute("pragma integrity_check").fetchone()[0][:80],
         copy.execute("select count(*) from readings").fetchone()[0],

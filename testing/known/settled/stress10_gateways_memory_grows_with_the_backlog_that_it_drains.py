@@ -13,7 +13,7 @@ show.
 from _stress import *
 
 ada, [gauge], archives = mesh()
-gauge.proxied().link.block(archives if FAULT else [])
+behind_a_link(gauge).link.block(archives if FAULT else [])
 gauge.start(*(["--rate-limit", "1MB"] if "--slow" in sys.argv else []))
 lot = tar((f"d/{n}", b"12345678") for n in range(20_000))
 for _ in range(50):

@@ -13,16 +13,16 @@ That breaks P113 (every wait has a bound) and P108. Right: they end, with "this 
 from _stress import *
 
 ada, [gauge, other], archives = mesh(7, ("gauge", "other"))
-gauge.proxied().link.block(archives[4:])
+behind_a_link(gauge).link.block(archives[4:])
 gauge.start()
 gauge.put("first", b"0", "--wait")
 ada("remove", "gauge" if FAULT else "other", "--yes", "--not-stolen", "--sync-timeout", "0s")
-open(ROOT + "/last", "w").write("1")
+open(ROOT / "last", "w").write("1")
 for it in archives[4:]:
     it.p.send_signal(signal.SIGSTOP)
 begin = lambda *words: sp.Popen([BIN, "--dir", gauge.dir, *words], stdout=sp.DEVNULL, stderr=sp.DEVNULL)
 gauge.put("second", b"0")
-waiting = {"put --wait": begin("put", "--wait", ROOT + "/last"), "sync": begin("sync")}
+waiting = {"put --wait": begin("put", "--wait", ROOT / "last"), "sync": begin("sync")}
 atexit.register(lambda: [it.kill() for it in waiting.values()])
 assert within(20, lambda: (lambda it: it["held"] == 3 and not it["unreplicated"])(gauge.status()["objects"]))
 time.sleep(1)

@@ -20,13 +20,13 @@ for it in archives:
     it.flags = ["--rate-limit", "500kB"] if FAULT else []
 each(Node.start, archives)
 settle(ada, archives)
-nowhere = port()
+nowhere = next(PORTS)
 
 
 def save_offline(gateway):
-    open(gateway.dir + "/config.toml", "w").write(f'proxy = "socks5://127.0.0.1:{nowhere}"\n')
+    open(gateway.dir / "config.toml", "w").write(f'proxy = "socks5://127.0.0.1:{nowhere}"\n')
     gateway("put", "--tar", "-", data=tar((f"f{n}", os.urandom(26_000)) for n in range(32)))
-    os.remove(gateway.dir + "/config.toml")
+    os.remove(gateway.dir / "config.toml")
 
 
 each(save_offline, gateways, 4)

@@ -25,11 +25,11 @@ for spare in (2, 3, 4) if FAULT else ():
     used = set(map(int, os.listdir(f"/proc/{gauge.p.pid}/fd")))
     limit = [n for n in range(1024) if n not in used][spare]
     resource.prlimit(gauge.p.pid, resource.RLIMIT_NOFILE, (limit, limits[1]))
-    gauge.put(f"reading{spare}", b"1.42", ok=False)
+    gauge.may_put(f"reading{spare}", b"1.42")
     resource.prlimit(gauge.p.pid, resource.RLIMIT_NOFILE, limits)
     time.sleep(0.5)
     if gauge.p.poll() is not None:
         verdict(False, "the node has exited, so a service manager restarts it")
-within(40, lambda: time.sleep(1) or gauge.put("later", b"1", ok=False).rc == 0)
-last = gauge.put("later", b"1", ok=False)
+within(40, lambda: time.sleep(1) or gauge.may_put("later", b"1").rc == 0)
+last = gauge.may_put("later", b"1")
 verdict(last.rc, f"with the limit long back at {limits[0]}, put exits {last.rc} {last.err!r}; alerts {alerts(gauge)}")

@@ -20,7 +20,7 @@ for n in range(count):
     with open(path := f"{folder}/reading-{n:08}.csv", "w") as file:
         file.write(f"time,level\n{time.strftime('%Y-%m-%d %H:%M:%S', time.gmtime(at))},{random.randrange(9999)}\n")
     os.utime(path, (at, at))
-gauge.start("--watch", ROOT + "/logger")
+gauge.start("--watch", ROOT / "logger")
 gauge("sync", limit=1500)
 assert archives[0].status()["objects"]["held"] == count
 _, peak, _, seconds = usage(gauge)

@@ -34,7 +34,7 @@ def write(minute, mode="a"):
 
 gauge.flags = [
     "--watch",
-    ROOT + "/logger",
+    ROOT / "logger",
     "--watch-interval",
     "500ms",
     "--watch-gather-for",

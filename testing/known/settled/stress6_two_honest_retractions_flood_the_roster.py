@@ -21,7 +21,7 @@ ids = [
     for it in faulty.j("put", "--wait", "--tar", "-", data=tar((f"{n}.csv", b"%d,-9999\n" % n) for n in range(COUNT)))
 ]
 ben("pin", "faulty/", limit=600)
-ben.proxied().link.block(archives)
+behind_a_link(ben).link.block(archives)
 
 
 def retract(admin):

@@ -22,5 +22,5 @@ key[5] ^= 1
 open(path, "wb").write(key)
 with suppress(AssertionError):
     gauge.start()
-run = gauge.put("second", b"1", "--wait", ok=False)
-verdict(run.rc, f"the node is running: {gauge.p.poll() is None}; put exits {run.rc} {run.err.replace(ROOT, '')[:90]!r}")
+run = gauge.may_put("second", b"1", "--wait")
+verdict(run.rc, f"the node is running: {gauge.p.poll() is None}; put exits {run.rc} {run.err.replace(str(ROOT), '')[:90]!r}")

@@ -20,12 +20,12 @@ weir, ben = enrol(ada, "gateway", [Node("weir")]), enrol(ada, "analyst", [Node("
 ada("sync"), ben("sync"), weir.put("before.csv", b"1\n", "--wait")
 if FAULT:
     ada("remove", "weir", "--not-stolen", "--yes")
-assert ada.json("remove", "ben", "--yes")[0]["announced"]
+assert ada.j("remove", "ben", "--yes")[0]["announced"]
 
 weir.put("after.csv", b"2\n")
 exported = weir("export", ROOT / "stick", ok=False)
-print(exported.code, exported.out, exported.err)
-if exported.code or exported.err:
+print(exported.rc, exported.out, exported.err)
+if exported.rc or exported.err:
     verdict(False, "the export refuses or warns")
 ada("import", ROOT / "stick"), archives[0]("sync")
 opened = sorted(opened_by(ben.dir, [archives[0].dir], archives[0].dir))
