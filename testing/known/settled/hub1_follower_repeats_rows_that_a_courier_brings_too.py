@@ -20,7 +20,7 @@ flags = "--watch", logger, "--watch-interval", "200ms", "--watch-gather-for", "0
 
 
 def write(row):
-    with open(logger + "/level.csv", "a") as file:
+    with open(logger / "level.csv", "a") as file:
         print(row, file=file)
 
 

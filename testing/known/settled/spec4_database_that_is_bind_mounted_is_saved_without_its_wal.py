@@ -17,7 +17,7 @@ import sqlite3
 from _disk import *
 
 lap, _ = mesh()
-watched, home = ROOT / "watched", ROOT / "logger"
+watched, home = f"{ROOT}/watched", f"{ROOT}/logger"
 os.makedirs(watched + "/db")
 os.mkdir(home)
 logger = sqlite3.connect(home + "/readings.db", isolation_level=None)
