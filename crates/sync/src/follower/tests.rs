@@ -905,6 +905,25 @@ fn a_request_that_waits_on_a_busy_radio_keeps_no_archive_from_being_asked() {
     }
 }
 
+#[test]
+fn a_producers_copy_of_what_is_lost_is_asked_for_before_a_refill_has_ended() {
+    let mut scene = Scene::new();
+    let (radio, lost) = (scene.kit.connect(GATEWAYS[0]), 43..50);
+    (0..3).for_each(|peer| scene.claim(peer, 43));
+    scene.follower.take_copies(
+        &mut scene.kit.cx(),
+        radio,
+        runs(50),
+        Some(lost.clone()).into_iter().collect(),
+    );
+    let asked = wants(scene.run_for(4 * STEP));
+    assert!(matches!(&scene.kit.sent(radio)[..], [Message::Want(want)] if want.positions == lost));
+    assert_eq!(
+        Vec::from_iter(asked.into_iter().map(|(_, want)| want.positions)),
+        Vec::from_iter(Some(0..43))
+    );
+}
+
 /// A second passes in which every peer sends so much. The first answers no ping.
 fn flow_for_a_second(Scene { kit, follower, peers }: &mut Scene, bytes: u64, others_answer: bool) {
     kit.advance(4 * STEP);

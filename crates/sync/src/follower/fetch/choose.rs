@@ -1,4 +1,4 @@
-//! What to ask for next of one producer: what is scarce, else a gap, else the other side of a fork, else its own offer.
+//! What to ask for next of one producer: its own copy of what is lost, else what is scarce, else a gap, else the other side of a fork.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -32,6 +32,9 @@ impl Fetcher {
         let claims = self.claims_to_follow(cx, view, producer);
         if let Some(trusted) = all_that_counts(cx.roster, &cx.store, producer) {
             return self.choose_trusted(cx, producer, trusted, &claims);
+        }
+        if let Some(last_copy) = self.choose_last_copy(cx, view, producer) {
+            return Some(last_copy);
         }
         let runs: Vec<_> = claims.iter().map(|&(_, run)| run).collect();
         let mut gaps = view.share.ours(cx, producer).gaps(&runs);
@@ -289,7 +292,24 @@ impl Fetcher {
         Some(choices.swap_remove(saturating_usize(cx.random_below(choices.len() as u64))))
     }
 
-    /// The last resort: the producer's own radio, for what the archives have lost.
+    /// What no archive has any more waits for no refill. It is offered only for seconds, and is then proved to be lost.
+    fn choose_last_copy(&self, cx: &Cx, view: &View, producer: MachineId) -> Option<Choice> {
+        let (conn, run, need @ Need::Gap(_)) = self.offer_of(cx, view.claims, producer)? else { return None };
+        let is_rested = !self.pending.get(&producer)?.fruitless.contains_key(&producer);
+        (is_rested && self.may_ask_radio_of(producer)).then(|| Choice {
+            copies: 0,
+            need,
+            sources: vec![(conn, run)],
+        })
+    }
+
+    /// Half of the requests are kept for archives.
+    fn may_ask_radio_of(&self, producer: MachineId) -> bool {
+        !self.is_asking_radio_of(producer)
+            && self.open.values().filter(|request| request.is_of_radio).count() < WANTS / 2
+    }
+
+    /// The last resort: the producer's own radio, for a side of a fork that the archives have lost.
     fn choose_offer(&mut self, cx: &mut Cx, view: &View, producer: MachineId) -> Option<Choice> {
         let Some((conn, run, need)) = self.offer_of(cx, view.claims, producer) else {
             if self.pending.get(&producer)?.claimers.is_empty() {
@@ -298,9 +318,7 @@ impl Fetcher {
             return None;
         };
         let is_rested = self.pending.get(&producer)?.fruitless.is_empty();
-        // Half of the requests are kept for archives.
-        let has_room = self.all_open_for(producer).next().is_none()
-            && self.open.values().filter(|request| request.is_of_radio).count() < WANTS / 2;
+        let has_room = self.all_open_for(producer).next().is_none() && self.may_ask_radio_of(producer);
         (is_rested && has_room).then(|| Choice { copies: 0, need, sources: vec![(conn, run)] })
     }
 
