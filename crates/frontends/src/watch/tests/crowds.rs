@@ -91,6 +91,16 @@ fn a_crowd_of_logs_that_their_logger_deletes_in_view_and_begins_again_all_stay_l
     assert!(logger.saved.iter().all(|(_, part, _)| part.displaces != Some(Displaces::Version)));
 }
 
+/// ext4 gives out inodes again in their order. So in this order, each new file has that of a name whose turn comes much later.
+#[test]
+fn a_crowd_of_new_logs_on_the_inodes_of_others_that_have_gone_takes_little_memory() {
+    let mut logger = crowded(|_| ());
+    (0..CROWD).for_each(|number| logger.remove(&format!("{number}.csv")));
+    logger.catch_up();
+    (CROWD / 2..CROWD).chain(0..CROWD / 2).for_each(|number| logger.append(&format!("{number}.csv"), "x\n"));
+    assert_eq!(logger.catch_up(), CROWD * 2);
+}
+
 #[test]
 fn files_that_have_gone_are_remembered_only_so_far_as_the_folder_once_had_as_many() {
     let mut logger = Logger::with(|options| options.delete = true);

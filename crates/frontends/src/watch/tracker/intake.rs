@@ -104,7 +104,7 @@ impl Tracker {
             self.doubt_stamps();
         }
         self.left_unsaved.clear();
-        self.wake_missing(self.has_deferred || listed.has_failed);
+        self.wake_missing(self.has_deferred || listed.has_failed, &intake.inodes);
         listed
     }
 
@@ -218,15 +218,21 @@ impl Tracker {
     }
 
     /// Wakes the cursors whose names have gone: those that a file of this scan may have, and others as there is room.
-    fn wake_missing(&mut self, is_partial: bool) {
-        let inodes: HashSet<_> = self.found.values().map(|found| found.stamp.short_inode()).collect();
+    ///
+    /// A file whose inode is `known` has a cursor already. One that had gone by then can have had that inode only by chance.
+    fn wake_missing(&mut self, is_partial: bool, known: &HashSet<u64>) {
+        let stamps = || self.found.values().map(|found| found.stamp);
+        let inodes: HashSet<_> = stamps().map(|it| it.short_inode()).collect();
+        let new: HashSet<_> =
+            stamps().filter(|it| !known.contains(&it.inode)).map(|it| it.short_inode()).collect();
         let present = self.cursors.iter().filter(|(_, cursor)| !cursor.is_gone).count();
         let lost = present.saturating_sub(self.found.len());
         // A file that is left for the next scan may yet want any of them.
         let mut room = if is_partial { 0 } else { self.cursors.many.saturating_sub(lost) };
         let mut wanted = Vec::new();
         self.cursors.resting.each_unlisted(|rest| {
-            if room > 0 && rest.gone.is_none() || inodes.contains(&rest.inode) {
+            let may_be_here = if rest.gone.is_some() { &new } else { &inodes }.contains(&rest.inode);
+            if room > 0 && rest.gone.is_none() || may_be_here {
                 room = room.saturating_sub(1);
                 wanted.push(rest.key);
             }
