@@ -31,7 +31,10 @@ impl<K: Eq + Hash, V: Clone> Cache<K, V> {
     pub fn insert(&self, key: K, value: V, bytes: usize) {
         let (newer, newer_bytes, older) = &mut *self.0.lock();
         if *newer_bytes >= CACHED_BYTES {
-            (*older, *newer_bytes) = (std::mem::take(newer), 0);
+            // A new table would grow by doubling each time, and leave holes in the heap.
+            std::mem::swap(newer, older);
+            newer.clear();
+            *newer_bytes = 0;
         }
         if newer.insert(key, value).is_none() {
             *newer_bytes += ENTRY_BYTES + bytes;

@@ -50,7 +50,8 @@ fn peak_kib(node: &harness::Node) -> Result<u64> {
 
 #[tokio::test]
 async fn an_analysts_memory_does_not_grow_with_a_files_parts() -> Result {
-    let (fleet, few, many) = (mesh(1, 3, 1)?, 30_000, 300_000);
+    // The reader's cache holds up to 64,000 parts, so even the short file must have more than that.
+    let (fleet, few, many) = (mesh(1, 3, 1)?, 70_000, 340_000);
     let analyst = &fleet["analyst-0"];
     save_rows(&fleet, ("short", 1), 0..few).await?;
     save_rows(&fleet, ("long", 2), 0..many).await?;
