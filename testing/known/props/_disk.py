@@ -40,7 +40,7 @@ def last_logged(node):
 
 def flip(path, at):
     with open(path, "r+b") as file:
-        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1]), at)
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 3]), at)
 
 
 _FAULTS = r"""
