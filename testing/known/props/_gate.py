@@ -35,10 +35,10 @@ class Station:
         with open(self / name, "ab") as file:
             file.write(data.encode() if isinstance(data, str) else data)
 
-    def sync(self, pause=1.0, check=True):
+    def sync(self, pause=1.0, check=True, seconds=60):
         time.sleep(pause)
         flags = ["--allow-held-back"] * (_mesh.PROGRAM == TODAYS)
-        return bm(self.name, "sync", *flags, "--timeout", "60s", check=check)
+        return bm(self.name, "sync", *flags, "--timeout", f"{seconds}s", check=check, timeout=seconds + 140)
 
     def mirror(self):
         """The files that `get -r` gives into a new folder, its exit code, and its warnings."""

@@ -85,10 +85,11 @@ class Node(Machine):
     def command(self, *words):
         return [*self.wrap, *super().command(*words)]
 
-    def __call__(self, *words, data=b"", ok=True, limit=None, may_hang=False):
-        run = self.run(*words, data=data, limit_s=limit or self.limit_s)
+    def __call__(self, *words, data=b"", ok=True, limit="usual", may_hang=False):
+        limit_s = self.limit_s if limit == "usual" else limit
+        run = self.run(*words, data=data, limit_s=limit_s)
         if was_killed(run) and not may_hang:
-            raise sp.TimeoutExpired(run.args, limit or self.limit_s, run.stdout, run.stderr)
+            raise sp.TimeoutExpired(run.args, limit_s, run.stdout, run.stderr)
         run.rc = HUNG if was_killed(run) else run.returncode
         run.out, run.err = run.stdout, run.stderr.decode(errors="replace").strip()
         run.said = f"exit {run.rc}: {run.out[:600].decode(errors='replace').strip()!r} {run.err[:900]!r}"
@@ -185,10 +186,10 @@ class Node(Machine):
         draft.rename(path)
         return within(30, lambda: saved() - before)
 
-    def settle(self, pause=0.8):
+    def settle(self, pause=0.8, seconds=60):
         """Lets the watcher look a few times, and then syncs."""
         time.sleep(pause)
-        return self("sync", "--timeout", "60s")
+        return self("sync", "--timeout", f"{seconds}s", limit=seconds + 30)
 
     # Its folder
 

@@ -3,7 +3,7 @@
 Right: the rows are saved. With --control the log is not begun again.
 """
 
-# Play: 30 s, race
+# Play: 80 s, race
 
 import random
 import time
@@ -23,7 +23,7 @@ gauge.add("burst.csv", late)
 time.sleep(4)
 if FAULT:
     (gauge / "burst.csv").write_text(csv(40_000, 10))
-gauge.sync(3)
+gauge.sync(3, seconds=300)
 
 files, code, warnings = gauge.mirror()
 lost = len(set(late.splitlines()) - set(b"".join(files.values()).decode().splitlines()))

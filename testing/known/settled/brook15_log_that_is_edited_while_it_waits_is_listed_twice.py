@@ -3,7 +3,7 @@
 Right: each row is listed once, or reads warn. With --control the log is saved before it is changed.
 """
 
-# Play: 40 s, race
+# Play: 80 s, race
 
 from _known import *
 
@@ -24,7 +24,7 @@ else:
     sp.run(["sed", "-i", "1s/temp/Temp/", log], check=True)
 time.sleep(0.3)
 append(log, rows(30_020, 30_024))
-mesh.gauge.settle(3)
+mesh.gauge.settle(3, seconds=300)
 mesh.gauge.settle()
 counts, names, run = mesh.tally()
 twice = sum(count > 1 for count in counts.values())

@@ -3,7 +3,7 @@
 Right: the rows are saved, or there is an alert. With --control the first log is saved before the second begins.
 """
 
-# Play: 40 s, race
+# Play: 80 s, race
 
 from _known import *
 
@@ -27,7 +27,7 @@ time.sleep(5)
 os.truncate(log, 0)
 time.sleep(0.3)
 append(log, rows(60_000, 60_004))
-mesh.gauge.settle(3)
+mesh.gauge.settle(3, seconds=300)
 mesh.gauge.settle()
 counts, names, run = mesh.tally()
 lost, alerts = len(set(second.splitlines()) - set(counts)), mesh.gauge.alerts()

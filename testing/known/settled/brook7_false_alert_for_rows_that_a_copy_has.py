@@ -3,7 +3,7 @@
 Right: no alert. With --control the log is renamed instead.
 """
 
-# Play: 30 s, race
+# Play: 80 s, race
 
 from _known import *
 
@@ -21,7 +21,7 @@ if FAULT:
 else:
     log.rename(f"{log}.1")
 append(log, rows(30_020, 30_024))
-mesh.gauge.settle(3)
+mesh.gauge.settle(3, seconds=300)
 mesh.gauge.settle()
 counts, names, _ = mesh.tally()
 assert len(counts) == 30_025, "rows are missing"

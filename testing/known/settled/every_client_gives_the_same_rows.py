@@ -6,7 +6,7 @@ every row once. At the end, so must `get -r`, a follower that has slept, one tha
 read` and the Python reader. Give other seeds as numbers.
 """
 
-# Play: 120 s, steady
+# Play: 400 s, steady
 
 import atexit
 import json

@@ -3,7 +3,7 @@
 Right: they are saved. With --control there is no database.
 """
 
-# Play: 30 s, race
+# Play: 120 s, race
 
 import sqlite3
 

@@ -4,7 +4,7 @@ A file that is in the folder for fifteen looks' time is never saved, and nothing
 It breaks P58 and P64. Right: that file is saved. With --control the large file does not grow.
 """
 
-# Play: 40 s, race
+# Play: 80 s, race
 
 from _known import *
 

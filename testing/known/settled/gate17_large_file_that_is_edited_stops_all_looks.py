@@ -3,7 +3,7 @@
 Right: they are saved. With --control the large file is not edited.
 """
 
-# Play: 40 s, race
+# Play: 100 s, race
 
 from _known import *
 

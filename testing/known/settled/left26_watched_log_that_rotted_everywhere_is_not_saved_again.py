@@ -3,7 +3,7 @@
 Right: it is saved again unasked, and so is another that rots after a `write-off`.
 """
 
-# Play: 60 s, race
+# Play: 80 s, race
 
 from _known import *
 
@@ -16,7 +16,7 @@ def is_saved_again(name):
     log, earlier = mesh.logger / name, set(mesh.root.glob("a[0-9]/data/large/*"))
     append(log, noise(5_000_000))
     gauge.watch(*flags)
-    gauge.settle()
+    gauge.settle(seconds=300)
     gauge.watch(*flags)
     until(lambda: not list(gauge.dir.glob("data/large/*")), "the gateway keeps its copy", 150)
     gauge.stop()

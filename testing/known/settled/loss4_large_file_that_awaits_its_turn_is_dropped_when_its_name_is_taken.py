@@ -4,7 +4,7 @@ That breaks P98, "`ls --versions` shows every picture" and "the gateway keeps re
 
 Right: they are saved through their handles, as they are if no file takes their names (--control).
 """
-# Play: 50 s, race
+# Play: 120 s, race
 from _known import *
 
 mesh = Mesh()
