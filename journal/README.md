@@ -713,6 +713,8 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [K86](bug-K86-edit-far-back.md) | An edit far back in a long log gives a state that never was |
 | [K87](bug-K87-spent-budget-hides-a-loss.md) | A spent budget kept a loss from readers |
 | [K88](bug-K88-renamed-away-and-back.md) | A file that is renamed away and back reads as another card's |
+| [field12](bug-field12-databases-of-an-earlier-release.md) | After an upgrade, listings warn of a database that only gained rows |
+| [user36](bug-user36-true-old-dates.md) | A true date of years ago was marked as a wrong clock |
 | [late1](bug-late1-shut-laptop-revives-an-order.md) | A laptop that was shut brought back a cancelled order |
 | [late2](bug-late2-torn-after-a-restart.md) | A database without its journal was saved torn after a restart |
 | [late3](bug-late3-picture-loses-its-name.md) | A picture that grew lost its name to the next |

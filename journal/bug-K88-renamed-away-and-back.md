@@ -1,15 +1,21 @@
 # K88: a file that is renamed away and back reads as another card's
 
-**Found by** the model of histories, and reproduced on real processes. The bug is open.
+**Found by** the model of histories, and reproduced on real processes.
 
-**Cause.** The restored card finds its file as the image had it, and [saves nothing](histories.md#a-rename-that-no-scan-saw). So no reader can tell that the card was ever put back.
+**Cause.** The restored card found its file as the image had it, but for its `ctime`, and [saved nothing](histories.md#a-rename-that-no-scan-saw). So no reader could tell that the name had changed hands.
 
-**What could be done.** Only the gateway can give the evidence. Once it learns that its card was put back, it could save an empty part for each file whose `ctime` has changed, naming nothing that it has heard. Readers would make a conflict of that.
+**Fix.** A rename gives the file's `ctime` and its folder's `mtime` the same moment, and a `chown` touches only the first. Where the two agree within a tick, the gateway now
+treats the move as it does a `touch`, and saves an empty part. That needs no new state or label, and costs nothing unless a file has been away.
 
-**Why that was not done.** The file's inode, size and `mtime` are as in the image, and only its `ctime` is later. A whole card that is put back, and on which `chown` then runs, shows just that for every file, while the archives have newer rows of each. So the part must never become the latest. It has to be a new kind of word, which only raises a doubt, and which earlier readers do not take for a version. No label has room for that today.
+**What has no fix.** The folder's time is lost once any other name in it is made or removed, and both times are lost if the files are copied back. Take then two histories.
+In the first, the file was away and came back, so it is the latest. In the second, the whole card was put back with its folder, and `chown` was run, so the other card's file is the latest.
+The gateway finds the same cursors and the same answers from `stat`, and the archives hold the same objects. So whatever is read in one is read in the other, and is wrong in one.
+This is [a stated limit](../docs/KNOWN-LIMITS.md#which-version-is-the-latest).
 
-**A second look.** A card that takes over now [signs an account](what-a-card-signs.md#what-a-new-card-says), so readers can tell that it was put back. They could then make a conflict of each name whose latest file only the
-abandoned side saved, and which displaced a file that the restored card has. Its watcher saves such a name again, unless the old file is back or the name is gone. That needs the account to name the card's last dot,
-and the same rule in the lazy read and the Python reader. It was not built, so this is no proof that there is no fix.
+| Option | Verdict |
+|---|---|
+| Save a part for every file whose `ctime` has changed | It passed the script, and was taken back. After that `chown` each old file became the latest, and a container that runs `chown` at each start paid a part for each file. |
+| The same, if the folder has changed at any time since | It mends more of the first history, and breaks the second whenever a logger makes a file before the first look. |
+| Have readers refuse each name that only the abandoned card displaced | It gives neither history its answer. It would end the silence, at the price of a conflict on each such name that the logger has since deleted, after every restore. It needs an account to name the card's last dot, in both readers. It was not built. |
 
-**A third try.** A part with the name of each such file passed the script. It was taken back, since it makes an old file the latest after that `chown`.
+**Test.** The settled script, and `a_file_that_is_renamed_away_and_back_claims_its_name_again_and_one_that_is_given_a_mode_does_not`. The model takes its folders' times away, since the real clock would decide its seeds.

@@ -1,7 +1,10 @@
-# K89: `get -r` leaves a thief's data in a copy that it refuses
+# K89: `get -r` left a thief's data in a copy that it refused
 
 **Who found it.** A model that turned the known limits into scripts.
 
-**Still open, and not tried.** The case `thiefs_data_stays` asks that no copy keep suspect data. P42 says that a refused copy is left untouched and named, and
-`a_copy_that_goes_back_to_before_a_theft_is_named_and_so_is_each_that_stays_forged` holds it to that. One of the two must be chosen first.
-To rename such a copy, `Source::trace` could look for its fingerprint among the name's suspect versions.
+**Cause.** A refused copy was left untouched and named. So a query of the folder went on reading forged rows, until somebody acted on the warning.
+
+**Fix.** The node is asked of each copy that is not current whether it has suspect bytes, and the command moves such a copy into `.suspect/`, under a name with another ending.
+We did not delete it, since it may be the last copy of honest rows, and did not write the trusted part in its place, since `get` refuses that. A copy from before the theft stays.
+
+**Test.** The settled script, and `each_copy_with_a_thiefs_data_is_named_and_moved_aside_and_no_other_is`.

@@ -6,4 +6,7 @@
 
 **Fix.** By [the rule of leaving](leaving-a-listing.md), such a label is a guess. A file that grew is listed again. **One that was saved in one part is still a version,** and its name warns. To list those too would list every state of every rolling window that such a build ever saved.
 
-**Test.** `a_label_with_no_warrant_hides_no_file_that_grew_and_no_merged_file`.
+**Why that has no fix.** Take a gateway of that build that deletes a finished table which its logger then makes again, and one whose logger overwrites a table of latest values with the same bytes.
+They have signed the same objects. The first needs both files listed, and the second needs one. So it is folded, as the design has it: the listing warns, the file is a version, and `rows` has each of its rows once.
+
+**Test.** `testing/known/settled/W157_rows_that_an_earlier_release_dropped_are_a_fold.py` checks those three, and `a_label_with_no_warrant_hides_no_file_that_grew_and_no_merged_file`.

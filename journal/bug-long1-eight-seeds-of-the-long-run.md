@@ -10,8 +10,12 @@
 | 10011458, 10017998, 10020212 | A row is listed twice in silence. The causes were not traced. |
 | 8005480 | After a card was put back, a listing warns of shared rows where there are none. |
 
-**Not fixed.** A ninth, 8003995, [was](bug-crowd1-copied-in-a-crowded-folder.md).
+A ninth, 8003995, [was fixed first](bug-crowd1-copied-in-a-crowded-folder.md). Under [the four rules](four-rules.md), five more passed. Why 10018741 does was not traced. The last three had three causes.
 
-**Later.** Under [the four rules](four-rules.md), all but 10019732, 10007228 and 10008214 pass. Why 10018741 passes was not traced.
+| Seed | Cause | Fix |
+|---|---|---|
+| 10019732 | The gateway guessed that an unended line was whole, since its logger had closed the file and had once ended a line late. | Every unended line of a log that grew now warns, as it does when the log is only finished. |
+| 10007228 | A folder that was put back brought an old copy of a file that had long been aside. The card knew that name, so it did not say *unknown*, and the reader compared nothing. | A file is also compared with those that began later and are dated earlier. The same seed then showed that for a file that still had its name. |
+| 10008214 | The reader found the moved file, and took its first span in that era. An old card had only signed that span's parts again, so it had none that counted. | It takes the first span that has one. |
 
-**Test.** `known_issue_long1_these_seeds_still_fail`, in `testing/histories`.
+**Test.** `testing/histories` plays all eight.

@@ -15,18 +15,21 @@ Readers warn of each fold, and of a made-up name that shares rows with its succe
 | A table with several times, numbered rows or 4 kB is a log | It is folded with a warning, until it is declared. |
 | A file with the last one's end is a window, and a far shorter one is a trimmed log, which is split | One that grew stays whole, and reads warn of the shared rows. |
 | A log with other separators, or a document that grew before its closing lines, is a sure version | The first stays listed with a warning, and the second is folded with one. |
-| Five fates of a database's tables, by samples, keys and columns in order | Each table begins with all its earlier rows, or the snapshot is a new file. |
-| *Unknown* wherever two files might share rows | It is said only if the card has no memory of the name. Readers hide the start of the next file after it, and one dry day is the start of the next. |
+| Five fates of a database's tables, by samples, keys and columns in order | Each table has all its earlier rows, or the snapshot is a new file. |
+| *Unknown* wherever two files might share rows | It is said only if the card has no memory of the name, or the folder may have been put back. Readers hide the start of the next file after it, and one dry day is the start of the next. |
 
 | Option | Verdict |
 |---|---|
 | Delete rule 3 too | A month of 162 kB would cost 12 kB of radio in place of 2 after a copy and truncation, and 44 kB in place of 0.4 after gzip. |
 | Let rule 3's guards read no date | Then every log could be a dry gauge's, and a merged or compressed table would be listed twice. `outline.rs` keeps what the guards need. It decides only whether a proof by bytes is believed, and never what is folded. |
 | Fold a file that was rotated and never seen to grow | A rotation by renaming would then list otherwise than before. Being renamed counts as growing. |
-| Keep a hash of each row of a database | It would pass rows that are put in among earlier ones. It needs a file for each database, written at each commit. Such a commit is folded with a warning instead. |
+| Keep no hash of each row of a database | We began so. But a table whose key is sensor and time then changed at each commit, so it warned, or if declared listed every snapshot. Eight bytes a row now lie beside the cursors, and are read only if the tables do not begin as they did. |
+| Take a document that grew before its closing lines for a sure version | That needs a parser's guess at each format. By rule 4 it is a new file, so a GPX track warns until it is declared or settled. |
+| Take a deleted file that is copied back for the same file | Its rows may be another gauge's equal day, so both stay listed, and readers are told. |
+| Say *unknown* only with no memory of the name, as we had planned | Seeds 1014 and 1897 put a logger's folder back beside a card that was not. A file that had long been aside then repeated the present one in silence, where it had warned before. So a file that came while the gateway was off, or is older than the last, says *unknown* too. |
 | Say nothing of a recording that is given its header | Readers compare only text, so it would be doubled in silence. The gateway marks the two as twins. |
 
-**New state.** There is none. A cursor loses its checksum of records, and most of each table's record. The fields that stay keep their numbers, so earlier cursors are read as they are.
+**New state.** There is only that list of a database's rows. No hash of a fixed size can show that one set is within another, and the card may keep no plaintext. A cursor loses its checksum of records, and most of each table's record. The fields that stay keep their numbers, so earlier cursors are read as they are.
 An order's `watch-logs` are added to the gateway's own, so a thief's order cannot have a log folded.
 
 **What it costs.** A log of 162 kB was rotated in four ways. These are the bytes that the gateway then sent, with two syncs, in one run each. The listings were the same.
@@ -42,3 +45,7 @@ Users pay in warnings. A GPX track that is begun again, or a daily table that no
 
 **The model.** `testing/histories` checks both promises after each delivery, in `promises.rs`. It used to excuse a row that was listed twice after a crash or a new card, if some file warned. Now nothing excuses a promise, and the older checks stay beside them.
 Its first find was old: a file that was renamed after a kill had its move saved at the last offset that its cursor knew, which hid later rows until they came again.
+
+**The model's speed.** With both promises checked, a history took 1.4 s of processor, and one of `--arrivals` 2.5 s. We blamed the new check of the table, and a profile blamed the reader.
+Each file's neighbours led to the places of dozens of others, which were worked out from SQLite again for the next file, and SQLite compiled each statement with a bound `LIMIT` again at every use.
+A query now remembers those places, in `naming/memo.rs`, and the model keeps that memory until the next batch arrives. SPEED

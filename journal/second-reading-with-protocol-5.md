@@ -6,7 +6,7 @@ A test whose expectation changes must be as strict as before, and somebody who d
 A model that wrote none of these changes read them. This is no outside audit. It built nothing and ran nothing, so each finding
 below comes from reading, and a remedy may show a fault in the product when it is first played.
 
-The commit that it read also had the gateway's four rules and the reader's shared rows, which are not on the main branch yet. The findings about
+The commit that it read also had the gateway's four rules and the reader's shared rows, which came to the main branch later. The findings about
 `testing/histories`, wire2, wire10, gate8, K11, port7, the recorded judge and the four proofs are of those. K1, tide3, left21 and `radio` have been restored.
 
 ## What was read

@@ -227,10 +227,7 @@ impl Selection {
         if file.is_folder_marker() || !self.has_arrived(&file.name, file.file.unwrap_or(file.id)) {
             return Ok(false);
         }
-        if let Some(until) =
-            self.period.until.filter(|&until| until <= file.time_ns && !file.is_time_doubtful())
-            && reader.was_begun_before(file, until).await?
-        {
+        if self.grew_past_its_end(reader, file).await? {
             return Ok(self.has_name(&file.name));
         }
         let is_doubtful = match self.period.since {
@@ -239,6 +236,14 @@ impl Selection {
             _ => false,
         };
         Ok(self.has_dated(&file.name, file.time_ns, is_doubtful))
+    }
+
+    /// Whether a file was begun before its period ended, and was last written after that.
+    pub async fn grew_past_its_end(&self, reader: &Reader, file: &Stat) -> Result<bool> {
+        match self.period.until.filter(|&until| until <= file.time_ns && !file.is_time_doubtful()) {
+            Some(until) if file.file.is_some() => Ok(reader.was_begun_before(file, until).await?),
+            _ => Ok(false),
+        }
     }
 
     /// Whether it has a listed file, by a first look.

@@ -36,6 +36,8 @@ pub struct Listed {
     pub time_ns: Option<u64>,
     /// When it was saved, likewise. That is later, if it was read from a file.
     pub saved_ns: Option<u64>,
+    /// See [`crate::Stat::is_put_when_old`].
+    pub is_put_when_old: bool,
     /// Whether its bytes are on this node.
     pub held: bool,
     /// How many live archives hold it.
@@ -325,6 +327,7 @@ impl Reader {
             size: object.details.size,
             time_ns: object.key.is_named().then_some(object.details.time_ns),
             saved_ns: object.key.is_named().then_some(object.details.saved_ns()),
+            is_put_when_old: object.details.is_put_when_old(),
             held: is_in_outbox(&object) || object.all_batches().any(|batch| holding(batch).0),
             copies: object
                 .all_batches()

@@ -16,11 +16,7 @@ const MAX_DEPTH: usize = 20;
 pub struct TableRow<'a> {
     /// The name of its table.
     pub table: &'a [u8],
-    /// As much of its record as its own page has.
-    pub start: &'a [u8],
-    /// Its `rowid`, if that may be an `INTEGER PRIMARY KEY`, which no record has. A `VACUUM` may change any other.
-    pub key: Option<u64>,
-    /// That of the whole record, and the key.
+    /// That of its record, and of its `rowid` if that may be an `INTEGER PRIMARY KEY`. A `VACUUM` may change any other.
     pub hash: blake3::Hash,
 }
 
@@ -72,10 +68,9 @@ impl TableRow<'_> {
             && schema.iter().all(|entry| {
                 let Some(entry) = entry else { return false };
                 let is_keyed = entry.may_be_keyed_by_row_id(&constrained);
-                let mut visit = |start: &[u8], row_id: Option<u64>, mut hasher: blake3::Hasher| {
-                    let key = row_id.filter(|_| is_keyed);
-                    key.inspect(|key| _ = hasher.update(&key.to_le_bytes()));
-                    visit(TableRow { table: &entry.name, start, key, hash: hasher.finalize() });
+                let mut visit = |_: &[u8], row_id: Option<u64>, mut hasher: blake3::Hasher| {
+                    row_id.filter(|_| is_keyed).inspect(|key| _ = hasher.update(&key.to_le_bytes()));
+                    visit(TableRow { table: &entry.name, hash: hasher.finalize() });
                 };
                 entry.root == 0 || pages.walk(entry.root, 0, &mut visit).is_some()
             });
@@ -83,7 +78,7 @@ impl TableRow<'_> {
     }
 
     /// The type and bytes of each column that the start of a record has whole.
-    pub fn columns(start: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
+    fn columns(start: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
         let header_len = take_varint(&mut &*start).map_or(0, saturating_usize);
         let (mut types, mut values) = start.split_at_checked(header_len).unwrap_or_default();
         take_varint(&mut types);

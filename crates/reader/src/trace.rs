@@ -1,5 +1,6 @@
 //! Where the file is now of which a mirror has a copy.
 
+use blindmesh_roster::Standing;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Object;
@@ -88,6 +89,41 @@ impl Reader {
         }
         Ok(Whereabouts::Within(listed))
     }
+
+    /// Whether such a copy has bytes that have since become suspect. Ask for its [`Self::whereabouts`] first.
+    pub async fn is_copy_suspect(
+        &self,
+        name: &str,
+        (size, time_ns): (u64, u64),
+        is_it: impl Fn(&Stat) -> bool + Send + Sync + 'static,
+    ) -> Result<bool> {
+        let (reader, name) = (self.at(name), name.to_owned());
+        let is_suspect = reader.query(move |snapshot, visibility| {
+            if let Some(end) = part_of_copy(Files { snapshot, visibility }, &name, (size, time_ns), &is_it)? {
+                // Its last rows are trusted, and those that it had before them may not be.
+                return Ok(visibility.roster.standing(end.producer()) != Standing::Member
+                    && Parts::new(end, snapshot, visibility).layout()?.gaps().next().is_some());
+            }
+            let (mut has_a_suspect, mut is_trusted) = (false, false);
+            let labelled = blindmesh_seal::name_before_aside(&name).map(|(name, _)| name);
+            for name in labelled.iter().chain([&name]) {
+                snapshot.versions(name, |it| {
+                    if visibility.is_suspect(&it) {
+                        has_a_suspect |= is_near(&it, time_ns);
+                    } else {
+                        is_trusted |= is_near(&it, time_ns) && is_it(&Stat::of(&it));
+                    }
+                    Ok(!is_trusted)
+                })?;
+            }
+            Ok(has_a_suspect && !is_trusted)
+        });
+        is_suspect.await
+    }
+}
+
+fn is_near(object: &Object, time_ns: u64) -> bool {
+    object.details.time_ns.abs_diff(time_ns) <= 1_000_000_000
 }
 
 fn part_of_copy(
@@ -100,7 +136,7 @@ fn part_of_copy(
     let labelled = blindmesh_seal::name_before_aside(name).map(|(name, _)| name);
     for name in [Some(name), labelled.as_deref()].into_iter().flatten() {
         files.snapshot.versions(name, |it| {
-            let is_near = it.details.time_ns.abs_diff(time_ns) <= 1_000_000_000;
+            let is_near = is_near(&it, time_ns);
             let Some(end) = it.part_end().filter(|&end| is_near && end >= size && files.is_trusted(&it))
             else {
                 return Ok(found.is_none());

@@ -7,6 +7,7 @@ use blindmesh_roster::{Roster, Standing};
 use blindmesh_seal::{BatchRef, MachineId, ObjectId, Part};
 
 use crate::catalog::{Bases, Object, is_unsent};
+use crate::naming::Memo;
 use crate::{Flaw, Store};
 
 /// The roster's verdicts, for the length of one query.
@@ -20,6 +21,7 @@ pub(crate) struct Visibility<'a> {
     /// Any other object is taken never to have arrived.
     is_present: &'a dyn Fn(&Object) -> bool,
     heeds_retractions: bool,
+    pub memo: Memo,
 }
 
 impl<'a> Visibility<'a> {
@@ -37,6 +39,7 @@ impl<'a> Visibility<'a> {
             last: Cell::new(None),
             is_present: &|_| true,
             heeds_retractions: true,
+            memo: Memo::default(),
         }
     }
 
@@ -46,12 +49,12 @@ impl<'a> Visibility<'a> {
 
     /// As if only these objects had arrived.
     pub fn among(self, is_present: &'a dyn Fn(&Object) -> bool) -> Self {
-        Self { is_present, ..self }
+        Self { is_present, memo: Memo::default(), ..self }
     }
 
     /// As if nothing were retracted.
     pub fn with_retracted(self) -> Self {
-        Self { heeds_retractions: false, ..self }
+        Self { heeds_retractions: false, memo: Memo::default(), ..self }
     }
 
     /// As if an admin had vouched for everything.

@@ -125,7 +125,14 @@ impl Logger {
     /// A scan finds the files, and the one before had found them as in `seen`.
     ///
     /// A file that is back under its name, unwritten since, leaves no sign of having been away. So that is no change.
+    /// The product finds such a sign if the folder was last changed within 10 ms of the file. The real clock would decide that,
+    /// so the folders' times are taken away.
     pub fn note_scan(&mut self, seen: &mut Files) {
+        for name in SUBFOLDERS.iter().chain(&[""]) {
+            File::open(self.folder.join(name))
+                .and_then(|it| it.set_modified(UNIX_EPOCH))
+                .expect("it is ours");
+        }
         for (name, file) in &mut self.files {
             file.scanned_as = Some(name);
             if let Some(before) = seen.get(name).filter(|before| before.written_at == file.written_at) {

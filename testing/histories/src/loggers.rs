@@ -107,8 +107,11 @@ impl Ledger {
 
 /// The whole rows or records of a file. What is not yet filled in is zeros.
 pub fn rows_of(bytes: &[u8]) -> Vec<Row> {
-    let lines = bytes.split_inclusive(|&byte| byte == b'\n');
-    lines.filter(|line| line.ends_with(b"\n") && *line != HEADER).map(<[u8]>::to_vec).collect()
+    each_row(bytes).map(<[u8]>::to_vec).collect()
+}
+
+pub fn each_row(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    bytes.split_inclusive(|&byte| byte == b'\n').filter(|line| line.ends_with(b"\n") && *line != HEADER)
 }
 
 /// The loggers of one folder, at work.

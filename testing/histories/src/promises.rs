@@ -4,13 +4,13 @@
 //!    warns. A file under a made-up name never repeats in silence the dated rows of the one that took its place.
 //! 2. The table of all versions has each dated row once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use blindmesh_reader::model::Answer;
 use blindmesh_seal::{ObjectId, name_before_aside};
 
-use crate::loggers::{HEADER, Row, rows_of};
+use crate::loggers::{HEADER, Row, each_row, rows_of};
 use crate::oracle::Oracle;
 use crate::record::{Object, Record, brief, id_bytes, index_of};
 use crate::table::Table;
@@ -76,19 +76,22 @@ fn file_of(object: &Object) -> Option<u64> {
 }
 
 fn check_none_is_hidden(reader: &Oracle, listing: &Listing, arrived: &[(usize, &Object)]) -> Result<()> {
-    let mut accounted = BTreeSet::from_iter(listing.values().flat_map(|it| it.rows.iter().cloned()));
-    for name in BTreeSet::from_iter(arrived.iter().map(|it| &it.1.label.name)) {
-        if reader.names.warns_of_a_guess(name)? {
-            let named = arrived.iter().filter(|it| it.1.label.name == *name);
-            let files = BTreeSet::from_iter(named.map(|it| file_of(it.1)));
-            let folded = arrived.iter().filter(|it| files.contains(&file_of(it.1)));
-            accounted.extend(folded.flat_map(|it| rows_of(&it.1.bytes)));
-        }
-    }
+    let mut accounted =
+        HashSet::<&[u8]>::from_iter(listing.values().flat_map(|it| &it.rows).map(Vec::as_slice));
+    let mut unasked = BTreeSet::from_iter(arrived.iter().map(|it| &it.1.label.name));
     // A compressed copy leaves the listing for its log, whose rows are checked.
     for (index, object) in arrived.iter().filter(|it| !it.1.label.name.ends_with(".gz")) {
-        if let Some(row) = rows_of(&object.bytes).into_iter().find(|row| !accounted.contains(row)) {
-            bail!("hidden: object {index} of {} had the row {:?}", object.label.name, text(&row));
+        while let Some(row) = each_row(&object.bytes).find(|row| !accounted.contains(row)) {
+            // Its own name is the likeliest to have a fold, and each question is a listing.
+            let Some(name) = unasked.take(&object.label.name).or_else(|| unasked.pop_first()) else {
+                bail!("hidden: object {index} of {} had the row {:?}", object.label.name, text(row));
+            };
+            if reader.names.warns_of_a_guess(name)? {
+                let named = arrived.iter().filter(|it| it.1.label.name == *name);
+                let files = BTreeSet::from_iter(named.map(|it| file_of(it.1)));
+                let folded = arrived.iter().filter(|it| files.contains(&file_of(it.1)));
+                accounted.extend(folded.flat_map(|it| each_row(&it.1.bytes)));
+            }
         }
     }
     Ok(())
@@ -135,7 +138,7 @@ fn check_table(reader: &Oracle, arrived: &[(usize, &Object)], record: &Record) -
             table.add(&end.whole, &answer);
             let parts =
                 logs.iter().filter(|it| file_of(it.1) == file_of(end) && end.whole.starts_with(&it.1.whole));
-            owed.extend(parts.flat_map(|it| rows_of(&it.1.bytes)).filter(|row| is_dated(row)));
+            owed.extend(parts.flat_map(|it| each_row(&it.1.bytes)).filter(|row| is_dated(row)));
         }
     }
     let count = table.count_dated_rows()?;

@@ -1,6 +1,7 @@
 //! A history of real loggers, in which all that is listed under the station must have each row once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -23,6 +24,8 @@ pub struct Station {
     oracle: Oracle,
     gateway: Gateway,
     images: Vec<Image>,
+    /// What was last read, and the sizes of page in which that has been listed. It holds until a batch arrives.
+    last_read: Option<(Rc<Listing>, BTreeSet<usize>)>,
     deletes: bool,
     swaps_cards: bool,
     root: TempDir,
@@ -37,7 +40,8 @@ impl Station {
         record.tell(format_args!("deletes: {deletes}, swaps cards: {swaps_cards}, declared: {declared}"));
         let gateway = Gateway::new(root.path(), Image::default(), deletes, &mut record)?;
         let oracle = Oracle::new(&root.path().join("catalog"))?;
-        let mut station = Self { record, oracle, gateway, images: Vec::new(), deletes, swaps_cards, root };
+        let mut station =
+            Self { record, oracle, gateway, images: Vec::new(), last_read: None, deletes, swaps_cards, root };
         for _ in 0..station.record.dice.u32(STEPS) {
             station.step()?;
         }
@@ -203,17 +207,29 @@ impl Station {
         Ok(())
     }
 
-    fn read_all(&mut self) -> Result<Listing> {
-        self.oracle.take_new(&mut self.record)?;
+    fn read_all(&mut self) -> Result<Rc<Listing>> {
+        if self.oracle.take_new(&mut self.record)? {
+            self.last_read = None;
+        }
         let page = self.record.pick(&[1, 3, 1000]);
-        promises::check(&self.oracle, page, &self.record.published().collect(), &self.record)
+        let Some((listing, pages)) = &mut self.last_read else {
+            let arrived = self.record.published().collect();
+            let listing = Rc::new(promises::check(&self.oracle, page, &arrived, &self.record)?);
+            self.last_read = Some((listing.clone(), [page].into()));
+            return Ok(listing);
+        };
+        if pages.insert(page) {
+            let names = self.oracle.names.list(page)?.into_iter().map(|it| it.name);
+            ensure!(names.eq(listing.keys().cloned()), "paged: pages of {page} list other names");
+        }
+        Ok(listing.clone())
     }
 
     /// What is owed beyond the promises, once the gateway has been left in peace.
     fn check_rows(&mut self) -> Result<()> {
         let (files, mut places) = (self.read_all()?, BTreeMap::<&Row, Vec<&str>>::new());
         let (ledger, tally) = (&self.record.ledger, &mut self.oracle.tally);
-        for (name, file) in &files {
+        for (name, file) in files.iter() {
             file.rows.iter().for_each(|row| places.entry(row).or_default().push(name));
         }
         if let Some(row) = ledger.owed.iter().find(|row| !places.contains_key(row)) {

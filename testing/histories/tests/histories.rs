@@ -41,10 +41,14 @@ fn so_it_has_while_pieces_wait_in_the_spool() {
 
 #[test]
 fn no_row_that_has_arrived_is_hidden_in_any_order_of_arrival() {
-    for (flags, seeds) in
-        [(&["--arrivals"][..], 60), (&["--arrivals", "--spool"], 60), (&["--arrivals", "--lazy"], 6)]
-    {
-        let played = play_with(flags, seeds, "");
+    let played = play_with(&["--arrivals"], 60, "");
+    assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+}
+
+#[test]
+fn nor_is_one_whose_pieces_waited_in_the_spool_or_that_is_read_lazily() {
+    for (flag, seeds) in [("--spool", 60), ("--lazy", 6)] {
+        let played = play_with(&["--arrivals", flag], seeds, "");
         assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
     }
 }
@@ -279,12 +283,12 @@ fn moves_around_cards_that_are_put_back_keep_both_promises() {
     assert_each_row_once(&[10_018_741, 10_011_458, 10_017_998, 10_020_212, 8_005_480]);
 }
 
-/// The open bug long1. Move a seed to a test of its own once it passes.
 #[test]
-fn known_issue_long1_these_seeds_still_fail() {
-    for seed in [10_019_732, 10_007_228, 10_008_214] {
-        let played = play_with(&["--rows", &format!("--from={seed}")], 1, "");
-        let said = String::from_utf8_lossy(&played.stdout);
-        assert!(!played.status.success() && said.contains(&format!("seed {seed}: ")), "{seed}: {said}");
-    }
+fn a_logs_unended_line_warns_though_it_looks_whole() {
+    assert_each_row_once(&[10_019_732]);
+}
+
+#[test]
+fn an_old_copy_is_compared_though_the_card_knew_its_name_or_has_signed_its_first_move_again() {
+    assert_each_row_once(&[10_007_228, 10_008_214]);
 }

@@ -19,5 +19,8 @@ for days in 40, 30, 20, 10:
     mesh.gauge.settle()
     mesh.gauge.stop()
 periods = {("35d", "15d"): 1, ("50d", "35d"): 1, ("60d", "45d"): 0, ("5d", "1d"): 0}
-found = {it: len(mesh.ada.j("ls", "--names", "gauge/", "--since", it[0], "--until", it[1])) for it in periods}
-verdict(found != periods, f"so many files are listed: {found}")
+found = [
+    {it: len(mesh.ada.j("ls", flag, "gauge/", "--since", it[0], "--until", it[1])) for it in periods}
+    for flag in ("--names", "--versions")
+]
+verdict(found != [periods, periods], f"so many files, and versions, are listed: {found}")

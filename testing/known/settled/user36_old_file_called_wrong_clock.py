@@ -16,4 +16,6 @@ for year in 1980, 1995, 2000, 2019:
     os.utime(path, (calendar.timegm((year, 1, 1, 0, 0, 0)),) * 2)
     mesh.gauge("put", "--wait", "--name", path.name, path)
 marked = [it["name"] for it in mesh.ada.j("ls", "--names", "gauge/") if it["time_doubtful"]]
-verdict(marked != ["gauge/1980.csv", "gauge/2000.csv"], f"these are marked: {marked}")
+said = [mesh.ada.may("ls", flag, "gauge/", "--since", "1d").err for flag in ("--names", "--versions", "--objects")]
+is_miscounted = any("Left out 2 files" not in it for it in said)
+verdict(marked != ["gauge/1980.csv", "gauge/2000.csv"] or is_miscounted, f"these are marked: {marked}; {said}")

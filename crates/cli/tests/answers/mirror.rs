@@ -24,16 +24,18 @@ fn has_line(said: &str, name: &str, what: &str) -> bool {
 }
 
 #[test]
-fn a_copy_that_goes_back_to_before_a_theft_is_named_and_so_is_each_that_stays_forged() -> Result<()> {
+fn each_copy_with_a_thiefs_data_is_named_and_moved_aside_and_no_other_is() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
     let (plain, recent) = (mesh.root().join("plain"), mesh.root().join("recent"));
+    gateway.put_replicated("rain", b"honest")?;
     let last_good = gateway.put_replicated("level", b"honest")?.id.to_string();
     let theft = humantime::format_rfc3339_nanos(SystemTime::now()).to_string();
     gateway.put_replicated("level", b"forged")?;
     gateway.put_replicated("extra", b"forged")?;
     assert_eq!(mirror(analyst, &plain, &[])?.1, "");
     assert_eq!(mirror(analyst, &recent, &["--since", &theft])?.1, "");
+    gateway.put_replicated("rain", b"forged")?;
     analyst.remove("gateway-0", &["--trust-through", &last_good])?;
 
     let refused = attempt(analyst, &["get", "-r", "gateway-0/", "-o", plain.to_str().unwrap()])?;
@@ -42,18 +44,23 @@ fn a_copy_that_goes_back_to_before_a_theft_is_named_and_so_is_each_that_stays_fo
         refused.status.code() == Some(UNHEALTHY) && has_line(&said, "gateway-0/level", "suspect"),
         "{said}"
     );
-    assert!(has_line(&said, "plain/gateway-0/extra", "left as it is"), "{said}");
+    let assert_moved_aside = |folder: &Path, said: &str| -> Result<()> {
+        for name in ["gateway-0/level", "gateway-0/extra"] {
+            assert!(has_line(said, name, "was moved to .suspect/") && !folder.join(name).exists(), "{said}");
+        }
+        let kept = files_under(&folder.join(".suspect")).into_iter().map(fs::read);
+        assert_eq!(kept.collect::<Result<Vec<_>, _>>()?, [b"forged"; 2]);
+        Ok(())
+    };
+    assert_moved_aside(&plain, &said)?;
+    assert_eq!(fs::read(plain.join("gateway-0/rain"))?, b"honest");
 
-    let (printed, warned) = mirror(analyst, &plain, &["--stale"])?;
+    let (_, warned) = mirror(analyst, &plain, &["--stale"])?;
     assert_eq!(fs::read(plain.join("gateway-0/level"))?, b"honest");
-    assert!(has_line(&printed, "gateway-0/level", "Replaced"), "{printed}");
     assert!(has_line(&warned, "gateway-0/level", "suspect"), "{warned}");
-    assert!(has_line(&warned, "plain/gateway-0/extra", "left as it is"), "{warned}");
+    assert!(!plain.join("gateway-0/extra").exists());
 
-    let (_, warned) = mirror(analyst, &recent, &["--since", &theft, "--stale"])?;
-    for copy in ["recent/gateway-0/level", "recent/gateway-0/extra"] {
-        assert!(has_line(&warned, copy, "left as it is"), "{warned}");
-    }
+    assert_moved_aside(&recent, &mirror(analyst, &recent, &["--since", &theft, "--stale"])?.1)?;
     Ok(())
 }
 

@@ -96,6 +96,13 @@ impl Stamp {
         self.changed
     }
 
+    /// Whether it last changed at this time of its file system's, or one tick of the kernel's clock apart.
+    pub fn has_changed_at(self, time: (i64, i64)) -> bool {
+        const TICK_NS: u128 = 10_000_000;
+        let in_ns = |(seconds, ns): (i64, i64)| i128::from(seconds) * 1_000_000_000 + i128::from(ns);
+        in_ns(self.changed).abs_diff(in_ns(time)) <= TICK_NS
+    }
+
     /// Differs when the stamp does, for as long as this process runs.
     pub fn digest(self) -> u64 {
         BuildHasherDefault::<DefaultHasher>::new().hash_one(self)

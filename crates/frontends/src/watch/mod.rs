@@ -37,6 +37,7 @@ mod pulse;
 mod records;
 mod roots;
 mod round;
+mod row_list;
 mod sides;
 mod source;
 mod spool;

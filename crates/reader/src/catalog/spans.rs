@@ -2,6 +2,8 @@
 //!
 //! A file can have half a million parts, and a name as many versions. Spans let a query go straight to a file's last
 //! part under each of its names, and to the files that a name has had.
+//!
+//! Limits are written `+?`, since SQLite compiles a statement again each time that a plain one is bound.
 
 use blindmesh_seal::{Displaces, Part, stem_of};
 use rusqlite::{Connection, OptionalExtension, Params, params};
@@ -168,7 +170,7 @@ impl Snapshot<'_> {
         let mut spans = Vec::new();
         for side in ["first < ? ORDER BY first DESC", "first > ? ORDER BY first"] {
             let place = params![station, tier, major, minor, object.ordinal(), limit];
-            spans.extend(self.spans(&format!("{SELECT} {within} AND {side} LIMIT ?"), place)?);
+            spans.extend(self.spans(&format!("{SELECT} {within} AND {side} LIMIT +?"), place)?);
         }
         Ok(spans)
     }
@@ -183,7 +185,7 @@ impl Snapshot<'_> {
     ) -> Result<Vec<u64>> {
         let mut select = self.db.prepare_cached(
             "SELECT file FROM unknowns WHERE name = ? AND (tier, major, minor, ordinal) > (?, ?, ?, ?)
-            ORDER BY tier, major, minor, ordinal LIMIT ?",
+            ORDER BY tier, major, minor, ordinal LIMIT +?",
         )?;
         let place = params![name, tier, major, minor, ordinal, limit];
         let files = select.query_map(place, |row| row.get(0).map(i64::cast_unsigned))?;
@@ -232,7 +234,7 @@ impl Snapshot<'_> {
         };
         let mut select = self.db.prepare_cached(&format!(
             "SELECT file FROM beginnings WHERE station = ?1 AND tier = ?2 AND major = ?3 AND minor = ?4
-            AND {condition} LIMIT ?7"
+            AND {condition} LIMIT +?7"
         ))?;
         let params = params![station, rank.tier, rank.major, rank.minor, clamp(time_ns), clamp(other), limit];
         let files = select.query_map(params, |row| row.get(0).map(i64::cast_unsigned))?;
@@ -243,7 +245,7 @@ impl Snapshot<'_> {
     pub fn files_written_near(&self, marker: &Object, limit: usize) -> Result<Vec<u64>> {
         let mut select = self.db.prepare_cached(
             "SELECT file FROM spans WHERE name > ?1 || '/' AND name < ?1 || '0' AND NOT instr(name, '/.merged/')
-            AND (tier, major, minor) = (?2, ?3, ?4) ORDER BY max(first - ?5, ?5 - last, 0) LIMIT ?6",
+            AND (tier, major, minor) = (?2, ?3, ?4) ORDER BY max(first - ?5, ?5 - last, 0) LIMIT +?6",
         )?;
         let (station, Rank { tier, major, minor }) = (marker.key.name.split('/').next(), marker.key.rank);
         let params = params![station, tier, major, minor, marker.ordinal(), limit];

@@ -161,7 +161,11 @@ impl Compared {
             return Some(if was_moved { shared } else { Shared::Nothing });
         }
         // Pictures that take each other's place are not compared any further.
-        if *tie == Tie::Next && (shared != Shared::Nothing || !self.side.is_unique(evidence).await?) {
+        if *tie == Tie::Next
+            && (shared != Shared::Nothing
+                || !self.side.is_unique(evidence).await?
+                    && !self.side.is_being_filled_in(&own.file, evidence).await?)
+        {
             return Some(shared);
         }
         if shared == Shared::Nothing {
@@ -194,6 +198,15 @@ impl Compared {
         } else {
             shared
         })
+    }
+}
+
+impl Side {
+    /// Whether it ends in zeros, as a recording does that has its full length from the start.
+    async fn is_being_filled_in(&self, file: &Layout, evidence: &impl Evidence) -> Option<bool> {
+        let end = self.size.saturating_sub(RECORDS_BYTES).max(after_gaps(file))..self.size;
+        let look = async { Some(evidence.bytes_of(file, end).await?.iter().all(|&byte| byte == 0)) };
+        self.remembered("ends in zeros", self, evidence, look).await
     }
 }
 

@@ -27,6 +27,13 @@ impl Files<'_> {
 
     /// The last part of the file that is aside under this name, if one is.
     pub fn aside(&self, aside: &str) -> Result<Option<Object>> {
+        if !aside.contains('~') {
+            return Ok(None);
+        }
+        self.visibility.memo.asides.to(aside.to_owned(), || self.find_aside(aside))
+    }
+
+    fn find_aside(&self, aside: &str) -> Result<Option<Object>> {
         let Some((name, tag)) = name_before_aside(aside) else { return Ok(None) };
         let mut spans = self.snapshot.spans_of(tag)?;
         if spans.is_empty() {
@@ -52,6 +59,10 @@ impl Files<'_> {
     /// It does not go through the name's versions. A file is aside only if it is the last of an era or a lineage, if it
     /// or the next one said that it overwrote nothing, or if just one of the two was put.
     pub(super) fn possible_asides(&self, name: &str) -> Result<Vec<String>> {
+        self.visibility.memo.possible_asides.to(name.to_owned(), || self.find_possible_asides(name))
+    }
+
+    fn find_possible_asides(&self, name: &str) -> Result<Vec<String>> {
         let (mut ends, mut files) = (self.last_of_each_era(name)?, BTreeSet::new());
         // A rotation that keeps fifty files takes each through fifty names. What precedes a trusted object is trusted too.
         for last in &ends {

@@ -169,8 +169,8 @@ impl Files<'_> {
     pub fn doubts_of_merges(&self, last: &Object) -> Result<Vec<Doubt>> {
         let (name, mut doubts) = (&last.key.name, Vec::new());
         let mut markers = last.key_of_file().map_or(Ok(Vec::new()), |file| self.markers_of(file))?;
-        // A compressed copy says so in its own parts.
-        if matches!(warrant_of(last), Some(Warrant::Twin(_))) {
+        // A compressed copy says so in its own parts. So does an edited recording, which has none of the old rows without its start.
+        if matches!(warrant_of(last), Some(Warrant::Twin(_))) && self.start_of(last)?.is_some() {
             markers = vec![last.clone()];
         }
         for marker in markers {

@@ -12,6 +12,7 @@
 
 mod asides;
 mod leaving;
+mod memo;
 mod neighbours;
 mod order;
 mod place;
@@ -19,6 +20,7 @@ mod suspects;
 
 pub(crate) use asides::Names;
 pub(crate) use leaving::other_files_of;
+pub(crate) use memo::Memo;
 pub(crate) use neighbours::{Neighbour, Tie};
 pub(crate) use place::{Place, is_merged, is_old, possible_tags};
 

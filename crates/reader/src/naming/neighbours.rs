@@ -2,6 +2,7 @@
 
 use blindmesh_seal::Displaces;
 
+use super::memo::Row;
 use super::place::is_merged;
 use super::{Files, Place, is_old, other_files_of};
 use crate::catalog::{Object, Span, Written};
@@ -53,6 +54,10 @@ impl Files<'_> {
 
     /// Those, and all others that it is compared with when it is read.
     pub fn neighbours(&self, end: &Object, is_aside: bool) -> Result<Vec<Neighbour>> {
+        self.visibility.memo.neighbours.to((Row::of(end), is_aside), || self.find_neighbours(end, is_aside))
+    }
+
+    fn find_neighbours(&self, end: &Object, is_aside: bool) -> Result<Vec<Neighbour>> {
         let mut found = self.parts_of_takers(end, is_aside)?;
         let next = if is_aside { self.successor(end)?.map(|(next, _)| next) } else { None };
         if let Some(next) = &next {
@@ -148,7 +153,14 @@ impl Files<'_> {
         }
         for other in found.into_iter().filter(|it| it.details.part.is_some()) {
             let start = self.start_of(&other)?.unwrap_or_else(|| other.clone());
-            let is_new = next.is_some() && self.is_later(&start, end)? && is_unknown(&start);
+            // A logger's folder that is put back brings files that were written before this one was.
+            let is_new = match next {
+                Some(_) if is_unknown(&start) => self.is_later(&start, end)?,
+                Some(next) => start.details.time_ns <= last_ns && self.is_later(&start, next)?,
+                None => {
+                    is_unknown(&start) && start.details.time_ns < last_ns && self.is_later(&start, end)?
+                }
+            };
             let are_known = self.is_on_disk_of(end, &other)? || self.is_on_disk_of(&other, end)?;
             unseen.extend((is_new || !are_known).then_some(other));
         }
@@ -184,8 +196,9 @@ impl Files<'_> {
         let mut found = Vec::new();
         for &written in times {
             for file in self.snapshot.files_begun(station_of(end), rank, written, MAX_FOUND)? {
-                let span = self.spans_beside(Some(file), end)?.into_iter().find(|it| it.rank == rank);
-                found.extend(span.map(|it| self.last_in(&it)).transpose()?.flatten());
+                // A span has no part that counts if an old card has only signed its parts again.
+                let spans = self.spans_beside(Some(file), end)?.into_iter().filter(|it| it.rank == rank);
+                found.extend(spans.filter_map(|it| self.last_in(&it).transpose()).next().transpose()?);
             }
         }
         found.retain(|it| it.file_id() != end.file_id());
@@ -196,7 +209,8 @@ impl Files<'_> {
     /// that begins with that one goes on from it, and not from `end`: two rain gauges have the same bytes on a dry day.
     pub fn namesake_beside(&self, part: &Object, end: &Object) -> Result<Option<Object>> {
         let Some(start) = self.start_of(part)? else { return Ok(None) };
-        let namesake = self.before(&start, |it| it.file_id() != start.file_id())?;
+        let before = || self.before(&start, |it| it.file_id() != start.file_id());
+        let namesake = self.visibility.memo.namesakes.to(Row::of(&start), before)?;
         let Some(namesake) = namesake.filter(|it| it.part_end() >= end.part_end()) else { return Ok(None) };
         let is_beside = namesake.file_id() != end.file_id()
             && (self.is_on_disk_of(&namesake, end)? || self.is_on_disk_of(end, &namesake)?)

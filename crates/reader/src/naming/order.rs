@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::Files;
+use super::memo::Row;
 use crate::Result;
 use crate::catalog::{Key, Object, Span};
 use crate::versions::{Follow, History, Rank};
@@ -34,6 +35,13 @@ impl Files<'_> {
 
     /// The last trusted part of a span.
     pub fn last_in(&self, span: &Span) -> Result<Option<Object>> {
+        self.visibility
+            .memo
+            .lasts_of_spans
+            .to((span.file, span.name.clone(), span.rank), || self.find_last_in(span))
+    }
+
+    fn find_last_in(&self, span: &Span) -> Result<Option<Object>> {
         let mut found = None;
         self.snapshot.versions_below(&span.name, span.rank.top_of_span(), span.last + 1, |it| {
             let is_within = span.covers(&it);
@@ -56,6 +64,10 @@ impl Files<'_> {
 
     /// The first trusted object of a name that ranks above this.
     pub fn first_above(&self, name: &str, rank: Rank) -> Result<Option<Object>> {
+        self.visibility.memo.firsts_above.to((name.to_owned(), rank), || self.find_first_above(name, rank))
+    }
+
+    fn find_first_above(&self, name: &str, rank: Rank) -> Result<Option<Object>> {
         let mut found = None;
         self.snapshot.scan(&Key { rank, ordinal: i64::MAX, ..Key::before(name) }, |it| {
             let is_named = it.key.name == name;
@@ -78,6 +90,10 @@ impl Files<'_> {
 
     /// The last trusted object of a name in each era, the greatest first.
     pub fn last_of_each_era(&self, name: &str) -> Result<Vec<Object>> {
+        self.visibility.memo.lasts_of_eras.to(name.to_owned(), || self.find_last_of_each_era(name))
+    }
+
+    fn find_last_of_each_era(&self, name: &str) -> Result<Vec<Object>> {
         let (mut below, mut lasts) = (Rank::GREATEST, Vec::new());
         loop {
             let mut found = None;
@@ -127,6 +143,10 @@ impl Files<'_> {
 
     /// The earliest part of this part's file.
     pub fn start_of(&self, part: &Object) -> Result<Option<Object>> {
+        self.visibility.memo.starts.to(Row::of(part), || self.find_start_of(part))
+    }
+
+    fn find_start_of(&self, part: &Object) -> Result<Option<Object>> {
         let history = self.snapshot.history(part.producer())?;
         let mut start = None::<Object>;
         self.snapshot.parts_beside(part, 0..=0, |first| {

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use blindmesh_seal::{Displaces, EraId, Marks, ObjectId, Part, Takeover, aside_name, merged_name};
 
 use super::Files;
+use super::memo::Row;
 use crate::Result;
 use crate::catalog::{Object, displacement};
 use crate::conflict::Rivals;
@@ -15,6 +16,7 @@ use crate::versions::Rank;
 const MAX_VERSIONS: usize = 16;
 
 /// What has become of the file that ends with some part.
+#[derive(Clone)]
 pub(crate) enum Place {
     /// It has the name in that part's label.
     Named,
@@ -31,6 +33,10 @@ pub(crate) enum Place {
 impl Files<'_> {
     /// The place of the file that ends with this trusted part.
     pub fn place_of(&self, end: &Object) -> Result<Place> {
+        self.visibility.memo.places.to(Row::of(end), || self.find_place_of(end))
+    }
+
+    fn find_place_of(&self, end: &Object) -> Result<Place> {
         let later = self.later_ends(end)?;
         for other in &later {
             if self.goes_on(end, other)? {
@@ -161,6 +167,10 @@ impl Files<'_> {
 
     /// What took this part's name from its file, and what that makes of the file.
     pub fn successor(&self, end: &Object) -> Result<Option<(Object, Displaces)>> {
+        self.visibility.memo.successors.to(Row::of(end), || self.find_successor(end))
+    }
+
+    fn find_successor(&self, end: &Object) -> Result<Option<(Object, Displaces)>> {
         let said = |it: &Object| it.details.part.map_or(Displaces::Version, displacement);
         let is_other = |it: &Object| it.file_id().unwrap_or(it.key.id) != end.file_id().unwrap_or(end.key.id);
         let Some(first) = self.after(end, is_other)? else { return Ok(None) };

@@ -1,7 +1,7 @@
 use blindmesh_seal::{EraId, Label};
 
 /// Orders the versions of one name, ahead of their positions. Its numbers are signed, as SQLite's are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Rank {
     /// Twice the producer's place among its station's gateways, and one more if the batch has an era.
     pub tier: i64,

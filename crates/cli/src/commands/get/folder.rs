@@ -4,7 +4,7 @@
 //! renames those copies. It then asks for what it lacks. A file that has only grown is sent from where its copy ends.
 //!
 //! A copy is deleted last, and only if other copies have all its rows. Each copy that loses its bytes is named, and so is each
-//! that stays though it is no longer what its name reads as.
+//! that stays though it is no longer what its name reads as. One with data that has become suspect is moved aside.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
@@ -26,6 +26,8 @@ use crate::output::{self, count, printable, remark, say, say_json, size};
 use crate::selection::Period;
 
 pub const PAGE_FILES: usize = 4096;
+/// No station has this name.
+const SUSPECT_FOLDER: &str = ".suspect";
 
 #[derive(Serialize, Deserialize)]
 pub struct Mirror {
@@ -61,6 +63,8 @@ pub struct Traced {
     pub strays: Vec<(String, String)>,
     /// Those that were rotated out of the pattern, and have grown since.
     pub behind: Vec<String>,
+    /// Those with data that has become suspect.
+    pub suspect: Vec<String>,
 }
 
 /// What a current copy of a name is like.
@@ -141,7 +145,8 @@ impl Mirror {
                     pass.find_untraced(&prefixes);
                     pass.ask_whereabouts(&mut wants, last.as_ref())?;
                 }
-                Reply::Traced(Traced { moved, strays, behind }) => {
+                Reply::Traced(Traced { moved, strays, behind, suspect }) => {
+                    suspect.into_iter().try_for_each(|name| pass.set_aside(name, last.as_ref()))?;
                     pass.offers.extend(behind.into_iter().map(|name| (name, Offer::Doubtful)));
                     for (name, now) in strays {
                         let why = format!(
@@ -288,6 +293,18 @@ impl<'a> Pass<'a> {
         }
         self.spares.push(Spare { name: name.to_owned(), kept_as, others: found.names().to_vec() });
         Ok(())
+    }
+
+    /// Takes a copy out of reach of every pattern, since it may have a thief's data.
+    fn set_aside(&mut self, name: String, last: Option<&Self>) -> io::Result<()> {
+        let time_ns = self.destination.stamp_of(&name).map_or(0, |it| it.time_ns);
+        let to = format!("{SUSPECT_FOLDER}/{name}.{time_ns}");
+        if let Err(error) = self.destination.rename(&name, &to) {
+            let why = format!("it has data that is now suspect, and cannot be moved: {error:#}. Delete it");
+            return self.note_outdated(name, &why, last);
+        }
+        let said = format!("{name} had data that is now suspect, so its copy was moved to {to}.");
+        self.bar.suspend(|| remark(printable(&said)))
     }
 
     fn delete_spares(&mut self, last: Option<&Self>) -> Result<()> {

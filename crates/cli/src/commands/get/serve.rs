@@ -179,7 +179,14 @@ impl Source {
             // Another laptop gives a copy's time other last digits.
             let is_it =
                 move |file: &Stat| (copy.fingerprint, copy.size) == (Some(file.fingerprint), file.size);
-            match self.reader.whereabouts(&name, (copy.size, copy.time_ns), is_it).await? {
+            let found = self.reader.whereabouts(&name, (copy.size, copy.time_ns), is_it).await?;
+            if copy.fingerprint.is_some()
+                && self.reader.is_copy_suspect(&name, (copy.size, copy.time_ns), is_it).await?
+            {
+                traced.suspect.push(name);
+                continue;
+            }
+            match found {
                 Whereabouts::Unknown => {
                     if let Some(Err(ReadError::NotFound { hint: Hint::Moved(now), .. })) =
                         self.open(&name, known).await

@@ -36,12 +36,17 @@ pub async fn list_named(
         let mut listing = reader.objects(&prefix);
         let mut before: Option<(String, u64)> = None;
         while let Some(page) = listing.next_page().await? {
-            for Listed { id, producer, name, size, time_ns, held, copies, suspect, retracted, .. } in page {
+            for it in page {
+                let Listed { id, producer, name, size, time_ns, held, copies, suspect, retracted, .. } = it;
                 let named = name.as_ref().zip(time_ns);
                 let is_selected = named.map_or(!selection.needs_names(), |(name, time_ns)| {
                     let earlier = before.replace((name.clone(), time_ns)).filter(|(other, _)| other == name);
                     let went_back = earlier.is_some_and(|(_, it)| time_ns < it && !is_time_doubtful(it));
-                    selection.has_dated(name, time_ns, went_back || is_time_doubtful(time_ns))
+                    selection.has_dated(
+                        name,
+                        time_ns,
+                        went_back || is_time_doubtful(time_ns) && !it.is_put_when_old,
+                    )
                 });
                 if is_selected && selection.has_arrived(name.as_deref().unwrap_or_default(), id) {
                     let (station, producer) = (node.station_of(producer), node.name_of(producer));

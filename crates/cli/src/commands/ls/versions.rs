@@ -45,7 +45,8 @@ pub async fn list(
             for name in &names {
                 if selection.has_name(name) {
                     let pages = reader.versions(name).await?.tell(flaws);
-                    list_pages(pages, &selection.once_recent(reader, name).await?, selection, output).await?;
+                    let once_recent = selection.once_recent(reader, name).await?;
+                    list_pages(reader, pages, &once_recent, selection, output).await?;
                 }
             }
             last = names.pop();
@@ -59,6 +60,7 @@ pub async fn list(
 
 /// Each line waits for the version before it, whose time may show that the clock went back.
 async fn list_pages(
+    reader: &Reader,
     mut pages: VersionPages,
     once_recent: &BTreeSet<Option<ObjectId>>,
     selection: &mut Selection,
@@ -77,8 +79,11 @@ async fn list_pages(
             *latest && !once_recent.is_empty() || stat.file.is_some() && once_recent.contains(&stat.file);
         let went_back = was_recent && selection.is_too_old(stat.time_ns);
         let has_arrived = selection.has_arrived(&stat.name, stat.file.unwrap_or(stat.id));
+        let grew_past = selection.grew_past_its_end(reader, stat).await?;
         let line = Line::of(version, versions.front());
-        if has_arrived && selection.has_dated(&line.name, line.time_ns, line.time_doubtful || went_back) {
+        if has_arrived
+            && (grew_past || selection.has_dated(&line.name, line.time_ns, line.time_doubtful || went_back))
+        {
             output.message(&line).await?;
         }
     }

@@ -2,9 +2,11 @@
 
 use std::fs::File;
 use std::io;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use blindmesh_node::RowTime;
+use blindmesh_platform::files::Stat;
 
 use super::Scan;
 use crate::watch::cursors::{Cursor, LONG_BYTES, Origin};
@@ -170,11 +172,13 @@ impl Scan<'_> {
             outline => outline,
         };
         let tables = match &cursor.tables {
-            None if snapshot_len == Some(cursor.saved.len) => Tables::of(&file)?,
+            None if snapshot_len == Some(cursor.saved.len) => Tables::listing(&file, self.scratch, None)?,
             tables => tables.clone(),
         };
         // A write that adds nothing must still be the latest under its name, which another disk may have used.
-        let is_rewritten = stamp.was_written_since(cursor.stamp) && !has_grown && snapshot_len.is_none();
+        let is_rewritten = !has_grown
+            && snapshot_len.is_none()
+            && (stamp.was_written_since(cursor.stamp) || self.has_been_away(name, found, &cursor));
         let has_shrunk = stamp.len < cursor.stamp.len && snapshot_len.is_none();
         self.cursors.update(number, |cursor| {
             cursor.tables = tables;
@@ -188,6 +192,16 @@ impl Scan<'_> {
         });
         found.to_save = to_save;
         Ok(true)
+    }
+
+    /// Whether the last change to its folder was to give it back its name. Only its own time of change is otherwise new, as
+    /// after a `chown`, which must not make the files of a card that was put back the latest.
+    fn has_been_away(&self, name: &str, found: &Found, cursor: &Cursor) -> bool {
+        let parent = name.rfind('/').map_or("", |slash| &name[..=slash]);
+        found.departed.is_none()
+            && found.stamp.is_of_the_same_file(cursor.stamp)
+            && found.stamp.changed() != cursor.stamp.changed()
+            && self.folder.place(parent).run(Stat::at).is_ok_and(|it| found.stamp.has_changed_at(it.written))
     }
 
     fn database<'a>(
@@ -236,7 +250,7 @@ impl Scan<'_> {
         let database = self.database(name, file, found, cursor)?;
         let mut snapshot = database.snapshot(self.scratch)?;
         if let Some(doubtful) = snapshot.as_ref().filter(|it| it.may_be_torn)
-            && !cursor.has_all_its_rows_in(&doubtful.source)?
+            && !cursor.has_all_its_rows_in(&doubtful.source, self.scratch)?
         {
             if database.sides.is_deleted() {
                 self.missed.note(name, Missed::COMMITS, self.now);
@@ -327,9 +341,9 @@ impl Cursor {
     }
 
     /// Whether a snapshot is sound, and has every row of its last one, if it has had any.
-    pub(super) fn has_all_its_rows_in(&self, snapshot: &Source) -> io::Result<bool> {
+    pub(super) fn has_all_its_rows_in(&self, snapshot: &Source, state: &Path) -> io::Result<bool> {
         match &self.tables {
-            Some(tables) => tables.are_in(snapshot),
+            Some(tables) => tables.are_in(snapshot, state),
             None => Ok(Tables::of(snapshot)?.is_some()),
         }
     }

@@ -1,7 +1,8 @@
 //! What a new file says of the one that had its name. This is the only place that decides, and it reads neither.
 //!
 //! It says *version* if that one held the name until this look, never grew, and is no declared log. Readers then fold that
-//! one, and warn that they have. It says *unknown* if the card has no memory of the name, and otherwise *log*.
+//! one, and warn that they have. It says *unknown* if the card has no memory of the name, or the folder may have been put
+//! back, and otherwise *log*.
 
 use std::io;
 
@@ -12,7 +13,6 @@ use crate::watch::cursors::{Cursor, Origin};
 use crate::watch::found::ToSave;
 use crate::watch::policy::Kind;
 use crate::watch::source::Source;
-use crate::watch::tables::Tables;
 
 #[derive(Clone, Copy)]
 pub struct Label {
@@ -45,8 +45,8 @@ impl Scan<'_> {
         let has_every_row = match (&found.to_save, &old.tables) {
             // One that is made again with just the same rows may be another dry day.
             (ToSave::Snapshot(new), Some(tables)) => {
-                tables.are_in(&new.source)?
-                    && !(old.is_gone && Tables::of(&new.source)?.as_ref() == Some(tables))
+                tables.are_in(&new.source, self.scratch)?
+                    && !(old.is_gone && tables.are_all_of(&new.source)?)
             }
             _ => false,
         };
@@ -61,14 +61,18 @@ impl Scan<'_> {
         let is_unrecorded = old.outline.is_none()
             && old.saved.len > 0
             && !(old.is_gone || old.is_overwritten || found.is_database);
+        // A folder that is put back brings files that were rotated away long ago, of which no cursor is left.
+        let may_be_an_old_copy = !is_rotated
+            && (!self.presence.is_in_sight(self.folder, name) || !found.stamp.is_no_older_than(old.stamp));
+        let staying = if may_be_an_old_copy { Displaces::Unknown } else { Displaces::Log };
         let displaces = match self.options.policy.kind_of(name) {
             Some(Kind::Overwritten) => Displaces::Version,
             _ if has_every_row => after(old, Displaces::Version),
             _ if is_forgotten || old.is_gone && old.known_len() == 0 => after(old, Displaces::Unknown),
             _ if is_unrecorded => after(old, Displaces::Unknown),
-            _ if old.is_gone || lives_on => after(old, Displaces::Log),
+            _ if old.is_gone || lives_on => after(old, staying),
             None if !old.must_stay() && !is_rotated => after(old, Displaces::Version),
-            _ => after(old, Displaces::Log),
+            _ => after(old, staying),
         };
         let so_far = old.lineage.filter(|_| old.displaces() == Displaces::Version);
         let Lineage { first, is_sure } = so_far.unwrap_or(Lineage { first: number, is_sure: true });

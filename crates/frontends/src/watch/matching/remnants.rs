@@ -28,21 +28,23 @@ pub struct Remnant {
     /// Otherwise they may be half a row, and are saved only once no copy of their file has turned up.
     pub(super) is_whole: bool,
     pub(super) is_closed: bool,
-    /// Whether readers are to be told that it looks like half a row.
+    /// Whether it is a line with no ending, and whether that looks like half a row.
+    is_unended: bool,
     is_torn: bool,
 }
 
 impl Remnant {
     /// That of whole rows, which are in this copy.
     pub fn of_rows(name: String, from: Fingerprint, to: Fingerprint, copy: Bytes) -> Self {
-        Self { name, from, to, copy, is_whole: true, is_closed: true, is_torn: false }
+        Self { name, from, to, copy, is_whole: true, is_closed: true, is_unended: false, is_torn: false }
     }
 
-    fn to_save(&self) -> ToSave {
+    /// Readers are told of a log's unended line, however whole it looks. A table that is written at once often has one.
+    fn to_save(&self, cursor: &Cursor) -> ToSave {
         ToSave::Remnant {
             bytes: self.copy.clone(),
             to: self.to,
-            is_torn: self.is_torn || !self.is_whole && !self.is_closed,
+            is_torn: self.is_torn || !self.is_whole && !self.is_closed || self.is_unended && cursor.has_grown,
         }
     }
 
@@ -76,6 +78,7 @@ impl Remnant {
             copy: Bytes::Only(Scrap::of(bytes)?),
             is_whole,
             is_closed,
+            is_unended: true,
             is_torn: Shape::of(file, row.end)?.ends_in_half_a_row(file)?,
         }))
     }
@@ -106,7 +109,7 @@ impl Matcher {
             return false;
         }
         self.claim(Some(number), found);
-        found.to_save = remnant.to_save();
+        found.to_save = remnant.to_save(cursor);
         true
     }
 
@@ -140,7 +143,7 @@ impl Matcher {
             {
                 let mut file = Found::new(cursor.stamp, None, scan.now, scan.options.finished_after);
                 self.claim(Some(number), &mut file);
-                file.to_save = remnant.to_save();
+                file.to_save = remnant.to_save(cursor);
                 found.insert(remnant.name, file);
             }
         }
@@ -172,7 +175,8 @@ impl Matcher {
         remnant: Remnant,
     ) -> Option<(String, Found)> {
         let name = aside_name(&remnant.name, number);
-        let found = self.save_as(scan, number, &name, remnant.to_save())?;
+        let to_save = remnant.to_save(scan.cursors.get(number)?);
+        let found = self.save_as(scan, number, &name, to_save)?;
         Some((name, found))
     }
 }

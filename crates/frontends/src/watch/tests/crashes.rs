@@ -202,7 +202,7 @@ fn power_cuts_that_take_back_a_file_do_not_take_back_its_cursor() {
     logger.restart();
     logger.rest();
     logger.assert_lists(&[("a.csv~", "1\n2\n3\n"), ("a.csv", "1\n2\n4\n")]);
-    assert_eq!(logger.word_of("a.csv"), Displaces::Log);
+    assert_eq!(logger.word_of("a.csv"), Displaces::Unknown);
 }
 
 #[test]

@@ -542,3 +542,27 @@ fn a_declared_database_stays_listed_if_the_least_of_many_tables_of_readings_is_e
     }
     assert!(matches!(logger.last_under("a.db").1.warrant, Some(Warrant::Over(it)) if it.is_sure));
 }
+
+#[test]
+fn rows_that_are_put_in_among_earlier_ones_make_a_plain_version_unless_one_has_gone() {
+    for is_list_cut_short in [false, true] {
+        let mut logger = Logger::new();
+        let mut sqlite = Sqlite::open(logger.path("a.db"));
+        sqlite.run(
+            "pragma synchronous=off; create table r(sensor, time, primary key(sensor, time)) without rowid",
+        );
+        let lists = logger.dir.path().join("state/row-lists");
+        for time in 0..4 {
+            sqlite.run(&format!("insert into r values ('a', {time}), ('b', {time})"));
+            logger.restart();
+            logger.rest();
+            assert!(!logger.warns_of_a_fold("a.db") && fs::read_dir(&lists).unwrap().count() <= 2, "{time}");
+        }
+        for list in fs::read_dir(&lists).unwrap().filter(|_| is_list_cut_short) {
+            File::options().write(true).open(list.unwrap().path()).unwrap().set_len(8).unwrap();
+        }
+        sqlite.run("begin; delete from r where (sensor, time) = ('b', 3); insert into r values ('a', 4), ('b', 4); commit");
+        logger.rest();
+        assert!(logger.warns_of_a_fold("a.db"));
+    }
+}

@@ -22,6 +22,17 @@ const WAYS: [Way; 6] = [
     Way::RenamedWhileOff,
 ];
 
+impl Way {
+    /// A folder may be put back while the gateway is off.
+    fn word_on_a_log(self) -> Displaces {
+        if matches!(self, Self::WhileOff | Self::RenamedWhileOff) {
+            Displaces::Unknown
+        } else {
+            Displaces::Log
+        }
+    }
+}
+
 impl Logger {
     fn supersede(&mut self, way: Way, name: &str, bytes: impl AsRef<[u8]>) {
         println!("{way:?}");
@@ -55,7 +66,7 @@ fn a_log_that_is_begun_again_stays_listed() {
             let new = header.to_owned() + &readings(600..1200);
             logger.supersede(way, "a.csv", &new);
             logger.assert_lists(&[("a.csv~", &old.concat()), ("a.csv", &new)]);
-            assert_eq!(logger.word_of("a.csv"), Displaces::Log);
+            assert_eq!(logger.word_of("a.csv"), way.word_on_a_log());
         }
     }
 }
@@ -127,7 +138,7 @@ fn a_log_that_is_cut_back_stays_listed() {
             logger.log("a.csv", &[&readings(0..300), &readings(300..600)]);
             logger.supersede(way, "a.csv", &next);
             logger.assert_lists(&[("a.csv~", &readings(0..600)), ("a.csv", &next)]);
-            assert_eq!(logger.word_of("a.csv"), Displaces::Log);
+            assert_eq!(logger.word_of("a.csv"), way.word_on_a_log());
         }
     }
 }

@@ -399,3 +399,26 @@ fn logs_that_all_end_with_the_same_lines_stay_listed_through_a_rotation() {
     }
     assert_eq!(logger.listed().len(), 3);
 }
+
+#[test]
+fn a_file_that_is_renamed_away_and_back_claims_its_name_again_and_one_that_is_given_a_mode_does_not() {
+    for (is_renamed, parts) in [(true, 2), (false, 1)] {
+        let mut logger = Logger::new();
+        logger.write("a.txt", "offset=1.42\n");
+        logger.rest();
+        let changed =
+            |logger: &Logger| super::super::files::Stamp::at(&logger.path("a.txt")).unwrap().changed();
+        let before = changed(&logger);
+        while changed(&logger) == before {
+            if is_renamed {
+                logger.rename("a.txt", "../away");
+                logger.rename("../away", "a.txt");
+            } else {
+                File::open(logger.path("")).unwrap().set_modified(UNIX_EPOCH).unwrap();
+                logger.shell("chmod u+r a.txt");
+            }
+        }
+        logger.restart();
+        assert_eq!((logger.rest(), logger.saved.len()), (0, parts));
+    }
+}

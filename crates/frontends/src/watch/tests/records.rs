@@ -480,17 +480,17 @@ fn half_of_a_first_row_is_not_saved_whatever_the_files_ending() {
 }
 
 #[test]
-fn a_last_row_with_no_ending_is_saved_though_it_is_truncated_away_and_flagged_unless_it_looks_whole() {
+fn a_last_row_with_no_ending_is_saved_though_it_is_truncated_away_and_flagged_however_whole_it_looks() {
     let (all, ended, next) = (readings(0..9), readings(0..8), readings(20..22));
     let (whole, half) = (all.trim_end(), &all[..ended.len() + 12]);
     // Its second row ends at 31, so a look there shows that this logger writes each ending late.
-    for (text, is_kept_open, seen, is_flagged) in [
-        (whole, false, 32, false),
-        (whole, true, 31, false),
-        (whole, true, 32, true),
-        (half, false, 31, true),
-        (half, true, 31, true),
-        (&whole[..whole.len() - 1], false, 32, true),
+    for (text, is_kept_open, seen) in [
+        (whole, false, 32),
+        (whole, true, 31),
+        (whole, true, 32),
+        (half, false, 31),
+        (half, true, 31),
+        (&whole[..whole.len() - 1], false, 32),
     ] {
         let mut logger = Logger::new();
         let _writer = is_kept_open.then(|| File::create(logger.path("a.csv")).unwrap());
@@ -499,7 +499,7 @@ fn a_last_row_with_no_ending_is_saved_though_it_is_truncated_away_and_flagged_un
         (0..2).for_each(|_| _ = logger.rest());
         logger.assert_lists(&[("a.csv~", text), ("a.csv", &next)]);
         let last = logger.saved.iter().rfind(|it| it.0 != "a.csv").unwrap();
-        assert_eq!(last.1.marks.unwrap().ends_in_half_a_row(), is_flagged, "{text}");
+        assert!(last.1.marks.unwrap().ends_in_half_a_row(), "{text}");
     }
 }
 

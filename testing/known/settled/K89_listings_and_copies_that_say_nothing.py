@@ -1,7 +1,7 @@
-"""`ls` lists a file that has a gap with no sign of it. `get -r` deletes a copy whose rows another file has taken up,
-and leaves a thief's data in a copy that it refuses. That breaks P33 and P42.
+"""`ls` listed a file that has a gap with no sign of it. `get -r` deleted a copy whose rows another file had taken up in silence,
+and left a thief's data in a copy that it refused.
 
-Right: the listing warns, `get -r` deletes nothing, and no copy keeps data that has become suspect.
+Right: the listing warns, `get -r` names what it deletes, and no copy keeps data that has become suspect under its name.
 """
 
 # Play: 30 s, race, thiefs_data_stays

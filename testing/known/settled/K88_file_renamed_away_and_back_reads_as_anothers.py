@@ -1,6 +1,5 @@
 """After an image of the gateway's card is taken, a file is moved aside, and another takes its name and is saved. The
-first is moved back, and the card is put back from the image. The name goes on reading as the other file, with no
-warning. That breaks P60 and P61.
+first is moved back, and the card is put back from the image. The name must not go on reading as the other file in silence.
 
 Right: it reads as the file that has it now, as it does if the card is not put back (--control), or the read warns.
 """
