@@ -248,6 +248,9 @@ pub struct Offered {
     pub len: u64,
     #[n(1)]
     digest: u64,
+    /// If the same bytes are saved again, they get it again. Either part then leads on to the next, whichever has arrived.
+    #[n(2)]
+    pub mark: Option<Mark>,
 }
 
 /// The last bytes of a file, while they wait to be saved.
@@ -333,7 +336,11 @@ impl Forerunner {
 
 impl Offered {
     pub fn of(file: Fingerprint) -> Self {
-        Self { len: file.len, digest: file.digest(&[0; 32]) }
+        Self { len: file.len, digest: file.digest(&[0; 32]), mark: None }
+    }
+
+    pub fn is(self, file: Fingerprint) -> bool {
+        Self { mark: None, ..self } == Self::of(file)
     }
 }
 
@@ -453,6 +460,7 @@ impl Cursor {
             it != self
         };
         (it.last_part_from.take().is_some()
+            || it.offered.as_mut().and_then(|it| it.mark.take()).is_some()
             || it.replicated.take().is_some()
             || it.written_before_its_wal.take().is_some()
             || it.tables.take().is_some()
@@ -482,7 +490,7 @@ impl Cursor {
         let has_saved =
             if is_whole { self.saved.matches_all(file)? } else { self.saved.matches_end(file)? };
         match self.offered.filter(|it| has_saved && it.len > self.saved.len) {
-            Some(offered) => Ok(self.saved.extend(file, offered.len)?.map(Offered::of) == Some(offered)),
+            Some(offered) => Ok(self.saved.extend(file, offered.len)?.is_some_and(|it| offered.is(it))),
             None => Ok(has_saved),
         }
     }

@@ -334,12 +334,16 @@ impl Tracker {
         let mut is_first_of_its_kind = false;
         self.cursors.update(piece.number, |cursor| {
             if piece.to != cursor.saved {
-                piece.after = random(&mut *self.entropy);
+                let new = random(&mut *self.entropy);
+                piece.after =
+                    cursor.offered.filter(|it| it.is(piece.to)).and_then(|it| it.mark).unwrap_or(new);
             }
             // Once a log has a row of its own, a power cut that takes this note back changes no verdict.
             is_first_of_its_kind = !cursor.has_grown
                 || cursor.rows().is_some_and(|rows| !rows.has_a_row && cursor.saved.len < SAMPLE_BYTES);
-            (cursor.offered, cursor.outline) = (Some(Offered::of(piece.to)), outline);
+            let mut offered = Offered::of(piece.to);
+            offered.mark = Some(piece.after);
+            (cursor.offered, cursor.outline) = (Some(offered), outline);
         });
         if is_first_of_its_kind {
             self.cursors.sync_soon();
