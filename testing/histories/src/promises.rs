@@ -108,8 +108,9 @@ fn check_made_up_names(listing: &Listing, arrived: &[(usize, &Object)], record: 
             .filter(|it| it.label.name == former && file_of(it) != file_of(own) && it.moment > own.moment);
         let Some(next) = later.min_by_key(|it| it.moment) else { continue };
         let rows = BTreeSet::from_iter(file.rows.iter().filter(|row| is_dated(row)));
-        let mut successors =
-            listing.iter().filter(|(_, it)| file_of(&record.objects[it.last]) == file_of(next));
+        // What another card had made of that file before is listed by itself, and took no place of this one's.
+        let goes_on = |last: &Object| file_of(last) == file_of(next) && last.moment >= next.moment;
+        let mut successors = listing.iter().filter(|(_, it)| goes_on(&record.objects[it.last]));
         if let Some((other, _)) = successors.find(|(_, it)| it.rows.iter().any(|row| rows.contains(row))) {
             bail!("{name}: twice: with no warning, it has rows of {other}");
         }

@@ -136,7 +136,9 @@ class Places:
 
     def unsettled_merges(self, end: Part) -> list[bytes]:
         """The id of each warning that another file may have this one's rows, as its gateway said."""
-        markers = self._markers(end) + [end] * (_warrant(end) == "twin" and not _is_merged(end))
+        says_twin = _warrant(end) == "twin" and not _is_merged(end)
+        has_its_start = says_twin and any(it.label.part.offset == 0 for it in self._parts[file_of(end)])
+        markers = self._markers(end) + [end] * has_its_start
         markers = [it for it in markers if it is end or _warrant(end) != "twin"]
         bearing = (it for it in markers if not it.label.warrant or self._listed_with_rows_of(it))
         ids = (it.id if it.label.warrant else derive("blindmesh/4 bare merges", it.producer) for it in bearing)
