@@ -4,8 +4,8 @@
 
 **Cause.** The restored card found its file as the image had it, but for its `ctime`, and [saved nothing](histories.md#a-rename-that-no-scan-saw). So no reader could tell that the name had changed hands.
 
-**Fix.** A rename gives the file's `ctime` and its folder's `mtime` the same moment, and a `chown` touches only the first. Where the two agree within a tick, the gateway now
-treats the move as it does a `touch`, and saves an empty part. That needs no new state or label, and costs nothing unless a file has been away.
+**Fix.** A rename gives the file's `ctime` and its folder's `mtime` the same moment, and a `chown` touches only the first. Where a first look finds that the two agree within a tick, the gateway now
+treats the move as it does a `touch`, and saves an empty part. That needs no new state or label, and costs nothing unless a file has been away. It is a sign and no proof: a `chown` in the very tick in which the logger makes its last file looks the same, and has the old card's file read as after a wipe.
 
 **What has no fix.** The folder's time is lost once any other name in it is made or removed, and both times are lost if the files are copied back. Take then two histories.
 In the first, the file was away and came back, so it is the latest. In the second, the whole card was put back with its folder, and `chown` was run, so the other card's file is the latest.

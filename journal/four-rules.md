@@ -25,8 +25,9 @@ Readers warn of each fold, and of a made-up name that shares rows with its succe
 | Fold a file that was rotated and never seen to grow | A rotation by renaming would then list otherwise than before. Being renamed counts as growing. |
 | Keep no hash of each row of a database | We began so. But a table whose key is sensor and time then changed at each commit, so it warned, or if declared listed every snapshot. Eight bytes a row now lie beside the cursors, and are read only if the tables do not begin as they did. |
 | Take a document that grew before its closing lines for a sure version | That needs a parser's guess at each format. By rule 4 it is a new file, so a GPX track warns until it is declared or settled. |
-| Take a deleted file that is copied back for the same file | Its rows may be another gauge's equal day, so both stay listed, and readers are told. |
+| Take a deleted file that is copied back in sight for the same file | It may be the next, equal day, so both stay listed, and readers are told. One that a start finds is compared by readers, as before. |
 | Say *unknown* only with no memory of the name, as we had planned | Seeds 1014 and 1897 put a logger's folder back beside a card that was not. A file that had long been aside then repeated the present one in silence, where it had warned before. So a file that came while the gateway was off, or is older than the last, says *unknown* too. |
+| Fold a table that was saved in several parts, if it never grew | It is what the rule says, and we tried it. A burst of 68 MB that was begun again then left the listing, where it had stayed. So more than 16 MiB of rows count as growth. |
 | Say nothing of a recording that is given its header | Readers compare only text, so it would be doubled in silence. The gateway marks the two as twins. |
 
 **New state.** There is only that list of a database's rows. No hash of a fixed size can show that one set is within another, and the card may keep no plaintext. A cursor loses its checksum of records, and most of each table's record. The fields that stay keep their numbers, so earlier cursors are read as they are.
@@ -46,6 +47,7 @@ Users pay in warnings. A GPX track that is begun again, or a daily table that no
 **The model.** `testing/histories` checks both promises after each delivery, in `promises.rs`. It used to excuse a row that was listed twice after a crash or a new card, if some file warned. Now nothing excuses a promise, and the older checks stay beside them.
 Its first find was old: a file that was renamed after a kill had its move saved at the last offset that its cursor knew, which hid later rows until they came again.
 
-**The model's speed.** With both promises checked, a history took 1.4 s of processor, and one of `--arrivals` 2.5 s. We blamed the new check of the table, and a profile blamed the reader.
+**The model's speed.** With both promises checked, a history took 1.4 s of processor, and one of `--arrivals` over 2.5 s. We blamed the new check of the table, and a profile blamed the reader.
 Each file's neighbours led to the places of dozens of others, which were worked out from SQLite again for the next file, and SQLite compiled each statement with a bound `LIMIT` again at every use.
-A query now remembers those places, in `naming/memo.rs`, and the model keeps that memory until the next batch arrives. SPEED
+A query now remembers those places, in `naming/memo.rs`, and the model keeps that memory until the next batch arrives. It also reads nothing again if nothing has arrived, and asks about a fold only when a row is in no listed file.
+The places alone saved about two fifths. With all of it, the same eight histories take 0.45 s each, and 1.2 s with `--arrivals`. Those are single runs on a busy machine.

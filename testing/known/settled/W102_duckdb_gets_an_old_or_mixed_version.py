@@ -1,7 +1,7 @@
-"""Through the Python package, a DuckDB query meets a file that is saved again while that or another query has it open.
+"""Through the Python package, a DuckDB query that names one CSV twice mixes two versions, and only warns. That breaks
+P56 and P57.
 
-Right: the latest version, and one version, or else `NotWhole`. A query that names one CSV twice is a stated limit: it may
-get two versions, but never in silence.
+Right: the latest version, and one version, or else `NotWhole`, as for a Parquet file beside an open result.
 """
 
 # Play: 10 s, race, csv_named_twice
@@ -58,9 +58,9 @@ def csv_named_twice():
     FAULT and background(lambda: [save(n) for n in range(1001, 9999) if mesh.gauge.p.poll() is None])
     for tries in range(1, 101):
         answer, told = ask(database, f"{table} union {table}")
-        if answer and len(answer) > 1 and not told:
+        if answer and len(answer) > 1:
             return True, f"query {tries} gives {answer}, with {told} warnings"
-    return False, "100 queries had one version each, or warned"
+    return False, "100 queries had one version each"
 
 
 play(parquet_beside_an_open_result, csv_named_twice)

@@ -693,7 +693,10 @@ fn a_long_file_of_which_only_the_start_is_saved_again_is_unfinished_and_no_confl
     // Its first part ends before its last line, which waits for its ending.
     let draft = station.logger.with_file_name("draft");
     fs::write(&draft, format!("head\n{}a row that has not ended", rows(1_800_001 - (16 << 20) / 10)))?;
+    // A gateway that saw the change would know this for another log, and the old one would only be listed aside.
+    station.gateway().stop();
     fs::rename(draft, station.logger.join("level.csv"))?;
+    station.watch(&[])?;
     let mut said = String::new();
     wait_until("the start to arrive", || {
         let read = insisting(&station.mesh["analyst-0"], &["get", "gateway-0/level.csv"])?;

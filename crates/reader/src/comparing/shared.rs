@@ -234,9 +234,12 @@ impl Files<'_> {
 /// Files that are not text share records if one has the other's last in the same place, or they begin alike beyond any header.
 async fn shares_records(older: &Layout, newer: &Layout, evidence: &impl Evidence) -> Option<bool> {
     let (last, newer_last) = (last_records(older, evidence).await?, last_records(newer, evidence).await?);
-    let is_filled = BEYOND_A_HEADER.end <= last.end.min(newer_last.end);
-    let readable = after_gaps(older).max(after_gaps(newer))..older.stat.size.min(newer.stat.size);
-    let is_in_both = |it: &Range<u64>| !it.is_empty() && readable.start <= it.start && it.end <= readable.end;
+    let is_filled =
+        BEYOND_A_HEADER.end <= last.end.max(after_gaps(older)).min(newer_last.end.max(after_gaps(newer)));
+    let is_in = |file: &Layout, it: &Range<u64>| {
+        it.end <= file.stat.size && file.gaps().all(|gap| gap.end <= it.start || it.end <= gap.start)
+    };
+    let is_in_both = |it: &Range<u64>| !it.is_empty() && is_in(older, it) && is_in(newer, it);
     for range in [last, newer_last].into_iter().chain(is_filled.then_some(BEYOND_A_HEADER)).filter(is_in_both)
     {
         let sample = evidence.bytes_of(older, range.clone()).await?;

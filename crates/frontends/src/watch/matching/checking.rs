@@ -194,13 +194,14 @@ impl Scan<'_> {
         Ok(true)
     }
 
-    /// Whether the last change to its folder was to give it back its name. Only its own time of change is otherwise new, as
-    /// after a `chown`, which must not make the files of a card that was put back the latest.
+    /// Whether the last change to its folder, while no look saw that, was to give it back its name. A new time of change
+    /// is no sign by itself: a `chown` must not make the files of a card that was put back the latest.
     fn has_been_away(&self, name: &str, found: &Found, cursor: &Cursor) -> bool {
         let parent = name.rfind('/').map_or("", |slash| &name[..=slash]);
         found.departed.is_none()
             && found.stamp.is_of_the_same_file(cursor.stamp)
             && found.stamp.changed() != cursor.stamp.changed()
+            && !self.presence.is_in_sight(self.folder, name)
             && self.folder.place(parent).run(Stat::at).is_ok_and(|it| found.stamp.has_changed_at(it.written))
     }
 

@@ -107,7 +107,8 @@ fn each_file_that_is_made_again_after_its_deletion_is_a_file_of_its_own() {
 }
 
 #[test]
-fn a_copy_of_a_deleted_file_is_another_whether_it_comes_at_once_or_over_several_looks() {
+fn a_copy_of_a_deleted_file_that_a_start_finds_stands_for_it_whether_it_comes_at_once_or_over_several_looks()
+{
     for (count, steps) in
         [(2, &[5][..]), (2, &[1, 2, 5]), (900, &[900]), (900, &[910]), (900, &[5, 10, 600, 910])]
     {
@@ -118,8 +119,7 @@ fn a_copy_of_a_deleted_file_is_another_whether_it_comes_at_once_or_over_several_
         for (&from, &to) in [0].iter().chain(steps).zip(steps) {
             logger.log("a.csv", &[&readings(from..to)]);
         }
-        let all = [("a.csv~", &*readings(0..count)), ("a.csv", &*readings(0..steps[steps.len() - 1]))];
-        logger.assert_lists(&all);
+        logger.assert_lists(&[("a.csv", &readings(0..steps[steps.len() - 1]))]);
     }
 }
 

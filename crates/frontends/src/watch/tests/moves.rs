@@ -415,7 +415,11 @@ fn a_file_that_is_renamed_away_and_back_claims_its_name_again_and_one_that_is_gi
                 logger.rename("../away", "a.txt");
             } else {
                 File::open(logger.path("")).unwrap().set_modified(UNIX_EPOCH).unwrap();
-                logger.shell("chmod u+r a.txt");
+                fs::set_permissions(
+                    logger.path("a.txt"),
+                    fs::metadata(logger.path("a.txt")).unwrap().permissions(),
+                )
+                .unwrap();
             }
         }
         logger.restart();

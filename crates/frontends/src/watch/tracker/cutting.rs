@@ -263,8 +263,8 @@ impl Tracker {
         if is_on_allowance {
             self.allowance.spend(end - from.len);
         }
-        // A last line that only had to wait is no sign that the logger adds to the file, and nor is the rest of a long one.
-        let is_added = !is_rows || *tail == Tail::Grown || ends_a_line && *tail != Tail::Unchanged;
+        // A last line that only had to wait is no sign that the logger adds to the file.
+        let is_added = ends_a_line || !is_rows || *tail == Tail::Grown;
         let has_grown = is_added && cursor.saved.len > 0 && end > cursor.saved.len;
         let more_follows = end < len && len - from.len > MAX_PART_BYTES;
         self.has_backlog |= more_follows;
