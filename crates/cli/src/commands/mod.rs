@@ -8,6 +8,7 @@ mod enrol;
 mod events;
 mod get;
 mod invitation;
+mod logger_files;
 mod ls;
 mod manual;
 mod members;
@@ -234,7 +235,8 @@ macro_rules! with_every_call {
             courier::Unpack,
             du::Measure,
             enrol::Admission,
-            close::SetClosed,
+            close::Close,
+            close::Reopen,
             events::Follow,
             get::Read,
             get::Mirror,
