@@ -107,8 +107,7 @@ fn each_file_that_is_made_again_after_its_deletion_is_a_file_of_its_own() {
 }
 
 #[test]
-fn a_copy_of_a_deleted_file_repeats_no_row_whether_it_comes_at_once_or_over_several_looks()
-{
+fn a_copy_of_a_deleted_file_repeats_no_row_whether_it_comes_at_once_or_over_several_looks() {
     for (count, steps) in
         [(2, &[5][..]), (2, &[1, 2, 5]), (900, &[900]), (900, &[910]), (900, &[5, 10, 600, 910])]
     {
