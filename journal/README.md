@@ -187,6 +187,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | | |
 |---|---|
 | [The checks run in lanes](checks-in-lanes.md) | Why the tests run side by side, and what a busy machine does to them |
+| [Tests that failed now and then](tests-that-fail-now-and-then.md) | Two bugs of the product, and four tests that rested on luck |
 | [An attack on the mends of losses](attack-on-losses.md) | What a tester tried against them, what held, and the choices among its own mends |
 | [A second reading, with protocol 5](second-reading-with-protocol-5.md) | Which changed tests had become weaker, and which proofs of no fix hold |
 | [The checker](checker.md) | How the lab knows that a promise held |

@@ -13,10 +13,12 @@ Status: current
 | Faster clocks in the tests that only wait | It would tighten the deadlines of fault tests, so we did not. |
 | Fewer seeds, or a quick mode | That loses checks. |
 | 32 Rust tests beside 32 scripts | An earlier trial took 18 minutes on 22 busy cores, at a load of over 100, and one settled script failed. |
-| **Lanes, with three quarters of the cores for each of the two long ones** | Chosen. We did not time it against the row above on a quiet machine. |
+| Lanes, with three quarters of the cores for each of the two long ones | We began so. That is 24 Rust tests, 24 scripts, 24 planted tests, nine short lanes and the planted build at once, and [tests with deadlines missed them](tests-that-fail-now-and-then.md). |
+| **Build first, then half of the cores for each long lane** | Chosen, for being steady. We did not time it against the rows above on a quiet machine. |
 
 The lints have a target folder of their own and no optimisation, so they wait for no build. nextest is given the list of programs that were built, and so does not wait while cargo
-builds the planted ones. Only the tests that need those do. The two longest tests were loops over planted holes, each on one thread, and now each hole has a test of its own.
+builds the planted ones. The simulations run meanwhile. No real mesh starts until that build has ended, since six tests of real meshes each held a place for up to 13 minutes while they waited for it.
+Simulations, models and lints have no deadlines, so they run at a lower priority. The short lanes take turns in two. The two longest tests were loops over planted holes, each on one thread, and now each hole has a test of its own.
 With fewer than 16 cores the lanes run in turn, with as many jobs as before.
 
 ## What we got wrong

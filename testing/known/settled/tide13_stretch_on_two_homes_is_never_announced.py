@@ -30,6 +30,8 @@ def save(name):
     return id
 
 
+# A small archive stands in until the first has heard from the home.
+until(lambda: holders(A, save("early")) == [first, keeper, stand_in], "the home does not stand in")
 ids = [save(f"reading{n}") for n in range(8)]
 if FAULT:
     first.stop(9)
