@@ -9,18 +9,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindmesh_seal::{Domain, MachineId, MeshId, Signature, Signer};
+use blindmesh_seal::{BatchRef, BundledSignature, Domain, MachineId, MeshId, Signer};
 use blindmesh_store::Run;
 use rangemap::RangeSet;
 
 use super::ancestry::Ancestry;
+use super::announcement::{Verified, in_frames};
 use super::book::runs_as_bytes;
+use super::clerks::{self, Crowd};
 use super::pledge::{Pledging, Wish};
 use super::sweep::wishes_for;
 use super::{Book, CallId, Certainty, Knowledge, Roll, View};
 use crate::collector::Collector;
 use crate::cx::Cx;
-use crate::limits::{ANNOUNCING, AWAITED_RUNS, CALLS_PER_CONN, COPIES, FIRST_WORD, NAMED_PRODUCERS, REDIAL};
+use crate::limits::{
+    ANNOUNCEMENT_PAGE_BYTES, ANNOUNCING, AWAITED_RUNS, CALLS_PER_CONN, COPIES, FIRST_WORD, NAMED_PRODUCERS,
+    REDIAL,
+};
 use crate::news::News;
 use crate::peers::Peer;
 use crate::refusal::Handled;
@@ -44,6 +49,11 @@ fn cost_of_call(cx: &Cx) -> Duration {
     (Duration::from_micros(50) * pairs).min(SAVINGS)
 }
 
+/// The same for a call that only gives. Only the clerks make those.
+fn cost_of_giving(cx: &Cx) -> Duration {
+    Duration::from_millis(1) * blindmesh_seal::saturating_u32(cx.roster.archives().len())
+}
+
 /// What three archives sign: some runs of one producer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Awaited([u8; 32]);
@@ -62,8 +72,8 @@ impl Awaited {
     }
 
     /// Says that they are announced.
-    pub fn sign(self, signer: &Signer) -> Signature {
-        signer.sign(Domain::Announced, &self.0)
+    pub fn sign(self, signer: &Signer) -> BundledSignature {
+        signer.sign(Domain::Announced, &self.0).into()
     }
 
     /// How many of the archives have made one of these signatures.
@@ -75,7 +85,7 @@ impl Awaited {
         roster.archives().map(|archive| archive.id).filter(has_signed).count()
     }
 
-    pub(crate) fn is_signed_by(self, mesh: MeshId, archive: MachineId, signature: &Signature) -> bool {
+    pub(crate) fn is_signed_by(self, mesh: MeshId, archive: MachineId, signature: &BundledSignature) -> bool {
         signature.verify(mesh, archive, Domain::Announced, &self.0).is_ok()
     }
 }
@@ -87,8 +97,28 @@ pub(super) struct Confirmations {
     /// What we are to check, for those and for other archives.
     checks: Vec<Check>,
     pub ancestry: Ancestry,
+    pub crowd: Crowd,
     /// When the calls so far will have been earned.
     spent_until: Now,
+    /// When the next call that only gives may begin. None of that is saved up.
+    next_giving: Now,
+}
+
+/// What a roll call is to have a quorum store: the pages of some producers, or else just some announcements.
+#[derive(Default)]
+pub(super) struct Errand {
+    pub producers: BTreeSet<MachineId>,
+    pub presents: Vec<Verified>,
+}
+
+/// Who checks for a wait.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Checkers {
+    /// We do, and two holders.
+    Holders,
+    /// Our own check is put off, and they have yet to be asked or do not include us.
+    Clerks,
+    ClerksWithUs,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -100,9 +130,11 @@ enum Whose {
 struct Wait {
     producer: MachineId,
     runs: Vec<Run>,
+    awaited: Awaited,
+    checkers: Checkers,
     /// When the others' answers were last excused: our own check was not done, or some line had a queue.
     excused_at: Now,
-    signatures: Collector<Signature>,
+    signatures: Collector<BundledSignature>,
     /// Once our own check has passed: who answered it.
     heard: Option<BTreeSet<MachineId>>,
 }
@@ -114,6 +146,7 @@ struct Check {
     wait: Option<Whose>,
     producer: MachineId,
     runs: Vec<Run>,
+    awaited: Awaited,
     since: Now,
     /// When a quorum last answered, or else when it began.
     quorum_at: Now,
@@ -137,72 +170,104 @@ impl Confirmations {
     ) -> Handled {
         let whose = if producer == asker.id { Whose::Own } else { Whose::Carried };
         self.checks.retain(|check| (check.asker.conn, check.wait) != (asker.conn, Some(whose)));
-        self.begin_check(cx, asker, Some(whose), producer, runs.clone())?;
+        let is_for_clerks = whose == Whose::Own && self.crowd.needs_clerks(cx);
+        let not_before = cx.now + if is_for_clerks { clerks::TO_ANNOUNCE } else { Duration::ZERO };
+        self.begin_check(cx, (asker, Some(whose)), producer, runs.clone(), not_before)?;
         if cx.is_writer(producer) {
             if !pledging.is_busy_with(producer) {
                 wish_all(cx, view, book, pledging, producer, &runs);
             }
             pledging.hurry(producer);
         }
-        let wait =
-            Wait { producer, runs, excused_at: cx.now, signatures: Collector::new(cx.now), heard: None };
+        let checkers = if is_for_clerks { Checkers::Clerks } else { Checkers::Holders };
+        let (awaited, signatures) = (Awaited::of(producer, &runs), Collector::new(cx.now));
+        let wait = Wait { producer, runs, awaited, checkers, excused_at: cx.now, signatures, heard: None };
         self.waits.insert((asker.conn, whose), wait);
         Ok(())
     }
 
     pub fn add_check(&mut self, cx: &mut Cx, asker: Peer, producer: MachineId, runs: Vec<Run>) -> Handled {
-        self.begin_check(cx, asker, None, producer, runs)
+        self.begin_check(cx, (asker, None), producer, runs, cx.now)
     }
 
     fn begin_check(
         &mut self,
         cx: &mut Cx,
-        asker: Peer,
-        wait: Option<Whose>,
+        (asker, wait): (Peer, Option<Whose>),
         producer: MachineId,
         runs: Vec<Run>,
+        not_before: Now,
     ) -> Handled {
         if runs.len() > AWAITED_RUNS || runs.iter().any(|run| run.start >= run.end) {
             return Err(Refusal::Malformed);
         }
+        let awaited = Awaited::of(producer, &runs);
         if self.checks.iter().filter(|check| check.asker.conn == asker.conn).count() < 16 * CALLS_PER_CONN {
             self.checks.push(Check {
                 asker,
                 wait,
                 producer,
                 runs,
+                awaited,
                 since: cx.now,
                 quorum_at: cx.now,
                 progress: (u64::MAX, cx.now),
-                not_before: cx.now,
+                not_before,
                 next_search: cx.now + PAUSE,
                 call: None,
             });
         } else {
-            cx.send(
-                asker.conn,
-                &Message::Checked { awaited: Awaited::of(producer, &runs).prefix(), signature: None },
-            );
+            cx.send(asker.conn, &Message::Checked { awaited: awaited.prefix(), signature: None });
         }
         cx.wake_by(cx.now);
         Ok(())
     }
 
-    /// The producers that a new roll call is to announce, if one is due. It must be begun at once, under this id.
-    pub fn next_call(
+    /// What a new roll call is to announce, if one is due. It must be begun at once, under this id.
+    pub fn next_call(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge) -> Option<(CallId, Errand)> {
+        let open = BTreeSet::from_iter(self.checks.iter().filter_map(|check| Some(check.call?.0)));
+        if self.checks.iter().all(|check| check.call.is_some()) || open.len() >= CALLS {
+            return None;
+        }
+        let has_clerks = self.crowd.needs_clerks(cx);
+        let giving = has_clerks.then(|| self.next_giving(cx, &knowledge.book)).flatten();
+        giving.or_else(|| self.next_comparing(cx, view, knowledge, has_clerks))
+    }
+
+    /// Takes the checks whose runs the book matches.
+    fn next_giving(&mut self, cx: &mut Cx, book: &Book) -> Option<(CallId, Errand)> {
+        if !cx.is_due(self.next_giving) {
+            return None;
+        }
+        let (mut id, mut presents) = (None, Vec::new());
+        for check in self.checks.iter_mut().filter(|check| check.call.is_none()) {
+            if cx.is_due(check.not_before)
+                && let Some(matches) = book.matches(check.producer, &check.runs)
+            {
+                check.call = Some((*id.get_or_insert_with(|| CallId(cx.next_number())), true));
+                presents.extend(matches);
+            }
+        }
+        let id = id?;
+        self.next_giving = cx.now + cost_of_giving(cx);
+        Some((id, Errand { presents, ..Errand::default() }))
+    }
+
+    fn next_comparing(
         &mut self,
         cx: &mut Cx,
         view: View,
         knowledge: &Knowledge,
-    ) -> Option<(CallId, BTreeSet<MachineId>)> {
-        let open = BTreeSet::from_iter(self.checks.iter().filter_map(|check| Some(check.call?.0)));
-        let are_all_called = self.checks.iter().all(|check| check.call.is_some());
-        if are_all_called || open.len() >= CALLS || !cx.is_due(self.spent_until.saturating_sub(SAVINGS)) {
+        has_clerks: bool,
+    ) -> Option<(CallId, Errand)> {
+        if !cx.is_due(self.spent_until.saturating_sub(SAVINGS)) {
             return None;
         }
         let (mut id, mut producers) = (None, BTreeSet::new());
         for check in self.checks.iter_mut().filter(|check| check.call.is_none()) {
-            if !cx.is_due(check.not_before) {
+            let awaits_giving =
+                || has_clerks && knowledge.book.matches(check.producer, &check.runs).is_some();
+            if !cx.is_due(check.not_before) || awaits_giving() {
                 continue;
             }
             let is_covered =
@@ -217,7 +282,7 @@ impl Confirmations {
         }
         let id = id?;
         self.spent_until = self.spent_until.max(cx.now) + cost_of_call(cx);
-        Some((id, producers))
+        Some((id, Errand { producers, ..Errand::default() }))
     }
 
     pub fn on_called(
@@ -229,7 +294,7 @@ impl Confirmations {
         id: CallId,
         roll: &Roll,
     ) {
-        let has_quorum = roll.certainty == Certainty::Certain;
+        let (has_quorum, mut passed) = (roll.certainty == Certainty::Certain, Vec::new());
         for mut check in
             Vec::from_iter(self.checks.extract_if(.., |it| it.call.is_some_and(|call| call.0 == id)))
         {
@@ -241,7 +306,7 @@ impl Confirmations {
                 continue;
             }
             if has_quorum && !was_covered && check.is_worth_waiting_for(cx, view, book) {
-                if check.wait.is_some() && !pledging.is_busy_with(check.producer) {
+                if check.wait.is_some() && !pledging.is_announcing(check.producer) {
                     // Its holders may not have told us of it yet.
                     cx.tell(News::SeekHolders(check.producer));
                     wish_all(cx, view, book, pledging, check.producer, &check.runs);
@@ -251,22 +316,33 @@ impl Confirmations {
                 self.checks.push(check);
                 continue;
             }
-            let awaited = Awaited::of(check.producer, &check.runs);
-            let signature = (has_quorum && was_covered).then(|| awaited.sign(cx.signer));
-            let Some(key) = check.wait.map(|whose| (check.asker.conn, whose)) else {
-                cx.send(check.asker.conn, &Message::Checked { awaited: awaited.prefix(), signature });
-                continue;
-            };
-            if let Some((wait, signature)) = self.waits.get_mut(&key).zip(signature) {
-                wait.signatures.add(cx.me(), signature);
-                wait.excused_at = cx.now;
-                wait.heard = Some(roll.answered.clone());
-                wait.signatures.allow(cx, FIRST_WORD + cost_of_call(cx));
-            } else if let Some(wait) = self.waits.remove(&key) {
-                wait.tell(cx, check.asker.conn);
+            if has_quorum && was_covered {
+                passed.push(check);
+            } else {
+                self.end_check(cx, &check, roll, None);
             }
         }
+        let statements = Vec::from_iter(passed.iter().map(|it| it.awaited.0.to_vec()));
+        for (check, signature) in passed.iter().zip(cx.sign_all(Domain::Announced, &statements)) {
+            self.end_check(cx, check, roll, Some(signature));
+        }
         cx.wake_by(cx.now);
+    }
+
+    /// A check that has failed has no signature.
+    fn end_check(&mut self, cx: &mut Cx, check: &Check, roll: &Roll, signature: Option<BundledSignature>) {
+        let Some(key) = check.wait.map(|whose| (check.asker.conn, whose)) else {
+            return cx
+                .send(check.asker.conn, &Message::Checked { awaited: check.awaited.prefix(), signature });
+        };
+        if let Some((wait, signature)) = self.waits.get_mut(&key).zip(signature) {
+            wait.signatures.add(cx.me(), signature);
+            wait.excused_at = cx.now;
+            wait.heard = Some(roll.answered.clone());
+            wait.signatures.allow(cx, FIRST_WORD + cost_of_call(cx));
+        } else if let Some(wait) = self.waits.remove(&key) {
+            wait.tell(cx, check.asker.conn);
+        }
     }
 
     pub fn on_checked(
@@ -274,16 +350,19 @@ impl Confirmations {
         cx: &mut Cx,
         archive: Peer,
         prefix: u64,
-        signature: Option<Signature>,
+        signature: Option<BundledSignature>,
     ) -> Handled {
         for wait in self.waits.values_mut().filter(|wait| wait.signatures.is_waiting_for(archive.conn)) {
-            let awaited = Awaited::of(wait.producer, &wait.runs);
-            if awaited.prefix() == prefix {
+            if wait.awaited.prefix() == prefix {
                 wait.signatures.stop_waiting_for(archive.conn);
-                if signature.is_some_and(|it| !awaited.is_signed_by(cx.roster.mesh(), archive.id, &it)) {
+                if signature.iter().any(|it| !wait.awaited.is_signed_by(cx.roster.mesh(), archive.id, it)) {
                     return Err(Refusal::BadStatement);
                 }
-                signature.into_iter().for_each(|signature| _ = wait.signatures.add(archive.id, signature));
+                signature.iter().for_each(|it| _ = wait.signatures.add(archive.id, it.clone()));
+                // One clerk has answered, so the others get about as long again before the next in rank are asked.
+                if wait.checkers == Checkers::Clerks && wait.signatures.answers().len() == 1 {
+                    wait.signatures.allow(cx, wait.signatures.age(cx.now) + FIRST_WORD + cost_of_giving(cx));
+                }
             }
         }
         cx.wake_by(cx.now);
@@ -292,11 +371,15 @@ impl Confirmations {
 
     /// Asks other archives to check too, and tells each publisher whose wait is over.
     pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge) {
-        self.waits.retain(|&(conn, _), wait| {
+        self.waits.retain(|&(conn, whose), wait| {
+            let is_ours = |check: &Check| (check.asker.conn, check.wait) == (conn, Some(whose));
             if wait.signatures.answers().len() < COPIES
                 && (wait.signatures.has_asked_any()
                     || self.ancestry.uncovered(cx, &knowledge.book, wait.producer, &wait.runs).is_empty())
             {
+                if let Some(at) = wait.choose_checkers(cx, view, knowledge) {
+                    self.checks.iter_mut().filter(|it| is_ours(it)).for_each(|it| it.not_before = at);
+                }
                 wait.ask_others(cx, view, knowledge);
             }
             if view.follower.load().is_any_queuing() {
@@ -312,8 +395,18 @@ impl Confirmations {
             if is_over {
                 wait.tell(cx, conn);
             }
+            if is_over && wait.checkers == Checkers::Clerks {
+                self.checks.retain(|check| !is_ours(check) || check.call.is_some());
+            }
             !is_over
         });
+    }
+
+    /// Whether the clerks are about to be sent the announcement that ends with this batch.
+    pub fn is_for_clerks(&self, tip: BatchRef) -> bool {
+        self.waits.values().any(|wait| {
+            wait.checkers == Checkers::Clerks && matches!(wait.runs[..], [run] if run.tip == tip.id)
+        })
     }
 
     pub fn is_checking(&self) -> bool {
@@ -346,9 +439,23 @@ impl Check {
 }
 
 impl Wait {
-    /// Keeps two others asked. Once our own check has passed and they are slow, two more are.
+    /// For when the book covers the runs. If our own check was put off, says until when.
+    fn choose_checkers(&mut self, cx: &Cx, view: View, knowledge: &Knowledge) -> Option<Now> {
+        if self.checkers != Checkers::Clerks || self.signatures.has_asked_any() {
+            return None;
+        }
+        if knowledge.book.matches(self.producer, &self.runs).is_none() {
+            self.checkers = Checkers::Holders;
+        } else if clerks::include_us(cx, view, &knowledge.lists) {
+            self.checkers = Checkers::ClerksWithUs;
+        }
+        Some(if self.checkers == Checkers::Clerks { cx.now + clerks::TO_ANSWER } else { cx.now })
+    }
+
+    /// Keeps enough others asked. Once one check has passed and they are slow, as many more are.
     fn ask_others(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge) {
-        let mut wanted = self.signatures.missing(cx, COPIES - 1);
+        let counts_on_us = self.checkers != Checkers::Clerks || self.heard.is_some();
+        let mut wanted = self.signatures.missing(cx, COPIES - usize::from(counts_on_us));
         if self.signatures.is_late(cx) {
             self.signatures.allow(cx, self.signatures.age(cx.now).max(FIRST_WORD));
         } else {
@@ -357,6 +464,22 @@ impl Wait {
         if wanted == 0 {
             return;
         }
+        let conns = if self.checkers == Checkers::Holders {
+            self.choose_holders(cx, view, knowledge, wanted)
+        } else {
+            let conns = self
+                .signatures
+                .choose(cx, wanted, |open| Some(clerks::rank(cx, view, &knowledge.lists, open)));
+            let matches = knowledge.book.matches(self.producer, &self.runs).unwrap_or_default();
+            for announcements in in_frames(&matches, ANNOUNCEMENT_PAGE_BYTES / 8) {
+                cx.send_all(&conns, &Message::Announcements(announcements));
+            }
+            conns
+        };
+        cx.send_all(&conns, &Message::Check { producer: self.producer, runs: self.runs.clone() });
+    }
+
+    fn choose_holders(&mut self, cx: &Cx, view: View, knowledge: &Knowledge, wanted: usize) -> Vec<ConnId> {
         // Those that pledged have just been heard from, and hold the batches that link the runs to their announcements.
         let latest = knowledge
             .book
@@ -365,30 +488,26 @@ impl Wait {
             .rev()
             .find(|it| self.runs.last().is_some_and(|run| it.spans(run)));
         let holders = latest.map(|it| it.announced().holders);
-        let conns = self.signatures.choose(cx, wanted, |open| {
+        self.signatures.choose(cx, wanted, |open| {
             let was_silent = self.heard.as_ref().is_some_and(|heard| !heard.contains(&open.peer));
             let is_holder = holders.is_some_and(|holders| holders.contains(&open.peer));
             Some((was_silent, view.follower.claims().is_last_choice(cx, open), !is_holder, open.rtt))
-        });
-        cx.send_all(&conns, &Message::Check { producer: self.producer, runs: self.runs.clone() });
+        })
     }
 
     /// Fewer than three signatures prove nothing. One says that our own check has passed, so another archive may do better.
     fn tell(&self, cx: &mut Cx, publisher: ConnId) {
         let signatures = self.signatures.answers();
         let count = if signatures.len() >= COPIES { COPIES } else { usize::from(self.heard.is_some()) };
-        let brief = |(&signer, &signature)| Receipt {
+        let brief = |(&signer, signature): (_, &BundledSignature)| Receipt {
             signer: key_prefix(signer),
-            signature,
+            signature: signature.clone(),
             heads: None,
             life: None,
             unread: None,
         };
         let signatures = signatures.iter().take(count).map(brief).collect();
-        cx.send(
-            publisher,
-            &Message::Announced { awaited: Awaited::of(self.producer, &self.runs).prefix(), signatures },
-        );
+        cx.send(publisher, &Message::Announced { awaited: self.awaited.prefix(), signatures });
     }
 }
 
