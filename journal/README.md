@@ -46,6 +46,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Two at once](two-at-once.md) | Why a gateway uploads to one archive at a time |
 | [The newest first](newest-first.md) | Overtaking a backlog without splitting the log |
 | [Orders](orders.md) | What carries settings and files down to a gateway, its key for them, and a ranking that went round in a circle |
+| [Upgrades from the office](upgrades.md) | A frozen protocol beside the engine, who judges a trial, and patches within 32 MiB |
 | [Traces of deliveries](traces-of-deliveries.md) | How a new card knows that a late file must not overwrite a later one |
 | [Orders and old disks](orders-and-old-disks.md) | Gaps under a floor, vouchers against a lying archive, a lapse that can be undone, and an import that reads all first |
 | [Witnesses](witnesses.md) | Why neither a thief nor its archives can keep a removal from a gateway |
@@ -188,6 +189,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | | |
 |---|---|
 | [The checks run in lanes](checks-in-lanes.md) | Why the tests run side by side, and what a busy machine does to them |
+| [Tests that failed now and then](tests-that-fail-now-and-then.md) | Two bugs of the product, and four tests that rested on luck |
 | [An attack on the mends of losses](attack-on-losses.md) | What a tester tried against them, what held, and the choices among its own mends |
 | [A second reading, with protocol 5](second-reading-with-protocol-5.md) | Which changed tests had become weaker, and which proofs of no fix hold |
 | [The checker](checker.md) | How the lab knows that a promise held |
@@ -716,6 +718,8 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [K86](bug-K86-edit-far-back.md) | An edit far back in a long log gives a state that never was |
 | [K87](bug-K87-spent-budget-hides-a-loss.md) | A spent budget kept a loss from readers |
 | [K88](bug-K88-renamed-away-and-back.md) | A file that is renamed away and back reads as another card's |
+| [field12](bug-field12-databases-of-an-earlier-release.md) | After an upgrade, listings warn of a database that only gained rows |
+| [user36](bug-user36-true-old-dates.md) | A true date of years ago was marked as a wrong clock |
 | [late1](bug-late1-shut-laptop-revives-an-order.md) | A laptop that was shut brought back a cancelled order |
 | [late2](bug-late2-torn-after-a-restart.md) | A database without its journal was saved torn after a restart |
 | [late3](bug-late3-picture-loses-its-name.md) | A picture that grew lost its name to the next |
