@@ -125,7 +125,7 @@ class Answer(NamedTuple):
     consulted: int = 0
 
     @property
-    def count(self) -> tuple[int, int]:
+    def spell(self) -> tuple[int, int]:
         """An archive is *calm* while this stays the same."""
         return self.start, self.consulted
 
@@ -157,8 +157,8 @@ class World:
         self.dead: set[int] = set()
         self.cut_off: set[int] = set()
         self.writes = 0
-        # The last count that a checker has heard from each archive.
-        self.last_counts = dict.fromkeys(range(len(self.archives)), (0, 0))
+        # The last spell that a checker has heard from each archive.
+        self.last_spells = dict.fromkeys(range(len(self.archives)), (0, 0))
         self.announced: set[int] = set()
         self.excused: set[int] = set()
         self.running: list[tuple[str, Operation[object]]] = []
@@ -208,7 +208,7 @@ class World:
     ) -> Operation[Known | None]:
         """Asks in rounds, and has the gift stored. Returns all that it has learned, or None if it gave up."""
         order, stage = self.reachable(), known.stage
-        before = dict(self.last_counts) if self.has("calm-is-from-before-the-call") else self.last_counts
+        before = dict(self.last_spells) if self.has("calm-is-from-before-the-call") else self.last_spells
         earlier: dict[int, Answer] = {}
         for _ in range(6):
             answers: dict[int, Answer] = {}
@@ -230,7 +230,7 @@ class World:
                     # What a new list said before its hand-over had ended must not count once it stands alone.
                     stage, answers, earlier = known.stage, {}, {}
             if purpose == "write":
-                self.last_counts.update({who: it.count for who, it in answers.items()})
+                self.last_spells.update({who: it.spell for who, it in answers.items()})
                 if self.are_calm(known, answers, before):
                     self.counts["in one round"] += not earlier
                     return known
@@ -241,7 +241,7 @@ class World:
 
     def are_calm(self, known: Known, answers: dict[int, Answer], before: dict[int, tuple[int, int]]) -> bool:
         """One round announces a write, if no archive of its quorum has restarted or been consulted since it began."""
-        calm = {who: it for who, it in answers.items() if it.is_sure and it.count == before.get(who)}
+        calm = {who: it for who, it in answers.items() if it.is_sure and it.spell == before.get(who)}
         return self.rule.is_enough("write", known, self.tally("write", known, calm, calm), None)
 
     def tally(self, purpose: Purpose, known: Known, answers: dict[int, Answer], earlier: dict[int, Answer]) -> Tally:
