@@ -65,7 +65,7 @@ mod tests {
         };
         assert!(!is_rush(0, 200));
         assert!((1..100).all(|tenths| !is_rush(tenths, 24)));
-        assert!((100..200).all(|tenths| is_rush(tenths, 100)));
+        assert!((100..200).all(|tenths| is_rush(tenths, 300)));
         assert!(!is_rush(203, 10));
     }
 }
