@@ -11,9 +11,9 @@ So `scripts/test.sh` now ends with each failure and its cause, in under 60 lines
 
 | Test | How often | Cause | Cure |
 |---|---|---|---|
-| A gateway sends again only what no live archive has | 4 of 22 runs | **The product.** An archive asked for a gateway's last copy only once its refill from the others had ended. The copy is offered for four seconds, so a longer refill proved it lost, and `sync` exited with 3. | That copy is asked for first. REPAIR |
+| A gateway sends again only what no live archive has | 4 of 22 runs | **The product.** An archive asked for a gateway's last copy only once its refill from the others had ended. The copy is offered for four seconds, so a longer refill proved it lost, and `sync` exited with 3. | That copy is asked for first. 30 of 30 runs then passed. |
 | A crowd of logs that begin again | Once | **The product.** New files get deleted files' inodes. Each look woke those cursors again, for every file in memory, so up to 3,072 were awake. Other processes' files decided which inode went where. | Only a new file wakes one, so at most 2,048 are. A new test fixes the order of the inodes, and fails without that. |
-| An analyst's memory | 1 of 2 runs | **The test, and the heap.** The short file filled only half of a bounded cache, and the cache's tables left holes. The heap grew from 25 to 45 MiB until 166,000 parts had been read, and then stayed there for 430,000 more. | The tables are reused, and the short file fills both. LONG |
+| An analyst's memory | 1 of 2 runs | **The test, and the heap.** The short file filled only half of a bounded cache, and the cache's tables left holes. The heap grew from 25 to 45 MiB until 166,000 parts had been read, and then stayed there for 430,000 more. | The tables are reused, and the short file fills both. Four runs then rose by 1 to 9 MiB of the 16. The rest of that noise was glibc's moving threshold for large blocks, which the test now fixes: three replays rose by 3 to 5. |
 | `W102` | 2 of 2 runs | **The list.** The script was settled, though its bug was never fixed. It passed when no save fell between two openings. | It is a known issue again, and its script puts a save there. |
 | `tide13` | 5 of 15 set-ups | **The script.** Four times it wrote before an archive had heard of the stand-in, and once a fourth copy was made. Three tries of that fail in one run of 27. | It waits for the stand-in. |
 | `bank7`, `brook7`, `brook15`, `brook17`, `left26` | Two tries of three, each | **The scripts.** A set-up gave `sync` 60 s, and packing took most of that. | They wait for up to 300 s. Their verdicts are the same. |

@@ -59,6 +59,8 @@ async fn an_analysts_memory_does_not_grow_with_a_files_parts() -> Result {
     // Filling the catalog is no part of this. A laptop does that at its first listing, and not in a sync.
     analyst.ls()?;
     analyst.stop();
+    // glibc would come to keep large blocks in its heap, where their holes add some megabytes by chance.
+    analyst.set_env("MALLOC_MMAP_THRESHOLD_", "131072");
     analyst.start()?;
 
     let peak_after = |name, parts| {
