@@ -138,7 +138,11 @@ impl Compared {
             return Some(if was_moved { shared } else { Shared::Nothing });
         }
         // Pictures that take each other's place are not compared any further.
-        if *tie == Tie::Next && (shared != Shared::Nothing || !self.side.is_unique(evidence).await?) {
+        if *tie == Tie::Next
+            && (shared != Shared::Nothing
+                || !self.side.is_unique(evidence).await?
+                    && !self.side.is_being_filled_in(&own.file, evidence).await?)
+        {
             return Some(shared);
         }
         if shared == Shared::Nothing {
@@ -174,6 +178,15 @@ impl Compared {
     }
 }
 
+impl Side {
+    /// Whether it ends in zeros, as a recording does that has its full length from the start.
+    async fn is_being_filled_in(&self, file: &Layout, evidence: &impl Evidence) -> Option<bool> {
+        let end = self.size.saturating_sub(RECORDS_BYTES).max(after_gaps(file))..self.size;
+        let look = async { Some(evidence.bytes_of(file, end).await?.iter().all(|&byte| byte == 0)) };
+        self.remembered("ends in zeros", self, evidence, look).await
+    }
+}
+
 impl Files<'_> {
     /// How long a file was when it was first saved, in however many parts.
     fn first_length(&self, end: &crate::catalog::Object) -> Result<u64> {
@@ -198,9 +211,12 @@ impl Files<'_> {
 /// Files that are not text share records if one has the other's last in the same place, or they begin alike beyond any header.
 async fn shares_records(older: &Layout, newer: &Layout, evidence: &impl Evidence) -> Option<bool> {
     let (last, newer_last) = (last_records(older, evidence).await?, last_records(newer, evidence).await?);
-    let is_filled = BEYOND_A_HEADER.end <= last.end.min(newer_last.end);
-    let readable = after_gaps(older).max(after_gaps(newer))..older.stat.size.min(newer.stat.size);
-    let is_in_both = |it: &Range<u64>| !it.is_empty() && readable.start <= it.start && it.end <= readable.end;
+    let is_filled =
+        BEYOND_A_HEADER.end <= last.end.max(after_gaps(older)).min(newer_last.end.max(after_gaps(newer)));
+    let is_in = |file: &Layout, it: &Range<u64>| {
+        it.end <= file.stat.size && file.gaps().all(|gap| gap.end <= it.start || it.end <= gap.start)
+    };
+    let is_in_both = |it: &Range<u64>| !it.is_empty() && is_in(older, it) && is_in(newer, it);
     for range in [last, newer_last].into_iter().chain(is_filled.then_some(BEYOND_A_HEADER)).filter(is_in_both)
     {
         let sample = evidence.bytes_of(older, range.clone()).await?;

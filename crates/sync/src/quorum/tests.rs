@@ -13,7 +13,7 @@ fn announcement(kit: &Kit, position: u64) -> Verified {
     let pledge = |name| Pledge {
         signer: id(name),
         start: position,
-        signature: signer(name).sign(Domain::Response, &[]),
+        signature: signer(name).sign(Domain::Response, &[]).into(),
     };
     let head = Sample::new(GATEWAYS[0], position, 10).batch.head().bytes().clone();
     let pledges = [ARCHIVES[0], ARCHIVES[1], ARCHIVES[2]].map(pledge);
@@ -40,8 +40,15 @@ fn asks_for(kit: &mut Kit, calls: &mut RollCalls, conn: ConnId, part: PartDigest
     calls.advance(&mut kit.cx(), view, number);
     let Some(Message::Call { call, .. }) = kit.sent(conn).pop() else { panic!("no call") };
     let (heads, stage) = (kit.roster.heads().clone(), calls.knowledge.lists.stage().clone());
-    let response =
-        Response { start_number: 1, is_sure: true, heads, is_kept: false, differing: vec![(0, part)], stage };
+    let response = Response {
+        start_number: 1,
+        is_sure: true,
+        heads,
+        is_kept: false,
+        differing: vec![(0, part)],
+        stage,
+        consulted: 0,
+    };
     calls.on_called(&mut kit.cx(), view, conn, call.nonce, Piece::Response(Box::new(response), None));
     !kit.sent(conn).is_empty()
 }
@@ -80,7 +87,15 @@ fn a_read_ends_although_one_part_changes_again_while_the_next_is_being_sent() {
             announce(&mut kit, &mut calls, 0);
         }
         let (heads, stage) = (kit.roster.heads().clone(), calls.knowledge.lists.stage().clone());
-        let response = Response { start_number: 1, is_sure: true, heads, is_kept: false, differing, stage };
+        let response = Response {
+            start_number: 1,
+            is_sure: true,
+            heads,
+            is_kept: false,
+            differing,
+            stage,
+            consulted: 0,
+        };
         for piece in [Piece::Announcements(page), Piece::Response(Box::new(response), None)] {
             calls.on_called(&mut kit.cx(), view, conn, call.nonce, piece);
         }

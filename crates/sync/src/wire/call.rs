@@ -2,7 +2,7 @@
 
 #![allow(missing_docs, reason = "a message's comment covers its fields")]
 
-use blindmesh_seal::{BatchId, Heads, MachineId, Signature};
+use blindmesh_seal::{BatchId, BundledSignature, Heads, MachineId, Signature};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
@@ -11,7 +11,7 @@ use crate::Nonce;
 use crate::limits::{COPIES, PARTS_PER_CALL, PASSED_TIPS};
 
 /// A batch's head, and three archives' word that each durably holds the run that ends with it.
-#[derive(Clone, Debug, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Announcement {
     #[cbor(n(0), with = "blob")] pub head: Bytes,
@@ -20,17 +20,17 @@ pub struct Announcement {
 }
 
 /// Earlier batches on a run's chain, each with its end. An archive that lacks the chain can then tell what the run replaces.
-#[derive(Clone, Debug, Default, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Passes(#[cbor(n(0), decode_with = "bounded::list::<_, _, PASSED_TIPS>")] pub Vec<(u64, BatchId)>);
 
 /// An archive's word that it durably holds a run from `start` onwards, and that the run has those of its passes which end later.
-#[derive(Clone, Copy, Debug, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Pledge {
     #[n(0)] pub signer: MachineId,
     #[n(1)] pub start: u64,
-    #[n(2)] pub signature: Signature,
+    #[n(2)] pub signature: BundledSignature,
 }
 
 /// The hash of a part of what two machines compare, such as some announced runs.
@@ -56,6 +56,8 @@ pub struct Call {
     #[n(3)] pub max_bytes: u32,
     /// With this, the archive answers only once all that it says is durable.
     #[n(4)] pub gift: Option<Gift>,
+    /// The caller is catching up, or handing over. So it will speak for whatever the answer lacks.
+    #[n(5)] pub consults: bool,
 }
 
 /// What an archive is to store before it answers.
@@ -79,6 +81,8 @@ pub struct Response {
     /// The parts in which it has something else than the caller, by number.
     #[cbor(n(4), decode_with = "bounded::list::<_, _, PARTS_PER_CALL>")] pub differing: Vec<(u32, PartDigest)>,
     #[n(5)] pub stage: Stage,
+    /// How many calls that consult it has answered.
+    #[n(6)] pub consulted: u64,
 }
 
 /// One of the frames that answer a [`Call`].
