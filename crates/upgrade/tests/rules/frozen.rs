@@ -97,3 +97,23 @@ fn fields_that_a_later_release_adds_are_passed_over_and_a_long_frame_is_refused_
     let later_stage = minicbor::to_vec(((1, hash(b"")), PLATFORM, 99, 8, "why", 7)).unwrap();
     assert_eq!(minicbor::decode::<Standing>(&later_stage).unwrap().stage, None);
 }
+
+#[test]
+fn no_change_to_any_of_these_bytes_makes_a_decoder_panic() {
+    let all = VECTORS.lines().skip(1).map(|line| vector(line.split(' ').next().unwrap()));
+    for (bytes, value) in
+        all.flat_map(|bytes| [0, 0x1b, 0x5b, 0x9b, 0x9f, 0xff].map(|it| (bytes.clone(), it)))
+    {
+        for at in 0..bytes.len() {
+            let changed = [&bytes[..at], &[value], &bytes[at + 1..]].concat();
+            let is_a_frame = Message::from_frame(&changed, MOST_BYTES).is_ok_and(|it| it.is_some());
+            let is_a_paper = Signed::<Report>::stored(&changed).is_some()
+                | minicbor::decode::<Rollout>(&changed).is_ok()
+                | minicbor::decode::<blindmesh_upgrade::Release>(&changed).is_ok();
+            assert!(
+                [is_a_frame, is_a_paper, Stamp::find(&changed).is_some()].iter().filter(|it| **it).count()
+                    <= 1
+            );
+        }
+    }
+}

@@ -191,7 +191,10 @@ fn an_archives_dashboard_and_metrics_say_who_went_back_and_why() -> Result<()> {
     archive.stop();
     archive.add_flags(["--http", &address.to_string()]);
     archive.start()?;
+    // If that was its archive, an idle gateway would not be in touch again for an hour.
+    scene.fleet[WEIR].stop();
     scene.upgrade(ADA, &["*", &scene.release(1, "exit 1")?])?;
+    scene.fleet[WEIR].start()?;
     let get = |path: &str| {
         let (mut socket, mut answer) = (std::net::TcpStream::connect(address)?, String::new());
         write!(socket, "GET {path} HTTP/1.0\r\n\r\n")?;
