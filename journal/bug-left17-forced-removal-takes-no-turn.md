@@ -12,4 +12,4 @@
 No message need have arrived, so the plain one's laptop sees the same in both. It must succeed in the second, or no removal ever could. The outcome is then just that of the two in turn, with the forced one last, and `--force` is what gives up the check of three copies.
 A notice that the forced one sent without waiting would arrive no sooner than its record does.
 
-**Test.** `forced_retirement_takes_its_turn` in `testing/known/settled` has the part that is fixed.
+**Test.** `left17_forced_retirement_takes_its_turn` in `testing/known/settled` has the part that is fixed.

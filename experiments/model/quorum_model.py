@@ -125,7 +125,7 @@ class Answer(NamedTuple):
     consulted: int = 0
 
     @property
-    def count(self) -> tuple[int, int]:
+    def reading(self) -> tuple[int, int]:
         """An archive is *calm* while this stays the same."""
         return self.start, self.consulted
 
@@ -230,7 +230,7 @@ class World:
                     # What a new list said before its hand-over had ended must not count once it stands alone.
                     stage, answers, earlier = known.stage, {}, {}
             if purpose == "write":
-                self.last_counts.update({who: it.count for who, it in answers.items()})
+                self.last_counts.update({who: it.reading for who, it in answers.items()})
                 if self.are_calm(known, answers, before):
                     self.counts["in one round"] += not earlier
                     return known
@@ -241,7 +241,7 @@ class World:
 
     def are_calm(self, known: Known, answers: dict[int, Answer], before: dict[int, tuple[int, int]]) -> bool:
         """One round announces a write, if no archive of its quorum has restarted or been consulted since it began."""
-        calm = {who: it for who, it in answers.items() if it.is_sure and it.count == before.get(who)}
+        calm = {who: it for who, it in answers.items() if it.is_sure and it.reading == before.get(who)}
         return self.rule.is_enough("write", known, self.tally("write", known, calm, calm), None)
 
     def tally(self, purpose: Purpose, known: Known, answers: dict[int, Answer], earlier: dict[int, Answer]) -> Tally:
