@@ -6,6 +6,7 @@
 
 `backfill` writes what the gateways would have published into an archive's store, and two more archives share those
 files. All that is measured is the unchanged program, through its command line. It prints a line of JSON for each step.
+The step `week` asks `rows` for one in the middle. Its peer is `week-by-name`, which knows the seven files' names.
 The mesh is kept in --workdir, and is used again by the next run.
 """
 
@@ -26,7 +27,7 @@ from common.steps import exit_on_sigterm
 from common.usage import cpu_s, disk_mib, evict_from_cache
 from common.waiting import wait_until
 
-DAY_S, ROWS_A_DAY = 86_400, 1_440
+DAY_S, ROWS_A_DAY, ROW_BYTES = 86_400, 1_440, 60
 ROUND_TRIP_S, BITS_PER_S = 0.05, 20_000_000
 
 Figures = dict[str, Any]
@@ -104,7 +105,14 @@ class History:
         day, station = (self.root / "last-day").read_text(), self.gateways[0].name
         last_s = calendar.timegm(time.strptime(day, "%Y/%m/%d"))
         first_day = time.strftime("%Y/%m/%d", time.gmtime(last_s - (self.settings.days - 1) * DAY_S))
+        week = [
+            time.strftime("%Y/%m/%d", time.gmtime(last_s - (self.settings.days // 2 - n) * DAY_S)) for n in range(7)
+        ]
+        since, until, shared = week[0].replace("/", "-"), week[-1].replace("/", "-"), os.path.commonprefix(week)
+        names = f"{station}/{shared}{{{','.join(it.removeprefix(shared) for it in week)}}}.csv"
         return {
+            "week": (["rows", "--json", f"{station}/", "--since", since, "--until", until], 7 * ROWS_A_DAY),
+            "week-by-name": (["get", "-r", "--json", names, "-o", str(self.root / "mirror")], 7),
             "get": (["get", f"{station}/{day}.csv"], ROWS_A_DAY),
             "tail": (["tail", "-n", "1", f"gauge-*/{day}.csv"], len(self.gateways)),
             "sync": (["sync", "--json", "--timeout", "24h"], 1),
@@ -128,6 +136,8 @@ class History:
             if laptop.output(*words).count(b"\n") != lines:
                 raise SystemExit(f"`{' '.join(words)}` gave something else")
             figures = {"step": step, **cost(laptop, began)}
+            if step.startswith("week"):
+                figures["times_the_weeks_bytes"] = round(figures["received_mb"] * 1e6 / (7 * ROWS_A_DAY * ROW_BYTES), 2)
             wait_until("it to know of every object", lambda: laptop.status()["objects"]["known"] >= self.objects)
             return figures
 
@@ -149,7 +159,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--rows-a-batch", type=int, default=1)
     parser.add_argument("--programs", type=Path, default=Path("target/release"))
     parser.add_argument("--keep", nargs="+", default=["own"], choices=["own", "catalog"], help="of each laptop in turn")
-    steps = ["get", "tail", "sync", "oldest", "ls", "mirror", "since"]
+    steps = ["get", "tail", "sync", "oldest", "ls", "mirror", "since", "week-by-name", "week"]
     parser.add_argument("--steps", nargs="+", default=steps[:3], choices=steps, help="each on a new laptop")
     parser.add_argument("--librarian", action="store_true", help="first have one keep manifests, which then stay")
     parser.add_argument("--loopback", action="store_true", help="do not put the laptop behind 20 Mbit/s and 50 ms")

@@ -14,6 +14,7 @@ import json
 import os
 import random
 import subprocess
+import sys
 import tempfile
 import time
 from contextlib import ExitStack
@@ -26,6 +27,12 @@ from common.usage import peak_rss_mib
 FIRST_DAY = datetime.date(2023, 1, 1)
 DAY_S = 86_400
 FILES_AT_ONCE = 30
+DUCKDB = """
+import duckdb
+database = duckdb.connect(config={"memory_limit": "512MiB", "threads": 8})
+database.sql("SET enable_progress_bar = false")
+print(*database.execute("COPY (SELECT DISTINCT * FROM read_csv('*.csv') ORDER BY time) TO 'table' (FORMAT csv)").fetchone())
+"""
 
 
 def build(settings: argparse.Namespace, root: Path, running: ExitStack) -> Node:
@@ -49,6 +56,8 @@ def build(settings: argparse.Namespace, root: Path, running: ExitStack) -> Node:
     for first in range(0, len(names), FILES_AT_ONCE):
         gauge.put_all((name, text.replace("DAY", day).encode()) for name, day in names[first : first + FILES_AT_ONCE])
         gauge.output("sync", "--timeout", "1h")
+    for name, day in names * settings.duckdb:
+        (root / name).write_text(text.replace("DAY", day))
     admin.start(root / "admin.log")
     running.callback(admin.stop)
     return admin
@@ -68,16 +77,31 @@ def measure(laptop: Node, expected: int, *flags: str) -> None:
     print(json.dumps({"rows": expected, **spent, **peaks}), flush=True)
 
 
+def measure_duckdb(root: Path, expected: int) -> None:
+    """It reads the same files from the disk, and is told to keep within the same memory."""
+    began = time.monotonic()
+    with subprocess.Popen([sys.executable, "-c", DUCKDB], cwd=root, stdout=subprocess.PIPE) as peer:
+        assert peer.stdout
+        printed = peer.stdout.read()
+        _, _, usage = os.wait4(peer.pid, 0)
+    spent = {"seconds": round(time.monotonic() - began, 2), "cpu_s": round(usage.ru_utime + usage.ru_stime, 2)}
+    is_right = printed.strip() == str(expected).encode()
+    print(json.dumps({"peer": "duckdb", "is_right": is_right, **spent, "mib": usage.ru_maxrss >> 10}), flush=True)
+
+
 def main() -> None:
     exit_on_sigterm(1)
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--workdir", type=Path)
     parser.add_argument("--programs", type=Path, default=Path("target/release"))
     parser.add_argument("--days", type=int, default=116)
+    parser.add_argument("--duckdb", action="store_true", help="also have that make the table, from files on the disk")
     settings = parser.parse_args()
     with ExitStack() as running:
         root = Path(running.enter_context(tempfile.TemporaryDirectory(dir=settings.workdir)))
         laptop = build(settings, root, running)
+        if settings.duckdb:
+            measure_duckdb(root, settings.days * DAY_S)
         measure(laptop, settings.days * DAY_S)
         measure(laptop, 3600, "--since", f"{FIRST_DAY}T10:00", "--until", f"{FIRST_DAY}T11:00")
 

@@ -5,7 +5,8 @@
     .venv/bin/python testing/drivers/queries.py --rclone PATH
 
 Everything is on loopback. Each way gets a new laptop or server, and runs the query twice, each time in a new DuckDB.
-It prints a line of JSON for each. `rclone serve s3` needs rclone 1.65 or later, and is left out unless that is given.
+It prints a line of JSON for each, and last the medians of `rows` beside those of rclone.
+`rclone serve s3` needs rclone 1.65 or later, and is left out unless that is given.
 """
 
 import argparse
@@ -22,6 +23,7 @@ import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 from common.node import Node, admit, end, free_ports
@@ -31,6 +33,8 @@ from common.waiting import wait_until
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "python"))
 blindmesh, duckdb, httpfs = map(importlib.import_module, ["blindmesh", "duckdb", "duckdb_extension_httpfs"])
+# No way is timed while its libraries load.
+importlib.import_module("pyarrow.dataset")
 
 FIRST_DAY = datetime.date(2026, 1, 1)
 # With the columns given, the time is that of reading the files, and not of guessing at each one's.
@@ -44,6 +48,7 @@ class Queries:
         self.root = Path(running.enter_context(tempfile.TemporaryDirectory(dir=settings.workdir)))
         self.admin, self.plain = self.node("admin"), self.root / "plain/blindmesh"
         self.expected = (0, 0)
+        self.seconds: dict[str, list[list[float]]] = {}
 
     def node(self, name: str) -> Node:
         return Node(self.settings.programs / "blindmesh", self.root / name)
@@ -87,6 +92,10 @@ class Queries:
             spent.append(cpu_s(laptops))
             if found != [self.expected]:
                 raise SystemExit(f"{way} gave {found}, and not {self.expected}")
+        self.report(way, seconds, spent)
+
+    def report(self, way: str, seconds: list[float], spent: list[float]) -> None:
+        self.seconds.setdefault(way, []).append(seconds)
         laptop_cpu_s = [round(spent[n + 1] - spent[n], 2) for n in range(2)]
         print(json.dumps({"way": way, "seconds": seconds, "laptop_cpu_s": laptop_cpu_s}), flush=True)
 
@@ -130,15 +139,17 @@ class Queries:
 
     def rows(self) -> None:
         laptop, seconds = self.new_laptop(), []
+        spent = [cpu_s([laptop])]
         for _ in range(2):
             with duckdb.connect(config={"threads": self.settings.threads}) as database:
                 began = time.monotonic()
                 database.register("readings", blindmesh.rows("gauge-*/**/*.csv", columns=["level"], dir=laptop.folder))
                 found = database.execute("SELECT count(*), sum(level) FROM readings").fetchall()
                 seconds.append(round(time.monotonic() - began, 2))
+            spent.append(cpu_s([laptop]))
             if found != [self.expected]:
                 raise SystemExit(f"rows gave {found}, and not {self.expected}")
-        print(json.dumps({"way": "rows", "seconds": seconds}), flush=True)
+        self.report("rows", seconds, spent)
         laptop.stop()
 
 
@@ -172,6 +183,10 @@ def main() -> None:
         for way in settings.ways:
             if way != "rclone" or settings.rclone:
                 getattr(queries, way)()
+    if {"rclone", "rows"} <= queries.seconds.keys():
+        peer, ours = ([median(it) for it in zip(*queries.seconds[way], strict=True)] for way in ("rclone", "rows"))
+        shares = {"first_share": round(ours[0] / peer[0], 2), "second_share": round(ours[1] / peer[1], 2)}
+        print(json.dumps({"rclone_s": peer, "rows_s": ours, **shares, "targets": [0.5, 0.2]}))
 
 
 if __name__ == "__main__":

@@ -4,12 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use blindmesh_seal::ObjectId;
+use futures_util::{StreamExt, stream};
 
 use crate::catalog::Object;
 use crate::layout::{Layout, Lookup, each_version};
 use crate::naming::{Files, Place, is_merged};
 use crate::resolve::{Resolved, Which, resolve, unlisted};
+use crate::tasks::ahead;
 use crate::{Answer, Doubt, Doubts, File, Flaw, Reader, Result};
+
+const PAGES_AT_ONCE: usize = 4;
 
 /// What has been found under some names.
 #[derive(Default)]
@@ -32,26 +36,37 @@ impl Reader {
         known: &Doubts,
     ) -> Result<Answer<Vec<Answer<File>>>> {
         let (mut all, mut seen, mut doubts) = (Vec::new(), BTreeSet::new(), Doubts::default());
+        let mut pages = Vec::new();
         let mut names = self.names_after(prefix, None).await?;
         while let Some(last) = names.last().cloned() {
-            let reader = self.at(&last);
-            let wanted = Arc::<[_]>::from_iter(names.into_iter().filter(|it| is_wanted(it)));
+            pages.push((self.at(&last), Arc::<[_]>::from_iter(names.into_iter().filter(|it| is_wanted(it)))));
+            names = self.names_after(prefix, Some(&last)).await?;
+        }
+        let look_up = |(reader, wanted): (Self, Arc<[String]>)| {
             let bearing = known.clone();
-            let found = reader.query(move |snapshot, visibility| {
-                let (files, mut found) = (Files { snapshot, visibility }, Found::default());
-                wanted.iter().try_for_each(|name| files.add_files_of(name, &bearing, &mut found))?;
-                Ok(found)
-            });
-            let found = found.await?;
+            ahead(async move {
+                let found = reader.query(move |snapshot, visibility| {
+                    let (files, mut found) = (Files { snapshot, visibility }, Found::default());
+                    wanted.iter().try_for_each(|name| files.add_files_of(name, &bearing, &mut found))?;
+                    Ok(found)
+                });
+                (found.await, reader)
+            })
+        };
+        let mut pages = stream::iter(pages).map(look_up).buffered(PAGES_AT_ONCE).boxed();
+        while let Some((found, reader)) = pages.next().await {
+            let found = found?;
             doubts.extend(found.doubts);
             for (_, is_listed, mut file) in found.files.into_iter().filter(|(id, ..)| seen.insert(*id)) {
-                if is_listed {
+                let id = file.value.stat.file.unwrap_or(file.value.stat.id);
+                if reader.view().is_some_and(|it| it.excerpt.in_period.lock().leaves_out(id)) {
+                    continue;
+                } else if is_listed {
                     file.doubts = file.value.confirmed(file.doubts, &reader).await;
                 }
                 file.doubts = file.doubts.only(|it| !it.is_of_repeated_rows());
                 all.push(file.map(|layout| File::new(&reader, layout)));
             }
-            names = self.names_after(prefix, Some(&last)).await?;
         }
         Ok(Answer { value: all, doubts })
     }
@@ -65,16 +80,21 @@ impl Files<'_> {
             versions.extend(Some(it).filter(|it| self.is_trusted(it) && !is_merged(it)));
             Ok(true)
         })?;
+        let mut is_resolved = false;
         for version in versions.into_iter().rev() {
             let (end, place) = self.follow_past_markers(version)?;
             let listed = place.name(&end).map(|name| resolve(&name, Which::Latest, snapshot, visibility));
             let listed = listed.transpose()?.and_then(Resolved::found);
             let listed = listed.filter(|it| it.last().file_id().unwrap_or(it.last().key.id) == id_of(&end));
             let is_listed = listed.is_some();
+            is_resolved = is_listed && place.name(&end).as_deref() == Some(name);
             let choice = if is_listed { listed } else { unlisted(&end, self)? };
             if let Some(choice) = choice {
                 found.files.push((choice.last().key.id, is_listed, choice.read(known)?.map(|it| it.layout)));
             }
+        }
+        if is_resolved {
+            return Ok(());
         }
         // A version that is suspect or unfinished has no file of its own here.
         match resolve(name, Which::Latest, snapshot, visibility)? {

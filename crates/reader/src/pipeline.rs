@@ -27,6 +27,9 @@ const OPENING_BYTES: u64 = 64 << 10;
 /// Less than this is decrypted, or unpacked, in less time than it takes to hand it to another thread.
 const BRIEF_BYTES: u64 = 16 << 10;
 const BLOCKS_AT_ONCE: u64 = 16;
+/// A group of small files is held whole.
+const GROUP_BYTES: u64 = 1 << 20;
+const GROUPS_AT_ONCE: usize = 12;
 
 /// One step of reading several files.
 pub enum Step<M, T = Result<Bytes>> {
@@ -43,6 +46,34 @@ type Flagged<M, T> = (Step<M, Result<T>>, Arc<AtomicBool>);
 type Slices = BoxStream<'static, Result<(Arc<Plaintext>, Slice)>>;
 
 impl Reader {
+    /// As [`read_many`](Self::read_many), for a caller that keeps up with several cores. One pipeline opens and unpacks its
+    /// small files in turn, so this gives each group of those its own.
+    pub fn read_side_by_side(&self, files: Vec<(File, Vec<Range<u64>>)>) -> BoxStream<'static, Step<()>> {
+        // Each has its bytes so far, unless its files are large.
+        let mut groups = Vec::<(Option<u64>, Vec<_>)>::new();
+        for file in files {
+            let bytes = file.1.iter().map(|it| it.end - it.start).sum::<u64>() + OVERHEAD_BYTES;
+            let (is_small, file) = (bytes <= GROUP_BYTES / 8, ((), Ok(file)));
+            match groups.last_mut() {
+                Some((None, files)) if !is_small => files.push(file),
+                Some((Some(so_far), files)) if is_small && *so_far < GROUP_BYTES => {
+                    *so_far += bytes;
+                    files.push(file);
+                }
+                _ => groups.push((is_small.then_some(bytes), vec![file])),
+            }
+        }
+        let reader = self.clone();
+        let begin = move |(bytes, files): (Option<u64>, Vec<_>)| {
+            let steps = reader.read_many(stream::iter(files));
+            match bytes {
+                Some(_) => ahead(steps.collect::<Vec<_>>()).map(|it| stream::iter(it).boxed()).boxed(),
+                None => ready(steps).boxed(),
+            }
+        };
+        stream::iter(groups).map(begin).buffered(GROUPS_AT_ONCE).flatten().boxed()
+    }
+
     /// Reads some ranges of each of many files, in order. One file's failure stops no other.
     pub fn read_many<M: Send + 'static>(
         &self,

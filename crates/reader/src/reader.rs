@@ -107,8 +107,12 @@ impl Reader {
             keys,
             verdicts,
         };
+        Self::of(Arc::new(parts))
+    }
+
+    pub(crate) fn of(parts: Arc<Parts>) -> Self {
         Self {
-            parts: Arc::new(parts),
+            parts,
             demand: Demand::Whole,
             followed: Arc::default(),
             view: None,

@@ -39,7 +39,8 @@ impl Head {
         let seen = Vec::from_iter(texts.filter_map(|(at, line)| Seen::of(at, line, &mut splitter)));
         let mut titles = seen.iter().take(HEADER_LINES).take_while(|it| !it.is_plainly_a_row());
         if let Some(at) = titles.position(|it| it.cells.get(0) == "TOA5") {
-            return (seen.len() > at + 4 || are_all).then(|| Self::of_toa5(separator, &seen[at..]));
+            let has_a_row = seen.len() > at + 4 + seen[at..].iter().filter(|it| it.is_a_title()).count();
+            return (has_a_row || are_all).then(|| Self::of_toa5(separator, &seen[at..]));
         }
         let Some(first) = first_row(&seen) else { return are_all.then(|| Self::of_words(separator, &seen)) };
         let (above, row) = (&seen[..first], &seen[first]);
@@ -93,7 +94,10 @@ impl Head {
     }
 
     fn of_toa5(separator: u8, seen: &[Seen]) -> Self {
-        let (about, header) = (&seen[0].cells, seen[1..].iter().take(3).take_while(|it| it.values == 0));
+        // Someone may have put a title under its first line.
+        let titles = seen[1..].iter().take(HEADER_LINES).take_while(|it| it.is_a_title()).count();
+        let (about, header) =
+            (&seen[0].cells, seen[1 + titles..].iter().take(3).take_while(|it| it.values == 0));
         let texts = |at: usize| header.clone().nth(at).map_or(Vec::new(), Seen::texts);
         // The line of processing is blank in a table that has none.
         let lines = header.clone().last().map_or(seen[0].at, |it| it.at) + 1;
@@ -101,7 +105,7 @@ impl Head {
             headings: texts(0),
             units: texts(1),
             instrument: format!("{} {}", about.get(3), about.get(7)),
-            decimal: decimal(separator, seen.get(4..).unwrap_or_default()),
+            decimal: decimal(separator, seen.get(4 + titles..).unwrap_or_default()),
             is_strict: true,
         };
         Self { separator, header, lines }
@@ -136,6 +140,10 @@ impl Seen {
     /// What the rows of one table have in common, and a line of its preamble seldom has.
     fn shape(&self) -> (Option<usize>, bool, bool) {
         (self.date, is_a_value(self.cells.get(0)), self.cells.filled() > 1)
+    }
+
+    fn is_a_title(&self) -> bool {
+        self.values == 0 && self.cells.filled() == 1 && !names_a_time(self.cells.get(0))
     }
 
     fn is_plainly_a_row(&self) -> bool {

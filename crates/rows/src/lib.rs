@@ -19,6 +19,7 @@ mod json;
 mod layout;
 mod lines;
 mod parser;
+mod reach;
 mod row;
 mod sharing;
 mod time;
@@ -28,10 +29,11 @@ pub use encoding_rs::Encoding;
 pub use layout::{Column, Layout};
 pub use lines::Unreadable;
 pub use parser::{Kind, Line, Options, Parser, Why};
+pub use reach::{Surveyor, is_no_text};
 pub use row::{Row, RowId};
 pub use sharing::{Gatherer, RowSet, Shared, shared};
 pub use time::{DateOrder, Stamp, Time, Unordered};
 pub use value::Value;
 
 /// Whatever is kept of this crate's answers is marked with this. Raise it when any text would be read differently.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;

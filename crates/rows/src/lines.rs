@@ -9,7 +9,11 @@ use flate2::write::MultiGzDecoder;
 pub const MAX_LINE_BYTES: usize = 1 << 20;
 const STEP_BYTES: usize = 32 << 10;
 const GZIP: &[u8] = b"\x1f\x8b";
-const NOT_TEXT: [(&[u8], &str); 11] = [
+const ARRAY: &str = "one JSON array, and not an object on each line";
+const NOT_TEXT: [(&[u8], &str); 14] = [
+    (b"[\n", ARRAY),
+    (b"[\r", ARRAY),
+    (b"[{", ARRAY),
     (b"SQLite format 3\0", "an SQLite database"),
     (b"\xff\xd8\xff", "a JPEG picture"),
     (b"\x89PNG", "a PNG picture"),
@@ -81,6 +85,11 @@ impl Lines {
 
     pub fn is_in_a_line(&self) -> bool {
         !self.text.open.is_empty()
+    }
+
+    /// The line that has begun.
+    pub fn open(&self) -> &str {
+        &self.text.open
     }
 
     /// Whether a line ends in the file's bytes where it ends in its text.

@@ -173,6 +173,12 @@ impl Parser {
         self.lines.is_in_a_line()
     }
 
+    /// Whether that is an object of JSON, which is a row even before its line ends.
+    pub fn is_in_a_whole_line(&self) -> bool {
+        let open = self.lines.open().trim();
+        open.starts_with('{') && open.ends_with('}')
+    }
+
     /// Whether every line so far has been told, and another parser that had read their headers could [`skip`](Self::skip) to here.
     pub fn may_be_skipped_to(&self) -> bool {
         self.table.held.is_empty() && !self.is_in_a_line() && self.lines.has_plain_endings()

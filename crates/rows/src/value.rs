@@ -37,7 +37,7 @@ impl<'a> Value<'a> {
                 b'.' | b',' if mark.is_none() => mark = Some(at),
                 b'e' | b'E' if at > 0 => return slowly(digits).map_or(Self::Text(cell), signed),
                 _ if at == 0 => return word(cell, digits, signed),
-                _ => return Self::Text(cell),
+                _ => return grouped(cell, digits.len()).map_or(Self::Text(cell), signed),
             }
         }
         let Some(mark) = mark else {
@@ -78,6 +78,20 @@ pub fn is_a_number(cell: &str) -> bool {
 
 fn may_part_thousands(digits: &[u8], mark: usize) -> bool {
     (1..=3).contains(&mark) && digits.len() == mark + 4 && digits[0] != b'0'
+}
+
+/// The size of such a number as `1,200.5` or `1 200,5`, whose two marks show which is which. `len` is that without its sign.
+fn grouped(cell: &str, len: usize) -> Option<f64> {
+    let unsigned = cell.get(cell.len() - len..)?;
+    let (mark, point) = unsigned.rmatch_indices(['.', ',']).next()?;
+    let (whole, fraction) = (&unsigned[..mark], &unsigned[mark + 1..]);
+    let parting = whole.chars().find(|it| !it.is_ascii_digit()).filter(|it| !point.contains(*it))?;
+    let are_digits = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
+    let is_a_group = |(at, it): (usize, &str)| are_digits(it) && (it.len() == 3 || at == 0 && it.len() < 3);
+    let is_one = ".,' \u{a0}\u{202f}".contains(parting)
+        && are_digits(fraction)
+        && whole.split(parting).enumerate().all(is_a_group);
+    slowly(is_one.then(|| format!("{}.{fraction}", whole.replace(parting, "")))?.as_bytes())
 }
 
 fn slowly(digits: &[u8]) -> Option<f64> {

@@ -186,6 +186,19 @@ fn no_day_is_taken_for_a_month() {
 }
 
 #[test]
+fn a_number_with_two_kinds_of_mark_is_a_number() {
+    let text = "a;b;c;d;e\n1,200.5;-1.200,5;12 001\u{a0}200,5;10.100.200.250;1 200,5\n";
+    assert_eq!(rows(text), ["undated a=1200.5 b=-1200.5 c='12 001\u{a0}200,5' d='10.100.200.250' e=1200.5"]);
+}
+
+#[test]
+fn a_title_within_a_header_is_passed_over_and_an_array_is_named() {
+    let plain = toa5("Hourly", "\"Lvl\"", "\"2027-01-04 13:00:00\",7,1.5\r\n");
+    assert_eq!(rows(plain.replacen('\n', "\nThe weir,,\r\n,,\r\n", 1)), rows(&plain));
+    assert_eq!(rows("[\n  {\"a\": 1}\n]\n"), ["it is one JSON array, and not an object on each line"]);
+}
+
+#[test]
 fn a_mark_that_may_part_thousands_is_not_taken_for_a_fraction() {
     assert_eq!(rows("a,b\n\"1,234\",2.5\n"), ["undated a='1,234' b=2.5"]);
     assert_eq!(rows("a;b\n1,234;2,5\n1.234;2\n"), ["undated a=1.234 b=2.5", "undated a='1.234' b=2"]);

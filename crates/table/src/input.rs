@@ -33,6 +33,8 @@ pub struct LoggerFile {
     pub cuts: Vec<Range<u64>>,
     /// Whether it is here only so that the rows of its cuts are left out of the others.
     pub is_retracted: bool,
+    /// In order, whole lines that a librarian has found to be rows of other times than the query's, and how many they are.
+    pub outside: Vec<(Range<u64>, u64)>,
 }
 
 /// One file at one length.
@@ -79,6 +81,11 @@ impl LoggerFile {
 
     pub(crate) fn own_name(&self) -> &str {
         self.name.split_once('/').map_or(&self.name, |it| it.1)
+    }
+
+    /// Those of the lines [outside](Self::outside) the period that are passed over, if its index ends at this offset.
+    pub(crate) fn passed_over(&self, from: u64) -> &[(Range<u64>, u64)] {
+        &self.outside[self.outside.partition_point(|it| it.0.start < from)..]
     }
 
     /// The bytes whose rows count: those that are shown or, if it [is retracted](Self::is_retracted), those that are not.

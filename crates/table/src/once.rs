@@ -109,12 +109,25 @@ impl<'a> Once<'a> {
         let group = std::mem::take(&mut self.group);
         match Record::first_of(&group) {
             Some(only) if only.0.len() == group.len() && !only.is(OLD | RETRACTED) => emit(only)?,
+            Some(first) if self.are_one_days(first, &group) => {
+                Record::each_of(&group).try_for_each(&mut *emit)?
+            }
             Some(_) => self.judge(&group, emit)?,
             None => {}
         }
         self.group = group;
         self.group.clear();
         Ok(())
+    }
+
+    /// Whether they are all new rows of one day in one file, with no numbers. Nothing is then left out, or told.
+    fn are_one_days(&self, first: Record, group: &[u8]) -> bool {
+        let is_alike = |it: Record| {
+            (it.file(), it.source()) == (first.file(), first.source())
+                && !it.is(OLD | RETRACTED)
+                && it.time().is_some_and(|it| it.is_a_day)
+        };
+        Record::each_of(group).all(is_alike) && !self.table.source_of(first).layout.is_numbered
     }
 
     fn judge(&mut self, group: &[u8], emit: Emit) -> Result<()> {

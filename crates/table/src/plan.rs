@@ -50,6 +50,7 @@ impl Plan {
         let last_wanted = wanted.last().map_or(0, |it| it.start);
         let headers = index.placed().filter(|(start, it)| it.has_header && *start < last_wanted);
         wanted.extend(headers.map(|(start, it)| start..it.end));
+        file.passed_over(index.end()).iter().for_each(|it| wanted.remove(it.0.clone()));
         for gap in set_of(file.gaps.iter().map(|it| it.bytes.clone())) {
             // Without its start, nothing names a file's columns.
             wanted.remove(if gap.start == 0 { 0..u64::MAX } else { gap });

@@ -122,6 +122,14 @@ impl Query {
         Span(self.period(Some(slack_s)).0, self.period(Some(-slack_s)).1)
     }
 
+    /// The first and last that a logger's clock can have shown in its period, in microseconds. `None` if it has no period.
+    pub fn written_period(&self) -> Option<(i64, i64)> {
+        let is_as_written =
+            self.zone.is_none() && self.since.into_iter().chain(self.until).all(|it| !it.is_instant);
+        let Span(first, last) = if is_as_written { self.period(None) } else { self.widest_period() };
+        self.has_period().then_some((first, last))
+    }
+
     /// Whether it depends on their zone if some times are in the period.
     pub(crate) fn needs_zone_of(&self, times: Span) -> bool {
         let is_near = |it: Bound| times.meets(Span(it.micros - ZONE_SLACK, it.micros + ZONE_SLACK));

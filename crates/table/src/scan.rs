@@ -126,7 +126,11 @@ impl<'a> Scan<'a> {
             }
             if self.at <= step.start {
                 self.skip_to(step.start, records);
-                self.lines.begin(role, self.parser.next_line(), self.parser.is_in_a_line());
+                // A follower has had such a row, and its ending adds nothing.
+                let only_ends =
+                    role == Role::New && self.parser.is_in_a_whole_line() && b"\r\n".contains(&bytes[0]);
+                let next_line = self.parser.next_line() + u64::from(only_ends);
+                self.lines.begin(role, next_line, self.parser.is_in_a_line() && !only_ends);
             }
             // It stops at the first line's end at which a stretch could be closed.
             let (index, is_first) = (&self.lines.out.index, self.lines.out.index.stretches.is_empty());
@@ -166,6 +170,9 @@ impl<'a> Scan<'a> {
             self.lines.lines_skipped = before.next_line.saturating_sub(self.parser.next_line());
             self.lines.stretch = Stretch::after(before.last);
         }
+        let passed = self.lines.job.file.passed_over(self.at.max(self.lines.out.index.end()));
+        self.lines.lines_skipped +=
+            passed.iter().take_while(|it| it.0.end <= start).map(|it| it.1).sum::<u64>();
         if gap.is_some() {
             self.lines.note(What::Missing, self.parser.next_line() + self.lines.lines_skipped, "", true);
         }
@@ -178,9 +185,11 @@ impl<'a> Scan<'a> {
         }
     }
 
-    /// An index ends at a file's first gap.
+    /// An index ends at a file's first gap, or at the first lines that are passed over.
     fn is_beyond_the_index(&self) -> bool {
-        self.lines.out.index.end() < self.at
+        let passed = self.lines.job.file.passed_over(self.lines.out.index.end());
+        passed.first().is_none_or(|it| self.at <= it.0.start)
+            && self.lines.out.index.end() < self.at
             && self.lines.job.file.gaps.iter().all(|it| self.at <= it.bytes.start)
     }
 

@@ -405,6 +405,34 @@ fn a_follower_gets_rows_that_were_held_up_and_no_copy() {
 }
 
 #[test]
+fn a_follower_gets_an_object_of_json_once_though_its_line_ends_later() {
+    let object = |minute: u32| format!("{{\"time\":\"2027-01-01 00:0{minute}\",\"level\":{minute}}}");
+    let (mut memory, mut follower) = (Memory::of(&[("s/a", &object(1))]), Follower::default());
+    assert_eq!(memory.news(&mut follower), ["s,2027-01-01 00:01:00,a,1"]);
+    memory.append("s/a", format!("\n{}\n", object(2)));
+    assert_eq!(memory.news(&mut follower), ["s,2027-01-01 00:02:00,a,2"]);
+}
+
+#[test]
+fn lines_that_a_librarian_has_placed_elsewhere_are_not_fetched_and_still_counted() {
+    let rows = |numbers: Range<usize>| String::from_iter(numbers.map(|it| row(it as _)));
+    let text = format!("{}torn\n{}", log(0..5000), rows(5000..9000));
+    let query =
+        Query { since: "2027-02-22".parse().ok(), until: "2027-02-23".parse().ok(), ..Query::default() };
+    let (whole, mut memory) =
+        (Memory::of(&[("s/a", &text)]).rows(&query).unwrap(), Memory::of(&[("s/a", &text)]));
+    let outside = [1..4900, 5200..9000].map(|it| (memory.place_of(0, &rows(it.clone())), it.len() as u64));
+    memory.listing.files[0].outside = outside.into();
+    for _ in 0..2 {
+        let got = memory.rows(&query).unwrap();
+        assert!(got.said.contains("Line 5002") && memory.fetched_bytes < 10_000, "{}", got.said);
+        assert_eq!((got.lines.len(), &got.lines, &got.said), (97, &whole.lines, &whole.said));
+    }
+    memory.listing.files[0].outside.clear();
+    assert_eq!(memory.all().lines.len(), 9001);
+}
+
+#[test]
 fn a_dataset_is_written_again_only_where_it_has_changed() {
     let (mut memory, folder) =
         (Memory::of(&[("s/a", &log(0..3000)), ("t/a", &log(0..1))]), tempfile::tempdir().unwrap());

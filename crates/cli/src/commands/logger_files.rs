@@ -1,15 +1,8 @@
 //! A reader's files, as a table of rows is told of them.
 
 use blindmesh_node::{File, Written};
+pub use blindmesh_rows::is_no_text;
 use blindmesh_table::{Gap, LoggerFile, Version};
-
-/// Files with these endings are not fetched, since a camera's could be most of a station's bytes.
-const NO_TEXT: [&str; 11] =
-    ["jpg", "jpeg", "png", "tif", "tiff", "mp4", "avi", "wav", "db", "sqlite", "sqlite3"];
-
-pub fn is_no_text(name: &str) -> bool {
-    name.rsplit_once('.').is_some_and(|(_, ending)| NO_TEXT.contains(&&*ending.to_lowercase()))
-}
 
 pub fn describe(
     name: String,
@@ -19,8 +12,9 @@ pub fn describe(
     let stat = file.stat();
     let (key, fingerprint) = (stat.file.unwrap_or(stat.id).to_string(), hex::encode(stat.fingerprint));
     let gaps = gaps.into_iter().map(|(bytes, ends_in_a_line)| Gap { bytes, ends_in_a_line }).collect();
+    let outside = file.lines_outside_period();
     let version = Version { key, fingerprint, size: stat.size };
-    (LoggerFile { name, version, time_ns: stat.time_ns, gaps, cuts, is_retracted }, file)
+    (LoggerFile { name, version, time_ns: stat.time_ns, gaps, cuts, is_retracted, outside }, file)
 }
 
 /// Whether a file begins with all of an earlier version.

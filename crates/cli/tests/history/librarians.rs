@@ -122,6 +122,29 @@ fn with_a_librarian_a_listing_an_old_file_and_a_missing_one_cost_no_history() ->
 }
 
 #[test]
+fn with_a_librarian_the_rows_of_a_period_cost_no_others_and_are_the_same() -> Result {
+    let mut fleet = mesh_with_history(1, 8)?;
+    fleet["gateway-0"].put_replicated("2026/late.csv", b"time,level\n2026-01-02T12:00:30Z,9.5\n")?;
+    run(&*new_librarian(&mut fleet)?, &["librarian", "update"])?;
+    fleet["gateway-0"].put_replicated("2026/later.csv", b"time,level\n2026-01-02T13:00:30Z,8.5\n")?;
+    let (laptop, other) = (new_laptop(&mut fleet)?, new_laptop(&mut fleet)?);
+    leave_one_archive(&fleet, &laptop)?;
+    let words = |day| ["rows", "gateway-0/2026/", "--since", day, "--until", day];
+    let (table, bytes) = cost_of(&laptop, &words("2026-01-02"))?;
+    assert!(table.lines().count() == ROWS_A_DAY + 3 && bytes < DAY_BYTES / 4, "{bytes}: {table:.300}");
+    fleet.of(Role::Archive).skip(1).try_for_each(|archive| archive.start())?;
+    // The third day lies in two leaves, and the last has no rows.
+    for day in ["2026-01-02", "2026-01-03", "2025-01-01"] {
+        assert_eq!(
+            run(&laptop, &words(day))?,
+            run(&other, &[&words(day)[..], &["--from-batches"]].concat())?
+        );
+    }
+    run(&laptop, &["librarian", "check", "gateway-0"])?;
+    Ok(())
+}
+
+#[test]
 fn repacks_that_are_each_sent_once_cost_a_tenth_of_their_batches() -> Result {
     let mut fleet = mesh_with_history(1, 8)?;
     run(&*new_librarian(&mut fleet)?, &["librarian", "update"])?;

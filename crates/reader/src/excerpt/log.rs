@@ -12,7 +12,7 @@ use super::needs::Want;
 use super::outline::{Outline, Stretch};
 use super::source::{NoShortcut, Source, Tried, run_of, walk_back};
 use crate::catalog::Arrival;
-use crate::library::{Folded, Line, Pointer, Root};
+use crate::library::{Folded, Line, Pointer, Reach, Root};
 
 /// A removed machine with more suspect objects than this is listed whole.
 const MOST_SUSPECT: u64 = 1 << 14;
@@ -24,6 +24,8 @@ pub(super) struct Log {
     /// Its runs of objects, but for any that are only twins.
     pub runs: Vec<Run>,
     pub has_twins: bool,
+    /// Whether its sheets say which times their rows have.
+    pub knows_row_times: bool,
     /// The run of each batch that is suspect.
     pub suspect: HashMap<BatchId, Run>,
     /// Where runs lie side by side, with a life's length on either side.
@@ -54,6 +56,7 @@ pub(super) struct Reading {
     pub arrivals: Vec<Arrival>,
     pub lines: Vec<Line>,
     pub folded: Vec<Folded>,
+    pub reaches: Vec<Reach>,
     pub rest: Vec<Unread>,
 }
 
@@ -78,6 +81,7 @@ impl Log {
             retracted: retracted_positions(roster, producer, root),
             runs: all,
             has_twins: !outline.twins.is_empty(),
+            knows_row_times: root.is_some_and(Root::knows_row_times),
             suspect: HashMap::new(),
             distrusted: RangeSet::new(),
         };
@@ -167,10 +171,12 @@ impl Log {
                 (None, run.start)
             }
             KnownBy::Sheet(pointer) => {
-                let leaf = pointer.leaf(source, producer).await?;
+                let mut leaf = pointer.leaf(source, producer).await?;
+                let reaches =
+                    if self.knows_row_times { std::mem::take(&mut leaf.reaches) } else { Vec::new() };
                 let lines = leaf.batches().filter_map(|it| Line::up_to(&it.batch)).collect();
                 let (arrivals, folded) = leaf.into_arrivals();
-                return Ok(Reading { arrivals, lines, folded, rest: Vec::new() });
+                return Ok(Reading { arrivals, lines, folded, reaches, rest: Vec::new() });
             }
         };
         let batches = walk_back(source, producer, run, from).await?;

@@ -5,7 +5,7 @@
 //! none of this ever enters. Where a shortcut is in doubt, the station is listed whole instead.
 //!
 //! - `source` and `remote` fetch batches and sheets, and `outline` finds where a log's chains lie.
-//! - `station` reads a station's `log`s backwards, until `needs` says that the rest cannot matter. `holes` says what they lack, and `times` where their clock went back.
+//! - `station` reads a station's `log`s backwards, until `needs` says that the rest cannot matter. `holes` says what they lack, `times` where their clock went back, and `rows` which files have rows of a period.
 //! - `view` chooses the stations that are read so, and `unfold` reads the parts that a sheet has left out.
 
 mod holes;
@@ -14,6 +14,7 @@ mod log;
 mod needs;
 mod outline;
 mod remote;
+mod rows;
 mod source;
 mod station;
 mod times;
@@ -53,11 +54,19 @@ pub(crate) struct Excerpt {
     catalog: Scratch,
     suspect: RwLock<HashSet<BatchId>>,
     folded: Mutex<HashMap<ObjectId, Folded>>,
+    /// It is empty unless rows were wanted.
+    pub in_period: Mutex<rows::InPeriod>,
 }
 
 impl Excerpt {
     pub fn new(roster: Arc<Roster>) -> Result<Self> {
-        Ok(Self { roster, catalog: Scratch::new()?, suspect: RwLock::default(), folded: Mutex::default() })
+        Ok(Self {
+            roster,
+            catalog: Scratch::new()?,
+            suspect: RwLock::default(),
+            folded: Mutex::default(),
+            in_period: Mutex::default(),
+        })
     }
 
     /// What a part stands for, if that is more than itself.

@@ -10,6 +10,7 @@ use blindmesh_seal::{EraId, MachineId, ObjectId, key_of_twin_note, name_before_a
 use rangemap::RangeSet;
 
 use super::log::{LIFE_POSITIONS, Log, Unread};
+use super::rows::InPeriod;
 use super::times::Times;
 use crate::catalog::Object;
 use crate::layout::{Layout, Parts};
@@ -31,6 +32,9 @@ pub enum Want {
     Listing { prefix: String, since_ns: Option<u64> },
     /// The same, with each of their parts, which a manifest leaves out.
     Objects { prefix: String, since_ns: Option<u64> },
+    /// [Every file](crate::Reader::every_file) that has been under a prefix, and may have rows from the first of two times
+    /// to the second. Those are in microseconds, as a logger's clock showed them.
+    Rows { prefix: String, period: (i64, i64) },
 }
 
 impl Want {
@@ -58,6 +62,7 @@ pub(super) struct Knowledge {
     pub times: Times,
     /// What its logs lack.
     pub holes: Doubts,
+    pub in_period: InPeriod,
     pub has_deltas: bool,
 }
 
@@ -111,7 +116,51 @@ impl Knowledge {
             Want::Listing { prefix, since_ns } | Want::Objects { prefix, since_ns } => {
                 self.of_listing(prefix, *since_ns, files)
             }
+            Want::Rows { prefix, period } => self.of_rows(prefix, *period, files),
         }
+    }
+
+    fn of_rows(&self, prefix: &str, period: (i64, i64), files: Files) -> Result<Needs> {
+        let start = own(prefix).split('~').next().unwrap_or_default();
+        let stretches = self.those(|unread| match unread.sheet() {
+            Some(sheet) if self.logs[&unread.producer].knows_row_times => {
+                sheet.summary.may_have_rows_of(period)
+            }
+            sheet => sheet.is_none_or(|it| it.summary.has_prefix(start)),
+        });
+        let mut needs = Needs { stretches, are_all_needed: true, ..Needs::default() };
+        if !needs.stretches.is_empty() || self.unread.is_empty() && !self.has_deltas {
+            return Ok(needs);
+        }
+        // Such a file is needed whole. One that has had only other names so far may yet be moved under the prefix.
+        let (mut names, mut keys, mut strangers) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for file in self.in_period.0.values().filter(|it| !it.inside.is_empty()) {
+            if file.names.iter().any(|it| it.starts_with(start)) {
+                names.extend(file.names.iter().cloned());
+                keys.extend(file.key);
+            } else {
+                strangers.extend(file.key);
+            }
+        }
+        needs.stretches = self.those(|unread| {
+            unread.sheet().map(|it| &it.summary).is_some_and(|it| {
+                it.has_any(&names, &keys)
+                    || it.has_prefix(start) && strangers.iter().any(|&key| it.has_file(key))
+            })
+        });
+        if !needs.stretches.is_empty() {
+            return Ok(needs);
+        }
+        let station = &prefix[..prefix.len() - own(prefix).len()];
+        for name in &names {
+            let name = format!("{station}{name}");
+            self.add(
+                &self.grounds((&name, Which::Latest), None, Purpose::Listing, files)?,
+                files,
+                &mut needs,
+            )?;
+        }
+        Ok(needs)
     }
 
     fn of_file(&self, name: &str, last_bytes: Option<u64>, files: Files) -> Result<Needs> {

@@ -1,6 +1,7 @@
 //! The archives, as one read's [`Source`]. No batch or sheet that is fetched here is written to the disk.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -13,7 +14,7 @@ use blindmesh_unseal::object_keys;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join, try_join_all};
 
-use super::source::{NoShortcut, OpenBatch, Source, Tried};
+use super::source::{Labelled, NoShortcut, OpenBatch, Source, Tried};
 use crate::cache::Cache;
 use crate::library::Address;
 use crate::object::{Located, Opened};
@@ -276,6 +277,19 @@ impl Source for Remote {
             let sheet =
                 crate::tasks::blocking(move || crate::SheetLock::open(&lock, &bytes, MAX_SHEET_BYTES)).await;
             sheet.map(Bytes::from).ok_or_else(unreadable)
+        })
+    }
+
+    fn read<'a>(
+        &'a self,
+        open: &'a OpenBatch,
+        object: Labelled<'a>,
+        range: Range<u64>,
+    ) -> BoxFuture<'a, Option<Bytes>> {
+        Box::pin(async move {
+            self.remember(&open.batch);
+            let (reader, runs) = (Reader::of(self.parts.clone()), || Ok(self.runs_of(open.batch.producer())));
+            reader.demanding(self.demand).read_unlisted(self, &open.locate(object), range, runs).await.ok()
         })
     }
 

@@ -56,6 +56,11 @@ pub(crate) trait Source: Send + Sync {
     /// The plaintext of one of a librarian's objects.
     fn load<'a>(&'a self, address: &'a Address) -> BoxFuture<'a, Tried<Bytes>>;
 
+    /// Some bytes of an object, if they can be had.
+    fn read<'a>(&'a self, _: &'a OpenBatch, _: Labelled<'a>, _: Range<u64>) -> BoxFuture<'a, Option<Bytes>> {
+        Box::pin(async { None })
+    }
+
     /// Offers a batch whose signature has been checked, so that it need not be fetched.
     fn remember(&self, _: &Batch) {}
 }

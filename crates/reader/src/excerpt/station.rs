@@ -11,6 +11,7 @@ use super::Excerpt;
 use super::holes::holes_of;
 use super::log::{Log, Reading, SHIFTED, Unread};
 use super::needs::{Knowledge, Needs, Want};
+use super::rows::InPeriod;
 use super::source::{NoShortcut, Source, Tried};
 use super::times::Times;
 use crate::Doubts;
@@ -48,6 +49,7 @@ pub(crate) struct Excerpted {
 struct Station<'a> {
     source: &'a dyn Source,
     excerpt: &'a Arc<Excerpt>,
+    want: &'a Want,
     /// The parts that sheets have left out, and that the excerpt does not have.
     folded: Vec<Folded>,
     /// Where the parts in the excerpt begin and end, each by its file.
@@ -61,7 +63,7 @@ pub(crate) async fn excerpt_station(
     want: &Want,
     pace: Pace,
 ) -> Tried<Excerpted> {
-    let mut station = Station { source, excerpt, folded: Vec::new(), joints: BTreeSet::new() };
+    let mut station = Station { source, excerpt, want, folded: Vec::new(), joints: BTreeSet::new() };
     let mut known = station.outline(producers).await?;
     let (mut step, mut positions_read) = (pace.first_step, 0);
     // The end of each tail says how far it reaches, and mostly has what is wanted.
@@ -101,6 +103,7 @@ pub(crate) async fn excerpt_station(
             return Err(NoShortcut::Unproved("no sheet has an object that is needed"));
         }
         if needs.stretches.is_empty() {
+            excerpt.in_period.lock().0.extend(known.in_period.0);
             return Ok(Excerpted { holes: known.holes, positions_read });
         }
         step = step.saturating_mul(2);
@@ -128,7 +131,15 @@ impl Station<'_> {
     async fn outline(&mut self, producers: &[Producer]) -> Tried<Knowledge> {
         let (logs, unread, eras) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
         let times = Times::new(self.source.roster(), producers);
-        let mut known = Knowledge { logs, unread, eras, times, holes: Doubts::default(), has_deltas: false };
+        let mut known = Knowledge {
+            logs,
+            unread,
+            eras,
+            times,
+            holes: Doubts::default(),
+            in_period: InPeriod::default(),
+            has_deltas: false,
+        };
         for Producer { id, runs, root } in producers {
             if root.iter().flat_map(Root::pointers).any(|it| it.summary.may_be_shifted) {
                 return Err(SHIFTED);
@@ -144,7 +155,10 @@ impl Station<'_> {
     }
 
     async fn take_in(&mut self, producer: MachineId, reading: Reading, known: &mut Knowledge) -> Tried<()> {
-        let Reading { arrivals, lines, folded, rest } = reading;
+        let Reading { arrivals, lines, folded, reaches, rest } = reading;
+        if let Want::Rows { period, .. } = self.want {
+            known.in_period.take_in(producer, &arrivals, reaches, *period);
+        }
         for line in lines.into_iter().chain(rest.iter().filter_map(|it| it.line)) {
             let furthest = known.eras.entry((producer, line.era)).or_insert(line);
             *furthest = std::cmp::max_by_key(line, *furthest, |it| it.end);

@@ -3,16 +3,19 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use blindmesh_seal::{MachineId, Mark, Part, saturating_usize};
+use blindmesh_pack::delta::MAX_BASES;
+use blindmesh_seal::{Base, Delta, MachineId, Mark, Part, saturating_usize};
 use blindmesh_store::Run;
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 
-use super::source::{Labelled, NoShortcut, OpenBatch, Source, Tried, walk_back};
+use super::source::{Labelled, NoShortcut, OpenBatch, Source, Tried, batches_at, walk_back};
 use super::{Remote, View};
+use crate::feed::unfollowed;
 use crate::layout::Lookup;
 use crate::library::Folded;
 use crate::object::{Located, Opened};
+use crate::pipeline::unpack;
 use crate::rebuild::Plaintext;
 use crate::{Error, Reader, Result};
 
@@ -83,6 +86,22 @@ pub(crate) async fn parts_of(source: &dyn Source, fold: &Folded, from: u64) -> T
     parts.ok_or(NoShortcut::FalseSheet("it joins parts that do not follow each other"))
 }
 
+async fn locate(
+    source: &dyn Source,
+    producer: MachineId,
+    runs: Vec<Run>,
+    base: Base,
+) -> Tried<Option<Located>> {
+    for run in runs.into_iter().filter(|run| run.positions().contains(&base.position)).collect::<Vec<_>>() {
+        for batch in batches_at(source, producer, run, base.position..base.position + 1).await? {
+            if let Some((index, _)) = (0..).zip(batch.items()).find(|(_, item)| item.id == base.id) {
+                return Ok(Some(Located::at(base.id, batch.reference(), index)));
+            }
+        }
+    }
+    Ok(None)
+}
+
 impl Reader {
     /// Opens an object, or whatever it stands for in an excerpt. Gives the range of that which has this range of it.
     pub(crate) async fn open_range(
@@ -126,6 +145,26 @@ impl Reader {
             outcome
         };
         self.parts.ranges.with_retries(self.demand(), attempt).await
+    }
+
+    /// Some bytes of an object that need not be listed here. If it is a delta, its bases are looked for on its producer's `runs`.
+    pub(crate) async fn read_unlisted(
+        &self,
+        remote: &Remote,
+        object: &Located,
+        range: Range<u64>,
+        runs: impl Fn() -> Tried<Vec<Run>>,
+    ) -> Result<Bytes> {
+        let (object, mut bases) = (self.open_unlisted(remote, object).await?, Vec::new());
+        while let Some(Delta { base, .. }) =
+            bases.last().unwrap_or(&object).label.delta.filter(|_| bases.len() < MAX_BASES)
+        {
+            let located = async { locate(remote, object.producer, runs()?, base).await };
+            let located = located.await.map_err(unfollowed)?;
+            let located = located.ok_or(Error::NoBase { delta: object.id, base: base.id })?;
+            bases.push(self.open_unlisted(remote, &located).await?);
+        }
+        Plaintext::of(object, bases, |id, portion| unpack(id, portion).boxed()).await?.read_range(range).await
     }
 
     /// The bytes of some parts, joined.

@@ -283,7 +283,10 @@ impl Reader {
         let has_manifest = producers.iter().any(|it| it.root.is_some());
         let walked = self.parts.walked.lock().get(&name).copied().unwrap_or(0);
         let is_counted = !has_manifest && !want.is_for_last_bytes();
-        if is_counted && (walked >= unlisted || matches!(want, Want::Listing { .. } | Want::Objects { .. })) {
+        if is_counted
+            && (walked >= unlisted
+                || matches!(want, Want::Listing { .. } | Want::Objects { .. } | Want::Rows { .. }))
+        {
             return Err(NoShortcut::TooLong);
         }
         let budget = if has_manifest { u64::MAX / 2 } else { LEAST_BUDGET.max(unlisted / 4) };
@@ -306,7 +309,7 @@ impl Want {
     fn start(&self) -> &str {
         match self {
             Self::File { name, .. } | Self::Version { name, .. } => name,
-            Self::Listing { prefix, .. } | Self::Objects { prefix, .. } => prefix,
+            Self::Listing { prefix, .. } | Self::Objects { prefix, .. } | Self::Rows { prefix, .. } => prefix,
         }
     }
 
@@ -324,7 +327,8 @@ impl Want {
     /// What it comes to for one station, if anything.
     fn of_station(&self, station: &StationName) -> Option<Self> {
         let mut want = self.clone();
-        if let Self::Listing { prefix, .. } | Self::Objects { prefix, .. } = &mut want
+        if let Self::Listing { prefix, .. } | Self::Objects { prefix, .. } | Self::Rows { prefix, .. } =
+            &mut want
             && station.prefix().starts_with(prefix.as_str())
         {
             *prefix = station.prefix();

@@ -18,12 +18,10 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::{Arc, Weak};
 
-use blindmesh_pack::delta::MAX_BASES;
 use blindmesh_roster::{Roster, StationName};
-use blindmesh_seal::{Base, BatchId, BatchRef, Delta, EraId, MAX_POSITION, MachineId, Mark, ObjectId, Part};
+use blindmesh_seal::{BatchId, BatchRef, EraId, MAX_POSITION, MachineId, Mark, ObjectId, Part};
 use blindmesh_store::Run;
 use bytes::Bytes;
-use futures_util::FutureExt;
 
 pub use self::debts::MissingPart;
 use self::debts::{Debts, Hold, Turn};
@@ -35,8 +33,6 @@ use crate::excerpt::{
     take_first, trusted_runs,
 };
 use crate::object::Located;
-use crate::pipeline::unpack;
-use crate::rebuild::Plaintext;
 use crate::visibility::Visibility;
 use crate::whole::producers_under;
 use crate::{Demand, Doubt, Doubts, Error, Reader, Result};
@@ -231,31 +227,9 @@ impl Feed {
 
     /// A range of its bytes, which must fit in memory.
     pub async fn read(&self, arrived: &Arrived, range: std::ops::Range<u64>) -> Result<Bytes> {
-        let (object, mut bases) =
-            (self.reader.open_unlisted(&self.remote, &arrived.object).await?, Vec::new());
-        while let Some(Delta { base, .. }) =
-            bases.last().unwrap_or(&object).label.delta.filter(|_| bases.len() < MAX_BASES)
-        {
-            let located = self.locate(object.producer, base).await.map_err(unfollowed)?;
-            let located = located.ok_or(Error::NoBase { delta: object.id, base: base.id })?;
-            bases.push(self.reader.open_unlisted(&self.remote, &located).await?);
-        }
-        Plaintext::of(object, bases, |id, portion| unpack(id, portion).boxed()).await?.read_range(range).await
-    }
-
-    async fn locate(&self, producer: MachineId, base: Base) -> Tried<Option<Located>> {
-        for run in self.runs_of(producer)? {
-            if run.positions().contains(&base.position) {
-                for batch in
-                    batches_at(&*self.remote, producer, run, base.position..base.position + 1).await?
-                {
-                    if let Some((index, _)) = (0..).zip(batch.items()).find(|(_, item)| item.id == base.id) {
-                        return Ok(Some(Located::at(base.id, batch.reference(), index)));
-                    }
-                }
-            }
-        }
-        Ok(None)
+        self.reader
+            .read_unlisted(&self.remote, &arrived.object, range, || self.runs_of(arrived.batch().producer))
+            .await
     }
 
     fn is_retracted(&self, arrived: &Arrived) -> bool {
@@ -371,7 +345,7 @@ impl Feed {
     }
 }
 
-fn unfollowed(why: NoShortcut) -> Error {
+pub(crate) fn unfollowed(why: NoShortcut) -> Error {
     if let NoShortcut::Failed(error) = why { error } else { Error::Unfollowed(why.to_string()) }
 }
 

@@ -4,6 +4,7 @@ use blindmesh_seal::MachineId;
 
 use super::clocks::NewLeaves;
 use super::manifest::unplaced_among;
+use super::times::survey;
 use super::{Leaf, Pointer, Root};
 use crate::excerpt::{NoShortcut, Source, Tried, take_first};
 
@@ -32,8 +33,11 @@ impl Check<'_> {
 
     /// Checks all that is not the same in `checked`, which is an earlier root that has passed.
     pub async fn all_beyond(&self, checked: Option<&Root>) -> Tried<()> {
-        let checked =
-            checked.filter(|it| it.searched == self.root.searched && it.found.is_subset(&self.root.found));
+        let checked = checked.filter(|it| {
+            it.searched == self.root.searched
+                && it.parser == self.root.parser
+                && it.found.is_subset(&self.root.found)
+        });
         let checked = checked.filter(|it| match (&it.crossed, &self.root.crossed) {
             (Some(then), Some(now)) => then.is_subset(now),
             (_, now) => now.is_none(),
@@ -81,12 +85,16 @@ impl Check<'_> {
             (pointer.leaf(source, producer).await?, Leaf::default(), pointer.run);
         if let Some(shorter) = shorter {
             honest = shorter.leaf(source, producer).await?;
+            honest.reaches.retain(|_| root.knows_row_times());
             (rest.start, rest.base) = (shorter.run.end, Some(shorter.run.tip));
         }
         while rest.start < rest.end {
             let batches = source.open(take_first(source, producer, &mut rest, STEP_POSITIONS).await?).await?;
             if !unplaced_among(source.roster(), &batches).iter().all(|it| root.found.contains(it)) {
                 return Err(NoShortcut::FalseSheet("it does not say where a retracted object is"));
+            }
+            if root.knows_row_times() {
+                survey(source, &batches, &mut honest.reaches).await;
             }
             honest.extend(batches);
         }

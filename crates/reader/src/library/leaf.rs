@@ -13,7 +13,8 @@ use blindmesh_store::Run;
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 
-use super::{Address, Repack, Summary};
+use super::times::{cover, hull};
+use super::{Address, Reach, Repack, Summary};
 use crate::catalog::Arrival;
 use crate::excerpt::{Labelled, NoShortcut, OpenBatch, Tried, run_of};
 
@@ -30,6 +31,7 @@ pub(crate) struct StoredLeaf {
     #[n(1)] pub lives: BTreeMap<Life, Vec<Dot>>,
     #[n(2)] pub followers: BTreeSet<u64>,
     #[n(3)] pub repacks: BTreeMap<u64, (Address, Mark)>,
+    #[cbor(n(4), default)] pub reaches: Vec<Reach>,
 }
 
 #[derive(Clone, Default)]
@@ -40,6 +42,8 @@ pub(crate) struct Leaf {
     followers: BTreeSet<u64>,
     /// By the position of the part whose checkpoint each must match. The mark is the one that its hash begins with.
     pub repacks: BTreeMap<u64, (Address, Mark)>,
+    /// Those of all its objects, with the ones that are left out.
+    pub reaches: Vec<Reach>,
 }
 
 /// A part that stands in the catalog for itself and for any before it that a leaf has left out, or that a repack has.
@@ -61,8 +65,8 @@ pub(crate) struct Folded {
 impl Leaf {
     /// Checks every signature, and that the batches lie in order from one end of `run` to the other.
     pub fn open(stored: StoredLeaf, roster: &Roster, producer: MachineId, run: Run) -> Tried<Self> {
-        let StoredLeaf { batches, lives, followers, repacks } = stored;
-        let mut leaf = Self { batches: Vec::new(), followers, repacks };
+        let StoredLeaf { batches, lives, followers, repacks, reaches } = stored;
+        let mut leaf = Self { batches: Vec::new(), followers, repacks, reaches };
         for (bytes, keys) in batches {
             let batch = Batch::verify(roster.mesh(), Vec::from(bytes).into()).ok();
             let batch = batch.filter(|it| it.producer() == producer && it.account().is_none());
@@ -96,6 +100,7 @@ impl Leaf {
             lives: self.batches().map(|it| (life_of(it.batch.capsule()), it.arrival.after.clone())).collect(),
             followers: self.followers.clone(),
             repacks: self.repacks.clone(),
+            reaches: self.reaches.clone(),
         }
     }
 
@@ -114,7 +119,10 @@ impl Leaf {
     }
 
     pub fn summary(&self) -> Summary {
-        Summary::of_batches(self.batches())
+        Summary {
+            row_times: Some(hull(self.reaches.iter().map(|it| it.times))),
+            ..Summary::of_batches(self.batches())
+        }
     }
 
     /// Adds the batches that follow its last, and leaves out what has now become the middle of a file.
@@ -165,12 +173,12 @@ impl Leaf {
     /// Whether this leaf, which a librarian wrote, leaves out no more than the one that was made here of the same batches.
     pub fn says_all_of(&self, honest: &Self) -> bool {
         let facts = |leaf: &Self| {
-            let StoredLeaf { batches, lives, followers, repacks: _ } = leaf.stored();
+            let StoredLeaf { batches, lives, followers, .. } = leaf.stored();
             // A batch may have been signed twice.
             let keys = Vec::from_iter(batches.into_iter().map(|(_, keys)| keys));
             (Vec::from_iter(leaf.batches().map(|it| it.batch.id())), keys, lives, followers)
         };
-        facts(self) == facts(honest)
+        facts(self) == facts(honest) && cover(&self.reaches, &honest.reaches)
     }
 
     /// Its batches for a catalog. A part that follows some that are left out is widened to stand for those too, just as

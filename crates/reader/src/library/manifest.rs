@@ -9,6 +9,7 @@ use futures_util::future::{BoxFuture, try_join_all};
 
 use super::clocks::NewLeaves;
 use super::sheets::{Shelf, encode};
+use super::times::survey;
 use super::{Address, Leaf, Pointer, Root, Summary};
 use crate::excerpt::{Labelled, OpenBatch, Outline, Source, Tried, goes_on_from, take_first};
 
@@ -65,9 +66,11 @@ impl Manifest<'_> {
         let afresh = || Root {
             searched: roster.unplaced_retractions().clone(),
             crossed: Some(BTreeSet::new()),
+            parser: Some(blindmesh_rows::VERSION),
             ..Root::default()
         };
-        let can_go_on = |root: &Root| root.knows_retractions(roster) && root.crossed.is_some();
+        let can_go_on =
+            |root: &Root| root.knows_retractions(roster) && root.crossed.is_some() && root.knows_row_times();
         let (mut root, mut new) = (root.filter(can_go_on).unwrap_or_else(afresh), NewLeaves::default());
         let outline = Outline::knowing(self.source, self.producer, root.runs(), root.twins.clone());
         let Outline { mut stretches, twins, .. } = outline.with(runs).await?;
@@ -105,6 +108,7 @@ impl Manifest<'_> {
         }
         let run_start = shelf.run().map_or(run.start, |it| it.start);
         let (mut leaf, mut full, mut closed) = (Leaf::default(), Vec::new(), Vec::new());
+        let mut added = Vec::new();
         if let Some(open) = shelf.open.take() {
             leaf = open.leaf(self.source, self.producer).await?;
         }
@@ -116,13 +120,19 @@ impl Manifest<'_> {
             let batches = self.source.open(batches).await?;
             root.found.extend(unplaced_among(self.source.roster(), &batches));
             for batch in batches {
+                added.push(batch.clone());
                 leaf.extend([batch]);
                 let positions = leaf.run().map_or(0, |run| run.end - run.start);
                 let is_bulky =
                     leaf.bytes() >= self.sizes.leaf_bytes && leaf.batches().count() >= LEAST_BATCHES;
                 if positions >= self.sizes.leaf_positions || is_bulky {
                     new.add(&leaf);
-                    full.push(self.publish_leaf(std::mem::take(&mut leaf), run_start, 0));
+                    full.push(self.publish_leaf(
+                        std::mem::take(&mut leaf),
+                        std::mem::take(&mut added),
+                        run_start,
+                        0,
+                    ));
                 }
             }
             if full.len() >= LEAVES_AT_ONCE {
@@ -131,15 +141,23 @@ impl Manifest<'_> {
         }
         new.add(&leaf);
         let is_any_open = leaf.run().is_some();
-        full.extend(is_any_open.then(|| self.publish_leaf(leaf, run_start, QUIET_POSITIONS)));
+        full.extend(is_any_open.then(|| self.publish_leaf(leaf, added, run_start, QUIET_POSITIONS)));
         closed.extend(try_join_all(full).await?);
         let open = closed.pop_if(|_| is_any_open);
         Ok(Shelf { closed: self.append(shelf.closed, closed).await?, open })
     }
 
-    /// It first repacks what each checkpoint vouches for that is followed by `quiet` positions.
-    async fn publish_leaf(&self, mut leaf: Leaf, run_start: u64, quiet: u64) -> Tried<Pointer> {
+    /// It first repacks what each checkpoint vouches for that is followed by `quiet` positions. `added` are the leaf's new batches.
+    async fn publish_leaf(
+        &self,
+        mut leaf: Leaf,
+        added: Vec<OpenBatch>,
+        run_start: u64,
+        quiet: u64,
+    ) -> Tried<Pointer> {
         let run = leaf.run().expect("a leaf that is published has a batch");
+        survey(self.source, &added, &mut leaf.reaches).await;
+        drop(added);
         let mut repacks = Vec::new();
         for (batch, part) in leaf.checkpoints() {
             if part.position + quiet < run.end

@@ -5,7 +5,7 @@
 //! every manifest. These are all ordinary objects in the librarian's own log, which archives hold and cannot read.
 //!
 //! - `leaf`, `summary`, `sheets` and `repack` are what is stored, `lock` keeps it from a thief, and `directory` finds it.
-//! - `manifest` writes one producer's, and `rounds` those of all. `clocks` finds where its times are out of order.
+//! - `manifest` writes one producer's, and `rounds` those of all. `clocks` finds where its times are out of order, and `times` those of its rows.
 //! - `check` compares a manifest with its batches, and `trust` remembers who has failed that.
 //! - `guests` hands a guest the manifests of its own stations.
 
@@ -20,6 +20,7 @@ mod repack;
 mod rounds;
 mod sheets;
 mod summary;
+mod times;
 mod trust;
 
 pub(crate) use check::Check;
@@ -33,5 +34,6 @@ pub(crate) use repack::{Repack, rows_of_checkpoint};
 pub use rounds::{Desk, Round};
 pub(crate) use sheets::{Address, Pointer, Root};
 pub(crate) use summary::{Line, Summary};
+pub(crate) use times::{Reach, Times, meet};
 pub use trust::Checked;
 pub(crate) use trust::Librarians;

@@ -64,6 +64,8 @@ pub(crate) struct Root {
     #[n(3)] pub found: BTreeSet<u64>,
     /// Where each leaf starts that has an object which [crosses](super::clocks) another. `None` if nobody has looked.
     #[n(4)] pub crossed: Option<BTreeSet<u64>>,
+    /// The version of the parser that found the [times](super::times) of its rows.
+    #[n(5)] pub parser: Option<u32>,
 }
 
 /// Where each producer's root is.
@@ -157,6 +159,10 @@ impl Root {
 
     pub fn positions(&self) -> u64 {
         self.pointers().fold(0, |sum, it| sum.saturating_add(it.run.end - it.run.start))
+    }
+
+    pub fn knows_row_times(&self) -> bool {
+        self.parser == Some(blindmesh_rows::VERSION)
     }
 
     /// Whether it says where every retracted object is whose record does not.

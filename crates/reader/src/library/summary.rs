@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use blindmesh_seal::{Batch, Dot, EraId};
 use minicbor::{Decode, Encode};
 
+use super::times::{ALWAYS, Times, hull, meet};
 use crate::excerpt::OpenBatch;
 use crate::versions::{EARLIEST_TIME, is_time_doubtful};
 
@@ -31,6 +32,8 @@ pub(crate) struct Summary {
     #[n(6)] pub line: Option<Line>,
     /// The earliest time at which anything was written, if its librarian noted that.
     #[n(7)] pub earliest_ns: Option<u64>,
+    /// No row has a time outside these, if its librarian noted that.
+    #[n(8)] pub row_times: Option<Times>,
 }
 
 /// What one disk had saved in one era, up to some object.
@@ -69,6 +72,7 @@ impl Summary {
                 may_be_shifted: open.batch.era().is_some_and(|era| era.may_be_shifted()),
                 line: Line::up_to(&open.batch),
                 earliest_ns: Some(u64::MAX),
+                row_times: None,
             };
             for label in open.objects().map(|it| it.label) {
                 let time_ns = label.written_ns.unwrap_or(label.time_ns);
@@ -101,6 +105,7 @@ impl Summary {
             files: files.map(|sets| sets.into_iter().flatten().copied().collect()),
             latest_ns: parts.iter().map(|it| it.latest_ns).max().unwrap_or(0),
             earliest_ns: parts.iter().map(|it| it.earliest_ns).min().unwrap_or(Some(u64::MAX)),
+            row_times: Some(hull(parts.iter().map(|it| it.row_times.unwrap_or(ALWAYS)))),
             has_wrong_clock: parts.iter().any(|it| it.has_wrong_clock),
             last_era: parts.iter().filter_map(|it| it.last_era).max(),
             may_be_shifted: parts.iter().any(|it| it.may_be_shifted),
@@ -136,6 +141,7 @@ impl Summary {
             && self.files.as_ref().is_none_or(has_files)
             && self.latest_ns >= exact.latest_ns
             && self.earliest_ns <= exact.earliest_ns
+            && self.row_times.is_none_or(|it| hull([it, exact.row_times.unwrap_or(ALWAYS)]) == it)
             && self.has_wrong_clock >= exact.has_wrong_clock
             && self.last_era >= exact.last_era
             && self.may_be_shifted >= exact.may_be_shifted
@@ -161,6 +167,10 @@ impl Summary {
     /// What was saved under a wrong clock could be of any date.
     pub fn may_be_since(&self, since_ns: u64) -> bool {
         self.has_wrong_clock || since_ns <= self.latest_ns || is_time_doubtful(self.latest_ns)
+    }
+
+    pub fn may_have_rows_of(&self, period: Times) -> bool {
+        self.row_times.is_none_or(|it| meet(it, period))
     }
 
     pub fn may_be_before(&self, time_ns: u64) -> bool {

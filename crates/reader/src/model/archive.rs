@@ -145,6 +145,7 @@ impl Archive {
             Want::Listing { prefix, since_ns } | Want::Objects { prefix, since_ns } => {
                 reading.list(prefix, since_ns, holes, &mut given).await?;
             }
+            Want::Rows { .. } => unreachable!("the model's files have no rows"),
         }
         Ok(given)
     }

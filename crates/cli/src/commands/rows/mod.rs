@@ -96,9 +96,7 @@ impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let (query, path) = (self.query()?, self.output.as_deref().filter(|path| path.as_os_str() != "-"));
         let mut session = Session::new(&query, &self.pattern, context.folder.path());
-        if let Some(folder) =
-            path.filter(|it| it.is_dir() || it.to_string_lossy().ends_with(std::path::is_separator))
-        {
+        if let Some(folder) = self.folder() {
             return self.keep_dataset(folder, &mut session, context);
         }
         let format = self.format_of(path, context.json)?;
@@ -110,6 +108,12 @@ impl Args {
         let verdict = self.write(Output::new(format, &mut file), &mut session, context)?;
         file.commit().with_context(cannot_write)?;
         verdict
+    }
+
+    /// That of the dataset which it is to keep.
+    fn folder(&self) -> Option<&Path> {
+        let is_a_folder = |it: &&Path| it.is_dir() || it.to_string_lossy().ends_with(std::path::is_separator);
+        self.output.as_deref().filter(|it| it.as_os_str() != "-").filter(is_a_folder)
     }
 
     fn query(&self) -> Result<Query> {
@@ -220,7 +224,9 @@ impl Args {
             (self.stale.demand(), Told::default(), None::<(Listing, Vec<String>)>);
         // Only a station's own batches show whether it has a backlog.
         let shortcuts = if self.gaps { Shortcuts::None } else { self.stale.shortcuts() };
-        let files = Files { pattern: self.pattern.clone(), demand, shortcuts, follow: self.follow };
+        // A follower and a dataset remember which files there were.
+        let period = self.query()?.written_period().filter(|_| !self.follow && self.folder().is_none());
+        let files = Files { pattern: self.pattern.clone(), period, demand, shortcuts, follow: self.follow };
         let mut run = |client: &Client| {
             client.go_online()?;
             let (asks, replies) = client.converse(&files)?;

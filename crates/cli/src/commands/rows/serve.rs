@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::{Context as _, Result, ensure};
 use blindmesh_node::{Demand, Doubt, Doubts, File, Flaw, Node, Reader, Shortcuts, Step, Want};
 use blindmesh_table::{LoggerFile, Version};
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::commands::get::wait_for_news;
@@ -17,10 +17,13 @@ use crate::output::count;
 use crate::selection::Selection;
 
 pub const PAGE_FILES: usize = 16_384;
+const PREFIXES_AT_ONCE: usize = 12;
 
 #[derive(Serialize, Deserialize)]
 pub struct Files {
     pub pattern: String,
+    /// Files that have no row from the first of these times to the second may be left out.
+    pub period: Option<(i64, i64)>,
     pub demand: Demand,
     pub shortcuts: Shortcuts,
     pub follow: bool,
@@ -72,12 +75,21 @@ impl Call for Files {
         loop {
             changes.mark_unchanged();
             let known;
-            (reader, known) =
-                selection.check(&reader, |prefix| Want::Listing { prefix, since_ns: None }).await?;
+            let want = |prefix| match self.period {
+                Some(period) => Want::Rows { prefix, period },
+                None => Want::Listing { prefix, since_ns: None },
+            };
+            (reader, known) = selection.check(&reader, want).await?;
             let (demand, began) = (reader.demand(), Instant::now());
             let is_listed = !demand.refuses_any(&known.of_the_mesh());
             let found = if is_listed { find(&reader, &selection, &known).await? } else { Found::default() };
-            if found.files.is_empty() && !self.follow {
+            let mut has_a_match = !found.files.is_empty();
+            if !has_a_match && is_listed && self.period.is_some() {
+                let (all, _) =
+                    selection.check(&reader, |prefix| Want::Listing { prefix, since_ns: None }).await?;
+                has_a_match = !find(&all, &selection, &known).await?.files.is_empty();
+            }
+            if !has_a_match && !self.follow {
                 demand.accept(known.clone())?;
                 demand.accept(found.doubts.clone())?;
                 ensure!(
@@ -105,10 +117,12 @@ impl Call for Files {
 
 async fn find(reader: &Reader, selection: &Selection, known: &Doubts) -> Result<Found> {
     let mut found = Found::default();
-    for prefix in selection.prefixes(reader) {
-        for file in
-            reader.every_file(&prefix, |name| selection.has_name(name), known).await?.tell(&mut found.doubts)
-        {
+    let prefixes = selection.prefixes(reader);
+    let lists =
+        prefixes.iter().map(|it| reader.every_file(it, |name| selection.has_name(name), known).boxed());
+    for list in stream::iter(Vec::from_iter(lists)).buffered(PREFIXES_AT_ONCE).try_collect::<Vec<_>>().await?
+    {
+        for file in list.tell(&mut found.doubts) {
             let mut doubts = Doubts::default();
             let file = file.tell(&mut doubts);
             let name = &file.stat().name;
@@ -178,8 +192,7 @@ impl Found {
 }
 
 async fn send(reader: &Reader, wanted: Vec<(File, Vec<Range<u64>>)>, output: &mut Output) -> Result<()> {
-    let wanted = Vec::from_iter(wanted.into_iter().map(|it| ((), Ok(it))));
-    let (mut steps, mut is_open) = (reader.read_many(stream::iter(wanted)), false);
+    let (mut steps, mut is_open) = (reader.read_side_by_side(wanted), false);
     while let Some(step) = output.flush_unless_ready(steps.next()).await? {
         match step {
             Step::Begin(()) if is_open => output.end(Ok(())).await?,

@@ -12,7 +12,7 @@ use blindmesh_frontends::watch::Compression;
 use blindmesh_node::{Arrived, Doubts, File, Given, ObjectId, Origin, ReadError, StationName, Step};
 use blindmesh_table::{Followed, LoggerFile, Mesh, Piece, Query, Repeats, Session, Version};
 use futures_util::future::BoxFuture;
-use futures_util::{FutureExt, StreamExt, stream};
+use futures_util::{FutureExt, StreamExt};
 use rangemap::RangeSet;
 use tokio::sync::{mpsc, oneshot};
 
@@ -181,12 +181,11 @@ impl Mesh for Errands {
     }
 
     fn read(&mut self, wanted: &[(usize, Vec<Range<u64>>)], take: &mut dyn FnMut(Piece)) -> Result<()> {
-        let wanted = Vec::from_iter(
-            wanted.iter().map(|(at, bytes)| ((), Ok((self.files[*at].clone(), bytes.clone())))),
-        );
+        let wanted =
+            Vec::from_iter(wanted.iter().map(|(at, bytes)| (self.files[*at].clone(), bytes.clone())));
         let (reader, (sender, mut steps)) = (self.given.reader.clone(), mpsc::channel(4));
         let fetch = async move {
-            let mut fetched = reader.read_many(stream::iter(wanted));
+            let mut fetched = reader.read_side_by_side(wanted);
             while let Some(step) = fetched.next().await
                 && sender.send(Some(step)).await.is_ok()
             {}
