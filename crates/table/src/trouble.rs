@@ -69,6 +69,7 @@ impl Notes {
         self.said.entry(kind).or_default().push(words);
     }
 
+    #[cfg(feature = "arrow")]
     pub(crate) fn lack(&mut self, kind: &'static str, words: String) {
         self.is_short = true;
         self.warn(kind, words);
