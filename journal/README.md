@@ -45,6 +45,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Two at once](two-at-once.md) | Why a gateway uploads to one archive at a time |
 | [The newest first](newest-first.md) | Overtaking a backlog without splitting the log |
 | [Orders](orders.md) | What carries settings and files down to a gateway, its key for them, and a ranking that went round in a circle |
+| [Upgrades from the office](upgrades.md) | A frozen protocol beside the engine, who judges a trial, and patches within 32 MiB |
 | [Traces of deliveries](traces-of-deliveries.md) | How a new card knows that a late file must not overwrite a later one |
 | [Orders and old disks](orders-and-old-disks.md) | Gaps under a floor, vouchers against a lying archive, a lapse that can be undone, and an import that reads all first |
 | [Witnesses](witnesses.md) | Why neither a thief nor its archives can keep a removal from a gateway |
@@ -187,6 +188,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | | |
 |---|---|
 | [The checks run in lanes](checks-in-lanes.md) | Why the tests run side by side, and what a busy machine does to them |
+| [An attack on the mends of losses](attack-on-losses.md) | What a tester tried against them, what held, and the choices among its own mends |
 | [A second reading, with protocol 5](second-reading-with-protocol-5.md) | Which changed tests had become weaker, and which proofs of no fix hold |
 | [The checker](checker.md) | How the lab knows that a promise held |
 | [Noticing what got slower](regressions.md) | Two commits in turn, with more rounds only where something looks worse |
