@@ -31,7 +31,8 @@ DUCKDB = """
 import duckdb
 database = duckdb.connect(config={"memory_limit": "512MiB", "threads": 8})
 database.sql("SET enable_progress_bar = false")
-print(*database.execute("COPY (SELECT DISTINCT * FROM read_csv('*.csv') ORDER BY time) TO 'table' (FORMAT csv)").fetchone())
+query = "COPY (SELECT DISTINCT * FROM read_csv('*.csv') ORDER BY time) TO 'table' (FORMAT csv)"
+print(*database.execute(query).fetchone())
 """
 
 
