@@ -46,6 +46,8 @@ year again at the first merge that reached beyond it. The Parquet dataset is the
 - Five samples were saved again in 247 ways, as spreadsheets and people do. Two kinds were misread in silence, and are mended: a line above
   TOA5's first made its units the headings, and two JSON lines between two other lines were all taken for a header.
   A spreadsheet's serial date is not read, and now says so. A number with its thousands parted stays text, with a warning.
+- Seven samples were later saved again in 341 ways. A title under TOA5's first line was taken for its headings, and a whole column of such numbers as
+  `1,200.5` was text in silence. Both are mended, and a JSON array is now named as such. A lone `1,200` stays text, since it can be read in two ways.
 
 Our wrong guess was that any line of words with `time` in it begins a new header. A logger's `time out,retry` would have renamed every later column.
 
@@ -60,10 +62,6 @@ Each figure is of one run of a test build, on a host that was loaded four to sev
 | Then one hour of those | 0.9 | 0.4 s | 45 MiB | 95 MiB |
 
 No function had over 7% of that build's profile. The merge and the spelling share one thread, so they will be the bound in a release.
-The 3,984 files of `queries.py` took 8.3 s and then 3.5 s, where DuckDB took 5.6 s and 5.0 s straight from the disk. That has not been run beside `rclone`.
 An idle gateway of the full test build had 0.4 MiB more memory of its own than one of a branch without Arrow and Parquet.
 
-## What is not done
-
-- A new laptop fetches all that matches once, even for one week. A librarian's manifest does not carry the spans yet.
-- A second query fetches and parses its rows again, since a laptop keeps none. So it is quicker than the first only by its listing, and by what its period leaves out.
+[Quick queries](quick-queries.md) has what came later, and [Following by the table](following-by-the-table.md) has `tail`.

@@ -184,7 +184,9 @@ def main() -> None:
             if way != "rclone" or settings.rclone:
                 getattr(queries, way)()
     if {"rclone", "rows"} <= queries.seconds.keys():
-        peer, ours = ([median(it) for it in zip(*queries.seconds[way], strict=True)] for way in ("rclone", "rows"))
+        peer, ours = (
+            [round(median(it), 2) for it in zip(*queries.seconds[way], strict=True)] for way in ("rclone", "rows")
+        )
         shares = {"first_share": round(ours[0] / peer[0], 2), "second_share": round(ours[1] / peer[1], 2)}
         print(json.dumps({"rclone_s": peer, "rows_s": ours, **shares, "targets": [0.5, 0.2]}))
 

@@ -93,14 +93,15 @@ impl Session<'_> {
             self.read(&shown, followed, &Windows::from([(station, window)]), &old, Keeps::Lines)?;
         // To know a row again, any order of its date will do.
         table.orders = self.date_orders_or_any(files);
+        // A follower prints nothing of a compressed file that is damaged or unfinished.
+        let is_broken = |&at: &usize| table.troubles(at).any(|it| matches!(it.what, What::Unreadable(_)));
+        table.omitted = (0..files.len()).filter(is_broken).collect();
         let mut all = self.judge(&table, followed)?;
         for (place, repeats) in all.iter_mut().enumerate() {
-            let is_unread = |it: &What| matches!(it, What::Unfetched(_) | What::Unreadable(_));
+            let is_uncompared = readable(&files[place]).is_empty() || table.omitted.contains(&place);
             repeats.is_unread = first.has_failed(place)
                 || table.has_failed(place)
-                || !fresh[place].is_empty()
-                    && (readable(&files[place]).is_empty()
-                        || table.troubles(place).any(|it| is_unread(&it.what)));
+                || !fresh[place].is_empty() && is_uncompared;
         }
         Ok(all)
     }

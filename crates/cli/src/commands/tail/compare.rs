@@ -2,7 +2,7 @@
 //!
 //! The table works on a thread of its own. Whatever it wants of the reader is done by the follower's task, so it ends with that.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -48,9 +48,9 @@ struct Errands {
 }
 
 impl Compared {
-    /// `folder` is where the table keeps its cache.
+    /// The `unprinted` files count as new from their starts. `folder` is where the table keeps its cache.
     pub async fn of(
-        (station, objects): (&StationName, &[Arrived]),
+        (station, objects, unprinted): (&StationName, &[Arrived], &BTreeSet<ObjectId>),
         given: Given,
         selection: &Arc<Selection>,
         folder: &Path,
@@ -72,7 +72,12 @@ impl Compared {
                 let holdings = BTreeMap::from_iter(holdings.into_iter().map(|it| (it.id, it)));
                 // What both sides of a fork have is the first's.
                 own.extend(news.extract_if(.., |it| holdings.contains_key(&it.1.id())));
-                had.extend(holdings.into_values().filter(|it| it.is_given).map(|it| it.bytes));
+                had.extend(
+                    holdings
+                        .into_values()
+                        .filter(|it| it.is_given && !unprinted.contains(&id))
+                        .map(|it| it.bytes),
+                );
             }
             found.push((
                 own,
@@ -86,7 +91,9 @@ impl Compared {
             (Self::default(), Vec::new(), Vec::new(), Vec::new());
         for (own, description, file, compared) in found {
             this.places.extend(own.iter().map(|it| (it.1.id(), this.files.len())));
-            let bytes = own.iter().map(|(_, it)| it.offset..it.end());
+            let bytes = own
+                .iter()
+                .map(|(_, it)| if unprinted.contains(&it.file) { 0..it.end() } else { it.offset..it.end() });
             fresh.push(bytes.flat_map(|it| Vec::from_iter(compared.given.gaps(&it))).collect());
             this.files.push(ComparedFile { name: description.name.clone(), ..compared });
             described.push(description);

@@ -204,7 +204,7 @@ impl Follower {
         let (mut objects, mut moved, mut compared) = (Vec::new(), BTreeMap::new(), HashMap::new());
         for (station, (news, bookmark)) in stations.iter().zip(futures_util::future::join_all(asked).await) {
             match news {
-                Ok(Found::News(Sifted { objects: news, compared: its, warnings, mut kept })) => {
+                Ok(Found::News(Sifted { objects: news, compared: its, warnings, mut kept, .. })) => {
                     let due = |object: Arrived| Due { station, kept: kept.remove(&object.id()), object };
                     objects.extend(news.into_iter().map(due));
                     compared.insert(station, its);

@@ -4,9 +4,7 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 
 use anyhow::{Result, anyhow};
-use blindmesh_node::{
-    Browse, Doubt, Doubts, File, Flaw, ObjectId, ReadError, Reader, RowTimes, Skimmer, Want, Warn,
-};
+use blindmesh_node::{Browse, Doubt, Doubts, File, Flaw, ObjectId, ReadError, Reader, Skimmer, Want, Warn};
 use futures_util::future::join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 
@@ -245,7 +243,7 @@ impl Sender<'_> {
         }
         if let Some((skimmer, (station, _))) = skimmer.zip(name.split_once('/')) {
             let latest = self.latest.entry(station.to_owned()).or_default();
-            *latest = (*latest).max(skimmer.finish().unwrap_or_else(RowTimes::until_now).last());
+            *latest = (*latest).max(skimmer.finish().and_then(|it| it.last()));
         }
         if let Some(offset) = noise {
             self.output.warn(&NotRows::words_of_lines(name, offset)).await?;

@@ -51,6 +51,10 @@ pub fn compression_shown(object: &Arrived, start: &[u8]) -> Option<Compression> 
     compression_of(object).or(object.joints().and(shown).map(|it| it.0))
 }
 
+pub fn begins_a_member(object: &Arrived, start: &[u8], how: Compression) -> bool {
+    object.offset == 0 || MAGIC.iter().any(|it| it.0 == how && start.starts_with(it.1))
+}
+
 /// Unpacks the parts from the last that begins a compressed stream up to this one.
 pub async fn unpack(feed: &Feed, object: &Arrived, how: Compression) -> Result<Member, NoMember> {
     let (mut first, mut parts) = (object.clone(), Vec::new());
@@ -59,7 +63,7 @@ pub async fn unpack(feed: &Feed, object: &Arrived, how: Compression) -> Result<M
             return Err(NoMember::NotWhole);
         }
         let bytes = feed.read(&first, 0..first.size).await.map_err(NoMember::Unread)?;
-        let is_a_start = first.offset == 0 || MAGIC.iter().any(|it| it.0 == how && bytes.starts_with(it.1));
+        let is_a_start = begins_a_member(&first, &bytes, how);
         parts.push(bytes);
         if is_a_start {
             break;

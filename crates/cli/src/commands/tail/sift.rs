@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::compare::{Compared, ComparedFile};
-use super::packed::compression_shown;
+use super::packed::{begins_a_member, compression_shown};
 use super::rows::{CHUNK_BYTES, Cutter};
 use crate::commands::logger_files::is_no_text;
 use crate::selection::Selection;
@@ -40,6 +40,19 @@ pub struct Sifted {
     pub warnings: Vec<String>,
     /// The bytes of the short objects.
     pub kept: HashMap<ObjectId, Bytes>,
+    /// The files whose earlier bytes are printed only with these.
+    unprinted: BTreeSet<ObjectId>,
+}
+
+/// What an object shows by itself.
+#[derive(Default)]
+struct Skim {
+    /// Those of its rows.
+    times: Option<RowTimes>,
+    /// Its bytes, if they are few.
+    kept: Option<Bytes>,
+    /// Whether it goes on with compressed bytes, of which nothing has been printed yet.
+    is_in_a_member: bool,
 }
 
 impl Sifter {
@@ -58,10 +71,11 @@ impl Sifter {
         let skims = stream::iter(Vec::from_iter(texts.iter().map(|it| skim(feed, it).boxed())));
         let (mut sifted, mut untimed) = (Sifted::default(), BTreeSet::new());
         let mut are_new = texts.is_empty() || !feed.has_retractions(station);
-        for (object, (times, bytes)) in
+        for (object, Skim { times, kept, is_in_a_member }) in
             texts.iter().zip(skims.buffered(OBJECTS_AT_ONCE).collect::<Vec<_>>().await)
         {
-            sifted.kept.extend(bytes.map(|it| (object.id(), it)));
+            sifted.kept.extend(kept.map(|it| (object.id(), it)));
+            sifted.unprinted.extend(is_in_a_member.then_some(object.file));
             if let Some(times) = times {
                 are_new &= bookmark.times.add(&times);
             } else if let Some(end) =
@@ -77,10 +91,8 @@ impl Sifter {
             self.compare(feed, (station, bookmark), &mut sifted).await?;
         }
         for object in sifted.objects.iter().filter(|it| untimed.contains(&it.id())) {
-            match sifted.compared.file_of(object).map(|it| &it.repeats) {
-                Some(repeats) if !repeats.is_unread => bookmark.times.add_until(repeats.latest),
-                _ => bookmark.times.add_until(RowTimes::until_now().last()),
-            }
+            let latest = sifted.compared.file_of(object).map(|it| it.repeats.latest);
+            bookmark.times.add_until(latest.unwrap_or_else(|| RowTimes::until_now().last()));
         }
         Ok(sifted)
     }
@@ -89,21 +101,26 @@ impl Sifter {
         &self,
         feed: &Feed,
         (station, bookmark): (&StationName, &mut Bookmark),
-        Sifted { objects, compared, warnings, .. }: &mut Sifted,
+        Sifted { objects, compared, warnings, unprinted, .. }: &mut Sifted,
     ) -> Result<(), ReadError> {
         let _turn = self.turns.acquire().await;
         let mut count = 0;
         while std::mem::replace(&mut count, objects.len()) != count && count > 0 {
             let given = feed.given(station, bookmark, objects).await?;
-            *compared = match Compared::of((station, objects), given, &self.selection, &self.folder).await {
-                Ok(compared) => compared,
-                Err(error) if error.is::<ReadError>() => return Err(error.downcast().expect("it is one")),
-                Err(error) => {
-                    warnings.push(format!("New rows of {station} may have been printed before: {error:#}"));
-                    *compared = Compared::default();
-                    return Ok(());
-                }
-            };
+            *compared =
+                match Compared::of((station, objects, unprinted), given, &self.selection, &self.folder).await
+                {
+                    Ok(compared) => compared,
+                    Err(error) if error.is::<ReadError>() => {
+                        return Err(error.downcast().expect("it is one"));
+                    }
+                    Err(error) => {
+                        warnings
+                            .push(format!("New rows of {station} may have been printed before: {error:#}"));
+                        *compared = Compared::default();
+                        return Ok(());
+                    }
+                };
             // A log that has just gained another's rows is being merged with it, or is its twin. Their next news shows which.
             objects.retain(|object| {
                 let twin = compared.file_of(object).and_then(|it| it.repeats.twins.first());
@@ -168,20 +185,21 @@ impl Sifter {
     }
 }
 
-/// The times of an object's rows, if it shows them by itself, and its bytes if they are few.
-async fn skim(feed: &Feed, object: &Arrived) -> (Option<RowTimes>, Option<Bytes>) {
-    let (mut skimmer, mut kept) = (Skimmer::default(), None);
+async fn skim(feed: &Feed, object: &Arrived) -> Skim {
+    let (mut skimmer, mut skim) = (Skimmer::default(), Skim::default());
     for start in (0..object.size).step_by(blindmesh_seal::saturating_usize(CHUNK_BYTES)) {
         let Ok(bytes) = feed.read(object, start..object.size.min(start + CHUNK_BYTES)).await else {
-            return (None, None);
+            return skim;
         };
-        kept = (object.size <= KEPT_BYTES).then(|| Bytes::copy_from_slice(&bytes));
-        if start == 0 && (object.begins_in_mid_row() || compression_shown(object, &bytes).is_some()) {
-            return (None, kept);
+        skim.kept = (object.size <= KEPT_BYTES).then(|| Bytes::copy_from_slice(&bytes));
+        if let Some(how) = compression_shown(object, &bytes).filter(|_| start == 0) {
+            return Skim { is_in_a_member: !begins_a_member(object, &bytes, how), ..skim };
+        } else if object.begins_in_mid_row() {
+            return skim;
         } else if start == 0 && object.offset == 0 && Cutter::at(0, false).cut(&bytes).is_err() {
-            return (Some(RowTimes::default()), kept);
+            return Skim { times: Some(RowTimes::default()), ..skim };
         }
         skimmer.feed(&bytes);
     }
-    (skimmer.finish(), kept)
+    Skim { times: skimmer.finish(), ..skim }
 }
