@@ -4,10 +4,11 @@
 //!   and `absence` tells when they should be. An `inquiry` is a read of the roster for a gateway that has just started.
 //! - An `announcement` says that three archives hold a run. `pledge` makes them, and `sweep` finds what was left out.
 //! - The `book` keeps them, `links` keeps that short, and `book_file` stores it. With the lists, they are a node's `knowledge`.
+//!   In a rush, some wait in the `tray` to be checked.
 //! - A roll `call` asks the archives what they know, or has them store what we do. It has a `line` to each, counts their
 //!   `rounds`, and ends in a `roll`. `respond` is the archives' side.
 //! - An archive calls the roll to `catch_up` after a start, which leaves a `proof`, and to `confirm` to a publisher that its runs are announced.
-//!   `ancestry` links those to announcements where it lacks the batches.
+//!   `ancestry` links those to announcements where it lacks the batches. In a rush, three `clerks` confirm for all.
 
 mod absence;
 mod ancestry;
@@ -16,6 +17,7 @@ mod book;
 mod book_file;
 mod call;
 mod catch_up;
+mod clerks;
 mod confirm;
 mod hand_over;
 mod inquiry;
@@ -34,12 +36,13 @@ mod succession;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod tray;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{BatchRef, MachineId, Signature};
+use blindmesh_seal::{BatchRef, BundledSignature, MachineId};
 use blindmesh_store::Run;
 
 pub(crate) use self::absence::Absences;
@@ -50,7 +53,7 @@ pub use self::book_file::announced_in;
 use self::call::{Call, verify_all};
 use self::catch_up::CatchUp;
 pub use self::confirm::Awaited;
-use self::confirm::Confirmations;
+use self::confirm::{Confirmations, Errand};
 pub(crate) use self::hand_over::{HandOver, Outlook, at_best};
 pub(crate) use self::inquiry::Inquiries;
 pub(crate) use self::knowledge::Knowledge;
@@ -68,7 +71,7 @@ use self::sweep::Sweep;
 use crate::cx::Cx;
 use crate::follower::Follower;
 use crate::job::{Effort, Outcome};
-use crate::limits::QUERY_TIMEOUT;
+use crate::limits::{QUERY_TIMEOUT, RECEIPTS_DUE};
 use crate::news::News;
 use crate::peers::{Dialler, Peer};
 use crate::refusal::Handled;
@@ -88,6 +91,8 @@ pub(crate) struct RollCalls {
     links: Links,
     catch_up: CatchUp,
     confirmations: Confirmations,
+    /// The publishers that have asked about a batch ahead of its receipts, and when. Their waits begin with those.
+    ahead: BTreeMap<ConnId, (Peer, Run, crate::Now)>,
     next_step: crate::Now,
 }
 
@@ -186,12 +191,16 @@ impl RollCalls {
         self.responses.on_closed(cx, conn);
         self.pledging.on_closed(conn);
         self.confirmations.on_closed(conn);
+        self.ahead.remove(&conn);
     }
 
     pub fn keep_house(&mut self, cx: &mut Cx, view: View) {
         self.calls.values_mut().for_each(|call| call.expire(cx));
         if cx.role == Role::Archive {
             self.responses.expire(cx);
+            self.knowledge.keep_house(cx);
+            let now = cx.now;
+            self.begin_waits(cx, view, |_, asked_at| asked_at + RECEIPTS_DUE <= now);
             self.confirmations.ancestry.keep_house(cx.now);
             self.sweep.keep_house(cx, view, &mut self.knowledge, &mut self.pledging);
             self.links.keep_house(cx, view, &mut self.knowledge);
@@ -204,7 +213,7 @@ impl RollCalls {
         }
         self.next_step = cx.now + pause_between_steps(cx);
         if cx.role == Role::Archive {
-            self.pledging.advance(cx, view, &mut self.knowledge);
+            self.pledging.advance(cx, view, &mut self.knowledge, |tip| self.confirmations.is_for_clerks(tip));
             self.confirmations.advance(cx, view, &self.knowledge);
             self.begin_own_calls(cx, view);
             if self.catch_up.finish(cx, view, &mut self.knowledge) {
@@ -292,7 +301,7 @@ impl RollCalls {
     ) {
         self.prune(cx);
         self.memory.on_new_call(cx, who.1);
-        self.calls.insert(who.0, Call::new(cx, &self.knowledge, who, what, give_up_after));
+        self.calls.insert(who.0, Call::new(cx, &mut self.knowledge, who, what, give_up_after));
     }
 
     fn begin_own_calls(&mut self, cx: &mut Cx, view: View) {
@@ -308,13 +317,12 @@ impl RollCalls {
                 Some(QUERY_TIMEOUT / 6),
             );
         }
-        while let Some((id, producers)) = self.confirmations.next_call(cx, view, &self.knowledge) {
-            self.begin_as(
-                cx,
-                (id, Caller::Check),
-                (Aim::Quorum(Purpose::Announce), Scope::Producers(producers)),
-                None,
-            );
+        while let Some((id, Errand { producers, presents })) =
+            self.confirmations.next_call(cx, view, &self.knowledge)
+        {
+            let what = (Aim::Quorum(Purpose::Announce), Scope::Producers(producers));
+            self.begin_as(cx, (id, Caller::Check), what, None);
+            self.calls.entry(id).and_modify(|call| call.present(presents));
         }
     }
 
@@ -393,7 +401,11 @@ impl RollCalls {
         call: wire::Call,
         is_passed_on: bool,
     ) -> Handled {
-        self.responses.on_call(cx, &self.knowledge, conn, call, is_passed_on)?;
+        if let Some(gift) = call.gift.as_ref().filter(|_| !call.consults) {
+            let named = call.producers.as_ref().map_or(0, Vec::len);
+            self.confirmations.crowd.note(cx, named.max(gift.announcements.len()));
+        }
+        self.responses.on_call(cx, &mut self.knowledge, conn, call, is_passed_on)?;
         self.responses.advance(cx, view, &mut self.knowledge);
         Ok(())
     }
@@ -416,9 +428,25 @@ impl RollCalls {
     }
 
     /// A batch that we relayed has these three receipts.
-    pub fn on_replicated(&mut self, cx: &mut Cx, batch: BatchRef, holders: Vec<MachineId>) {
+    pub fn on_replicated(&mut self, cx: &mut Cx, view: View, batch: BatchRef, holders: Vec<MachineId>) {
         let run = Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
         self.pledging.wish(cx, batch.producer, Wish { run, holders });
+        self.begin_waits(cx, view, |awaited, _| awaited.tip == batch.id);
+    }
+
+    /// A publisher waits for a run whose last batch we are still relaying.
+    pub fn on_await_ahead(&mut self, cx: &Cx, asker: Peer, run: Run) {
+        self.ahead.insert(asker.conn, (asker, run, cx.now));
+    }
+
+    fn begin_waits(&mut self, cx: &mut Cx, view: View, is_due: impl Fn(&Run, crate::Now) -> bool) {
+        for (conn, (asker, run, _)) in
+            Vec::from_iter(self.ahead.extract_if(.., |_, (_, run, at)| is_due(run, *at)))
+        {
+            if let Err(reason) = self.on_await(cx, view, asker, asker.id, vec![run]) {
+                cx.refuse(conn, reason);
+            }
+        }
     }
 
     /// A commit has ended, and these producers' durable runs have changed.
@@ -439,7 +467,7 @@ impl RollCalls {
         batch: BatchRef,
         answer: Option<Pledge>,
     ) -> Handled {
-        if let Some(pledge) = answer {
+        if let Some(pledge) = &answer {
             self.links.on_pledged(cx, &mut self.knowledge, archive, batch, pledge);
         }
         self.pledging.on_pledged(cx, archive.conn, batch, answer)
@@ -453,6 +481,9 @@ impl RollCalls {
         producer: MachineId,
         runs: Vec<Run>,
     ) -> Handled {
+        if producer == asker.id {
+            self.ahead.remove(&asker.conn);
+        }
         self.confirmations.on_await(
             cx,
             view,
@@ -482,7 +513,7 @@ impl RollCalls {
         cx: &mut Cx,
         archive: Peer,
         awaited: u64,
-        signature: Option<Signature>,
+        signature: Option<BundledSignature>,
     ) -> Handled {
         self.confirmations.on_checked(cx, archive, awaited, signature)
     }
