@@ -28,7 +28,7 @@ news's times, and a dated line by which it gains nothing is left out. Bytes that
 file are left out too, whatever they are. Whatever is in doubt counts as not given, so a mistake repeats a row and cannot lose one.
 For the same reason, an object that once failed or was retracted is printed whole: others may have left their rows to it.
 We first missed that a compressed file's rows are printed only when it is whole. Its earlier parts then counted as given, so a broken file could keep
-a good copy's rows from being printed. `compressed_logs_that_come_in_pieces` holds that.
+a good copy's rows from being printed. `feed1` holds that.
 
 The table needs the station's names and, once, its files. Ten years of names are 2 GB, and the old follower needed none. So a bookmark has
 one more thing, `feed/times.rs`: at most 24 spans that take in the time of every row that it has given. A row outside those is new, and passes
