@@ -1260,3 +1260,4 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [sill5](bug-sill5-sync-fails-for-a-replaced-orphan.md) | Sync fails for a replaced orphan |
 | [sill6](bug-sill6-bad-sector-under-the-shelfs-records.md) | Bad sector under the shelfs records |
 | [sill7](bug-sill7-part-that-was-saved-again-cannot-be-retracted.md) | Part that was saved again cannot be retracted |
+| [stress31](bug-stress31-archives-hang-up.md) | Archives hung up on each other in a drain of photographs |

@@ -19,4 +19,4 @@ One try had the outbox read its log after each 8,192 such objects, and keep thei
 Stopping those ranges would hold up the newest data, and trusting positions would give up the gate's rule that only ids prove anything. So after each 8,192 objects the outbox reads their log, and keeps the positions at which it found them (`store/outbox/proofs.rs`).
 That is part of the job that releases, and one bound now covers every range. It costs one more reading of those logs, and no radio bytes.
 An earlier try had a job of its own, and its drain did not end within 600 s on a busy machine. The half of it that was in the store was not kept, so we could not find out why. Here no wait depends on a reading that succeeds.
-`what_lands_beyond_a_backlog_does_not_pile_up_in_memory_even_across_a_restart` shows the slope with 30,000 objects.
+`what_lands_beyond_a_backlog_does_not_pile_up_in_memory_even_across_a_restart` shows the slope with 30,000 objects. In a debug build, each of two drains of a million then added at most 1 MiB to the peak, which was 15 MiB beside the code.

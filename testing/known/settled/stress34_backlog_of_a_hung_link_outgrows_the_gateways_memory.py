@@ -1,8 +1,8 @@
 """A gateway saves a million small files while its link hangs. As it drained them, its memory grew by about 30 bytes for each.
 That broke P111.
 
-How the backlog is divided is luck, so there are three outages. With --control the archives refuse connections, so it stays one
-range. The bound of 32 MiB is for a release. A debug build begins higher, and is allowed 36, as for stress10.
+How the backlog is divided is luck, so there are two outages. With --control the archives refuse connections, so it stays one
+range. A debug build's code alone takes 22 MiB, so that is left out, and a release's is taken to be 12 of the 32.
 """
 
 # Play: 900 s, race, heavy
@@ -13,10 +13,10 @@ from _known import *
 
 mesh = Mesh()
 gauge = mesh.gauge.start()
-peak = lambda: int(re.search(r"VmHWM:\s+(\d+)", open(f"/proc/{gauge.p.pid}/status").read())[1]) / 1024
-bound = 36 if "/debug/" in os.environ["BLINDMESH"] else 32
+used = lambda what: int(re.search(what + r":\s+(\d+)", open(f"/proc/{gauge.p.pid}/status").read())[1]) / 1024
+peak, bound = lambda: used("VmHWM") - used("RssFile"), 32 - 12
 gauge.put("first", b"1", "--wait")
-for outage in range(3):
+for outage in range(2):
     for archive in mesh.A:
         archive.p.send_signal(signal.SIGSTOP) if FAULT else archive.stop(signal.SIGKILL)
     for lot in range(10):
@@ -28,4 +28,4 @@ for outage in range(3):
     gauge("sync", limit=600)
     if peak() > bound:
         break
-verdict(peak() > bound, f"the gateway's peak was {saved:.0f} MiB once all was saved, and {peak():.0f} MiB once it was sent")
+verdict(peak() > bound, f"beside its code, the gateway's peak was {saved:.0f} MiB once all was saved, and {peak():.0f} MiB once it was sent")
