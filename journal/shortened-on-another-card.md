@@ -30,6 +30,10 @@ The card knows one thing more. If one process both saved an object and heard of 
 
 The file of eras keeps where each outbox ended at that start, so that a restart signs the same batches. A reader trusts the frontier only in batches without the flag, and only as far as its position.
 
-**Cost.** One byte on the radio for each flagged batch. A new card that is restarted before its first sync gets a conflict for a log that ended before that start, and warnings if the old card left a backlog. Nobody can tell that from the harmful history.
+**A wrong guess.** We first made a conflict of every flagged log. But a new card that saves, is restarted and then syncs is what a solar station does, and two tests rightly failed: its open log was refused until an admin settled it.
+So a flagged log still wins if the gateway's own clock, as well as the logger's, says that it is the later. The rule for a dead card's backlog takes no clock, since there the price is only a warning.
 
-**What is left.** A frontier names one era and one log. So a card that returns after two others, has no link, and exports a log that was cut back under a clock that went back, still passes for older.
+**Cost.** One byte on the radio for each flagged batch. A new card that is restarted before its first sync gets warnings for what it had saved by then, if the old card left a backlog. Nobody can tell that from the harmful history.
+
+**What is left** is a known issue. If both clocks went back and the file has gone, the read is still old. The watcher's empty part would end that, since it vouches only for files that are still there.
+And a frontier names one era and one log. So a card that returns after two others, has no link, and exports a log that was cut back under a clock that went back, still passes for older.

@@ -108,9 +108,14 @@ impl Layout {
                     Ok(!is_before)
                 })?;
             }
-            // Nor does a clock prove that it was earlier. Only a disk that saved its file later would have seen the cut.
-            seems_later |=
-                is_shorter && theirs.era().is_some_and(|era| !ours.details.is_after(era, theirs.position()));
+            // Nor does the logger's clock prove that it was earlier. A card that was restarted before it heard may have lain
+            // in a drawer, and then only the gateway's own clock tells.
+            let is_outlived = |era| {
+                ours.details.is_after(era, theirs.position())
+                    || ours.details.is_signed_after(era, theirs.position())
+                        && ours.details.saved_ns() > theirs.details.saved_ns()
+            };
+            seems_later |= is_shorter && !theirs.era().is_none_or(is_outlived);
             let (end, place) = files.follow(theirs)?;
             match place.name(&end) {
                 _ if end.key.name != name => Ok(Some(None)),

@@ -175,7 +175,7 @@ class Batch(Head):
             self.era, self.outbox_start = read_era and read_era(fields, flags), None
         self.has_life = self.version > 2 and not self.has_old_labels and not flags & 256
         self.era_id = self.era.id if self.era else ()
-        self.comes_after = self.era.frontier if self.era and not flags & 1024 else None
+        self.comes_after = self.era and self.era.frontier and (*self.era.frontier, bool(flags & 1024))
         self.items = [_item(fields, 1 if self.has_old_labels else 2) for _ in range(self.count)]
         self.is_large = sum(item.size for item in self.items) > MOST_BYTES
         require(self.count == 1 or not self.is_large, "out-of-bounds")

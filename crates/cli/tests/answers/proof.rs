@@ -74,6 +74,8 @@ fn writing_off_an_abandoned_backlog_ends_the_warning_of_listings() -> Result<()>
     wait_until("the newest", || Ok(analyst.get("gateway-0/newest").is_ok()))?;
     gateway.kill();
     gateway.wipe()?;
+    // One process saves and hears, or this could be an old spare's backlog.
+    gateway.start()?;
     gateway.put_replicated("later", b"1.57")?;
     assert!(warning(analyst, &["ls"])?.contains("write-off"));
     assert_eq!(warning(analyst, &["ls", "--exact", "gateway-0/later"])?, "");

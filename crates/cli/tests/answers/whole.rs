@@ -572,7 +572,11 @@ fn backlog_that_is_on_its_way_or_was_wiped_stops_no_read_of_what_has_arrived() -
     assert_eq!(sure(analyst, "gateway-0/newest")?, "1.42");
 
     gateway.wipe()?;
+    // What was saved before the start in which the card hears of the other could be an old spare's backlog.
+    gateway.put("unsure", b"1.50")?;
+    gateway.start()?;
     gateway.put_replicated("later", b"1.57")?;
+    assert!(answer(analyst, &["get", "gateway-0/unsure"])?.1.contains("wiped"));
     let (text, warning) = answer(analyst, &["get", "gateway-0/old"])?;
     assert!(text == "1.21" && warning.contains("wiped"), "{warning}");
     assert!(answer(analyst, &["ls"])?.1.contains("wiped"));
