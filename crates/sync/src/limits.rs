@@ -18,6 +18,8 @@ pub const COPIES: usize = 3;
 pub const FRAME_BYTES: usize = MIB;
 /// The most body bytes in a frame, so that control messages wait little behind them.
 pub const DATA_FRAME_BYTES: usize = 64 * KIB;
+/// An archive counts only whole frames, and keeps only those of a cut upload. So on a radio they are small.
+pub const RADIO_FRAME_BYTES: usize = 8 * KIB;
 /// One call to `transmit` stops adding parcels at this size.
 pub const TRANSMIT_BYTES: usize = 192 * KIB;
 /// With this much unsent, we stop reading requests from a gateway or an analyst.

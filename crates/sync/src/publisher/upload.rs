@@ -17,10 +17,9 @@ use super::ranges::SendRange;
 use super::route::Route;
 use super::session::Session;
 use crate::cx::Cx;
+use crate::limits::RADIO_FRAME_BYTES;
 use crate::wire::{self, Keyed, Lane, Message};
 
-/// What an archive keeps of a cut upload is whole frames, so on a radio they are small.
-const RADIO_FRAME_BYTES: usize = 8 << 10;
 /// A page may be cleared at any moment, and would wait behind a longer step.
 const UNCLEARED_STEP_BYTES: usize = RADIO_FRAME_BYTES / 2;
 /// The same with its `Offer`.
