@@ -24,4 +24,5 @@ passphrase, so changing that rewrites nothing, and pins can still be read once i
 ten times in 6.5 and 6.9 s of processor time without a passphrase, and in 6.9 and 6.6 s with one. Its first listing took 0.86 s and 0.90 s.
 
 **What is left.** Free blocks and swap may have what was written before. A long read's scratch catalog may spill into a file that is already deleted.
-The state of a folder that the laptop watches has its names in the clear.
+The state of a folder that the laptop watches has its names in the clear, as that folder does.
+`row-times` and the bookmarks of `tail` have no file's name and no value but times. Each is filed under a hash of its pattern, by which a thief can confirm a guess at what was typed. A hash under the laptop's key would end that, and was not built.
