@@ -60,6 +60,7 @@ The radio's bytes with 30 archives, as the median of nine runs:
 - An archive that had lost one side of a fork first waited for a certain read before it took the gateway's copy. Only it can know of that loss, so it now waits for none.
 - An answer from the small side of a split stood until the next `sync`, and kept writes unconfirmed after the split had healed (seed 2 of `--confirming`).
 - The 30 s for an answer first ran from the asking. Behind a flooded roster on a slow radio, the gateway then left each archive before its question had arrived (seed 196 of `--siege`).
+- The minute for taking copies first ran from the last write to the socket, and a slow proxy holds more than that. Each byte that the archive reports now adds 4 ms, up to what we have sent. That alone failed in two plays of six, since one frame of 64 KiB took most of the minute. With a radio's frames, ten of ten brought the file back, and three of those still hung up once at the start.
 - A copy with no keys first counted as found. `sync` then exited with 0 beside a file that nobody could read ([K8](bug-K8-resent-without-keys.md)).
 
 ## What stays

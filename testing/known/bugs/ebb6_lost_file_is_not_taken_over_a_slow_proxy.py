@@ -1,8 +1,8 @@
-"""Every archive has lost a photograph, and its gateway sends it again through a proxy, on a link of 12 kbit/s. The gateway hangs up
-midway, on an archive that tells of its progress all along. The photograph then crosses the radio again, or `sync` says that too
-few archives answer, and readers are told that it was not found.
+"""Every archive has lost a photograph, and its gateway sends it again through a proxy, on a link of 12 kbit/s. In about three plays of
+ten, a visit lies behind the copy, and a rival's handshake ends before the archive's first word of progress. The gateway then
+hangs up, and what it had handed to the proxy counts against its budget twice. The photograph does arrive.
 
-That breaks P6. Right: one `sync` brings it back, and sends it once. With --control the link is fast.
+Right: one `sync` brings it back, and sends it once. With --control the link is fast.
 """
 
 # Play: 150 s, race, heavy
