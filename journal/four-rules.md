@@ -51,3 +51,14 @@ Its first find was old: a file that was renamed after a kill had its move saved 
 Each file's neighbours led to the places of dozens of others, which were worked out from SQLite again for the next file, and SQLite compiled each statement with a bound `LIMIT` again at every use.
 A query now remembers those places, in `naming/memo.rs`, and the model keeps that memory until the next batch arrives. It also reads nothing again if nothing has arrived, and asks about a fold only when a row is in no listed file.
 The places alone saved about two fifths. With all of it, the same eight histories take 0.45 s each, and 1.2 s with `--arrivals`. Those are single runs on a busy machine.
+
+**What new seeds then found.** About one in 300 failed at first. Each is now a test.
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 72 | Rows were saved again after a kill, under a new mark. A rename then made a gap of bytes that had arrived. | The same bytes get the mark that they were offered with. |
+| 58, 40002005, 40004033 | An edited recording counted on its successor's warning, and that file was left out for another card's copy. | The earlier file is compared, and warns, too. |
+| 31000571 | A recording with a gap at its end was not compared. | Its head is. |
+| 40005107 | A whole file was left out for one with an equal digest whose start had not arrived. | A digest counts only for bytes that are here. |
+| 40008112, 40008121 | A log that never grew was copied and emptied. It was folded, and its marker was dropped. | It is carried into its copy. |
+| 40009166 | A line that did not look whole was not flagged, since its file was closed. | It is. |

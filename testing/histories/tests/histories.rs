@@ -204,7 +204,7 @@ fn a_renamed_file_warns_neither_of_what_came_after_it_nor_of_what_another_name_s
 
 /// The first history of real loggers that fails with this bug must fail in this way.
 fn assert_rows_show(bug: &str, fault: &str) {
-    let said = String::from_utf8_lossy(&play_with(&["--rows"], 300, bug).stdout).into_owned();
+    let said = String::from_utf8_lossy(&play_with(&["--rows", "--threads=1"], 300, bug).stdout).into_owned();
     assert!(said.starts_with("seed ") && said.lines().next().is_some_and(|it| it.contains(fault)), "{said}");
 }
 
@@ -284,8 +284,28 @@ fn moves_around_cards_that_are_put_back_keep_both_promises() {
 }
 
 #[test]
+fn a_recording_warns_though_its_twin_is_left_out_and_no_file_is_left_out_for_one_with_a_gap() {
+    for flags in [
+        &["--from=40004033"][..],
+        &["--from=40002005", "--deleting", "--once-confirmed"],
+        &["--from=40005107", "--spool"],
+        &["--from=31000571", "--spool"],
+    ] {
+        let played = play_with(&[&["--rows"], flags].concat(), 1, "");
+        assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+    }
+}
+
+#[test]
+fn a_log_that_never_grew_is_carried_into_its_copy_once_it_is_emptied() {
+    assert_each_row_once(&[40_008_112, 40_008_121]);
+}
+
+#[test]
 fn a_logs_unended_line_warns_though_it_looks_whole() {
     assert_each_row_once(&[10_019_732]);
+    let played = play_with(&["--rows", "--spool", "--from=40009166"], 1, "");
+    assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
 }
 
 #[test]

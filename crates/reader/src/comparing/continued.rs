@@ -151,7 +151,9 @@ impl Side {
         }
         let compare = async {
             let (older, newer) = (self.layout(evidence).await?, later.layout(evidence).await?);
-            if have_one_digest(&older, &newer, evidence).await {
+            // A digest also stands for bytes that have not arrived, and this file may be the only one that has them.
+            let has_arrived = newer.gaps().all(|gap| older.stat.size <= gap.start);
+            if has_arrived && have_one_digest(&older, &newer, evidence).await {
                 return Some(true);
             }
             if !self.has_what_precedes_a_gap(&older, &newer, evidence).await? {

@@ -238,7 +238,7 @@ impl Files<'_> {
             let whereabouts = self.whereabouts_of(&last, &place)?;
             if let Some((name, shown)) = whereabouts.names().first().cloned().zip(self.shown_end(&last)?)
                 && all.iter().all(|it| it.end.key.id != shown.key.id)
-                && self.has_its_rows_after(&shown, end)?
+                && self.has_its_rows_after(&shown, tie, end)?
             {
                 all.push(Neighbour { end: shown, name, whereabouts, tie, was_overwritten });
             }
@@ -248,9 +248,11 @@ impl Files<'_> {
 
     /// Whether a file is later than `end`'s, and so is each into which it was merged. Otherwise that one could be left
     /// out for `end`'s, and `end`'s for this, and none would be listed.
-    fn has_its_rows_after(&self, other: &Object, end: &Object) -> Result<bool> {
+    fn has_its_rows_after(&self, other: &Object, tie: Tie, end: &Object) -> Result<bool> {
         let holders = other_files_of(other);
-        if end.key_of_file().is_some_and(|file| holders.contains(&file)) {
+        // A twin that took its name warns too, but may itself be left out for another card's copy.
+        let is_a_taker = !is_merged(other) && !matches!(tie, Tie::SameLook | Tie::FoundAgain);
+        if !is_a_taker && end.key_of_file().is_some_and(|file| holders.contains(&file)) {
             return Ok(false);
         }
         for (_, holder) in self.listed_files(if is_merged(other) { holders } else { Vec::new() }, other)? {

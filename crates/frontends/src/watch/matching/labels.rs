@@ -65,12 +65,15 @@ impl Scan<'_> {
         let may_be_an_old_copy = !is_rotated
             && (!self.presence.is_in_sight(self.folder, name) || !found.stamp.is_no_older_than(old.stamp));
         let staying = if may_be_an_old_copy { Displaces::Unknown } else { Displaces::Log };
+        // Its marker must say where its rows are, or they would repeat those of an earlier file in silence.
+        let was_carried = found.stamp.len == 0
+            && self.cursors.get(number).and_then(|it| it.merge).is_some_and(|it| it.end > 0);
         let displaces = match self.options.policy.kind_of(name) {
             Some(Kind::Overwritten) => Displaces::Version,
             _ if has_every_row => after(old, Displaces::Version),
             _ if is_forgotten || old.is_gone && old.known_len() == 0 => after(old, Displaces::Unknown),
             _ if is_unrecorded => after(old, Displaces::Unknown),
-            _ if old.is_gone || lives_on => after(old, staying),
+            _ if old.is_gone || lives_on || was_carried => after(old, staying),
             None if !old.must_stay() && !is_rotated => after(old, Displaces::Version),
             _ => after(old, staying),
         };

@@ -44,7 +44,7 @@ impl Remnant {
         ToSave::Remnant {
             bytes: self.copy.clone(),
             to: self.to,
-            is_torn: self.is_torn || !self.is_whole && !self.is_closed || self.is_unended && cursor.has_grown,
+            is_torn: self.is_torn || !self.is_whole || self.is_unended && cursor.has_grown,
         }
     }
 
@@ -129,10 +129,8 @@ impl Matcher {
             if cursor.name.is_none_or(|name| name == aside) {
                 let may_turn_up = self.awaited.contains(&number)
                     || self.missing.get(&number).is_none_or(|&since| scan.now - since < SETTLING);
-                if remnant.is_whole {
+                if remnant.is_whole || !may_turn_up {
                     found.extend(self.save_remnant(scan, number, remnant));
-                } else if !may_turn_up {
-                    found.extend(self.save_remnant(scan, number, Remnant { is_torn: true, ..remnant }));
                 }
             } else if (remnant.is_whole || remnant.is_closed) && cursor.name == Some(hash_name(&remnant.name))
                 && cursor.stamp.len == remnant.to.len
