@@ -35,6 +35,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Bodies before the check](bodies-before-the-check.md) | Where `churn` lost its time, parking, and the wait that has to stay |
 | [Where the time goes](where-the-time-goes.md) | Each step of four storms beside its limit, how busy the machines were, and why the last were last |
 | [Confirming in one round](one-round.md) | Why receipts alone are unsafe, and a rule that holds in the model, with and without groups |
+| [Sharing work among writes](sharing-among-writes.md) | One round, bundles, clerks and the tray; and why not groups, or receipts alone |
 | [Earlier runs of the drain](earlier-runs.md) | Each release's figures |
 | [What the fixes cost](cost-of-the-fixes.md) | The price of mending 400 bugs one by one |
 | [What the bold fixes cost](cost-of-the-bold-fixes.md) | Two storms, before and after the first fixes since `3246982c` |
@@ -45,6 +46,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Two at once](two-at-once.md) | Why a gateway uploads to one archive at a time |
 | [The newest first](newest-first.md) | Overtaking a backlog without splitting the log |
 | [Orders](orders.md) | What carries settings and files down to a gateway, its key for them, and a ranking that went round in a circle |
+| [Upgrades from the office](upgrades.md) | A frozen protocol beside the engine, who judges a trial, and patches within 32 MiB |
 | [Traces of deliveries](traces-of-deliveries.md) | How a new card knows that a late file must not overwrite a later one |
 | [Orders and old disks](orders-and-old-disks.md) | Gaps under a floor, vouchers against a lying archive, a lapse that can be undone, and an import that reads all first |
 | [Witnesses](witnesses.md) | Why neither a thief nor its archives can keep a removal from a gateway |
@@ -62,7 +64,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A log that another card may have cut back](shortened-on-another-card.md) | When the longer of two unordered logs may win in silence |
 | [What a lone row costs the radio](lone-row.md) | A batch that follows the last, and two signatures for three receipts |
 | [An archive's processor time](archive-processor.md) | Where one core's time goes, and what did not help |
-| [One signature for many statements](bundles.md) | What bundles would gain a busy archive, and why they are left out |
+| [One signature for many statements](bundles.md) | What bundles gain a busy archive |
 | [A gateway's processor time](gateway-processor.md) | Page faults cost more than hashing, so a few large blocks are used again |
 | [Radio bytes](radio-bytes.md) | Every byte of an empty sync, and the packets that an upload can do without |
 | [Announcements and roll calls](announcements.md) | How a quorum learns of a write, and how two books are compared |
@@ -187,6 +189,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | | |
 |---|---|
 | [The checks run in lanes](checks-in-lanes.md) | Why the tests run side by side, and what a busy machine does to them |
+| [Tests that failed now and then](tests-that-fail-now-and-then.md) | Two bugs of the product, and four tests that rested on luck |
 | [An attack on the mends of losses](attack-on-losses.md) | What a tester tried against them, what held, and the choices among its own mends |
 | [A second reading, with protocol 5](second-reading-with-protocol-5.md) | Which changed tests had become weaker, and which proofs of no fix hold |
 | [The checker](checker.md) | How the lab knows that a promise held |

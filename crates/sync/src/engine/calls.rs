@@ -76,7 +76,7 @@ impl Engine {
             if let Side::Gateway { publisher } | Side::Analyst { publisher, .. } = &mut self.side {
                 *saved_ends = saved_ends.take().or_else(|| publisher.saved_ends(cx!(self)));
                 if saved_ends.as_ref().and_then(|ends| publisher.landed_through(cx!(self), ends)).is_none() {
-                    return;
+                    return publisher.ask_ahead(cx!(self));
                 }
                 if publisher.awaits_losses(cx!(self)) {
                     return;
@@ -96,7 +96,7 @@ impl Engine {
 
     /// A producer's announced runs, as far as this node has heard of them.
     pub fn announced(&self, producer: MachineId) -> Vec<Announced> {
-        self.roll_calls.knowledge.book.of(producer).iter().map(|it| it.announced()).collect()
+        self.roll_calls.knowledge.announced(self.roster.mesh(), producer)
     }
 
     /// How many more archives could go dark with reads still certain, by their last heartbeats.

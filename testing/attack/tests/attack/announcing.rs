@@ -1,12 +1,13 @@
 //! What is announced, when, and by whom; and what a roll call believes.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use blindmesh_seal::{BatchId, Signature};
 use blindmesh_store::Bodies;
-use blindmesh_sync::wire::{Message, Piece};
-use blindmesh_sync::{Certainty, Keep, Purpose, Roll, Scope};
+use blindmesh_sync::wire::{Call, Gift, Message, PartDigest, Piece};
+use blindmesh_sync::{Certainty, Keep, Nonce, Purpose, Roll, Scope};
 
 use crate::*;
 
@@ -242,8 +243,8 @@ fn an_announcement_is_not_taken_if_anything_in_it_is_changed() {
         let (mut ring, mut sent) = (Ring::of([ARCHIVES[0]], |_| {}), made.clone().unwrap());
         match change {
             0 => sent.pledges.iter_mut().for_each(|it| it.start -= 1),
-            1 => sent.pledges[2] = sent.pledges[1],
-            2 => sent.pledges[2].signature = Signature::from_bytes([7; 64]),
+            1 => sent.pledges[2] = sent.pledges[1].clone(),
+            2 => sent.pledges[2].signature = Signature::from_bytes([7; 64]).into(),
             3 => sent.passes.0.push((1, BatchId::from_bytes([7; 32]))),
             4 => {
                 sent.head =
@@ -416,4 +417,130 @@ fn a_wait_outlasts_pledges_that_are_slow_while_a_quorum_answers() {
     ring.tap = Box::new(|_, sent| vec![sent]);
     ring.run_for(30 * SECOND);
     assert_eq!(ring.announced, [true]);
+}
+
+#[test]
+fn what_archives_sign_in_a_rush_comes_in_bundles_that_convince_gateways_and_laptops_and_outlast_a_restart() {
+    let ([archives @ .., asker], gateways) = (ARCHIVES, [GATEWAY, STOLEN_GATEWAY]);
+    let mut ring = Ring::of(ARCHIVES.into_iter().chain(gateways), |_| {});
+    let heard = record(&mut ring);
+    let bundled_kinds = || {
+        let mut found = [false; 3];
+        for (_, it) in heard.borrow().iter() {
+            match it {
+                Message::Receipts { receipts, .. } if receipts.len() == 3 => {
+                    found[0] |= receipts.iter().any(|it| it.signature.lone().is_none())
+                }
+                Message::Announcements(made) => {
+                    found[1] |= made.iter().flat_map(|it| &it.pledges).any(|it| it.signature.lone().is_none())
+                }
+                Message::Announced { signatures, .. } => {
+                    found[2] |= signatures.iter().any(|it| it.signature.lone().is_none())
+                }
+                _ => {}
+            }
+        }
+        found
+    };
+    let write_together = |ring: &mut Ring, meanwhile: &dyn Fn(&mut Ring)| {
+        let now = ring.now;
+        for gateway in gateways {
+            // Each fills a batch.
+            (0..2).for_each(|_| _ = ring.save_sized(gateway, 140_000));
+            ring.engine(gateway).await_announced(now);
+        }
+        while ring.announced.len() < 2 {
+            assert!(ring.now < now + 60 * SECOND, "the waits never end");
+            meanwhile(ring);
+            ring.run_for(SECOND / 100);
+        }
+        assert_eq!(std::mem::take(&mut ring.announced), [true, true]);
+    };
+    (0..3).for_each(|_| write_together(&mut ring, &|_| {}));
+    assert_eq!(bundled_kinds(), [false; 3], "a quiet mesh has spent bytes on paths");
+
+    // The fourth archive makes the rush, and gives every statement company.
+    let earlier =
+        |is_it: fn(&Message) -> bool| heard.borrow().iter().find(|(_, it)| is_it(it)).unwrap().1.clone();
+    let pledge = earlier(|it| matches!(it, Message::WantPledge { .. }));
+    let check = earlier(|it| matches!(it, Message::Check { .. }));
+    ring.stop(asker);
+    let lines = archives.map(|archive| ring.break_in(asker, archive));
+    let keep_busy = |ring: &mut Ring| {
+        lines.repeat(100).into_iter().for_each(|line| ring.say(line, &pledge));
+        lines.into_iter().for_each(|line| ring.say(line, &check));
+    };
+    (0..3).for_each(|_| keep_busy(&mut ring));
+    (0..2).for_each(|_| write_together(&mut ring, &keep_busy));
+    assert_eq!(bundled_kinds(), [true; 3]);
+
+    archives.into_iter().for_each(|archive| ring.restart(archive));
+    // With all unsure, a read needs the whole of a small list.
+    ring.resume(asker);
+    let roll = read(&mut ring);
+    assert_eq!(roll.certainty, Certainty::Certain);
+    for gateway in gateways {
+        let found = &roll.announced[&CAST.signers[gateway].id()];
+        assert_eq!(BTreeSet::from_iter(found.iter().flat_map(|it| it.run.positions())).len(), 10);
+    }
+}
+
+#[test]
+fn a_forgery_that_an_archive_has_stored_unchecked_is_never_served_and_hides_nothing() {
+    let mut ring = with_a_gateway();
+    let heard = record(&mut ring);
+    assert!(write_and_wait(&mut ring));
+    let genuine = heard.borrow().iter().find_map(|(_, it)| match it {
+        Message::Announcements(made) => Some(made[0].clone()),
+        _ => None,
+    });
+    let (genuine, mut forged) = (genuine.clone().unwrap(), genuine.unwrap());
+    forged.pledges[2].signature = Signature::from_bytes([7; 64]).into();
+    // One that has pledged would check at once.
+    let has_pledged = |who: Who| genuine.pledges.iter().any(|it| it.signer == CAST.signers[who].id());
+    let [victim, liar] =
+        [false, true].map(|so| ARCHIVES.into_iter().find(|&it| has_pledged(it) == so).unwrap());
+    let call = |producers, have, gift| {
+        let call = Call { nonce: Nonce([1; 16]), producers, have, max_bytes: 10_000, gift, consults: false };
+        Message::Call { call: Box::new(call), is_passed_on: false }
+    };
+
+    let cases = [(vec![forged.clone()], vec![]), (vec![forged, genuine.clone()], vec![genuine.clone()])];
+    for ((given, due), restarts) in cases.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut ring = Ring::of([victim], |_| {});
+        let mut line = ring.break_in(liar, victim);
+        let gift = Gift { heads: ring.roster.heads().clone(), announcements: given.clone() };
+        ring.say(line, &call(Some(Vec::new()), Vec::new(), Some(gift)));
+        ring.run_for(SECOND / 2);
+        let is_kept =
+            |it: &Message| matches!(it, Message::Called { piece: Piece::Response(it, _), .. } if it.is_kept);
+        assert!(ring.overhear(line).iter().any(is_kept));
+        if restarts {
+            ring.stop(victim);
+            ring.resume(victim);
+            line = ring.break_in(liar, victim);
+        }
+        ring.say(line, &call(None, vec![PartDigest([0; 16])], None));
+        ring.settle();
+        let served = ring.overhear(line).into_iter().flat_map(|it| match it {
+            Message::Called { piece: Piece::Announcements(served), .. } => served,
+            _ => Vec::new(),
+        });
+        assert_eq!(Vec::from_iter(served), *due);
+    }
+}
+
+#[test]
+fn a_lone_write_is_asked_about_before_its_receipts_come_and_only_once() {
+    let mut ring = with_a_gateway();
+    assert!(write_and_wait(&mut ring));
+    let heard = record(&mut ring);
+    assert!(write_and_wait(&mut ring));
+    let steps = Vec::from_iter(heard.borrow().iter().filter_map(|(_, it)| match it {
+        Message::AwaitAnnounced(_) => Some("question"),
+        Message::Receipts { receipts, .. } if receipts.len() == 3 => Some("receipts"),
+        Message::Announced { .. } => Some("answer"),
+        _ => None,
+    }));
+    assert_eq!(steps, ["question", "receipts", "answer"]);
 }
