@@ -83,6 +83,7 @@ The archive's is flat too, once signatures are shared. The gateway's own signatu
 - **That an archive should check for itself when the clerks take a second.** Among 60 archives on a starved machine they all did, which brought back every call: 65 ms a write, and a median wait of 1.6 s.
   Clerks that are all slow are overloaded. So the next in rank is asked only when one has answered and another has not, and an archive's own check waits four seconds. We did not run 60 again.
 - **That a rush could begin at 1,000 statements a second.** An archive with a slow core was saturated at 800, and so never got there.
+- **That a question which went ahead could serve whichever wait came next.** A `sync` just after a split had healed then got the no that was meant for the one before it. The question now belongs to the wait that caused it.
 - **That the last call could serve as a first round, by start numbers alone.** In the race, nobody restarts before it has answered. Only the count of consultations shows it.
 
 ## How it is checked

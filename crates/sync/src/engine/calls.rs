@@ -76,7 +76,7 @@ impl Engine {
             if let Side::Gateway { publisher } | Side::Analyst { publisher, .. } = &mut self.side {
                 *saved_ends = saved_ends.take().or_else(|| publisher.saved_ends(cx!(self)));
                 if saved_ends.as_ref().and_then(|ends| publisher.landed_through(cx!(self), ends)).is_none() {
-                    return publisher.ask_ahead(cx!(self));
+                    return publisher.ask_ahead(cx!(self), *wait);
                 }
                 if publisher.awaits_losses(cx!(self)) {
                     return;

@@ -30,8 +30,8 @@ impl Engine {
                 if out.len() == start {
                     self.side.with_publisher(|it| it.transmit(cx!(self), conn, out));
                     self.credit(conn, &out[start..]);
-                    if out.len() > start && !self.waits.is_empty() {
-                        self.side.with_publisher(|it| it.ask_ahead(cx!(self)));
+                    if let Some(&(wait, _)) = self.waits.front().filter(|_| out.len() > start) {
+                        self.side.with_publisher(|it| it.ask_ahead(cx!(self), wait));
                     }
                 }
                 let start_of_copies = out.len();

@@ -36,8 +36,9 @@ pub(super) struct Announcing {
 
 struct Asked {
     conn: ConnId,
-    /// `None` while it is ahead of the receipts. Only a yes counts then.
-    wait: Option<SyncId>,
+    wait: SyncId,
+    /// Whether that wait's objects have yet to be replicated. Only a yes counts then.
+    is_ahead: bool,
     runs: Vec<Run>,
     /// Whether there were too many for one question.
     has_more: bool,
@@ -56,7 +57,7 @@ impl Publisher {
     }
 
     /// A wait's objects have yet to be replicated. If they are one small batch that has just left, asks about that.
-    pub fn ask_ahead(&mut self, cx: &mut Cx) {
+    pub fn ask_ahead(&mut self, cx: &mut Cx, wait: SyncId) {
         let Some(conn) =
             self.session.as_ref().filter(|it| it.is_welcomed() && !cx.frugal).map(|it| it.conn())
         else {
@@ -77,7 +78,8 @@ impl Publisher {
         cx.send(conn, &Message::AwaitAnnounced(vec![run]));
         let announcing = self.flights.announcing_mut();
         announcing.asked_ahead = Some(run.tip);
-        announcing.asked = Some(Asked { conn, wait: None, runs: vec![run], has_more: false, at: cx.now });
+        announcing.asked =
+            Some(Asked { conn, wait, is_ahead: true, runs: vec![run], has_more: false, at: cx.now });
     }
 
     pub(super) fn ask_if_announced(&mut self, cx: &mut Cx) {
@@ -89,8 +91,8 @@ impl Publisher {
         // Receipts that took longer may have made the archive give up on a question that came ahead of them.
         let still_stands =
             |asked: &Asked| cx.now < asked.at + RECEIPTS_DUE && asked.runs == owed.runs_to_name();
-        announcing.asked.take_if(|asked| asked.wait.is_none() && !still_stands(asked));
-        announcing.asked.iter_mut().for_each(|asked| _ = asked.wait.get_or_insert(wait));
+        announcing.asked.take_if(|asked| asked.is_ahead && !still_stands(asked));
+        announcing.asked.iter_mut().for_each(|asked| asked.is_ahead = false);
         match (session, &announcing.asked) {
             _ if !owed.has_runs() => self.end_wait(cx, wait, true),
             // Only the roster moves while the budget is spent.
@@ -108,7 +110,8 @@ impl Publisher {
                 cx.send(conn, &Message::AwaitAnnounced(runs.clone()));
                 announcing.asked = Some(Asked {
                     conn,
-                    wait: Some(wait),
+                    wait,
+                    is_ahead: false,
                     runs,
                     has_more: owed.has_unnamed_runs(),
                     at: cx.now,
@@ -141,7 +144,7 @@ impl Publisher {
             return Ok(());
         }
         let signers = awaited.signers(cx.roster, signatures);
-        if asked.wait.is_none() {
+        if asked.is_ahead {
             // Without its receipts, the run is not yet among those that are owed.
             if let Some(Asked { runs, .. }) = announcing.asked.take()
                 && signers >= COPIES
@@ -156,7 +159,7 @@ impl Publisher {
             self.ask_another(cx);
         } else if signers < COPIES {
             self.on_denied(cx);
-        } else if let Some(Asked { wait: Some(wait), runs, has_more, .. }) = announcing.asked.take() {
+        } else if let Some(Asked { wait, runs, has_more, .. }) = announcing.asked.take() {
             self.flights.owed.on_announced(&runs);
             self.flights.keep_owed(cx);
             if has_more { cx.wake_by(cx.now) } else { self.end_wait(cx, wait, true) }
@@ -193,7 +196,7 @@ impl Publisher {
 
     fn on_denied(&mut self, cx: &mut Cx) {
         let announcing = self.flights.announcing_mut();
-        if let Some(Asked { conn, wait: Some(wait), .. }) = announcing.asked.take() {
+        if let Some(Asked { conn, wait, .. }) = announcing.asked.take() {
             announcing.denied_by = cx.conns.get(conn).map(|open| open.peer);
             self.end_wait(cx, wait, false);
         }

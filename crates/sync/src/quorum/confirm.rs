@@ -187,6 +187,10 @@ impl Confirmations {
     }
 
     pub fn add_check(&mut self, cx: &mut Cx, asker: Peer, producer: MachineId, runs: Vec<Run>) -> Handled {
+        // A no to an earlier question about the same runs would pass for the answer to this one.
+        self.checks.retain(|it| {
+            (it.asker.conn, it.wait, it.producer, &it.runs) != (asker.conn, None, producer, &runs)
+        });
         self.begin_check(cx, (asker, None), producer, runs, cx.now)
     }
 

@@ -544,3 +544,34 @@ fn a_lone_write_is_asked_about_before_its_receipts_come_and_only_once() {
     }));
     assert_eq!(steps, ["question", "receipts", "answer"]);
 }
+
+#[test]
+fn a_no_to_a_question_that_went_ahead_does_not_end_a_wait_that_began_later() {
+    let mut ring = with_a_gateway();
+    assert!(write_and_wait(&mut ring));
+    let has_asked = Rc::new(RefCell::new(false));
+    let (noted, mut has_denied) = (has_asked.clone(), false);
+    ring.tap = Box::new(move |_, sent| match message(sent.clone()) {
+        Some(Message::AwaitAnnounced(_)) => {
+            noted.replace(true);
+            vec![sent]
+        }
+        Some(Message::Announced { awaited, .. }) if !std::mem::replace(&mut has_denied, true) => {
+            vec![frame(&Message::Announced { awaited, signatures: Vec::new() })]
+        }
+        _ => vec![sent],
+    });
+    ring.save_quietly(GATEWAY);
+    let now = ring.now;
+    ring.engine(GATEWAY).await_announced(now);
+    for _ in 0..100 {
+        if !*has_asked.borrow() {
+            ring.engine(GATEWAY).tick(now);
+            ring.step();
+        }
+    }
+    assert!(*has_asked.borrow());
+    ring.engine(GATEWAY).await_announced(now);
+    ring.run_for(10 * SECOND);
+    assert_eq!(ring.announced, [false, true]);
+}
