@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_seal::MachineId;
 
 use crate::view::Effect;
-use crate::{Roster, Standing};
+use crate::{Member, Roster, Standing};
 
 /// A set of machines, in order of id.
 pub(crate) type Machines = BTreeSet<MachineId>;
@@ -58,11 +58,17 @@ impl Admissions {
 }
 
 impl Roster {
-    /// The members that owe their place only to admins that are out, as far as `admin` can tell. Any of
+    /// The members that owe their place only to admins that are out and may have been stolen, as far as `admin` can tell. Any of
     /// them may be a thief's, until it is [kept](Self::keep) or removed.
     pub fn unaccounted(&self, admin: MachineId) -> Vec<MachineId> {
-        let accounted = self.accounted_for(admin);
-        self.members().map(|member| member.id).filter(|id| !accounted.contains(id)).collect()
+        let (graph, view, accounted) = (self.graph(), self.view(), self.accounted_for(admin));
+        let retired = view.retired_admins(|key| accounted.contains(&key) && view.has_authority(key));
+        let is_inherited = |it: &Member| {
+            let is_theirs =
+                |grant| retired.contains(&graph.admitter(grant)) && graph.profile(grant).role == it.role;
+            !it.role.reads() && view.valid_grants_to(it.id).any(is_theirs)
+        };
+        self.members().filter(|it| !accounted.contains(&it.id) && !is_inherited(it)).map(|it| it.id).collect()
     }
 
     /// The machines whose removal a restatement voided without having seen it, and that nobody whom `admin`

@@ -430,7 +430,7 @@ fn admissions(machines: Vec<Profile>, admin: bool) -> Vec<Deed> {
 }
 
 /// One entry for each machine, in order of id, with its longest runs.
-fn tidy(trusted: Vec<Trust>) -> Vec<Trust> {
+pub(crate) fn tidy(trusted: Vec<Trust>) -> Vec<Trust> {
     let mut trusted = merged(trusted);
     trusted.iter_mut().for_each(|trust| trust.tips = trust.tips.iter().take(MAX_TIPS).collect());
     trusted

@@ -229,7 +229,10 @@ impl Roster {
         next.choose(signer, chosen)?;
         let [settled, parted] = [settled, parted].map(|ids| Vec::from_iter(ids.iter().copied()));
         next.sign_settlement(signer, &settled, &parted)?;
-        let replacements = replacements.iter().copied().filter(|&it| self.member(it).is_some());
+        let unaccounted = Machines::from_iter(self.unaccounted(signer.id()));
+        let is_in_doubt = |&it: &MachineId| unaccounted.contains(&it) || self.rests_on_former_admins(it);
+        let replacements =
+            replacements.iter().copied().filter(|&it| self.member(it).is_some()).filter(is_in_doubt);
         next.keep(signer, &Vec::from_iter(replacements))?;
         *self = next;
         Ok(())

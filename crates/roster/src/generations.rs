@@ -26,9 +26,10 @@ pub(crate) struct Generations {
 impl Generations {
     pub(crate) fn of(view: &View<'_>) -> Self {
         let graph = view.graph;
-        let barriers_for = |is_target: &dyn Fn(MachineId) -> bool| {
-            let targets = graph.removals.keys().copied().filter(|&target| is_target(target));
-            let removals = targets.flat_map(|target| view.standing_removals(target));
+        let barriers_for = |counts: &dyn Fn(&Record, MachineId) -> bool| {
+            let removals = graph.removals.keys().flat_map(|&target| {
+                view.standing_removals(target).filter(move |&it| counts(graph.record(it), target))
+            });
             latest(graph, removals.chain(graph.restatements.iter().copied()).collect())
         };
         let all = || graph.records().filter(|(_, record)| matches!(record.deed(), Deed::Generation { .. }));
@@ -36,10 +37,12 @@ impl Generations {
             let aware = all().filter(|&(index, _)| barriers.iter().all(|&barrier| graph.saw(index, barrier)));
             aware.map(|(_, record)| record.id()).collect()
         };
-        let barriers = barriers_for(&|_| true);
-        let usable = minted_after(&barriers);
+        let barriers = barriers_for(&|_, _| true);
+        // A retirement ends no generation, unless its target has ever been admitted as a laptop, even in vain.
+        let was_laptop = |target| graph.grants_to(target).any(|grant| graph.profile(grant).role.reads());
+        let usable = minted_after(&barriers_for(&|it, target| !it.is_retirement() || was_laptop(target)));
         // An analyst loses its place only by its own removal, an admin's or a restatement, and every admin is an analyst.
-        let closed = minted_after(&barriers_for(&|target| graph.could_read(target)));
+        let closed = minted_after(&barriers_for(&|_, target| graph.could_read(target)));
         let deepest = all().max_by_key(|&(index, _)| graph.rank(index)).map(|(_, record)| record.id());
         let is_aware = |index: Index| barriers.iter().all(|&it| it == index || graph.saw(index, it));
         let aware_authors =
@@ -67,7 +70,7 @@ impl Roster {
         self.state().generations.usable.first().copied()
     }
 
-    /// Whether the generation's past includes every standing removal and every restatement.
+    /// Whether the generation's past includes every restatement, and every standing removal that ends one.
     pub fn is_usable_generation(&self, generation: GenerationId) -> bool {
         self.state().generations.usable.contains(&generation)
     }

@@ -7,7 +7,7 @@
 //! | Rule | File |
 //! |---|---|
 //! | 1 to 3: removals hold, unseen admissions are void, restatements | `view.rs` |
-//! | 4: which generations are usable | `generations.rs` |
+//! | 4: which generations are usable | `generations.rs`, `retirement.rs` |
 //! | 5: whom a removal takes with it | `account.rs`, `theft.rs` |
 //! | 6: which batches are trusted | `trust.rs` |
 //! | 7: what to take from whom, and what to send | `merge.rs`, `arrivals.rs` |
@@ -72,6 +72,7 @@ mod past;
 mod places;
 mod record;
 mod request;
+mod retirement;
 mod rights;
 mod roster;
 mod shares;

@@ -2,7 +2,8 @@
 //!
 //! A revocation must not wait for that answer. But a plain removal trusts all that had arrived, a thief's data too. So
 //! its record says that the question is open, until an admin in office cuts the machine off, or denies the theft.
-//! It is as open if no admin in office has spoken at all: a restatement does not ask, and a former admin may be the thief.
+//! It is as open if no admin in office has spoken at all: a restatement does not ask, and a former admin may be the thief,
+//! unless it was retired.
 
 use blindmesh_seal::{MachineId, Signer};
 
@@ -21,7 +22,8 @@ impl Roster {
 
     fn thefts_open_by(&self, view: &View<'_>, decisions: &Decisions) -> Vec<MachineId> {
         let (graph, mut answers, mut judged) = (self.graph(), Vec::new(), Machines::new());
-        for (index, record) in statements(view, &decisions.heeded) {
+        let believed = &decisions.heeded | &view.retired_admins(|admin| decisions.heeded.contains(&admin));
+        for (index, record) in statements(view, &believed) {
             if is_answer(record) {
                 answers.push((index, record));
             }

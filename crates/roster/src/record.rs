@@ -310,6 +310,9 @@ struct Sequel {
     notice: Option<Box<Notice>>,
     #[cbor(n(5), decode_with = "value_or_ignored")]
     charter: Option<Box<Charter>>,
+    /// See [`Record::is_retirement`].
+    #[cbor(n(6), decode_with = "true_or_ignored")]
+    is_retirement: Option<bool>,
 }
 
 /// Earlier versions took a record whatever it had in this place.
@@ -417,6 +420,12 @@ impl Record {
         Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
     }
 
+    /// Signs a removal of machines that were not stolen.
+    pub fn sign_retirement(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
+        let sequel = Some(Sequel { is_retirement: Some(true), ..Sequel::default() });
+        Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
+    }
+
     /// Signs a record that only says which archives could not be accounted for.
     pub(crate) fn sign_unheard(signer: &Signer, parents: Heads, unheard: Unheard) -> Result<Self, Error> {
         let sequel = Some(Sequel { unheard: Some(unheard.into()), ..Sequel::default() });
@@ -512,6 +521,11 @@ impl Record {
     /// Whether it was signed [so](Self::sign_open).
     pub(crate) fn leaves_theft_open(&self) -> bool {
         self.0.body.sequel.as_ref().is_some_and(|sequel| sequel.leaves_theft_open.is_some())
+    }
+
+    /// Whether it was signed [so](Self::sign_retirement).
+    pub(crate) fn is_retirement(&self) -> bool {
+        self.0.body.sequel.as_ref().is_some_and(|sequel| sequel.is_retirement.is_some())
     }
 
     pub(crate) fn notice(&self) -> Option<&Notice> {

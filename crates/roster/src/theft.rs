@@ -28,6 +28,8 @@ pub struct RemovalPlan {
     pub is_cutoff: bool,
     /// Whether the operator has yet to say if they were stolen. See [`Roster::open_thefts`].
     pub leaves_theft_open: bool,
+    /// Whether the operator says that they were not. See [`Roster::retire`].
+    pub is_retirement: bool,
 }
 
 /// Whom a restatement is to list.
@@ -69,18 +71,11 @@ impl Roster {
                 _ => {}
             }
         }
-        RemovalPlan {
-            targets,
-            dependants,
-            staying,
-            kept: keep.to_vec(),
-            is_cutoff: false,
-            leaves_theft_open: false,
-        }
+        RemovalPlan { targets, dependants, staying, kept: keep.to_vec(), ..RemovalPlan::default() }
     }
 
     /// Signs a plan: keeps whom it keeps, removes the machines in `trusted`, and gives back the names that
-    /// those had contested. No generation is usable until the next [`Self::mint`].
+    /// those had contested. A generation may have to be [minted](Self::mint) next.
     pub fn remove_as_planned(
         &mut self,
         signer: &Signer,
@@ -95,6 +90,7 @@ impl Roster {
             let remove = match plan {
                 RemovalPlan { is_cutoff: true, .. } => Self::cut_off,
                 RemovalPlan { leaves_theft_open: true, .. } => Self::remove_with_theft_open,
+                RemovalPlan { is_retirement: true, .. } => Self::retire,
                 _ => Self::remove,
             };
             remove(&mut next, signer, trusted.clone())?;

@@ -4,6 +4,7 @@
 //! Such a statement counts only while its author is an admin. Nothing tells what a thief signed from what the laptop's
 //! owner did, so all of it ends with the laptop's removal, unless another admin [adopts](Roster::adopt) it.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
@@ -288,13 +289,14 @@ impl Roster {
         dated
     }
 
-    /// Whether only former admins have admitted a machine, or said what is trusted of it. It may then be a thief's.
+    /// Whether only former admins who were not retired have admitted a machine, or said what is trusted of it. It may then be a thief's.
     pub fn rests_on_former_admins(&self, machine: MachineId) -> bool {
         let (graph, view) = (self.graph(), self.view());
         let said = self.state().decisions.said(graph, machine);
         let admitters = view.valid_grants_to(machine).map(|grant| graph.admitter(grant));
         let mut sponsors = said.map(|(record, _)| graph.record(record).author()).chain(admitters);
-        !sponsors.any(|admin| view.has_authority(admin))
+        let retired = LazyCell::new(|| view.retired_admins(|admin| view.has_authority(admin)));
+        !sponsors.any(|admin| view.has_authority(admin) || retired.contains(&admin))
     }
 
     /// The laptops whose manifests readers go by. One that is no longer an admin is no longer among them.

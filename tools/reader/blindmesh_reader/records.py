@@ -59,7 +59,8 @@ class Record:
         require(len(data) >= 2 + 64, "truncated")
         author, parents, deed, sequel = array(one_cbor_item(data[2:-64]), 4)
         self.version = layout if sequel is None else 2
-        hidden, wary, _, unheard = array([] if sequel is None else sequel, 4)
+        hidden, wary, _, unheard, _, _, retires = array([] if sequel is None else sequel, 7)
+        self.is_retirement = retires is True
         self.unheard = _unheard(unheard)
         self.is_wary = wary is True
         self.author = byte_string(author, 32)

@@ -120,9 +120,13 @@ class State:
         return sorted(record.id for record in self.records if record.id not in parents)
 
     def generation(self):
-        standing = [r for r in self.removals if any(self._stands(r, machine) for machine in r.trusts)]
+        standing = [r for r in self.removals if any(self._ends_generations(r, machine) for machine in r.trusts)]
         needed = {record.id for record in standing + self.restatements}
         return min((g.id for g in self._with(Deed.GENERATION) if needed <= self.pasts[g.id]), default=None)
+
+    def _ends_generations(self, removal, machine):
+        could_read = any(it.role >= Role.GUEST for it in self.profiles(machine))
+        return self._stands(removal, machine) and (could_read or not removal.is_retirement)
 
     def tips(self, machine):
         said = {tip for record in self._trusting(machine) for tip in record.trusts[machine]}
@@ -131,7 +135,18 @@ class State:
     def rests_on_former_admins(self, machine):
         admissions = [record.grants[machine].admission for record in self.valid_grants(machine)]
         trusting = [record for record in self._trusting(machine) if record.trusts[machine]]
-        return not any(self.has_authority(record.author) for record in admissions + trusting)
+        return not any(self.has_authority(it.author) or it.author in self._retired for it in admissions + trusting)
+
+    @cached_property
+    def _retired(self):
+        retired = set()
+        for record in reversed(self.removals):
+            counts = record.id in self.deciding and all(self.seen(record, it) for it in self.restatements)
+            if counts and (self.has_authority(record.author) or record.author in retired):
+                for machine in record.trusts:
+                    removals = self._standing_removals(machine)
+                    retired |= {machine} if record in removals and all(it.is_retirement for it in removals) else set()
+        return retired
 
     def _trusting(self, machine):
         kept = []

@@ -126,3 +126,25 @@ fn a_ticket_has_the_generations_that_were_minted_while_its_admin_was_away() -> R
     assert_eq!(new.get("gateway-0/after")?, after.plaintext);
     Ok(())
 }
+
+#[test]
+fn a_retired_gateway_ends_no_generation_until_it_is_removed_again_as_one_that_may_be_stolen() -> Result<()> {
+    let mesh = Mesh::running(2, 3, 1)?;
+    let (admin, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    let generation = || Ok::<_, blindmesh_lab::harness::Error>(admin.status()?.roster.generation);
+    let first = generation()?;
+    mesh["gateway-1"].stop();
+    admin.remove("gateway-1", &["--not-stolen"])?;
+    wait_until("the retirement", || Ok(out(gateway)? == names("gateway-1")))?;
+    assert_eq!((generation()?, gateway.status()?.roster.generation), (first.clone(), first.clone()));
+    await_reads(admin, [&publish(gateway, "after the retirement")?])?;
+    assert!(
+        refusal(admin.command(["remove", "gateway-1", "--yes", "--not-stolen"])).contains("already removed")
+    );
+
+    admin.remove("gateway-1", &[])?;
+    let second = generation()?;
+    assert!(second.is_some() && second != first);
+    wait_until("the new generation", || Ok(gateway.status()?.roster.generation == second))?;
+    await_reads(admin, [&publish(gateway, "after the theft")?])
+}

@@ -108,8 +108,11 @@ pub struct Removed {
     /// Those of them that had been removed already.
     #[serde(default)]
     pub were_out: Vec<String>,
-    /// The generation that came with it. A machine that removes itself leaves that to another admin.
+    /// The generation that is closed to them. A machine that removes itself leaves that to another admin.
     pub generation: Option<GenerationId>,
+    /// Whether that is the one that was in use, since they were not stolen and could never read.
+    #[serde(default)]
+    pub kept_generation: bool,
     /// Those of them of which an admin has yet to say whether they were stolen.
     pub theft_unanswered: Vec<String>,
 }
@@ -122,7 +125,12 @@ impl Admin {
             [find_all(&roster, &removal.targets)?, self.left_by(&roster, &removal.admitted_by)?].concat();
         let mut whom = roster.plan_removal(self.id(), &named, &find_all(&roster, &removal.keep)?);
         whom.is_cutoff = removal.cutoff != Cutoff::Everything;
-        whom.leaves_theft_open = !removal.not_stolen;
+        (whom.leaves_theft_open, whom.is_retirement) = (!removal.not_stolen, removal.not_stolen);
+        // To remove one that was retired, and not to say so again, is to say that it may have been stolen after all.
+        let was_retired = |it: &MachineId| roster.is_retired(*it) && !whom.targets.contains(it);
+        let reopened =
+            BTreeSet::from_iter(named.iter().copied().filter(|it| !removal.not_stolen && was_retired(it)));
+        whom.targets.extend(&reopened);
         let open_thefts = roster.open_thefts();
         let mut not_stolen = open_thefts.clone();
         not_stolen.retain(|machine| removal.not_stolen && named.contains(machine));
@@ -201,6 +209,9 @@ impl Admin {
             if *cutoff == Cutoff::Everything && open_thefts.contains(&machine) {
                 let earlier = roster.trusted(machine).unwrap_or_default();
                 tips = BTreeSet::from_iter(tips.into_iter().chain(earlier)).into_iter().collect();
+            }
+            if removal.cutoff == Cutoff::Everything && reopened.contains(&machine) {
+                tips = roster.trusted(machine).unwrap_or_default();
             }
             let mut tally = self.tally(machine, &tips).await;
             if removal.not_stolen
@@ -314,9 +325,13 @@ impl Admin {
             let mut gone = Vec::new();
             while let Some(pair) = self.next_to_retire(&plan, &gone, timeout).await? {
                 let trusted = plan.trusted.extract_if(.., |trust| pair.contains(&trust.machine)).collect();
-                plan.roster.remove(&self.cx.signer, trusted)?;
+                if plan.whom.is_retirement {
+                    plan.roster.retire(&self.cx.signer, trusted)?;
+                } else {
+                    plan.roster.remove(&self.cx.signer, trusted)?;
+                }
                 let signed = plan.roster.clone();
-                self.run(move |this| this.authority.mint_on(&signed, &this.cx.signer)).await?;
+                self.run(move |this| this.enact_removal(&signed)).await?;
                 gone.extend(pair);
             }
         }
@@ -345,9 +360,9 @@ impl Admin {
             }
             roster.keep_answers(&this.cx.signer, &kept_answers)?;
             roster.absorb(&this.driver.roster())?;
-            // Both records travel together, so that no gateway is left without a generation in between.
+            let kept_generation = !leaving.is_empty() && roster.current_generation().is_some();
             let generation = if roster.is_admin(this.id()) && !only_answers {
-                Some(this.authority.mint_on(&roster, &this.cx.signer)?)
+                Some(this.enact_removal(&roster)?)
             } else {
                 this.authority.enact(&roster)?;
                 None
@@ -355,9 +370,17 @@ impl Admin {
             let open = roster.open_thefts().into_iter().filter(|it| leaving.contains(it));
             let mut theft_unanswered = Vec::from_iter(open.map(|it| roster.unambiguous_name(it)));
             theft_unanswered.sort_unstable();
-            Ok(Removed { removed, were_out: outline.were_out, generation, theft_unanswered })
+            Ok(Removed { removed, were_out: outline.were_out, generation, kept_generation, theft_unanswered })
         })
         .await
+    }
+
+    /// Gives the generation that is then in use. A new one travels with the removal, so that no gateway is left without.
+    fn enact_removal(&self, signed: &Roster) -> Result<GenerationId> {
+        match signed.current_generation() {
+            Some(generation) => self.authority.enact(signed).map(|()| generation),
+            None => self.authority.mint_on(signed, &self.cx.signer),
+        }
     }
 
     /// Checks what is left of a plan, and gives the archives that must go before the rest of it, if any must.

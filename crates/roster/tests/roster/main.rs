@@ -14,6 +14,7 @@ mod model;
 mod names;
 mod notices;
 mod order;
+mod retirements;
 mod rules;
 mod shares;
 mod theft;

@@ -20,7 +20,17 @@ pub(super) fn rosters() -> Cases {
     add_settled_stations(&founded, &newcomers, &heir, &mut cases);
     add_choices(&founded, &newcomers, &mut cases);
     add_voided_name(&founded, &heir, &mut cases);
+    add_retirements(&founded, &mut cases);
     cases
+}
+
+fn add_retirements(founded: &Founded, cases: &mut Cases) {
+    let Founded { mesh, ada, bob, records } = founded;
+    let last = Heads::new(records.last().map(Record::id));
+    let retire =
+        |machine| Record::sign_retirement(ada, last.clone(), remove(machine)).expect("a small record");
+    cases.accept("the retirement of a gateway ends no generation", founded.with(&[&retire(&mesh.gateway)]));
+    cases.accept("that of a laptop does", founded.with(&[&retire(bob)]));
 }
 
 pub(super) fn sign(author: &Signer, parents: &[&Record], deed: Deed) -> Record {

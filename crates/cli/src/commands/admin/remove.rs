@@ -73,7 +73,7 @@ impl Remove {
     pub fn run(self, context: &Context) -> Result<()> {
         let show = |out: &mut dyn Write, outline: &_| show(out, outline, &self.cutoff);
         let Some(report) = self.consent.obtain(context, self.syncing, &self, show)? else { return Ok(()) };
-        report.print(context, |Removed { removed, were_out, generation, .. }| {
+        report.print(context, |Removed { removed, were_out, generation, kept_generation, .. }| {
             if removed.is_empty() && !self.keep_deeds {
                 return say!("{} that there was no theft.", paint(GOOD, "Noted"));
             }
@@ -86,6 +86,9 @@ impl Remove {
             }
             if !were_out.is_empty() {
                 say!("{} what is trusted of {}, which had been removed already.", paint(GOOD, "Noted"), were_out.join(", "))?;
+            }
+            if *kept_generation {
+                return Ok(());
             }
             if let Some(generation) = generation {
                 say!("Each machine that hears of this encrypts all that it sends with the new key, {}.", short(generation))?;
