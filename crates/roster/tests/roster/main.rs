@@ -14,6 +14,7 @@ mod model;
 mod names;
 mod notices;
 mod order;
+mod retirement_attacks;
 mod retirements;
 mod rules;
 mod shares;
