@@ -84,14 +84,14 @@ One run each, on a busy machine, with a test build. The radio is 32 kbit/s up, w
 
 | | `412e7ab7` | Retirements | Stubs |
 |---|--:|--:|--:|
-| A replacement, on a new connection | about 10 kB | RET_OFF | 290 B |
-| The same, on a connection that stays open | about 10 kB | RET_ON | 850 to 1,000 B |
+| A replacement, on a new connection | about 10 kB | 750 B | 290 B |
+| The same, on a connection that stays open | about 10 kB | 1.3 kB | 850 to 1,000 B |
 | A year's records for a gateway that slept | | | 85.5 kB |
 | Years before the roster is full | 1.5 | | over 10 |
 | An archive's file, and a gateway's, in year ten | | | 7.9 and 1.5 MB |
 | A gateway's peak in year ten, if it slept, and if it was awake | | | 31.4 and 35.0 MiB |
 
-An open connection hears the retirement and the admission apart, and each costs three packets. Holding them back until the gateway next speaks would leave an idle one with an old digest.
+With retirements alone, a gateway that had saved for years adds about 600 bytes for each of its logs, by arithmetic. An open connection hears the retirement and the admission apart, and each costs three packets. Holding them back until the gateway next speaks would leave an idle one with an old digest.
 
 ## What the attack found
 
