@@ -123,6 +123,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Group keys](group-keys.md) | Generations in a grow-only roster, and not MLS |
 | [The roster](roster.md) | Judging each record on its own past, cheaply |
 | [Stubs](stubs.md) | Retirements, and a try at gateways that skip what cannot concern them |
+| [An attack on retirements and stubs](attack-on-retirements.md) | How the finds were made, and what held |
 | [Administration](administration.md) | What `remove` signs, and how the phrase gets back in |
 | [Ending a theft](thefts.md) | Six holes around sound cryptography, and a search for the next |
 | [One meaning for each word](one-meaning.md) | Names that have meant two machines, one parser for each kind of input, and keys in what is saved |
