@@ -31,8 +31,13 @@ impl View<'_> {
     /// whenever an admin's laptop wears out would fill the roster.
     pub(crate) fn retired_admins(&self, is_believed: impl Fn(MachineId) -> bool) -> Machines {
         let (graph, mut retirements) = (self.graph, Vec::new());
-        let counts =
-            |&it: &_| self.may_decide(it) && graph.restatements.iter().all(|&earlier| graph.saw(it, earlier));
+        // An admin's laptops go in the same record. If that admin was stolen after all, they may be the thief's.
+        let is_stolen_admin = |key| graph.grants_to(key).any(|it| it.admin) && !self.is_retired(key);
+        let counts = |&it: &_| {
+            self.may_decide(it)
+                && graph.restatements.iter().all(|&earlier| graph.saw(it, earlier))
+                && !graph.record(it).deed().runs().iter().any(|target| is_stolen_admin(target.machine))
+        };
         for admin in Machines::from_iter(graph.appointments.iter().map(|&(_, admin)| admin)) {
             if self.is_retired(admin) {
                 retirements.extend(self.standing_removals(admin).filter(counts).map(|it| (it, admin)));

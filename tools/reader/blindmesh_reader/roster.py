@@ -143,9 +143,9 @@ class State:
         for record in reversed(self.removals):
             counts = record.id in self.deciding and all(self.seen(record, it) for it in self.restatements)
             if counts and (self.has_authority(record.author) or record.author in retired):
-                for machine in record.trusts:
-                    removals = self._standing_removals(machine)
-                    retired |= {machine} if record in removals and all(it.is_retirement for it in removals) else set()
+                admins = [id for id in record.trusts if any(it.grants[id].admin for it in self.grants[id])]
+                if all(it.is_retirement for id in admins for it in self._standing_removals(id)):
+                    retired |= {id for id in admins if self._stands(record, id)}
         return retired
 
     def _trusting(self, machine):

@@ -55,7 +55,8 @@ fn what_a_retired_admin_did_needs_no_signing_again_until_it_turns_out_to_have_be
     assert_eq!(doubts(&retires(&retired, "c", "b")), none);
     assert_eq!(doubts(&by_a.removes("b", "a")), all);
     assert_eq!(doubts(&retired.removes("c", "a")), all, "it was stolen after all");
-    assert_eq!(doubts(&retired.restates_on("c", "a")), all, "and that took the phrase");
+    // This also undoes its removal of the first gateway, which is then a member that nobody accounts for.
+    assert_eq!(doubts(&retired.restates_on("c", "a")), (6, false, true), "and that took the phrase");
     assert_eq!(doubts(&retired.removes("c", "b")), all, "a thief had retired it");
     assert_eq!(doubts(&retires(&by_a, "a", "a")), all, "a thief would say so itself");
     let by_second_key = retires(&by_a.admits("a", "spy"), "spy", "a");
