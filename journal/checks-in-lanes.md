@@ -14,7 +14,7 @@ Status: current
 | Fewer seeds, or a quick mode | That loses checks. |
 | 32 Rust tests beside 32 scripts | An earlier trial took 18 minutes on 22 busy cores, at a load of over 100, and one settled script failed. |
 | Lanes, with three quarters of the cores for each of the two long ones | We began so. That is 24 Rust tests, 24 scripts, 24 planted tests, nine short lanes and the planted build at once, and [tests with deadlines missed them](tests-that-fail-now-and-then.md). |
-| **Build first, then half of the cores for each long lane** | Chosen, for being steady. We did not time it against the rows above on a quiet machine. |
+| **Build first, then half of the cores for each long lane** | Chosen, for being steady. Beside other builds, on a host that withheld a quarter or more of the cores, it took 27 minutes, and no script's set-up was tried again by chance. The row above took 38 under a greater load. We have timed neither on a quiet machine. |
 
 The lints have a target folder of their own and no optimisation, so they wait for no build. nextest is given the list of programs that were built, and so does not wait while cargo
 builds the planted ones. The simulations run meanwhile. No real mesh starts until that build has ended, since six tests of real meshes each held a place for up to 13 minutes while they waited for it.
