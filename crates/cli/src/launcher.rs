@@ -116,12 +116,15 @@ impl Launcher<'_> {
         let (slot, is_on_trial) = match self.slots.trial() {
             Some(_) if is_run => {
                 // Held for as long as the trial runs, so that a command can tell which program has the folder.
-                let _lock = self.lock(STOP_TIMEOUT / 10)?.with_context(|| {
-                    format!(
-                        "{} is already in use by a running node: ask it with `blindmesh status`",
-                        self.folder.display()
-                    )
-                })?;
+                let _lock = self
+                    .lock(STOP_TIMEOUT / 10)?
+                    .filter(|_| self.wait_for_last_node())
+                    .with_context(|| {
+                        format!(
+                            "{} is already in use by a running node: ask it with `blindmesh status`",
+                            self.folder.display()
+                        )
+                    })?;
                 match self.slots.start() {
                     Start::Proved(slot) => (slot, false),
                     Start::OnTrial(slot, trial) if self.supervise(slot, trial)? => {
@@ -161,6 +164,16 @@ impl Launcher<'_> {
             thread::sleep(LOOK_EVERY / 10);
         }
         Ok(Some(file))
+    }
+
+    /// The child of a launcher that was killed may still be waiting for the card. A new one would find the folder in use,
+    /// and be taken to have crashed. False if that node is still there.
+    fn wait_for_last_node(&self) -> bool {
+        let (socket, began) = (crate::local::Socket::of(self.folder), Instant::now());
+        while socket.is_claimed() && began.elapsed() < STOP_TIMEOUT {
+            thread::sleep(LOOK_EVERY);
+        }
+        began.elapsed() < STOP_TIMEOUT
     }
 
     fn command(&self, slot: Slot, is_on_trial: bool) -> io::Result<Command> {

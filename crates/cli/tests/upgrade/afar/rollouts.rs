@@ -138,13 +138,14 @@ fn a_patch_keeps_to_the_budget_and_goes_on_from_where_it_stopped() -> Result<()>
     let scene = Scene::new(1, QUICK_PROOF)?;
     let weir = &scene.fleet[WEIR];
     let spent = || weir.json::<Value>(&["status"]).map(|it| it["link"]["spent"].as_u64().unwrap());
-    let (before, ballast) = (spent()?, hex::encode(noise_bytes(1, 1_000_000)));
+    let (before, ballast) = (spent()?, hex::encode(noise_bytes(1, 4_000_000)));
     let limit = |bytes: u64| {
         weir.stop();
         weir.set_flags(["--monthly-budget", &bytes.to_string()]);
         weir.start()
     };
-    limit(before + 900_000)?;
+    // On the first of a month the reserve is 46 times what the gateway has spent, and must still leave some room.
+    limit(before + 3_900_000)?;
     scene.upgrade(ADA, &["*", &scene.release(1, &format!("{}\n# {ballast}", scene.sound()))?])?;
     scene.wait_for(WEIR, "fetching +0 +1: its budget has no room")?;
     weir.put_replicated("level.csv", b"the reserve is left for readings")?;
@@ -156,7 +157,7 @@ fn a_patch_keeps_to_the_budget_and_goes_on_from_where_it_stopped() -> Result<()>
     };
     let (stopped_at, fetched) = (spent()?, at_hand());
     assert!(
-        fetched > 0 && (before + fetched..before + 900_000).contains(&stopped_at),
+        fetched > 0 && (before + fetched..before + 3_900_000).contains(&stopped_at),
         "{fetched} for {stopped_at}"
     );
 
