@@ -806,8 +806,6 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [disk9](bug-disk9-bad-inode-of-the-cursors.md) | A bad inode of `data/watch` stopped all saving |
 | [disk10](bug-disk10-rot-in-the-spending.md) | One bit in the count of spending silenced a gateway |
 | [disk11](bug-disk11-read-error-lists-a-gz-twice.md) | A passing read error listed a log beside its `.gz`, in silence |
-| [fresh1](bug-fresh1-fresh-write-called-gone.md) | A write that had only just landed was called gone |
-| [fresh2](bug-fresh2-read-gives-up-on-an-upgrade.md) | A read gave up while an upgraded mesh made its first list |
 | [gate1](bug-gate1-deleted-file-vanishes-into-its-copy.md) | A deleted file vanished if the folder had a copy of it |
 | [gate2](bug-gate2-merge-overtakes-its-rows.md) | A merged log was hidden before its rows had arrived in the other file |
 | [gate3](bug-gate3-second-hard-link.md) | A file's second hard link was never saved |
