@@ -21,3 +21,5 @@ Its connections are dead in both, and fresh random bytes tell it nothing. A read
 Beside a dead archive, steps on one archive at a time cost nothing. A step of 5 s on all at once made S3 give 503 until the dead one was back, as a restart of all does. Writes went on.
 
 **Ended** by [announcements](announcements.md). With six archives or more, a certain read leaves a margin for one that lies, and a snapshot that has not been noticed is such a one. In a list of five or fewer, with the other two holders dark, nothing can tell it from an honest archive. The read warns, and the threat model has that case.
+
+**A second reader** tried to break the proof of what is left, and could not. A generation id from the hypervisor would tell, but programs cannot read it. To refuse instead would stop every small mesh's reads beside two dead archives. It is now a stated limit, and its script in `testing/known/bugs` has gone.
