@@ -52,7 +52,7 @@ Each file's neighbours led to the places of dozens of others, which were worked 
 A query now remembers those places, in `naming/memo.rs`, and the model keeps that memory until the next batch arrives. It also reads nothing again if nothing has arrived, and asks about a fold only when a row is in no listed file.
 The places alone saved about two fifths. With all of it, the same eight histories take 0.45 s each, and 1.2 s with `--arrivals`. Those are single runs on a busy machine.
 
-**What new seeds then found.** About one in 300 failed at first. Each is now a test.
+**What new seeds then found.** About one in 300 failed at first. Each of these is now a test, and [six more](bug-long2-six-more-seeds.md) are open.
 
 | Seeds | Fault | Fix |
 |---|---|---|
@@ -62,3 +62,6 @@ The places alone saved about two fifths. With all of it, the same eight historie
 | 40005107 | A whole file was left out for one with an equal digest whose start had not arrived. | A digest counts only for bytes that are here. |
 | 40008112, 40008121 | A log that never grew was copied and emptied. It was folded, and its marker was dropped. | It is carried into its copy. |
 | 40009166 | A line that did not look whole was not flagged, since its file was closed. | It is. |
+
+**How much went.** We had meant to delete 4,000 lines. Since `412e7ab7`, and without tests, the watcher outside its spool has lost about 1,310 lines and gained 970. The reader's naming and comparing have lost about 1,840 and gained 1,870.
+So the net is about 300. The rest is rule 3's guards, and the comparisons that keep an old warning from becoming a silence.
