@@ -19,6 +19,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A copy within reach](a-copy-within-reach.md) | Data that only archives which dial hold |
 | [Only a reader's removal starts a rewrap](rewrap-only-for-readers.md) | Who may have had a generation |
 | [Rewraps under shares](rewraps-under-shares.md) | Asking fellow holders, in the place of one tree of all rewraps |
+| [Quick queries](quick-queries.md) | A librarian notes the times of rows, and small files are listed and unpacked side by side |
 | [Rows are a query](rows.md) | A parser for loggers' text, a table in bounded memory, and a follower that remembers no row |
 | [Guests](guests.md) | Who seals a station's seeds to a guest, which invitation counts, and what `du` adds up |
 | [A rescue from several folders](rescue-from-several.md) | Merging folders, and saying what none of them has |
@@ -1265,3 +1266,4 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [sill5](bug-sill5-sync-fails-for-a-replaced-orphan.md) | Sync fails for a replaced orphan |
 | [sill6](bug-sill6-bad-sector-under-the-shelfs-records.md) | Bad sector under the shelfs records |
 | [sill7](bug-sill7-part-that-was-saved-again-cannot-be-retracted.md) | Part that was saved again cannot be retracted |
+| [stress31](bug-stress31-archives-hang-up.md) | Archives hung up on each other in a drain of photographs |
