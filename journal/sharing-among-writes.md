@@ -8,7 +8,7 @@ A confirmed write cost three archives 9 signatures, 13 checks and 24 messages. A
 signatures, and three archives each called the roll twice. Load spread none of that, since each archive had too few writes of its own to gather.
 
 The aims were 10,000 writes for each second of an archive's core, 1 ms on the gateway, 8 ms in all among 60 archives, and 2 GB a day of control traffic among 120, at 167 writes a second with a fifth dark.
-**The work below meets none of them in the runs that we made.** It brings the third near.
+**The work below meets none of them.** It gives 1.7 times the writes among three archives, and a quarter of the cost among 60.
 
 ## The sums for two designs
 
@@ -50,6 +50,21 @@ So the book stays the only truth, and the radio gets its one round trip in anoth
 
 The new state is two paces, the counts and the tray. The signing pace cannot tell when clerks are needed, since among 60 archives each signs little. The tray cannot be part of the book, where a forgery would replace the real thing.
 
+## What they gain together
+
+Release builds took turns, three times each, on a quiet AMD EPYC with 32 cores. Each had 64 waiting writers, and NATS was not played. The rows of three archives are from `testing/drivers/cores`.
+The rest are from the `wide.py` in [the switches' patch](../experiments/sharing/switches.patch), of which `testing/drivers/wide.py` is the tidy form.
+
+| | `412e7ab7` | `5197786e` | Target |
+|---|---|---|---|
+| 3 archives: writes for each second of one's processor | 1,240, 1,249, 1,646 | **2,138, 2,148, 2,614** | 10,000 |
+| The slowest 1% of waits, in ms | 97, 103, 71 | 65, 64, 53 | |
+| 60 archives: processor for a write, in ms, all together | 70.8, 64.5, 55.1 | **17.5, 16.5, 13.9** | 8 |
+| kB for a write | 246, 223, 198 | 113, 113, 115 | |
+| Writes a second | 270, 312, 354 | 657, 676, 823 | |
+| The slowest 1% of waits, in ms | 387, 323, 230 | 198, 171, 174 | |
+| A gateway's processor for a write, in ms | 4.7, 4.4, 3.8 | 3.7, 3.5, 3.0 | 1 |
+
 ## What each change gains
 
 These are single runs of one build without LTO, with [switches](../experiments/sharing/switches.patch), from the `wide.py` in that patch. The machine had a load of 75 to 90 on about 15 cores.
@@ -81,7 +96,7 @@ The archive's is flat too, once signatures are shared. The gateway's own signatu
 ## Wrong guesses
 
 - **That an archive should check for itself when the clerks take a second.** Among 60 archives on a starved machine they all did, which brought back every call: 65 ms a write, and a median wait of 1.6 s.
-  Clerks that are all slow are overloaded. So the next in rank is asked only when one has answered and another has not, and an archive's own check waits four seconds. We did not run 60 again.
+  Clerks that are all slow are overloaded. So the next in rank is asked only when one has answered and another has not, and an archive's own check waits four seconds.
 - **That a rush could begin at 1,000 statements a second.** An archive with a slow core was saturated at 800, and so never got there.
 - **That a question which went ahead could serve whichever wait came next.** A `sync` just after a split had healed then got the no that was meant for the one before it. The question now belongs to the wait that caused it.
 - **That the last call could serve as a first round, by start numbers alone.** In the race, nobody restarts before it has answered. Only the count of consultations shows it.
