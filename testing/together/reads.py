@@ -91,6 +91,9 @@ class Reads:
             if before is None and after in moved and f"{name} was left as it is" in reply.error:
                 before = after  # The copy has followed its file to this name.
             held[name], is_named = after, name in reply.error
+            if before is not None and f"{name} had data that is now suspect" in reply.error:
+                _judge_setting_aside(expected, before, folder / ".suspect")
+                before, has_own_cause = None, True
             if before is not None and any(other != name and data.startswith(before) for other, data in copies.items()):
                 before = before if before == after else None  # The copy has followed its file to another name.
             is_left = before == after and (is_named or reply.code == 3)
@@ -241,6 +244,15 @@ def _judge_entry(expected, line):
     if not any(abs(line["time_ns"] / 1e9 - time_s) < HOUR_S for write in versions for time_s in write.times_s):
         written = [_utc(time_s) for write in versions for time_s in write.times_s]
         expected.fail("wrong date listed", f"{_utc(line['time_ns'] / 1e9)}, though it was written at {written}")
+
+
+def _judge_setting_aside(expected, before, aside):
+    """Only a copy that may have suspect data is moved aside, and it keeps its bytes there."""
+    were = [write for write in expected.writes if Answer("", before).is_of(write)]
+    if were and all(write.suspect == Known.NO for write in were):
+        expected.fail("get -r sets an honest copy aside", f"the copy had {len(before)} bytes")
+    if before not in (path.read_bytes() for path in _files(aside)):
+        expected.fail("get -r loses a copy that it sets aside", f"the copy had {len(before)} bytes")
 
 
 def _judge_change(expected, before, after, is_named, is_replaced):
