@@ -67,6 +67,14 @@ The packaged unit needed no change. `testing/platforms/under-systemd.sh` runs a 
 - minicbor takes an unknown variant in an optional field for `None`, but if that enum is a bare number it swallows the next field too. A later release's new stage would have made its reports unreadable to every older laptop.
 - A stolen admin could have had gateways fetch rollouts without end, beyond their budgets. That one was found by reading.
 
+A second reader then found three faults in the launcher, which no later release could have mended:
+
+- One failed read made the slots look empty, and mending then deleted both. The model had rot, but no read that fails and later works.
+- systemd stops a whole service when one process is killed for memory. That looked like a clean stop, so a release that was killed every few minutes would have collected its hour.
+- Root handed over to the folder's owner even where root had made all that was in it.
+
+That reader also asked for a way back from a proved program that cannot start. The launcher would have to count those starts too, and could then run only the lifeline once the folder is raised. That is not built.
+
 ## Patches
 
 These were measured with a prototype of the same format. They take the stripped x86-64 release build of `1c8abb5e` to that of `412e7ab7`, which has 47.3 MB and is 196 commits later.

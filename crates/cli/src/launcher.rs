@@ -110,7 +110,7 @@ impl Launcher<'_> {
         let mut installed = Command::new(self.installed);
         installed.args(self.arguments);
         // Before root has opened anything there.
-        if launch::hand_to_owner(self.folder, &mut installed) {
+        if launch::hand_to_owner(self.folder, self.slots.card().path(), &mut installed) {
             return Err(launch::replace_with(&mut installed)).context("cannot run as the folder's owner");
         }
         let (slot, is_on_trial) = match self.slots.trial() {
@@ -195,7 +195,11 @@ impl Launcher<'_> {
                 let ending = self.watch(&mut child, slot, &mut trial, &is_told_to_stop);
                 // First, so that a power cut while it stops costs nothing.
                 ending.inspect(|&ending| self.slots.end(slot, trial, ending));
-                stop(&mut child, ending == Some(Ending::Failed(Setback::Hung)));
+                let was_killed = stop(&mut child, ending == Some(Ending::Failed(Setback::Hung)));
+                // A service manager may stop the launcher because the kernel has killed its child for memory.
+                if was_killed && ending == Some(Ending::Stopped) {
+                    self.slots.end(slot, trial, Ending::Failed(Setback::Crashed));
+                }
                 ending
             }
             Err(error) => {
@@ -252,15 +256,18 @@ impl Launcher<'_> {
     }
 }
 
-fn stop(child: &mut Child, has_hung: bool) {
+/// Says whether something else had killed it.
+fn stop(child: &mut Child, has_hung: bool) -> bool {
     let began = Instant::now();
     if !has_hung && matches!(child.try_wait(), Ok(None)) && launch::ask_to_stop(child).is_ok() {
         while matches!(child.try_wait(), Ok(None)) && began.elapsed() < STOP_TIMEOUT {
             thread::sleep(LOOK_EVERY / 10);
         }
     }
+    let was_killed = child.try_wait().ok().flatten().is_some_and(launch::was_killed);
     // A node survives being killed. These fail only if it has gone already.
     child.kill().and_then(|()| child.wait()).ok();
+    was_killed
 }
 
 #[cfg(test)]

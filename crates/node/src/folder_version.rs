@@ -104,8 +104,10 @@ impl Folder {
     /// A program that came from afar must have been proved, and be in both slots. If the card has no room for that, the
     /// next start tries again.
     fn has_left_older_programs(&self) -> bool {
-        Launch::get()
-            .is_none_or(|it| it.is_installed || !it.is_on_trial && slots(self.path()).mend().unwrap_or(false))
+        Launch::get().is_none_or(|it| {
+            it.is_installed
+                || !it.is_on_trial && slots(self.path()).mend(stamp().serial.into()).unwrap_or(false)
+        })
     }
 
     /// The version in which the folder is to be written.

@@ -149,14 +149,19 @@ impl<C: Card> Slots<C> {
         self.labels().filter(|(_, label)| label.trial.is_some()).try_for_each(|(slot, _)| self.empty(slot))
     }
 
-    /// Gives both slots the proved program, or empties them if that is the installed one. Says whether no start could now
-    /// run an older program, but for rot in both. Only then may the folder's version be raised.
-    pub fn mend(&self) -> io::Result<bool> {
+    /// Gives both slots the proved program, and says whether they have it. Only then may the program of this serial, which
+    /// is the one that runs, raise the folder's version. It also empties those that the installed program outranks.
+    ///
+    /// A read may fail only for a while. So nothing is touched unless a program as new as the caller has been found intact.
+    pub fn mend(&self, running_serial: u64) -> io::Result<bool> {
+        let is_outranked =
+            |&slot: &Slot| self.label(slot).is_some_and(|it| it.program.serial <= self.installed_serial);
+        Slot::BOTH.into_iter().filter(is_outranked).try_for_each(|slot| self.empty(slot))?;
         if self.labels().any(|(_, label)| label.trial.is_some()) {
             return Ok(false);
         }
-        let Some((slot, program)) = self.proved() else {
-            return Slot::BOTH.into_iter().try_for_each(|slot| self.empty(slot)).map(|()| true);
+        let Some((slot, program)) = self.proved().filter(|(_, it)| it.serial >= running_serial) else {
+            return Ok(false);
         };
         let other = slot.other();
         if self.label(other).is_none_or(|it| it.program != program) || !self.has(other, program) {

@@ -428,7 +428,7 @@ impl Gateway {
             self.shelf.save()?;
             slots.forget_trials()?;
         }
-        Launch::get().map_or(Ok(()), |_| slots.mend().map(drop))
+        Launch::get().map_or(Ok(()), |_| slots.mend(stamp().serial.into()).map(drop))
     }
 }
 

@@ -3,9 +3,9 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::Path;
-use std::process::{Child, Command};
+use std::process::{Child, Command, ExitStatus};
 
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 
@@ -22,8 +22,10 @@ pub fn create_program(path: &Path) -> io::Result<File> {
 }
 
 /// If this is root and the folder is another user's, has a command run as that user. Says whether it will.
-pub fn hand_to_owner(folder: &Path, command: &mut Command) -> bool {
-    let other = folder.metadata().ok().filter(|about| geteuid().is_root() && about.uid() != 0);
+/// It will not if root made what is `within`, which that user could not open.
+pub fn hand_to_owner(folder: &Path, within: &Path, command: &mut Command) -> bool {
+    let is_roots = within.symlink_metadata().is_ok_and(|about| about.uid() == 0);
+    let other = folder.metadata().ok().filter(|about| geteuid().is_root() && about.uid() != 0 && !is_roots);
     // Its owner need not be in root's group.
     other.map(|it| command.uid(it.uid()).gid(if it.gid() == 0 { NO_GROUP } else { it.gid() })).is_some()
 }
@@ -60,6 +62,13 @@ pub fn spawn_dependant(command: &mut Command) -> io::Result<Child> {
         command.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?));
     }
     command.env_remove("NOTIFY_SOCKET").spawn()
+}
+
+/// Whether a signal has ended a process, and not one that asks it to stop.
+pub fn was_killed(status: ExitStatus) -> bool {
+    status
+        .signal()
+        .is_some_and(|it| ![Signal::TERM, Signal::INT, Signal::HUP].map(Signal::as_raw).contains(&it))
 }
 
 /// Asks a child that has not been waited for to stop.

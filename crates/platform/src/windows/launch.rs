@@ -5,7 +5,7 @@
 use std::fs::File;
 use std::io::{self, ErrorKind::Unsupported};
 use std::path::Path;
-use std::process::{Child, Command};
+use std::process::{Child, Command, ExitStatus};
 
 pub const IS_SUPPORTED: bool = false;
 
@@ -13,7 +13,7 @@ pub fn create_program(_: &Path) -> io::Result<File> {
     Err(Unsupported.into())
 }
 
-pub fn hand_to_owner(_folder: &Path, _: &mut Command) -> bool {
+pub fn hand_to_owner(_folder: &Path, _within: &Path, _: &mut Command) -> bool {
     false
 }
 
@@ -27,6 +27,10 @@ pub fn replace_with(_: &mut Command) -> io::Error {
 
 pub fn spawn_dependant(_: &mut Command) -> io::Result<Child> {
     Err(Unsupported.into())
+}
+
+pub fn was_killed(_: ExitStatus) -> bool {
+    false
 }
 
 pub fn ask_to_stop(_: &Child) -> io::Result<()> {

@@ -34,6 +34,8 @@ pub struct Model {
     state: RefCell<State>,
     fault: Option<(u32, Fault)>,
     steps: Cell<u32>,
+    /// A bit for each label, and then for each program, whose reads fail.
+    unreadable: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,7 +52,7 @@ enum Event {
 
 impl Model {
     pub fn sound() -> Self {
-        Self { state: RefCell::default(), fault: None, steps: Cell::new(0) }
+        Self { state: RefCell::default(), fault: None, steps: Cell::new(0), unreadable: 0 }
     }
 
     fn is_dark(&self) -> bool {
@@ -70,7 +72,7 @@ impl Model {
 
 impl Card for Model {
     fn label(&self, slot: Slot) -> Option<Vec<u8>> {
-        self.state.borrow().labels[slot as usize].clone()
+        self.state.borrow().labels[slot as usize].clone().filter(|_| self.unreadable >> slot as u8 & 1 == 0)
     }
 
     fn set_label(&self, slot: Slot, label: Option<&[u8]>) -> io::Result<()> {
@@ -81,7 +83,10 @@ impl Card for Model {
 
     fn program(&self, slot: Slot) -> io::Result<Box<dyn Read + '_>> {
         Ok(Box::new(io::Cursor::new(
-            self.state.borrow().programs[slot as usize].clone().ok_or(io::ErrorKind::NotFound)?,
+            self.state.borrow().programs[slot as usize]
+                .clone()
+                .filter(|_| self.unreadable >> slot as u8 & 4 == 0)
+                .ok_or(io::ErrorKind::NotFound)?,
         )))
     }
 
@@ -111,8 +116,7 @@ fn serial_in(state: &State, slot: Option<Slot>) -> u64 {
 
 /// Gives the state afterwards, and how many steps there were.
 fn play(state: &State, event: Event, fault: Option<(u32, Fault)>) -> (State, u32) {
-    let slots =
-        Slots::new(Model { state: RefCell::new(state.clone()), fault, steps: Cell::new(0) }, INSTALLED);
+    let slots = Slots::new(Model { state: RefCell::new(state.clone()), fault, ..Model::sound() }, INSTALLED);
     let (card, start) = (slots.card(), slots.start());
     let slot = match start {
         Start::Proved(slot) => slot,
@@ -133,7 +137,7 @@ fn play(state: &State, event: Event, fault: Option<(u32, Fault)>) -> (State, u32
     if !card.is_dark() {
         card.state.borrow_mut().proved = serial;
     }
-    if slots.forget_trials().is_ok() && slots.mend().unwrap_or(false) {
+    if slots.forget_trials().is_ok() && slots.mend(serial).unwrap_or(false) {
         card.step(|state, is_done| _ = is_done.then(|| state.folder = serial)).ok();
     }
     match event {
@@ -197,6 +201,29 @@ fn once_the_folder_is_raised_any_one_file_may_rot_and_is_mended() {
             let mut rotten = settled.clone();
             rotten.labels.iter_mut().chain(&mut rotten.programs).nth(file).unwrap().as_mut().unwrap()[3] ^= 1;
             assert_eq!(play(&rotten, Event::Start, None).0, settled);
+        }
+    }
+}
+
+#[test]
+fn reads_that_fail_for_a_while_as_the_slots_are_mended_cost_no_proved_program() {
+    for state in reachable() {
+        let slots = Slots::new(Model { state: RefCell::new(state.clone()), ..Model::sound() }, INSTALLED);
+        let Some((_, running)) = slots.proved().filter(|_| slots.failure().is_none()) else { continue };
+        for unreadable in 0..16 {
+            let slots = Slots::new(
+                Model { state: RefCell::new(state.clone()), unreadable, ..Model::sound() },
+                INSTALLED,
+            );
+            let may_raise = slots.mend(running.serial).unwrap_or(false);
+            let after = slots.card().state.borrow().clone();
+            let copies = after.programs.iter().filter(|it| **it == Some(program(running.serial))).count();
+            assert!(!may_raise || copies == 2, "{unreadable} on {state:?}");
+            assert_eq!(
+                play(&after, Event::Start, None).0.proved,
+                running.serial,
+                "{unreadable} on {state:?}"
+            );
         }
     }
 }

@@ -72,6 +72,10 @@ fn a_newer_package_outranks_the_slots_and_an_older_release_is_never_written() {
             [on_disk(1).start(), on_disk(2).start()],
             [Start::OnTrial(..), Start::Proved(None)]
         ));
-        assert!(on_disk(2).mend().unwrap() && !on_disk(2).card().has_labels());
+        on_disk(2).mend(2).unwrap();
+        assert!(
+            !on_disk(2).card().has_labels()
+                && !on_disk(2).card().path_of(blindmesh_upgrade::Slot::A).exists()
+        );
     }
 }

@@ -130,3 +130,17 @@ fn root_becomes_the_folders_owner_before_it_runs_a_slot() -> Result<()> {
     assert_eq!(said()?, "65534\n");
     Ok(())
 }
+
+#[test]
+fn a_node_that_root_runs_in_another_users_folder_runs_no_slot_and_goes_on() -> Result<()> {
+    if !rustix::process::geteuid().is_root() {
+        blindmesh_links::skip_test("it must be root");
+        return Ok(());
+    }
+    let scene = Scene::new(1, QUICK_PROOF)?;
+    chown(scene.fleet[WEIR].dir(), Some(65_534), Some(65_534))?;
+    scene.upgrade(ADA, &["*", &scene.release(1, &scene.sound())?])?;
+    scene.wait_for(WEIR, "went_back +0 +1: could not be started")?;
+    scene.fleet[WEIR].put_replicated("level.csv", b"1.42")?;
+    Ok(())
+}

@@ -166,3 +166,20 @@ fn a_trial_outlasts_stops_and_kills_takes_no_order_deletes_nothing_and_ends_when
         Ok(budget()?.is_some() && !watched.join("flood.jpg").exists())
     })?)
 }
+
+#[test]
+fn a_program_that_is_killed_has_crashed_even_if_the_service_is_stopped_for_that() -> Result<()> {
+    let scene = Scene::new(1, NO_PROOF)?;
+    let weir = &scene.fleet[WEIR];
+    scene.upgrade(ADA, &["*", &scene.release(1, &scene.sound())?])?;
+    scene.wait_for(WEIR, "on_trial +0 +1")?;
+    let launcher = rustix::process::Pid::from_raw(weir.pid().unwrap().cast_signed()).unwrap();
+    weir.pause();
+    kill_process(scene.child_of(WEIR).context("the launcher has a child")?, Signal::KILL)?;
+    kill_process(launcher, Signal::TERM)?;
+    weir.resume();
+    wait_until("the launcher to stop", || Ok(!weir.is_running()))?;
+    weir.kill();
+    weir.start()?;
+    scene.wait_for(WEIR, "went_back +0 +1: crashed")
+}
