@@ -35,6 +35,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(600);
 /// Another archive is dialled once a call has taken this long, up to so many in a round.
 const STAGGER: Duration = Duration::from_secs(8);
 const MOST_DIALS: usize = 12;
+/// A restart waits this long for commands that it would cut off. Their input may never end.
+pub(super) const LONGEST_HOLD: Duration = HOUR;
 /// Lets the command that has brought a release print its last line.
 const BEFORE_RESTART: Duration = Duration::from_secs(1);
 
@@ -46,6 +48,8 @@ pub(crate) struct Gateway {
     pub(super) program: OnceLock<Program>,
     pub(super) trial: OnceLock<Option<(Program, (Attempt, u32))>>,
     is_nudged: AtomicBool,
+    /// Shared by the commands that a restart would cut off.
+    pub holds: Arc<()>,
     /// Held for a step.
     calls: tokio::sync::Mutex<Calls>,
     /// Set once the launcher is to run again.
@@ -82,7 +86,7 @@ impl Gateway {
             unanswered_at: None,
             carried_news: u64::MAX,
         };
-        let (program, trial, is_nudged, restart) = Default::default();
+        let (program, trial, is_nudged, holds, restart) = Default::default();
         Arc::new(Self {
             shelf,
             saver,
@@ -91,6 +95,7 @@ impl Gateway {
             program,
             trial,
             is_nudged,
+            holds,
             calls: calls.into(),
             restart,
         })
@@ -187,6 +192,10 @@ impl Gateway {
 
     fn report(&self) -> Option<Signed<Report>> {
         self.shelf.papers().reports.get(&self.shelf.driver.cx().signer.id()).map(|it| it.report.clone())
+    }
+
+    pub(super) fn is_held(&self) -> bool {
+        Arc::strong_count(&self.holds) > 1
     }
 
     fn is_chartered(&self) -> bool {
@@ -385,7 +394,10 @@ impl Gateway {
         match self.long_work(move |gateway| gateway.begin_trial(&next, is_carried)).await {
             Ok(()) => {
                 tracing::info!(serial, "starting again, to try a new release");
-                sleep(BEFORE_RESTART).await;
+                let marked_at = Instant::now();
+                while marked_at.elapsed() < if self.is_held() { LONGEST_HOLD } else { BEFORE_RESTART } {
+                    sleep(BEFORE_RESTART).await;
+                }
                 self.restart.set(()).ok();
             }
             Err(error) => warn(&error),

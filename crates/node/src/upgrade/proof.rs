@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use blindmesh_seal::Priority;
 use blindmesh_upgrade::{Attempt, Program, Word};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Gateway, Launch, Shelf, slots, stamp, times};
 use crate::{Meta, OutboxMarks, Result};
@@ -39,15 +39,22 @@ impl Gateway {
     }
 
     pub(super) async fn stand_trial(self: Arc<Self>) {
-        let pause = times().silence / WORDS_PER_SILENCE;
+        let (pause, mut free_at) = (times().silence / WORDS_PER_SILENCE, Instant::now());
         loop {
             // It is silent if the engine, or the threads that wait for the card, are stuck.
             self.shelf.driver.with_engine(|_, _| {});
             self.shelf.run(|_| {}).await;
-            Launch::tell(self.findings().await.unwrap_or_else(|error| {
+            let word = self.findings().await.unwrap_or_else(|error| {
                 tracing::warn!(%error, "the file that would prove this release was not saved");
                 Word::Alive
-            }));
+            });
+            // The launcher answers `Works` with a restart.
+            if !self.is_held() {
+                free_at = Instant::now();
+            }
+            let waits =
+                word == Word::Works && self.is_held() && free_at.elapsed() < super::gateway::LONGEST_HOLD;
+            Launch::tell(if waits { Word::Alive } else { word });
             sleep(pause).await;
         }
     }
