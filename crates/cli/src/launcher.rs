@@ -51,14 +51,14 @@ pub fn launch(mut arguments: Vec<OsString>) -> Result<Launched> {
         Launch { installed: installed.into(), installed_serial, is_installed: false, is_on_trial }.declare();
         arguments.drain(1..4 + usize::from(is_on_trial));
     } else if let Ok(installed) = env::current_exe() {
-        let (folder, is_run) = skim(&arguments);
+        let (folder, command) = skim(&arguments);
         if let Ok(folder) = crate::folder::find(folder)
             && Dir::of(folder.path()).has_labels()
         {
             let slots = Slots::new(Dir::of(folder.path()), stamp().serial.into());
             let launcher =
                 Launcher { installed: &installed, folder: folder.path(), arguments: &arguments[1..], slots };
-            if let Some(code) = launcher.hand_over(is_run)? {
+            if let Some(code) = launcher.hand_over(&command)? {
                 return Ok(Launched::Ended(code));
             }
         }
@@ -78,8 +78,8 @@ pub fn launch_again() -> anyhow::Error {
     anyhow::Error::new(error).context("cannot start the installed program again")
 }
 
-/// The folder that was asked for, and whether the command is `run`.
-fn skim(arguments: &[OsString]) -> (Option<PathBuf>, bool) {
+/// The folder that was asked for, and the command, unless only its help is wanted.
+fn skim(arguments: &[OsString]) -> (Option<PathBuf>, OsString) {
     let (mut folder, mut command, mut wants_help) =
         (env::var_os("BLINDMESH_DIR").filter(|it| !it.is_empty()), None, false);
     let mut words = arguments.iter().skip(1).take_while(|it| *it != "--");
@@ -94,7 +94,7 @@ fn skim(arguments: &[OsString]) -> (Option<PathBuf>, bool) {
             _ => command = command.or(Some(word)),
         }
     }
-    (folder.map(PathBuf::from), !wants_help && command.is_some_and(|it| it == "run"))
+    (folder.map(PathBuf::from), command.filter(|_| !wants_help).cloned().unwrap_or_default())
 }
 
 struct Launcher<'a> {
@@ -106,15 +106,19 @@ struct Launcher<'a> {
 
 impl Launcher<'_> {
     /// `None` if the installed program is to run.
-    fn hand_over(&self, is_run: bool) -> Result<Option<ExitCode>> {
+    fn hand_over(&self, command: &OsString) -> Result<Option<ExitCode>> {
         let mut installed = Command::new(self.installed);
         installed.args(self.arguments);
         // Before root has opened anything there.
         if launch::hand_to_owner(self.folder, self.slots.card().path(), &mut installed) {
+            // A logger's job may save files that only root can read. Every release's node takes this program's `put`.
+            if command == "put" {
+                return Ok(None);
+            }
             return Err(launch::replace_with(&mut installed)).context("cannot run as the folder's owner");
         }
         let (slot, is_on_trial) = match self.slots.trial() {
-            Some(_) if is_run => {
+            Some(_) if command == "run" => {
                 // Held for as long as the trial runs, so that a command can tell which program has the folder.
                 let _lock = self
                     .lock(STOP_TIMEOUT / 10)?
@@ -277,9 +281,9 @@ mod tests {
     #[test]
     fn the_folder_and_the_command_are_found_among_flags_that_a_later_release_has_added() {
         let skim = |line: &str| skim(&Vec::from_iter(line.split(' ').map(OsString::from)));
-        assert_eq!(skim("blindmesh --dir run --new status"), (Some("run".into()), false));
-        assert_eq!(skim("blindmesh --json run --new thing --dir=/a"), (Some("/a".into()), true));
-        assert_eq!(skim("blindmesh --dir /a put -- --dir run"), (Some("/a".into()), false));
-        assert_eq!(skim("blindmesh --dir /a run --help"), (Some("/a".into()), false));
+        assert_eq!(skim("blindmesh --dir run --new status"), (Some("run".into()), "status".into()));
+        assert_eq!(skim("blindmesh --json run --new thing --dir=/a"), (Some("/a".into()), "run".into()));
+        assert_eq!(skim("blindmesh --dir /a put -- --dir run"), (Some("/a".into()), "put".into()));
+        assert_eq!(skim("blindmesh --dir /a run --help"), (Some("/a".into()), "".into()));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -101,6 +101,16 @@ fn read_key(path: &Path) -> Result<Signer> {
 impl Sign {
     fn run(self, json: bool) -> Result<()> {
         let signer = read_key(&self.key)?;
+        let mut start = Vec::new();
+        if self.output.is_file()
+            && fs::File::open(&self.output).and_then(|it| it.take(64).read_to_end(&mut start))? > 0
+        {
+            ensure!(
+                ReleaseFile::is_one(&start),
+                "{} exists, and is no release: choose another name",
+                self.output.display()
+            );
+        }
         let (new, old) = (self.new_programs(signer.mesh())?, programs_in(&self.from, signer.mesh())?);
         let Some((Stamp { serial, protocol, oldest_folder, folder, .. }, _)) = new.first() else {
             bail!("there is no program to sign")

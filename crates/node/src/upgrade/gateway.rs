@@ -37,6 +37,9 @@ const STAGGER: Duration = Duration::from_secs(8);
 const MOST_DIALS: usize = 12;
 /// A restart waits this long for commands that it would cut off. Their input may never end.
 pub(super) const LONGEST_HOLD: Duration = HOUR;
+const LOOK_WHILE_HELD: Duration = Duration::from_secs(5);
+/// The same for one that began while the new program was being written.
+const LAST_HOLD: Duration = Duration::from_secs(30);
 /// Lets the command that has brought a release print its last line.
 const BEFORE_RESTART: Duration = Duration::from_secs(1);
 
@@ -68,6 +71,8 @@ struct Calls {
     was_turned_away: bool,
     /// If nobody answered its last calls, how many greetings the engine had had by then.
     unanswered_at: Option<u64>,
+    /// Since when a command has kept a trial from beginning.
+    held_since: Option<Instant>,
     /// The shelf's count of news when it last hurried for a courier's sake.
     carried_news: u64,
 }
@@ -84,6 +89,7 @@ impl Gateway {
             followed: 0,
             was_turned_away: false,
             unanswered_at: None,
+            held_since: None,
             carried_news: u64::MAX,
         };
         let (program, trial, is_nudged, holds, restart) = Default::default();
@@ -239,7 +245,11 @@ impl Gateway {
         let beckon = beckons.map(|(_, it)| it).find(|it| ![0, digest, calls.followed].contains(it));
         let is_routine = self.is_chartered() && now >= calls.routine_at;
         let is_cut_off = is_turned_away && now >= calls.turned_away_at;
-        let may_switch = self.stays_running;
+        // It waits before it asks the archives, so that their word is fresh when the new program starts.
+        let is_held = matches!(need, Need::Try(_)) && self.is_held();
+        calls.held_since = is_held.then(|| calls.held_since.unwrap_or(now));
+        let is_held = calls.held_since.is_some_and(|since| now < since + LONGEST_HOLD);
+        let may_switch = self.stays_running && !is_held;
         let is_worth_asking = |next: &Try| {
             let is_carried = self.is_carried(next);
             may_switch
@@ -257,7 +267,7 @@ impl Gateway {
         // Once the budget is spent it calls only for the roster's sake, or a thief's rollouts could cost without end.
         let has_news = (beckon.is_some() || has_work(&need)) && !self.budget.spending().is_exhausted();
         if !(is_routine || is_cut_off || has_news) {
-            return None;
+            return is_held.then_some(now + LOOK_WHILE_HELD);
         }
         let is_new_by_courier = matches!(&need, Need::Try(next) if self.is_carried(next))
             && std::mem::replace(&mut calls.carried_news, *self.shelf.changes.borrow()) != calls.carried_news;
@@ -379,7 +389,9 @@ impl Gateway {
         let listening = self.shelf.driver.roster().archives().filter(|it| it.address.is_some()).count();
         let agreeing =
             answered.iter().filter(|it| it.protocol == Some(next.target.release().protocol)).count();
-        agreeing >= listening.clamp(1, COPIES) && !self.budget.spending().is_exhausted()
+        // One of three may be dark. Of any two, one is honest.
+        let enough = if listening > COPIES { COPIES } else { listening.clamp(1, COPIES - 1) };
+        agreeing >= enough && !self.budget.spending().is_exhausted()
     }
 
     async fn switch(self: &Arc<Self>, next: Try, is_carried: bool) {
@@ -395,7 +407,7 @@ impl Gateway {
             Ok(()) => {
                 tracing::info!(serial, "starting again, to try a new release");
                 let marked_at = Instant::now();
-                while marked_at.elapsed() < if self.is_held() { LONGEST_HOLD } else { BEFORE_RESTART } {
+                while marked_at.elapsed() < if self.is_held() { LAST_HOLD } else { BEFORE_RESTART } {
                     sleep(BEFORE_RESTART).await;
                 }
                 self.restart.set(()).ok();

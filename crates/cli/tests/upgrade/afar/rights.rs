@@ -31,6 +31,8 @@ fn the_office_refuses_what_is_signed_wrongly_or_damaged() -> Result<()> {
         refusal(ada, &["release", "key", &scene.path("vault"), "--mesh", &"0".repeat(64)])?
             .contains("exists")
     );
+    let key = scene.path("vault");
+    assert!(refusal(ada, &["release", "sign", &good, "--key", &key, "-o", &key])?.contains("is no release"));
     let bytes = fs::read(&good)?;
     for (at, why) in [(70, "has been altered"), (bytes.len() - 40, "damaged")] {
         fs::write(&good, [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat())?;

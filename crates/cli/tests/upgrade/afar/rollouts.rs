@@ -234,3 +234,17 @@ fn a_couriers_entries_for_upgrades_are_written_as_they_were() {
         ["82078306814101814102".to_owned(), format!("820883825820{}04004105", "03".repeat(32))]
     );
 }
+
+#[test]
+fn one_of_the_three_archives_that_listen_may_be_dark() -> Result<()> {
+    let mut scene = Scene::new(1, QUICK_PROOF)?;
+    let diallers = [(); 2].map(|()| scene.fleet.add_at(Role::Archive, None));
+    scene.fleet.admit(&scene.fleet[ADA], &diallers, false)?;
+    scene.fleet.start_all()?;
+    scene.fleet.converge()?;
+    scene.fleet[WEIR].stop();
+    scene.upgrade(ADA, &["*", &scene.release(1, &scene.sound())?])?;
+    scene.fleet["archive-0"].kill();
+    scene.fleet[WEIR].start()?;
+    scene.wait_for(WEIR, "running +1")
+}
