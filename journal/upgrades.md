@@ -88,3 +88,5 @@ These were measured with a prototype of the same format. They take the stripped 
 
 The `bsdiff` crate finds the steps. `qbsdiff` was tried first, but it brings ten crates, C among them, and packs its streams with bzip2, which we would only undo.
 Both stock tools exceed a gateway's 32 MiB. Ours reads the old program by offset. A patch travels in the spools that orders' files already had, so it resumes at any 4 kB, and no unsigned byte reaches zstd.
+
+The small armv7 build has not been measured, so the aim of a fifth of the compressed program is not shown. The figure above is 29%.

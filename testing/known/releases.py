@@ -59,5 +59,6 @@ def labels(gateway: Node) -> list[Path]:
 
 def on_trial(gateway: Node) -> int | None:
     """The launcher's child."""
+    assert gateway.process, "it is not running"
     pid = gateway.process.pid
     return next(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()), None)
