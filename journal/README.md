@@ -807,8 +807,6 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [disk9](bug-disk9-bad-inode-of-the-cursors.md) | A bad inode of `data/watch` stopped all saving |
 | [disk10](bug-disk10-rot-in-the-spending.md) | One bit in the count of spending silenced a gateway |
 | [disk11](bug-disk11-read-error-lists-a-gz-twice.md) | A passing read error listed a log beside its `.gz`, in silence |
-| [fresh1](bug-fresh1-fresh-write-called-gone.md) | A write that had only just landed was called gone |
-| [fresh2](bug-fresh2-read-gives-up-on-an-upgrade.md) | A read gave up while an upgraded mesh made its first list |
 | [gate1](bug-gate1-deleted-file-vanishes-into-its-copy.md) | A deleted file vanished if the folder had a copy of it |
 | [gate2](bug-gate2-merge-overtakes-its-rows.md) | A merged log was hidden before its rows had arrived in the other file |
 | [gate3](bug-gate3-second-hard-link.md) | A file's second hard link was never saved |
@@ -1256,6 +1254,7 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [brook17](bug-brook17-next-log-is-lost-meanwhile.md) | The next log is lost while the last one's copy is packed |
 | [brook18](bug-brook18-merge-that-is-copied-back.md) | A merge that is copied back is listed twice |
 | [long1](bug-long1-eight-seeds-of-the-long-run.md) | Eight seeds of the loggers' model fail |
+| [long2](bug-long2-six-more-seeds.md) | Six more seeds of the loggers' model fail |
 | [fleet2](bug-fleet2-warning-names-an-unlisted-file.md) | A warning names a file that is not listed |
 | [mead1](bug-mead1-death-just-after-newcomers-are-ready.md) | A death just after newcomers are ready stops confirmations |
 | [moat1](bug-moat1-slow-archive-and-stale-clock.md) | A slow archive and a stale clock end an order |
