@@ -21,6 +21,8 @@ Most were found by reading the launcher with one question: what does this step d
 | `afar8` | With three archives that listen and two that only dial, one dark listener held up an upgrade while data flowed. | The gateway wants word from three that it can call. | Mended |
 | `afar9` | `release sign -o` overwrote the release key. | It does not look at what is there. | Mended |
 
+The first mend of `afar6` waited after the trial had been marked, so a thief's program could have started an hour after its removal. The wait now comes before the archives are asked.
+
 ## What held
 
 Each was played once.
@@ -35,7 +37,10 @@ Each was played once.
 - A gateway whose budget had no room said so, and did not fetch.
 - A logger's finished files stayed during the trial, and deleting began after it.
 
+After the mends, the first five were played again and held, with 368 files and no failed command. So did root's `put` on a folder whose version had been raised, and a stop that came while a `put` held the trial back.
+
 ## What it did not try
 
 No real program was signed or patched, and there was no change of protocol, no courier and no real power cut. The tests in `crates/cli/tests/upgrade/afar` have the first three.
+The rules for one key alone, and for two admins' rollouts at once, were only read.
 The packaged unit was only read, and nothing in it bars running a slot. For `afar4` the script plays systemd's part.
