@@ -31,6 +31,8 @@ fn the_office_refuses_what_is_signed_wrongly_or_damaged() -> Result<()> {
         refusal(ada, &["release", "key", &scene.path("vault"), "--mesh", &"0".repeat(64)])?
             .contains("exists")
     );
+    let key = scene.path("vault");
+    assert!(refusal(ada, &["release", "sign", &good, "--key", &key, "-o", &key])?.contains("is no release"));
     let bytes = fs::read(&good)?;
     for (at, why) in [(70, "has been altered"), (bytes.len() - 40, "damaged")] {
         fs::write(&good, [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat())?;
@@ -128,5 +130,19 @@ fn root_becomes_the_folders_owner_before_it_runs_a_slot() -> Result<()> {
     assert!(said()?.contains("The upgraded program cannot be run"), "{}", said()?);
     files_under(&folder).iter().chain([&folder]).try_for_each(|it| chown(it, Some(nobody), Some(nobody)))?;
     assert_eq!(said()?, "65534\n");
+    Ok(())
+}
+
+#[test]
+fn a_node_that_root_runs_in_another_users_folder_runs_no_slot_and_goes_on() -> Result<()> {
+    if !rustix::process::geteuid().is_root() {
+        blindmesh_links::skip_test("it must be root");
+        return Ok(());
+    }
+    let scene = Scene::new(1, QUICK_PROOF)?;
+    chown(scene.fleet[WEIR].dir(), Some(65_534), Some(65_534))?;
+    scene.upgrade(ADA, &["*", &scene.release(1, &scene.sound())?])?;
+    scene.wait_for(WEIR, "went_back +0 +1: could not be started")?;
+    scene.fleet[WEIR].put_replicated("level.csv", b"1.42")?;
     Ok(())
 }
