@@ -8,7 +8,7 @@
 
 **Fix.** **None.** No look can tell, so an alert would have to come at every rotation. Notifications from the kernel would shorten the gap on a local disk, and would not close it.
 
-It is now [a stated limit](../docs/KNOWN-LIMITS.md#watched-folders).
+Most of it is now [a stated limit](../docs/KNOWN-LIMITS.md#watched-folders). A log that is moved on its own disk is still a known issue, since [a second reading](second-reading-of-the-last-changes.md#the-proofs) found that the proof below does not cover it.
 
 ## Why no fix is whole
 

@@ -8,7 +8,7 @@
 
 **Fix.** A `sync` now has it compared whole, as for [K12](bug-K12-sync-exits-0-with-rows-unsent.md). **With no `sync` it is still open,** for up to `watch-finished-after`. The stamps of an append, and of an edit with an append, are the same. So only reading the whole log for each new row could tell, which is 100 MB every five seconds for a year of a fast logger.
 
-**Test.** One script in `testing/known/settled`. What is left is [a stated limit](../docs/KNOWN-LIMITS.md#watched-folders).
+**Test.** One script in `testing/known/settled`. What is left is a known issue, since [a second reading](second-reading-of-the-last-changes.md#the-proofs) found a fix that is overlooked below.
 
 ## Why it stays
 

@@ -10,7 +10,7 @@ treats the move as it does a `touch`, and saves an empty part. That needs no new
 **What has no fix.** The folder's time is lost once any other name in it is made or removed, and both times are lost if the files are copied back. Take then two histories.
 In the first, the file was away and came back, so it is the latest. In the second, the whole card was put back with its folder, and `chown` was run, so the other card's file is the latest.
 The gateway finds the same cursors and the same answers from `stat`, and the archives hold the same objects. So whatever is read in one is read in the other, and is wrong in one.
-This is [a stated limit](../docs/KNOWN-LIMITS.md#which-version-is-the-latest).
+But a refusal would be right in both, as [a second reading](second-reading-of-the-last-changes.md#the-proofs) found. So this is still a known issue.
 
 | Option | Verdict |
 |---|---|

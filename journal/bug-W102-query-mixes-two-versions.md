@@ -22,5 +22,5 @@ A CSV file that is named twice still only warns. Its calls are just those of a s
 We later tried raising `NotWhole` there, and took it back. A trace showed `glob`, `open`, `seek`, `size` and two reads, twice over, in both cases, and the first file was never read again. So the refusal also
 failed the next query after any `fetchone`, as `test_a_result_that_is_left_open_holds_back_no_other_query_of_a_csv` showed.
 
-**Why that has no fix.** One query that names the file twice needs the older version at its second opening. A new query beside an unfinished result needs the newer. The calls are the same, so one of them must get the wrong version, or both a refusal.
-The new query is far the commoner, so it gets its answer, and both warn. This is [a stated limit](../docs/KNOWN-LIMITS.md#reading).
+**Why that is still open.** One query that names the file twice needs the older version at its second opening. A new query beside an unfinished result needs the newer. The calls are the same, so one of them must get the wrong version, or both a refusal.
+The new query is far the commoner, so it gets its answer, and both warn. That is a choice, so this is a known issue and no limit, as [a second reading](second-reading-of-the-last-changes.md#the-proofs) found.

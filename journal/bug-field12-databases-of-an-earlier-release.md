@@ -6,7 +6,7 @@
 
 **Why it stays.** To be silent of both would hide the emptied one's rows, as that release did. Only the snapshots' bytes can tell the two apart, and each pair must be compared, since a row may have
 come and gone between any two. A database of 10 MB that changed each minute for a year has half a million snapshots, which is 5 TB for each laptop to read before its first listing.
-A bound on their number would mend only meshes that were a few hours old. So this is a matter of cost, and not a proof that nothing could tell.
+A bound on their number would mend only meshes that were a few hours old. So this is a matter of cost, and not a proof that nothing could tell. It is a known issue again, after [a second reading](second-reading-of-the-last-changes.md#the-proofs).
 
 The warning is true, since the earlier snapshots are hidden and nobody has checked them. One `settle '*/NAME'` ends it for every station, and the changelog says so.
 
