@@ -6,6 +6,8 @@ A language model that wrote none of these changes did this reading, which is no 
 so every verdict and every remedy comes from reading. It read the changes from `0388f8ed` to `91e6b2a2f`, and `7c1933710`, to the tests whose authors had reported a change.
 Of the 65 scripts that moved to one shared node, it read that node and the lines about verdicts and hangs.
 
+The remedies for `well5` and for hangs in races are applied. `stress34` has three outages again, but has not been played so, and a release build's whole peak is still unmeasured.
+
 ## Tests that are weaker
 
 None of these remedies has been made.

@@ -89,6 +89,9 @@ class Node(Machine):
         limit_s = self.limit_s if limit == "usual" else limit
         run = self.run(*words, data=data, limit_s=limit_s)
         if was_killed(run) and not may_hang:
+            if not ok:
+                # It is being judged, so this is no failed set-up, which would be tried again.
+                verdict(True, f"{self.name}: {words} hung for {limit_s} s")
             raise sp.TimeoutExpired(run.args, limit_s, run.stdout, run.stderr)
         run.rc = HUNG if was_killed(run) else run.returncode
         run.out, run.err = run.stdout, run.stderr.decode(errors="replace").strip()

@@ -1,11 +1,11 @@
 """A gateway saves a million small files while its link hangs. As it drained them, its memory grew by about 30 bytes for each.
 That broke P111.
 
-How the backlog is divided is luck, so there are two outages. With --control the archives refuse connections, so it stays one
+How the backlog is divided is luck, so there are three outages. With --control the archives refuse connections, so it stays one
 range. A debug build's code alone takes 22 MiB, so that is left out, and a release's is taken to be 12 of the 32.
 """
 
-# Play: 900 s, race, heavy
+# Play: 1350 s, race, heavy
 
 import re
 
@@ -16,7 +16,7 @@ gauge = mesh.gauge.start()
 used = lambda what: int(re.search(what + r":\s+(\d+)", open(f"/proc/{gauge.p.pid}/status").read())[1]) / 1024
 peak, bound = lambda: used("VmHWM") - used("RssFile"), 32 - 12
 gauge.put("first", b"1", "--wait")
-for outage in range(2):
+for outage in range(3):
     for archive in mesh.A:
         archive.p.send_signal(signal.SIGSTOP) if FAULT else archive.stop(signal.SIGKILL)
     for lot in range(10):

@@ -51,4 +51,5 @@ append(log, rows(100, 100))
 gauge.settle()
 until(lambda: count(rows(100, 100)), "the follower stands still")
 places = collections.Counter((it["offset"], it["row"]) for it in lines if it.get("ended"))
-verdict(set(places.values()) != {1}, f"{len(places)} rows are printed as {places.total()} lines")
+is_wrong = set(places.values()) != {1} or count(rows(0, 0)) != 1
+verdict(is_wrong, f"{len(places)} rows are printed as {places.total()} lines")
