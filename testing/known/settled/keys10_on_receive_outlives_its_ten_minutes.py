@@ -37,8 +37,7 @@ gauge.start()
 del os.environ["LD_PRELOAD"], os.environ["FAKETIME"]
 (ROOT / "logger.cr1").write_text("BeginProg")
 ada("send", "gauge", ROOT / "logger.cr1")
-with contextlib.suppress(subprocess.TimeoutExpired):
-    gauge("sync", ok=False, limit=3)
+gauge("sync", ok=False, may_hang=True, limit=3)
 assert within(70, running)
 assert within(60, lambda: gauge.j("orders")[0]["state"] == "failed")
 time.sleep(5)

@@ -30,8 +30,7 @@ gateways[0].put("new.csv", b"one more\n", "--wait")
 
 if FAULT:
     archives[2].stop()
-with contextlib.suppress(subprocess.TimeoutExpired):
-    ben("librarian", "update", limit=5, ok=False)  # As the running node does each hour.
+ben("librarian", "update", limit=5, ok=False, may_hang=True)  # As the running node does each hour.
 ben.stop()
 stolen = copy_of(ben, "stolen")
 if FAULT:
