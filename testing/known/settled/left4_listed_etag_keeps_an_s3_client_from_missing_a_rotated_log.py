@@ -1,7 +1,6 @@
 """An S3 client lists on one connection and reads on another, as any with a pool does. A log is rotated in between.
 
-A plain GET cannot be told from that of a client which never listed: see KNOWN-LIMITS.md. Right: one that sends the
-listed ETag gets the rows, or an error. With --control it reads on the connection that listed.
+Right: one that sends the listed ETag gets the rows, or an error. With --control it reads on the connection that listed.
 """
 
 # Play: 5 s, race

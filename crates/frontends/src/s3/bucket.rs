@@ -13,12 +13,13 @@ use super::doubt::Warnings;
 use super::error::to_s3;
 use super::growing::SteadyTags;
 use super::leases::Leases;
+use super::listings::Listings;
 use super::multipart::Uploads;
 use super::read::target;
 use super::recent::Recent;
 use super::spool::Spools;
 use super::turns::Turns;
-use super::unread::{LastListed, Unread};
+use super::unread::Unread;
 
 type Seams = Recent<(Option<u32>, Instant)>;
 
@@ -32,7 +33,7 @@ pub(super) struct Bucket {
     pub leases: Arc<Leases>,
     /// The older listing's marker has no room for its page's seam. So that is kept here, with when it was given.
     pub seams: Arc<Mutex<Seams>>,
-    pub last_listed: Arc<LastListed>,
+    pub listings: Arc<Listings>,
     /// The kinds of doubt for which nothing is refused.
     pub despite: Vec<String>,
 }

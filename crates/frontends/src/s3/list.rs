@@ -80,7 +80,7 @@ impl Bucket {
             self.expect_folder(&prefix, headers, warnings).await?;
         }
         reader.note_listed(&files);
-        unread.note(&self.last_listed, &files, &name_of_prefix(&prefix), delimiter.as_deref());
+        unread.note((&self.listings, headers), &files, &name_of_prefix(&prefix), delimiter.as_deref());
         let tags = join_all(files.iter().map(|file| self.tag_of(&reader, file, headers))).await;
         let next = next.filter(|_| limit > 0);
         let folder = |name: String| CommonPrefix { prefix: Some(encoding.apply(key_of_prefix(&name, &own))) };

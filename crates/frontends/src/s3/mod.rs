@@ -22,6 +22,7 @@ mod key;
 mod keyed_page;
 mod leases;
 mod list;
+mod listings;
 mod multipart;
 mod read;
 mod recent;
@@ -113,7 +114,7 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
         steady_tags: Arc::default(),
         leases: Arc::default(),
         seams: Arc::default(),
-        last_listed: Arc::default(),
+        listings: Arc::new(listings::Listings::load(node, &credentials.secret_key)),
         despite,
     });
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));

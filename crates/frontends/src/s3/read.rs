@@ -215,8 +215,12 @@ impl Bucket {
         if let Some(refusal) = opened.doubt(&target, warnings) {
             return Err(refusal);
         }
-        if asked.conditions.if_match.is_none() && matches!(target, Target::Name(_)) {
-            Unread::of(&request.extensions).check(&self.last_listed, &reader, opened.file.stat()).await?;
+        // A client that sends the present file's ETag may have that from a `HEAD`, and not from its listing.
+        let is_of_present =
+            |tags: &ETagCondition| tags.as_etag().is_none_or(|it| it.value() == opened.tag.value());
+        if asked.conditions.if_match.as_ref().is_none_or(is_of_present) && matches!(target, Target::Name(_)) {
+            let client = (&*self.listings, &request.headers);
+            Unread::of(&request.extensions).check(client, &reader, opened.file.stat()).await?;
         }
         if asked.conditions.if_match.is_none() && matches!(target, Target::Name(_)) && !asked.wants_steady_tag
         {

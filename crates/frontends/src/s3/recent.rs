@@ -22,6 +22,15 @@ impl<V> Recent<V> {
         self.newer.get_mut(key).or_else(|| self.older.get_mut(key))
     }
 
+    pub fn len(&self) -> usize {
+        self.newer.len() + self.older.len()
+    }
+
+    /// The older come first.
+    pub fn iter(&self) -> impl Iterator<Item = (&String, &V)> {
+        self.older.iter().chain(&self.newer)
+    }
+
     pub fn insert(&mut self, key: &str, value: V) -> &mut V {
         if self.newer.len() >= MOST_KEYS {
             self.older = std::mem::take(&mut self.newer);
