@@ -24,6 +24,8 @@ const MIN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_TIMEOUT: Duration = Duration::from_secs(20);
 /// The least that an archive is given when there is no other to ask.
 const SOLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A read goes on without an archive that may have more than the others, once it is this much later than they are.
+pub(crate) const LATE: Duration = Duration::from_millis(600);
 
 /// A query is given a second more for each of these that its answer will bring. Asking twice for a few bytes
 /// costs nothing, but a read has megabytes on their way, and a moment's stall would fetch them all again.
