@@ -22,5 +22,12 @@ A CSV file that is named twice still only warns. Its calls are just those of a s
 We later tried raising `NotWhole` there, and took it back. A trace showed `glob`, `open`, `seek`, `size` and two reads, twice over, in both cases, and the first file was never read again. So the refusal also
 failed the next query after any `fetchone`, as `test_a_result_that_is_left_open_holds_back_no_other_query_of_a_csv` showed.
 
-**Why that is still open.** One query that names the file twice needs the older version at its second opening. A new query beside an unfinished result needs the newer. The calls are the same, so one of them must get the wrong version, or both a refusal.
-The new query is far the commoner, so it gets its answer, and both warn. That is a choice, so this is a known issue and no limit, as [a second reading](second-reading-of-the-last-changes.md#the-proofs) found.
+**Why that stayed open.** One query that names the file twice needs the older version at its second opening. A new query beside an unfinished result needs the newer. The calls are the same, so one of them must get the wrong version, or both a refusal.
+We gave the commoner one its answer, and had both warn. [A second reading](second-reading-of-the-last-changes.md#the-proofs) found that to be a choice, and no limit.
+
+**The refusal.** It now raises `NotWhole`, but only where the two cannot be told apart. One query opens all its files from one place in the user's code, so an opening from another place, after another `glob`, is another query's.
+A trace of DuckDB 1.5.5 also showed that a connection closes its last result before it globs, so the usual loop of `execute` and `fetchone` never meets the refusal. What does is a loop that keeps unfinished results on other cursors.
+It is refused once for each save, since a refusal that lasted would wedge it.
+
+That trace showed a second hole. With `auto_detect = false`, a query globs three times and then opens and closes the file three times, and only the second opening was held to the first one's version. All from that place now are.
+`test_a_query_that_names_a_csv_twice_is_refused_two_versions` and `test_a_query_that_opens_a_csv_three_times_in_turn_gets_one_version` failed without these.

@@ -103,7 +103,7 @@ class FileSystem(AbstractFileSystem):
         is_noted = bool(re.search(r"[*?\[]", pattern))
         found = self._search(_for_the_program(pattern), is_wanted, True, detail, since, until, files, is_noted)
         if _is_url(path):
-            self._queries.begin(found)
+            self._queries.begin(found, inspect.currentframe().f_back)
         return found
 
     # fsspec's own answer "no" to these three on any failure.
@@ -152,7 +152,7 @@ class FileSystem(AbstractFileSystem):
             # Only DuckDB's own threads have no caller in Python. They need just the bytes, and each call into Python holds them all up.
             return io.BytesIO(data) if caller is None else File(self, details, BLOCK_BYTES, "readahead", data)
 
-        return self._queries.open(latest, make_file)
+        return self._queries.open(latest, make_file, caller)
 
     def cat_file(self, path, *arguments, **options):
         """fsspec's own would open a URL just as DuckDB does."""

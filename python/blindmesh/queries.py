@@ -11,6 +11,7 @@ import threading
 import warnings
 import weakref
 from dataclasses import dataclass
+from types import CodeType, FrameType
 
 from .program import Doubt, NotWhole
 
@@ -33,11 +34,21 @@ def first_opened_by(handler, latest):
     return first
 
 
+def _place_of(caller: FrameType | None) -> list[tuple[CodeType, int]]:
+    """Where in the user's code a call is made, with every call that led there. DuckDB's own threads have no place."""
+    place = []
+    while caller:
+        place.append((caller.f_code, caller.f_lasti))
+        caller = caller.f_back
+    return place
+
+
 @dataclass
 class _Opening:
     file: weakref.ref
     details: dict
     thread: int
+    place: list[tuple[CodeType, int]]
     is_dated: bool = False
     is_sized: bool = False
     is_of_an_earlier_query: bool = False
@@ -45,21 +56,27 @@ class _Opening:
     begun_by: int | None = None
     is_left: bool = False
 
+    def may_share_a_query_with(self, later: "_Opening") -> bool:
+        """One query globs all its names at one place. A loop that leaves its results unfinished looks just the same."""
+        return not (self.is_of_an_earlier_query and self.place and later.place and self.place != later.place)
+
 
 class Queries:
     """The files that are open in DuckDB's way. `latest` is always what a name's `info` has just given."""
 
     def __init__(self):
         self._openings, self._lock = [], threading.Lock()
-        # The version of each name that the latest query has opened, until that opens it again.
+        # The version of each name that the latest query has opened, until it is opened from another place.
         self._sniffed = {}
+        self._begun_at: dict[str, list[tuple[CodeType, int]]] = {}
         self._begun_by: dict[str, int] = {}
 
-    def begin(self, names):
+    def begin(self, names, caller):
         """Notes that a query is about to open these."""
         names = set(names)
         with self._lock:
             self._sniffed.update(dict.fromkeys(names))
+            self._begun_at.update(dict.fromkeys(names, _place_of(caller)))
             for opening in self._openings:
                 opening.is_of_an_earlier_query |= opening.details["name"] in names
                 opening.is_left |= opening.details["name"] in names and opening.begun_by == threading.get_ident()
@@ -76,17 +93,14 @@ class Queries:
                     withdraw(f"{name} was saved again, and a later query has read that version: run this one again")
                 _warn(f"{name} was saved again while an unfinished result had it open. Do not read more of that result.")
 
-    def open(self, latest, make_file):
+    def open(self, latest, make_file, caller):
         with self._lock:
             self._withdraw_older(latest)
             details = self._choose(latest, lambda opening: opening.is_dated, is_opening=True)
-            # A file that is not dated is read afresh each time, so a query that names it twice can get two versions.
-            if any(it["fingerprint"] != details["fingerprint"] for it in self._open_versions(details["name"])):
-                _warn(f"{details['name']} was saved again while a query had it open, which may mix two versions.")
             sniffed = self._sniffed.get(details["name"]) or details
             file = make_file(details, sniffed["fingerprint"] != details["fingerprint"])
-            begun_by = self._begun_by.get(details["name"])
-            self._openings.append(_Opening(weakref.ref(file), details, threading.get_ident(), begun_by=begun_by))
+            begun_by, place = self._begun_by.get(details["name"]), _place_of(caller)
+            self._openings.append(_Opening(weakref.ref(file), details, threading.get_ident(), place, begun_by=begun_by))
             return file
 
     def just_opened(self, name):
@@ -97,6 +111,7 @@ class Queries:
                 return None
             own[-1].is_sized = True
             self._keep_to_sniffed(own[-1])
+            self._refuse_a_mixture(own[-1])
             return own[-1].details
 
     def _keep_to_sniffed(self, opening):
@@ -104,20 +119,29 @@ class Queries:
         name = opening.details["name"]
         if name in self._sniffed and self._sniffed[name] is None:
             self._sniffed[name] = opening.details
-        elif (sniffed := self._sniffed.pop(name, None)) and sniffed["fingerprint"] != opening.details["fingerprint"]:
+            return
+        is_that_query = opening.place in ([], self._begun_at.get(name))
+        sniffed = self._sniffed.get(name) if is_that_query else self._sniffed.pop(name, None)
+        if sniffed and sniffed["fingerprint"] != opening.details["fingerprint"]:
             if not hasattr(opening.file(), "go_back_to"):
                 raise NotWhole(f"{name} was saved again while a query was opening it: run that again")
             _warn(f"{name} was saved again since this query began. This is the version that it began with.")
             opening.details = sniffed
             opening.file().go_back_to(sniffed)
 
+    def _refuse_a_mixture(self, opening: _Opening) -> None:
+        """A file that is not dated is read afresh each time, so a query that names it twice could get two versions."""
+        name, fingerprint = opening.details["name"], opening.details["fingerprint"]
+        others = [it for it in self._openings if it.details["name"] == name and it.details["fingerprint"] != fingerprint]
+        if rivals := [it for it in others if it.is_sized and it.may_share_a_query_with(opening)]:
+            # A result that stays open must not fail the next try too.
+            self._openings = [it for it in self._openings if it not in rivals]
+            raise NotWhole(f"{name} was saved again while this query, or an unfinished result, had it open: run that again")
+
     def asked_about(self, latest, is_dated=False):
         """The version that this thread opened last, if it is still open."""
         with self._lock:
             return self._choose(latest, lambda opening: opening.thread == threading.get_ident(), is_dated)
-
-    def _open_versions(self, name):
-        return [opening.details for opening in self._openings if opening.details["name"] == name]
 
     def _choose(self, latest, is_wanted, is_dated=False, is_opening=False):
         self._openings = [opening for opening in self._openings if not getattr(opening.file(), "closed", True)]

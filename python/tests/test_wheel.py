@@ -296,9 +296,25 @@ class Reading(unittest.TestCase):
 
         database = duckdb.connect()
         database.register_filesystem(self.mesh)
-        for level, cursor in enumerate([database.cursor(), database.cursor()]):
-            name = self.put("left-open.csv", b"level\n%d\n" % level)
-            self.assertEqual(cursor.execute(f"select max(level) from 'blindmesh://{name}'").fetchone(), (level,))
+        query, save = "select max(level) from 'blindmesh://barometer/left-open.csv'", b"level\n%d\n"
+        for level in range(2):
+            self.put("left-open.csv", save % level)
+            self.assertEqual(database.execute(query).fetchone(), (level,))
+        self.put("left-open.csv", save % 2)
+        self.assertEqual(database.cursor().execute(query).fetchone(), (2,))
+
+    def test_a_loop_that_leaves_a_csv_open_on_another_cursor_is_refused_only_once(self):
+        import duckdb
+
+        database, answers = duckdb.connect(), []
+        database.register_filesystem(self.mesh)
+        for level, cursor in [(0, database.cursor()), (1, database.cursor()), (1, database.cursor())]:
+            name = self.put("in-a-loop.csv", b"level\n%d\n" % level) if len(answers) < 2 else name
+            try:
+                answers.append((cursor.execute(f"select max(level) from 'blindmesh://{name}'").fetchone(), cursor))
+            except duckdb.Error as error:
+                answers.append(("NotWhole" in repr(error), cursor))
+        self.assertEqual([answer for answer, _ in answers], [(0,), True, (1,)])
 
     def test_every_query_warns_while_an_unfinished_result_holds_an_older_version(self):
         import duckdb  # noqa: F401
@@ -313,7 +329,7 @@ class Reading(unittest.TestCase):
                     self.mesh.open(url, "rb").close()
         self.assertEqual(sum("saved again" in str(warning.message) for warning in caught), 3)
 
-    def test_a_query_that_names_a_csv_twice_does_not_mix_two_versions_in_silence(self):
+    def test_a_query_that_names_a_csv_twice_is_refused_two_versions(self):
         import duckdb
 
         database, opened = duckdb.connect(), []
@@ -325,8 +341,21 @@ class Reading(unittest.TestCase):
             return really_open(*arguments)
 
         with unittest.mock.patch.object(self.mesh, "open", save_and_open):
-            with self.assertWarnsRegex(sys.modules["blindmesh"].Doubt, "saved again"):
-                database.execute(f"{table} union {table}").fetchall()
+            self.assertRaisesRegex(duckdb.Error, "NotWhole.*saved again", database.execute, f"{table} union {table}")
+        self.assertEqual(database.execute(f"{table} union {table}").fetchall(), [(2,)])
+
+    def test_a_query_that_opens_a_csv_three_times_in_turn_gets_one_version(self):
+        import duckdb
+
+        database, opened = duckdb.connect(config={"threads": 1}), []
+        database.register_filesystem(self.mesh)
+        table = f"from read_csv('blindmesh://{self.put('thrice.csv', b'1')}', columns = {{a: int}}, auto_detect = false)"
+
+        def save_and_check(latest):
+            opened.append(len(opened) == 1 and self.put("thrice.csv", b"2"))
+
+        with unittest.mock.patch.object(self.mesh._listings, "check", save_and_check):
+            self.assertEqual(database.execute(" union ".join([table] * 3)).fetchall(), [(1,)])
 
     def test_a_query_that_opens_a_name_twice_gets_one_version_and_others_get_the_latest(self):
         import duckdb  # noqa: F401

@@ -1,4 +1,4 @@
-"""Through the Python package, a DuckDB query that names one CSV twice mixes two versions, and only warns, if the file is
+"""Through the Python package, a DuckDB query that names one CSV twice mixed two versions, and only warned, if the file was
 saved again between its two openings.
 
 Right: one version, or else `NotWhole`. With --control, the file is not saved again.
