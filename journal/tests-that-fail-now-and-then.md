@@ -29,4 +29,4 @@ None of these changes adds a message or a byte on the radio. A last copy leaves 
 
 ## What is left
 
-An archive still gives up on a last copy if one request to another archive, for the same gateway, takes over four seconds. It then proves a loss, which a later `sync` takes back once the copy has arrived.
+An archive still gave up on a last copy if one request to another archive, for the same gateway, took over four seconds (`refill1`). That is since mended. A last copy waits for no turn, and an archive that has not asked for one says that it cannot tell.

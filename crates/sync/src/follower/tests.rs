@@ -12,9 +12,12 @@ use crate::cx::Cx;
 use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, id, signer};
 use crate::limits::{LIVE_FOR, RUNS_PER_LIST, RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
 use crate::line::Uplink;
+use crate::losses::{LossChecks, View};
 use crate::news::News;
 use crate::query::Asker;
-use crate::wire::{Lane, Message, ProducerRuns, Query, Reply, Want};
+use crate::quorum::{Book, Certainty};
+use crate::transfer::Transfer;
+use crate::wire::{Lane, Message, ProducerRuns, Query, Question, Reply, Standing, Stretch, Verdict, Want};
 use crate::{ConnId, Now};
 
 const STEP: Duration = Duration::from_millis(250);
@@ -922,6 +925,62 @@ fn a_producers_copy_of_what_is_lost_is_asked_for_before_a_refill_has_ended() {
         Vec::from_iter(asked.into_iter().map(|(_, want)| want.positions)),
         Vec::from_iter(Some(0..43))
     );
+}
+
+/// A gateway offers its copies of 43..50, which no archive has, and this many seconds pass. It answers each request with nothing.
+/// Says whether it was asked, whether a loss was put to other archives, and what it was told.
+fn offer_last_copies(scene: &mut Scene, arrivals: &dyn Arrivals, seconds: u32) -> (bool, bool, Vec<Verdict>) {
+    let (book, transfer, mut checks) =
+        (Book::default(), Transfer::new(&scene.kit.store), LossChecks::default());
+    let gateway = scene.kit.peer(GATEWAYS[0]);
+    let question = Question(vec![Stretch { start: 43, count: 7, standing: Standing::Announced, tip: None }]);
+    let view = View { follower: &scene.follower, book: &book, transfer: &transfer };
+    checks.on_question(&mut scene.kit.cx(), view, gateway, (gateway.id, question), Some(runs(50)));
+    let (mut is_asked, mut is_called_lost, mut verdicts) = (false, false, Vec::new());
+    for _ in 0..4 * seconds {
+        let view = View { follower: &scene.follower, book: &book, transfer: &transfer };
+        if checks.advance(&mut scene.kit.cx(), view).is_some() {
+            scene.follower.ask_all_afresh(&mut scene.kit.cx());
+            checks.on_read(&mut scene.kit.cx(), Certainty::Certain);
+        }
+        for news in scene.kit.news() {
+            if let News::TakeCopies { conn, runs, lost } = news {
+                scene.follower.take_copies(&mut scene.kit.cx(), conn, runs, lost);
+            }
+        }
+        let sent = scene.run_with(STEP, arrivals);
+        is_called_lost |= sent.iter().any(|(_, it)| matches!(it, Message::FoundLost { .. }));
+        for message in scene.kit.sent(gateway.conn) {
+            match message {
+                Message::Want(want) => {
+                    is_asked = true;
+                    scene.follower.on_served(&mut scene.kit.cx(), arrivals, gateway.conn, want.number);
+                }
+                Message::Losses { verdict, .. } => verdicts.extend(verdict),
+                _ => {}
+            }
+        }
+    }
+    (is_asked, is_called_lost, verdicts)
+}
+
+#[test]
+fn a_last_copy_is_asked_for_beside_an_archives_slow_answer_and_is_lost_only_if_it_does_not_come() {
+    let mut scene = Scene::new();
+    (0..3).for_each(|peer| scene.claim(peer, 43));
+    let (slow, _) = scene.request();
+    let (began, now) = (scene.kit.now, scene.kit.now + 60 * STEP);
+    let slow_answer = Endless { conn: scene.peers[slow], began, now, bytes_per_s: 1 << 20 };
+    let (is_asked, is_called_lost, _) = offer_last_copies(&mut scene, &slow_answer, 8);
+    assert_eq!((is_asked, is_called_lost), (true, true));
+}
+
+#[test]
+fn an_archive_that_is_too_busy_to_ask_for_a_last_copy_says_that_it_cannot_tell() {
+    let (is_asked, is_called_lost, verdicts) =
+        offer_last_copies(&mut Scene::new(), &Idle { is_hashing: true }, 40);
+    assert_eq!((is_asked, is_called_lost), (false, false));
+    assert!(matches!(verdicts[..], [Verdict::CannotTell]));
 }
 
 /// A second passes in which every peer sends so much. The first answers no ping.

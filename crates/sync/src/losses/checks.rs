@@ -14,7 +14,7 @@ use rangemap::RangeSet;
 use super::rule::{lost_among, lost_sides, missing, pledged_by};
 use super::{Asked, set_of, without};
 use crate::cx::Cx;
-use crate::follower::Follower;
+use crate::follower::{Follower, Taking};
 use crate::limits::{ASKED_STRETCHES, HEDGE, QUERY_CAPSULES, SILENCE};
 use crate::membership::rosters_needed;
 use crate::news::News;
@@ -33,6 +33,8 @@ const PAUSE: Duration = Duration::from_millis(500);
 const READING: Duration = SILENCE.saturating_mul(2);
 /// The same for the other archives' signatures.
 const SIGNING: Duration = SILENCE.saturating_mul(3);
+/// How long a producer's copies may wait for us to ask for them. It waits a minute for the answer.
+const ASKING: Duration = SILENCE.saturating_mul(8);
 /// A courier's laptop asks for many gateways at once.
 const CHECKS_PER_CONN: usize = 512;
 
@@ -221,18 +223,25 @@ impl Check {
                 if std::mem::replace(bytes, arrived) != arrived {
                     *moved_at = cx.now;
                 }
-                let (is_wanted, is_coming) = view.follower.taking_of(cx, view.transfer, self.producer);
-                if !is_coming && (!is_wanted || cx.now > *moved_at + SILENCE) {
-                    cx.tell(News::TakeCopies {
-                        conn: self.asker.conn,
-                        runs: Vec::new(),
-                        lost: RangeSet::new(),
-                    });
-                    let until = if seek_keys(cx, self.producer) { cx.now + 2 * HEDGE } else { cx.now };
-                    self.stage =
-                        Stage::Storing { lost: std::mem::take(lost), written: cx.store.written(), until };
-                    cx.commit_now();
+                let taking = view.follower.taking_of(cx, view.transfer, self.producer);
+                let is_over = match taking {
+                    Taking::Unasked => cx.now > *moved_at + ASKING,
+                    Taking::Coming => false,
+                    Taking::InVain => cx.now > *moved_at + SILENCE,
+                    Taking::Done => true,
+                };
+                if !is_over {
+                    return true;
                 }
+                cx.tell(News::TakeCopies { conn: self.asker.conn, runs: Vec::new(), lost: RangeSet::new() });
+                if matches!(taking, Taking::Unasked) {
+                    self.give_up(cx, &missing);
+                    return false;
+                }
+                let until = if seek_keys(cx, self.producer) { cx.now + 2 * HEDGE } else { cx.now };
+                self.stage =
+                    Stage::Storing { lost: std::mem::take(lost), written: cx.store.written(), until };
+                cx.commit_now();
                 true
             }
             Stage::Storing { lost, written, until } => {

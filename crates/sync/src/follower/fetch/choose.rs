@@ -1,4 +1,4 @@
-//! What to ask for next of one producer: its own copy of what is lost, else what is scarce, else a gap, else the other side of a fork.
+//! What to ask for next of one producer: what is scarce, else a gap, else the other side of a fork.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -32,9 +32,6 @@ impl Fetcher {
         let claims = self.claims_to_follow(cx, view, producer);
         if let Some(trusted) = all_that_counts(cx.roster, &cx.store, producer) {
             return self.choose_trusted(cx, producer, trusted, &claims);
-        }
-        if let Some(last_copy) = self.choose_last_copy(cx, view, producer) {
-            return Some(last_copy);
         }
         let runs: Vec<_> = claims.iter().map(|&(_, run)| run).collect();
         let mut gaps = view.share.ours(cx, producer).gaps(&runs);
@@ -292,15 +289,24 @@ impl Fetcher {
         Some(choices.swap_remove(saturating_usize(cx.random_below(choices.len() as u64))))
     }
 
-    /// What no archive has any more waits for no refill. It is offered only for seconds, and is then proved to be lost.
-    fn choose_last_copy(&self, cx: &Cx, view: &View, producer: MachineId) -> Option<Choice> {
-        let (conn, run, need @ Need::Gap(_)) = self.offer_of(cx, view.claims, producer)? else { return None };
-        let is_rested = !self.pending.get(&producer)?.fruitless.contains_key(&producer);
-        (is_rested && self.may_ask_radio_of(producer)).then(|| Choice {
-            copies: 0,
-            need,
-            sources: vec![(conn, run)],
-        })
+    /// What no archive has any more waits for no turn, since its producer is waiting to hear whether it is lost.
+    pub(super) fn ask_for_last_copies(&mut self, cx: &mut Cx, view: &View) {
+        let offering = Vec::from_iter(self.offers.keys().filter_map(|&conn| Some(cx.conns.get(conn)?.peer)));
+        for producer in offering {
+            if self.may_ask_radio_of(producer)
+                && !self.is_refused_by(cx, producer)
+                && !view.arrivals.is_finishing_for(producer)
+                && let Some((conn, run, need @ Need::Gap(_))) = self.offer_of(cx, view.claims, producer)
+            {
+                self.ask(cx, view, producer, (conn, run), need, 0);
+            }
+        }
+    }
+
+    /// Whether a producer has only just been asked for its own copies, and none came or was kept.
+    pub(in crate::follower) fn is_refused_by(&self, cx: &Cx, producer: MachineId) -> bool {
+        let until = self.pending.get(&producer).and_then(|pending| pending.fruitless.get(&producer));
+        until.is_some_and(|&until| cx.now < until)
     }
 
     /// Half of the requests are kept for archives.

@@ -29,6 +29,9 @@ impl Fetcher {
         self.withdraw_late_requests(cx, view);
         self.mark_overdue_requests(cx, view);
         self.doubt_overdue_claims(cx);
+        if !self.offers.is_empty() && can_store(cx) {
+            self.ask_for_last_copies(cx, view);
+        }
         if cx.now >= self.next_reconsidering {
             self.next_reconsidering = cx.now + RECONSIDER_EVERY;
             for producer in producers(cx.roster) {
@@ -98,12 +101,9 @@ impl Fetcher {
 
     /// Whether the line and the disk have room for one more request.
     pub(super) fn has_capacity(&self, cx: &Cx, view: &View) -> bool {
-        let has_capacity = self.open.values().filter(|request| !request.is_overdue).count() < WANTS
+        self.open.values().filter(|request| !request.is_overdue).count() < WANTS
             && !self.has_spent(view.load)
-            && cx.store.unsynced_bytes() < UNSYNCED_BYTES;
-        // While the index is being rebuilt, we may have it all already.
-        let can_store = cx.has_room() && !cx.store.is_indexing();
-        has_capacity && can_store
+            && can_store(cx)
     }
 
     /// Fewest copies first, and among equals whoever has waited longest. Each node shuffles that order a
@@ -121,6 +121,11 @@ impl Fetcher {
         self.ranked = ranked.into_iter().map(|(.., producer)| producer).collect();
         self.next_ranking = cx.now + pause_after_ranking(idle.len());
     }
+}
+
+/// While the index is being rebuilt, we may have it all already.
+fn can_store(cx: &Cx) -> bool {
+    cx.store.unsynced_bytes() < UNSYNCED_BYTES && cx.has_room() && !cx.store.is_indexing()
 }
 
 fn pause_after_ranking(producers: usize) -> Duration {
