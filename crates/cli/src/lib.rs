@@ -16,6 +16,8 @@
 //! # Ok::<(), std::io::Error>(())
 //! ```
 
+// A read's future is nested deeply.
+#![recursion_limit = "256"]
 // A size need not fit in 32 bits: see `saturating_usize`.
 #![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
 

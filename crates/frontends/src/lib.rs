@@ -19,6 +19,8 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+// A read's future is nested deeply.
+#![recursion_limit = "256"]
 // A size need not fit in 32 bits: see `saturating_usize`.
 #![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
 

@@ -1,6 +1,6 @@
 //! The engine and its store, as an analyst's reader may use them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -83,6 +83,14 @@ impl Network for ReaderHost {
 
     fn sources(&self, batch: Option<&BatchRef>) -> Vec<MachineId> {
         self.driver.with_engine(|engine, now| engine.sources(now, batch))
+    }
+
+    fn claimers(&self, batch: &BatchRef) -> Vec<MachineId> {
+        self.driver.with_engine(|engine, _| engine.claimers(batch))
+    }
+
+    fn silences(&self) -> BTreeMap<MachineId, Duration> {
+        self.driver.with_engine(|engine, now| engine.silences(now))
     }
 
     fn claimed(&self, archive: MachineId, producer: MachineId) -> Vec<Run> {

@@ -45,16 +45,19 @@ impl<Q, A> Coalescer<Q, A> {
         answer.await.ok()
     }
 
-    /// Gives each lot of questions one answer, until this is dropped.
-    pub async fn serve_together<F>(&self, pause: impl Fn(usize) -> Duration, answer: impl Fn(Vec<Q>) -> F)
-    where
+    /// Gives one answer to each group of a lot's questions, until this is dropped. A question goes with the first group that it `fits`.
+    pub async fn serve_together<F>(
+        &self,
+        pause: impl Fn(usize) -> Duration,
+        fits: impl Fn(&[Q], &Q) -> bool,
+        answer: impl Fn(Vec<Q>) -> F,
+    ) where
         F: Future<Output = A> + Send + 'static,
         A: Clone + Send + 'static,
     {
-        let plan = |lot: Vec<Asked<Q, A>>| {
-            let (questions, mut askers): (Vec<_>, Vec<_>) = lot.into_iter().unzip();
+        let answer_all = |(questions, mut askers): (Vec<Q>, Vec<oneshot::Sender<A>>)| {
             let answer = answer(questions);
-            vec![async move {
+            async move {
                 let all_gone = join_all(askers.iter_mut().map(oneshot::Sender::closed));
                 let answer = tokio::select! {
                     answer = answer => answer,
@@ -64,7 +67,17 @@ impl<Q, A> Coalescer<Q, A> {
                     // A read that has ended wants none.
                     let _ = asker.send(answer.clone());
                 }
-            }]
+            }
+        };
+        let plan = |lot: Vec<Asked<Q, A>>| {
+            let mut groups = Vec::<(Vec<Q>, Vec<_>)>::new();
+            for asked in lot {
+                match groups.iter_mut().find(|(questions, _)| fits(questions, &asked.0)) {
+                    Some(group) => group.extend([asked]),
+                    None => groups.push((vec![asked.0], vec![asked.1])),
+                }
+            }
+            groups.into_iter().map(&answer_all).collect()
         };
         self.serve(pause, plan).await;
     }

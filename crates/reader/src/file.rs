@@ -16,6 +16,9 @@ use crate::object::Located;
 use crate::tasks::ahead;
 use crate::{Fingerprint, Reader, Result, Step, is_time_doubtful};
 
+/// What a read holds while too many are under way. Thousands may be.
+const PIECE_BYTES: u64 = 32 << 10;
+
 /// What to read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Target {
@@ -183,12 +186,36 @@ impl File {
     pub fn read(&self, range: Range<u64>) -> Result<Contents> {
         // So that a range which cannot be read fails here, before any of it is sent.
         self.layout.pieces_within(&range)?;
-        let steps = self.reader.read_many(stream::iter([((), Ok((self.clone(), vec![range])))]));
-        Ok(Contents(
-            steps
-                .filter_map(|step| ready(if let Step::More(bytes) = step { Some(bytes) } else { None }))
-                .boxed(),
-        ))
+        Ok(Contents(self.clone().stream(range)))
+    }
+
+    /// While too many reads are under way, it goes piece by piece, and holds only the piece that its caller has yet to take.
+    fn stream(self, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
+        let window = self.reader.parts.ranges.window().clone();
+        if !window.is_crowded() {
+            return self.stream_ahead(range);
+        }
+        let next = move |rest: Option<Range<u64>>| {
+            let (file, window) = (self.clone(), window.clone());
+            async move {
+                let rest = rest?;
+                if !window.is_crowded() {
+                    return Some((file.stream_ahead(rest), None));
+                }
+                let end = rest.end.min((rest.start / PIECE_BYTES + 1) * PIECE_BYTES);
+                let fetch = async move { file.stream_ahead(rest.start..end).try_collect::<Vec<_>>().await };
+                // It has a task of its own, since a caller that stalls would keep its turn.
+                let piece = ahead(window.in_turn(fetch)).await.map(|all| Bytes::from(all.concat()));
+                let rest = (piece.is_ok() && end < rest.end).then_some(end..rest.end);
+                Some((stream::iter([piece]).boxed(), rest))
+            }
+        };
+        stream::unfold(Some(range), next).flatten().boxed()
+    }
+
+    fn stream_ahead(self, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
+        let steps = self.reader.clone().read_many(stream::iter([((), Ok((self, vec![range])))]));
+        steps.filter_map(|step| ready(if let Step::More(bytes) = step { Some(bytes) } else { None })).boxed()
     }
 
     /// The objects that hold some ranges, and which of their bytes, each with the reader that found it. It fails if

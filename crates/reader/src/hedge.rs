@@ -4,26 +4,28 @@
 //! An archive whose bytes are arriving is not slow, though our own link may be. To ask another would only crowd that link.
 //! So a wait is lengthened by the time that the bytes which have come have earned. But one archive alone may be dripping
 //! them, or be on a thin line itself. So it earns nothing unless a second is as slow, or has lately been, or the
-//! engine finds our own line full.
+//! engine finds our own line full. One that the engine finds silent is not waited for at all.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_sync::limits::{COPIES, FRAME_BYTES, SLOWEST_REPLY_RATE};
 use blindmesh_sync::{Certainty, Penalties, Roll, UsualWait};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::Network;
 
 /// Bounds on how long an archive has before another is asked as well.
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_TIMEOUT: Duration = Duration::from_secs(20);
 /// The least that an archive is given when there is no other to ask.
-const SOLE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const SOLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A read goes on without an archive that may have more than the others, once it is this much later than they are.
 pub(crate) const LATE: Duration = Duration::from_millis(600);
 
@@ -45,6 +47,10 @@ const FULL_LINE: Duration = Duration::from_secs(1);
 pub(crate) const ROUND_TRIPS: u32 = 5;
 /// How often a wait that has been lengthened is weighed again.
 const REWEIGH: Duration = Duration::from_secs(1);
+/// How often a wait asks the engine whether its archives have fallen silent.
+const SILENCE_POLL: Duration = Duration::from_millis(25);
+/// How many are asked at once for what few may have.
+const SEARCH_WIDTH: usize = 8;
 
 /// How long an archive goes to the back of the queue.
 const SLOW_PENALTY: Duration = Duration::from_secs(30);
@@ -57,8 +63,30 @@ pub(crate) enum Verdict {
     Enough,
     /// It may be honest, but lacks some or all of what is wanted.
     Lacking,
+    /// It lacks something small, and nothing says which few archives have it.
+    Elsewhere,
     /// It does not match what the producer signed.
     False,
+}
+
+/// The archives to ask.
+pub(crate) struct Sources {
+    /// The best comes first.
+    pub ranked: Vec<MachineId>,
+    /// Those that are said to have what is wanted. Even a slow one of them comes before any other.
+    pub likely: Vec<MachineId>,
+}
+
+impl Sources {
+    pub fn of(network: &dyn Network, batch: Option<&BatchRef>) -> Self {
+        Self { ranked: network.sources(batch), likely: batch.map_or(Vec::new(), |it| network.claimers(it)) }
+    }
+}
+
+impl From<Vec<MachineId>> for Sources {
+    fn from(ranked: Vec<MachineId>) -> Self {
+        Self { ranked, likely: Vec::new() }
+    }
 }
 
 /// Asks one archive after another, and remembers which to ask last next time.
@@ -75,13 +103,14 @@ pub(crate) struct Hedger {
     slow_until: Mutex<Option<Instant>>,
     received_from: Box<dyn Fn(MachineId) -> u64 + Send + Sync>,
     line_delay: Box<dyn Fn() -> Duration + Send + Sync>,
+    silences: Box<dyn Fn() -> BTreeMap<MachineId, Duration> + Send + Sync>,
 }
 
 /// For a link on which no byte is seen until its answer is whole.
 #[cfg(test)]
 impl Default for Hedger {
     fn default() -> Self {
-        Self::new(|_| 0, Duration::default)
+        Self::new(|_| 0, Duration::default, BTreeMap::new)
     }
 }
 
@@ -90,6 +119,7 @@ impl Hedger {
     pub fn new(
         received_from: impl Fn(MachineId) -> u64 + Send + Sync + 'static,
         line_delay: impl Fn() -> Duration + Send + Sync + 'static,
+        silences: impl Fn() -> BTreeMap<MachineId, Duration> + Send + Sync + 'static,
     ) -> Self {
         let (penalties, usual, rate, awake, slow_until) = Default::default();
         Self {
@@ -101,6 +131,7 @@ impl Hedger {
             slow_until,
             received_from: Box::new(received_from),
             line_delay: Box::new(line_delay),
+            silences: Box::new(silences),
         }
     }
 
@@ -108,43 +139,55 @@ impl Hedger {
     /// on: the next is asked as well. False if all have answered or failed without that.
     /// The answer is expected to be about `bytes` long.
     /// Archives that come within reach meanwhile are asked too, since the first to connect may be the one that lies.
-    pub async fn ask_among<A, F: Future<Output = Option<A>>>(
+    pub async fn ask_among<A, S: Into<Sources>, F: Future<Output = Option<A>>>(
         &self,
         bytes: u64,
-        archives: impl Fn() -> Vec<MachineId>,
+        archives: impl Fn() -> S,
         mut ask: impl FnMut(MachineId) -> F,
         mut judge: impl FnMut(A) -> Verdict,
     ) -> bool {
         let for_bytes = Duration::from_secs_f64(bytes as f64 / BYTES_PER_EXTRA_SECOND);
         let (mut answers, mut tried) = (FuturesUnordered::new(), BTreeSet::new());
         let (mut silent, mut unanswered) = (BTreeMap::new(), 0);
-        let mut is_next_due = true;
+        let mut due = 1;
         loop {
-            let untried = archives().into_iter().filter(|archive| !tried.contains(archive));
-            // A third of the archives may have just frozen. So once one is silent, the next is one that has just spoken.
-            let may_be_frozen = |archive| !silent.is_empty() && !self.awake.lock().contains(&archive);
-            if std::mem::replace(&mut is_next_due, true)
-                && let Some(archive) = untried.min_by_key(|&it| (self.penalty_left(it), may_be_frozen(it)))
-            {
+            let (Sources { mut ranked, likely }, silences) = (archives().into(), (self.silences)());
+            ranked.retain(|archive| !tried.contains(archive));
+            ranked.sort_by_cached_key(|&archive| {
+                let penalty = self.penalty_left(archive);
+                // A third of the archives may have just frozen. So once one is silent, the next is one that has just spoken.
+                let may_be_frozen = !silent.is_empty() && !self.is_awake(archive);
+                let has_lied = penalty > LIAR_PENALTY / 2;
+                (
+                    has_lied,
+                    !likely.contains(&archive),
+                    silences.contains_key(&archive),
+                    penalty,
+                    may_be_frozen,
+                )
+            });
+            let others = ranked.split_off(std::mem::replace(&mut due, 1).min(ranked.len()));
+            unanswered += u32::from(ranked.iter().any(|archive| !silences.contains_key(archive)));
+            for archive in ranked {
                 tried.insert(archive);
                 let answer = ask(archive);
                 answers.push(async move { (archive, answer.await) });
                 silent.insert(archive, Instant::now());
-                unanswered += 1;
             }
             let wait = self.timeout(unanswered) + for_bytes;
             let awaited = Vec::from_iter(silent.keys().copied());
-            let Some(next) =
-                self.wait(&awaited, wait, answers.next(), |sent| self.earned_by_rivals(sent)).await
-            else {
-                continue;
+            let next = tokio::select! {
+                biased;
+                next = self.wait(&awaited, wait, answers.next(), |sent| self.earned_by_rivals(sent)) => next,
+                () = self.until_silent(&awaited, for_bytes), if !others.is_empty() => None,
             };
+            let Some(next) = next else { continue };
             let Some((archive, answer)) = next else { return false };
             let raced_since = silent.values().max().copied().filter(|_| silent.len() > 1);
             let asked = silent.remove(&archive).unwrap_or_else(Instant::now);
             let Some(answer) = answer else {
                 self.penalise(archive, SLOW_PENALTY);
-                is_next_due = silent.is_empty() || !self.is_line_full();
+                due = usize::from(silent.is_empty() || !self.is_line_full());
                 continue;
             };
             unanswered = 0;
@@ -153,12 +196,14 @@ impl Hedger {
             match judge(answer) {
                 Verdict::Enough => {
                     self.note_answer(bytes, asked.elapsed());
-                    if let Some(since) = raced_since {
+                    // One that is merely overtaken says nothing of our link.
+                    if let Some(since) = raced_since.filter(|it| it.elapsed() > FULL_LINE) {
                         *self.slow_until.lock() = Some(Instant::now() + since.elapsed() * SLOW_LINK_FACTOR);
                     }
                     return true;
                 }
                 Verdict::Lacking => {}
+                Verdict::Elsewhere => due = if self.is_link_slow() { 1 } else { SEARCH_WIDTH },
                 Verdict::False => self.penalise(archive, LIAR_PENALTY),
             }
         }
@@ -174,6 +219,48 @@ impl Hedger {
             return None;
         }
         self.while_arriving(&[archive], self.timeout(1).max(SOLE_TIMEOUT), answer).await?
+    }
+
+    /// Gives up a question that a read can do without, once its archive is [`LATE`].
+    pub async fn unless_late<A>(
+        &self,
+        archive: MachineId,
+        answer: impl Future<Output = Option<A>>,
+    ) -> Option<A> {
+        let archives = [archive];
+        tokio::select! {
+            biased;
+            () = self.until_silent(&archives, LATE) => None,
+            answer = answer => answer,
+        }
+    }
+
+    /// Returns once each of these archives is overdue by more than so long.
+    async fn until_silent(&self, archives: &[MachineId], by: Duration) {
+        loop {
+            let silences = (self.silences)();
+            if archives.iter().all(|it| silences.get(it).is_some_and(|&late| late > by))
+                && !self.is_line_full()
+            {
+                return;
+            }
+            sleep(SILENCE_POLL).await;
+        }
+    }
+
+    /// For so long, it is asked nothing that only it can say.
+    pub fn shun(&self, archive: MachineId, period: Duration) {
+        self.penalise(archive, SLOW_PENALTY + period);
+    }
+
+    /// Whether it answered the last roll call.
+    pub fn is_awake(&self, archive: MachineId) -> bool {
+        self.awake.lock().contains(&archive)
+    }
+
+    /// Whether slowness is blamed on our own link.
+    pub fn is_link_slow(&self) -> bool {
+        self.is_line_full() || self.slow_until.lock().is_some_and(|until| Instant::now() < until)
     }
 
     /// Gives `work` as long as `wait`, and longer while bytes are arriving from any of these archives.
@@ -224,8 +311,7 @@ impl Hedger {
         if sent.len() >= COPIES || self.is_line_full() {
             return earned(sent.first(), 0.0);
         }
-        let is_link_slow = self.slow_until.lock().is_some_and(|until| Instant::now() < until);
-        earned(if is_link_slow { sent.first() } else { sent.get(1) }, *self.rate.lock())
+        earned(if self.is_link_slow() { sent.first() } else { sent.get(1) }, *self.rate.lock())
     }
 
     /// Takes in who answered a roll call. If a certain one was slow, it is our link that is full, and the first bytes of
@@ -355,7 +441,7 @@ mod tests {
             queries += 1;
             tokio::time::sleep(2 * delay + Duration::from_secs(200_000 / SLOW)).map(Some)
         };
-        let hedger = Hedger::new(received, move || delay);
+        let hedger = Hedger::new(received, move || delay, BTreeMap::new);
         assert!(hedger.ask_among(200_000, || vec![FROZEN, LIAR, HONEST], ask, |()| Verdict::Enough).await);
         assert_eq!(queries, 1);
     }
@@ -375,6 +461,20 @@ mod tests {
             |archive| async move { if archive == FROZEN { std::future::pending().await } else { Some(()) } };
         let asking = hedger.ask_among(0, connected, ask, |()| Verdict::Enough);
         assert_eq!(tokio::time::timeout(MAX_TIMEOUT, asking).await, Ok(true));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_holder_is_asked_first_though_it_was_slow_and_is_not_waited_for_while_it_is_silent() {
+        let hedger = Hedger::new(|_| 0, Duration::default, || [(FROZEN, MIN_TIMEOUT)].into());
+        hedger.penalise(FROZEN, SLOW_PENALTY);
+        let (began, mut asked) = (Instant::now(), Vec::new());
+        let ask = |archive| {
+            asked.push(archive);
+            async move { if archive == FROZEN { std::future::pending().await } else { Some(()) } }
+        };
+        let sources = || Sources { ranked: vec![FROZEN, HONEST], likely: vec![FROZEN] };
+        assert!(hedger.ask_among(0, sources, ask, |()| Verdict::Enough).await);
+        assert_eq!((asked, began.elapsed()), (vec![FROZEN, HONEST], Duration::ZERO));
     }
 
     #[tokio::test(start_paused = true)]

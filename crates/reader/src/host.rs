@@ -1,6 +1,6 @@
 //! What the reader needs from the node that it runs in.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,6 +55,10 @@ pub trait Network: Member {
     fn holds_soundly(&self, archive: MachineId, batch: &BatchRef) -> bool;
     /// The archives to ask about a batch, or about anything, best first.
     fn sources(&self, batch: Option<&BatchRef>) -> Vec<MachineId>;
+    /// The archives that are said to hold a batch.
+    fn claimers(&self, batch: &BatchRef) -> Vec<MachineId>;
+    /// The archives that have fallen silent since they were asked something, each with how overdue it is.
+    fn silences(&self) -> BTreeMap<MachineId, Duration>;
     /// The runs of a producer that an archive itself last told us of.
     fn claimed(&self, archive: MachineId, producer: MachineId) -> Vec<Run>;
     /// Those that this node does not list, each with the archives that have told us of it.

@@ -2,6 +2,7 @@
 //!
 //! One loop follows the store's arrivals: it reads a page of batches, fetches their seeds and opens
 //! their labels while the page before is being written. Another tries again those that stayed sealed.
+//! A read of one station takes that station's batches in ahead of the loop, and so waits for no other's.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,11 +10,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchRef, Dot, Label, ObjectId, ObjectKey, life_of};
+use blindmesh_seal::{Batch, BatchRef, Dot, Heads, Label, MachineId, ObjectId, ObjectKey, life_of};
 use blindmesh_store::Cursor;
 use blindmesh_sync::Fault;
 use blindmesh_unseal::{Seed, object_keys, open_label};
 use blindmesh_wait::Backoff;
+use futures_util::FutureExt;
 use futures_util::future::try_join;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -25,7 +27,7 @@ use crate::object::Located;
 use crate::own::Own;
 use crate::rounds::{Rounds, after_change};
 use crate::seeds::{Capsules, Effort};
-use crate::tasks::blocking;
+use crate::tasks::{Turns, blocking};
 use crate::visibility::Visibility;
 use crate::whole::producers_under;
 use crate::{Absence, Absent, Doubt, Doubts, Error, KeyStore, Result, Store};
@@ -59,8 +61,17 @@ pub(crate) struct Indexer {
     writer: Mutex<Option<Writer>>,
     is_damaged: AtomicBool,
     rebuilds: AtomicU64,
-    /// Where the last round ended, unless it failed or another is under way.
-    caught_up_to: Mutex<Option<Cursor>>,
+    progress: Mutex<Progress>,
+    /// Held for a station's folder while a read takes it in ahead.
+    turns: Turns<String>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// How far the catalog has every arrival, and the roster by which its names were found right. `None` after a failure.
+    written: Option<(Cursor, Heads)>,
+    /// Later arrivals that it has too.
+    ahead: BTreeSet<BatchRef>,
 }
 
 /// Batches in order of arrival, and where the store's arrivals go on after them.
@@ -98,7 +109,7 @@ impl Indexer {
         own: Own,
         catalog: Catalog,
     ) -> Self {
-        let (arrivals, retries, rotten, writer, is_damaged, rebuilds, caught_up_to) = Default::default();
+        let (arrivals, retries, rotten, writer, is_damaged, rebuilds, progress, turns) = Default::default();
         let own = Arc::new(own);
         let (store, keys) = (host.clone(), host.clone());
         Self {
@@ -113,7 +124,8 @@ impl Indexer {
             writer,
             is_damaged,
             rebuilds,
-            caught_up_to,
+            progress,
+            turns,
         }
     }
 
@@ -161,7 +173,7 @@ impl Indexer {
     pub async fn update(self: &Arc<Self>, prefix: &str) -> Result<Option<Doubt>> {
         let updated = if self.own.may_have(prefix) {
             self.update_own().await
-        } else if self.is_caught_up() {
+        } else if self.is_caught_up() || self.take_in_station(prefix).boxed().await.is_some() {
             Ok(None)
         } else {
             self.catch_up().await.map(|()| None)
@@ -172,12 +184,60 @@ impl Indexer {
         }
     }
 
+    /// How far the catalog has every arrival, unless a round has to look at it first.
+    fn written_to(&self) -> Option<Cursor> {
+        let (cursor, heads) = self.progress.lock().written.clone()?;
+        let is_sound = !self.is_damaged.load(SeqCst) && self.store.is_current(cursor);
+        (is_sound && heads == *self.store.roster().heads()).then_some(cursor)
+    }
+
     /// Whether a round would find nothing to do.
     fn is_caught_up(&self) -> bool {
-        let Some(cursor) = *self.caught_up_to.lock() else { return false };
-        !self.is_damaged.load(SeqCst)
-            && self.store.is_current(cursor)
-            && self.store.arrivals(cursor, 1).is_ok_and(|(arrived, _)| arrived.is_empty())
+        self.written_to().is_some_and(|cursor| self.store.arrivals(cursor, 1).is_ok_and(|it| it.0.is_empty()))
+    }
+
+    /// `None` if the prefix is not of one station, or anything is amiss. A round then sees to it.
+    async fn take_in_station(self: &Arc<Self>, prefix: &str) -> Option<()> {
+        let folder = format!("{}/", prefix.split_once('/')?.0);
+        let producers = producers_under(&self.store.roster(), self.store.id(), prefix);
+        producers.first()?;
+        let _turn = self.turns.take(folder).await;
+        let (this, rebuilds) = (self.clone(), self.rebuilds());
+        let batches = blocking(move || this.read_lacking(&producers)).await?;
+        if batches.is_empty() {
+            return Some(());
+        }
+        let (this, arrivals) = (self.clone(), self.open_batches(batches, Effort::Hurried).await);
+        let adding = self.write(move |writer| {
+            // The store may have been rolled back since they were read.
+            if this.rebuilds() != rebuilds {
+                return Err(Error::CatalogRebuilding);
+            }
+            let added = this.add_with(writer, arrivals, None)?;
+            this.progress.lock().ahead.extend(added);
+            Ok(())
+        });
+        adding.await.ok()
+    }
+
+    /// These producers' batches that the catalog lacks, unless they fill a page.
+    fn read_lacking(&self, producers: &BTreeSet<MachineId>) -> Option<Vec<Batch>> {
+        let (mut cursor, mut batches) = (self.written_to()?, Vec::new());
+        while !is_full(&batches) {
+            let (mut arrived, next) = self.store.arrivals(cursor, BATCHES_AT_ONCE).ok()?;
+            let is_last = arrived.len() < BATCHES_AT_ONCE;
+            arrived.retain(|it| producers.contains(&it.producer) && !self.is_ahead(it));
+            self.read_batches(&arrived, &mut batches).ok()?;
+            if is_last {
+                return Some(batches);
+            }
+            cursor = next;
+        }
+        None
+    }
+
+    fn is_ahead(&self, batch: &BatchRef) -> bool {
+        self.progress.lock().ahead.contains(batch) && !self.rotten.lock().contains(batch)
     }
 
     /// The outbox comes first, and then the store. Objects move from the one to the other, so that order misses none.
@@ -265,7 +325,6 @@ impl Indexer {
     }
 
     async fn take_in_or_rebuild(self: &Arc<Self>) -> Result<()> {
-        *self.caught_up_to.lock() = None;
         let mut result = if self.is_damaged.load(SeqCst) {
             Err(Error::CatalogDamaged)
         } else {
@@ -277,18 +336,17 @@ impl Indexer {
         while result.as_ref().is_err_and(Error::is_full) && self.catalog.can_move() {
             result = self.rebuild(Catalog::move_on).await;
         }
-        let cursor = result?;
+        result.inspect_err(|_| *self.progress.lock() = Progress::default())?;
         self.catalog.admit_readers();
-        *self.caught_up_to.lock() = Some(cursor);
         Ok(())
     }
 
-    async fn rebuild(self: &Arc<Self>, leave: fn(&Catalog) -> Result<()>) -> Result<Cursor> {
+    async fn rebuild(self: &Arc<Self>, leave: fn(&Catalog) -> Result<()>) -> Result<()> {
         tracing::info!("rebuilding the catalog");
         let this = self.clone();
         blocking(move || {
             let mut writer = this.writer.lock();
-            *writer = None;
+            (*writer, *this.progress.lock()) = (None, Progress::default());
             this.rebuilds.fetch_add(1, SeqCst);
             leave(&this.catalog)?;
             this.is_damaged.store(false, SeqCst);
@@ -299,8 +357,9 @@ impl Indexer {
         self.take_in_arrivals().await
     }
 
-    /// Returns how far it got.
-    async fn take_in_arrivals(self: &Arc<Self>) -> Result<Cursor> {
+    async fn take_in_arrivals(self: &Arc<Self>) -> Result<()> {
+        // The store had listed these before this round began, so it will pass them.
+        let passed = self.progress.lock().ahead.clone();
         let mut saved = self.saved_cursor().await?;
         let (mut arrivals, mut cursor, mut is_last) = self.open_page(saved).await?;
         while !is_last {
@@ -311,24 +370,32 @@ impl Indexer {
         if cursor != saved {
             self.add(arrivals, Some(cursor)).await?;
         }
-        Ok(cursor)
+        self.progress.lock().ahead.retain(|batch| !passed.contains(batch));
+        Ok(())
     }
 
     /// Where the catalog got to. It counts as damaged if the roster has since renamed a producer.
     async fn saved_cursor(self: &Arc<Self>) -> Result<Cursor> {
         let (roster, me) = (self.store.roster(), self.store.id());
+        let heads = roster.heads().clone();
         let saved = self.write(move |writer| {
             let renamed = writer
                 .producers()
                 .any(|(producer, station)| *station != station_in_catalog(&roster, me, producer));
             if renamed { Err(Error::CatalogDamaged) } else { writer.cursor() }
         });
-        saved.await
+        saved.await.inspect(|&cursor| self.progress.lock().written = Some((cursor, heads)))
     }
 
     async fn open_page(self: &Arc<Self>, after: Cursor) -> Result<(Vec<Arrival>, Cursor, bool)> {
         let this = self.clone();
-        let Page { batches, cursor, is_last } = blocking(move || this.read_page(after)).await?;
+        let Page { mut batches, cursor, is_last } = blocking(move || this.read_page(after)).await?;
+        // A read may be fetching the same seeds.
+        let roster = self.store.roster();
+        for producer in BTreeSet::from_iter(batches.iter().map(Batch::producer)) {
+            self.turns.take(roster.station_of(producer).name.prefix()).await;
+        }
+        batches.retain(|batch| !self.is_ahead(&batch.reference()));
         Ok((self.open_batches(batches, Effort::Hurried).await, cursor, is_last))
     }
 
@@ -375,14 +442,28 @@ impl Indexer {
     }
 
     async fn add(self: &Arc<Self>, arrivals: Vec<Arrival>, cursor: Option<Cursor>) -> Result<()> {
+        let this = self.clone();
+        self.write(move |writer| this.add_with(writer, arrivals, cursor).map(drop)).await
+    }
+
+    /// Returns the batches that it has added.
+    fn add_with(
+        &self,
+        writer: &mut Writer,
+        arrivals: Vec<Arrival>,
+        cursor: Option<Cursor>,
+    ) -> Result<BTreeSet<BatchRef>> {
         let any_sealed = arrivals.iter().any(|arrival| arrival.sealed);
         let added: BTreeSet<_> = arrivals.iter().map(|arrival| arrival.batch).collect();
-        self.write(move |writer| writer.add(arrivals, cursor)).await?;
+        writer.add(arrivals, cursor)?;
         self.rotten.lock().retain(|batch| !added.contains(batch));
+        if let (Some((written, _)), Some(cursor)) = (&mut self.progress.lock().written, cursor) {
+            *written = cursor;
+        }
         if any_sealed {
             self.retries.nudge();
         }
-        Ok(())
+        Ok(added)
     }
 
     async fn write<R: Send + 'static>(

@@ -29,6 +29,7 @@
 mod answer;
 mod as_written;
 mod bases;
+mod by_id;
 mod cache;
 mod catalog;
 mod coalesce;

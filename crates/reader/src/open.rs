@@ -3,17 +3,22 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use blindmesh_seal::{BatchRef, ObjectId};
-use futures_util::future::{join, join_all};
+use blindmesh_seal::ObjectId;
+use futures_util::FutureExt;
+use futures_util::future::join_all;
 
 use crate::bases::listed_bases;
+use crate::by_id::Direct;
 use crate::catalog::{Bases, Details, Snapshot};
 use crate::error::Hint;
+use crate::excerpt::few_positions;
 use crate::layout::{Layout, Lookup, fingerprint};
 use crate::naming::Files;
 use crate::object::{Located, Opened};
 use crate::own::Unsent;
+use crate::reader::Parts;
 use crate::resolve::{Reading, Resolved, Which, resolve};
+use crate::tasks::beside;
 use crate::visibility::Visibility;
 use crate::whole::producers_under;
 use crate::{
@@ -53,9 +58,29 @@ impl Reader {
             Which::Latest => Want::File { name: name.clone(), last_bytes: None },
             Which::Version(id) => Want::Version { name: name.clone(), id },
         };
-        let (reader, known) = self.check_for(name, &[want]).await?;
+        let wants = [want];
+        let (reader, known) =
+            beside(self.check_for(name, &wants).boxed(), self.list_ahead(name).boxed()).await.0?;
         let file = reader.at(name).open_checked(name, which, known).await?;
         Ok(Answer { value: file.value, doubts: self.accept(which, file.doubts)? })
+    }
+
+    /// Lists what the archives' have-lists show of a name's station, if a check would. That saves it the round trip of its roll call.
+    async fn list_ahead(&self, name: &str) {
+        let Parts { store, checker, indexer, .. } = &*self.parts;
+        let producers = producers_under(&store.roster(), store.id(), name);
+        if !name.contains('/') || self.demand().takes_what_is_at_hand() {
+            return;
+        }
+        let claimed =
+            Vec::from_iter(producers.iter().map(|&id| (id, Vec::from_iter(checker.claimed_runs(id)))));
+        let unlisted =
+            claimed.iter().map(|(id, runs)| self.unlisted_of(*id, runs)).fold(0, u64::saturating_add);
+        if (1..=few_positions(claimed.iter().flat_map(|(_, runs)| runs))).contains(&unlisted) {
+            checker.list_shown(&producers).await;
+            // The check meets the same fault, and tells of it.
+            _ = indexer.update(name).await;
+        }
     }
 
     /// Whoever names a version has chosen it, and is refused nothing.
@@ -70,7 +95,7 @@ impl Reader {
     pub async fn read(
         &self,
         target: &Target,
-        choose: impl Fn(&File) -> Option<Range<u64>>,
+        choose: impl Fn(&File) -> Option<Range<u64>> + Sync,
     ) -> Result<Answer<(File, Option<Contents>)>> {
         let start = |file: &File| choose(file).map(|range| file.read(range)).transpose();
         let guess = async {
@@ -79,9 +104,9 @@ impl Reader {
             let file = self.open_checked(name, Which::Latest, Doubts::default()).await.ok()?.value;
             Some((start(&file).ok()??.begun(), file))
         };
-        let (answer, guess) = join(self.open(target), guess).await;
+        let (answer, guess) = beside(self.open(target).boxed(), guess.boxed()).await;
         let answer = answer?;
-        let contents = match guess {
+        let contents = match guess.flatten() {
             Some((contents, guessed)) if guessed.is_same_as(&answer.value) => Some(contents),
             _ => start(&answer.value).map_err(|error| error.explained_by(&answer.doubts))?,
         };
@@ -242,13 +267,18 @@ impl Reader {
     /// it has been retracted, or has become suspect.
     async fn open_id(&self, id: ObjectId) -> Result<Answer<File>> {
         let indexer = &self.parts.indexer;
-        indexer.update("").await?;
+        let folder_of = |producer| self.parts.store.roster().station_of(producer).name.prefix();
+        let mut checked = None;
+        match self.open_directly(id).boxed().await {
+            Direct::Opened(object, located, known) => return self.answer_for(&object, located, &known).await,
+            Direct::Of(producer) => checked = Some(self.check(&folder_of(producer)).await?),
+            Direct::Unknown => _ = indexer.update("").await?,
+        }
         let mut located = indexer.locate(id).await?;
-        let folder =
-            |(batch, _): &(BatchRef, u32)| self.parts.store.roster().station_of(batch.producer).name.prefix();
-        let known = match located.places.first().map(folder) {
+        let known = match (located.places.first(), checked) {
             _ if located.is_unsent() => Doubts::default(),
-            folder => self.check(&folder.unwrap_or_default()).await?,
+            (Some(_), Some(known)) => known,
+            (place, _) => self.check(&place.map_or(String::new(), |it| folder_of(it.0.producer))).await?,
         };
         if located.places.is_empty() {
             let is_listed = || async {
@@ -266,9 +296,13 @@ impl Reader {
             }
         }
         let object = self.parts.opener.open(&located, self.demand()).await?;
-        let stat = self.stat_of(&object);
-        let bases = listed_bases(&object, self).await?;
-        let flaws = self.flaws_of(&object, &located, &bases).into_iter();
+        self.answer_for(&object, located, &known).await
+    }
+
+    async fn answer_for(&self, object: &Opened, located: Located, known: &Doubts) -> Result<Answer<File>> {
+        let stat = self.stat_of(object);
+        let bases = listed_bases(object, self).await?;
+        let flaws = self.flaws_of(object, &located, &bases).into_iter();
         let mut doubts = known.only(Doubt::is_cut_off);
         doubts.extend(flaws.map(|flaw| Doubt::Flaw(stat.name.clone(), flaw)));
         let layout = Layout::whole(stat, located).resting_on(&bases);

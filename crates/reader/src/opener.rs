@@ -7,6 +7,7 @@ use blindmesh_seal::{Batch, BatchRef, ObjectId};
 use blindmesh_store::Error::{Damaged, Missing};
 use parking_lot::Mutex;
 
+use crate::cache::Cache;
 use crate::catalog::is_unsent;
 use crate::indexer::Indexer;
 use crate::keys::Shut;
@@ -26,6 +27,8 @@ pub(crate) struct Opener {
     checker: Arc<Checker>,
     /// The batches that were read last, since neighbouring objects mostly share one.
     recent: Mutex<VecDeque<Batch>>,
+    /// The batches that archives have lately found for these ids. They are not listed.
+    pub found: Cache<ObjectId, Batch>,
 }
 
 impl Opener {
@@ -36,7 +39,7 @@ impl Opener {
         indexer: Arc<Indexer>,
         checker: Arc<Checker>,
     ) -> Self {
-        Self { store, capsules, ranges, indexer, checker, recent: Mutex::default() }
+        Self { store, capsules, ranges, indexer, checker, recent: Mutex::default(), found: Cache::default() }
     }
 
     pub async fn open(&self, object: &Located, demand: Demand) -> Result<Opened> {
@@ -113,7 +116,10 @@ impl Opener {
         Ok(opened)
     }
 
-    fn listed_batch(&self, batch: &BatchRef, id: ObjectId) -> Result<Batch> {
+    pub fn listed_batch(&self, batch: &BatchRef, id: ObjectId) -> Result<Batch> {
+        if let Some(found) = self.found.get(&id).filter(|found| found.id() == batch.id) {
+            return Ok(found);
+        }
         if let Some(recent) = self.recent.lock().iter().find(|recent| recent.id() == batch.id) {
             return Ok(recent.clone());
         }

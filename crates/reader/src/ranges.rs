@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindmesh_seal::{BatchRef, ObjectId, range};
-use blindmesh_sync::limits::{DIAL_TIMEOUT, QUERY_RANGE_BYTES, QUERY_RANGES};
-use blindmesh_sync::{Query, Reply};
+use blindmesh_seal::{BatchRef, ObjectId, range, saturating_usize};
+use blindmesh_sync::limits::{DIAL_TIMEOUT, QUERY_RANGE_BYTES, QUERY_RANGES, SMALL_ANSWER_BYTES};
+use blindmesh_sync::{Query, Reply, first_bytes};
 use blindmesh_wait::Backoff;
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cache::Cache;
 use crate::coalesce::{self, Asked, Coalescer};
-use crate::hedge::{Hedger, ROUND_TRIPS, Verdict};
+use crate::hedge::{Hedger, ROUND_TRIPS, Sources, Verdict};
 use crate::object::Located;
 use crate::pins::Locker;
 use crate::throttle::Throttle;
@@ -144,12 +144,31 @@ impl Ranges {
         if let Some(bytes) = self.cache.get(&(object.id, range.clone())) {
             return Ok(bytes);
         }
+        if let Some(first) = self.cache.get(&(object.id, first_bytes(size)))
+            && let Some(bytes) = first.get(saturating_usize(range.start)..saturating_usize(range.end))
+        {
+            return Ok(first.slice_ref(bytes));
+        }
         let bytes = self.read(object, size, range.clone(), demand).await?;
         if size <= LARGEST_CACHED_BYTES {
             // They may be a slice of a whole reply.
             self.cache.insert((object.id, range), Bytes::copy_from_slice(&bytes), bytes.len());
         }
         Ok(bytes)
+    }
+
+    /// Has an object's [`first_bytes`] at hand, from this proof of them or else by one try. False if they are not to be had.
+    pub async fn keep_first_bytes(&self, object: Ciphertext, proof: &[u8]) -> bool {
+        let (id, range) = (object.id, first_bytes(object.size));
+        if self.cache.get(&(id, range.clone())).is_some() {
+            return true;
+        }
+        let bytes = match range::check(id, object.size, range.clone(), proof) {
+            Ok(bytes) => Some(bytes),
+            Err(_) if self.locker.range(id, range.clone()).await.is_some() => return true,
+            Err(_) => self.fetch(object, &range).await,
+        };
+        bytes.map(|it| self.cache.insert((id, range), Bytes::copy_from_slice(&it), it.len())).is_some()
     }
 
     /// A range of an object of this size, from a pin or from any of its batches.
@@ -251,7 +270,7 @@ impl Ranges {
         };
         let archives = || {
             let next = wanted.lock().values().next().map_or(batch, |((object, _), _)| object.batch);
-            self.network.sources(Some(&next))
+            Sources::of(&*self.network, Some(&next))
         };
         let (count, mut is_coming) = (wanted.lock().len(), None);
         let ask = |archive| {
@@ -284,8 +303,11 @@ impl Ranges {
 }
 
 /// Cuts a lot into what one query can ask for. If archives keep shares, each producer has holders of its own.
+/// Small objects go apart, so that they wait for no large one.
 fn in_queries(mut lot: Vec<Wanted>, keep_shares: bool) -> Vec<Vec<Wanted>> {
-    let holders = |wanted: &Wanted| keep_shares.then_some(wanted.0.0.batch.producer);
+    let holders = |((object, _), _): &Wanted| {
+        (object.size > SMALL_ANSWER_BYTES, keep_shares.then_some(object.batch.producer))
+    };
     lot.sort_by_key(holders);
     let (mut queries, mut bytes) = (Vec::<Vec<Wanted>>::new(), 0);
     for wanted in lot.into_iter().filter(|(_, answer)| !answer.is_closed()) {

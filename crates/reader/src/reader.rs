@@ -9,6 +9,7 @@ use blindmesh_seal::{Capsule, CapsuleId, MachineId, Signer};
 use blindmesh_unseal::{OpeningKey, RecoveryKey};
 use parking_lot::Mutex;
 
+use crate::by_id::Finder;
 use crate::catalog;
 use crate::catalog::Snapshot;
 use crate::evidence::Verdicts;
@@ -50,6 +51,7 @@ pub(crate) struct Parts {
     pub indexer: Arc<Indexer>,
     pub checker: Arc<Checker>,
     pub opener: Opener,
+    pub finder: Finder,
     pub pins: Arc<Pins>,
     keys: KeyDuties,
     pub verdicts: Verdicts,
@@ -67,9 +69,12 @@ impl Reader {
     pub fn new(host: impl Host, signer: Signer, key: OpeningKey, folder: &Path, names: Names) -> Self {
         let secrecy = Secrecy::new(&key, names);
         let host = Arc::new(host);
-        let (network, line) = (host.clone(), host.clone());
-        let hedger =
-            Arc::new(Hedger::new(move |archive| network.received_from(archive), move || line.line_delay()));
+        let (network, line, engine) = (host.clone(), host.clone(), host.clone());
+        let hedger = Arc::new(Hedger::new(
+            move |archive| network.received_from(archive),
+            move || line.line_delay(),
+            move || engine.silences(),
+        ));
         let locker = Arc::new(Locker::new(&folder.join("pins"), secrecy.clone()));
         let keyring = Arc::new(Keyring::new(host.clone(), signer.id(), key));
         let capsules = Arc::new(Capsules::new(&host, hedger.clone(), keyring.clone(), locker.clone()));
@@ -87,6 +92,7 @@ impl Reader {
             Opener::new(host.clone(), capsules.clone(), ranges.clone(), indexer.clone(), checker.clone());
         let pins = Arc::new(Pins::new(&host, capsules.clone(), ranges.clone(), indexer.clone(), locker));
         let guest_manifests = GuestManifests::new(&host, hedger.clone(), keyring.clone(), signer.clone());
+        let finder = Finder::new(host.clone(), hedger.clone());
         let keys = KeyDuties::new(&host, hedger, keyring, capsules.clone(), signer);
         let verdicts = Verdicts::new(catalog.join("verdicts"));
         let parts = Parts {
@@ -103,6 +109,7 @@ impl Reader {
             indexer,
             checker,
             opener,
+            finder,
             pins,
             keys,
             verdicts,

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::coalesce::{self, Coalescer};
 use crate::guest::Patience;
-use crate::hedge::{Hedger, Verdict};
+use crate::hedge::{Hedger, Sources, Verdict};
 use crate::keys::{Keyring, Shut};
 use crate::pins::Locker;
 use crate::tasks::blocking;
@@ -127,7 +127,7 @@ impl Capsules {
                 self.cache.lock().retain(|_, (_, since)| since.elapsed() < SEED_LIFETIME);
             }
         };
-        tokio::join!(self.wanted.serve_together(|_| coalesce::PAUSE, fetch), wipe);
+        tokio::join!(self.wanted.serve_together(|_| coalesce::PAUSE, |_, _| true, fetch), wipe);
     }
 
     pub fn can_fetch(&self) -> bool {
@@ -216,7 +216,7 @@ impl Capsules {
         let room = &Semaphore::new(CAPSULES_AT_ONCE);
         let fetch = |lot: &'_ [(CapsuleId, BatchRef)]| {
             let archives =
-                |next: Option<CapsuleId>| self.network.sources(next.and_then(|it| capsules.get(&it)));
+                |next: Option<CapsuleId>| Sources::of(&*self.network, next.and_then(|it| capsules.get(&it)));
             let lot = Vec::from_iter(lot.iter().map(|(capsule, _)| *capsule));
             async move {
                 let _room = room.acquire_many(u32::try_from(lot.len()).expect("a lot is short")).await;
@@ -231,6 +231,22 @@ impl Capsules {
             seeds.openers.append(&mut more.openers);
             seeds.seen.append(&mut more.seen);
         }
+        self.keep(&mut seeds).await;
+        seeds
+    }
+
+    /// Opens those of a batch's capsules that came with it.
+    pub async fn take_in(&self, batch: &Batch, found: Vec<Keyed>) {
+        let (mut seeds, missing) = (Seeds::default(), self.cached_seeds(std::slice::from_ref(batch)).1);
+        if !missing.is_empty() {
+            self.keyring.refresh();
+            let mut wanted = missing.into_keys().map(|capsule| (capsule, 0)).collect();
+            self.open_capsules(found, Effort::Thorough, &mut wanted, &mut seeds);
+            self.keep(&mut seeds).await;
+        }
+    }
+
+    async fn keep(&self, seeds: &mut Seeds) {
         // A batch that a read has listed came without its capsule, whose header says which lives came before.
         let (keys, seen) = (self.keys.clone(), std::mem::take(&mut seeds.seen));
         if !seen.is_empty() {
@@ -244,7 +260,6 @@ impl Capsules {
             }
             cache.entry(seed.capsule()).or_insert((seed.clone(), Instant::now()));
         }
-        seeds
     }
 
     /// Asks for at most [`QUERY_CAPSULES`], and leaves the cache alone. A capsule whose past the roster
@@ -255,13 +270,13 @@ impl Capsules {
         capsules: Vec<CapsuleId>,
         effort: Effort<'_>,
     ) -> Seeds {
-        self.fetch_from_holders(|_| archives(), capsules, effort).await
+        self.fetch_from_holders(|_| archives().into(), capsules, effort).await
     }
 
     /// The same, where `holders_of` ranks the archives for a capsule that is still wanted.
     async fn fetch_from_holders(
         &self,
-        holders_of: impl Fn(Option<CapsuleId>) -> Vec<MachineId>,
+        holders_of: impl Fn(Option<CapsuleId>) -> Sources,
         capsules: Vec<CapsuleId>,
         effort: Effort<'_>,
     ) -> Seeds {
@@ -290,7 +305,9 @@ impl Capsules {
             Effort::Thorough | Effort::Recovering(_) => Duration::MAX,
         };
         // Whatever has been opened by then is kept either way.
-        self.hedger.while_arriving(&archives(), limit, self.hedger.ask_among(0, archives, ask, judge)).await;
+        self.hedger
+            .while_arriving(&archives().ranked, limit, self.hedger.ask_among(0, archives, ask, judge))
+            .await;
         seeds
     }
 

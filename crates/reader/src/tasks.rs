@@ -1,6 +1,12 @@
 //! Work that goes on beside its caller.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
 use tokio::task::{JoinError, unconstrained};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -18,6 +24,35 @@ pub(crate) fn blocking<R: Send + 'static>(
 ) -> impl Future<Output = R> + Send {
     let task = tokio::task::spawn_blocking(work);
     async move { outcome(task.await).await }
+}
+
+/// Does `work`, and as much of `aside` as can be done meanwhile.
+pub(crate) async fn beside<R, A>(mut work: BoxFuture<'_, R>, aside: BoxFuture<'_, A>) -> (R, Option<A>) {
+    tokio::select! {
+        biased;
+        done = aside => (work.await, Some(done)),
+        result = &mut work => (result, None),
+    }
+}
+
+/// A lock for each key, so that reads which lack the same thing fetch it once.
+pub(crate) struct Turns<K>(Mutex<BTreeMap<K, Arc<tokio::sync::Mutex<()>>>>);
+
+impl<K> Default for Turns<K> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<K: Ord> Turns<K> {
+    pub async fn take(&self, key: K) -> OwnedMutexGuard<()> {
+        let lock = {
+            let mut locks = self.0.lock();
+            locks.retain(|_, lock| Arc::strong_count(lock) > 1);
+            locks.entry(key).or_default().clone()
+        };
+        lock.lock_owned().await
+    }
 }
 
 /// The result of work that is asynchronous only in form, since all that it needs is on this disk.

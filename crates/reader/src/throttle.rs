@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use blindmesh_sync::limits::QUERY_RANGE_BYTES;
+use blindmesh_sync::limits::{QUERY_RANGE_BYTES, SMALL_ANSWER_BYTES};
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
@@ -42,8 +42,13 @@ pub(crate) struct Place<'a> {
 impl Throttle {
     /// Waits until there is room for an answer of at most [`QUERY_RANGE_BYTES`].
     pub async fn admit(&self, bytes: u64) -> Place<'_> {
-        let _turn = self.queue.lock().await;
-        let has_room = |flight: &Flight| flight.bytes + bytes <= QUERY_RANGE_BYTES + flight.extra_bytes;
+        // A few small answers may pass the queue.
+        let (_turn, most) = if bytes <= SMALL_ANSWER_BYTES {
+            (None, QUERY_RANGE_BYTES + 2 * SMALL_ANSWER_BYTES)
+        } else {
+            (Some(self.queue.lock().await), QUERY_RANGE_BYTES)
+        };
+        let has_room = |flight: &Flight| flight.bytes + bytes <= most + flight.extra_bytes;
         // This fails only if the sender is gone, and `self` holds it.
         _ = self.flight.subscribe().wait_for(has_room).await;
         self.flight.send_modify(|flight| {

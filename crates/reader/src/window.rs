@@ -14,10 +14,14 @@ use blindmesh_sync::Gauge;
 use futures_util::stream::{self, FuturesOrdered};
 use futures_util::{Stream, StreamExt};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 /// So many reads work well ahead, which takes some megabytes for each. Any more fetch a slice at a time until one has ended.
-const ROOMY_READS: u64 = 48;
+const ROOMY_READS: u64 = 32;
+/// Beyond so many, a read of one file keeps nothing between its pieces, and only so many such pieces are fetched at once.
+const WORKING_READS: u64 = 128;
+const PIECES_AT_ONCE: usize = 64;
 /// Less than a slice of a large object, and enough for some small ones.
 const LEAN_BYTES: u64 = 128 << 10;
 /// The least for each of the roomy ones.
@@ -35,7 +39,16 @@ const IDLE_TRIPS: u32 = 100;
 
 /// Clones are the same window.
 #[derive(Clone, Default)]
-pub(crate) struct Window(Arc<Mutex<Link>>);
+pub(crate) struct Window(Arc<Mutex<Link>>, Pieces);
+
+#[derive(Clone)]
+struct Pieces(Arc<Semaphore>);
+
+impl Default for Pieces {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(PIECES_AT_ONCE)))
+    }
+}
 
 #[derive(Default)]
 struct Link {
@@ -66,6 +79,16 @@ impl Window {
         }
         link.reads += 1;
         Share { window: self.clone(), is_roomy: false.into() }
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.0.lock().reads >= WORKING_READS
+    }
+
+    /// Does the work for one piece of a read that has no room, in its turn.
+    pub async fn in_turn<R>(self, work: impl Future<Output = R>) -> R {
+        let _turn = self.1.0.acquire().await;
+        work.await
     }
 
     pub fn note_answer(&self, archive: MachineId, took: Duration) {

@@ -55,6 +55,10 @@ impl LentStore<'_> {
         self.0.batch(batch)
     }
 
+    pub fn find(&mut self, id: blindmesh_seal::ObjectId) -> Result<(Batch, u32)> {
+        self.0.find(id)
+    }
+
     pub fn bodies(&mut self, batch: &BatchRef, offset: u64, max: usize) -> Result<Bytes> {
         self.0.bodies(batch, offset, max)
     }

@@ -258,6 +258,8 @@ pub const QUERY_TIMEOUT: Duration = millis(60_000);
 pub const SLOWEST_REPLY_RATE: u32 = 2_000;
 /// The most ciphertext that one query asks for.
 pub const QUERY_RANGE_BYTES: u64 = 256 << 10;
+/// So little ciphertext takes about as long as its question, and so waits behind no larger answer.
+pub const SMALL_ANSWER_BYTES: u64 = 32 << 10;
 /// Queries of one analyst's connection that we have passed on to other archives, and await replies to.
 pub const PASSED_ON_QUERIES: usize = 48;
 /// Queries of one connection that wait for earlier answers to leave.

@@ -262,6 +262,11 @@ impl Output {
 
     async fn send(&mut self, kind: Kind, payload: &[u8]) -> Result<()> {
         self.gathered.extend(frame::header(kind, payload.len())?);
+        // A command that stalls must not hold a second copy here.
+        if payload.len() >= BUFFER_BYTES / 4 {
+            self.flush().await?;
+            return Ok(self.socket.write_all(payload).await?);
+        }
         self.gathered.extend(payload);
         self.flush_if_full().await
     }

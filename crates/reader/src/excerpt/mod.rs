@@ -40,7 +40,7 @@ pub(crate) use self::source::{
 pub(crate) use self::station::{Pace, Producer, excerpt_station};
 pub(crate) use self::unfold::{Placed, parts_back, parts_of};
 pub use self::view::Shortcuts;
-pub(crate) use self::view::{View, stations_of};
+pub(crate) use self::view::{FEW_POSITIONS, View, few_positions, stations_of};
 use crate::Result;
 use crate::catalog::{Arrival, Scratch, Snapshot};
 use crate::layout::Lookup;

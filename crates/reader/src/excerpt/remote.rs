@@ -14,6 +14,7 @@ use blindmesh_unseal::object_keys;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join, try_join_all};
 
+use super::FEW_POSITIONS;
 use super::source::{Labelled, NoShortcut, OpenBatch, Source, Tried};
 use crate::cache::Cache;
 use crate::library::Address;
@@ -155,11 +156,25 @@ impl Remote {
         {
             return Ok(head);
         }
-        self.page(producer, run).await?.last().map(Batch::head).ok_or(NoShortcut::Unfetched)
+        // Where another run ends, more archives may have all the rest.
+        let ends = self.runs_of(producer).into_iter().map(|it| it.end).filter(|&end| end < run.end);
+        let start = ends
+            .filter(|&end| run.end - end <= FEW_POSITIONS)
+            .min()
+            .map_or(run.start, |end| end.max(run.start));
+        self.page(producer, Run { start, ..run }).await?.last().map(Batch::head).ok_or(NoShortcut::Unfetched)
     }
 
     /// One archive may lie. A read that is not certain has already said that it trusts those that it has heard.
     async fn head_from_two(&self, producer: MachineId, run: Run, position: u64) -> Tried<Head> {
+        let is_certain = self.roll.certainty == Certainty::Certain;
+        // A page is quicker than a search for a witness that is not there.
+        if is_certain
+            && self.is_near_a_piece(producer, &run)
+            && self.parts.checker.lacks_two_holders(producer, &run, position)
+        {
+            return Err(NoShortcut::Unfetched);
+        }
         let best = self.parts.checker.best_source(&last_of(producer, &run));
         let ask = |but: Option<MachineId>| self.head_from_one(producer, run, position, but);
         let (first, mut second) = join(ask(None), ask(best)).await;
@@ -170,9 +185,15 @@ impl Remote {
         match second {
             Ok((_, same)) if same == head => Ok(head),
             Ok(_) => Err(NoShortcut::Unproved("two archives disagree on its history")),
-            Err(_) if self.roll.certainty != Certainty::Certain => Ok(head),
+            Err(_) if !is_certain => Ok(head),
             Err(error) => Err(error),
         }
+    }
+
+    /// Whether a run's tip lies just beyond another's. If not, it may be that the have-lists have yet to come.
+    fn is_near_a_piece(&self, producer: MachineId, run: &Run) -> bool {
+        let is_near = |it: &Run| it.end < run.end && run.end - it.end <= FEW_POSITIONS;
+        self.runs_of(producer).iter().any(is_near)
     }
 
     async fn head_from_one(

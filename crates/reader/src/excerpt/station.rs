@@ -34,7 +34,7 @@ pub(crate) struct Producer {
 /// How far to go.
 #[derive(Clone, Copy)]
 pub(crate) struct Pace {
-    /// How many positions the first step reads of each stretch. Each later step reads twice as many.
+    /// How many positions the first step reads of each stretch. Each later step reads several times as many.
     pub first_step: u64,
     /// How many may be read from batches in all.
     pub budget: u64,
@@ -106,7 +106,8 @@ pub(crate) async fn excerpt_station(
             excerpt.in_period.lock().0.extend(known.in_period.0);
             return Ok(Excerpted { holes: known.holes, positions_read });
         }
-        step = step.saturating_mul(2);
+        // With no sheets, each step is two round trips for a few kilobytes.
+        step = step.saturating_mul(if producers.iter().any(|it| it.root.is_some()) { 2 } else { 4 });
     }
 }
 

@@ -19,7 +19,8 @@ use crate::whole::{Heard, producers_under};
 use crate::{Doubts, Reader, Result};
 
 /// A station that has no more than this which is not listed here is simply listed, and can then be listed with no link.
-const FEW_POSITIONS: u64 = 256;
+pub(crate) const FEW_POSITIONS: u64 = 256;
+const MOST_RUNS_COUNTED: usize = 64;
 /// With no manifest, reads walk back through a quarter of what is not listed, or this much, before they list it all.
 const LEAST_BUDGET: u64 = 4096;
 const STATIONS_AT_ONCE: usize = 128;
@@ -170,9 +171,9 @@ impl Reader {
                 root: None,
             }));
             let unlisted = producers.iter().map(|it| self.unlisted_of(it.id, &it.runs)).sum();
-            let is_worth_it = |want: &Want| {
-                unlisted > if want.is_for_last_bytes() { NEAR_POSITIONS } else { FEW_POSITIONS }
-            };
+            let few = few_positions(producers.iter().flat_map(|it| &it.runs));
+            let is_worth_it =
+                |want: &Want| unlisted > if want.is_for_last_bytes() { NEAR_POSITIONS } else { few };
             let wants_every_batch = |want: &Want| matches!(want, Want::Objects { prefix, since_ns: None } if *prefix == name.prefix());
             candidates.extend(
                 wanted.pop().filter(|it| is_worth_it(it) && !wants_every_batch(it)).map(|want| Candidate {
@@ -335,6 +336,12 @@ impl Want {
         }
         want.start().starts_with(&station.prefix()).then_some(want)
     }
+}
+
+/// How much is sooner listed than excerpted. Each run costs an excerpt about a round trip, and a storm leaves dozens.
+pub(crate) fn few_positions<'a>(runs: impl Iterator<Item = &'a Run>) -> u64 {
+    let tips = BTreeSet::from_iter(runs.map(|run| run.tip)).len();
+    FEW_POSITIONS * tips.clamp(1, MOST_RUNS_COUNTED) as u64
 }
 
 /// These producers, by their stations.

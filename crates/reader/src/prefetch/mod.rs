@@ -108,7 +108,7 @@ impl Reader {
         &self,
         target: &Target,
         as_of: AsOf,
-        choose: impl Fn(&File) -> Option<Range<u64>>,
+        choose: impl Fn(&File) -> Option<Range<u64>> + Sync,
     ) -> Result<Answer<(File, Option<Contents>)>> {
         let Some((file, bytes)) = self.prefetched(target, as_of).await else {
             return Box::pin(self.read(target, choose)).await;

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use crate::Network;
 
 /// How often a waiting read looks for archives that have come within reach, or for batches that have been listed.
-pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(5);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// What one archive says that it holds.
 pub(super) struct Claims {

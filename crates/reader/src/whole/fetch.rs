@@ -3,31 +3,33 @@
 //! The follower works forwards, and this backwards, so little comes twice. Only the batches come, which have
 //! the names, and not the bodies. A read cannot just wait for the follower, which may fetch nothing of other stations.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use blindmesh_roster::Standing;
-use blindmesh_seal::{Batch, BatchRef, MachineId};
+use blindmesh_seal::{Batch, BatchId, BatchRef, MachineId};
 use blindmesh_store::Run;
+use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::{Query, Reach, Reply, Roll, Unlisted};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use tokio::sync::OwnedMutexGuard;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::claims::{self, POLL_INTERVAL};
 use super::{Absence, is_offline};
-use crate::hedge::{Hedger, Verdict};
+use crate::hedge::{self, Hedger, LATE, SOLE_TIMEOUT, Verdict};
 use crate::ranges::{Patience, READ_TIMEOUT};
-use crate::tasks::blocking;
+use crate::tasks::{Turns, blocking};
 use crate::{Logs, Network};
 
 /// Why no archive gave the batches that were asked for.
@@ -44,27 +46,30 @@ const PRODUCERS_AT_ONCE: usize = 128;
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// How long a read waits for the next batches that are not announced.
 const SECONDED_TIMEOUT: Duration = Duration::from_secs(2);
+/// A piece that lacks more than this is left to be fetched in its producer's turn.
+const PIECE_POSITIONS: u64 = 2048;
+/// So many listed positions are fetched again, if that saves a round trip for the gap behind them.
+const BRIDGED_POSITIONS: u64 = 128;
+/// The deadline for what one archive alone says. Each so many bytes of true batches put it off by a second.
+const CLAIMS_DEADLINE: Duration = Duration::from_secs(20);
+const BYTES_PER_EXTRA_SECOND: u32 = 32 << 10;
+/// For how long no read waits for an archive that has missed that deadline, or has talked of other things instead of answering.
+const SHUNNED_FOR_DRIPPING: Duration = Duration::from_secs(120);
+const SHUNNED_FOR_WITHHOLDING: Duration = Duration::from_secs(10);
 
 pub(super) struct Fetcher {
     network: Arc<dyn Network>,
     logs: Arc<dyn Logs>,
     pub hedger: Arc<Hedger>,
-    turns: Turns,
+    turns: Turns<MachineId>,
     /// Apart, so that an archive which claims what it never hands over holds up no read of what is announced.
-    turns_at_claims: Turns,
+    turns_at_claims: Turns<MachineId>,
+    /// By their tips.
+    turns_at_pieces: Turns<BatchId>,
     /// How many replies have brought batches.
     replies: AtomicU64,
-}
-
-/// A lock for each producer, so that reads which lack the same batches fetch them once.
-#[derive(Default)]
-struct Turns(Mutex<BTreeMap<MachineId, Arc<tokio::sync::Mutex<()>>>>);
-
-impl Turns {
-    async fn take(&self, producer: MachineId) -> OwnedMutexGuard<()> {
-        let lock = self.0.lock().entry(producer).or_default().clone();
-        lock.lock_owned().await
-    }
+    /// The bytes of the batches that single archives have claimed, and handed over.
+    claimed_bytes: AtomicU64,
 }
 
 /// The runs of one producer that a read has to account for, and could not list to their starts.
@@ -74,13 +79,43 @@ pub(super) struct Missed {
     pub why: Absence,
 }
 
+/// A run, and the archives that are said to hold it.
+#[derive(Clone)]
+struct Claim {
+    producer: MachineId,
+    run: Run,
+    by: Vec<MachineId>,
+}
+
+impl Claim {
+    /// Its end from a position on.
+    fn starting_at(&self, position: u64) -> Self {
+        let run = if position > self.run.start {
+            Run { start: position, base: None, ..self.run }
+        } else {
+            self.run
+        };
+        Self { run, ..self.clone() }
+    }
+}
+
 /// Whom a run is asked of.
 #[derive(Clone, Copy)]
 enum Sources<'a> {
-    /// Any archive. Those that have signed for it come first, and those that answered the roll call before the rest.
-    Any { holders: &'a [MachineId], roll: &'a Roll },
+    /// Any archive. Those that have signed for it or claim it come first.
+    Any { holders: &'a [MachineId] },
+    /// The several that claim it, until they are late.
+    Seconders(&'a [MachineId]),
     /// The one that claims it, which is given only as long as an honest one would take.
-    Claimer(MachineId),
+    Claimer(MachineId, Need),
+}
+
+/// Whether a read can do without an answer.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Need {
+    Needed,
+    /// It waits for no archive that is late.
+    Optional,
 }
 
 impl Fetcher {
@@ -91,7 +126,9 @@ impl Fetcher {
             hedger,
             turns: Turns::default(),
             turns_at_claims: Turns::default(),
+            turns_at_pieces: Turns::default(),
             replies: AtomicU64::default(),
+            claimed_bytes: AtomicU64::default(),
         }
     }
 
@@ -114,53 +151,179 @@ impl Fetcher {
             let runs_of = |&producer| {
                 self.network.claimed(archive, producer).into_iter().map(move |run| (producer, run))
             };
-            self.fetch_from(archive, producers.iter().flat_map(runs_of).collect())
+            self.fetch_from(archive, producers.iter().flat_map(runs_of).collect(), Need::Optional)
         };
         let in_reach = self.network.reach().into_iter().filter(|(_, reach)| reach.can_be_asked());
         join_all(in_reach.map(|(archive, _)| of_one(archive))).await;
     }
 
     /// Fetches runs that an archive claims. It stops at the first that is not handed over, and is then false.
-    async fn fetch_from(&self, archive: MachineId, mut runs: Vec<(MachineId, Run)>) -> bool {
+    async fn fetch_from(&self, archive: MachineId, mut runs: Vec<(MachineId, Run)>, need: Need) -> bool {
         runs.retain(|(producer, run)| self.logs.last_unlisted(*producer, run).is_some());
         let fetches = stream::iter(runs.into_iter().rev()).map(|(producer, run)| async move {
             let _turn = self.turns_at_claims.take(producer).await;
-            !matches!(self.fetch_run(producer, &run, Sources::Claimer(archive)).await, Ok(false))
+            let fetching = self.fetch_run(producer, &run, Sources::Claimer(archive, need)).boxed();
+            !matches!(self.by_deadline(archive, fetching).await, None | Some(Ok(false)))
         });
         fetches.buffer_unordered(PRODUCERS_AT_ONCE).all(ready).await
     }
 
-    /// Lists what more than one archive shows beyond what is announced, so that a write is read as soon as it is replicated.
-    /// No read depends on that, so it is soon given up. One archive alone cannot make a read wait for it.
-    pub async fn fetch_seconded(&self, roll: &Roll, producers: &BTreeSet<MachineId>) {
-        let of_one = |&producer: &MachineId| {
-            let announced = roll.announced.get(&producer).map_or(&[][..], Vec::as_slice);
-            let mut runs = self.network.unlisted_claims(producer);
-            runs.retain(|(run, claimers)| {
-                claimers.len() > 1
-                    && claimers.iter().any(|it| roll.answered.contains(it))
-                    && !announced.iter().any(|it| it.run.start <= run.start && it.run.tip == run.tip)
-            });
-            (!runs.is_empty()).then_some((producer, runs))
+    /// Ends all that a read asks of one archive at [`CLAIMS_DEADLINE`], however its bytes drip. Later steps and reads then skip it.
+    async fn by_deadline<T>(&self, archive: MachineId, work: impl Future<Output = T>) -> Option<T> {
+        let (mut work, began, before) = (pin!(work), Instant::now(), self.claimed_bytes.load(Relaxed));
+        let deadline = || {
+            let bytes = self.claimed_bytes.load(Relaxed) - before;
+            began + CLAIMS_DEADLINE + Duration::from_secs(bytes) / BYTES_PER_EXTRA_SECOND
         };
-        let wanted = Vec::from_iter(producers.iter().filter_map(of_one));
-        let fetches =
-            stream::iter(wanted).for_each_concurrent(PRODUCERS_AT_ONCE, |(producer, runs)| async move {
-                let _turn = self.turns.take(producer).await;
-                for (run, holders) in runs.iter().rev() {
-                    _ = self.fetch_run(producer, run, Sources::Any { holders, roll }).await;
-                }
-            });
-        self.unless_stalled(SECONDED_TIMEOUT, fetches).await;
+        while Instant::now() < deadline() || !self.can_blame_one() {
+            if let Ok(done) = timeout_at(deadline().max(Instant::now() + ASK_AGAIN), &mut work).await {
+                return Some(done);
+            }
+        }
+        self.hedger.shun(archive, SHUNNED_FOR_DRIPPING);
+        None
     }
 
-    /// Each archive's runs that go beyond all that is announced or seconded, if it is in reach. They may be made up.
-    fn lone_claims(
+    /// Whether one archive's slowness is its own fault, and enough others are left to read from.
+    fn can_blame_one(&self) -> bool {
+        let in_reach = self.network.reach().into_iter().filter(|(_, reach)| reach.can_be_asked());
+        in_reach.count() >= COPIES && !self.hedger.is_link_slow()
+    }
+
+    /// Asks one archive what a read can do without.
+    async fn ask_unless_late(&self, archive: MachineId, query: Query) -> Option<Reply> {
+        let asking = async {
+            let (began, reply) = (Instant::now(), self.network.ask(archive, query));
+            let reply = self.hedger.ask_only(archive, reply).await;
+            if reply.is_none() && began.elapsed() >= SOLE_TIMEOUT && self.can_blame_one() {
+                self.hedger.shun(archive, SHUNNED_FOR_WITHHOLDING);
+            }
+            reply
+        };
+        self.hedger.unless_late(archive, asking).await
+    }
+
+    /// The same, by the deadline. An archive that is slow to read its disk is not blamed for it.
+    pub async fn ask_if_prompt(&self, archive: MachineId, query: Query) -> Option<Reply> {
+        let asking = self.hedger.ask_only(archive, self.network.ask(archive, query));
+        self.by_deadline(archive, self.hedger.unless_late(archive, asking)).await?
+    }
+
+    /// What one archive says that it holds of these producers.
+    pub async fn claims_of(
         &self,
-        roll: &Roll,
+        archive: MachineId,
         producers: &BTreeSet<MachineId>,
-    ) -> BTreeMap<MachineId, Vec<(MachineId, Run)>> {
-        let (roster, mut lone) = (self.logs.roster(), BTreeMap::<_, Vec<_>>::new());
+    ) -> Option<claims::Claims> {
+        let asking = self.hedger.ask_only(archive, claims::ask(&*self.network, archive, producers));
+        self.by_deadline(archive, asking.boxed()).await?
+    }
+
+    /// Lists all that the roll call and the have-lists show of these producers. Returns the announced runs that it could not.
+    pub async fn fetch_news(&self, roll: &Roll, producers: &BTreeSet<MachineId>) -> Vec<Missed> {
+        // What is claimed from here on came after the read began.
+        let (seconded, lone) = (self.seconded_claims(roll, producers), self.lone_claims(roll, producers));
+        let announced = producers.iter().flat_map(|&producer| {
+            let all = roll.announced.get(&producer).into_iter().flatten();
+            all.map(move |it| Claim { producer, run: it.run, by: it.holders.to_vec() })
+        });
+        let announced = announced.filter(|it| self.is_unlisted(it));
+        let of_several = Vec::from_iter(announced.chain(seconded.iter().cloned()));
+        let ends = Vec::from_iter(lone.iter().map(|(claim, from)| claim.starting_at(*from)));
+        // A second round goes round the archives that have fallen silent in the first.
+        for _ in 0..2 {
+            let pieces = [&of_several, &ends].into_iter().flat_map(|it| self.short_pieces(it)).collect();
+            if self.unless_stalled(SECONDED_TIMEOUT, self.fetch_together(pieces)).await != Some(false) {
+                break;
+            }
+        }
+        // This comes first, since what is announced mostly lies on the same chain, and so comes with it.
+        self.fetch_seconded(&seconded).await;
+        let missed = self.fetch_announced(roll, producers).await;
+        let mut by_archive = BTreeMap::<_, Vec<_>>::new();
+        lone.iter().for_each(|(it, _)| by_archive.entry(it.by[0]).or_default().push((it.producer, it.run)));
+        let rests =
+            by_archive.into_iter().map(|(archive, runs)| self.fetch_from(archive, runs, Need::Optional));
+        join_all(Vec::from_iter(rests)).await;
+        missed
+    }
+
+    fn is_unlisted(&self, claim: &Claim) -> bool {
+        self.logs.last_unlisted(claim.producer, &claim.run).is_some()
+    }
+
+    /// In a storm, a log's newest batches lie in dozens of runs, each on a few archives. This cuts those into pieces that do not
+    /// overlap. It goes by positions alone, so whatever a fork or a lie hides is left to the steps that follow.
+    fn short_pieces(&self, claims: &[Claim]) -> Vec<Claim> {
+        if claims.is_empty() || self.hedger.is_link_slow() {
+            return Vec::new();
+        }
+        let (silences, mut reach) = (self.network.silences(), self.network.reach());
+        reach.retain(|(archive, reach)| reach.can_be_asked() && !silences.contains_key(archive));
+        let can_be_had = |claim: &&Claim| reach.iter().any(|(archive, _)| claim.by.contains(archive));
+        let mut claims = Vec::from_iter(claims.iter().filter(can_be_had));
+        claims.sort_by_key(|it| (it.producer, it.run.start, Reverse(it.run.end)));
+        let mut pieces = Vec::<Claim>::new();
+        for claim in claims {
+            let covered = pieces.last().filter(|it| it.producer == claim.producer).map_or(0, |it| it.run.end);
+            pieces.extend((covered < claim.run.end).then(|| claim.starting_at(covered)));
+        }
+        let lacks = |it: &Claim| self.logs.last_unlisted(it.producer, &it.run);
+        pieces.retain(|it| lacks(it).is_some_and(|it| it.end - it.start <= PIECE_POSITIONS));
+        pieces
+    }
+
+    /// Lists short runs side by side. False if any is not handed over.
+    async fn fetch_together(&self, pieces: Vec<Claim>) -> bool {
+        let fetches = stream::iter(pieces).map(|Claim { producer, run, by }| async move {
+            let _turn = self.turns_at_pieces.take(run.tip).await;
+            let fetched = match by[..] {
+                [archive] => {
+                    let fetching = self.fetch_run(producer, &run, Sources::Claimer(archive, Need::Optional));
+                    self.by_deadline(archive, fetching.boxed()).await
+                }
+                _ => Some(self.fetch_run(producer, &run, Sources::Seconders(&by)).boxed().await),
+            };
+            matches!(fetched, Some(Ok(true)))
+        });
+        fetches.buffer_unordered(PRODUCERS_AT_ONCE).fold(true, |all, it| ready(all && it)).await
+    }
+
+    /// The runs that more than one archive shows beyond what is announced.
+    fn seconded_claims(&self, roll: &Roll, producers: &BTreeSet<MachineId>) -> Vec<Claim> {
+        let of_one = |&producer: &MachineId| {
+            let announced = roll.announced.get(&producer).map_or(&[][..], Vec::as_slice);
+            let is_announced =
+                |run: &Run| announced.iter().any(|it| it.run.start <= run.start && it.run.tip == run.tip);
+            let mut runs = self.network.unlisted_claims(producer);
+            runs.retain(|(run, claimers)| claimers.len() > 1 && !is_announced(run));
+            runs.into_iter().map(move |(run, by)| Claim { producer, run, by })
+        };
+        producers.iter().flat_map(of_one).collect()
+    }
+
+    /// Lists those, so that a write is read as soon as it is replicated. No read depends on that, so it is soon given up.
+    async fn fetch_seconded(&self, claims: &[Claim]) {
+        let unlisted = Vec::from_iter(claims.iter().filter(|it| self.is_unlisted(it)));
+        let of_one = async |claims: &[&Claim]| {
+            let _turn = self.turns.take(claims[0].producer).await;
+            for Claim { producer, run, by } in claims.iter().rev() {
+                _ = self.fetch_run(*producer, run, Sources::Seconders(by)).await;
+            }
+        };
+        let fetches =
+            Vec::from_iter(unlisted.chunk_by(|a, b| a.producer == b.producer).map(|it| of_one(it).boxed()));
+        self.unless_stalled(
+            SECONDED_TIMEOUT,
+            stream::iter(fetches).buffer_unordered(PRODUCERS_AT_ONCE).count(),
+        )
+        .await;
+    }
+
+    /// The runs of single archives in reach that go beyond all that is announced or seconded, each with the first position
+    /// at which it does. They may be made up.
+    fn lone_claims(&self, roll: &Roll, producers: &BTreeSet<MachineId>) -> Vec<(Claim, u64)> {
+        let (roster, mut lone) = (self.logs.roster(), Vec::new());
         for &producer in producers.iter().filter(|&&it| roster.standing(it) == Standing::Member) {
             let claims = self.network.unlisted_claims(producer);
             let announced = roll.announced.get(&producer).into_iter().flatten().map(|it| it.run);
@@ -168,36 +331,23 @@ impl Fetcher {
             let known = RangeSet::from_iter(
                 announced.chain(seconded).map(|it| it.positions()).filter(|it| !it.is_empty()),
             );
-            for (run, claimers) in
-                claims.iter().filter(|(run, _)| known.gaps(&run.positions()).next().is_some())
-            {
-                lone.entry(claimers[0]).or_default().push((producer, *run));
+            for (run, by) in claims {
+                lone.extend(
+                    known.gaps(&run.positions()).next().map(|gap| (Claim { producer, run, by }, gap.start)),
+                );
             }
         }
         let reach = if lone.is_empty() { Vec::new() } else { self.network.reach() };
-        lone.retain(|archive, _| reach.iter().any(|(it, reach)| it == archive && reach.can_be_asked()));
+        lone.retain(|(claim, _)| reach.iter().any(|(it, reach)| claim.by == [*it] && reach.can_be_asked()));
         lone
-    }
-
-    /// Lists what one archive alone has shown, as far as it hands over the signed batches.
-    pub async fn fetch_lone(&self, roll: &Roll, producers: &BTreeSet<MachineId>) {
-        let claims = self.lone_claims(roll, producers).into_iter();
-        join_all(Vec::from_iter(claims.map(|(archive, runs)| self.fetch_from(archive, runs)))).await;
     }
 
     /// The runs that one archive alone has shown, and whose last batch it hands over. Only those batches are listed.
     pub async fn prove_lone(&self, roll: &Roll, producers: &BTreeSet<MachineId>) -> Vec<(MachineId, Run)> {
-        let claims = self.lone_claims(roll, producers);
-        let tip_of =
-            |&(producer, run): &(MachineId, Run)| (producer, Run { start: run.end - 1, base: None, ..run });
-        let fetches =
-            claims.iter().map(|(&archive, runs)| self.fetch_from(archive, runs.iter().map(tip_of).collect()));
-        join_all(Vec::from_iter(fetches)).await;
-        claims
-            .into_values()
-            .flatten()
-            .filter(|it| self.logs.last_unlisted(it.0, &tip_of(it).1).is_none())
-            .collect()
+        let claims = Vec::from_iter(self.lone_claims(roll, producers).into_iter().map(|(claim, _)| claim));
+        let tip_of = |it: &Claim| it.starting_at(it.run.end - 1);
+        self.fetch_together(claims.iter().map(tip_of).collect()).await;
+        claims.iter().filter(|it| !self.is_unlisted(&tip_of(it))).map(|it| (it.producer, it.run)).collect()
     }
 
     /// Lists every announced run of these producers, and returns those that it could not.
@@ -239,9 +389,8 @@ impl Fetcher {
         producers: &'a BTreeSet<MachineId>,
     ) -> impl Stream<Item = bool> + Unpin + use<'a> {
         let of_one = move |archive| async move {
-            let asking = claims::ask(&*self.network, archive, producers);
-            let Some(claims) = self.hedger.ask_only(archive, asking).await else { return false };
-            self.fetch_from(archive, claims.runs).await && !claims.is_indexing
+            let Some(claims) = self.claims_of(archive, producers).await else { return false };
+            self.fetch_from(archive, claims.runs, Need::Needed).await && !claims.is_indexing
         };
         FuturesUnordered::from_iter(archives.iter().copied().map(of_one))
     }
@@ -266,11 +415,11 @@ impl Fetcher {
         let _turn = self.turns.take(producer).await;
         let mut why = Absence::Unfetched;
         for announced in roll.announced.get(&producer)?.iter().rev() {
-            let sources = Sources::Any { holders: &announced.holders, roll };
+            let sources = Sources::Any { holders: &announced.holders };
             match self.fetch_run(producer, &announced.run, sources).await {
                 Ok(_) => {}
                 Err(Unlisted::Declined) if self.logs.roster().standing(producer) != Standing::Member => {
-                    return self.fetch_trusted(roll, producer).await.or_else(|| self.capped(roll, producer));
+                    return self.fetch_trusted(producer).await.or_else(|| self.capped(roll, producer));
                 }
                 Err(error) => {
                     why = Absence::Unstored(error.to_string());
@@ -282,12 +431,12 @@ impl Fetcher {
     }
 
     /// Of a machine that is out, and has more than this node takes. No name would be read from the rest.
-    async fn fetch_trusted(&self, roll: &Roll, producer: MachineId) -> Option<Missed> {
+    async fn fetch_trusted(&self, producer: MachineId) -> Option<Missed> {
         let (roster, mut unlisted) = (self.logs.roster(), Vec::new());
         for tip in roster.trusted(producer)?.into_iter().rev().filter(|tip| tip.start < tip.end) {
             let run = Run { start: tip.start, end: tip.end, base: None, tip: tip.id };
             // However it ends, what it leaves unlisted is told of.
-            _ = self.fetch_run(producer, &run, Sources::Any { holders: &[], roll }).await;
+            _ = self.fetch_run(producer, &run, Sources::Any { holders: &[] }).await;
             unlisted.extend(self.logs.last_unlisted(producer, &run).map(|_| run));
         }
         Missed::of(producer, unlisted, Absence::Unfetched)
@@ -308,36 +457,34 @@ impl Fetcher {
     ) -> Result<bool, Unlisted> {
         let mut useless = BTreeSet::new();
         while let Some(positions) = self.logs.last_unlisted(producer, run) {
-            let query = Query::Batches { producer, run: *run, positions: positions.clone() };
+            let query =
+                Query::Batches { producer, run: *run, positions: self.widened(producer, run, &positions) };
+            let last = BatchRef { producer, first: positions.end - 1, count: 1, id: run.tip };
             let found = match sources {
-                Sources::Claimer(archive) if useless.contains(&archive) => None,
-                Sources::Claimer(archive) => {
-                    let reply = self.hedger.ask_only(archive, self.network.ask(archive, query)).await;
+                Sources::Claimer(archive, _) if useless.contains(&archive) => None,
+                Sources::Claimer(archive, need) => {
+                    let reply = match need {
+                        Need::Needed => self.hedger.ask_only(archive, self.network.ask(archive, query)).await,
+                        Need::Optional => self.ask_unless_late(archive, query).await,
+                    };
                     reply.and_then(batches_in).map(|batches| (archive, batches))
                 }
-                Sources::Any { holders, roll } => {
-                    let last = BatchRef { producer, first: positions.end - 1, count: 1, id: run.tip };
-                    // If archives keep shares, few have these batches, and those that signed for them may have left.
-                    let is_claimed_by = |archive| {
-                        self.network
-                            .claimed(archive, producer)
-                            .iter()
-                            .any(|it| it.positions().contains(&last.first))
-                    };
-                    let archives = Vec::from_iter(self.network.roster().archives().map(|it| it.id));
-                    let likely = Vec::from_iter(
-                        archives.into_iter().filter(|&it| holders.contains(&it) || is_claimed_by(it)),
-                    );
-                    let is_best = |it| holders.contains(&it) && roll.answered.contains(&it);
-                    let rank =
-                        |it: &MachineId| (!likely.contains(it), !is_best(*it), !roll.answered.contains(it));
-                    self.await_batches(&last, || self.ask_each_once(&query, &useless, rank)).await.ok()
+                Sources::Seconders(claimers) => {
+                    let roster = self.network.roster();
+                    useless.extend(roster.archives().map(|it| it.id).filter(|it| !claimers.contains(it)));
+                    match self.ask_each_once((&last, claimers), &query, &useless, Need::Optional).await {
+                        Heard::Batches(archive, batches) => Some((archive, batches)),
+                        Heard::PutOff(_) | Heard::Nothing => None,
+                    }
+                }
+                Sources::Any { holders } => {
+                    self.ask_for((&last, holders), &query, &useless, Need::Needed).await.ok()
                 }
             };
             let Some((source, batches)) = found else {
                 return Ok(self.logs.last_unlisted(producer, run).is_none());
             };
-            let logs = self.logs.clone();
+            let (logs, bytes) = (self.logs.clone(), batches.iter().map(|it| it.len() as u64).sum());
             let is_sound = blocking(move || list_batches(&*logs, producer, batches)).await?;
             let is_stuck =
                 self.logs.last_unlisted(producer, run).is_some_and(|left| left.end >= positions.end);
@@ -345,21 +492,33 @@ impl Fetcher {
                 useless.insert(source);
             } else {
                 self.replies.fetch_add(1, Relaxed);
+                if matches!(sources, Sources::Claimer(..)) {
+                    self.claimed_bytes.fetch_add(bytes, Relaxed);
+                }
             }
         }
         Ok(true)
     }
 
-    /// Asks for batches of the run that ends at `last`, and lists none of them.
+    /// A run's last unlisted positions, and any that lie just before.
+    fn widened(&self, producer: MachineId, run: &Run, last: &Range<u64>) -> Range<u64> {
+        let near = last.start.saturating_sub(BRIDGED_POSITIONS);
+        let listed = RangeSet::from_iter(self.logs.trusted_runs(producer).iter().map(Run::positions));
+        // Suspect runs are not among those, and the other side of a fork is found in steps.
+        let can_tell = self.logs.roster().standing(producer) == Standing::Member && !listed.overlaps(last);
+        let earlier = listed.gaps(&(run.start..last.end)).find(|gap| can_tell && near < gap.end);
+        earlier.map_or(last.start, |gap| gap.start.min(last.start))..last.end
+    }
+
+    /// Asks for batches of the run that ends at `last`, and lists none of them. `holders` are known to have had it.
     pub async fn ask_for(
         &self,
-        last: &BatchRef,
+        (last, holders): (&BatchRef, &[MachineId]),
         query: &Query,
         useless: &BTreeSet<MachineId>,
+        need: Need,
     ) -> Result<(MachineId, Vec<Bytes>), Unanswered> {
-        let best = self.network.sources(Some(last));
-        let rank = |archive: &MachineId| best.iter().position(|it| it == archive).unwrap_or(usize::MAX);
-        self.await_batches(last, || self.ask_each_once(query, useless, rank)).await
+        self.await_batches(last, || self.ask_each_once((last, holders), query, useless, need)).await
     }
 
     /// Batches lie in an archive's bucket as their bodies do, and are waited for as long. `last` is at the last position wanted.
@@ -392,13 +551,24 @@ impl Fetcher {
         }
     }
 
-    /// Asks the archives in order of `rank`, but for the `useless`, until one gives batches.
-    async fn ask_each_once<K: Ord>(
+    /// Asks the archives, but for the `useless`, until one gives batches.
+    async fn ask_each_once(
         &self,
+        (last, holders): (&BatchRef, &[MachineId]),
         query: &Query,
         useless: &BTreeSet<MachineId>,
-        rank: impl Fn(&MachineId) -> K,
+        need: Need,
     ) -> Heard {
+        // If archives keep shares, few have these batches, and those that signed for them may have left.
+        let (hedge::Sources { ranked, mut likely }, began) =
+            (hedge::Sources::of(&*self.network, Some(last)), Instant::now());
+        likely.extend(holders);
+        let rank = |&archive: &MachineId| {
+            (
+                !self.hedger.is_awake(archive),
+                ranked.iter().position(|&it| it == archive).unwrap_or(usize::MAX),
+            )
+        };
         let (tried, mut heard, mut put_off) = (Mutex::new(useless.clone()), Heard::Nothing, Vec::new());
         let untried = || {
             let mut reach = self.network.reach();
@@ -408,28 +578,45 @@ impl Fetcher {
         let in_reach = || {
             let mut archives =
                 Vec::from_iter(untried().into_iter().filter(|it| it.1.can_be_asked()).map(|it| it.0));
-            archives.sort_by_cached_key(&rank);
-            archives
+            archives.sort_by_cached_key(rank);
+            hedge::Sources { ranked: archives, likely: likely.clone() }
         };
         loop {
             let ask = |archive| {
                 tried.lock().insert(archive);
                 let reply = self.network.ask(archive, query.clone());
-                async move { Some((archive, reply.await?)) }
+                async move {
+                    let is_optional = need == Need::Optional;
+                    Some((
+                        archive,
+                        if is_optional {
+                            self.hedger.unless_late(archive, reply).await
+                        } else {
+                            reply.await
+                        }?,
+                    ))
+                }
             };
             let judge = |(archive, reply)| {
                 put_off.extend(matches!(reply, Reply::Behind).then_some(archive));
                 let Some(batches) = batches_in(reply) else {
                     heard = Heard::PutOff(put_off.clone());
-                    return Verdict::Lacking;
+                    // A head is small, so many may be asked for it at once.
+                    return if matches!(query, Query::Head { .. }) {
+                        Verdict::Elsewhere
+                    } else {
+                        Verdict::Lacking
+                    };
                 };
                 heard = Heard::Batches(archive, batches);
                 Verdict::Enough
             };
-            let is_found = self.hedger.ask_among(0, in_reach, ask, judge).await;
+            let is_found = self.hedger.ask_among(0, in_reach, ask, judge).boxed().await;
             // A roll call ends at the first answers, so the only holders may still be connecting.
-            let is_coming =
-                |reach: Reach| reach.can_be_asked() || matches!(reach, Reach::Expected | Reach::Unheard);
+            let is_patient = need == Need::Needed || began.elapsed() < LATE;
+            let is_coming = |reach: Reach| {
+                reach.can_be_asked() || is_patient && matches!(reach, Reach::Expected | Reach::Unheard)
+            };
             if is_found || !untried().into_iter().any(|(_, reach)| is_coming(reach)) {
                 return heard;
             }

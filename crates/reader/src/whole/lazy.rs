@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use blindmesh_roster::Standing;
-use blindmesh_seal::{BatchRef, MachineId};
+use blindmesh_seal::{BatchRef, MachineId, saturating_u32, saturating_usize};
 use blindmesh_store::Run;
 use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::{Query, Reply, Roll};
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use rangemap::RangeSet;
 
-use super::{Checker, Demand, Doubt, Doubts, Unanswered, claims, is_offline};
+use super::{Checker, Demand, Doubt, Doubts, Need, Unanswered, claims, is_offline};
 
 /// A roll call that a read has made.
 pub(crate) struct Heard {
@@ -66,8 +66,7 @@ impl Checker {
         producers: &BTreeSet<MachineId>,
     ) -> BTreeMap<MachineId, BTreeSet<Run>> {
         let mut claimed = BTreeMap::<_, BTreeSet<_>>::new();
-        let ask =
-            |archive| self.fetcher.hedger.ask_only(archive, claims::ask(&*self.network, archive, producers));
+        let ask = |archive| self.fetcher.claims_of(archive, producers);
         let asking =
             Vec::from_iter(roll.witnesses(self.store.roster().archives().len()).into_iter().map(ask));
         for (producer, run) in join_all(asking).await.into_iter().flatten().flat_map(|it| it.runs) {
@@ -77,6 +76,17 @@ impl Checker {
             claimed.entry(producer).or_default().insert(run);
         }
         claimed
+    }
+
+    /// Whether the have-lists show a run, and no two archives that answer have all of it from a position on.
+    pub fn lacks_two_holders(&self, producer: MachineId, run: &Run, position: u64) -> bool {
+        let claimers = |first: u64| {
+            let count = saturating_u32(saturating_usize(run.end - first));
+            self.network.claimers(&BatchRef { producer, first, count, id: run.tip })
+        };
+        let silences = self.network.silences();
+        claimers(position).iter().filter(|it| !silences.contains_key(it)).count() < 2
+            && !claimers(run.end - 1).is_empty()
     }
 
     pub fn best_source(&self, batch: &BatchRef) -> Option<MachineId> {
@@ -90,7 +100,25 @@ impl Checker {
         query: &Query,
         useless: &BTreeSet<MachineId>,
     ) -> Result<(MachineId, Vec<Bytes>), Unanswered> {
-        self.fetcher.ask_for(last, query, useless).await
+        // A head only saves the walk to it.
+        let need = if matches!(query, Query::Head { .. }) { Need::Optional } else { Need::Needed };
+        self.fetcher.ask_for((last, &[]), query, useless, need).await
+    }
+
+    /// Asks one archive what a read can do without.
+    pub async fn ask_if_prompt(&self, archive: MachineId, query: Query) -> Option<Reply> {
+        self.fetcher.ask_if_prompt(archive, query).await
+    }
+
+    /// The runs that any archive claims, and that are not listed here.
+    pub fn claimed_runs(&self, producer: MachineId) -> impl Iterator<Item = Run> + use<> {
+        let runs = self.network.unlisted_claims(producer).into_iter().map(|(run, _)| run);
+        runs.filter(|run| run.start < run.end)
+    }
+
+    /// Lists what the have-lists show of these producers, with no roll call.
+    pub async fn list_shown(&self, producers: &BTreeSet<MachineId>) {
+        self.fetcher.fetch_news(&Roll::default(), producers).await;
     }
 
     /// The positions that most archives had by some time, or had the announcement of. A few may have been cut off with a

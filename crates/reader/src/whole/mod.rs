@@ -31,15 +31,16 @@ use blindmesh_roster::{Role, Roster, Standing, StationName};
 use blindmesh_seal::{BatchId, BatchRef, MachineId};
 use blindmesh_store::files;
 use blindmesh_sync::{Certainty, Reach};
-use futures_util::StreamExt;
 use futures_util::future::join;
+use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+pub(crate) use self::claims::POLL_INTERVAL;
 pub use self::demand::{Demand, Weight};
 pub use self::doubt::{Absence, Absent, Doubt, Doubts, Fold};
-pub(crate) use self::fetch::Unanswered;
 use self::fetch::{Fetcher, Missed};
+pub(crate) use self::fetch::{Need, Unanswered};
 use self::holes::Losses;
 pub use self::holes::Untold;
 pub(crate) use self::holes::{Fate, Hole, Log, all_holes, doubts_about};
@@ -478,15 +479,12 @@ impl Checker {
             if doubts.is_cut_off() {
                 return Ok(doubts);
             }
-            // This comes first, since what is announced mostly lies on the same chain, and so comes with it.
-            self.fetcher.fetch_seconded(&roll, &asked).await;
             let accepted = LazyCell::new(|| suspects_written_off(&*self.store).1);
-            for missed in self.fetcher.fetch_announced(&roll, &asked).await {
+            for missed in self.fetcher.fetch_news(&roll, &asked).boxed().await {
                 if missed.why != Absence::Capped || !accepted.contains(&missed.producer) {
                     doubts.extend(self.missed.doubts(&missed));
                 }
             }
-            self.fetcher.fetch_lone(&roll, &asked).await;
             return Ok(doubts);
         }
     }

@@ -66,6 +66,10 @@ pub(crate) enum Tag {
     Spoilt,
     /// A key log's name: how long it was when the index was lost, and with it the record of what had been flushed.
     Unvouched,
+    /// A number: some of the latest objects' ids, with their batches' places. Only an archive has these.
+    NewIds,
+    /// A bucket, and a stretch's number inverted: the same for earlier objects. With neither: how many stretches there are.
+    Ids,
 }
 
 impl Tag {

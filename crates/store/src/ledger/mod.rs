@@ -3,6 +3,7 @@
 //! Every change goes through [`Ledger::update`], which keeps the two in step. They check each other:
 //! if the rows do not bear out the runs, the index is rebuilt.
 
+mod ids;
 mod twins;
 mod walk;
 
@@ -23,6 +24,7 @@ static NOTHING: Shelved = Shelved { runs: Runs::EMPTY, objects: 0, rivals: None 
 
 pub(crate) struct Ledger {
     pub index: Index,
+    pub ids: ids::Ids,
     producers: BTreeMap<MachineId, [Shelved; 2]>,
     /// Producers whose runs have changed since they were last put in the index.
     unsaved: BTreeSet<MachineId>,
@@ -53,6 +55,7 @@ impl Ledger {
             return Err(index.distrust("a producer's runs are empty, or out of order"));
         }
         let mut ledger = Self {
+            ids: ids::Ids::load(&index)?,
             index,
             producers,
             unsaved: BTreeSet::new(),

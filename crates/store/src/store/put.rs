@@ -148,6 +148,9 @@ impl Store {
             cover: batch.cover(),
             shifted_link: may_be_shifted(batch).then(|| batch.first_link()),
         };
+        if self.options.keep_reader_seals && bodies != Condition::Absent {
+            self.ledger.ids.add(&mut self.ledger.index, batch, place);
+        }
         self.replace_row(old, Some(Row { batch: batch.reference(), filed }))
     }
 

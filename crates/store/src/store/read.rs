@@ -14,6 +14,9 @@ use crate::log::HEADER_BYTES;
 use crate::segment::{bodies_offset, open_large};
 use crate::{Disk, Error, LargeFile, Result, Shelf};
 
+/// A producer can make many ids that begin alike.
+const MOST_HINTS: usize = 8;
+
 /// A large object, to be read on a thread that may block.
 pub struct LargeRead {
     disk: Arc<dyn Disk>,
@@ -45,6 +48,25 @@ impl Store {
             return Err(Error::Damaged);
         }
         read
+    }
+
+    /// A held batch that has this object, and its index there. Only an archive finds any, and it may miss one that it has.
+    pub fn find(&mut self, id: ObjectId) -> Result<(Batch, u32)> {
+        for (number, offset) in self.ledger.ids.hints(&self.ledger.index, id, MOST_HINTS)? {
+            let mut logs = self.segments.extents().keys();
+            let Some(&log) = logs.find(|it| it.number & u64::from(u32::MAX) == number.into()) else {
+                continue;
+            };
+            let offset = u64::from(offset);
+            let row = self.ledger.rows_between(log, offset..offset + 1)?.pop();
+            let Some(row) = row.filter(|row| row.is_on(Shelf::Held)) else { continue };
+            let batch = self.recent_batch(&row.batch)?;
+            let index = (0..).zip(batch.items()).find(|(_, item)| item.id == id).map(|(index, _)| index);
+            if let Some(index) = index {
+                return Ok((batch, index));
+            }
+        }
+        Err(Error::Missing)
     }
 
     /// Up to `max` bytes of a batch's joined bodies. Small bodies are checked as a whole at each call,

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use blindmesh_seal::ObjectId;
 use blindmesh_store::{Error, FsDisk, MemDisk, Options, Shelf, Store};
 
 use crate::fixture::{Parcel, Producer, open, options_with_index, scrub};
@@ -42,6 +43,29 @@ fn a_missing_garbled_or_truncated_index_is_rebuilt() {
         fs::write(&index, damaged).unwrap();
         check(&mut open(&disk, &options), &producer, &log);
     }
+}
+
+#[test]
+fn an_archive_finds_old_and_new_objects_by_id_after_a_restart_and_a_rebuild() {
+    let (producer, disk, dir) = (Producer::new(0), MemDisk::new(), tempfile::tempdir().unwrap());
+    let options = Options { segment_bytes: 1 << 20, checkpoint_rows: 4096, ..options_with_index(dir.path()) };
+    // More than one stretch of ids.
+    let log = producer.log(&vec![&[100; 250][..]; 300]);
+    let finds_all = |store: &mut Store| {
+        for (parcel, index) in log.iter().flat_map(|parcel| [(parcel, 0), (parcel, 249)]) {
+            let (batch, at) = store.find(ObjectId::of(&parcel.objects[index])).unwrap();
+            assert_eq!((batch.reference(), at as usize), (parcel.reference(), index));
+        }
+        assert!(matches!(store.find(ObjectId::of(b"never saved")), Err(Error::Missing)));
+    };
+    producer.fill(&mut open(&disk, &options), &log[..100]);
+    let mut store = open(&disk, &options);
+    producer.fill(&mut store, &log[100..]);
+    finds_all(&mut store);
+    drop(store);
+    finds_all(&mut open(&disk, &options));
+    options.index.discard();
+    finds_all(&mut open(&disk, &options));
 }
 
 #[test]

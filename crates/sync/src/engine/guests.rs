@@ -42,6 +42,7 @@ fn may_ask(guest: MachineId, query: &Query) -> bool {
         Query::Range { .. } | Query::Ranges(_) => true,
         Query::Runs(..) | Query::Batches { .. } | Query::Head { .. } | Query::HeldBefore(..) => true,
         Query::Handouts(whose, _) | Query::Manifests(whose, _) => whose == guest,
+        Query::Find { guest: whose, .. } => whose == Some(guest),
         _ => false,
     }
 }
@@ -56,6 +57,11 @@ mod tests {
     fn a_guest_may_say_only_what_a_read_needs() {
         let (guest, other) = (id("guest"), id("other"));
         let may_say = |message| may_send(guest, &Frame::Message(message));
+        let find = |guest| Message::Query {
+            number: 0,
+            query: Query::Find { id: blindmesh_seal::ObjectId::of(b""), guest },
+        };
+        assert!(may_say(find(Some(guest))) && !may_say(find(Some(other))) && !may_say(find(None)));
         let writers = [Message::Cut(vec![]), Message::Abort(Lane::Urgent), Message::AwaitAnnounced(vec![])];
         let others = [Message::WantParking(1), Message::WantEnvelopes, Message::Post(Post::WantBagDigest)];
         for message in writers.into_iter().chain(others) {

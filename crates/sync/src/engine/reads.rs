@@ -65,6 +65,18 @@ impl Engine {
         self.queries.sources(cx!(self), &self.follower, batch)
     }
 
+    /// The archives that are said to hold a batch.
+    pub fn claimers(&self, batch: &BatchRef) -> Vec<MachineId> {
+        let archives = self.roster.archives().map(|archive| archive.id);
+        archives.filter(|&archive| self.follower.claims().covers(archive, batch)).collect()
+    }
+
+    /// The archives that have fallen silent since this laptop asked them something, each with how overdue it is.
+    pub fn silences(&mut self, now: Now) -> BTreeMap<MachineId, Duration> {
+        self.now = now;
+        self.queries.silences(cx!(self))
+    }
+
     /// Asks an archive, through another if need be. [`Action::Reply`](crate::Action::Reply) always follows.
     pub fn ask(&mut self, now: Now, archive: MachineId, query: Query) -> QueryId {
         self.begin_activity(now);

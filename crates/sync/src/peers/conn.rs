@@ -1,5 +1,6 @@
 //! What we keep for each connection.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::Duration;
@@ -59,6 +60,8 @@ pub(crate) struct Conn {
     pub least_rtt: Duration,
     /// When we last pinged it to find out whether it had failed along with another.
     pub checked_at: Now,
+    /// When this laptop first asked it something, since it last spoke.
+    pub asked_at: Cell<Now>,
     /// It is an archive whose uplink is thin, so it is the last choice to take a first copy.
     pub is_thin: bool,
     /// It is an archive whose own visitors fill its line just now.
@@ -102,6 +105,7 @@ impl Conn {
             rtt: dial_rtt.unwrap_or(Duration::from_millis(500)),
             least_rtt: UNMEASURED,
             checked_at: Now::ZERO,
+            asked_at: Cell::default(),
             is_thin: false,
             is_crowded: false,
             lead: None,
@@ -124,6 +128,17 @@ impl Conn {
     /// Whether it has been silent since we checked on it.
     pub fn is_being_checked(&self) -> bool {
         self.heard_at < self.checked_at
+    }
+
+    pub fn note_asked(&self, now: Now) {
+        if self.heard_at >= self.asked_at.get() {
+            self.asked_at.set(now);
+        }
+    }
+
+    /// Whether it has been asked something, and has said nothing at all for longer than a healthy peer would.
+    pub fn is_overdue(&self, now: Now) -> bool {
+        self.heard_at < self.asked_at.get() && now > self.asked_at.get() + self.first_word_time()
     }
 
     /// How soon a healthy peer says something, once it has been sent a request.
@@ -266,7 +281,7 @@ impl Conns {
 
     /// Whether a peer is the last choice for anything: it has a penalty, or may have failed.
     pub fn is_unreliable(&self, conn: &Conn, now: Now) -> bool {
-        self.penalties.has(conn.peer, now) || conn.is_being_checked()
+        self.penalties.has(conn.peer, now) || conn.is_being_checked() || conn.is_overdue(now)
     }
 
     /// Begins to check on the archives that have been silent since that time, and says which are to be pinged.

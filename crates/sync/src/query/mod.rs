@@ -15,7 +15,9 @@ use blindmesh_seal::{BatchRef, MachineId};
 pub(crate) use self::answer::{Responder, View};
 use crate::cx::Cx;
 use crate::follower::{Follower, unheard_archives};
-use crate::limits::{FRAME_BYTES, PASSED_ON_QUERIES, QUERY_SILENCE, QUERY_TIMEOUT, SLOWEST_REPLY_RATE};
+use crate::limits::{
+    FIRST_WORD, FRAME_BYTES, PASSED_ON_QUERIES, QUERY_SILENCE, QUERY_TIMEOUT, SLOWEST_REPLY_RATE,
+};
 use crate::news::News;
 use crate::refusal::Handled;
 use crate::statement::prefix;
@@ -40,6 +42,8 @@ struct Open {
     received_before: u64,
     /// If it is about runs, and is being passed on: who must sign the reply, and over what.
     challenge: Option<(MachineId, Nonce)>,
+    /// The archive that it is being passed on to.
+    beyond: Option<MachineId>,
 }
 
 /// Who gets the reply.
@@ -102,6 +106,29 @@ impl Queries {
         ranked.into_iter().map(|(.., archive)| archive).collect()
     }
 
+    /// The archives that owe this laptop a word, each with how much later it is than a healthy one would be.
+    /// None counts unless another has spoken since it was asked, for the fault may be our own line's.
+    pub fn silences(&self, cx: &Cx) -> BTreeMap<MachineId, Duration> {
+        let direct = cx.conns.archives().filter(|(_, conn)| conn.is_overdue(cx.now));
+        let direct = direct.map(|(_, conn)| (conn.peer, conn.asked_at.get(), conn.first_word_time()));
+        // The oldest comes last, and so stands.
+        let passed_on = self.open.values().rev().filter_map(|open| {
+            let archive = open.beyond.filter(|&it| cx.conns.to_archive(it).is_none())?;
+            Some((archive, open.at, 2 * cx.conns.get(open.conn)?.first_word_time()))
+        });
+        let owing = Vec::from_iter(direct.chain(passed_on));
+        if owing.is_empty() {
+            return BTreeMap::new();
+        }
+        let last_word = cx.conns.archives().map(|(_, conn)| conn.heard_at).max().unwrap_or_default();
+        let on_our_line = FIRST_WORD + cx.conns.shared_rtt(cx.role, cx.now);
+        let late_by = |(archive, asked_at, allowed): (_, Now, Duration)| {
+            let late = cx.now.checked_sub(asked_at + allowed.max(on_our_line))?;
+            (last_word > asked_at).then_some((archive, late))
+        };
+        owing.into_iter().filter_map(late_by).collect()
+    }
+
     /// Asks an archive, through another if need be. [`Action::Reply`] always follows.
     pub fn ask(&mut self, cx: &mut Cx, follower: &Follower, archive: MachineId, mut query: Query) -> QueryId {
         if let Some(conn) = cx.conns.to_archive(archive) {
@@ -117,6 +144,7 @@ impl Queries {
             _ => None,
         };
         let number = self.begin(cx, conn, Asker::Driver, challenge);
+        self.open.entry(number).and_modify(|open| open.beyond = Some(archive));
         cx.send(conn, &Message::PassOn { number, archive, query });
         QueryId(number)
     }
@@ -159,7 +187,7 @@ impl Queries {
         }
         let number = cx.next_number();
         let received_before = cx.conns.get(conn).map_or(0, |open| open.received_bytes);
-        self.open.insert(number, Open { conn, asker, at: cx.now, received_before, challenge });
+        self.open.insert(number, Open { conn, asker, at: cx.now, received_before, challenge, beyond: None });
         *self.open_by_conn.entry(conn).or_default() += 1;
         number
     }
@@ -339,6 +367,20 @@ mod tests {
             queries.expire(&mut kit.cx());
             assert_eq!(queries.open.is_empty(), is_given_up);
         }
+    }
+
+    #[test]
+    fn an_archive_is_silent_once_another_has_spoken_since_it_was_asked_and_until_it_speaks() {
+        let (mut kit, mut queries) = (Kit::new(ADMIN), Queries::default());
+        let [asked, other] = [0, 1].map(|n| kit.connect(ARCHIVES[n]));
+        kit.advance(QUERY_SILENCE);
+        queries.put(&mut kit.cx(), asked, Asker::Driver, Query::Due(None));
+        kit.advance(QUERY_SILENCE);
+        assert!(queries.silences(&kit.cx()).is_empty());
+        kit.conns.get_mut(other).unwrap().heard_at = kit.now;
+        assert!(queries.silences(&kit.cx()).into_keys().eq([id(ARCHIVES[0])]));
+        kit.conns.get_mut(asked).unwrap().heard_at = kit.now;
+        assert!(queries.silences(&kit.cx()).is_empty());
     }
 
     #[test]

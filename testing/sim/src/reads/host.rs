@@ -1,6 +1,6 @@
 //! A simulated laptop's engine and store, as the real reader may use them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -130,6 +130,14 @@ impl Network for Laptop {
 
     fn sources(&self, batch: Option<&BatchRef>) -> Vec<MachineId> {
         self.with_engine(|engine, now| engine.sources(now, batch))
+    }
+
+    fn claimers(&self, batch: &BatchRef) -> Vec<MachineId> {
+        self.with_engine(|engine, _| engine.claimers(batch))
+    }
+
+    fn silences(&self) -> BTreeMap<MachineId, Duration> {
+        self.with_engine(|engine, now| engine.silences(now))
     }
 
     fn claimed(&self, archive: MachineId, producer: MachineId) -> Vec<Run> {

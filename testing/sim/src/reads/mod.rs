@@ -175,6 +175,8 @@ impl World {
         let runtime = runtime.enable_time().start_paused(true).max_blocking_threads(1).build();
         let outcome = runtime.expect("a runtime needs no more than a thread").block_on(async {
             let reader = Reader::new(laptop, signer, key, folder.path(), blindmesh_reader::Names::InTheClear);
+            let is_by_id = matches!(target, Target::Id(_));
+            let reader = if is_by_id { reader.taking(blindmesh_reader::Shortcuts::Skipping) } else { reader };
             let passing = async {
                 for _ in 0..LONGEST_READ.div_duration_f64(STEP) as u64 {
                     tokio::time::sleep(STEP).await;
