@@ -88,8 +88,8 @@ impl Roster {
                 Effect::Removes | Effect::Nothing => false,
             })
         };
-        let removed_once = graph.removals.keys().copied();
-        removed_once
+        graph
+            .targets()
             .filter(|&machine| self.standing(machine) != Standing::Removed)
             .filter(is_doubted)
             .collect()

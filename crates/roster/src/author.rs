@@ -242,11 +242,6 @@ impl Roster {
         self.sign_as(signer, Deed::Remove { targets: tidy(targets) }, Record::sign_wary)
     }
 
-    /// The same, where the operator has not said whether they were stolen. That is asked until an admin answers.
-    pub fn remove_with_theft_open(&mut self, signer: &Signer, targets: Vec<Trust>) -> Result<Record, Error> {
-        self.sign_as(signer, Deed::Remove { targets: tidy(targets) }, Record::sign_open)
-    }
-
     /// Adds a generation, whose id is the record's.
     pub fn mint(&mut self, signer: &Signer, key: SealingKey) -> Result<Record, Error> {
         self.sign(signer, Deed::Generation { key })

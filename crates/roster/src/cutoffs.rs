@@ -91,7 +91,7 @@ impl Roster {
     ) -> Result<(), Error> {
         let is_due =
             |&machine: &MachineId| self.overridden_cutoffs(machine).any(|(by, _)| is_meant(by, machine));
-        let machines = self.graph().removals.keys().copied().filter(is_due);
+        let machines = self.graph().targets().filter(is_due);
         let trusted =
             machines.filter_map(|machine| Some(Trust { machine, tips: self.trusted(machine)?.into() }));
         let (trusted, mut next) = (Vec::from_iter(trusted), self.clone());

@@ -148,9 +148,8 @@ impl Roster {
         let graph = self.graph();
         let is_another_admin = |key| !admins.contains(&key) && graph.grants_to(key).any(|grant| grant.admin);
         let of_admins =
-            graph.removals.iter().filter(|(key, _)| is_another_admin(**key)).flat_map(|(_, all)| all);
-        let theirs =
-            Past::from_iter(of_admins.copied().filter(|&it| admins.contains(&graph.record(it).author())));
+            graph.targets().filter(|&key| is_another_admin(key)).flat_map(|key| graph.removals_of(key));
+        let theirs = Past::from_iter(of_admins.filter(|&it| admins.contains(&graph.record(it).author())));
         if theirs.len() == 0 {
             return Deeds::default();
         }

@@ -48,8 +48,8 @@ impl Roster {
             // One with no places repeats a removed admin's, and must not hold up that removal.
             _ => return false,
         };
-        let used_by = |admin| graph.retraction_bytes.get(&admin).copied().unwrap_or_default();
-        let (own, used) = (used_by(record.author()), graph.retraction_bytes.values().sum::<usize>());
+        let used_by = |admin| graph.weight.retraction_bytes.get(&admin).copied().unwrap_or_default();
+        let (own, used) = (used_by(record.author()), graph.weight.retraction_bytes.values().sum::<usize>());
         let admins = self.members().filter(|it| it.admin);
         let unseen: usize = admins.map(|it| own.saturating_sub(used_by(it.id))).sum();
         let room = graph.room_for_work_bytes().saturating_sub(graph.weight_bytes().saturating_sub(used));
@@ -66,6 +66,10 @@ impl Graph {
     /// A restatement adds twice the first room: its own past may be a flood that this node was spared.
     fn room_bytes(&self) -> usize {
         MAX_ROSTER_BYTES.saturating_mul(1 + 2 * self.restatements.len())
+    }
+
+    fn weight_bytes(&self) -> usize {
+        self.weight.bytes(self.appointments.len())
     }
 
     pub(crate) fn is_full(&self) -> bool {

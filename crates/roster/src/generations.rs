@@ -27,7 +27,7 @@ impl Generations {
     pub(crate) fn of(view: &View<'_>) -> Self {
         let graph = view.graph;
         let barriers_for = |counts: &dyn Fn(&Record, MachineId) -> bool| {
-            let removals = graph.removals.keys().flat_map(|&target| {
+            let removals = graph.targets().flat_map(|target| {
                 view.standing_removals(target).filter(move |&it| counts(graph.record(it), target))
             });
             latest(graph, removals.chain(graph.restatements.iter().copied()).collect())
@@ -251,8 +251,8 @@ impl Roster {
     /// only after one of those, so this one is among the readers of each.
     pub fn is_named_by_every_direct_seal(&self, analyst: MachineId) -> bool {
         let graph = self.graph();
-        let mut barriers = graph.removals.values().flatten().chain(&graph.restatements);
+        let mut barriers = graph.removals().chain(graph.restatements.iter().copied());
         graph.removals_of(analyst).next().is_none()
-            && barriers.all(|&it| graph.grants_to(analyst).any(|grant| graph.saw(it, grant.record())))
+            && barriers.all(|it| graph.grants_to(analyst).any(|grant| graph.saw(it, grant.record())))
     }
 }

@@ -1,16 +1,11 @@
 //! The records, who had seen which, and the indexes that let the rules skip most of them.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
 use blindmesh_seal::{MachineId, RecordId, SealingKey, saturating_u32};
 
-use crate::limits::{
-    FIRST_MACHINES_DISCOUNT_BYTES, FURTHER_MACHINE_BYTES, MACHINE_OVERHEAD_BYTES, MAX_MEMBERS, PAIR_BYTES,
-    PREDECESSOR_BYTES, PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES, REMOVAL_CHECKS_PER_BYTE,
-    REMOVAL_PAIRS_PER_BYTE,
-};
 use crate::past::{Index, Past};
+use crate::weight::Weight;
 use crate::{Deed, Error, Profile, Record, Role};
 
 /// One record's giving of a place to one machine, by admission or by restatement.
@@ -21,7 +16,7 @@ pub(crate) struct Grant {
     profile: Place,
 }
 
-/// An admission, and a position among its machines.
+/// An admission or a removal, and a position among its machines.
 type Place = (u32, u32);
 
 impl Grant {
@@ -51,21 +46,18 @@ pub(crate) enum Precedent {
 #[derive(Clone)]
 struct Vertex {
     record: Record,
-    /// Shared, since the graph is cloned at every change.
-    past: Arc<Past>,
+    past: Past,
 }
 
 /// A causally closed set of valid records.
 #[derive(Clone, Default)]
 pub(crate) struct Graph {
     vertices: Vec<Vertex>,
-    by_id: BTreeMap<RecordId, Index>,
+    /// Their places, in order of id.
+    by_id: Vec<u32>,
     pub all: Past,
     pub heads: BTreeSet<Index>,
-    /// What the records weigh, each for itself.
-    record_bytes: usize,
-    /// How much of that is each author's retractions and restorations.
-    pub retraction_bytes: BTreeMap<MachineId, usize>,
+    pub weight: Weight,
     pub recovery: Option<(MachineId, SealingKey)>,
     /// In order of their machines' ids, and then of arrival. A map would take five times the memory.
     grants: Vec<Grant>,
@@ -73,9 +65,8 @@ pub(crate) struct Graph {
     names: Vec<(u64, Place)>,
     /// Each first admission of an archive at an address, in order of arrival.
     listeners: Vec<Place>,
-    /// The removals that name each machine.
-    pub removals: BTreeMap<MachineId, Vec<Index>>,
-    removal_count: usize,
+    /// Each naming of a machine by a removal, in the same order as the grants.
+    removals: Vec<Place>,
     pub restatements: Vec<Index>,
     /// Each record that makes an admin, with that admin, parents first.
     pub appointments: Vec<(Index, MachineId)>,
@@ -85,7 +76,11 @@ pub(crate) struct Graph {
 
 impl Graph {
     pub(crate) fn index(&self, id: &RecordId) -> Option<Index> {
-        self.by_id.get(id).copied()
+        Some(self.by_id[self.place_among_ids(id).ok()?] as Index)
+    }
+
+    fn place_among_ids(&self, id: &RecordId) -> Result<usize, usize> {
+        self.by_id.binary_search_by_key(id, |&it| self.record(it as Index).id())
     }
 
     pub(crate) fn record(&self, index: Index) -> &Record {
@@ -108,10 +103,14 @@ impl Graph {
 
     /// These records and all that they had seen.
     pub(crate) fn closure(&self, records: impl IntoIterator<Item = Index>) -> Past {
-        let mut past = Past::default();
-        for index in records {
-            past.extend(self.past(index));
-            past.insert(index);
+        let (mut past, mut records) = (Past::default(), Vec::from_iter(records));
+        // The last has seen most of the others, as a rule.
+        records.sort_unstable();
+        for index in records.into_iter().rev() {
+            if !past.contains(index) {
+                past.extend(self.past(index));
+                past.insert(index);
+            }
         }
         past
     }
@@ -131,14 +130,39 @@ impl Graph {
         self.grants[first..].iter().take_while(move |grant| self.profile(grant).id == machine)
     }
 
+    /// The machine whose id starts so, if `past` has grants to just one.
+    pub(crate) fn only_machine_from(&self, start: &[u8], past: &Past) -> Option<MachineId> {
+        let first = self.grants.partition_point(|grant| &self.profile(grant).id.as_bytes()[..] < start);
+        let alike =
+            self.grants[first..].iter().take_while(|it| self.profile(it).id.as_bytes().starts_with(start));
+        let mut ids = alike.filter(|grant| past.contains(grant.record())).map(|grant| self.profile(grant).id);
+        ids.next().filter(|&only| ids.all(|id| id == only))
+    }
+
     /// Every machine that has a grant, in order of id.
     pub(crate) fn machines(&self) -> impl Iterator<Item = MachineId> {
         let id = |grant: &Grant| self.profile(grant).id;
         self.grants.chunk_by(move |a, b| id(a) == id(b)).map(move |grants| id(&grants[0]))
     }
 
-    pub(crate) fn removals_of(&self, machine: MachineId) -> impl Iterator<Item = Index> {
-        self.removals.get(&machine).into_iter().flatten().copied()
+    pub(crate) fn removals_of(&self, machine: MachineId) -> impl ExactSizeIterator<Item = Index> {
+        let first = self.removals.partition_point(|&it| self.target(it) < machine);
+        let count = self.removals[first..].partition_point(|&it| self.target(it) == machine);
+        self.removals[first..first + count].iter().map(|&(record, _)| record as Index)
+    }
+
+    /// Every machine that a removal names, in order of id.
+    pub(crate) fn targets(&self) -> impl Iterator<Item = MachineId> {
+        self.removals.chunk_by(|&a, &b| self.target(a) == self.target(b)).map(|all| self.target(all[0]))
+    }
+
+    /// Every removal, once for each machine that it names.
+    pub(crate) fn removals(&self) -> impl Iterator<Item = Index> {
+        self.removals.iter().map(|&(record, _)| record as Index)
+    }
+
+    fn target(&self, (record, position): Place) -> MachineId {
+        self.record(record as Index).deed().runs()[position as usize].machine
     }
 
     pub(crate) fn profile(&self, grant: &Grant) -> &Profile {
@@ -233,33 +257,23 @@ impl Graph {
         }
     }
 
-    /// About the memory that the records take, and more for whatever makes them slow to check. Each record is
-    /// checked against every appointment, and at worst every removal.
-    pub(crate) fn weight_bytes(&self) -> usize {
-        let for_each_record =
-            PAIR_BYTES * self.appointments.len() + self.removal_count / REMOVAL_CHECKS_PER_BYTE;
-        self.record_bytes + self.vertices.len() * for_each_record
-    }
-
     /// Adds a record that [`crate::rights::check`] has passed on this past.
     pub(crate) fn push(&mut self, record: Record, past: Past) {
         self.has_version_2 |= !record.is_version_1();
-        let (index, past) = (self.vertices.len(), Arc::new(past));
-        // First, since grants are ordered by what their records say.
+        let index = self.vertices.len();
+        self.weight.add_record(&record, index - past.len());
+        // First, since the indexes are ordered by what the records say.
+        grow(&mut self.vertices, 1);
         self.vertices.push(Vertex { record: record.clone(), past: past.clone() });
         self.index_deed(index, &record, &past);
-        for parent in record.parents().iter() {
-            self.heads.remove(&self.by_id[&parent]);
+        for parent in Vec::from_iter(record.parents().iter().filter_map(|parent| self.index(&parent))) {
+            self.heads.remove(&parent);
         }
         self.heads.insert(index);
         self.all.insert(index);
-        self.by_id.insert(record.id(), index);
-        // Its bytes, the same again decoded, and at worst a bit for each earlier record in its past.
-        let bytes = 2 * record.bytes().len() + index / 8 + RECORD_OVERHEAD_BYTES;
-        self.record_bytes += bytes;
-        if matches!(record.deed(), Deed::Retract { .. } | Deed::Restore { .. }) {
-            *self.retraction_bytes.entry(record.author()).or_default() += bytes;
-        }
+        let (Ok(place) | Err(place)) = self.place_among_ids(&record.id());
+        grow(&mut self.by_id, 1);
+        self.by_id.insert(place, saturating_u32(index));
     }
 
     fn index_deed(&mut self, index: Index, record: &Record, past: &Past) {
@@ -277,15 +291,13 @@ impl Graph {
                 }
             }
             Deed::Remove { targets } => {
-                for target in targets {
-                    let removals = self.removals.entry(target.machine).or_default();
-                    self.record_bytes += removals.len() / REMOVAL_PAIRS_PER_BYTE;
-                    removals.push(index);
-                    self.removal_count += 1;
+                grow(&mut self.removals, targets.len());
+                for (target, position) in targets.iter().zip(0..) {
+                    let earlier = self.removals_of(target.machine).len();
+                    self.weight.add_removal(earlier);
+                    let place = self.removals.partition_point(|&it| self.target(it) <= target.machine);
+                    self.removals.insert(place, (number, position));
                 }
-            }
-            Deed::Invite { invitation, .. } => {
-                self.record_bytes += crate::limits::INVITATION_OVERHEAD_BYTES + invitation.stations.len();
             }
             Deed::Restate { seats, .. } => {
                 self.restatements.push(index);
@@ -300,32 +312,21 @@ impl Graph {
         }
     }
 
-    /// The indexes grow by an eighth. Doubling would take a megabyte in a large fleet.
     fn make_room_for(&mut self, grants: usize, names: usize) {
-        fn grow<T>(list: &mut Vec<T>, more: usize) {
-            if list.spare_capacity_mut().len() < more {
-                list.reserve_exact(more.max(list.len() / 8));
-            }
-        }
         grow(&mut self.grants, grants);
         grow(&mut self.names, names);
     }
 
     fn admit(&mut self, machine: &Profile, grant: Grant, past: &Past) {
-        self.record_bytes += PROFILE_OVERHEAD_BYTES + PAIR_BYTES * self.grants_to(machine.id).count();
+        self.weight.add_profile(self.grants_to(machine.id).count());
         match self.precedent(machine, past) {
             // Only a record of version 1 gets this far with it, and it grants nothing.
             Precedent::Other => return,
             Precedent::Same => {}
             Precedent::None => {
-                self.record_bytes += MACHINE_OVERHEAD_BYTES + PAIR_BYTES * self.named(&machine.name).count();
                 let (predecessors, grants) = self.predecessors(machine, past);
-                self.record_bytes += PREDECESSOR_BYTES * predecessors.len() + grants;
-                if self.names.len() >= MAX_MEMBERS {
-                    self.record_bytes += FURTHER_MACHINE_BYTES;
-                } else if machine.address.is_none() {
-                    self.record_bytes -= FIRST_MACHINES_DISCOUNT_BYTES;
-                }
+                let namesakes = self.named(&machine.name).count();
+                self.weight.add_machine(machine, namesakes, (predecessors.len(), grants));
                 let name = (name_hash(&machine.name), grant.profile);
                 self.names.insert(self.names.partition_point(|other| *other < name), name);
             }
@@ -344,6 +345,13 @@ impl Graph {
         }
         let place = self.grants.partition_point(|earlier| self.profile(earlier).id <= machine);
         self.grants.insert(place, grant);
+    }
+}
+
+/// The indexes grow by an eighth. Doubling would take a megabyte in a large fleet.
+fn grow<T>(list: &mut Vec<T>, more: usize) {
+    if list.spare_capacity_mut().len() < more {
+        list.reserve_exact(more.max(list.len() / 8));
     }
 }
 

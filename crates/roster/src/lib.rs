@@ -10,8 +10,8 @@
 //! | 4: which generations are usable | `generations.rs`, `retirement.rs` |
 //! | 5: whom a removal takes with it | `account.rs`, `theft.rs` |
 //! | 6: which batches are trusted | `trust.rs` |
-//! | 7: what to take from whom, and what to send | `merge.rs`, `arrivals.rs` |
-//! | 8: no flood hides a removal | `flood.rs`, `appointments.rs` |
+//! | 7: what to take from whom, and what to send | `merge.rs`, `arrivals.rs`, `short.rs` |
+//! | 8: no flood hides a removal | `flood.rs`, `weight.rs`, `appointments.rs` |
 //! | 9: a name belongs to its first admission | `rights.rs`, `names.rs`, `stations.rs`, `choices.rs` |
 //! | 10: what a guest may read | `invitation.rs`, `guests.rs` |
 //!
@@ -76,6 +76,7 @@ mod retirement;
 mod rights;
 mod roster;
 mod shares;
+mod short;
 mod stations;
 mod text;
 mod theft;
@@ -83,6 +84,7 @@ mod ticket;
 mod trust;
 mod unheard;
 mod view;
+mod weight;
 
 pub use addresses::Address;
 pub use appointments::Appointments;

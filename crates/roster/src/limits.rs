@@ -46,8 +46,17 @@ pub const PAIR_BYTES: usize = 2;
 /// So many pairs of removals of one machine weigh a byte. They are quicker to check.
 pub const REMOVAL_PAIRS_PER_BYTE: usize = 2;
 
-/// Every record weighs a byte more for each so many machines that removals name.
+/// Every record weighs a byte more for each so many times that a machine is removed again.
 pub const REMOVAL_CHECKS_PER_BYTE: usize = 8;
+
+/// What two records weigh of which neither had seen the other.
+pub const CONCURRENT_PAIR_BYTES: usize = 4;
+
+/// An admission or a removal that is no longer than this is part of a fleet's turnover.
+pub const ROUTINE_RECORD_BYTES: usize = 1024;
+
+/// A gateway's memory has so much room set aside for those.
+pub const TURNOVER_ROOM_BYTES: usize = 7 << 20;
 
 /// What a gateway weighs for each of those whose station it takes over. Each of their admissions adds a byte.
 pub const PREDECESSOR_BYTES: usize = 16;

@@ -6,7 +6,7 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindmesh_seal::{MachineId, RecordId};
+use blindmesh_seal::MachineId;
 
 use crate::graph::Grant;
 use crate::membership::{Entry, position, telling_grants, weight};
@@ -38,7 +38,7 @@ pub(crate) struct Entitlement {
     strength: Strength,
     /// The grants of that strength.
     grants: Vec<Index>,
-    pub first_admission: (usize, RecordId),
+    pub first_admission: Index,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,7 +57,7 @@ impl Entitlement {
         let valid: Vec<_> = view.valid_grants_to(id).filter(is_same).map(|grant| grant.record()).collect();
         let was_seen = |&grant: &Index| graph.restatements.iter().any(|&it| graph.saw(it, grant));
         let first_admission =
-            all.iter().map(|&it| graph.rank(it)).fold(graph.rank(entry.grant.record()), Ord::min);
+            all.iter().copied().min_by_key(|&it| graph.rank(it)).unwrap_or(entry.grant.record());
         let (strength, grants) = if !valid.is_empty() {
             (Strength::Valid, valid)
         } else if entry.is_chosen || all.iter().any(was_seen) {

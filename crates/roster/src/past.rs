@@ -1,23 +1,37 @@
 //! A set of records, by their places in the graph.
 
+use std::ops::Range;
+use std::sync::Arc;
+
+use blindmesh_seal::saturating_u32;
+
 /// A record's place in the order in which this node took it. Parents come first, but nothing else
 /// about the order may reach the state.
 pub(crate) type Index = usize;
 
 const BITS: usize = u64::BITS as usize;
 
-/// A bit set that stores nothing for its leading ones. Histories are nearly linear, so a record's past
-/// is "all before some point, and a few more", and a thousand records need not cost a million bits.
+/// A set that is "all before some point, but for a few". Histories are nearly linear, so ten thousand records' pasts
+/// need not cost a hundred million bits.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(crate) struct Past {
-    full_words: usize,
-    rest: Vec<u64>,
+    /// One past the last record.
+    end: Index,
+    /// Shared, since the graph is cloned at every change.
+    gaps: Option<Arc<Gaps>>,
+}
+
+/// Whichever is smaller: four bytes for each record that is missing, or a bit for each since the first of those.
+#[derive(Debug, PartialEq, Eq)]
+enum Gaps {
+    Missing(Box<[u32]>),
+    Words { first: usize, words: Box<[u64]> },
 }
 
 impl Past {
     /// The first `count` records.
     pub(crate) fn first(count: usize) -> Self {
-        Self { full_words: count / BITS, rest: vec![(1 << (count % BITS)) - 1] }
+        Self { end: count, gaps: None }
     }
 
     pub(crate) fn contains(&self, index: Index) -> bool {
@@ -25,67 +39,107 @@ impl Past {
     }
 
     pub(crate) fn len(&self) -> usize {
-        self.full_words * BITS + self.rest.iter().map(|word| word.count_ones() as usize).sum::<usize>()
+        match self.gaps.as_deref() {
+            None => self.end,
+            Some(Gaps::Missing(missing)) => self.end - missing.len(),
+            Some(Gaps::Words { first, words }) => first * BITS + ones_in(words),
+        }
     }
 
     pub(crate) fn insert(&mut self, index: Index) {
-        let Some(word) = (index / BITS).checked_sub(self.full_words) else { return };
-        self.rest.resize(self.rest.len().max(word + 1), 0);
-        self.rest[word] |= 1 << (index % BITS);
-        self.compact();
+        let (place, bit) = (index / BITS, 1 << (index % BITS));
+        let words = self.full_words()..self.words().max(place + 1);
+        *self = Self::of(words, |at| self.word(at) | if at == place { bit } else { 0 });
     }
 
     pub(crate) fn extend(&mut self, other: &Self) {
-        let full_words = self.full_words.max(other.full_words);
-        let words = self.words().max(other.words());
-        self.rest = (full_words..words).map(|at| self.word(at) | other.word(at)).collect();
-        self.full_words = full_words;
-        self.compact();
+        let words = self.full_words().max(other.full_words())..self.words().max(other.words());
+        *self = Self::of(words, |at| self.word(at) | other.word(at));
     }
 
     /// Keeps only what `other` holds too.
     pub(crate) fn intersect(&mut self, other: &Self) {
-        let full_words = self.full_words.min(other.full_words);
-        let words = self.words().min(other.words());
-        self.rest = (full_words..words).map(|at| self.word(at) & other.word(at)).collect();
-        self.full_words = full_words;
+        let words = self.full_words().min(other.full_words())..self.words().min(other.words());
+        *self = Self::of(words, |at| self.word(at) & other.word(at));
     }
 
     /// Drops what `other` holds.
     pub(crate) fn subtract(&mut self, other: &Self) {
-        self.rest = (0..self.words()).map(|at| self.word(at) & !other.word(at)).collect();
-        self.full_words = 0;
+        *self = Self::of(0..self.words(), |at| self.word(at) & !other.word(at));
     }
 
     pub(crate) fn includes(&self, other: &Self) -> bool {
-        (self.full_words..other.words()).all(|at| other.word(at) & !self.word(at) == 0)
+        (self.full_words()..other.words()).all(|at| other.word(at) & !self.word(at) == 0)
     }
 
     pub(crate) fn overlaps(&self, other: &Self) -> bool {
         (0..self.words().min(other.words())).any(|at| self.word(at) & other.word(at) != 0)
     }
 
+    /// The set that has these words, and all that come before them.
+    fn of(places: Range<usize>, word: impl Fn(usize) -> u64) -> Self {
+        let first = places.clone().find(|&at| word(at) != u64::MAX).unwrap_or(places.end);
+        let last = (first..places.end).rfind(|&at| word(at) != 0);
+        let Some(last) = last else { return Self::first(first * BITS) };
+        let end = (last + 1) * BITS - word(last).leading_zeros() as usize;
+        let words: Box<[u64]> = (first..=last).map(word).collect();
+        let gaps = match end - first * BITS - ones_in(&words) {
+            0 => return Self::first(end),
+            count if count < 2 * words.len() => {
+                let gapped = (first..).zip(&words).filter(|(_, word)| **word != u64::MAX);
+                let missing = gapped.flat_map(|(at, word)| {
+                    (at * BITS..end.min((at + 1) * BITS)).filter(move |it| word >> (it % BITS) & 1 == 0)
+                });
+                Gaps::Missing(Vec::from_iter(missing.map(saturating_u32))[..].into())
+            }
+            _ => Gaps::Words { first, words },
+        };
+        Self { end, gaps: Some(gaps.into()) }
+    }
+
     fn words(&self) -> usize {
-        self.full_words + self.rest.len()
+        self.end.div_ceil(BITS)
+    }
+
+    fn full_words(&self) -> usize {
+        match self.gaps.as_deref() {
+            None => self.end / BITS,
+            Some(Gaps::Missing(missing)) => missing[0] as usize / BITS,
+            Some(Gaps::Words { first, .. }) => *first,
+        }
     }
 
     fn word(&self, at: usize) -> u64 {
-        at.checked_sub(self.full_words).map_or(u64::MAX, |at| self.rest.get(at).copied().unwrap_or(0))
+        let whole = match self.end.saturating_sub(at * BITS) {
+            BITS.. => u64::MAX,
+            bits => (1 << bits) - 1,
+        };
+        match self.gaps.as_deref() {
+            None => whole,
+            Some(Gaps::Missing(missing)) => {
+                let here = missing[missing.partition_point(|&it| (it as usize) < at * BITS)..].iter();
+                let here = here.map(|&it| it as usize).take_while(|it| it / BITS == at);
+                here.fold(whole, |word, index| word & !(1 << (index % BITS)))
+            }
+            Some(Gaps::Words { first, words }) => {
+                at.checked_sub(*first).and_then(|at| words.get(at)).copied().unwrap_or(whole)
+            }
+        }
     }
+}
 
-    fn compact(&mut self) {
-        let full = self.rest.iter().take_while(|&&word| word == u64::MAX).count();
-        self.rest.drain(..full);
-        self.rest.shrink_to_fit();
-        self.full_words += full;
-    }
+fn ones_in(words: &[u64]) -> usize {
+    words.iter().map(|word| word.count_ones() as usize).sum()
 }
 
 impl FromIterator<Index> for Past {
     fn from_iter<T: IntoIterator<Item = Index>>(indexes: T) -> Self {
-        let mut past = Self::default();
-        indexes.into_iter().for_each(|index| past.insert(index));
-        past
+        let mut words = Vec::<u64>::new();
+        for index in indexes {
+            words.resize(words.len().max(index / BITS + 1), 0);
+            words[index / BITS] |= 1 << (index % BITS);
+        }
+        Self::of(0..words.len(), |at| words[at])
     }
 }
 
@@ -98,8 +152,10 @@ mod tests {
     use super::*;
 
     fn sets() -> impl Strategy<Value = BTreeSet<Index>> {
-        (0..200usize, prop::collection::vec(0..300usize, 0..20))
-            .prop_map(|(prefix, rest)| (0..prefix).chain(rest).collect())
+        let few = |most| prop::collection::vec(0..300usize, 0..most);
+        (0..300usize, few(4), prop_oneof![few(2), few(20)]).prop_map(|(prefix, missing, rest)| {
+            (0..prefix).filter(|it| !missing.contains(it)).chain(rest).collect()
+        })
     }
 
     fn past(set: &BTreeSet<Index>) -> Past {
@@ -116,6 +172,15 @@ mod tests {
             let held: BTreeSet<_> = (0..400).filter(|&index| union.contains(index)).collect();
             prop_assert_eq!(union.len(), held.len());
             prop_assert_eq!(held, &a | &b);
+        }
+
+        #[test]
+        fn a_difference_is_the_same_set_however_it_is_built(a in sets(), b in sets()) {
+            let mut left = past(&a);
+            left.subtract(&past(&b));
+            prop_assert_eq!(BTreeSet::from_iter((0..400).filter(|&index| left.contains(index))), &a - &b);
+            prop_assert_eq!(&left, &past(&(&a - &b)));
+            prop_assert_eq!(left, Past::from_iter(&a - &b));
         }
 
         #[test]

@@ -1,5 +1,6 @@
 //! The signed record: `version ‖ suite ‖ CBOR [author, parents, deed, sequel] ‖ signature`.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use minicbor::{Decode, Decoder, Encode};
 use crate::limits::{MAX_RECORD_BYTES, MAX_RESTATEMENT_BYTES};
 use crate::list::Source;
 use crate::notice::Notice;
-use crate::{Charter, Error, Invitation, Objects, Offer, Role, Text, Tips, Unheard};
+use crate::{Charter, Error, Invitation, Objects, Offer, RemovalPlan, Role, Text, Tips, Unheard};
 
 /// The layout's version, which every release can read. A [`Sequel`] makes a record one of version 2.
 const LAYOUT: u8 = 1;
@@ -313,6 +314,9 @@ struct Sequel {
     /// See [`Record::is_retirement`].
     #[cbor(n(6), decode_with = "true_or_ignored")]
     is_retirement: Option<bool>,
+    /// See [`Record::unclosed`].
+    #[cbor(n(7), decode_with = "value_or_ignored")]
+    unclosed: Option<Vec<u32>>,
 }
 
 /// Earlier versions took a record whatever it had in this place.
@@ -354,20 +358,8 @@ fn value_or_ignored<'a, C, T: Decode<'a, ()>>(
 pub(crate) const NOTHING: Deed = Deed::Restore { objects: Objects::NONE };
 
 impl Body {
-    /// Decoding leaves a list room for four items, or for up to twice its length, and a record is kept for good.
-    fn shrink_to_fit(&mut self) {
-        let hidden = self.sequel.as_mut().and_then(|sequel| sequel.deed.as_deref_mut());
-        match hidden.unwrap_or(&mut self.deed) {
-            Deed::Admit { machines, .. } => machines.shrink_to_fit(),
-            Deed::Retract { places: Some(places), .. } => places.shrink_to_fit(),
-            Deed::Settle { machines, .. } | Deed::Allow { producers: machines, .. } => {
-                machines.shrink_to_fit()
-            }
-            Deed::Remove { targets: runs } | Deed::Vouch { trusted: runs } | Deed::Date { runs } => {
-                runs.shrink_to_fit()
-            }
-            _ => {}
-        }
+    fn signed_bytes(&self) -> Vec<u8> {
+        [vec![if self.deed.has_offer() { LATER_LAYOUT } else { LAYOUT }, SUITE], encode(self)].concat()
     }
 
     fn hidden_deed(&self) -> Option<&Deed> {
@@ -386,10 +378,54 @@ impl Body {
     }
 }
 
+/// What is kept of a record, for good. A gateway has ten thousand.
 struct Parsed {
     id: RecordId,
     bytes: Bytes,
-    body: Body,
+    author: MachineId,
+    deed: Deed,
+    has_sequel: bool,
+    is_wary: bool,
+    leaves_theft_open: bool,
+    is_retirement: bool,
+    /// If it has a note, a notice or a charter.
+    sequel: Option<Box<Sequel>>,
+}
+
+impl Parsed {
+    fn of(id: RecordId, bytes: Bytes, Body { author, deed, sequel, .. }: Body) -> Self {
+        let (has_sequel, mut sequel) = (sequel.is_some(), sequel.unwrap_or_default());
+        let mut deed = sequel.deed.take().map_or(deed, |hidden| *hidden);
+        // Decoding leaves a list room for four items, or for up to twice its length.
+        match &mut deed {
+            Deed::Admit { machines, .. } => tighten(machines),
+            Deed::Retract { places: Some(places), .. } => tighten(places),
+            Deed::Settle { machines, .. } | Deed::Allow { producers: machines, .. } => tighten(machines),
+            Deed::Remove { targets: runs } | Deed::Vouch { trusted: runs } | Deed::Date { runs } => {
+                tighten(runs)
+            }
+            _ => {}
+        }
+        let has_more = sequel.unheard.is_some() || sequel.notice.is_some() || sequel.charter.is_some();
+        Self {
+            id,
+            bytes,
+            author,
+            deed,
+            has_sequel,
+            is_wary: sequel.is_wary.is_some(),
+            leaves_theft_open: sequel.leaves_theft_open.is_some(),
+            is_retirement: sequel.is_retirement.is_some(),
+            sequel: has_more.then(|| sequel.into()),
+        }
+    }
+}
+
+/// Moves a list to a block of its own size. Shrinking it in place would leave a hole beside every record.
+fn tighten<T>(list: &mut Vec<T>) {
+    let mut tight = Vec::with_capacity(list.len());
+    tight.append(list);
+    *list = tight;
 }
 
 /// A record whose signature is good. Whether its author had the right is for the [`crate::Roster`] to say.
@@ -414,16 +450,30 @@ impl Record {
         Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
     }
 
-    /// Signs a removal whose author has not said whether its targets were stolen.
-    pub fn sign_open(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
-        let sequel = Some(Sequel { leaves_theft_open: Some(true), ..Sequel::default() });
-        Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
-    }
-
     /// Signs a removal of machines that were not stolen.
     pub fn sign_retirement(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
         let sequel = Some(Sequel { is_retirement: Some(true), ..Sequel::default() });
         Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
+    }
+
+    /// Signs a removal with all that its plan says of it.
+    pub fn sign_removal(
+        signer: &Signer,
+        parents: Heads,
+        deed: Deed,
+        plan: &RemovalPlan,
+    ) -> Result<Self, Error> {
+        let unclosed = BTreeSet::from_iter(&plan.unclosed);
+        let targets = deed.runs().iter().zip(0..).filter(|(target, _)| unclosed.contains(&target.machine));
+        let unclosed = Vec::from_iter(targets.map(|(_, place)| place));
+        let mut sequel = Sequel { unclosed: (!unclosed.is_empty()).then_some(unclosed), ..Sequel::default() };
+        match plan {
+            RemovalPlan { is_cutoff: true, .. } => sequel.is_wary = Some(true),
+            RemovalPlan { leaves_theft_open: true, .. } => sequel.leaves_theft_open = Some(true),
+            RemovalPlan { is_retirement: true, .. } => sequel.is_retirement = Some(true),
+            _ => {}
+        }
+        Self::of(signer, Body { author: signer.id(), parents, deed, sequel: Some(sequel) })
     }
 
     /// Signs a record that only says which archives could not be accounted for.
@@ -456,14 +506,27 @@ impl Record {
     }
 
     fn of(signer: &Signer, body: Body) -> Result<Self, Error> {
-        let mut bytes = vec![if body.deed.has_offer() { LATER_LAYOUT } else { LAYOUT }, SUITE];
-        bytes.extend(encode(&body));
+        let mut bytes = body.signed_bytes();
         if bytes.len() + Signature::BYTES > body.deed.most_bytes() {
             return Err(Error::Full("in one record"));
         }
         let id = hash(signer.mesh(), &bytes);
         bytes.extend(signer.sign(Domain::Record, &bytes).as_bytes());
-        Ok(Self(Arc::new(Parsed { id, bytes: bytes.into(), body })))
+        Ok(Self(Arc::new(Parsed::of(id, bytes.into(), body))))
+    }
+
+    /// The bytes that an admission has as a rule, or the retirement of one machine.
+    pub(crate) fn routine_bytes(
+        author: MachineId,
+        parents: Heads,
+        deed: Deed,
+        is_unclosed: bool,
+        signature: &Signature,
+    ) -> Vec<u8> {
+        let is_retirement = matches!(deed, Deed::Remove { .. }).then_some(true);
+        let sequel =
+            Some(Sequel { is_retirement, unclosed: is_unclosed.then(|| vec![0]), ..Sequel::default() });
+        [&Body { author, parents, deed, sequel }.signed_bytes()[..], signature.as_bytes()].concat()
     }
 
     /// Parses a record, and checks its signature.
@@ -480,11 +543,10 @@ impl Record {
         if bytes.len() > body.as_ref().map_or(MAX_RECORD_BYTES, |body| body.deed.most_bytes()) {
             return Err(Error::Malformed("too long"));
         }
-        let mut body = body?;
+        let body = body?;
         let id = hash(mesh, signed);
         signature.verify(mesh, body.author, Domain::Record, signed).map_err(|_| Error::BadSignature)?;
-        body.shrink_to_fit();
-        Ok(Self(Arc::new(Parsed { id, bytes, body })))
+        Ok(Self(Arc::new(Parsed::of(id, bytes, body))))
     }
 
     /// Who these bytes say signed them, unchecked.
@@ -509,50 +571,60 @@ impl Record {
 
     /// Whether it is as the first release wrote them, and so has that release's meaning.
     pub fn is_version_1(&self) -> bool {
-        self.bytes()[0] == LAYOUT && self.0.body.sequel.is_none()
+        self.bytes()[0] == LAYOUT && !self.0.has_sequel
     }
 
     /// Whether it was signed [so](Self::sign_wary). Those of earlier
     /// versions are not, and must go on meaning what they did.
     pub(crate) fn is_wary(&self) -> bool {
-        self.0.body.sequel.as_ref().is_some_and(|sequel| sequel.is_wary.is_some())
+        self.0.is_wary
     }
 
-    /// Whether it was signed [so](Self::sign_open).
+    /// Whether a removal's author has not said whether its targets were stolen.
     pub(crate) fn leaves_theft_open(&self) -> bool {
-        self.0.body.sequel.as_ref().is_some_and(|sequel| sequel.leaves_theft_open.is_some())
+        self.0.leaves_theft_open
     }
 
     /// Whether it was signed [so](Self::sign_retirement).
     pub(crate) fn is_retirement(&self) -> bool {
-        self.0.body.sequel.as_ref().is_some_and(|sequel| sequel.is_retirement.is_some())
+        self.0.is_retirement
+    }
+
+    /// Those of a removal's targets that had not signed that they were closed. Only readers ask, so they are decoded then.
+    pub(crate) fn unclosed(&self) -> Vec<MachineId> {
+        let Deed::Remove { targets } = self.deed() else { return Vec::new() };
+        let body = parse(self.bytes().slice(..self.bytes().len() - Signature::BYTES));
+        let places = body.ok().and_then(|body| body.sequel?.unclosed).unwrap_or_default();
+        places.into_iter().filter_map(|at| Some(targets.get(at as usize)?.machine)).collect()
     }
 
     pub(crate) fn notice(&self) -> Option<&Notice> {
-        self.0.body.sequel.as_ref()?.notice.as_deref()
+        self.0.sequel.as_ref()?.notice.as_deref()
     }
 
     pub(crate) fn charter(&self) -> Option<&Charter> {
-        self.0.body.sequel.as_ref()?.charter.as_deref()
+        self.0.sequel.as_ref()?.charter.as_deref()
     }
 
     pub(crate) fn unheard(&self) -> Option<&Unheard> {
-        self.0.body.sequel.as_ref()?.unheard.as_deref()
+        self.0.sequel.as_ref()?.unheard.as_deref()
     }
 
     /// Who signed it.
     pub fn author(&self) -> MachineId {
-        self.0.body.author
+        self.0.author
     }
 
     /// The heads of its author's roster.
-    pub fn parents(&self) -> &Heads {
-        &self.0.body.parents
+    pub fn parents(&self) -> Heads {
+        let mut body = Decoder::new(&self.bytes()[2..]);
+        let parents = body.array().and_then(|_| body.decode::<MachineId>()).and_then(|_| body.decode());
+        parents.expect("this is how its body began to be decoded")
     }
 
     /// What it does.
     pub fn deed(&self) -> &Deed {
-        self.0.body.hidden_deed().unwrap_or(&self.0.body.deed)
+        &self.0.deed
     }
 }
 

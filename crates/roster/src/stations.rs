@@ -52,20 +52,16 @@ pub(crate) fn partings<'a>(
     partings
 }
 
-/// These machines in the order of their ranks, but each after the one that it replaces: a thief can lower a rank.
-fn in_order<Rank: Copy + Ord>(
-    mut left: BTreeSet<(Rank, usize)>,
-    replaced_at: impl Fn(usize) -> Option<usize>,
-) -> Vec<usize> {
-    let mut heirs = BTreeMap::<_, BTreeSet<_>>::new();
-    for &machine in &left {
-        heirs.entry(replaced_at(machine.1)).or_default().insert(machine);
-    }
-    let (mut ready, mut order) = (heirs.remove(&None).unwrap_or_default(), Vec::new());
-    while let Some(machine) = ready.pop_first().or_else(|| left.first().copied()) {
-        if left.remove(&machine) {
-            order.push(machine.1);
-            ready.extend(heirs.remove(&Some(machine.1)).unwrap_or_default());
+/// These machines, which are given in the order of their ranks, but each after the one that it replaces: a thief can lower a rank.
+fn in_order(ranked: &[usize], replaced_at: impl Fn(usize) -> Option<usize>) -> Vec<usize> {
+    let heirs = BTreeSet::from_iter(ranked.iter().enumerate().map(|(rank, &at)| (replaced_at(at), rank)));
+    let heirs_of = |at| heirs.range((at, 0)..(at, usize::MAX)).map(|&(_, rank)| rank);
+    let (mut left, mut ready) = (BTreeSet::from_iter(0..ranked.len()), BTreeSet::from_iter(heirs_of(None)));
+    let mut order = Vec::with_capacity(ranked.len());
+    while let Some(rank) = ready.pop_first().or_else(|| left.first().copied()) {
+        if left.remove(&rank) {
+            order.push(ranked[rank]);
+            ready.extend(heirs_of(Some(ranked[rank])));
         }
     }
     order
@@ -77,20 +73,22 @@ impl Stations {
         // Thousands may replace one gateway, which may have thousands of admissions.
         let replaced_at = |at: usize| position(entries, *replaced(at)?);
         let involved = (0..entries.len()).filter_map(|at| Some([at, replaced_at(at)?])).flatten();
-        let entitlements: BTreeMap<_, _> = BTreeSet::from_iter(involved)
-            .into_iter()
-            .map(|at| (at, Entitlement::of(view, &entries[at])))
-            .collect();
-        let admitted = |at: usize| (entitlements[&at].first_admission, at);
+        let (mut ranked, mut void) = (Vec::new(), BTreeSet::new());
+        for at in BTreeSet::from_iter(involved) {
+            let entitlement = Entitlement::of(view, &entries[at]);
+            ranked.push((entitlement.first_admission, at));
+            void.extend(entitlement.is_void().then_some(at));
+        }
+        ranked.sort_unstable_by_key(|&(admission, at)| (view.graph.rank(admission), at));
+        let ranked = Vec::from_iter(ranked.into_iter().map(|(_, at)| at));
         // A thief must not move the history of a gateway that a restatement has left out, by admitting it again.
         let is_usurped = |at: usize| {
             let was_seen = |record| view.graph.restatements.iter().any(|&it| view.graph.saw(it, record));
-            entitlements[&at].is_void()
-                && view.grants_to(entries[at].member.id).any(|it| was_seen(it.record()))
+            void.contains(&at) && view.grants_to(entries[at].member.id).any(|it| was_seen(it.record()))
         };
         let (mut stations, partings) = (Self::default(), partings(view.graph, view.heeded_settlements()));
         let mut earlier = BTreeSet::new();
-        for at in in_order(entitlements.keys().map(|&at| admitted(at)).collect(), replaced_at) {
+        for at in in_order(&ranked, replaced_at) {
             // A thief can make two keys replace each other.
             let before = replaced_at(at).filter(|it| earlier.contains(it) && !is_usurped(at));
             earlier.insert(at);
@@ -102,8 +100,8 @@ impl Stations {
             }
             let first = stations.first(before);
             stations.firsts.insert(at, first);
-            stations.void.extend(entitlements[&at].is_void().then_some(at));
-            stations.by_first.entry(first).or_insert_with(|| vec![first]).push(at);
+            stations.void.extend(void.contains(&at).then_some(at));
+            stations.by_first.entry(first).and_modify(|all| all.push(at)).or_insert_with(|| vec![first, at]);
         }
         for gateways in stations.by_first.values_mut() {
             gateways.sort_by_key(|&at| entries[at].standing == Standing::Member);

@@ -7,10 +7,11 @@ use std::collections::BTreeSet;
 use blindmesh_seal::{MachineId, Signer};
 
 use crate::account::{Admissions, Machines};
+use crate::author::tidy;
 use crate::limits::MAX_MEMBERS;
 use crate::past::{Index, Past};
 use crate::view::{Effect, View};
-use crate::{Error, Profile, Role, Roster, Standing, Trust};
+use crate::{Deed, Error, Profile, Record, Role, Roster, Standing, Trust};
 
 /// What removing some machines comes to.
 #[derive(Clone, Debug, Default)]
@@ -30,6 +31,8 @@ pub struct RemovalPlan {
     pub leaves_theft_open: bool,
     /// Whether the operator says that they were not. See [`Roster::retire`].
     pub is_retirement: bool,
+    /// The gateways that have not signed that they are closed. See [`Roster::was_retired_unheard`].
+    pub unclosed: Vec<MachineId>,
 }
 
 /// Whom a restatement is to list.
@@ -87,13 +90,10 @@ impl Roster {
         let leaving: Machines = trusted.iter().map(|trust| trust.machine).collect();
         unless_full(next.admit_again(signer, &kept))?;
         if !trusted.is_empty() {
-            let remove = match plan {
-                RemovalPlan { is_cutoff: true, .. } => Self::cut_off,
-                RemovalPlan { leaves_theft_open: true, .. } => Self::remove_with_theft_open,
-                RemovalPlan { is_retirement: true, .. } => Self::retire,
-                _ => Self::remove,
-            };
-            remove(&mut next, signer, trusted.clone())?;
+            let removal = Deed::Remove { targets: tidy(trusted.clone()) };
+            next.sign_as(signer, removal, |signer, parents, deed| {
+                Record::sign_removal(signer, parents, deed, plan)
+            })?;
         }
         let owners: Vec<_> = next
             .disputed_names()
@@ -132,7 +132,7 @@ impl Roster {
         let is_honest = |record: Index| !tainted.contains(&graph.record(record).author());
         let about_theft = Past::from_iter(stolen.iter().flat_map(|&key| graph.removals_of(key)));
         let mut forged = Past::default();
-        for removal in BTreeSet::from_iter(graph.removals.values().flatten().copied()) {
+        for removal in BTreeSet::from_iter(graph.removals()) {
             let mut answers = graph.removals_of(graph.record(removal).author());
             let excuses = |it| graph.saw(it, removal) && !about_theft.contains(it) && is_honest(it);
             if !is_honest(removal) && !answers.any(excuses) {

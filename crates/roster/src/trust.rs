@@ -31,10 +31,8 @@ pub struct NamedRuns<'a> {
 pub(crate) struct Decisions {
     /// Whose statements these are.
     pub heeded: Machines,
-    /// The records whose runs of each machine are trusted. A copy of the runs would not fit a gateway.
-    trusting: BTreeMap<MachineId, Vec<Index>>,
-    /// The runs that former admins agree on, with the first of their removals.
-    agreed: BTreeMap<MachineId, (Index, Vec<Tip>)>,
+    /// A gateway does not ask, and has no room for them, so they are found when another does.
+    runs: OnceLock<Runs>,
     /// In order. There may be hundreds of thousands, and only a reader asks, so they are found then.
     retracted: OnceLock<Vec<ObjectId>>,
     ever_retracted: OnceLock<BTreeSet<ObjectId>>,
@@ -49,14 +47,28 @@ pub(crate) struct Decisions {
     pub places: OnceLock<crate::places::Places>,
 }
 
+/// What is trusted of the machines that are out.
+#[derive(Default)]
+struct Runs {
+    /// The records whose runs of each machine are trusted.
+    trusting: BTreeMap<MachineId, Vec<Index>>,
+    /// The runs that former admins agree on, with the first of their removals.
+    agreed: BTreeMap<MachineId, (Index, Vec<Tip>)>,
+}
+
 impl Decisions {
     /// The decisions that are in force.
     pub(crate) fn of(view: &View<'_>) -> Self {
-        Self::heeding(view, |admin| view.has_authority(admin))
+        Self::without_runs(view, |admin| view.has_authority(admin))
     }
 
     /// The decisions as they would be if just these admins were in office.
     pub(crate) fn heeding(view: &View<'_>, is_in_office: impl Fn(MachineId) -> bool) -> Self {
+        let decisions = Self::without_runs(view, is_in_office);
+        Self { runs: Runs::of(view, &decisions.heeded).into(), ..decisions }
+    }
+
+    fn without_runs(view: &View<'_>, is_in_office: impl Fn(MachineId) -> bool) -> Self {
         // Collecting would first make a list with an id for each record.
         let mut heeded = Machines::new();
         heeded.extend(view.graph.records().map(|(_, record)| record.author()));
@@ -65,12 +77,6 @@ impl Decisions {
         // A record overrides only what it had seen, so any order with parents first gives one result.
         for (index, record) in statements(view, &heeded) {
             match record.deed() {
-                Deed::Remove { targets } => {
-                    targets.iter().for_each(|target| decisions.replace(view, index, target))
-                }
-                Deed::Vouch { trusted } | Deed::Restate { trusted, .. } => {
-                    trusted.iter().for_each(|trust| decisions.add(index, trust));
-                }
                 &Deed::Librarian { machine, is_named } => {
                     let latest = decisions.librarians.entry(machine).or_insert((index, is_named));
                     *latest = std::cmp::max_by_key(*latest, (index, is_named), |&(record, _)| {
@@ -85,15 +91,7 @@ impl Decisions {
                 _ => {}
             }
         }
-        for (&machine, trusting) in &mut decisions.trusting {
-            let_the_narrowest_prevail(view.graph, machine, trusting);
-        }
-        decisions.heeded = heeded;
-        let believing = view.believing_removers();
-        for &machine in view.graph.removals.keys() {
-            decisions.keep_what_former_admins_agree_on(&believing, machine);
-        }
-        decisions
+        Self { heeded, ..decisions }
     }
 
     /// Each trusted run, with the record that says so.
@@ -102,9 +100,10 @@ impl Decisions {
         graph: &'a Graph,
         producer: MachineId,
     ) -> impl Iterator<Item = (Index, Tip)> {
-        let records = self.trusting.get(&producer).into_iter().flatten();
+        let runs = self.runs.get_or_init(|| Runs::of(&View::new(graph, &graph.all), &self.heeded));
+        let records = runs.trusting.get(&producer).into_iter().flatten();
         let whole = records.map(move |&record| (record, tips_in(graph.record(record), producer)));
-        let agreed = self.agreed.get(&producer).map(|(record, tips)| (*record, tips.clone()));
+        let agreed = runs.agreed.get(&producer).map(|(record, tips)| (*record, tips.clone()));
         whole.chain(agreed).flat_map(|(record, tips)| tips.into_iter().map(move |tip| (record, tip)))
     }
 
@@ -173,6 +172,31 @@ impl Decisions {
         let latest = self.drains.entry(archive).or_insert(said);
         *latest = std::cmp::max_by_key(*latest, said, |&(record, _)| view.graph.rank(record));
     }
+}
+
+impl Runs {
+    fn of(view: &View<'_>, heeded: &Machines) -> Self {
+        let mut runs = Self::default();
+        for (index, record) in statements(view, heeded) {
+            match record.deed() {
+                Deed::Remove { targets } => {
+                    targets.iter().for_each(|target| runs.replace(view, index, target))
+                }
+                Deed::Vouch { trusted } | Deed::Restate { trusted, .. } => {
+                    trusted.iter().for_each(|trust| runs.add(index, trust));
+                }
+                _ => {}
+            }
+        }
+        for (&machine, trusting) in &mut runs.trusting {
+            let_the_narrowest_prevail(view.graph, machine, trusting);
+        }
+        let believing = view.believing_removers();
+        for machine in view.graph.targets() {
+            runs.keep_what_former_admins_agree_on(&believing, heeded, machine);
+        }
+        runs
+    }
 
     fn add(&mut self, record: Index, trust: &Trust) {
         self.trusting.entry(trust.machine).or_default().push(record);
@@ -191,9 +215,9 @@ impl Decisions {
 
     /// A machine that is out on the word of former admins alone keeps the runs that they all trusted. That is less
     /// than it would have without them, and no later removal by a thief can add to it.
-    fn keep_what_former_admins_agree_on(&mut self, view: &View<'_>, machine: MachineId) {
+    fn keep_what_former_admins_agree_on(&mut self, view: &View<'_>, heeded: &Machines, machine: MachineId) {
         let graph = view.graph;
-        let is_heeded = |removal| self.heeded.contains(&graph.record(removal).author());
+        let is_heeded = |removal| heeded.contains(&graph.record(removal).author());
         if view.standing_removals(machine).any(is_heeded) || view.valid_grants_to(machine).next().is_none() {
             return;
         }

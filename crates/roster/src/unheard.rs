@@ -3,9 +3,9 @@
 //! Any three archives that are not heard may hold a write of which no other knows. An admin who puts one of them out signs a
 //! note of them all. Once three that one note names have been put out so, by whichever admins, that write may be lost.
 //!
-//! A gateway that is retired without its word that it is empty gets a note too, which names it alone.
+//! A gateway that is retired without its word that it is empty needs no note: its removal says so.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_seal::{MachineId, ObjectId, RecordId, Signer};
 use minicbor::{Decode, Encode};
@@ -47,8 +47,8 @@ pub(crate) struct Notes {
     losses: Vec<(Index, PossibleLoss)>,
     /// The archives of each note that has led to none so far: those that have gone, and the rest.
     open: Vec<(usize, Machines)>,
-    /// All that have gone with a note.
-    gone: Machines,
+    /// The machines that a removal calls unclosed.
+    unclosed: Machines,
 }
 
 impl PossibleLoss {
@@ -94,7 +94,8 @@ impl Roster {
     /// Whether a gateway was retired with no proof that it had sent all that it had saved.
     pub fn was_retired_unheard(&self, gateway: MachineId) -> bool {
         self.machine(gateway).is_some_and(|it| it.role == crate::Role::Gateway)
-            && self.notes().gone.contains(&gateway)
+            && self.member(gateway).is_none()
+            && self.notes().unclosed.contains(&gateway)
     }
 
     /// The archives that a restatement has left out with no knowledge of them, and that no operator has been shown since.
@@ -138,7 +139,13 @@ impl Roster {
                     went.entry(archive).or_insert(place);
                 }
             }
-            let mut notes = Notes { gone: went.keys().copied().collect(), ..Notes::default() };
+            let mut notes = Notes::default();
+            for removal in BTreeSet::from_iter(graph.removals()) {
+                let unclosed = graph.record(removal).unclosed().into_iter();
+                notes
+                    .unclosed
+                    .extend(unclosed.filter(|&it| view.stands(removal, it) || is_believed(removal)));
+            }
             for &(index, note) in &all {
                 let mut rest = Machines::from_iter(note.leaving.iter().chain(&note.staying).copied());
                 let mut gone =

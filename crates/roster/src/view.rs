@@ -115,8 +115,8 @@ impl<'a> View<'a> {
     /// here: its second key is not authorised, and a removal that knew of an earlier one does not count.
     pub(crate) fn believing_removers(&self) -> Self {
         let mut unbelieved = Vec::new();
-        for &admin in self.graph.removals.keys().filter(|&&key| self.grants_to(key).any(|grant| grant.admin))
-        {
+        let appointed = self.graph.appointments.iter().filter(|(record, _)| self.seen.contains(*record));
+        for admin in Machines::from_iter(appointed.map(|&(_, admin)| admin)) {
             let all = Past::from_iter(self.standing_removals(admin));
             let first = self.standing_removals(admin).filter(|&it| !self.graph.past(it).overlaps(&all));
             unbelieved.extend(first.map(|removal| (removal, admin)));
@@ -238,15 +238,25 @@ impl<'a> View<'a> {
 
     /// `None` if none stands.
     fn removals(&self, target: MachineId) -> Option<Rc<Removals>> {
-        let all = self.graph.removals.get(&target)?;
-        let removals = self.removals.get(target, || {
-            let standing = all.iter().copied().filter(|&removal| self.stands(removal, target)).collect();
+        let all = self.graph.removals_of(target);
+        let count = all.len();
+        let work_out = || {
+            let standing = all.filter(|&removal| self.stands(removal, target)).collect();
             Rc::new(Removals { standing, seen_by_all: OnceCell::new() })
-        });
+        };
+        // Those that were removed once are too many to remember.
+        let removals = match count {
+            0 => return None,
+            1 => work_out(),
+            _ => self.removals.get(target, work_out),
+        };
         (!removals.standing.is_empty()).then_some(removals)
     }
 
     fn was_seen_by_all(&self, removals: &Removals, record: Index) -> bool {
+        if let [only] = removals.standing[..] {
+            return self.graph.saw(only, record);
+        }
         let seen_by_all = || {
             let mut seen = self.seen.clone();
             removals.standing.iter().for_each(|&removal| seen.intersect(self.graph.past(removal)));
@@ -331,8 +341,8 @@ impl<'a> View<'a> {
     }
 
     pub(crate) fn standing(&self, machine: MachineId) -> Standing {
-        // Most machines have one grant and no removal, and are too many to remember.
-        if self.graph.removals.contains_key(&machine) || self.graph.grants_to(machine).nth(1).is_some() {
+        // Most machines have one grant and at most one removal, and are too many to remember.
+        if self.graph.removals_of(machine).len() > 1 || self.graph.grants_to(machine).nth(1).is_some() {
             self.standings.get(machine, || self.work_out_standing(machine))
         } else {
             self.work_out_standing(machine)

@@ -97,7 +97,7 @@ def has_two_first_cards(batches: list) -> bool:
 
 
 def was_retired_unheard(roster: State, producer: bytes) -> bool:
-    is_noted = any(it.unheard and producer in it.unheard.leaving for it in roster.records)
+    is_noted = any(producer in it.unclosed for it in roster.records)
     return is_noted and roster.standing(producer) != "member"
 
 

@@ -59,7 +59,7 @@ class Record:
         require(len(data) >= 2 + 64, "truncated")
         author, parents, deed, sequel = array(one_cbor_item(data[2:-64]), 4)
         self.version = layout if sequel is None else 2
-        hidden, wary, _, unheard, _, _, retires = array([] if sequel is None else sequel, 7)
+        hidden, wary, _, unheard, _, _, retires, unclosed = array([] if sequel is None else sequel, 8)
         self.is_retirement = retires is True
         self.unheard = _unheard(unheard)
         self.is_wary = wary is True
@@ -76,6 +76,9 @@ class Record:
             require(self.deed == Deed.RESTORE and not self.objects, "malformed")
             self._read_deed(*array(hidden, 4))
             require(self.deed == Deed.ADMIT or self.deed >= Deed.SETTLE, "malformed")
+        is_list = type(unclosed) is list and all(type(it) is int and 0 <= it < 2**32 for it in unclosed)
+        places = set(unclosed) if is_list and self.deed == Deed.REMOVE else set()
+        self.unclosed = {machine for at, machine in enumerate(self.trusts) if at in places}
         self.id = signed_id("record", mesh, self.author, data[:-64], data[-64:])
 
     def _read_deed(self, kind, first, second, third):

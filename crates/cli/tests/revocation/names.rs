@@ -56,7 +56,7 @@ fn a_thief_cannot_take_a_gateways_name_on_an_earlier_past() -> Result<()> {
     let (gateway, fake) = (&mesh["gateway-0"], made_up(Role::Gateway, "gateway-0"));
     gateway.put_replicated("level.csv", b"1.42")?;
     let id = Folder::new(gateway.dir()).machine_key().unwrap().id();
-    let before_gateways: Heads = forger.roster.records().last().unwrap().parents().clone();
+    let before_gateways: Heads = forger.roster.records().last().unwrap().parents();
     let spare = Profile { id, name: "spare".into(), ..fake.clone() };
     let admitted = forger.sign(&before_gateways, Deed::Admit { admin: false, machines: vec![spare] });
     let admitted = forger.sign(&admitted, Deed::Admit { admin: false, machines: vec![fake.clone()] });

@@ -19,29 +19,41 @@ use super::Admin;
 use super::unread::OPTIONAL_WAIT;
 use crate::unlisted;
 
-/// How many of a run's last batches are each named, if it is seen to be replicated to its end, and if not.
-const LAST_BATCHES: usize = 4;
-const LAST_BATCHES_IN_DOUBT: usize = 64;
+/// How closely a run is named.
+#[derive(Clone, Copy)]
+pub(super) struct Spacing {
+    /// So many of its last batches are each named.
+    last_batches: usize,
+    /// Before those, each landmark is this many times as far from the end as the last.
+    factor: u64,
+}
 
-/// Before those, each landmark is this many times as far from the end as the last.
-const SPACING: u64 = 4;
+impl Spacing {
+    pub const USUAL: Self = Self { last_batches: 4, factor: 4 };
+    /// For a retirement. There are hundreds a year, and every gateway keeps them all.
+    pub const WIDE: Self = Self { last_batches: 1, factor: 64 };
+    /// For any run that is not seen to be replicated to its end.
+    const IN_DOUBT: Self = Self { last_batches: 64, factor: 4 };
+}
 
 /// For how many machines they are looked for at once.
 const MACHINES_AT_ONCE: usize = 16;
 
 impl Admin {
     /// Adds as many as one record has room for, and as the archives give in a short time.
-    pub(super) async fn add_landmarks(&self, trusted: &mut [Trust]) {
+    pub(super) async fn add_landmarks(&self, trusted: &mut [Trust], spacing: Spacing) {
         let share = (MAX_TIPS_OF_ALL / trusted.len().max(1)).min(MAX_TIPS);
         let deadline = Instant::now() + OPTIONAL_WAIT;
-        let adding =
-            Vec::from_iter(trusted.iter_mut().map(|trust| self.add_landmarks_to(trust, share, deadline)));
+        let adding = Vec::from_iter(
+            trusted.iter_mut().map(|trust| self.add_landmarks_to(trust, spacing, share, deadline)),
+        );
         stream::iter(adding).buffer_unordered(MACHINES_AT_ONCE).collect::<()>().await;
     }
 
     async fn add_landmarks_to(
         &self,
         Trust { machine, tips: chosen }: &mut Trust,
+        spacing: Spacing,
         share: usize,
         deadline: Instant,
     ) {
@@ -50,7 +62,8 @@ impl Admin {
         let mut named = BTreeSet::from_iter(tips.iter().map(|tip| tip.id));
         for tip in tips.clone().into_iter().filter(|_| room > 0) {
             // Those that are listed here take no time, and so are found even after the deadline.
-            let found = timeout_at(deadline, self.landmarks(*machine, tip)).await.unwrap_or_default();
+            let found =
+                timeout_at(deadline, self.landmarks(*machine, tip, spacing)).await.unwrap_or_default();
             let new = found.into_iter().filter(|batch| named.insert(batch.id));
             tips.extend(new.take(room).map(|batch| Tip { start: tip.start, end: batch.end(), id: batch.id }));
         }
@@ -58,17 +71,22 @@ impl Admin {
     }
 
     /// The most useful first: where each archive's copy ends, then the last batches, and then ever earlier ones.
-    async fn landmarks(&self, producer: MachineId, Tip { start, end, id }: Tip) -> Vec<BatchRef> {
+    async fn landmarks(
+        &self,
+        producer: MachineId,
+        Tip { start, end, id }: Tip,
+        spacing: Spacing,
+    ) -> Vec<BatchRef> {
         let run = Run { start, end, base: None, tip: id };
         let claims = self.claims_of(producer);
         let ends: BTreeSet<_> =
             claims.iter().map(|claim| claim.end).filter(|at| (start + 1..end).contains(at)).collect();
         let is_replicated =
             claims.iter().filter(|claim| claim.positions().contains(&(end - 1))).count() >= COPIES;
-        let count = 1 + if is_replicated { LAST_BATCHES } else { LAST_BATCHES_IN_DOUBT };
-        let last = self.batches_before(producer, run, end, count).await;
+        let Spacing { last_batches, factor } = if is_replicated { spacing } else { Spacing::IN_DOUBT };
+        let last = self.batches_before(producer, run, end, 1 + last_batches).await;
         let nearest = last.last().map(|batch| end - batch.first);
-        let distances = std::iter::successors(nearest, |distance| distance.checked_mul(SPACING));
+        let distances = std::iter::successors(nearest, |distance| distance.checked_mul(factor));
         let earlier = distances.take_while(|&distance| distance < end - start).map(|distance| end - distance);
 
         let each =

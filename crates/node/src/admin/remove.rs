@@ -8,6 +8,7 @@ use blindmesh_seal::{GenerationId, MachineId};
 use blindmesh_sync::limits::COPIES;
 use serde::{Deserialize, Serialize};
 
+use super::landmarks::Spacing;
 use super::turns::Turn;
 use super::unheard::may_lose_writes;
 use super::unread::AnnouncedRuns;
@@ -92,8 +93,8 @@ pub struct RemovalPlan {
     not_stolen: Vec<MachineId>,
     /// The machines for whose theft only the admins that go have answered, if their word is to stand.
     kept_answers: Vec<MachineId>,
-    /// The notes of what goes unheard.
-    unheard: Vec<Unheard>,
+    /// The note of the archives that go unheard.
+    unheard: Option<Unheard>,
     /// How long its checks may wait. A removal that is forced has none.
     checks_within: Option<Duration>,
     /// How long it may wait for its turn, if it takes one. A removal that is forced, and may be of a thief, does not.
@@ -184,8 +185,7 @@ impl Admin {
             risks.may_lose_writes = may_lose_writes(&roster, &after);
         }
 
-        let of_gateway = |gateway| Unheard { leaving: vec![gateway], staying: Vec::new(), was_certain: true };
-        let unheard = Vec::from_iter(unheard.into_iter().chain(unclosed.into_iter().map(of_gateway)));
+        whom.unclosed = unclosed;
 
         let deeds = roster.deeds_of(&admins);
         let (mut trusted, mut tallies) = (Vec::new(), Vec::new());
@@ -238,7 +238,8 @@ impl Admin {
             .chain(adopted.map(|(&machine, change)| (machine, self.count(machine, &change.with).trusted)));
         let cutoffs =
             counts.filter_map(|(machine, trusted)| self.narrower_cutoff(&roster, machine, trusted)).collect();
-        self.add_landmarks(&mut trusted).await;
+        self.add_landmarks(&mut trusted, if removal.not_stolen { Spacing::WIDE } else { Spacing::USUAL })
+            .await;
         let dependants = tallies.split_off(targets.len());
         let staying =
             describe(&roster, whom.staying.clone()).into_iter().map(|it| (it.role, it.name)).collect();
@@ -349,7 +350,7 @@ impl Admin {
             } = plan;
             let only_answers = trusted.is_empty() && kept_deeds.is_none() && !not_stolen.is_empty();
             roster.deny_theft(&this.cx.signer, &not_stolen)?;
-            for unheard in unheard {
+            if let Some(unheard) = unheard {
                 roster.note_unheard(&this.cx.signer, unheard)?;
             }
             // Signed on the roster that the operator was shown. Whomever a thief has admitted

@@ -149,7 +149,7 @@ impl Admin {
             deeds: self.outline_deeds(&roster, (&deeds, &ended), asked.keep_deeds).await?,
             ..outline(&roster, stay)
         };
-        self.add_landmarks(&mut trusted).await;
+        self.add_landmarks(&mut trusted, super::landmarks::Spacing::USUAL).await;
         let kept_deeds = asked.keep_deeds.then_some(deeds);
         let mut kept_answers = if asked.keep_deeds { roster.thefts_answered_by(&admins) } else { Vec::new() };
         kept_answers.retain(|it| !planted.contains(it));

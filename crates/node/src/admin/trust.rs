@@ -78,7 +78,7 @@ impl Admin {
         }
         let mut trusted = vec![Trust { machine, tips: tips.into() }];
         self.hear_from(&Vec::from_iter(roster.archives().map(|archive| archive.id)), timeout).await;
-        self.add_landmarks(&mut trusted).await;
+        self.add_landmarks(&mut trusted, super::landmarks::Spacing::USUAL).await;
         self.sign(roster, |roster, signer| roster.vouch(signer, trusted)).await?;
         let tips = self.driver.roster().trusted(machine).unwrap_or_default();
         // First, so that what is listed in between is counted twice rather than not at all.

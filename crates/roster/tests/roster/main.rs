@@ -1,5 +1,6 @@
 //! The roster's rules, through its public interface.
 
+mod ageing;
 mod bounds;
 mod cast;
 mod charter;
@@ -21,3 +22,4 @@ mod shares;
 mod theft;
 mod trust;
 mod wrong_guesses;
+mod years;

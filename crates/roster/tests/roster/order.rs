@@ -77,7 +77,7 @@ fn state(roster: &Roster) -> String {
 fn deliver(all: &Roster, picks: &[Index]) -> Roster {
     let mut roster = founded();
     for pick in picks.iter().cycle() {
-        let is_ready = |record: &&Record| !roster.contains(&record.id()) && roster.knows(record.parents());
+        let is_ready = |record: &&Record| !roster.contains(&record.id()) && roster.knows(&record.parents());
         let ready: Vec<_> = all.records().filter(is_ready).collect();
         if ready.is_empty() {
             break;

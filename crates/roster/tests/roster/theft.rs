@@ -1,7 +1,7 @@
 //! What an admin can account for after a theft, and rule 8.
 
 use blindmesh_roster::limits::DEFAULT_MONTHLY_BYTES;
-use blindmesh_roster::{Deed, Record, Role, Roster, Standing};
+use blindmesh_roster::{Deed, Record, RemovalPlan, Role, Roster, Standing};
 use blindmesh_seal::{Heads, MAX_HEADS, ObjectId};
 
 use crate::cast::*;
@@ -135,6 +135,7 @@ fn the_question_of_a_theft_stands_unless_an_admin_in_office_has_answered() {
     assert_eq!((kept.open_thefts(), kept.trusted(id("gauge"))), (vec![], retired.trusted(id("gauge"))));
     assert_eq!(kept.restates("a").open_thefts(), []);
 
-    let unanswered = enrolled.then(|it| it.remove_with_theft_open(&signer("b"), trust("gauge", &[5])));
+    let plan = RemovalPlan { leaves_theft_open: true, ..RemovalPlan::default() };
+    let unanswered = enrolled.then(|it| it.remove_as_planned(&signer("b"), &plan, trust("gauge", &[5])));
     assert_eq!(unanswered.thefts_answered_by(&[id("b")]), []);
 }

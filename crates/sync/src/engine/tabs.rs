@@ -60,9 +60,13 @@ impl Engine {
     pub(super) fn on_charged_frame(
         &mut self,
         conn: ConnId,
-        frame: Result<Frame, Refusal>,
+        mut frame: Result<Frame, Refusal>,
         bytes: usize,
     ) -> Handled {
+        // Whatever we are: a thief can have the peer take us for a gateway.
+        if let Ok(Frame::Message(Message::Records { records, .. })) = &mut frame {
+            self.membership.lengthen(&self.roster, conn, records);
+        }
         if self.role != Role::Gateway {
             return self.on_frame(conn, frame?);
         }

@@ -30,6 +30,8 @@ pub(super) struct Exchanges(BTreeMap<ConnId, Exchange>);
 
 struct Exchange {
     their_heads: Heads,
+    /// Those in our `Hello`.
+    our_first_heads: Heads,
     /// How many records we had when we last made sure that the peer had them all. Heads would not do,
     /// since a flood can keep a new record out of them.
     shared: usize,
@@ -53,14 +55,16 @@ pub(crate) struct Share {
 impl Exchanges {
     pub fn on_hello(&mut self, cx: &mut Cx, conn: ConnId, their_heads: Heads) {
         let Some(open) = cx.conns.get(conn) else { return };
+        let base = (open.role == Some(Role::Gateway)).then(|| their_heads.clone());
         let exchange = Exchange {
             their_heads,
+            our_first_heads: open.our_heads.clone(),
             shared: 0,
             taken: Vec::new(),
             has_listed_records: false,
             pending: Vec::new(),
             pending_bytes: 0,
-            outgoing: Outgoing::new(cx.role == Role::Gateway),
+            outgoing: Outgoing::new(cx.role == Role::Gateway, base),
         };
         let exchange = self.0.entry(conn).insert_entry(exchange).into_mut();
         if cx.roster.knows(&exchange.their_heads) {
@@ -72,6 +76,11 @@ impl Exchanges {
             // The end that was dialled asks first. The dialler is usually just behind, and on a radio.
             list_records(cx, conn);
         }
+    }
+
+    /// Makes whole the records that were shortened for us. Any that cannot be are refused later, as all junk is.
+    pub fn lengthen(&self, roster: &Roster, conn: ConnId, records: &mut [Bytes]) {
+        self.0.get(&conn).inspect(|exchange| _ = roster.lengthen(&exchange.our_first_heads, records));
     }
 
     /// Returns the roster with these records in it, if any were new. `heads` end a group.

@@ -145,6 +145,11 @@ impl Membership {
         Ok(())
     }
 
+    /// Call this first, so that nothing else meets a record's short form.
+    pub fn lengthen(&self, roster: &Roster, conn: ConnId, records: &mut [Bytes]) {
+        self.exchanges.lengthen(roster, conn, records);
+    }
+
     pub fn on_records(
         &mut self,
         cx: &mut Cx,

@@ -25,6 +25,8 @@ pub(super) struct Outgoing {
     is_being_pulled: bool,
     /// Whether groups of several frames wait.
     holds_long_groups: bool,
+    /// If the peer is a gateway, the heads in its `Hello`. Its records are shortened against those.
+    base: Option<Heads>,
 }
 
 enum Step {
@@ -34,8 +36,8 @@ enum Step {
 }
 
 impl Outgoing {
-    pub fn new(holds_long_groups: bool) -> Self {
-        Self { holds_long_groups, ..Self::default() }
+    pub fn new(holds_long_groups: bool, base: Option<Heads>) -> Self {
+        Self { holds_long_groups, base, ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -110,20 +112,24 @@ impl Outgoing {
     /// Keeps a frame or two in the connection's queue.
     pub fn send(&mut self, cx: &mut Cx, conn: ConnId) {
         while cx.out.queued_bytes(conn) < 2 * RECORDS_FRAME_BYTES
-            && let Some(message) = self.ahead.pop_front().or_else(|| self.next_step())
+            && let Some(message) = self.ahead.pop_front().or_else(|| self.next_step(cx))
         {
             cx.send(conn, &message);
         }
     }
 
-    fn next_step(&mut self) -> Option<Message> {
+    fn next_step(&mut self, cx: &Cx) -> Option<Message> {
         let is_long = matches!(self.steps.front(), Some(Step::Records(_, None)));
         if self.is_being_pulled || is_long && self.holds_long_groups {
             return None;
         }
         Some(match self.steps.pop_front()? {
             Step::Records(records, heads) => {
-                Message::Records { records: records.iter().map(|it| it.bytes().clone()).collect(), heads }
+                let records = match &self.base {
+                    Some(base) => cx.roster.shorten(base, &records),
+                    None => records.iter().map(|it| it.bytes().clone()).collect(),
+                };
+                Message::Records { records, heads }
             }
             Step::Envelopes(envelopes) => Message::Envelopes(envelopes),
             Step::Restatement(record) => {

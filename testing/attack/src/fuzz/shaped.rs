@@ -62,7 +62,7 @@ pub fn sequels(input: &[u8]) -> bool {
         }
     }
     let (mut other, mut waiting) = (FIRST_RELEASE.clone(), taken.clone());
-    while let Some(last) = waiting.iter().rposition(|record| other.knows(record.parents())) {
+    while let Some(last) = waiting.iter().rposition(|record| other.knows(&record.parents())) {
         other.merge(&[waiting.remove(last).bytes().clone()], true).expect("it was taken in another order");
     }
     assert_eq!(consequences(&roster), consequences(&other));
