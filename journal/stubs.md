@@ -3,7 +3,7 @@
 Status: current
 
 **Only retirements are in the product.** Stubs were built, and met most figures for bytes, but [an attack](#what-the-attack-found) showed that they are not safe yet.
-They are kept as `experiments/stubs.patch`. So a national fleet still fills the roster, and a sleeping gateway still fetches every record.
+They are kept as `experiments/stubs.patch`. [Whole records](turnover.md) were made to last ten years instead, so a sleeping gateway still fetches every record.
 
 ## The problem
 

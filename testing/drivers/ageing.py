@@ -6,7 +6,7 @@
 
 Three archives, an admin and two gateways run on loopback. The rest of the fleet is only keys: `age` signs each year's
 records as its admins would. One gateway runs throughout, and the other wakes once a year. Bytes are what a gateway
-counts on its link, both ways, beyond those of a usual visit. It ends with a real replacement, and a laptop's theft.
+counts on its link, both ways, beyond those of a usual visit. It begins with a real replacement, and ends with a theft.
 """
 
 import argparse
@@ -23,6 +23,7 @@ from testing.drivers.common.waiting import wait_until
 
 ROOT = Path(__file__).resolve().parents[2]
 PATIENCE_S = 600
+WORN_BATCHES = 140
 
 
 class Mesh:
@@ -44,7 +45,7 @@ class Mesh:
         for machine in [*self.archives, self.awake, self.admin]:
             self.start(machine)
         self.admin.sync(PATIENCE_S)
-        self.young = (self.admin.folder / "identity/roster").read_bytes()
+        self.young = b""
 
     def start(self, machine: Node) -> None:
         machine.start(self.root / f"{machine.name}.log")
@@ -82,7 +83,33 @@ class Mesh:
         return link["sent"] + link["received"], peak
 
 
+def replace_a_gateway(mesh: Mesh, usual: int) -> None:
+    """It has died with one busy log, of which its retirement names three batches. After a year it would be four."""
+    mesh.worn.output("sync", "--timeout", f"{PATIENCE_S}s")
+    mesh.start(mesh.worn)
+    for _ in range(WORN_BATCHES):
+        mesh.write(mesh.worn)
+    mesh.worn.stop()
+    mesh.admin.output("remove", "worn", "--yes", "--not-stolen")
+    admit(mesh.admin, "gateway", [(mesh.node("heir"), [])], mesh.root / "ticket", "--replaces", "worn")
+    mesh.settle()
+    print(f"a replacement costs another gateway {mesh.visit()[0] - usual} bytes")
+
+
+def remove_a_stolen_laptop(mesh: Mesh) -> None:
+    began = time.monotonic()
+    mesh.admin.output("remove", "analyst-00010180", "--yes", "--trust-nothing")
+    mesh.settle()
+    mesh.write(mesh.awake)
+    generation = mesh.awake.status()["roster"]["generation"]
+    assert generation and generation == mesh.admin.status()["roster"]["generation"]
+    print(f"a theft is answered in {time.monotonic() - began:.1f} s; the gateway's peak is {peak_rss_mib(mesh.awake):.1f} MiB")
+
+
 def measure(mesh: Mesh) -> None:
+    mesh.visit()
+    replace_a_gateway(mesh, mesh.visit()[0])
+    mesh.young = (mesh.admin.folder / "identity/roster").read_bytes()
     usual, _ = mesh.visit()
     for year in mesh.options.years:
         roster_bytes = mesh.age(year)
@@ -96,6 +123,7 @@ def measure(mesh: Mesh) -> None:
             admin_mib=peak_rss_mib(mesh.admin),
         )
         table.append(mesh.options.csv, row | peaks)
+    remove_a_stolen_laptop(mesh)
 
 
 def main() -> None:

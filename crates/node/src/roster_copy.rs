@@ -1,9 +1,12 @@
 //! The roster as the rest of the node sees it: a snapshot that needs no engine, and a copy in `identity/`.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{BufReader, Read};
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindmesh_roster::limits::MAX_RESTATEMENT_BYTES;
 use blindmesh_roster::{MachineName, Role, Roster, Standing, StationName};
 use blindmesh_seal::{MachineId, MeshId};
 use blindmesh_store::{FsDisk, scan};
@@ -131,10 +134,11 @@ impl RosterCopy {
     pub fn scrub(&self) -> bool {
         let mut saved = self.saved.lock();
         let records = Vec::from_iter(self.get().records().cloned());
-        let file = self.cx.folder.read_identity(IdentityFile::Roster).ok().flatten().unwrap_or_default();
-        // Parsing it would keep a second roster in memory.
+        // Reading it all at once would keep a second roster in memory.
         let known = BTreeSet::from_iter(records.iter().map(|record| &record.bytes()[..]));
-        let intact = Roster::split_bytes(&file).filter(|record| known.contains(record)).count();
+        let file = File::open(self.cx.folder.identity_path(IdentityFile::Roster));
+        let intact =
+            file.map_or(0, |it| records_in(BufReader::new(it)).filter(|it| known.contains(&it[..])).count());
         if intact >= *saved {
             return true;
         }
@@ -159,6 +163,16 @@ impl RosterCopy {
             self.save_failed.notify_one();
         }
     }
+}
+
+/// The records of a roster's file, as far as it can be read.
+fn records_in(mut file: impl Read) -> impl Iterator<Item = Vec<u8>> {
+    std::iter::from_fn(move || {
+        let mut length = [0; 4];
+        file.read_exact(&mut length).ok()?;
+        let mut record = vec![0; MAX_RESTATEMENT_BYTES.min(u32::from_le_bytes(length) as usize)];
+        file.read_exact(&mut record).ok().map(|()| record)
+    })
 }
 
 impl Folder {

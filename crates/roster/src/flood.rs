@@ -25,6 +25,11 @@ impl Roster {
         self.graph().is_full()
     }
 
+    /// What the records weigh. The same records weigh the same on every machine.
+    pub fn weight_bytes(&self) -> usize {
+        self.graph().weight_bytes()
+    }
+
     /// Whether there are more concurrent records than [`Self::heads`] names. The next record that an
     /// admin signs joins them.
     pub fn has_unnamed_heads(&self) -> bool {

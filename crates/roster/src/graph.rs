@@ -318,8 +318,12 @@ impl Graph {
     }
 
     fn admit(&mut self, machine: &Profile, grant: Grant, past: &Past) {
-        self.weight.add_profile(self.grants_to(machine.id).count());
-        match self.precedent(machine, past) {
+        let precedent = self.precedent(machine, past);
+        // A pair of concurrent records may count only if it would have in the other order.
+        let counts =
+            |it: &&Grant| past.contains(it.record()) || it.is_admission() && precedent != Precedent::Other;
+        self.weight.add_profile(self.grants_to(machine.id).filter(counts).count());
+        match precedent {
             // Only a record of version 1 gets this far with it, and it grants nothing.
             Precedent::Other => return,
             Precedent::Same => {}

@@ -33,10 +33,10 @@ pub const PROFILE_OVERHEAD_BYTES: usize = 200;
 /// What each new machine weighs beyond that, for the memory that describes it.
 pub const MACHINE_OVERHEAD_BYTES: usize = 400;
 
-/// The first [`MAX_MEMBERS`] weigh this much less, unless they have an address. A gateway's memory has room set aside for them.
+/// Up to [`MAX_MEMBERS`] that have no address weigh this much less. A gateway's memory has room set aside for them.
 pub const FIRST_MACHINES_DISCOUNT_BYTES: usize = 440;
 
-/// Each further one weighs this much more, since little of that memory is left.
+/// Each machine beyond that number weighs this much more, since little of that memory is left.
 pub const FURTHER_MACHINE_BYTES: usize = 1_000;
 
 /// What a pair weighs whose one half is checked against the other: two admissions of one key or of one name, or a record

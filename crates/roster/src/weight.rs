@@ -20,6 +20,8 @@ use crate::{Deed, Profile, Record};
 pub(crate) struct Weight {
     records: usize,
     machines: usize,
+    /// Of those machines.
+    without_address: usize,
     /// What the records weigh, each for itself, but for the next.
     own_bytes: usize,
     /// What the short admissions and removals weigh.
@@ -40,7 +42,10 @@ impl Weight {
         // Each record is checked against every appointment, and at worst every repeated removal.
         let checks =
             self.records * (PAIR_BYTES * appointments + self.repeated_removals / REMOVAL_CHECKS_PER_BYTE);
-        self.own_bytes + self.turnover_bytes.saturating_sub(TURNOVER_ROOM_BYTES) + pasts + checks
+        let further = FURTHER_MACHINE_BYTES * self.machines.saturating_sub(MAX_MEMBERS);
+        let discount = FIRST_MACHINES_DISCOUNT_BYTES * self.without_address.min(MAX_MEMBERS);
+        let turnover = self.turnover_bytes.saturating_sub(TURNOVER_ROOM_BYTES);
+        self.own_bytes + further - discount + turnover + pasts + checks
     }
 
     /// A record that had not seen so many of those before it.
@@ -70,7 +75,7 @@ impl Weight {
         self.repeated_removals += usize::from(earlier > 0);
     }
 
-    /// An admission's naming of a machine that has so many grants.
+    /// An admission's naming of a machine, which is to be checked against so many grants.
     pub fn add_profile(&mut self, grants: usize) {
         self.own_bytes += PROFILE_OVERHEAD_BYTES + PAIR_BYTES * grants;
     }
@@ -84,11 +89,7 @@ impl Weight {
     ) {
         self.own_bytes +=
             MACHINE_OVERHEAD_BYTES + PAIR_BYTES * namesakes + PREDECESSOR_BYTES * predecessors + their_grants;
-        if self.machines >= MAX_MEMBERS {
-            self.own_bytes += FURTHER_MACHINE_BYTES;
-        } else if machine.address.is_none() {
-            self.own_bytes -= FIRST_MACHINES_DISCOUNT_BYTES;
-        }
         self.machines += 1;
+        self.without_address += usize::from(machine.address.is_none());
     }
 }

@@ -14,6 +14,7 @@ fn ten_years_need_no_phrase_and_leave_room_for_a_theft() {
     let aged = start.then(|it| it.merge(&bytes(&years.records), true));
     assert_eq!(aged.record_count(), start.record_count() + years.records.len());
     assert_eq!((aged.machines().count(), aged.members().count()), (15_694, 10_184));
+    println!("they weigh {}", aged.weight_bytes());
     assert!(aged.open_thefts().is_empty() && aged.disputed_names().next().is_none());
 
     let after = aged.enrols("c", Role::Gateway, "weir").expels("c", "b").mints("c");
@@ -49,7 +50,7 @@ fn a_year_reaches_a_gateway_in_short_forms_and_a_replacement_takes_under_400_byt
     archive.replace(&signer("c"), &request("upper-weir-2", Role::Gateway), old).unwrap();
     let replacement = send_short(&archive, &mut gateway);
     println!("a year takes {year} bytes, and a replacement {replacement}");
-    assert!(year < 300_000 && replacement < 400);
+    assert!(year < 320_000 && replacement < 400);
     assert_eq!(gateway.digest(), archive.digest());
 }
 

@@ -8,6 +8,7 @@ mod copies;
 mod costs;
 mod deeds;
 mod editions;
+mod frozen;
 mod guests;
 mod input;
 mod lapsed;

@@ -70,7 +70,7 @@ fn state(roster: &Roster) -> String {
     let mut usable: Vec<_> = roster.ids().filter(|&id| roster.is_usable_generation(id)).collect();
     usable.sort();
     let retracted: Vec<_> = roster.retracted().collect();
-    format!("{:?}", (roster.digest(), roster.audience(), machines, usable, retracted))
+    format!("{:?}", (roster.digest(), roster.weight_bytes(), roster.audience(), machines, usable, retracted))
 }
 
 /// Delivers the records one by one, each time picking any whose past has arrived.
@@ -82,7 +82,9 @@ fn deliver(all: &Roster, picks: &[Index]) -> Roster {
         if ready.is_empty() {
             break;
         }
+        let before = roster.weight_bytes();
         assert_eq!(roster.merge(&[pick.get(&ready).bytes().clone()], true), Ok(1));
+        assert!(roster.weight_bytes() >= before);
     }
     roster
 }

@@ -1,6 +1,6 @@
 //! Records of version 2, signed on a mesh that was founded under version 1.
 
-use blindmesh_roster::{Deed, Profile, Record, Role, Seat, Tip, Trust};
+use blindmesh_roster::{Deed, Profile, Record, RemovalPlan, Role, Seat, Tip, Trust};
 use blindmesh_seal::{BatchId, Heads, ObjectId, SealingKey, Signer};
 use serde_json::json;
 
@@ -31,6 +31,11 @@ fn add_retirements(founded: &Founded, cases: &mut Cases) {
         |machine| Record::sign_retirement(ada, last.clone(), remove(machine)).expect("a small record");
     cases.accept("the retirement of a gateway ends no generation", founded.with(&[&retire(&mesh.gateway)]));
     cases.accept("that of a laptop does", founded.with(&[&retire(bob)]));
+    let plan =
+        RemovalPlan { is_retirement: true, unclosed: vec![mesh.gateway.id()], ..RemovalPlan::default() };
+    let unclosed =
+        Record::sign_removal(ada, last.clone(), remove(&mesh.gateway), &plan).expect("a small record");
+    cases.accept("nor does that of a gateway that was not closed", founded.with(&[&unclosed]));
 }
 
 pub(super) fn sign(author: &Signer, parents: &[&Record], deed: Deed) -> Record {
