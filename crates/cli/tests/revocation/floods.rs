@@ -200,7 +200,7 @@ fn a_roster_full_of_large_records_fits_a_gateway_which_publishes_nothing_until_i
 
 #[test]
 fn so_does_a_roster_full_of_small_records() -> Result<()> {
-    fill_and_restate(10_000, |number| junk(number, 1))
+    fill_and_restate(15_000, |number| junk(number, 1))
 }
 
 #[test]
