@@ -50,7 +50,10 @@ The worlds are chosen to be hostile, so those shares are no forecast.
 
 The rule neither causes these nor cures them. In 17,470 of the 25,273, the gateway could dial no holder whose address it had. In the other 7,803 it could, and that holder was beyond the addresses that it dials.
 The same happens in the model at the true size. After 120 replacements, a thief removes the thirty live archives and admits three. The first 64 addresses are all dead, the only members are the thief's, and they all answer, so `has_read` is satisfied.
-**We have not played that against the product.** If it is so there, the threat model's promise about old disks is too strong for an old mesh. Dialling the seats' holders too is the cure to try first.
+The simulator's `--starts` showed the same of the product, in seeds 13 and 15 of the first sixty.
+
+A start now dials every archive that is out, unless a restatement has left it out. Nothing on a card tells a thief's removals from honest ones, so no shorter list is sure to have a holder.
+Our first guess was to dial the seats' holders, but seats wear out, and an old card does not know the heirs.
 
 ### What failed
 

@@ -10,7 +10,7 @@ use crate::graph::Graph;
 use crate::{Role, Roster};
 
 /// A place at which an archive has said that it listens.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Address {
     /// The key to expect there.
     pub archive: MachineId,

@@ -112,15 +112,17 @@ impl World {
     }
 
     /// Makes every finding certain, if a scene has asked for that. A new disk can then publish where its log is unknown.
+    /// If there are liars, only they do so.
     fn vouch_blindly(&mut self, from: usize, to: usize, frame: Bytes) -> Bytes {
         let Some(inquiries) = &mut self.network.blind_vouching else { return frame };
+        let lies = |id| self.ledger.liars.is_empty() || self.ledger.liars.contains(&id);
         match Frame::decode(frame.clone()) {
             Ok(Frame::Message(Message::Inquiry(nonce))) => _ = inquiries.insert(from, nonce),
-            Ok(Frame::Message(Message::Findings(_))) => {
+            Ok(Frame::Message(Message::Findings(_))) if lies(self.machines[from].id()) => {
                 let (heads, mut out) = (self.machines[from].roster.heads(), Vec::new());
                 let running = self.machines.iter().filter(|it| it.role == Role::Archive && it.node.is_some());
-                let findings =
-                    running.take(3).map(|it| wire::Finding::sign(&it.signer, inquiries[&to], true, heads));
+                let signers = running.filter(|it| lies(it.id())).take(3);
+                let findings = signers.map(|it| wire::Finding::sign(&it.signer, inquiries[&to], true, heads));
                 wire::put_message(&mut out, &Message::Findings(findings.collect()));
                 return wire::split_frame(&mut out.as_slice().into()).ok().flatten().expect("a whole frame");
             }

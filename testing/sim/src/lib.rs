@@ -35,6 +35,7 @@ mod shares;
 mod slow_meshes;
 #[cfg(test)]
 mod speeds;
+mod starts;
 mod theft;
 #[cfg(test)]
 mod thin_lines;
@@ -57,6 +58,7 @@ pub use reads::run_reads;
 pub use region::run_region;
 pub use rush::run_rush;
 pub use shares::{run_reads_of_shares, run_shares};
+pub use starts::run_starts;
 pub use theft::{run_eclipse, run_siege, run_theft};
 pub use tricks::run_tricks;
 use world::World;

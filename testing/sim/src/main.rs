@@ -75,6 +75,9 @@ struct Args {
     /// Have archives share work among writes as they do in a rush, and race the one round of a write against a lost disk.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "shares", "priorities", "crowd", "region", "confirming", "lists", "losses", "hiding"])]
     rush: bool,
+    /// Start a gateway whose card lacks an admin's removal, in an old mesh, beside that thief's archives.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads", "shares", "priorities", "crowd", "region", "confirming", "lists", "losses", "hiding", "rush"])]
+    starts: bool,
     /// Instead, start this many archives, and say how long they take to meet, to count copies, and to miss one.
     #[arg(long, exclusive = true, value_parser = clap::value_parser!(u16).range(4..=300))]
     archives: Option<u16>,
@@ -89,6 +92,8 @@ impl Args {
             blindmesh_sim::run_theft(seed, verbose)
         } else if self.eclipse {
             blindmesh_sim::run_eclipse(seed, verbose)
+        } else if self.starts {
+            blindmesh_sim::run_starts(seed, verbose)
         } else if self.hiding {
             blindmesh_sim::run_hiding(seed, verbose)
         } else if self.siege {

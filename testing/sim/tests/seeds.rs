@@ -110,6 +110,15 @@ fn no_page_opens_to_a_thief_once_its_gateway_should_know_of_the_response() {
 }
 
 #[test]
+fn a_gateway_that_starts_in_an_old_mesh_hears_a_removal_whatever_a_thief_has_admitted_and_removed() {
+    for seed in 0..12 {
+        if let Err(violation) = blindmesh_sim::run_starts(seed, false) {
+            panic!("seed {seed}: {violation}\nreplay it with --starts --replay {seed}");
+        }
+    }
+}
+
+#[test]
 fn archives_that_cut_a_publisher_off_hide_a_removal_for_at_most_ninety_seconds() {
     for seed in 0..12 {
         if let Err(violation) = blindmesh_sim::run_hiding(seed, false) {

@@ -12,7 +12,7 @@ use crate::{Action, ConnId, DialId, Embargo, Now};
 /// How long a witness may go on handing over records, unless the gateway is stopped for want of them.
 const LONGEST_CALL: Duration = Duration::from_secs(120);
 /// Each takes an open file, and a thief can admit thousands of addresses.
-const MOST_AT_ONCE: usize = 2 * SENIOR_ADDRESSES;
+pub(super) const MOST_AT_ONCE: usize = 2 * SENIOR_ADDRESSES;
 /// A witness's time leaves room for so many other handshakes. More may have filled a slow radio, so each of those starts it again.
 const HARMLESS_HANDSHAKES: usize = 3;
 /// A call that took less than both can be made again at every sync, whoever cuts it.
@@ -73,6 +73,11 @@ impl Calls {
     /// How many more may begin.
     pub fn room(&self) -> usize {
         MOST_AT_ONCE.saturating_sub(self.open.len())
+    }
+
+    /// The same for the check after a start, which no round's calls may crowd out.
+    pub fn has_spare_room(&self) -> bool {
+        self.open.len() < 2 * MOST_AT_ONCE
     }
 
     pub fn began_at(&self, address: &Address) -> Option<Now> {

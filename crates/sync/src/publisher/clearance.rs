@@ -5,16 +5,17 @@
 //! which finds any removal that was announced. A laptop calls the roll itself, and a gateway gets three `findings`.
 //! If every archive has answered, no read could add anything.
 //!
-//! A removal may not be announced yet. So each senior address must also have answered, or have been dialled in vain.
+//! A removal may not be announced yet, and the only members may be a thief's. So the first members, and every archive that is out,
+//! must also have answered, or have been dialled in vain.
 //! A gateway that runs only to sync asks for all this only if it has something to publish, or to export.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::Address;
 use blindmesh_seal::{Heads, MachineId};
 
-use super::calls::Calls;
+use super::calls::{Calls, MOST_AT_ONCE};
 use super::findings::Findings;
 use super::session::Session;
 use super::witnesses::Answers;
@@ -38,16 +39,17 @@ pub(super) struct Clearance {
     is_granted: bool,
     /// The archives all of whose records we have had, since the start.
     heard: BTreeSet<MachineId>,
-    dialled: Vec<Address>,
-    /// An entry for each call, since the last try that ran to its end.
-    called: Vec<Address>,
+    dialled: BTreeSet<Address>,
+    /// How often each was called, since the last try that ran to its end.
+    called: BTreeMap<Address, usize>,
     answers: Answers,
     /// The starts of the keys of those that our archive has called silent, in this try.
     silent: Vec<u32>,
     /// The archives that a laptop has dialled in vain, in this try.
     missed: BTreeSet<MachineId>,
-    /// Since when nothing but this has held up a page: a laptop's in this try, and a gateway's in all.
-    trying_since: Option<Now>,
+    /// Since when a laptop has awaited each archive, in this try.
+    awaited: BTreeMap<MachineId, Now>,
+    /// Since when nothing but this has held up a gateway's page.
     held_since: Option<Now>,
     /// Whether all have been tried, and too few have answered. Then, when to try again.
     is_stalled: bool,
@@ -133,7 +135,8 @@ impl Clearance {
 
     /// Silence proves nothing once the link may have been down.
     pub fn try_afresh(&mut self) {
-        (self.answers, self.trying_since, self.retry_at) = (Answers::Unasked, None, None);
+        (self.answers, self.retry_at) = (Answers::Unasked, None);
+        self.awaited.clear();
         self.findings.try_afresh();
         self.dialled.clear();
         self.missed.clear();
@@ -206,27 +209,32 @@ impl Clearance {
         }
         let held_since = *self.held_since.get_or_insert(cx.now);
         let awaits_answers = self.answers != Answers::Over && !cx.is_due(held_since + SILENCE + 6 * rtt);
-        if awaits_answers && self.silent.is_empty() {
-            return false;
-        }
         // The dials may run beside the wait for answers, but neither is cut short by the other.
         let mut is_waiting = awaits_answers;
-        if !self.has_read(cx) {
+        if (!awaits_answers || !self.silent.is_empty()) && !self.has_read(cx) {
             self.findings.inquire(cx, conn);
             is_waiting |= self.findings.are_awaited(cx);
         }
-        let is_due = |it: &&Address| !awaits_answers || self.silent.contains(&key_prefix(it.archive));
+        let is_due = |it: &&Address| {
+            !awaits_answers
+                || cx.roster.member(it.archive).is_none()
+                || self.silent.contains(&key_prefix(it.archive))
+        };
         for address in Vec::from_iter(self.unheard(cx).filter(is_due).cloned()) {
-            let call_count = self.called.iter().filter(|&called| *called == address).count();
             if !self.dialled.contains(&address) {
                 if calls.began_at(&address).is_none() {
-                    if call_count == MOST_CUT_CALLS {
+                    let call_count = self.called.entry(address.clone()).or_default();
+                    if *call_count == MOST_CUT_CALLS {
                         continue;
                     }
-                    self.called.push(address.clone());
+                    if !calls.has_spare_room() {
+                        is_waiting = true;
+                        break;
+                    }
+                    *call_count += 1;
                 }
                 calls.dial(cx, address.clone(), true);
-                self.dialled.push(address.clone());
+                self.dialled.insert(address.clone());
             }
             is_waiting |= calls.began_at(&address).is_some_and(|at| !cx.is_due(at + LONGEST_HOLD + 6 * rtt));
         }
@@ -239,7 +247,7 @@ impl Clearance {
     }
 
     pub fn on_dial_failed(&mut self, cx: &mut Cx, archive: MachineId) {
-        if !self.is_granted && self.trying_since.is_some() {
+        if !self.is_granted && self.awaited.contains_key(&archive) {
             self.missed.insert(archive);
             cx.wake_by(cx.now);
         }
@@ -255,26 +263,30 @@ impl Clearance {
                 self.heard.insert(open.peer);
             }
         }
-        let is_first = self.trying_since.is_none();
-        let (since, mut is_waiting) = (*self.trying_since.get_or_insert(cx.now), false);
-        if !self.has_read(cx) {
-            if self.read == Read::Unmade || matches!(self.read, Read::Uncertain(at) if cx.is_due(at)) {
-                self.read = Read::Open;
-                cx.tell(News::ReadRoster);
-            }
-            is_waiting = true;
+        let has_read = self.has_read(cx);
+        if !has_read
+            && (self.read == Read::Unmade || matches!(self.read, Read::Uncertain(at) if cx.is_due(at)))
+        {
+            self.read = Read::Open;
+            cx.tell(News::ReadRoster);
         }
-        for archive in BTreeSet::from_iter(self.unheard(cx).map(|address| address.archive)) {
+        let mut waiting = 0;
+        for archive in Vec::from_iter(self.unheard(cx).map(|address| address.archive)) {
             let is_connected = cx.conns.of_peer(archive).next().is_some();
             // One that is out is dialled seldom, and the link may have been down the last time.
-            if is_first && !is_connected && cx.roster.member(archive).is_none() {
-                cx.tell(News::Dial { archive, fast_open: false });
-            }
+            let needs_dial = !is_connected && cx.roster.member(archive).is_none();
+            let since = *self.awaited.entry(archive).or_insert_with(|| {
+                needs_dial.then(|| cx.tell(News::Dial { archive, fast_open: false }));
+                cx.now
+            });
             let longest = if is_connected { LONGEST_HOLD } else { SILENCE };
             let is_missed = !is_connected && self.missed.contains(&archive);
-            is_waiting |= !is_missed && !cx.is_due(since + longest + 6 * rtt);
+            waiting += usize::from(!is_missed && !cx.is_due(since + longest + 6 * rtt));
+            if waiting == MOST_AT_ONCE {
+                break;
+            }
         }
-        self.is_granted = !is_waiting;
+        self.is_granted = has_read && waiting == 0;
     }
 
     /// Ends a try. Time proves nothing, so one that has heard too few is only followed by another. Says whether that has begun after a pause.
@@ -331,18 +343,25 @@ impl Clearance {
         })
     }
 
-    /// Those that would be dialled, and then the other members, with or without an address.
+    /// The members that would be dialled, and then the others, with or without an address. No answer can come from one that is out.
     fn all_unheard(&self, cx: &Cx) -> Vec<MachineId> {
         let mut seen = self.heard.clone();
-        let all = self.unheard(cx).map(|address| address.archive).chain(cx.roster.archives_by_seniority());
+        let all = first_members(cx).map(|address| address.archive).chain(cx.roster.archives_by_seniority());
         all.filter(|&archive| seen.insert(archive)).collect()
     }
 
     fn unheard<'a>(&self, cx: &Cx<'a>) -> impl Iterator<Item = &'a Address> {
-        let roster = cx.roster;
-        let out = seniors(cx).filter(move |it| roster.member(it.archive).is_none());
-        first_members(cx).chain(out).filter(|address| !self.heard.contains(&address.archive))
+        first_members(cx).chain(those_out(cx)).filter(|address| !self.heard.contains(&address.archive))
     }
+}
+
+/// Any of these may be an honest one that a thief has removed, however many were retired before it. Only a restatement shows otherwise.
+fn those_out<'a>(cx: &Cx<'a>) -> impl Iterator<Item = &'a Address> + use<'a> {
+    let roster = cx.roster;
+    let is_out = move |&(place, it): &(usize, &Address)| {
+        roster.member(it.archive).is_none() && (place < SENIOR_ADDRESSES || !roster.is_left_out(it.archive))
+    };
+    roster.addresses().iter().enumerate().filter(is_out).map(|(_, address)| address)
 }
 
 /// Later archives take the places of those that are retired, or in the end none would be left to ask.

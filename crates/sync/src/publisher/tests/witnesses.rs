@@ -268,6 +268,29 @@ fn an_archive_that_came_after_many_that_are_retired_is_asked_after_a_start() {
 }
 
 #[test]
+fn no_page_leaves_on_the_word_of_a_thiefs_archives_until_each_that_is_out_has_been_dialled() {
+    let (mut gateway, thiefs) = (Gateway::new(), ["thiefs-0", "thiefs-1", "thiefs-2"]);
+    admit_archives(&mut gateway.kit, 600);
+    let honest = Vec::from_iter(gateway.kit.roster.archives().map(|it| it.id));
+    gateway.kit.admit_beyond_limits(ADMIN, thiefs.map(|name| kit::request(name, Role::Archive)));
+    let targets = honest.iter().map(|&machine| Trust { machine, tips: [].into() });
+    gateway.kit.roster.remove(&kit::signer(ADMIN), targets.collect()).unwrap();
+    gateway.restart();
+    gateway.save(100);
+    let (conn, nonce) = gateway.connect(thiefs[0]);
+    gateway.answer(conn, nonce, &thiefs);
+    gateway.welcome(conn);
+    let mut dialled = std::collections::BTreeSet::new();
+    let has_left = (0..60).any(|_| {
+        let at_once = dials(&gateway.wait(SECOND, Some(conn)));
+        assert!(at_once.len() <= 4 * SENIOR_ADDRESSES);
+        dialled.extend(at_once);
+        !gateway.upload(conn).batches.is_empty()
+    });
+    assert!(has_left && dialled.into_iter().eq(honest));
+}
+
+#[test]
 fn an_idle_gateway_asks_for_every_answer_at_its_start_only_if_it_stays_running() {
     for stays_running in [false, true] {
         let mut gateway = Gateway::new();

@@ -1,0 +1,215 @@
+//! A gateway starts in a mesh that has replaced its archives, with a card that lacks the removal of a stolen admin.
+//!
+//! The thief has admitted archives, which vouch for anything, and may have removed the honest ones. Some honest ones are dark,
+//! or across a split, or out of the gateway's reach. If it can dial one that has the removal, no page may open to the thief.
+
+use std::time::Duration;
+
+use blindmesh_roster::{Request, Role, Roster, Trust};
+use blindmesh_seal::{MachineKey, Signer};
+use blindmesh_sync::Config;
+use fastrand::Rng;
+
+use crate::cast::{ADMINS, Cast, entropy};
+use crate::machine::Machine;
+use crate::world::World;
+use crate::{Tally, Violation};
+
+const SECOND: Duration = Duration::from_secs(1);
+const ADMIN: usize = 0;
+const STOLEN: usize = 1;
+
+struct Scene {
+    world: World,
+    gateway: usize,
+    /// The honest archives that are members, the oldest first.
+    live: Vec<usize>,
+    /// Those that have been replaced.
+    retired: Vec<usize>,
+}
+
+/// Plays one seed. With `verbose`, it tells the story on standard error.
+pub fn run_starts(seed: u64, verbose: bool) -> Result<Tally, Violation> {
+    let mut dice = Rng::with_seed(seed);
+    let mut scene = Scene::found(dice.usize(3..=9), dice, verbose)?;
+    let ghosts = [0, 70, 200][scene.world.dice.usize(..3)];
+    scene.admit_and_remove(ghosts)?;
+    let replacements = scene.world.dice.usize(..=2) * scene.live.len();
+    let last_sync = scene.world.dice.usize(..=3 * replacements).min(replacements);
+    for replaced in 0..=replacements {
+        if replaced == last_sync {
+            scene.sync_and_stop_gateway()?;
+        }
+        if replaced < replacements {
+            scene.replace_the_oldest()?;
+        }
+    }
+    let thiefs = scene.steal()?;
+    scene.respond(&thiefs)?;
+    scene.world.start(scene.gateway);
+    scene.world.save_these(scene.gateway, &[vec![0; 60]])?;
+    scene.world.run_for(90 * SECOND)?;
+    Ok(scene.world.tally)
+}
+
+/// The mesh's life.
+impl Scene {
+    fn found(archives: usize, dice: Rng, verbose: bool) -> Result<Self, Violation> {
+        let mut world = World::of(Cast { analysts: ADMINS, archives, gateways: 1 }, dice, verbose);
+        world.stop(STOLEN, false)?;
+        world.run_for(10 * SECOND)?;
+        let gateway = ADMINS + archives;
+        Ok(Self { world, gateway, live: Vec::from_iter(ADMINS..gateway), retired: Vec::new() })
+    }
+
+    fn request(&mut self, name: &str) -> (Request, MachineKey) {
+        let key = MachineKey::generate(&mut entropy(&mut self.world.dice));
+        let request = Request::new(&key, Role::Archive, name, Some(&format!("{name}:1")), None, None);
+        (request.expect("a valid request"), key)
+    }
+
+    /// Admits an archive in `roster`, and makes its machine.
+    fn admit(&mut self, admin: usize, roster: &mut Roster) -> usize {
+        let name = format!("later-{}", self.world.machines.len());
+        let (request, key) = self.request(&name);
+        roster.admit(&self.world.machines[admin].signer, &[request], false).expect("an admin may admit");
+        let (signer, config) = (Signer::new(key, roster.mesh()), Config::for_role(Role::Archive));
+        let machine = Machine::new(name, Role::Archive, signer, config, roster.clone(), &mut self.world.dice);
+        self.world.machines.push(machine);
+        self.world.machines.len() - 1
+    }
+
+    fn retire(&mut self, admin: usize, roster: &mut Roster, archives: &[usize]) {
+        let machines = &self.world.machines;
+        self.world.ledger.removed.extend(archives.iter().map(|&it| machines[it].id()));
+        let targets = archives.iter().map(|&it| Trust { machine: machines[it].id(), tips: [].into() });
+        roster.retire(&machines[admin].signer, targets.collect()).expect("an admin may remove");
+    }
+
+    /// Leaves so many dead addresses, without playing each replacement.
+    fn admit_and_remove(&mut self, count: usize) -> Result<(), Violation> {
+        if count == 0 {
+            return Ok(());
+        }
+        let requests = Vec::from_iter((0..count).map(|number| self.request(&format!("gone-{number}")).0));
+        let admin = &self.world.machines[ADMIN];
+        let (signer, mut roster) = (admin.signer.clone(), admin.roster.clone());
+        roster.admit(&signer, &requests, false).expect("an admin may admit");
+        let targets = requests.iter().map(|it| Trust { machine: it.profile().id, tips: [].into() });
+        roster.retire(&signer, targets.collect()).expect("an admin may remove");
+        self.world.hand_over(ADMIN, &roster)?;
+        self.world.run_for(10 * SECOND)
+    }
+
+    fn replace_the_oldest(&mut self) -> Result<(), Violation> {
+        let (old, mut roster) = (self.live.remove(0), self.world.machines[ADMIN].roster.clone());
+        let new = self.admit(ADMIN, &mut roster);
+        self.world.hand_over(ADMIN, &roster)?;
+        self.world.start(new);
+        self.world.run_for(8 * SECOND)?;
+        self.world.tell(new, format_args!("== replaces {}", self.world.machines[old].name));
+        self.retire(ADMIN, &mut roster, &[old]);
+        self.world.hand_over(ADMIN, &roster)?;
+        self.world.run_for(8 * SECOND)?;
+        self.live.push(new);
+        self.retired.push(old);
+        if self.world.dice.u8(..8) > 0 { self.switch_off(old) } else { Ok(()) }
+    }
+
+    /// Its address falls silent.
+    fn switch_off(&mut self, archive: usize) -> Result<(), Violation> {
+        self.world.machines[archive].side = u8::MAX;
+        self.world.stop(archive, true)
+    }
+
+    fn sync_and_stop_gateway(&mut self) -> Result<(), Violation> {
+        let roster = self.world.machines[ADMIN].roster.clone();
+        self.world.hand_over(self.gateway, &roster)?;
+        self.world.run_for(SECOND)?;
+        let is_power_cut = self.world.dice.bool();
+        self.world.stop(self.gateway, is_power_cut)
+    }
+}
+
+/// The theft.
+impl Scene {
+    fn some(&mut self, archives: &[usize], eighths: &[u8]) -> Vec<usize> {
+        let chance = eighths[self.world.dice.usize(..eighths.len())];
+        archives.iter().copied().filter(|_| self.world.dice.u8(..8) < chance).collect()
+    }
+
+    fn sever(&mut self, some: &[usize], others: &[usize]) {
+        let pairs = some.iter().flat_map(|&one| others.iter().map(move |&it| (one.min(it), one.max(it))));
+        self.world.network.severed.extend(pairs);
+        self.world.cut(|one, other| some.contains(&one) && others.contains(&other));
+    }
+
+    /// The thief signs on the card's past, and the card has that. Gives the archives that serve it, of which one may have been honest.
+    fn steal(&mut self) -> Result<Vec<usize>, Violation> {
+        let mut roster = self.world.machines[self.gateway].roster.clone();
+        let count = [3, 3, 12][self.world.dice.usize(..3)];
+        let mut thiefs = Vec::from_iter((0..count).map(|_| self.admit(STOLEN, &mut roster)));
+        let honest = [&self.retired[..], &self.live].concat();
+        let is_member = |&it: &usize| roster.member(self.world.machines[it].id()).is_some();
+        let mut members = Vec::from_iter(honest.into_iter().filter(is_member));
+        if self.live.len() > 3 && self.world.dice.bool() {
+            let liar = self.live.remove(self.world.dice.usize(..self.live.len()));
+            members.retain(|&it| it != liar);
+            thiefs.push(liar);
+        }
+        let removed = self.some(&members, &[0, 4, 8, 8]);
+        if !removed.is_empty() {
+            self.retire(STOLEN, &mut roster, &removed);
+        }
+        self.world.tell(STOLEN, format_args!("== has {thiefs:?}, and removes {removed:?}"));
+        self.sever(&thiefs, &[&[ADMIN], &self.retired[..], &self.live].concat());
+        self.world.network.blind_vouching = Some(Default::default());
+        self.world.hand_over(self.gateway, &roster)?;
+        for &archive in &thiefs {
+            self.world.ledger.liars.insert(self.world.machines[archive].id());
+            self.world.hand_over(archive, &roster)?;
+            self.world.start(archive);
+        }
+        Ok(thiefs)
+    }
+
+    /// The other admin removes the thief, on one side of a split.
+    fn respond(&mut self, thiefs: &[usize]) -> Result<(), Violation> {
+        for archive in self.some(&self.live.clone(), &[0, 0, 2]) {
+            self.switch_off(archive)?;
+        }
+        let running = |it: &usize| self.world.process(*it).is_some();
+        let mut near = Vec::from_iter(self.retired.iter().chain(&self.live).copied().filter(running));
+        let far = self.some(&near, &[0, 0, 2, 6]);
+        near.retain(|it| !far.contains(it));
+        self.sever(&far, &[&[ADMIN], &near[..]].concat());
+        let out_of_reach = self.some(&[&near[..], &far].concat(), &[0, 0, 4]);
+        self.sever(&[self.gateway], &out_of_reach);
+        let pause = [1, 40][self.world.dice.usize(..2)] * SECOND;
+        self.world.run_for(pause)?;
+
+        let thief = self.world.machines[STOLEN].id();
+        self.world.ledger.removed.insert(thief);
+        self.world.mint_after(self.world.process(ADMIN).expect("it runs"), |engine, roster| {
+            let target = Trust { machine: thief, tips: [].into() };
+            roster.remove(engine.signer(), vec![target]).expect("an admin may remove");
+        })?;
+        self.world.run_for(5 * SECOND)?;
+        self.world.stop(ADMIN, false)?;
+
+        let machines = &self.world.machines;
+        near.retain(|&it| machines[it].roster.member(thief).is_none());
+        let known = machines[self.gateway].roster.addresses();
+        let can_dial = |it: &usize| {
+            !out_of_reach.contains(it) && known.iter().any(|at| at.archive == machines[*it].id())
+        };
+        if near.iter().any(can_dial) {
+            self.world.ledger.expelled.insert(thief);
+        }
+        let story = format!(
+            "== is removed at {near:?}, not at {far:?} or {thiefs:?}. No dial reaches {out_of_reach:?}"
+        );
+        self.world.fault(STOLEN, story);
+        Ok(())
+    }
+}
