@@ -103,7 +103,8 @@ def remove_a_stolen_laptop(mesh: Mesh) -> None:
     mesh.write(mesh.awake)
     generation = mesh.awake.status()["roster"]["generation"]
     assert generation and generation == mesh.admin.status()["roster"]["generation"]
-    print(f"a theft is answered in {time.monotonic() - began:.1f} s; the gateway's peak is {peak_rss_mib(mesh.awake):.1f} MiB")
+    print(f"a theft is answered in {time.monotonic() - began:.1f} s")
+    print(f"the gateway's peak is then {peak_rss_mib(mesh.awake):.1f} MiB")
 
 
 def measure(mesh: Mesh) -> None:
