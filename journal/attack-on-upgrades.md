@@ -13,9 +13,9 @@ Most were found by reading the launcher with one question: what does this step d
 |---|---|---|---|
 | `afar1` | A node that root ran in another user's folder never started again. | The launcher went by the folder's owner, and the node by that of `identity/`. | Mended |
 | `afar2` | One moment of failed reads deleted both slots. | A slot that could not be read counted as none. | Mended |
-| `afar3` | A release that passed, and then could not start, was run for ever. | Nothing watches a proved program. The trial leaves out the migration, orders and deletion, so just those are untried. | Open |
+| `afar3` | A release that passed, and then could not start, was run for ever. | Nothing watches a proved program. The trial leaves out the migration, orders and deletion, so just those are untried. | [Mended](standby-and-diagnosis.md) |
 | `afar4` | A program that was killed for its memory stayed on trial. | systemd stops the service after such a kill, and a stop gives its start back. | Mended |
-| `afar5` | A stopped rollout came into force again. | The stop was in the rollout of an admin who had since retired. | Open |
+| `afar5` | A stopped rollout came into force again. | The stop was in the rollout of an admin who had since retired. | [Mended](standby-and-diagnosis.md) |
 | `afar6` | The restart for a trial cut off a `put`, with what it had read from its pipe. | Nothing waited for it. | Mended, for an hour |
 | `afar7` | A job of root's could no longer open its files, while the office saw `running`. | Root becomes the service's user for every command, once there is a slot. | Mended for `put` |
 | `afar8` | With three archives that listen and two that only dial, one dark listener held up an upgrade while data flowed. | The gateway wants word from three that it can call. | Mended |

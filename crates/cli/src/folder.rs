@@ -6,6 +6,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use blindmesh_node::Folder;
+use blindmesh_node::upgrade::{Launch, Part};
 use blindmesh_platform::process::{is_ours_to_use, other_owner};
 use zeroize::Zeroizing;
 
@@ -28,6 +29,7 @@ pub fn find(asked: Option<PathBuf>) -> Result<Folder> {
         .or_else(service)
         .or_else(personal)
         .map(Folder::new)
+        .map(|it| if Launch::part() == Part::Standby { it.for_standby() } else { it })
         .context("this user has no home folder: pass --dir")
 }
 

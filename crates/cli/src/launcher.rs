@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context as _, Result};
-use blindmesh_node::upgrade::{Launch, stamp, times};
+use blindmesh_node::upgrade::{Launch, Part, stamp, times};
 use blindmesh_platform::{files, launch, process};
 use blindmesh_upgrade::{Dir, Ending, Setback, Slot, Slots, Start, Trial, Word};
 
@@ -48,22 +48,23 @@ pub fn launch(mut arguments: Vec<OsString>) -> Result<Launched> {
     {
         let installed_serial = serial.to_string_lossy().parse().context(LAUNCHED_BY)?;
         let is_on_trial = rest.first().is_some_and(|it| it == ON_TRIAL);
-        Launch { installed: installed.into(), installed_serial, is_installed: false, is_on_trial }.declare();
+        let part = if is_on_trial { Part::OnTrial } else { Part::Proved };
+        Launch { installed: installed.into(), installed_serial, part }.declare();
         arguments.drain(1..4 + usize::from(is_on_trial));
     } else if let Ok(installed) = env::current_exe() {
-        let (folder, command) = skim(&arguments);
+        let ((folder, command), mut part) = (skim(&arguments), Part::Installed);
         if let Ok(folder) = crate::folder::find(folder)
             && Dir::of(folder.path()).has_labels()
         {
             let slots = Slots::new(Dir::of(folder.path()), stamp().serial.into());
             let launcher =
                 Launcher { installed: &installed, folder: folder.path(), arguments: &arguments[1..], slots };
-            if let Some(code) = launcher.hand_over(&command)? {
-                return Ok(Launched::Ended(code));
+            match launcher.hand_over(&command)? {
+                Some(own) => part = own,
+                None => return Ok(Launched::Ended(ExitCode::SUCCESS)),
             }
         }
-        Launch { installed, installed_serial: stamp().serial.into(), is_installed: true, is_on_trial: false }
-            .declare();
+        Launch { installed, installed_serial: stamp().serial.into(), part }.declare();
     }
     ARGUMENTS.get_or_init(|| arguments.clone());
     Ok(Launched::Here(arguments))
@@ -105,15 +106,15 @@ struct Launcher<'a> {
 }
 
 impl Launcher<'_> {
-    /// `None` if the installed program is to run.
-    fn hand_over(&self, command: &OsString) -> Result<Option<ExitCode>> {
+    /// The part that this process is to play. `None` if a trial has run, and has been told to stop.
+    fn hand_over(&self, command: &OsString) -> Result<Option<Part>> {
         let mut installed = Command::new(self.installed);
         installed.args(self.arguments);
         // Before root has opened anything there.
         if launch::hand_to_owner(self.folder, self.slots.card().path(), &mut installed) {
             // A logger's job may save files that only root can read. Every release's node takes this program's `put`.
             if command == "put" {
-                return Ok(None);
+                return Ok(Some(Part::Installed));
             }
             return Err(launch::replace_with(&mut installed)).context("cannot run as the folder's owner");
         }
@@ -131,9 +132,7 @@ impl Launcher<'_> {
                     })?;
                 match self.slots.start() {
                     Start::Proved(slot) => (slot, false),
-                    Start::OnTrial(slot, trial) if self.supervise(slot, trial)? => {
-                        return Ok(Some(ExitCode::SUCCESS));
-                    }
+                    Start::OnTrial(slot, trial) if self.supervise(slot, trial)? => return Ok(None),
                     Start::OnTrial(..) => return Err(launch::replace_with(&mut installed).into()),
                 }
             }
@@ -145,6 +144,9 @@ impl Launcher<'_> {
             _ => (self.slots.proved().map(|(slot, _)| slot), false),
         };
         if let Some(slot) = slot {
+            if command == "run" && self.slots.card().count_start() {
+                return Ok(Some(Part::Standby));
+            }
             let error = self
                 .command(slot, is_on_trial)
                 .map_or_else(|error| error, |mut it| launch::replace_with(&mut it));
@@ -152,7 +154,7 @@ impl Launcher<'_> {
                 "The upgraded program cannot be run, so this is the installed one: {error}."
             ))?;
         }
-        Ok(None)
+        Ok(Some(Part::Installed))
     }
 
     /// `None` if a trial is running. A command holds it only for a moment.

@@ -25,6 +25,7 @@ struct Unblocking;
 impl Write for Unblocking {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         static IS_STALLED: AtomicBool = AtomicBool::new(false);
+        blindmesh_node::orders::remember_log(line);
         let mut stderr = io::stderr().lock();
         for some in line.chunks(PIPE_BYTES) {
             let has_room = stderr_has_room(if IS_STALLED.load(Relaxed) { Duration::ZERO } else { PATIENCE });

@@ -29,6 +29,7 @@ pub struct Folder {
     root: PathBuf,
     /// Set once a passphrase has unlocked the keys.
     pub(crate) file_key: Option<Arc<FileKey>>,
+    pub(crate) is_standing_by: bool,
 }
 
 /// The sole right to change a folder. The kernel takes it back when the process ends, however it ends.
@@ -96,7 +97,12 @@ impl IdentityFile {
 impl Folder {
     /// The folder at `root`, which need not exist yet.
     pub fn new(root: impl Into<PathBuf>) -> Self {
-        Self { root: root.into(), file_key: None }
+        Self { root: root.into(), file_key: None, is_standing_by: false }
+    }
+
+    /// The same, for a program that may be older than the folder. It has a `data/` of its own, and only reads `identity/`.
+    pub fn for_standby(self) -> Self {
+        Self { is_standing_by: true, ..self }
     }
 
     /// Where it is.
@@ -111,7 +117,7 @@ impl Folder {
 
     /// All the rest. Without it, the node is the same machine with an empty disk.
     pub fn data_dir(&self) -> PathBuf {
-        self.root.join("data")
+        self.root.join(if self.is_standing_by { "programs/standby" } else { "data" })
     }
 
     /// When the data folder was made, or 0 if the file system does not say.
@@ -259,6 +265,10 @@ impl Folder {
 
     /// The same for the roster, which is no secret, and may be too large to copy.
     pub(crate) fn write_roster(&self, parts: &[&[u8]]) -> Result<()> {
+        // The copy may have records that this program cannot parse.
+        if self.is_standing_by {
+            return Ok(());
+        }
         let path = self.identity_path(IdentityFile::Roster);
         replace_file_with(&path, parts).map_err(Error::at(&path))
     }
@@ -273,7 +283,7 @@ impl Folder {
     }
 
     pub(crate) fn with_file_key(&self, file_key: Option<Arc<FileKey>>) -> Self {
-        Self { root: self.root.clone(), file_key }
+        Self { file_key, ..self.clone() }
     }
 
     pub(crate) fn require(&self, file: IdentityFile) -> Result<Zeroizing<Vec<u8>>> {

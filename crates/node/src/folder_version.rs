@@ -13,7 +13,7 @@ use blindmesh_seal::MeshId;
 use blindmesh_store::log::LogName;
 use serde::{Deserialize, Serialize};
 
-use crate::upgrade::{Launch, slots, stamp};
+use crate::upgrade::{Launch, Part, slots, stamp};
 use crate::{Error, Folder, IdentityFile, Profile, Result};
 
 /// Raise it with any change that the last release would misread, whatever file that is in.
@@ -85,7 +85,7 @@ impl Folder {
     /// Durably marks the folder as of this version, unless an older program may come back. Call it under the lock, before `data/` is written to.
     pub(crate) fn upgrade(&self, profile: &Profile) -> Result<()> {
         let stated = self.check_version()?;
-        if self.version() < stamp().folder && !self.has_left_older_programs() {
+        if self.is_standing_by || self.version() < stamp().folder && !self.has_left_older_programs() {
             return Ok(());
         }
         match stated {
@@ -104,10 +104,11 @@ impl Folder {
     /// A program that came from afar must have been proved, and be in both slots. If the card has no room for that, the
     /// next start tries again.
     fn has_left_older_programs(&self) -> bool {
-        Launch::get().is_none_or(|it| {
-            it.is_installed
-                || !it.is_on_trial && slots(self.path()).mend(stamp().serial.into()).unwrap_or(false)
-        })
+        match Launch::part() {
+            Part::Installed => true,
+            Part::Proved => slots(self.path()).mend(stamp().serial.into()).unwrap_or(false),
+            Part::OnTrial | Part::Standby => false,
+        }
     }
 
     /// The version in which the folder is to be written.
@@ -137,7 +138,7 @@ impl Folder {
         let file = bytes.and_then(|bytes| serde_json::from_slice::<AnyProfileFile>(&bytes).ok());
         let of_profile = file.and_then(|file| file.folder_version);
         match of_profile.max(self.version_of_data()) {
-            Some(version) if version > stamp().folder => {
+            Some(version) if version > stamp().folder && !self.is_standing_by => {
                 Err(Error::NewerFolder { path: self.path().to_owned(), version, known: stamp().folder })
             }
             _ => Ok(of_profile),

@@ -26,6 +26,9 @@ impl Folder {
     /// Brings the spares up to date, and says so if one is standing in. Each has its file's stored bytes, and so is under
     /// the same passphrase. The start has checked all but the opening key.
     pub(crate) fn keep_spares(&self, alerts: &Alerts, is_opening_key_sound: impl Fn() -> bool) {
+        if self.is_standing_by {
+            return;
+        }
         for file in WITH_SPARES.into_iter().filter(|&file| is_there(&self.identity_path(file))) {
             let (read, spare) =
                 (fs::read(self.identity_path(file)).map(Zeroizing::new), self.spare_path(file));

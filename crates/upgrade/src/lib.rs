@@ -22,6 +22,7 @@ mod rollouts;
 mod signed;
 mod slots;
 mod stamp;
+mod starts;
 mod trial;
 
 pub use card::{Card, Dir, Slot};

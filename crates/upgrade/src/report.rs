@@ -61,6 +61,9 @@ pub enum Stage {
     /// It cannot take this release.
     #[n(4)]
     Refused,
+    /// The program that it has proved does not stay up.
+    #[n(5)]
+    Failing,
 }
 
 fn known_stage<C>(

@@ -96,6 +96,8 @@ pub enum Command {
     Send(orders::give::Send),
     /// Show which orders are waiting, applied or refused, or cancel one
     Orders(orders::list::Args),
+    /// Fetch a gateway's status and the end of its log, even if it sends no data
+    Diagnose(orders::diagnose::Diagnose),
     /// Roll a signed release out to gateways, or show who runs what
     Upgrade(upgrade::Args),
     /// Make a release key, or sign programs with it
@@ -197,6 +199,7 @@ impl Command {
             Self::Set(args) => args.run(context),
             Self::Send(args) => args.run(context),
             Self::Orders(args) => args.run(context),
+            Self::Diagnose(args) => args.run(context),
             Self::Upgrade(args) => args.run(context),
             #[cfg(feature = "full")]
             Self::Release(command) => command.run(context),
@@ -265,6 +268,7 @@ macro_rules! with_every_call {
             monitor::Stations,
             #[cfg(feature = "full")]
             monitor::TestNotify,
+            orders::diagnose::Diagnose,
             orders::give::Give,
             orders::list::List,
             pin::Pin,

@@ -7,12 +7,12 @@ use anyhow::{Context as _, Result};
 #[cfg(feature = "full")]
 use blindmesh_frontends::monitor::Monitor;
 use blindmesh_frontends::watch;
-use blindmesh_node::upgrade::{Launch, stamp};
+use blindmesh_node::upgrade::{Launch, Part, stamp, times};
 use blindmesh_node::{Folder, NetOptions, Node, Options, Role};
 use blindmesh_platform::files::CAN_SEE_OPEN_FILES;
 use blindmesh_platform::local::Listener;
 use blindmesh_platform::process;
-use blindmesh_upgrade::Word;
+use blindmesh_upgrade::{Dir, Word};
 
 use super::Context;
 use crate::local::{self, Beside, Claim, Socket};
@@ -77,7 +77,12 @@ impl Args {
             ..self.settings.options()
         };
         let node = Node::open(folder, options).await?;
-        let outcome = self.serve(&node, claim).await;
+        let outcome = if Launch::part() == Part::Standby {
+            tracing::warn!("the upgraded program does not stay up, so the installed one looks for a fix");
+            node.stand_by(self.settings.network()).await.map(|()| Next::Launch).map_err(Into::into)
+        } else {
+            self.serve(&node, claim).await
+        };
         // To systemd the launcher is the same service, which goes on.
         if !matches!(outcome, Ok(Next::Launch)) {
             process::announce_stopping();
@@ -118,13 +123,23 @@ impl Args {
             process::shed_code();
         }
         process::announce_ready();
+        let programs = Dir::of(node.folder().path());
+        let stay_up = async {
+            if Launch::part() == Part::Proved {
+                tokio::time::sleep(times().silence / 10).await;
+                programs.forget_starts();
+            }
+            std::future::pending().await
+        };
         tokio::select! {
+            () = stay_up => {}
             answered = answer_commands(socket, claim, node, Beside::Run(monitor)) => answered?,
             closed = process::stdin_closed(), if self.until_stdin_closes => closed?,
             () = stop_requested => {}
             () = node.wants_restart() => return Ok(Next::Launch),
         }
         Launch::tell(Word::Stopping);
+        programs.forget_starts();
         Ok(Next::Exit)
     }
 

@@ -2,6 +2,7 @@
 
 mod cards;
 mod clones;
+mod diagnosing;
 #[allow(dead_code, unused_imports, reason = "the tests of answers use the rest")]
 #[path = "../answers/field.rs"]
 mod field;

@@ -75,6 +75,7 @@ fn admit_crowd(fleet: &Fleet, count: usize) -> Result<()> {
             station: Some(station),
             docket: Default::default(),
             deliveries: None,
+            diagnosis: None,
         };
         (
             format!("{}\n", request.unwrap()),

@@ -342,7 +342,7 @@ fn own_line(own: OwnSettings, key: u8) -> Option<SettingLine> {
 impl SettingLine {
     fn of(value: &Value) -> Self {
         let number = match value {
-            Value::Own | Value::Bytes(None) => None,
+            Value::Own | Value::Bytes(None) | Value::Key(_) => None,
             Value::Bytes(Some(bytes)) => Some(*bytes as f64),
             Value::Millis(ms) => Some(*ms as f64 / 1e3),
             Value::Patterns(list) => Some(list.len() as f64),

@@ -1,7 +1,7 @@
 //! Giving orders, and carrying them out. `blindmesh_sync::orders` carries them, and docs/ORDERS.md has the terms.
 //!
 //! - `instruction` is what an order says once it is opened, and `setting` the fixed list of what it can set.
-//! - `attachment` encrypts and decrypts the file of an order.
+//! - `attachment` encrypts and decrypts the file of an order, and `diagnosis` a gateway's answer to `diagnose`.
 //! - On a laptop, `office` signs orders, and `fleet` reads what has come of them. An archive has those too, and opens nothing.
 //! - On a gateway, `standing` decides what the orders that it has amount to. `station` acts on that:
 //!   `controls` changes the settings, and `inbox` takes the files. A courier's orders wait in a `trip` first.
@@ -9,6 +9,7 @@
 mod attachment;
 mod card;
 mod controls;
+mod diagnosis;
 mod fleet;
 mod inbox;
 mod instruction;
@@ -29,6 +30,7 @@ use std::time::{Duration, SystemTime};
 pub use attachment::MAX_FILE_BYTES;
 pub use blindmesh_sync::orders::{Program, Storage};
 pub(crate) use controls::Controls;
+pub use diagnosis::{Diagnosis, remember_log};
 pub use fleet::{Fleet, MachineFacts, OrderLine, OrderState, SettingLine};
 pub use inbox::check_file_name;
 pub use office::{Errand, Given, Office, OrderError};

@@ -10,13 +10,15 @@ use blindmesh_sync::limits::SEALED_ORDER_BYTES;
 use blindmesh_sync::orders::{
     Attachment, Mail, Mailbag, Order, OrderId, Paper, PostalState, Slot, Stage, Transcript, spool,
 };
+use blindmesh_unseal::OrderSecret;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::fleet::Fleet;
+use super::fleet::{Fleet, OrderState};
 use super::instruction::{Instruction, Task};
+use super::setting::{DIAGNOSIS, Value};
 use super::standing::{OpenOrder, Standing};
-use super::{MAX_FILE_BYTES, Setting, attachment, check_file_name, clock, this_program};
+use super::{Diagnosis, MAX_FILE_BYTES, Setting, attachment, check_file_name, clock, this_program};
 use crate::admin::AdminError;
 use crate::driver::Driver;
 use crate::local_store::LocalStore;
@@ -27,6 +29,8 @@ use crate::{Error, Result, Role};
 
 /// What sealing to a gateway adds.
 const SEAL_BYTES: usize = 48;
+/// A diagnosis that nobody fetches is part of its gateway's description for this long.
+const QUESTION_LASTS: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// A laptop's or an archive's side of orders.
 pub struct Office {
@@ -118,6 +122,29 @@ impl Office {
     ) -> Result<Given> {
         settings.iter().try_for_each(Setting::check).map_err(OrderError::BadValue)?;
         self.give(gateways, Task::Set { settings, for_s: lasting.map(|it| it.as_secs()) }, None).await
+    }
+
+    /// Asks a gateway for a diagnosis, unless this laptop has. Once the answer is here, it returns that and ends the order.
+    pub async fn diagnose(self: &Arc<Self>, gateway: MachineId) -> Result<Option<Diagnosis>> {
+        let (signer, office) = (&self.driver.cx().signer, self.clone());
+        let (secret, fleet) = (OrderSecret::of(signer), blocking(move || office.fleet()).await);
+        let setting = Setting { key: DIAGNOSIS, value: Value::Key(secret.key().0) };
+        let me = self.driver.name_of(signer.id());
+        let question = fleet.orders_to(gateway).into_iter().rfind(|it| {
+            it.by == me
+                && it.set.contains_key(setting.name())
+                && matches!(it.state, OrderState::Waiting | OrderState::Applied | OrderState::Overridden)
+        });
+        let Some(question) = question else {
+            return self.set(vec![gateway], vec![setting], Some(QUESTION_LASTS)).await.map(|_| None);
+        };
+        let sealed = self.bag().description(gateway).and_then(|it| it.diagnosis.clone());
+        let sealed = sealed.filter(|it| it.order.label() == question.order);
+        let answer = sealed.and_then(|it| Diagnosis::open(&it, &secret, signer.mesh(), gateway));
+        if answer.is_some() {
+            self.cancel(vec![gateway], &question.order).await?;
+        }
+        Ok(answer)
     }
 
     /// Orders a file delivered to gateways.

@@ -32,6 +32,8 @@ pub(super) const GATHER_FOR: u8 = 3;
 /// The keys of the four priorities begin here, the most urgent first.
 pub(super) const PATTERNS: u8 = 4;
 pub(super) const WATCH_LOGS: u8 = 8;
+/// Only `diagnose` sets this one, so it has no place among the names.
+pub(super) const DIAGNOSIS: u8 = u8::MAX;
 const HOUR_MS: u64 = 3_600_000;
 
 /// One `KEY=VALUE`.
@@ -51,6 +53,8 @@ pub(super) enum Value {
     #[n(1)] Bytes(#[n(0)] Option<u64>),
     #[n(2)] Millis(#[n(0)] u64),
     #[n(3)] Patterns(#[n(0)] Vec<String>),
+    /// What a diagnosis is to be sealed to.
+    #[n(4)] Key(#[cbor(n(0), with = "minicbor::bytes")] [u8; 32]),
 }
 
 impl Setting {
@@ -104,6 +108,7 @@ impl Setting {
     /// Whether an order may have it.
     pub(super) fn check(&self) -> Result<(), String> {
         match (self.key, &self.value) {
+            (DIAGNOSIS, Value::Key(_)) => Ok(()),
             (key, _) if usize::from(key) >= SETTING_NAMES.len() => Err("no such setting".into()),
             (_, Value::Own) | (BUDGET, Value::Bytes(_)) => Ok(()),
             // A gateway is sure to hear of a removal within so many syncs, so they are never rarer than by default.
@@ -116,7 +121,11 @@ impl Setting {
     }
 
     pub(super) fn name(&self) -> &'static str {
-        SETTING_NAMES.get(usize::from(self.key)).unwrap_or(&"unknown")
+        SETTING_NAMES.get(usize::from(self.key)).unwrap_or(if self.key == DIAGNOSIS {
+            &"diagnosis"
+        } else {
+            &"unknown"
+        })
     }
 }
 
@@ -150,6 +159,7 @@ impl fmt::Display for Value {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
             Self::Own => f.write_str("default"),
+            Self::Key(_) => f.write_str("wanted"),
             Self::Bytes(None) => f.write_str("none"),
             Self::Bytes(Some(bytes)) => {
                 let units = [

@@ -4,13 +4,13 @@
 //! that another admin has overridden stays open, since it is in force again if that admin is removed.
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, OrderKey};
 use blindmesh_sync::orders::{Attachment, Docket, Mail, Order, OrderId, Outcome, Reason, Stage};
 use blindmesh_unseal::OrderSecret;
 use minicbor::{Decode, Encode};
 
 use super::instruction::{Instruction, Rank, SentFile, Task};
-use super::setting::Value;
+use super::setting::{DIAGNOSIS, Value};
 use super::traces::{Deliveries, Traces, tag};
 use super::{MAX_FILE_BYTES, SETTING_NAMES, check_file_name};
 
@@ -317,12 +317,19 @@ impl Standing {
 
     /// What is in force, by key.
     pub fn values(&self) -> Vec<Value> {
-        let value_of = |key| {
-            let winner = self.winner_of(key)?;
-            let settings = self.open.iter().find(|it| it.id == winner)?.instruction.settings();
-            Some(settings.iter().find(|it| it.key == key)?.value.clone())
-        };
-        (0..).take(SETTING_NAMES.len()).map(|key| value_of(key).unwrap_or(Value::Own)).collect()
+        (0..).take(SETTING_NAMES.len()).map(|key| self.value_of(key).cloned().unwrap_or(Value::Own)).collect()
+    }
+
+    fn value_of(&self, key: u8) -> Option<&Value> {
+        let winner = self.winner_of(key)?;
+        let settings = self.open.iter().find(|it| it.id == winner)?.instruction.settings();
+        Some(&settings.iter().find(|it| it.key == key)?.value)
+    }
+
+    /// The order in force that asks for a diagnosis, and the key that it gives.
+    pub fn question(&self) -> Option<(OrderId, OrderKey)> {
+        let &Value::Key(key) = self.value_of(DIAGNOSIS)? else { return None };
+        Some((self.winner_of(DIAGNOSIS)?, OrderKey(key)))
     }
 
     /// The files that may be delivered next: each admin's earliest.

@@ -1,12 +1,15 @@
 //! A gateway acting on its orders: it takes those that have come, applies them, delivers their files, and describes itself.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use blindmesh_seal::MachineId;
 use blindmesh_store::Outbox;
-use blindmesh_sync::orders::{Description, Docket, Mail, Outcome, Paper, Reason, StationFacts, Storage};
+use blindmesh_sync::limits::MAIL_BYTES;
+use blindmesh_sync::orders::{
+    Description, Docket, Mail, Outcome, Paper, Reason, SealedDiagnosis, StationFacts, Storage,
+};
 use blindmesh_sync::{Engine, START_OF_2020};
 use blindmesh_unseal::OrderSecret;
 use minicbor::bytes::ByteVec;
@@ -19,7 +22,7 @@ use super::inbox::{self, Inbox};
 use super::standing::{Addressee, OpenOrder, Standing};
 use super::timer::Timer;
 use super::trip::Trip;
-use super::{Fleet, StationOptions, card, clock, this_program};
+use super::{Diagnosis, Fleet, StationOptions, card, clock, this_program};
 use crate::driver::Driver;
 use crate::local_store::LocalStore;
 use crate::threads::blocking;
@@ -41,6 +44,8 @@ pub(crate) struct Station {
     secret: OrderSecret,
     inbox: Inbox,
     pub controls: Controls,
+    /// Gives the node's status, as JSON.
+    pub status: OnceLock<Box<dyn Fn() -> serde_json::Value + Send + Sync>>,
     store: LocalStore,
     driver: Arc<Driver>,
 }
@@ -121,6 +126,7 @@ impl Station {
             secret: OrderSecret::of(&driver.cx().signer),
             inbox: Inbox::new(&driver.cx().folder, options),
             controls,
+            status: OnceLock::new(),
             store,
             driver,
         };
@@ -360,7 +366,12 @@ impl Station {
             }),
             docket: state.standing.docket().clone(),
             deliveries: self.as_addressee(|me| state.standing.deliveries(me)),
+            diagnosis: self.diagnosis(&state.standing, last),
         };
+        // The docket matters more. The margin is for the serial and the signature.
+        if next.diagnosis.is_some() && minicbor::to_vec(&next).is_ok_and(|it| it.len() + 128 > MAIL_BYTES) {
+            next.diagnosis = None;
+        }
         if last == Some(&next) && to_outdo.is_none() {
             return self.save(state);
         }
@@ -373,6 +384,13 @@ impl Station {
         (state.description, state.is_unsaved) = (Some(mail.clone()), true);
         self.save(state);
         self.driver.with_engine(|engine, now| engine.describe_station(now, mail, is_urgent));
+    }
+
+    /// Each question is answered once.
+    fn diagnosis(&self, standing: &Standing, last: Option<&Description>) -> Option<SealedDiagnosis> {
+        let ((order, key), signer) = (standing.question()?, &self.driver.cx().signer);
+        let given = last.and_then(|it| it.diagnosis.clone()).filter(|it| it.order == order);
+        given.or_else(|| Diagnosis::now(self.status.get()?()).seal(key, order, signer.mesh(), signer.id()))
     }
 
     /// A card that takes no write stops no order, which may be the one that helps. The archives then remind it after a restart.

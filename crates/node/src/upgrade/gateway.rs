@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::call::Call;
 use super::need::{Need, Try};
 use super::release_file::Unspooled;
-use super::{Launch, Shelf, number_after, slots, stamp};
+use super::{Launch, Part, Shelf, number_after, slots, stamp};
 use crate::Saver;
 use crate::budget::Budget;
 use crate::threads::blocking;
@@ -132,6 +132,17 @@ impl Gateway {
         });
     }
 
+    /// Calls for as long as that gets a fix further, or until its trial is marked.
+    pub async fn stand_by(self: &Arc<Self>) {
+        self.long_work(Self::tend_slots).await.unwrap_or_else(|error| warn(&error));
+        while let Some(again_at) = self.step().await
+            && !self.restart.initialized()
+            && self.calls.lock().await.vain.failures() == 0
+        {
+            sleep_until(again_at).await;
+        }
+    }
+
     /// For a `sync`, which says that the link is up.
     pub(super) fn nudge(&self) {
         self.is_nudged.store(true, Relaxed);
@@ -208,8 +219,10 @@ impl Gateway {
         self.shelf.driver.roster().charter().release_key.is_some()
     }
 
+    /// Whether the lifeline is all that it has.
     fn is_turned_away(&self) -> bool {
-        self.shelf.driver.with_engine(|engine, _| !engine.archives_of_other_protocols().is_empty())
+        Launch::part() == Part::Standby
+            || self.shelf.driver.with_engine(|engine, _| !engine.archives_of_other_protocols().is_empty())
     }
 
     /// A patch is as bulky as a photograph. But while no reading can leave, there is nothing to keep a reserve for.

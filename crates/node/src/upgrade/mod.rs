@@ -23,7 +23,7 @@ pub(crate) use answer::Counter;
 pub(crate) use gateway::Gateway;
 pub use office::{RolledOut, UpgradeError};
 pub use overview::{GatewayRelease, Overview, Progress, RolloutOutline};
-pub use program::{Launch, slots, stamp, times};
+pub use program::{Launch, Part, slots, stamp, times};
 pub use relay::Relay;
 pub use release_file::ReleaseFile;
 pub(crate) use shelf::{Shelf, file_of};

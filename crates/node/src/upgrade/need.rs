@@ -6,7 +6,7 @@ use blindmesh_platform::files::free_bytes;
 use blindmesh_platform::launch::IS_SUPPORTED;
 use blindmesh_upgrade::{MayRun, Patch, Program, Slot, Stage, Standing, Target};
 
-use super::{Gateway, Launch, slots, stamp};
+use super::{Gateway, Launch, Part, slots, stamp};
 
 /// A new program, with its patch, may take this share of the card's free room.
 const ROOM_SHARE: u64 = 4;
@@ -56,7 +56,15 @@ impl Gateway {
                 standing(Some(Stage::WentBack), last.serial, last.attempt, last.setback.to_string());
             return Ok((Need::Nothing, went_back));
         }
-        let Some(target) = target else { return Ok((Need::Nothing, standing(None, 0, 0, String::new()))) };
+        let Some(target) = target else {
+            let idle = match Launch::part() {
+                Part::Standby => {
+                    standing(Some(Stage::Failing), program.serial, 0, "it does not stay up".to_owned())
+                }
+                _ => standing(None, 0, 0, String::new()),
+            };
+            return Ok((Need::Nothing, idle));
+        };
         let (serial, attempt) = (target.release().serial, target.attempt());
         let (need, stage, why) = match self.next_step(program, target, failure.map_or(1, |it| it.tries + 1)) {
             Ok(need @ Need::Fetch(_)) if self.may_fetch() => (need, Stage::Fetching, String::new()),
@@ -102,9 +110,7 @@ impl Gateway {
 
     /// The slot that runs, or that a trial would go back to. It blocks.
     pub(super) fn proved(&self) -> Option<(Slot, Program)> {
-        Launch::get()
-            .filter(|it| !it.is_installed)
-            .and_then(|_| slots(self.shelf.driver.cx().folder.path()).proved())
+        (Launch::part() != Part::Installed).then(|| slots(self.shelf.driver.cx().folder.path()).proved())?
     }
 
     /// The proved program, or else the installed one. It blocks the first time.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use blindmesh_reader::{Doubts, Target, Warn};
 use blindmesh_seal::MachineId;
-use blindmesh_upgrade::{Gateways, Program, Release, Rollout, Signed};
+use blindmesh_upgrade::{Gateways, Program, Release, Rollout, Signed, Stage};
 use serde::{Deserialize, Serialize};
 
 use super::{Relay, ReleaseFile, Shelf, number_after, proof};
@@ -127,19 +127,28 @@ impl Relay {
     pub(super) async fn widen(&self) -> Option<bool> {
         let (roster, me) = (self.shelf.driver.roster(), self.expect_admin().ok()?);
         let rollouts = self.shelf.papers().rollouts.clone();
-        let own = rollouts.of(me).filter(|it| it.release.is_some())?;
-        // So that it stays stopped even if the admin who stopped it is removed.
-        let next = if rollouts.is_stopped(&roster, own) {
-            self.next_rollout(me)
+        let (own, fresh) = (rollouts.of(me), self.next_rollout(me));
+        // Each admin repeats the stops that it sees, so that they outlast the admin who gave them.
+        let stopped = rollouts.iter().filter(|it| it.release.is_some() && rollouts.is_stopped(&roster, it));
+        let (ours, mut others): (Vec<_>, Vec<_>) =
+            stopped.map(|it| (it.admin, it.begun)).partition(|it| it.0 == me);
+        others.retain(|it| !fresh.stops.contains(it));
+        let next = if !(ours.is_empty() && others.is_empty()) {
+            let (number, stops) = (fresh.number, [&fresh.stops[..], &others].concat());
+            Rollout {
+                number,
+                stops,
+                ..own.filter(|_| ours.is_empty()).map_or(fresh, |it| Rollout::clone(it))
+            }
         } else {
             let (rollout, release) = self.own_rollout()?;
             if !self.have_passed(rollout.first.as_ref()?, &release).await? {
                 return Some(false);
             }
-            Rollout { number: self.next_rollout(me).number, first: None, ..Rollout::clone(&rollout) }
+            Rollout { number: fresh.number, first: None, ..Rollout::clone(&rollout) }
         };
         let _signing = self.signing.lock().await;
-        let is_unchanged = self.shelf.papers().rollouts.of(me).is_some_and(|it| it.id() == own.id());
+        let is_unchanged = self.shelf.papers().rollouts.of(me).map(Signed::id) == own.map(Signed::id);
         Some(is_unchanged && self.sign(next).await.is_ok())
     }
 
@@ -150,7 +159,8 @@ impl Relay {
             let report = self.shelf.papers().reports.get(&gateway)?.report.clone();
             let program =
                 Program { serial: release.serial, hash: release.build(&report.standing.platform)?.hash };
-            (report.standing.program == program).then_some((gateway, program))
+            (report.standing.program == program && report.standing.stage != Some(Stage::Failing))
+                .then_some((gateway, program))
         };
         let members = roster.members().filter(|it| it.role == crate::Role::Gateway && first.contains(it.id));
         let all = members.map(|it| proved(it.id)).collect::<Option<Vec<_>>>().filter(|it| !it.is_empty())?;

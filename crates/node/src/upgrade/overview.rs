@@ -66,6 +66,7 @@ pub enum Progress {
     OnTrial,
     WentBack,
     Refused,
+    Failing,
 }
 
 impl Progress {
@@ -79,6 +80,7 @@ impl Progress {
             Self::OnTrial => "on trial",
             Self::WentBack => "went back",
             Self::Refused => "refused",
+            Self::Failing => "failing",
         }
     }
 
@@ -89,7 +91,7 @@ impl Progress {
 
     /// Whether somebody has to act.
     pub fn is_trouble(self) -> bool {
-        matches!(self, Self::WentBack | Self::Refused)
+        matches!(self, Self::WentBack | Self::Refused | Self::Failing)
     }
 
     fn of(standing: Option<&Standing>, target: Option<&Target>) -> (Self, Option<u64>) {
@@ -101,6 +103,7 @@ impl Progress {
             }
             (Some(Stage::OnTrial), _) => Self::OnTrial,
             (Some(Stage::WentBack), _) => Self::WentBack,
+            (Some(Stage::Failing), _) => Self::Failing,
             (_, None) => return (Self::Running, None),
             (Some(Stage::Fetching), _) => Self::Fetching,
             (Some(Stage::Refused), _) => Self::Refused,

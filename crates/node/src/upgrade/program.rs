@@ -35,10 +35,21 @@ pub struct Launch {
     pub installed: PathBuf,
     /// Its serial.
     pub installed_serial: u64,
-    /// Whether this process is that one.
-    pub is_installed: bool,
-    /// Whether this process is a new program that has yet to be proved.
-    pub is_on_trial: bool,
+    /// What this process is.
+    pub part: Part,
+}
+
+/// The part that a process plays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    /// The installed program, as the node.
+    Installed,
+    /// A new program that has yet to be proved.
+    OnTrial,
+    /// One that has been.
+    Proved,
+    /// The installed program, in the place of a proved one that does not stay up. It only uses the lifeline.
+    Standby,
 }
 
 impl Launch {
@@ -54,7 +65,12 @@ impl Launch {
 
     /// Whether this process is on trial, and so must do nothing that the old program could not take over or undo.
     pub fn is_trial() -> bool {
-        Self::get().is_some_and(|it| it.is_on_trial)
+        Self::part() == Part::OnTrial
+    }
+
+    /// The part that was declared.
+    pub fn part() -> Part {
+        Self::get().map_or(Part::Installed, |it| it.part)
     }
 }
 

@@ -61,7 +61,7 @@ faults! {
         "Run `blindmesh status` on an archive. At least three must be running, have room, and be able to reach each other. If they are well, this machine's link is losing packets.";
     NoProgress = 63, "no_progress",
         "an archive is in reach, and yet this machine's sending or fetching has got no further for ten minutes",
-        "Deal with any other alert first, here and on an archive. If there is none, keep the node's log and restart it. Nothing is deleted meanwhile.";
+        "Deal with any other alert first, here and on an archive. If there is none, keep the node's log, which `blindmesh diagnose STATION` fetches from a gateway, and restart it. Nothing is deleted meanwhile.";
     OtherVersion = 52, "other_version",
         "some machines run a release that cannot talk to this one",
         "Upgrade the older of the two. Whatever it has saved is kept, and is sent afterwards.";
@@ -94,10 +94,10 @@ faults! {
         "Find the other copy, and run `blindmesh sync` there. If it holds files back, `blindmesh export` them. Once that sync has succeeded, delete its folder, and enrol that machine under a new name. Then run `blindmesh sync` and `blindmesh write-off` here, in that order.";
     WatchGone = 2, "watch_gone",
         "the watched folder cannot be read, so new readings are not being saved",
-        "Run `blindmesh status` on that machine for the reason. Mount the logger's card again, let the node's user read the folder, or correct the `watch` setting.";
+        "Its status gives the reason, and `blindmesh diagnose STATION` fetches that to an admin's laptop. Mount the logger's card again, let the node's user read the folder, or correct the `watch` setting.";
     WatchUnsaved = 3, "watch_unsaved",
         "some files in the watched folder are not being saved",
-        "Run `blindmesh status` on that machine, and mend or move the files that it names.";
+        "Mend or move the files that its status names. `blindmesh diagnose STATION` fetches that to an admin's laptop.";
     NoData = 61, "no_data",
         "stations have sent no data for longer than is expected of them",
         "`blindmesh stations` shows for how long. If the gateway still checks in, look at the logger; if not, at its power and its radio. If the station is meant to be quiet, see `blindmesh expect --help`.";
@@ -133,7 +133,7 @@ faults! {
         "Admit more archives. Or give one a larger disk, and admit a new request of its with a greater `--room`.";
     SlowArchive = 54, "slow_archive",
         "an archive held up this machine's data and gave no reason, and another then took it at speed",
-        "Nothing is lost, and this ends within an hour. `blindmesh status` on this machine names the archive. Look at its line, and remove it if that is well.";
+        "Nothing is lost, and this ends within an hour. Its status names the archive, and `blindmesh diagnose STATION` fetches that. Look at its line, and remove it if that is well.";
     OneSite = 25, "one_site",
         "all the archives that answer are at one site, so one fire could destroy every copy",
         "Bring back an archive at another site, or admit one.";
@@ -205,10 +205,10 @@ faults! {
         "Remove the machine that should not have the name. Or give the name to one of them with `blindmesh keep NAME~ID`. If a gateway may belong to a station, give its true one with `blindmesh keep STATION/NAME~ID`, even if it has been removed.";
     BudgetSpent = 6, "budget_spent",
         "this month's budget for the link is spent, so no data is sent until next month",
-        "Saving goes on. To send sooner, raise `monthly-budget` and restart the node.";
+        "Saving goes on. To send sooner, run `blindmesh set STATION monthly-budget=SIZE` on an admin's laptop.";
     BudgetKept = 15, "budget_kept",
         "bulky files are not being sent, since the rest of this month's budget is kept for small ones",
-        "Saving goes on, and sending them resumes next month at the latest. To send them sooner, use a courier, or raise `monthly-budget` and restart the node.";
+        "Saving goes on, and sending them resumes next month at the latest. To send them sooner, use a courier, or run `blindmesh set STATION monthly-budget=SIZE` on an admin's laptop.";
     SentWhole = 14, "sent_whole",
         "a large file was uploaded again through S3, and each such upload crosses the radio whole",
         "Have its program write it to a watched folder, from which only changes are sent. This ends at a restart, or with `blindmesh write-off`.";

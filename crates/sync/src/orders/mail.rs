@@ -48,6 +48,15 @@ pub struct Description {
     #[n(4)] pub docket: Docket,
     /// What a gateway has delivered of each admin's, so that its next card lets no earlier file overwrite that.
     #[n(5)] pub deliveries: Option<Vec<(MachineId, Vec<Delivery>)>>,
+    #[n(6)] pub diagnosis: Option<SealedDiagnosis>,
+}
+
+/// A gateway's answer to an order that is in force. Only that order's author can open it.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct SealedDiagnosis {
+    #[n(0)] pub order: OrderId,
+    #[cbor(n(1), with = "blob")] pub sealed: Bytes,
 }
 
 /// An order whose file has been put in the inbox.

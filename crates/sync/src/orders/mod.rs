@@ -30,8 +30,8 @@ mod vouching;
 
 pub use docket::{Docket, Outcome, Reason};
 pub use mail::{
-    Attachment, Delivery, Description, Mail, Order, OrderId, OwnSettings, Paper, Program, Stage,
-    StationFacts, Storage, Transcript,
+    Attachment, Delivery, Description, Mail, Order, OrderId, OwnSettings, Paper, Program, SealedDiagnosis,
+    Stage, StationFacts, Storage, Transcript,
 };
 pub use mailbag::{Mailbag, Slot};
 pub(crate) use post_office::PostOffice;

@@ -175,6 +175,7 @@ impl PostOffice {
             station: None,
             docket: Docket::default(),
             deliveries: None,
+            diagnosis: None,
         };
         let mail = Mail::sign(cx.signer, Paper::Description(description.into()));
         // The others find it by the digest. So an empty disk that is about to be shown the same thing troubles nobody.

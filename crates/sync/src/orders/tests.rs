@@ -46,7 +46,16 @@ fn description_of(version: &str, serial: u64, docket: Docket) -> Mail {
     Mail::sign(
         &signer(WEIR),
         Paper::Description(
-            Description { machine: id(WEIR), serial, program, station, docket, deliveries: None }.into(),
+            Description {
+                machine: id(WEIR),
+                serial,
+                program,
+                station,
+                docket,
+                deliveries: None,
+                diagnosis: None,
+            }
+            .into(),
         ),
     )
 }

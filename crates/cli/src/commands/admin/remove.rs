@@ -161,6 +161,10 @@ impl Call for Remove {
             force: self.force,
         };
         let change = self.syncing.begin(node, Facts::AllThatIsReplicated).await;
+        // A stop of a rollout lapses with its author, unless this laptop has repeated it. A theft waits for no such thing.
+        if let Some(relay) = node.relay().filter(|_| self.not_stolen && change.is_in_reach) {
+            tokio::time::timeout(self.syncing.sync_timeout, relay.catch_up()).await.ok();
+        }
         let plan = node.admin().plan_removal(&removal).await?;
         change.await_consent(caller, &plan.outline).await?;
         let report = change.deliver(node.admin().remove(plan).await?).await;

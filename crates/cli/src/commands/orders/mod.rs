@@ -1,5 +1,6 @@
-//! `set`, `send` and `orders`, and how they choose stations.
+//! `set`, `send`, `diagnose` and `orders`, and how they choose stations.
 
+pub mod diagnose;
 pub mod give;
 pub mod list;
 

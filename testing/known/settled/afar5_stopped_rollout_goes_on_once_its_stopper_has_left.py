@@ -15,8 +15,7 @@ with Mesh() as mesh:
     vault = Vault(mesh, [gauge])
     vault.roll_out()
     ben.call("upgrade", "--stop", "--sync-timeout", "4m")
-    cleo.call("sync")
     if FAULT:
-        cleo.call("remove", "ben", "--not-stolen", "--keep-deeds", "--yes")
+        cleo.call("remove", "ben", "--not-stolen", "--keep-deeds", "--yes", "--sync-timeout", "4m")
     rollouts = cleo.lines("upgrade", "--status", check=False)[0]["rollouts"]
     verdict(not rollouts, f"these are in force: {rollouts}")
