@@ -2,6 +2,7 @@
 
 use blindmesh_seal::{name_before_earlier, stem_of};
 
+use crate::comparing::Allowance;
 use crate::layout::Lookup;
 use crate::naming::Files;
 use crate::resolve::{Which, resolve};
@@ -37,11 +38,13 @@ impl Reader {
         let Some(name) = name_before_earlier(earlier) else { return Ok(None) };
         let stem = stem_of(&name).to_owned();
         let (reader, _) = self.check_for(&name, &[Want::Listing { prefix: stem, since_ns: None }]).await?;
-        let earlier = earlier.to_owned();
-        reader
-            .at(&name)
-            .query(move |snapshot, visibility| Files { snapshot, visibility }.stand_in_for_folded(&earlier))
-            .await
+        let (reader, earlier) = (reader.at(&name), earlier.to_owned());
+        let found = reader
+            .query(move |snapshot, visibility| Files { snapshot, visibility }.stand_in_for_folded(&earlier));
+        let Some(found) = found.await? else { return Ok(None) };
+        let is_harmless =
+            Fold { name, id: found.value.id }.hides_no_row(&Allowance::of_a_listing(), &reader).await;
+        Ok(Some(found).filter(|_| !is_harmless))
     }
 
     /// The names with this prefix that have folded files, whether or not they are settled.

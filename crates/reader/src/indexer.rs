@@ -26,6 +26,7 @@ use crate::own::Own;
 use crate::rounds::{Rounds, after_change};
 use crate::seeds::{Capsules, Effort};
 use crate::tasks::blocking;
+use crate::versions::Comeback;
 use crate::visibility::Visibility;
 use crate::whole::producers_under;
 use crate::{Absence, Absent, Doubt, Doubts, Error, KeyStore, Result, Store};
@@ -352,7 +353,10 @@ impl Indexer {
         }
         let (earlier_roster, me) = (self.store.roster(), self.store.id());
         let in_scope = Vec::from_iter(
-            batches.iter().filter(|it| is_in_scope(&earlier_roster, me, it.producer())).cloned(),
+            batches
+                .iter()
+                .filter(|it| it.account().is_none() && is_in_scope(&earlier_roster, me, it.producer()))
+                .cloned(),
         );
         let (seeds, roster) = (self.capsules.seeds_for(&in_scope, effort).await, self.store.roster());
         let keys = self.keys.clone();
@@ -459,7 +463,7 @@ impl Indexer {
         for reference in references {
             match self.store.batch(reference) {
                 // An account has no objects. It is read where holes are judged.
-                Ok(batch) if batch.account().is_some() => {}
+                Ok(batch) if batch.account().is_some() && Comeback::in_account(&batch).is_none() => {}
                 Ok(batch) => batches.push(batch),
                 Err(blindmesh_store::Error::Missing) => {}
                 Err(blindmesh_store::Error::Damaged) => {
@@ -510,7 +514,8 @@ pub(crate) fn describe_with(
         link: batch.has_life().then(|| (life_of(batch.capsule()), batch.first_link())),
         after: opened.map_or(Vec::new(), |(_, after)| after.to_vec()),
         station: roster.station_of(producer),
-        sealed: opened.is_none(),
+        sealed: opened.is_none() && batch.account().is_none(),
+        comeback: Comeback::in_account(batch),
         objects: objects.collect(),
     }
 }

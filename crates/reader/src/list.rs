@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot, is_unsent};
-use crate::comparing::{Candidates, station_of};
+use crate::comparing::{Allowance, Candidates, station_of};
 use crate::evidence::Evidence;
 use crate::layout::Lookup;
 use crate::naming::{Files, Names};
@@ -260,6 +260,16 @@ impl Reader {
     }
 }
 
+impl Entry {
+    /// The folded files that it stands in for, if it is no file.
+    fn fold(&self) -> Option<&Fold> {
+        self.answer
+            .doubts
+            .iter()
+            .find_map(|it| if let Doubt::Flaw(_, Flaw::Folded(fold)) = it { Some(fold) } else { None })
+    }
+}
+
 impl Listing {
     /// The next few thousand objects, or `None` at the end.
     pub async fn next_page(&mut self) -> Result<Option<Vec<Listed>>> {
@@ -373,15 +383,23 @@ impl Browse {
         known: Doubts,
         evidence: &impl Evidence,
     ) -> Result<Answer<Page>> {
-        let mut doubts = Doubts::default();
+        let (mut doubts, allowance) = (Doubts::default(), Allowance::of_a_listing());
         loop {
             let (request, known, within) = (self.clone(), known.clone(), within.clone());
             let query = evidence.query(move |snapshot, visibility| {
                 request.answer(&within, &known, Files { snapshot, visibility })
             });
-            let (mut page, candidates, folds) = query.await?;
-            doubts.extend(Doubt::of_folds(folds));
+            let (mut page, candidates, mut folds) = query.await?;
             let (mut continued, files_before) = (BTreeSet::new(), page.files.len());
+            let mut harmless = BTreeSet::new();
+            for fold in Vec::from_iter(folds.iter().chain(page.files.iter().filter_map(Entry::fold))) {
+                if Box::pin(fold.hides_no_row(&allowance, evidence)).await {
+                    harmless.insert(fold.id);
+                }
+            }
+            folds.retain(|it| !harmless.contains(&it.id));
+            page.files.retain(|entry| entry.fold().is_none_or(|it| !harmless.contains(&it.id)));
+            doubts.extend(Doubt::of_folds(folds));
             for some in candidates.chunks(CONFIRMED_AT_ONCE) {
                 let found = join_all(Vec::from_iter(some.iter().map(|it| it.continuation(evidence)))).await;
                 continued

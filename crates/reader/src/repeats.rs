@@ -46,7 +46,14 @@ impl Layout {
         let (mut doubts, mut conflicts) = (Doubts::default(), 0);
         for doubt in all {
             if let Doubt::Conflict(conflict) = &doubt {
-                if conflicts == MAX_CONFLICTS || self.repeats(conflict, evidence).await == Some(true) {
+                let is_told = conflict.cause == Cause::PutBack
+                    && doubts
+                        .iter()
+                        .any(|it| matches!(it, Doubt::Conflict(it) if it.version == conflict.version));
+                if is_told
+                    || conflicts == MAX_CONFLICTS
+                    || self.repeats(conflict, evidence).await == Some(true)
+                {
                     continue;
                 }
                 conflicts += 1;
@@ -72,6 +79,9 @@ impl Layout {
                 return Some(ours == evidence.bytes_of(&part, 0..size).await?);
             }
             // The order is known, and the only doubt is whether the other has rows that this lacks.
+            return self.has_all_of(conflict.version, evidence).await;
+        }
+        if conflict.cause == Cause::PutBack {
             return self.has_all_of(conflict.version, evidence).await;
         }
         if conflict.cause == Cause::Unordered && self.has_no_claim(conflict, evidence).await == Some(true) {

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import cbor2
 
+from .capsules import Dot, read_dots
 from .conventions import Fields, Refused, hashed, keyed, require, signed_id
 from .objects import payload_length
 
@@ -84,6 +85,7 @@ class Head:
         if (waiting := _waiting(optional.get(6, b""))) is not None or self.ordinal != self.first:
             self.waiting = waiting
         self.follows = _follows(optional.get(8, b""))
+        self.had = _had(optional.get(10, b"")) if self.follows else []
 
 
 def read_head(mesh: bytes, data: bytes) -> Head:
@@ -100,7 +102,7 @@ class AccountBatch(Head):
     """A batch of a log of losses, which has no objects."""
 
     def __init__(self, mesh: bytes, data: bytes) -> None:
-        fields, self.follows = Fields(data), None
+        fields, self.follows, self.had = Fields(data), None, []
         if data[0] == 0:
             self._read_earlier_loss(mesh, fields)
             return
@@ -244,6 +246,16 @@ def _follows(value: bytes) -> tuple | None:
     except Refused:
         return None
     return point
+
+
+def _had(value: bytes) -> list[Dot]:
+    fields = Fields(value)
+    try:
+        dots: list[Dot] = read_dots(fields)
+        fields.end()
+    except Refused:
+        return []
+    return dots
 
 
 def _whole_varint(value: bytes) -> int | None:

@@ -15,7 +15,7 @@ class Dot(NamedTuple):
     is_heard: bool
 
 
-def _dots(fields):
+def read_dots(fields):
     count, dots = fields.varint(), []
     require(1 <= count <= 64, "out-of-bounds")
     for _ in range(count):
@@ -33,7 +33,7 @@ class Capsule:
         require(fields.uint(8) == 1, "unknown-suite")
         self.producer = fields.take(32)
         self.heads = fields.heads()
-        self.after = _dots(fields) if version == 3 else []
+        self.after = read_dots(fields) if version == 3 else []
         target = fields.uint(8)
         require(target in (0, 1), "malformed")
         self.generation = fields.take(32) if target == 0 else None

@@ -2,8 +2,10 @@
 
 import time
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from itertools import groupby
 
+from .capsules import Dot
 from .places import Part, time_of
 
 _START_OF_2020_NS = 1577836800 * 10**9
@@ -102,7 +104,10 @@ class History:
 
     def on_the_disk_of(self, version):
         """A test of whether this version reaches another with no heard dot."""
-        own = self._past([version.dot], False)
+        return self.reached_by([version.dot])
+
+    def reached_by(self, dots: list[Dot]) -> Callable[[Part], bool]:
+        own = self._past(dots, False)
         return lambda other: bool(other.dot) and self._is_in(own, other)
 
     def is_proved_later(self, one, other):

@@ -1,6 +1,7 @@
 """FORMAT.md, "Reading a dataset": from folders to objects, and from objects to files."""
 
 from collections import defaultdict, deque
+from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from functools import partial
 from tempfile import SpooledTemporaryFile
@@ -323,7 +324,28 @@ class Dataset:
         own = [other for other in own if other.bases is not None or self._lateness(other) < self._lateness(latest)]
         found = [*(other for other in own if other.id not in earlier), *self._of_other_gateways(latest)]
         found += self._saved_again(latest)
+        found += [it for it in self._on_disks_put_back(latest) if it not in found and not begins_with(it)]
         return [other for other in found if not self._is_settled(other)]
+
+    def _on_disks_put_back(self, latest: Object) -> Iterator[Object]:
+        """The watched files that had its name on the last disks to have come back, if those took over from its own."""
+        accounts = [it for it in self._accounts.values() if it.producer == latest.producer and it.had]
+        if self.roster.machines[latest.producer].standing != "member" and not self._with_hidden:
+            tips = (tip for tip in self.roster.tips(latest.producer) if tip[0] >= LOSS_LOG)
+            accounts = [it for tip in tips for it in _walk_back(self._accounts, latest.producer, *tip) if it.had]
+        last = max((it.follows for it in accounts), default=None)
+        if not (last and latest.dot and (latest.era, latest.ordinal) < last):
+            return
+        versions = self._trusted[self.roster.machines[latest.producer].station, latest.label.name]
+        for account in (it for it in accounts if it.follows == last):
+            was_on_it = self._histories[latest.producer].reached_by(account.had)
+            its = (o for o in versions if o.producer == latest.producer and (not o.dot or was_on_it(o)))
+            had = max(its, key=Object.lateness, default=None)
+            if was_on_it(latest) or not had or had.hidden or file_of(had) in (None, file_of(latest)):
+                continue
+            moves = (o for o in self._parts[file_of(had)] if o.label.name != had.label.name and o.lateness() > had.lateness())
+            if not any(was_on_it(o) or o.era > last[0] for o in moves):
+                yield had
 
     def _saved_again(self, latest):
         """The retracted parts whose bytes are read all the same, from other parts."""

@@ -9,7 +9,7 @@ use rusqlite::{Connection, OptionalExtension, params};
 
 use super::hashes::Entry;
 use super::{Arrival, forks};
-use crate::versions::{History, Story};
+use crate::versions::{Comeback, History, Story};
 use crate::{Error, Result};
 
 /// The history that was last read, by its revision. Names are read in order, so one is enough.
@@ -42,10 +42,19 @@ pub(super) fn note_batch(
     }
     let mut insert = db.prepare_cached("INSERT OR REPLACE INTO lives VALUES (?, ?, ?)")?;
     insert.execute(params![producer, life.cast_signed(), encode(life, &story)])?;
-    let mut revise =
-        db.prepare_cached("UPDATE producers SET lives = lives + ?, revision = random() WHERE number = ?")?;
-    revise.execute(params![is_new, producer])?;
-    Ok(())
+    revise(db, producer, is_new)
+}
+
+/// It counts among the producer's lives, so that it cannot go missing unnoticed.
+pub(super) fn note_comeback(db: &Connection, producer: i64, comeback: &Comeback) -> Result<()> {
+    let mut insert = db.prepare_cached("INSERT OR IGNORE INTO comebacks VALUES (?, ?)")?;
+    let is_new = insert.execute(params![producer, encode(0, comeback)])? > 0;
+    revise(db, producer, is_new)
+}
+
+fn revise(db: &Connection, producer: i64, has_one_more: bool) -> Result<()> {
+    let update = "UPDATE producers SET lives = lives + ?, revision = random() WHERE number = ?";
+    Ok(db.prepare_cached(update)?.execute(params![has_one_more, producer]).map(drop)?)
 }
 
 pub(super) fn history(db: &Connection, last: &LastHistory, producer: MachineId) -> Result<Arc<History>> {
@@ -61,11 +70,14 @@ pub(super) fn history(db: &Connection, last: &LastHistory, producer: MachineId) 
         Ok((life, decode(life, &row.get::<_, Vec<u8>>(1)?)?))
     })?;
     let stories: HashMap<_, _> = stories.collect::<Result<_>>()?;
+    let mut select = db.prepare_cached("SELECT comeback FROM comebacks WHERE producer = ?")?;
+    let comebacks = select.query_and_then([producer], |row| decode(0, &row.get::<_, Vec<u8>>(0)?))?;
+    let comebacks: Vec<_> = comebacks.collect::<Result<_>>()?;
     // No read would look for the versions of a life that had gone missing.
-    if stories.len() != count {
+    if stories.len() + comebacks.len() != count {
         return Err(Error::CatalogDamaged);
     }
-    let history = Arc::new(History::new(&stories));
+    let history = Arc::new(History::new(&stories).with(comebacks));
     *last.lock() = Some((revision, history.clone()));
     Ok(history)
 }
@@ -87,13 +99,13 @@ pub(super) fn story(db: &Connection, producer: i64, life: Life) -> Result<Option
     column.map(|column| decode(life, &column)).transpose()
 }
 
-pub(super) fn encode(life: Life, story: &Story) -> Vec<u8> {
+pub(super) fn encode(life: Life, story: &impl minicbor::Encode<()>) -> Vec<u8> {
     let mut bytes = minicbor::to_vec(story).expect("a Vec takes any write");
     bytes.extend(checksum(life, &bytes));
     bytes
 }
 
-fn decode(life: Life, column: &[u8]) -> Result<Story> {
+fn decode<T: for<'a> minicbor::Decode<'a, ()>>(life: Life, column: &[u8]) -> Result<T> {
     let intact = column.split_last_chunk().filter(|(cbor, crc)| checksum(life, cbor) == **crc);
     intact.and_then(|(cbor, _)| minicbor::decode(cbor).ok()).ok_or(Error::CatalogDamaged)
 }

@@ -102,20 +102,28 @@ impl Snapshot<'_> {
             .collect::<Result<_, _>>()?)
     }
 
-    /// The first answer that `ask` gives for the keys of this name's folds, the earliest first.
-    pub fn find_among_folds<T>(
+    /// How many files may have folded another under this name.
+    pub fn count_folds(&self, name: &str) -> Result<usize> {
+        let mut select = self.db.prepare_cached("SELECT count(*) FROM folds WHERE name = ?")?;
+        Ok(select.query_row([name], |row| row.get(0))?)
+    }
+
+    /// Visits their keys, the earliest first and from the one at `start`, for as long as `visit` says.
+    pub fn each_fold(
         &self,
         name: &str,
-        ask: impl Fn(u64) -> Result<Option<T>>,
-    ) -> Result<Option<T>> {
-        let select = "SELECT file FROM folds WHERE name = ? ORDER BY tier, major, minor, ordinal";
+        start: usize,
+        mut visit: impl FnMut(u64) -> Result<bool>,
+    ) -> Result<()> {
+        let select =
+            "SELECT file FROM folds WHERE name = ? ORDER BY tier, major, minor, ordinal LIMIT -1 OFFSET ?";
         let mut select = self.db.prepare_cached(select)?;
-        for file in select.query_map([name], |row| row.get(0).map(i64::cast_unsigned))? {
-            if let Some(answer) = ask(file?)? {
-                return Ok(Some(answer));
+        for file in select.query_map(params![name, start], |row| row.get(0).map(i64::cast_unsigned))? {
+            if !visit(file?)? {
+                break;
             }
         }
-        Ok(None)
+        Ok(())
     }
 
     /// The objects of this name that are no parts, if it has parts too.

@@ -7,7 +7,7 @@ use blindmesh_rows::Shared;
 use blindmesh_seal::{Displaces, ObjectId, saturating_usize};
 
 use super::blocks::{Block, HEAD_BYTES, Rows, stretches};
-use super::{Compared, Side};
+use super::{Allowance, Compared, Side};
 use crate::evidence::Evidence;
 use crate::layout::{Layout, Parts};
 use crate::naming::{Files, Neighbour, Tie};
@@ -61,7 +61,7 @@ impl Candidates {
     pub async fn continuation(&self, evidence: &impl Evidence) -> Option<Whereabouts> {
         let own = &self.file.side;
         if let Some(next) = &self.next
-            && own.has_its_rows_in(next, evidence).await == Some(true)
+            && own.has_its_rows_in(next, &Allowance::unlimited(), evidence).await == Some(true)
         {
             return Some(self.takers[0].1.whereabouts.clone());
         }
@@ -208,14 +208,17 @@ impl Side {
     }
 
     /// Whether both are SQLite databases, and the later has every row of this one. A database never begins with the last.
-    async fn has_its_rows_in(&self, later: &Self, evidence: &impl Evidence) -> Option<bool> {
-        let may_be_one = |it: &Self| {
-            (1..=MAX_DATABASE_BYTES).contains(&it.size) && it.size.is_multiple_of(LEAST_PAGE_BYTES)
-        };
-        if !may_be_one(self) || !may_be_one(later) {
+    pub(super) async fn has_its_rows_in(
+        &self,
+        later: &Self,
+        allowance: &Allowance,
+        evidence: &impl Evidence,
+    ) -> Option<bool> {
+        if !may_be_a_database(self.size) || !may_be_a_database(later.size) {
             return Some(false);
         }
         let compare = async {
+            allowance.take(later.size)?;
             let mut lacking = HashMap::<_, i64>::new();
             Some(
                 self.each_row(evidence, |row| *lacking.entry(row).or_default() += 1).await?
@@ -243,6 +246,10 @@ impl Side {
         };
         TableRow::each(self.size, &read, &mut visit).ok()
     }
+}
+
+pub(super) fn may_be_a_database(size: u64) -> bool {
+    (1..=MAX_DATABASE_BYTES).contains(&size) && size.is_multiple_of(LEAST_PAGE_BYTES)
 }
 
 /// Whether its numbers step from row to row in so many ways that no other day would have the same.

@@ -1,20 +1,23 @@
 //! What only the bytes of files can show.
 //!
 //! - `continued` leaves a file out of a listing if the one that took its place begins with all of it. Its gateway would have
-//!   gone on with it, had it known of it. That is all for which a listing fetches bytes.
+//!   gone on with it, had it known of it.
 //! - `shared` says whether a file that is read repeats the rows of its [neighbours](crate::naming::Neighbour), and
 //!   `retracted` whether it has retracted ones. Both ask `blocks`, which asks [`blindmesh_rows::shared`] and keeps the verdict.
 //! - `outlived` tells from a log's bytes which of two cards saw the logger's folder last.
+//! - `snapshots` ends the warning of a database that an earlier release folded, if no snapshot lacks a row of the one before.
 
 mod blocks;
 mod continued;
 mod outlived;
 mod retracted;
 mod shared;
+mod snapshots;
 
 pub(crate) use self::blocks::RowCache;
 pub(crate) use self::continued::{Candidates, past_continuations};
 pub(crate) use self::retracted::{Memo, Retracted};
+pub(crate) use self::snapshots::Allowance;
 use crate::catalog::Object;
 use crate::evidence::{Evidence, Question, remembered};
 use crate::layout::{Layout, Parts};

@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 
 use super::outline::Outline;
 use super::source::{NoShortcut, Source, Tried, batches_at, head_at};
+use crate::catalog::Arrival;
+use crate::indexer::describe;
 use crate::whole::{Fate, Hole, Log, all_holes, doubts_about};
 use crate::{Absence, Doubt};
 
@@ -70,6 +72,18 @@ pub(super) async fn holes_of(
             Vec::from_iter(missed.iter().map(|&position| all_at(source, producer, &runs, position)));
         log.batches.extend(missed.iter().copied().zip(try_join_all(fetches).await?));
     }
+}
+
+/// What the last account of each of these runs says of a disk that came back.
+pub(super) async fn comebacks_in(
+    source: &dyn Source,
+    producer: MachineId,
+    of_losses: &[Run],
+) -> Tried<Vec<Arrival>> {
+    let lasts = of_losses.iter().map(|&run| batches_at(source, producer, run, run.end - 1..run.end));
+    let lasts = try_join_all(Vec::from_iter(lasts)).await?;
+    let arrivals = lasts.iter().flatten().map(|batch| describe(source.roster(), batch, None));
+    Ok(arrivals.filter(|it| it.comeback.is_some()).collect())
 }
 
 /// The runs as a store would have them.

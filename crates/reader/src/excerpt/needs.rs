@@ -13,6 +13,7 @@ use super::log::{LIFE_POSITIONS, Log, Unread};
 use super::rows::InPeriod;
 use super::times::Times;
 use crate::catalog::Object;
+use crate::conflict::Rivals;
 use crate::layout::{Layout, Parts};
 use crate::library::{Line, Summary};
 use crate::naming::{Files, Tie, other_files_of};
@@ -263,6 +264,17 @@ impl Knowledge {
         grounds.is_in_doubt = has_doubtful_neighbours
             || answer.doubts.iter().any(may_be_cleared)
             || self.may_repeat_other_files();
+        // Only all the lives can show which of a name's files a disk that was put back had.
+        let rivals =
+            Rivals { latest: &last, is_alone: false, snapshot: files.snapshot, visibility: files.visibility };
+        if which == Which::Latest
+            && !rivals.pasts_without_latest(&*files.snapshot.history(last.producer())?).is_empty()
+        {
+            has_no_horizon = true;
+            grounds.is_in_doubt |= files
+                .before(&last, |it| it.file_id().is_some_and(|it| Some(it) != last.file_id()))?
+                .is_some();
+        }
         let mut lack_base_of =
             |it: &Object| grounds.bases.extend(it.bases.missing().map(|base| (it.producer(), base.position)));
         files.snapshot.parts_backwards(&last, |part| {

@@ -8,7 +8,7 @@ use blindmesh_store::Run;
 use futures_util::future::try_join_all;
 
 use super::Excerpt;
-use super::holes::holes_of;
+use super::holes::{comebacks_in, holes_of};
 use super::log::{Log, Reading, SHIFTED, Unread};
 use super::needs::{Knowledge, Needs, Want};
 use super::rows::InPeriod;
@@ -147,6 +147,7 @@ impl Station<'_> {
             let (of_losses, of_objects): (Vec<_>, Vec<_>) = runs.iter().partition(|run| run.is_of_losses());
             let (log, reading) = Log::outline(self.source, *id, &of_objects, root.as_ref()).await?;
             known.holes.extend(holes_of(self.source, &log, &of_losses).await?);
+            self.excerpt.add(comebacks_in(self.source, *id, &of_losses).await?, &[]).await?;
             self.excerpt.distrust(log.suspect.keys().copied());
             known.logs.insert(*id, log);
             self.take_in(*id, reading, &mut known).await?;

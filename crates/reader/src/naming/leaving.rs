@@ -3,6 +3,8 @@
 //! A file leaves in silence only on a person's word, or on proof that has arrived. Any other that is overwritten is *folded*
 //! behind the later one of its own name, and the listing warns of that name.
 
+use std::ops::Range;
+
 use blindmesh_seal::{Extent, ObjectId, Warrant, key_of_twin_note};
 
 use super::place::is_merged;
@@ -86,7 +88,14 @@ impl Files<'_> {
         if self.is_declared(name)? {
             return Ok(None);
         }
-        let first_hidden = self.snapshot.find_among_folds(name, |file| {
+        let first = self.folded(name, 0..usize::MAX, 1)?.into_iter().next();
+        Ok(first.map(|(end, _)| Fold { name: name.to_owned(), id: end.key.id.as_join() }))
+    }
+
+    /// The last part of each file that is hidden by these of a name's folds, with what took its name. It stops at `enough`.
+    pub fn folded(&self, name: &str, folds: Range<usize>, enough: usize) -> Result<Vec<(Object, Object)>> {
+        let (mut found, mut left) = (Vec::new(), folds.len());
+        self.snapshot.each_fold(name, folds.start, |file| {
             let spans = self.snapshot.spans_of(file)?;
             for span in spans.iter().filter(|span| span.name == name) {
                 for end in self.displaced_in(span, &spans)? {
@@ -95,13 +104,14 @@ impl Files<'_> {
                         && let Some((next, _)) = self.successor(&end)?
                         && self.ground_to_overwrite(&end, &next)? == Some(Ground::Fold)
                     {
-                        return Ok(Some(end.key.id.as_join()));
+                        found.push((end, next));
                     }
                 }
             }
-            Ok(None)
+            left -= 1;
+            Ok(left > 0 && found.len() < enough)
         })?;
-        Ok(first_hidden.map(|id| Fold { name: name.to_owned(), id }))
+        Ok(found)
     }
 
     /// Whether the part that says that its file was merged counts yet. Until it does, it says nothing.

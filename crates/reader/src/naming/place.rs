@@ -83,16 +83,20 @@ impl Files<'_> {
     pub fn last_version(&self, mut end: Object) -> Result<(Object, Place)> {
         for _ in 0..MAX_VERSIONS {
             let Some((next, _)) = self.successor(&end)? else { break };
-            let spans = next.key_of_file().map_or(Ok(Vec::new()), |file| self.snapshot.spans_of(file))?;
-            let span = spans.iter().find(|span| span.name == next.key.name && span.covers(&next));
-            let last = span.map(|span| self.last_in(span)).transpose()?.flatten();
-            match self.follow(last.unwrap_or(next))? {
+            match self.follow(self.end_under_its_name(next)?)? {
                 (last, Place::Overwritten) => end = last,
                 found => return Ok(found),
             }
         }
         let latest = self.last_of_each_era(&end.key.name)?.into_iter().next();
         self.follow(latest.unwrap_or(end))
+    }
+
+    /// The last part that this one's file has under that name, in that era.
+    pub fn end_under_its_name(&self, part: Object) -> Result<Object> {
+        let spans = part.key_of_file().map_or(Ok(Vec::new()), |file| self.snapshot.spans_of(file))?;
+        let span = spans.iter().find(|span| span.name == part.key.name && span.covers(&part));
+        Ok(span.map(|span| self.last_in(span)).transpose()?.flatten().unwrap_or(part))
     }
 
     /// Whether the file has left the name of this part, which is the last that is shown under that name.

@@ -32,6 +32,7 @@ pub use self::source::ArchiveFolder;
 use self::source::{Expected, lost_small_files};
 use crate::bases::bases_of;
 use crate::catalog::{Catalog, Snapshot};
+use crate::comparing::Allowance;
 use crate::evidence::Evidence;
 use crate::indexer::describe;
 use crate::labels::Digest;
@@ -276,9 +277,12 @@ impl Salvage {
             Resolved::Absent => (None, Vec::new()),
         };
         let visibility = self.visibility();
+        let fold = self
+            .catalog
+            .read(|snapshot| Files { snapshot, visibility: &visibility }.fold_under(name, None))?;
+        let fold = fold.filter(|it| !at_once(it.hides_no_row(&Allowance::unlimited(), self)));
+        found.extend(fold.map(|it| Salvaged::Folded(Doubt::Folded(vec![it]))));
         self.catalog.read(|snapshot| {
-            let fold = Files { snapshot, visibility: &visibility }.fold_under(name, None)?;
-            found.extend(fold.map(|it| Salvaged::Folded(Doubt::Folded(vec![it]))));
             each_version(name, snapshot, &visibility, |last| {
                 if visibility.is_hidden(&last) {
                     found.push(Salvaged::Hidden);
@@ -325,6 +329,9 @@ impl Salvage {
                 if self.shelf.put(number, &found)? {
                     chains.add(&batch);
                     if batch.account().is_some() {
+                        page.extend(
+                            Some(describe(&self.roster, &batch, None)).filter(|it| it.comeback.is_some()),
+                        );
                         return Ok(());
                     }
                     let arrival = describe(&self.roster, &batch, self.seeds_for(&batch)?.of(&batch));

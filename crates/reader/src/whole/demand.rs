@@ -75,7 +75,9 @@ impl Doubt {
     /// nothing shows which version is the later, or the name would just be missing.
     pub fn spoils_listing(&self) -> bool {
         match self {
-            Self::Conflict(conflict) => !matches!(conflict.cause, Cause::SharedRows | Cause::SavedAgain),
+            Self::Conflict(conflict) => {
+                !matches!(conflict.cause, Cause::SharedRows | Cause::SavedAgain | Cause::PutBack)
+            }
             Self::Flaw(_, Flaw::Hidden { is_suspect }) => *is_suspect,
             _ => false,
         }

@@ -35,6 +35,8 @@ pub struct Account {
     /// That this disk has taken over from another, which had signed up to this *ordinal* in this era. What that one had
     /// yet to send is then no longer on its way.
     pub follows: Option<Point>,
+    /// What this disk had saved by then, if it was no new one. Its logger's files may still be as those objects have them.
+    pub had: Vec<Dot>,
 }
 
 /// Which object is missing. An image of its disk may give the same position to another.
@@ -125,7 +127,7 @@ impl Account {
         out.extend(prev.iter().flat_map(|prev| *prev.id().as_bytes()));
         Era::default().put(&mut out);
         put_varint(&mut out, first - start);
-        out.extend(optional::of_account(self.follows));
+        out.extend(optional::of_account(self.follows, &self.had));
         let contents = self.to_bytes();
         let id = id_of(signer.mesh(), &out, blake3::hash(&contents).as_bytes());
         out.extend_from_slice(&contents);
@@ -149,7 +151,7 @@ impl Account {
         out
     }
 
-    pub(super) fn read(fields: &mut Fields, follows: Option<Point>) -> Result<Self, Error> {
+    pub(super) fn read(fields: &mut Fields, follows: Option<Point>, had: Vec<Dot>) -> Result<Self, Error> {
         let (lost, unread, unused) =
             (read_stretches(fields)?, read_stretches(fields)?, read_stretches(fields)?);
         Ok(Self {
@@ -159,6 +161,7 @@ impl Account {
             last_lost: read_missed(fields)?,
             last_unread: read_missed(fields)?,
             follows,
+            had,
         })
     }
 

@@ -80,7 +80,8 @@ impl Header {
         let head_fields = &unread[..unread.len() - fields.0.len()];
         let contents_at = Some(head_fields.len());
         if flags & IS_ACCOUNT != 0 {
-            let account = Some(Account::read(fields, place.optional.follows(head_fields))?.into());
+            let (follows, had) = (place.optional.follows(head_fields), place.optional.had(head_fields));
+            let account = Some(Account::read(fields, follows, had)?.into());
             return Ok(Self { place, keying: Keying::NONE, contents_at, account });
         }
         let mut keying = Keying::new(read_chain(fields, place.count)?, read_cover(fields, flags)?, flags);

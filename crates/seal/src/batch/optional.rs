@@ -5,7 +5,8 @@
 
 use super::waiting::{MAX_WAITING_BYTES, Waiting};
 use crate::layout::{Fields, put_varint};
-use crate::{Error, LOSS_LOG, Point, Priority, saturating_usize};
+use crate::life::{put_dots, read_dots};
+use crate::{Dot, Error, LOSS_LOG, Point, Priority, saturating_usize};
 
 /// The most that they take, all together. It keeps a head short.
 const MAX_BYTES: u16 = 1024;
@@ -14,6 +15,7 @@ const PRIORITY: u64 = 2;
 const ORDINAL: u64 = 4;
 const WAITING: u64 = 6;
 const FOLLOWS: u64 = 8;
+const HAD: u64 = 10;
 /// The most that a batch of objects has of those, with the length before them.
 pub(crate) const MAX_WRITTEN_BYTES: usize = 1 + 3 + (2 + 9) + (2 + MAX_WAITING_BYTES);
 
@@ -56,6 +58,11 @@ impl Optional {
         whole(self.value(head_fields, FOLLOWS)?, |fields| Point::read(fields).ok())
     }
 
+    pub fn had(self, head_fields: &[u8]) -> Vec<Dot> {
+        let value = self.follows(head_fields).and(self.value(head_fields, HAD));
+        value.and_then(|it| whole(it, |fields| read_dots(fields).ok())).unwrap_or_default()
+    }
+
     fn value(self, head_fields: &[u8], wanted: u64) -> Option<&[u8]> {
         let (all, mut found) = (&head_fields[head_fields.len() - usize::from(self.len)..], None);
         visit(all, |number, value| found = found.or((number == wanted).then_some(value))).ok()?;
@@ -84,9 +91,12 @@ pub(crate) fn of_objects(
 }
 
 /// The same for an account.
-pub(super) fn of_account(follows: Option<Point>) -> Vec<u8> {
+pub(super) fn of_account(follows: Option<Point>, had: &[Dot]) -> Vec<u8> {
     let mut all = Vec::new();
     follows.into_iter().for_each(|point| put_field(&mut all, FOLLOWS, |out| point.put(out)));
+    if follows.is_some() && !had.is_empty() {
+        put_field(&mut all, HAD, |out| put_dots(out, had));
+    }
     with_length(&all)
 }
 

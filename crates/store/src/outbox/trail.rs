@@ -70,6 +70,12 @@ impl Trail {
         self.dots.iter().any(|dot| !dot.is_heard && dot.life == objects.life && dot.end >= objects.end)
     }
 
+    /// The dots of all that this disk has had.
+    pub fn own(&self) -> Vec<Dot> {
+        let mut trail = self.clone();
+        trail.begin_life(true).into_iter().filter(|dot| !dot.is_heard).collect()
+    }
+
     /// Whether it lacks a life of this disk that is not yet replicated, though it has had room for all.
     pub fn has_forgotten(&self, life: Life) -> bool {
         self.dots.len() < MAX_DOTS && self.dots.iter().all(|dot| dot.life != life)

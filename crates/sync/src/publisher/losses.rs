@@ -62,6 +62,10 @@ impl LossLog {
         // After a shift, a gap's place in the log may be another boot's.
         let unused = if lineage.outbox(self.log).shift() == 0 { outbox.unused() } else { Vec::new() };
         let in_log = |positions| lineage.in_log(self.log, positions);
+        let (follows, had) = match lineage.follows() {
+            (follows, had) if self.log.is_normal() && follows > told.follows => (follows, had.to_vec()),
+            _ => (told.follows, told.had),
+        };
         Account {
             lost: last_stretches(
                 outbox
@@ -75,7 +79,8 @@ impl LossLog {
             last_unread: unread.as_ref().and(last_unread).and_then(missed),
             unread: Vec::from_iter(unread.and_then(in_log)),
             unused: last_stretches(unused.into_iter().filter(|gap| gap.end <= LOSS_LOG)),
-            follows: lineage.follows().filter(|_| self.log.is_normal()).max(told.follows),
+            follows,
+            had,
         }
     }
 

@@ -103,7 +103,7 @@ pub(super) fn accounts() -> Cases {
         unread: vec![stretch(20, 30)],
         last_unread: Some(missed(29, 0)),
         unused: vec![stretch(40, 140)],
-        follows: None,
+        ..Account::default()
     };
     let signature = gateway
         .sign(Domain::Loss, &minicbor::to_vec((start + 9, (0x1122_3344, 300), false)).expect("numbers"));

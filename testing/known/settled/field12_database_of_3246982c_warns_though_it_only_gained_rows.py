@@ -1,6 +1,6 @@
 """Release 3246982c saves a database that gains rows, and one that is emptied, and is upgraded. It gave both the same labels.
 
-Right: listings warn of both, and of no database that only today's program has saved. `settle` ends that for good.
+Right: listings warn only of the one that was emptied, and of the other once that is emptied too. `settle` ends a warning for good.
 """
 
 # Play: 20 s, race
@@ -18,7 +18,7 @@ def log(names, days):
         for name in names:
             database = sqlite3.connect(mesh.logger / name)
             database.execute("create table if not exists readings(time, level)")
-            name == "emptied.db" and database.execute("delete from readings")
+            (name == "emptied.db" or day == 7) and database.execute("delete from readings")
             database.executemany("insert into readings values(?, ?)", [(day * 1000 + n, n / 7) for n in range(500)])
             database.commit()
             database.close()
@@ -38,7 +38,9 @@ for node in mesh.nodes:
 mesh.settle()
 log(["readings.db", "new.db"], [4, 5])
 before = warned_of()
-mesh.ada("settle", "*/readings.db")
-log(["readings.db", "new.db"], [6])
-after = warned_of()
-verdict((before, after) != (["emptied.db", "readings.db"], ["emptied.db"]), f"it warns of {before}, and then of {after}")
+mesh.ada("settle", "*/emptied.db")
+log(["emptied.db", "readings.db", "new.db"], [6])
+settled = warned_of()
+log(["readings.db"], [7])
+said = [before, settled, warned_of()]
+verdict(said != [["emptied.db"], [], ["readings.db"]], f"in turn, it warns of {said}")
