@@ -33,10 +33,10 @@ pub const PROFILE_OVERHEAD_BYTES: usize = 200;
 /// What each new machine weighs beyond that, for the memory that describes it.
 pub const MACHINE_OVERHEAD_BYTES: usize = 400;
 
-/// The first [`MAX_MEMBERS`] weigh this much less, unless they have an address. A gateway's memory has room set aside for them.
+/// Up to [`MAX_MEMBERS`] that have no address weigh this much less. A gateway's memory has room set aside for them.
 pub const FIRST_MACHINES_DISCOUNT_BYTES: usize = 440;
 
-/// Each further one weighs this much more, since little of that memory is left.
+/// Each machine beyond that number weighs this much more, since little of that memory is left.
 pub const FURTHER_MACHINE_BYTES: usize = 1_000;
 
 /// What a pair weighs whose one half is checked against the other: two admissions of one key or of one name, or a record
@@ -46,8 +46,17 @@ pub const PAIR_BYTES: usize = 2;
 /// So many pairs of removals of one machine weigh a byte. They are quicker to check.
 pub const REMOVAL_PAIRS_PER_BYTE: usize = 2;
 
-/// Every record weighs a byte more for each so many machines that removals name.
+/// Every record weighs a byte more for each so many times that a machine is removed again.
 pub const REMOVAL_CHECKS_PER_BYTE: usize = 8;
+
+/// What two records weigh of which neither had seen the other.
+pub const CONCURRENT_PAIR_BYTES: usize = 4;
+
+/// An admission or a removal that is no longer than this is part of a fleet's turnover.
+pub const ROUTINE_RECORD_BYTES: usize = 1024;
+
+/// A gateway's memory has so much room set aside for those.
+pub const TURNOVER_ROOM_BYTES: usize = 7 << 20;
 
 /// What a gateway weighs for each of those whose station it takes over. Each of their admissions adds a byte.
 pub const PREDECESSOR_BYTES: usize = 16;
