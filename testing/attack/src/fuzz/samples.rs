@@ -52,6 +52,7 @@ fn rare_messages() -> Vec<Message> {
         Query::Ranges(vec![(batch, 0, 0..1)]),
         Query::Runs(vec![producer], None),
         Query::Batches { producer, run, positions: 0..1 },
+        Query::Find { id, guest: None },
         Query::Due(None),
         Query::Rewrapped(Serial::default()),
     ];
