@@ -394,7 +394,7 @@ impl Indexer {
         // A read may be fetching the same seeds.
         let roster = self.store.roster();
         for producer in BTreeSet::from_iter(batches.iter().map(Batch::producer)) {
-            self.turns.take(roster.station_of(producer).name.prefix()).await;
+            drop(self.turns.take(roster.station_of(producer).name.prefix()).await);
         }
         batches.retain(|batch| !self.is_ahead(&batch.reference()));
         Ok((self.open_batches(batches, Effort::Hurried).await, cursor, is_last))

@@ -273,20 +273,25 @@ impl Fetcher {
         pieces
     }
 
-    /// Lists short runs side by side. False if any is not handed over.
+    /// Lists short runs side by side. False if any is not handed over. Whoever fails to is asked for no more.
     async fn fetch_together(&self, pieces: Vec<Claim>) -> bool {
+        let failed = &Mutex::new(BTreeSet::new());
         let fetches = stream::iter(pieces).map(|Claim { producer, run, by }| async move {
             let _turn = self.turns_at_pieces.take(run.tip).await;
             let fetched = match by[..] {
+                _ if failed.lock().contains(&by) => return,
                 [archive] => {
                     let fetching = self.fetch_run(producer, &run, Sources::Claimer(archive, Need::Optional));
                     self.by_deadline(archive, fetching.boxed()).await
                 }
                 _ => Some(self.fetch_run(producer, &run, Sources::Seconders(&by)).boxed().await),
             };
-            matches!(fetched, Some(Ok(true)))
+            if !matches!(fetched, Some(Ok(true))) {
+                failed.lock().insert(by);
+            }
         });
-        fetches.buffer_unordered(PRODUCERS_AT_ONCE).fold(true, |all, it| ready(all && it)).await
+        fetches.buffer_unordered(PRODUCERS_AT_ONCE).count().await;
+        failed.lock().is_empty()
     }
 
     /// The runs that more than one archive shows beyond what is announced.
