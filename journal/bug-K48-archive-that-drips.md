@@ -7,6 +7,9 @@ A liar that leaves the roll call unanswered is never asked, so a first attempt s
 
 **Cause.** A read waits for an answer while its bytes arrive, up to a frame for each page of it.
 
-**Not fixed.** Each read needs one deadline, or to go on without an archive once the others have answered.
+**Fix.** Whatever a read asks of one archive alone has 20 s, and a second more for each 32 KiB of true batches that such archives hand over meanwhile. One that misses that is skipped for two minutes, so the read's later steps do not wait again.
+One that talks, and leaves a question about its own claim unanswered for two seconds, is skipped for ten.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Not built.** One deadline for a whole read would fail a read from a slow bucket, which may rightly take an hour. So there is none while fewer than three archives are in reach, or the laptop's own line is slow, since nobody can then be blamed.
+
+**Test.** Its script in `testing/known/settled`.

@@ -2,13 +2,16 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use blindmesh_seal::ObjectId;
 use bytes::Bytes;
 use futures_util::future::ready;
 use futures_util::stream::{self, BoxStream};
-use futures_util::{Stream, StreamExt, TryStreamExt};
+use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 
 use crate::catalog::Object;
 use crate::layout::{Layout, fingerprint};
@@ -16,8 +19,11 @@ use crate::object::Located;
 use crate::tasks::ahead;
 use crate::{Fingerprint, Reader, Result, Step, is_time_doubtful};
 
-/// What a read holds while too many are under way. Thousands may be.
-const PIECE_BYTES: u64 = 32 << 10;
+/// While too many reads are under way, one that has stalled holds two such pieces. Thousands may have.
+const PIECE_BYTES: usize = 16 << 10;
+const STALLED: Duration = Duration::from_millis(50);
+const LEAST_TURN_BYTES: u64 = 64 << 10;
+const MOST_TURN_BYTES: u64 = 1 << 20;
 
 /// What to read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -189,28 +195,57 @@ impl File {
         Ok(Contents(self.clone().stream(range)))
     }
 
-    /// While too many reads are under way, it goes piece by piece, and holds only the piece that its caller has yet to take.
+    /// While too many reads are under way, it goes in turns. Each is for twice as much as its caller took in the last.
     fn stream(self, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
         let window = self.reader.parts.ranges.window().clone();
-        if !window.is_crowded() {
+        if range.is_empty() || !window.is_crowded() {
             return self.stream_ahead(range);
         }
-        let next = move |rest: Option<Range<u64>>| {
-            let (file, window) = (self.clone(), window.clone());
-            async move {
-                let rest = rest?;
-                if !window.is_crowded() {
-                    return Some((file.stream_ahead(rest), None));
-                }
-                let end = rest.end.min((rest.start / PIECE_BYTES + 1) * PIECE_BYTES);
-                let fetch = async move { file.stream_ahead(rest.start..end).try_collect::<Vec<_>>().await };
-                // It has a task of its own, since a caller that stalls would keep its turn.
-                let piece = ahead(window.in_turn(fetch)).await.map(|all| Bytes::from(all.concat()));
-                let rest = (piece.is_ok() && end < rest.end).then_some(end..rest.end);
-                Some((stream::iter([piece]).boxed(), rest))
+        let given_to = Arc::new(AtomicU64::new(range.start));
+        let next = move |last_start: Option<u64>| {
+            let (given_to, start) = (given_to.clone(), given_to.load(Relaxed));
+            // A turn gives a piece unless the file has ended.
+            if start >= range.end || last_start == Some(start) {
+                return ready(None);
             }
+            if !window.is_crowded() {
+                given_to.store(range.end, Relaxed);
+                return ready(Some((self.clone().stream_ahead(start..range.end), Some(start))));
+            }
+            let end = range.end.min(
+                start + (2 * (start - last_start.unwrap_or(start))).clamp(LEAST_TURN_BYTES, MOST_TURN_BYTES),
+            );
+            let (sender, mut pieces) = mpsc::channel(1);
+            // It has a task of its own, since a caller that stalls would keep its turn.
+            let mut turn =
+                ahead(window.clone().in_turn(self.clone().hand_over(start..end, sender))).boxed().fuse();
+            let pieces = stream::poll_fn(move |context| {
+                _ = turn.poll_unpin(context);
+                pieces.poll_recv(context)
+            });
+            let note = move |piece: &Result<Bytes>| match piece {
+                Ok(bytes) => _ = given_to.fetch_add(bytes.len() as u64, Relaxed),
+                Err(_) => given_to.store(u64::MAX, Relaxed),
+            };
+            ready(Some((pieces.inspect(note).boxed(), Some(start))))
         };
-        stream::unfold(Some(range), next).flatten().boxed()
+        stream::unfold(None, next).flatten().boxed()
+    }
+
+    /// Sends a range in small pieces. If its caller stalls, the rest is dropped, and will be fetched again.
+    async fn hand_over(self, range: Range<u64>, caller: mpsc::Sender<Result<Bytes>>) {
+        let mut fetched = self.stream_ahead(range);
+        while let Some(bytes) = fetched.next().await {
+            let pieces = match &bytes {
+                Ok(bytes) => bytes.chunks(PIECE_BYTES),
+                Err(_) => return drop(caller.send_timeout(bytes, STALLED).await),
+            };
+            for piece in pieces {
+                if caller.send_timeout(Ok(Bytes::copy_from_slice(piece)), STALLED).await.is_err() {
+                    return;
+                }
+            }
+        }
     }
 
     fn stream_ahead(self, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {

@@ -19,9 +19,9 @@ use tokio::time::Instant;
 
 /// So many reads work well ahead, which takes some megabytes for each. Any more fetch a slice at a time until one has ended.
 const ROOMY_READS: u64 = 32;
-/// Beyond so many, a read of one file keeps nothing between its pieces, and only so many such pieces are fetched at once.
+/// Beyond so many, a read of one file goes in turns and keeps nothing between them. Only so many have a turn at once.
 const WORKING_READS: u64 = 128;
-const PIECES_AT_ONCE: usize = 64;
+const TURNS_AT_ONCE: usize = 32;
 /// Less than a slice of a large object, and enough for some small ones.
 const LEAN_BYTES: u64 = 128 << 10;
 /// The least for each of the roomy ones.
@@ -39,14 +39,14 @@ const IDLE_TRIPS: u32 = 100;
 
 /// Clones are the same window.
 #[derive(Clone, Default)]
-pub(crate) struct Window(Arc<Mutex<Link>>, Pieces);
+pub(crate) struct Window(Arc<Mutex<Link>>, Places);
 
 #[derive(Clone)]
-struct Pieces(Arc<Semaphore>);
+struct Places(Arc<Semaphore>);
 
-impl Default for Pieces {
+impl Default for Places {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(PIECES_AT_ONCE)))
+        Self(Arc::new(Semaphore::new(TURNS_AT_ONCE)))
     }
 }
 
@@ -85,7 +85,7 @@ impl Window {
         self.0.lock().reads >= WORKING_READS
     }
 
-    /// Does the work for one piece of a read that has no room, in its turn.
+    /// Does the work of a read that has no room, in its turn.
     pub async fn in_turn<R>(self, work: impl Future<Output = R>) -> R {
         let _turn = self.1.0.acquire().await;
         work.await

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindmesh_reader::{Doubt, Doubts, Error, Reader, Target};
+use blindmesh_reader::{Doubt, Doubts, Error, Reader, Shortcuts, Target};
 use blindmesh_roster::Role;
 use blindmesh_seal::{Note, ObjectId};
 use blindmesh_sync::{CallId, QueryId, Reply, Roll};
@@ -138,6 +138,8 @@ impl World {
         doubts: &mut Doubts,
     ) -> Result<Result<(ObjectId, Vec<u8>), Error>, Violation> {
         self.with_reader(process, async |reader| {
+            let is_by_id = matches!(target, Target::Id(_));
+            let reader = if is_by_id { reader.clone().taking(Shortcuts::Skipping) } else { reader.clone() };
             let file = reader.open(target).await?.tell(doubts);
             let (mut contents, mut bytes) = (file.read(0..file.stat().size)?, Vec::new());
             while let Some(more) = contents.next().await? {
@@ -175,8 +177,6 @@ impl World {
         let runtime = runtime.enable_time().start_paused(true).max_blocking_threads(1).build();
         let outcome = runtime.expect("a runtime needs no more than a thread").block_on(async {
             let reader = Reader::new(laptop, signer, key, folder.path(), blindmesh_reader::Names::InTheClear);
-            let is_by_id = matches!(target, Target::Id(_));
-            let reader = if is_by_id { reader.taking(blindmesh_reader::Shortcuts::Skipping) } else { reader };
             let passing = async {
                 for _ in 0..LONGEST_READ.div_duration_f64(STEP) as u64 {
                     tokio::time::sleep(STEP).await;

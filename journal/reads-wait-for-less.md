@@ -1,0 +1,63 @@
+# A read waits only for what it needs
+
+Status: current
+
+## The problem
+
+While a storm drained, one small read in a hundred took from ten seconds to a minute. Traces of each read's stages, and of each query, showed that it was waiting for work that it did not need.
+An unknown id listed the whole mesh. Every read waited for the whole catalog. Nothing remembered that an archive had fallen silent.
+A first prototype cured reads by id, but left reads by name at 5.6 s.
+
+The floor is one round trip by id, since the roll call and the object can come together. By name it is three for a station that the laptop has not listed: its batches, their capsules, and the body.
+
+## What was built
+
+| Switch | Change | Where |
+|---|---|---|
+| `find` | An archive finds an id, and one reply has the batch, its capsules and a body of up to 32 KiB. A roll call that names no producer runs beside it. | `reader/by_id.rs`, `store/ledger/ids.rs` |
+| `silent` | The engine knows which archives owe a word. Those are hedged at once, and a step that a read can do without gives them 0.6 s more. | `sync/query/mod.rs`, `reader/hedge.rs` |
+| `likely` | An archive that claims a batch is asked before one that does not, even if it was slow a moment ago. | `reader/hedge.rs` |
+| `station` | A read takes its own station's batches into the catalog, ahead of the loop. | `reader/indexer.rs` |
+| `ahead` | What the have-lists show of a small station is listed during the roll call. | `reader/open.rs` |
+| `pieces` | The short runs of a log are fetched side by side. | `reader/whole/fetch.rs` |
+| `runs` | A station is listed, and not excerpted, if it has under 256 positions for each of its runs. | `reader/excerpt/view.rs` |
+
+Some smaller changes have no switch. Narrow roll calls no longer share a call with wide ones. Small objects are fetched apart from large ones, and pass the throttle's queue.
+An excerpt with no manifest takes steps that grow fourfold, and does not search for a second witness where the have-lists show none.
+
+### Why no shortcut hides anything
+
+- **`Find` proves nothing by a miss.** The laptop checks the batch's signature, the bytes against the id, and the header against the producer. Anything else goes the old way through the logs, and only that says "not found".
+  A delta, or an object of a machine that is out, has its own station checked as before. The warnings come from the roster after the roll call, as they did.
+- **Keys are given as for `Capsules`.** An archive that may have missed a removal leaves them out. A guest names itself in the query, and gets only handouts, even through a go-between.
+- **Pieces go by positions, so a fork or a lie can mislead them.** They only fetch early. The old steps follow, and decide what is missing.
+- **Silence ends no wait for what is announced,** and no roll call. It only ends the wait for a claim, which used to end after two seconds.
+
+## What the tail by name was
+
+We guessed that it was a dark archive being asked to witness a head. With silence remembered, the slowest read still took 19 s, and 5,186 of 7,698 questions for heads were answered with "missing".
+
+**In a storm a log lies in dozens of runs, each on a few archives,** since spreading waits for first copies. No two archives had all from a tip to its start, so each head was a vain search of the mesh, and an excerpt made one for each run.
+A plain listing fetched the same runs one after another, which took 25 round trips in one read. `pieces` and `runs` are the answer to that.
+
+Another wrong guess was that two answers on their way at once showed a slow link. A frozen archive that is overtaken looks the same, and made the next hedges wait for any bytes at all. The second answer must now take a second too.
+
+## The index of ids
+
+| Option | Verdict |
+|---|---|
+| A map in memory, as in the prototype | It grows without bound, and is rebuilt from every batch at each start. |
+| A row for each object | Ids are hashes, so each object would dirty a page of its own once the index is large. That is paid in the drain. |
+| The station and position inside the ids that users see | It needs no index, but changes every id that scripts have kept. |
+| **Stretches of 65,536 ids, dealt into 1,024 buckets** | It takes 14 bytes for each object, and 1,536 changes of rows for a stretch. It shares the index's checkpoints and rebuilds. |
+
+Only the last was built, so the others have no figures. A lookup reads one bucket, and stops after 268 million objects. Objects that an archive had before this release have no hints until its index is next rebuilt, since that would fetch a whole cold store.
+Those are read the old way. Hints of batches that an archive has shed stay until then too.
+
+## Measurements
+
+MEASUREMENTS
+
+## What stays open
+
+OPEN
