@@ -8,7 +8,7 @@ The longer won in silence unless the shorter had the later time. So a logger who
 | Option | Why not |
 |---|---|
 | Every such pair is a conflict | A wiped card saves its logger's files before it has heard of anything. The log that was open at the change would then be refused until an admin settled it, after every change of cards. |
-| The same, and a card saves an empty part of each file once it has heard | This is the whole cure. It costs a part for each file, and needs the watcher to revisit cursors that rest. It was not built. |
+| The same, and a card saves an empty part of each file once it has heard | This is the whole cure. It costs a part for each file, and needs the watcher to revisit cursors that rest. It was built [last](#vouching). |
 | **The longer wins only if its time is strictly later, and its card signed it after hearing of the other's era** | Chosen. It costs no radio. |
 
 A card that signs after it has heard is in use after the shorter file was saved. If the log had been cut back, its watcher would see that and save it.
@@ -31,9 +31,26 @@ The card knows one thing more. If one process both saved an object and heard of 
 The file of eras keeps where each outbox ended at that start, so that a restart signs the same batches. A reader trusts the frontier only in batches without the flag, and only as far as its position.
 
 **A wrong guess.** We first made a conflict of every flagged log. But a new card that saves, is restarted and then syncs is what a solar station does, and two tests rightly failed: its open log was refused until an admin settled it.
-So a flagged log still wins if the gateway's own clock, as well as the logger's, says that it is the later. The rule for a dead card's backlog takes no clock, since there the price is only a warning.
+So for a while a flagged log still won if the gateway's own clock, as well as the logger's, says that it is the later. The rule for a dead card's backlog takes no clock, since there the price is only a warning.
 
 **Cost.** One byte on the radio for each flagged batch. A new card that is restarted before its first sync gets warnings for what it had saved by then, if the old card left a backlog. Nobody can tell that from the harmful history.
 
-**What is left** is a known issue. If both clocks went back and the file has gone, the read is still old. The watcher's empty part would end that, since it vouches only for files that are still there.
-And a frontier names one era and one log. So a card that returns after two others, has no link, and exports a log that was cut back under a clock that went back, still passes for older.
+## Vouching
+
+That left two wrong reads. If both clocks went back and the file had gone, the read was still old. And a frontier names one era and one log, so a card that returned after two others, and exported a shorter log, passed for older.
+
+Now a reader believes a frontier only for what it names: the same era and log, in a batch without the flag. It asks no gateway's clock. For all else, a card that has heard of another saves a part with no bytes for each log that it still has.
+That part's life names the other card's, so the order is proved by the means that every other save uses. `sync` looks once more if it has heard of a card, so that the parts leave in the same visit.
+
+| Option | Why not |
+|---|---|
+| Vouch at each start, before hearing | A solar station with no link would pay a part for each file at each boot. |
+| Vouch only for files that predate the start | The third card, and a frontier in the photos' log, would then make conflicts of harmless changes of cards. |
+| Follow the chain of frontiers in the reader | It mends the third card, and not the other log. |
+| Vouch for every file | A card that is put back with its logger's folder would make its old backlog the latest. So a file must have been written in this process, or be one that a card with no memory of it found and never sent. |
+| Vouch for small files that have no rows, and for databases | They are not the start of one another. Their conflicts stay as they were. |
+
+**New state.** A flag in the cursor, since the part may wait for a full card or a restart. And a count of hearings in memory, since the trail's news is used up by whichever save comes first.
+
+**Cost.** One empty part for each unsent log or file of over 4 kB, once for each change of cards. A restored card that is restarted before it syncs has a conflict for a log that has ended by then.
+The model plays this with `--vouching`. It is a flag only so that the older seeds keep their stories.

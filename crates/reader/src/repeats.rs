@@ -118,13 +118,8 @@ impl Layout {
                     Ok(!is_before)
                 })?;
             }
-            // Nor does the logger's clock prove that it was earlier. A card that was restarted before it heard may have lain
-            // in a drawer, and then only the gateway's own clock tells.
-            let is_outlived = |era| {
-                ours.details.is_after(era, theirs.position())
-                    || ours.details.is_signed_after(era, theirs.position())
-                        && ours.details.saved_ns() > theirs.details.saved_ns()
-            };
+            // Nor does a clock prove that it was earlier. Where the frontier does not, the watcher vouches for its file.
+            let is_outlived = |era| ours.details.is_surely_after(era, theirs.position());
             seems_later |= is_shorter && !theirs.era().is_none_or(is_outlived);
             let (end, place) = files.follow(theirs)?;
             match place.name(&end) {

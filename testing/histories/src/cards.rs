@@ -77,9 +77,9 @@ fn the_start_of_another_cards_file_is_a_conflict_if_it_seems_to_have_been_writte
     ] {
         let mut cards = Cards { has_synced, predates_start, ..Cards::new() };
         cards.save(0, found("a.csv", 1, 0, second), &days(1..10));
-        // The gateway's own clock has gone back.
+        // The gateway's own clock counts for nothing.
         let label = found("a.csv", 2, 0, 2);
-        cards.save(1, Label { time_ns: 1, written_ns: Some(label.time_ns), ..label }, &days(1..20));
+        cards.save(1, Label { time_ns: 9 << 30, written_ns: Some(label.time_ns), ..label }, &days(1..20));
         assert_eq!(
             cards.oracle.names.latest("a.csv").unwrap().unwrap().conflicts.len(),
             usize::from(is_a_conflict)

@@ -34,7 +34,7 @@ pub fn check(reader: &Oracle, page: usize, arrived: &BTreeSet<usize>, record: &R
     let arrived = Vec::from_iter(arrived.iter().map(|&index| (index, &record.objects[index])));
     check_none_is_hidden(reader, &listing, &arrived)?;
     check_made_up_names(&listing, &arrived, record)?;
-    check_table(reader, &arrived, record)?;
+    check_table(reader, &listing, &arrived, record)?;
     Ok(listing)
 }
 
@@ -119,7 +119,12 @@ fn check_made_up_names(listing: &Listing, arrived: &[(usize, &Object)], record: 
 }
 
 /// No two dated rows of these loggers are alike, so each that has arrived must come once.
-fn check_table(reader: &Oracle, arrived: &[(usize, &Object)], record: &Record) -> Result<()> {
+fn check_table(
+    reader: &Oracle,
+    listing: &Listing,
+    arrived: &[(usize, &Object)],
+    record: &Record,
+) -> Result<()> {
     let is_a_table = |it: &Object| it.whole.starts_with(HEADER) || it.whole.starts_with(b"Serial_number:");
     let logs = Vec::from_iter(arrived.iter().filter(|it| !it.1.bytes.is_empty() && is_a_table(it.1)));
     let is_continued = |it: &Object| {
@@ -130,7 +135,9 @@ fn check_table(reader: &Oracle, arrived: &[(usize, &Object)], record: &Record) -
         })
     };
     let (mut table, mut owed) = (Table::default(), BTreeSet::new());
-    for &&(index, end) in logs.iter().filter(|it| !is_continued(it.1)) {
+    // Another card may have gone on from the same rows under marks of its own. Both files are then listed.
+    let is_listed = |index| listing.values().any(|it| it.last == index);
+    for &&(index, end) in logs.iter().filter(|it| !is_continued(it.1) || is_listed(it.0)) {
         let answer = reader.names.version(&end.label.name, ObjectId::from_bytes(id_bytes(index)))?;
         let answer =
             answer.with_context(|| format!("lost: object {index} is no version of {}", end.label.name))?;

@@ -312,3 +312,76 @@ fn a_logs_unended_line_warns_though_it_looks_whole() {
 fn an_old_copy_is_compared_though_the_card_knew_its_name_or_has_signed_its_first_move_again() {
     assert_each_row_once(&[10_007_228, 10_008_214]);
 }
+
+fn assert_each_row_once_from_the_spool(seeds: &[u32]) {
+    for seed in seeds {
+        let played = play_with(&["--rows", "--spool", &format!("--from={seed}")], 1, "");
+        assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+    }
+}
+
+#[test]
+fn the_table_has_the_rows_of_another_cards_branch_that_fill_a_gap() {
+    assert_each_row_once(&[50_008_185]);
+}
+
+#[test]
+fn a_forerunners_move_outlasts_a_kill() {
+    assert_each_row_once_from_the_spool(&[50_009_028, 70_300_388]);
+}
+
+#[test]
+fn an_old_backlog_that_is_listed_aside_is_compared_with_the_files_of_lesser_eras() {
+    assert_each_row_once_from_the_spool(&[50_013_113]);
+}
+
+#[test]
+fn a_recording_whose_zeros_were_lost_from_the_spool_is_no_twin_and_moves_from_what_was_saved() {
+    assert_each_row_once_from_the_spool(&[50_001_086, 50_005_131, 50_013_000]);
+}
+
+#[test]
+fn a_card_that_vouches_for_its_files_keeps_every_rule() {
+    for loggers in [&["--vouching"][..], &["--vouching", "--rows", "--spool"]] {
+        let played = play_with(loggers, 40, "");
+        assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+    }
+}
+
+fn assert_pass_with_vouching(flags: &[&str], seeds: &[u32]) {
+    for seed in seeds {
+        let played = play_with(&[flags, &["--vouching", &format!("--from={seed}")]].concat(), 1, "");
+        assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+    }
+}
+
+#[test]
+fn a_forerunner_moves_though_a_kill_took_back_all_of_the_file_that_had_moved() {
+    assert_pass_with_vouching(&["--rows", "--spool"], &[105, 60_200_710]);
+}
+
+#[test]
+fn a_log_that_leaves_beside_its_copy_has_its_last_row_saved() {
+    assert_pass_with_vouching(&["--rows", "--spool"], &[387]);
+}
+
+#[test]
+fn an_unended_line_may_follow_the_move_of_a_file_that_was_overwritten() {
+    assert_pass_with_vouching(&[], &[193]);
+}
+
+#[test]
+fn copies_that_come_back_or_are_edited_and_moved_while_the_gateway_is_off_warn() {
+    assert_pass_with_vouching(&["--rows", "--spool"], &[60_100_188, 60_100_464]);
+    assert_pass_with_vouching(&["--rows"], &[60_400_094, 60_400_921, 60_500_502, 60_500_706]);
+}
+
+#[test]
+fn a_file_that_leaves_while_its_forerunner_moves_is_saved_by_the_name_that_it_last_had() {
+    assert_pass_with_vouching(&[], &[60_601_925]);
+}
+
+#[test]
+fn a_lone_heading_is_no_twin_of_a_new_log() {
+    assert_pass_with_vouching(&["--rows", "--spool"], &[60_100_649]);
+}

@@ -115,10 +115,8 @@ class Places:
         is_shorter = other.end() < latest.end()
         is_dated_later = time_of(other) > time_of(latest) or is_shorter and time_of(other) == time_of(latest)
         era, reach, predates_start = latest.comes_after or ((), 0, False)
-        is_beyond = other.position < reach or other.position >> 56 != reach >> 56
-        is_signed_after = other.era < era or other.era == era and is_beyond
-        is_saved_after = not predates_start or latest.label.time_ns > other.label.time_ns
-        is_after = not other.era or is_signed_after and is_saved_after
+        is_beyond = other.position < reach and other.position >> 56 == reach >> 56
+        is_after = not other.era or other.era == era and is_beyond and not predates_start
         seems_later = is_dated_later and not has_grown_since or is_shorter and not is_after
         return bool(is_aside and shown and not seems_later and self._is_found_again(end, shown))
 

@@ -4,7 +4,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use blindmesh_node::{Confirmed, Fault, Folder, Looked, Node, Priority, Role, State, Status};
+use blindmesh_node::{Confirmed, Fault, Folder, Looked, Node, OutboxMarks, Priority, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, status};
@@ -262,6 +262,16 @@ async fn look_at_folders(node: &Node, timeout: Duration) -> Looked {
     }
 }
 
+/// A card that has just heard of another says which of its logs are still here. Until then, their reads may be conflicts.
+async fn send_vouchers(node: &Node, before: OutboxMarks) -> Result<()> {
+    node.saver()?.looks().ask().ended().await;
+    let now = node.outbox_marks();
+    if now.end > before.end || now.still_waiting_of(now) > now.still_waiting_of(before) {
+        tokio::try_join!(node.replicate(), node.confirm())?;
+    }
+    Ok(())
+}
+
 impl Call for Args {
     const NAME: &str = "sync";
     const EIGHTHS: Option<usize> = Some(2);
@@ -270,6 +280,7 @@ impl Call for Args {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let timeout = self.timeout.unwrap_or(Duration::MAX);
         let asked_at = Instant::now();
+        let hearings = node.outbox_marks().hearings;
         let looked = match self.follows_write {
             None => tokio::time::timeout(timeout, look_at_folders(node, timeout)).await.ok(),
             Some(_) => Some(Looked::NoFolder),
@@ -315,6 +326,12 @@ impl Call for Args {
         if so_far.is_some_and(|confirmed| confirmed.owed().is_none() || was_spent) {
             let time_left = timeout.saturating_sub(asked_at.elapsed());
             tokio::time::timeout(time_left, node.confirm_landed(saved)).await.ok().transpose()?;
+        }
+        if matches!(looked, Some(Looked::Saved { .. })) && node.outbox_marks().hearings > hearings {
+            // The data is safe without that, and a running node goes on with it.
+            tokio::time::timeout(timeout.saturating_sub(asked_at.elapsed()), send_vouchers(node, saved))
+                .await
+                .ok();
         }
         let (confirmed, passed_over) =
             (node.confirmed_before(saved), node.outbox_marks().still_waiting_of(saved));

@@ -81,7 +81,7 @@ impl Cursor {
         self.origin = if piece.from.len == 0 { Origin::Marked } else { self.origin };
         self.is_announced = self.name == Some(hash_name(&piece.name));
         self.is_arriving &= !self.is_announced;
-        self.forerunner = None;
+        (self.forerunner, self.is_unvouched) = (None, false);
         self.saved = piece.to;
     }
 }

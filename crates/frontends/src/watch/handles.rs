@@ -36,6 +36,11 @@ impl Handles {
         self.0.iter().map(|(&number, handle)| (number, handle))
     }
 
+    /// Notes that a file has been seen under this name, before its cursor can follow.
+    pub fn rename(&mut self, number: u64, name: &str) {
+        self.0.entry(number).and_modify(|handle| name.clone_into(&mut handle.name));
+    }
+
     pub fn close(&mut self, number: u64) {
         self.0.remove(&number);
     }

@@ -179,6 +179,10 @@ impl Outline {
 }
 
 impl Rows {
+    pub fn is_one_heading(self) -> bool {
+        !self.has_a_row && self.last[1] == 0
+    }
+
     pub fn are_several(self) -> bool {
         self.last[2] != 0
     }

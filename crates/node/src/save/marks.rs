@@ -20,6 +20,8 @@ pub struct OutboxMarks {
     pub held_count: u64,
     /// See [`Outbox::maybe_held_from`].
     pub maybe_held_from: Option<u64>,
+    /// It grows whenever this disk hears of what another has published.
+    pub hearings: u64,
     /// The other outboxes that there are.
     pub others: PerPriority<Option<Unreleased>>,
 }
@@ -46,6 +48,7 @@ impl OutboxMarks {
             unread,
             held_count: held.end - held.start,
             maybe_held_from: outbox.maybe_held_from(),
+            hearings: outbox.with_trail(|trail| trail.hearings()),
             others: PerPriority::default(),
         }
     }

@@ -22,7 +22,9 @@ impl Compared {
         evidence: &impl Evidence,
     ) -> Option<bool> {
         for other in self.others(evidence).await.ok()? {
-            if other.it.tie != Tie::Next && self.side.goes_on_as(&other.side, other.it.tie, evidence).await {
+            if !matches!(other.it.tie, Tie::Next | Tie::Unordered)
+                && self.side.goes_on_as(&other.side, other.it.tie, evidence).await
+            {
                 return Some(true);
             }
         }
@@ -54,7 +56,9 @@ fn later_states(files: Files, theirs: &Object, ours: &Object) -> Result<Vec<(Sid
         if !is_last || !(files.is_on_disk_of(theirs, &end)? || files.is_on_disk_of(&end, theirs)?) {
             continue;
         }
-        for later in files.neighbours(&end, true)?.into_iter().map(|it| it.end) {
+        for later in
+            files.neighbours(&end, true)?.into_iter().filter(|it| it.tie != Tie::Unordered).map(|it| it.end)
+        {
             let has_moved = later.key.name != end.key.name && files.had_grown(&end)?;
             let is_ours = files.is_on_disk_of(ours, &later)? || files.is_on_disk_of(&later, ours)?;
             if is_ours && (has_moved || later.part_end() > end.part_end()) {

@@ -52,7 +52,7 @@ impl Compared {
                 } else {
                     files.first_length(&it.end)?.max(least)
                 };
-                let is_far = matches!(it.tie, Tie::SameLook | Tie::FoundAgain);
+                let is_far = !it.tie.is_of_a_taker();
                 let namesake = if is_far { files.namesake_beside(&it.end, &file.end)? } else { None };
                 let namesake = namesake.map(|it| Side::ending_with(&it, files)).transpose()?;
                 Ok(Other { side: Side::ending_with(&it.end, files)?, it, compared_bytes, namesake })
@@ -76,7 +76,16 @@ impl Compared {
         if evidence.query(move |_, visibility| Ok(visibility.is_settled(id))).await? {
             return Ok(None);
         }
-        let others = self.others(evidence).await?;
+        let mut others = Vec::new();
+        for other in self.others(evidence).await? {
+            // One that ranks lower may be left out for this very file.
+            let listed = Whereabouts::Listed(other.it.name.clone());
+            if other.it.tie != Tie::Unordered
+                || !Box::pin(past_continuations(listed, evidence)).await?.names().contains(&self.name)
+            {
+                others.push(other);
+            }
+        }
         let verdicts = self.verdicts(layout, &others, evidence).await;
         let Some((other, shared @ (Shared::Undated | Shared::Dated))) =
             others.iter().zip(verdicts).rev().max_by_key(|it| it.1)
@@ -107,7 +116,7 @@ impl Compared {
         let judge = async |other: &Other| {
             let verdict = async { Box::pin(self.shared_with(own.as_ref()?, other, evidence)).await };
             // What cannot be compared now warns, and is refused if it took this file's place.
-            let is_a_taker = !matches!(other.it.tie, Tie::SameLook | Tie::FoundAgain);
+            let is_a_taker = other.it.tie.is_of_a_taker();
             verdict.await.unwrap_or(if is_a_taker { Shared::Dated } else { Shared::Undated })
         };
         join_all(Vec::from_iter(others.iter().map(&judge))).await
@@ -141,7 +150,8 @@ impl Compared {
         if *tie == Tie::Next
             && (shared != Shared::Nothing
                 || !self.side.is_unique(evidence).await?
-                    && !self.side.is_being_filled_in(&own.file, evidence).await?)
+                    && !self.side.is_being_filled_in(&own.file, evidence).await?
+                    && !(side.size > self.side.size && self.side.is_start_of(side, evidence).await?))
         {
             return Some(shared);
         }

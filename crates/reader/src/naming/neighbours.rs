@@ -1,6 +1,6 @@
 //! The later files that may have a file's rows. This only says where to look, and takes no file out of a listing.
 
-use blindmesh_seal::Displaces;
+use blindmesh_seal::{Displaces, name_before_aside};
 
 use super::memo::Row;
 use super::place::is_merged;
@@ -44,6 +44,15 @@ pub(crate) enum Tie {
     SameLook,
     /// A disk that did not know of the earlier file found it, with a time or a name that fits.
     FoundAgain,
+    /// Another disk saved it under the name. It ranks lower, but an old card may have signed its backlog in a new era.
+    Unordered,
+}
+
+impl Tie {
+    /// Whether it took the earlier file's place.
+    pub fn is_of_a_taker(self) -> bool {
+        matches!(self, Self::OfAnotherDisk | Self::NextUnknown | Self::Next)
+    }
 }
 
 impl Files<'_> {
@@ -69,13 +78,17 @@ impl Files<'_> {
                 self.found_again(end, next.as_ref())?.into_iter().filter(|it| is_aside || !is_old(it));
             found.extend(again.map(|it| (it, Tie::FoundAgain)));
         }
+        if is_aside && end.part_end() > Some(0) {
+            found.extend(self.unordered_below(end)?.into_iter().map(|it| (it, Tie::Unordered)));
+        }
         self.as_neighbours(end, found)
     }
 
     /// False if a file that has its own name has no neighbours, as few have at a station with one card.
     pub fn may_have_neighbours(&self, end: &Object) -> Result<bool> {
         Ok(end.details.part.is_some()
-            && (self.snapshot.next_rank_with_files(station_of(end), end.key.rank.of_span())?.is_some()
+            && (is_an_old_aside(end)
+                || self.snapshot.next_rank_with_files(station_of(end), end.key.rank.of_span())?.is_some()
                 || self.snapshot.history(end.producer())?.may_be_forked()
                 || !self.unknowns_under_its_names(end)?.is_empty()))
     }
@@ -131,6 +144,9 @@ impl Files<'_> {
         } else if let Some(start) = self.start_of(end)?.filter(|it| it.details.time_ns < last_ns) {
             times.push(Written::Between(start.details.time_ns, last_ns));
         }
+        if is_an_old_aside(end) {
+            found.extend(self.begun_in(end, own_rank, &times[1..])?);
+        }
         let (mut rank, names, mut unseen) = (own_rank, self.spans_of_its_rows(end)?, Vec::new());
         while let Some(later) = self.snapshot.next_rank_with_files(station, rank)? {
             found.extend(self.begun_in(end, later, &times)?);
@@ -154,12 +170,17 @@ impl Files<'_> {
         for other in found.into_iter().filter(|it| it.details.part.is_some()) {
             let start = self.start_of(&other)?.unwrap_or_else(|| other.clone());
             // A logger's folder that is put back brings files that were written before this one was.
+            let may_be_old =
+                start.details.part.is_some_and(|it| it.displaces.is_some_and(|it| it != Displaces::Log));
+            let is_aside = next.is_some() || name_before_aside(&end.key.name).is_some();
+            // Two gauges' files may have one time, but a card that knew this one would not have begun the other later.
+            let is_older = start.details.time_ns < last_ns
+                || start.details.time_ns == last_ns && start.key.rank > end.key.rank;
             let is_new = match next {
-                Some(_) if is_unknown(&start) => self.is_later(&start, end)?,
-                Some(next) => start.details.time_ns <= last_ns && self.is_later(&start, next)?,
-                None => {
-                    is_unknown(&start) && start.details.time_ns < last_ns && self.is_later(&start, end)?
+                Some(next) if !may_be_old => {
+                    start.details.time_ns <= last_ns && self.is_later(&start, next)?
                 }
+                _ => may_be_old && (is_aside || is_older) && self.is_later(&start, end)?,
             };
             let are_known = self.is_on_disk_of(end, &other)? || self.is_on_disk_of(&other, end)?;
             unseen.extend((is_new || !are_known).then_some(other));
@@ -168,6 +189,37 @@ impl Files<'_> {
             unseen.extend(self.ends_beside(file, end)?.pop());
         }
         Ok(unseen)
+    }
+
+    /// The first part of another file under this one's name in each lesser era, of those that are not proved to be earlier.
+    /// A batch says whether its objects may be so old.
+    fn unordered_below(&self, end: &Object) -> Result<Vec<Object>> {
+        let mut found = Vec::new();
+        if !predates_its_era(end) {
+            return Ok(found);
+        }
+        let history = self.snapshot.history(end.producer())?;
+        let past = history.past_of(end.dot, Follow::All);
+        let is_unordered = |it: &Object| it.dot.is_some_and(|dot| !history.covers(&past, dot));
+        for last in self.last_of_each_era(&end.key.name)? {
+            if last.key.rank >= end.key.rank || last.producer() != end.producer() || !is_unordered(&last) {
+                continue;
+            }
+            let mut first = None;
+            self.snapshot.versions_below(&last.key.name, last.key.rank, last.ordinal() + 1, |it| {
+                let goes_on = it.key.rank == last.key.rank && is_unordered(&it);
+                if goes_on
+                    && it.details.part.is_some()
+                    && it.file_id() != end.file_id()
+                    && self.is_trusted(&it)
+                {
+                    first = Some(it);
+                }
+                Ok(goes_on)
+            })?;
+            found.extend(first);
+        }
+        Ok(found)
     }
 
     /// The keys of the files that have since come under this file's names from an unknown past. A logger's folder that is
@@ -251,9 +303,12 @@ impl Files<'_> {
     fn has_its_rows_after(&self, other: &Object, tie: Tie, end: &Object) -> Result<bool> {
         let holders = other_files_of(other);
         // A twin that took its name warns too, but may itself be left out for another card's copy.
-        let is_a_taker = !is_merged(other) && !matches!(tie, Tie::SameLook | Tie::FoundAgain);
+        let is_a_taker = !is_merged(other) && tie.is_of_a_taker();
         if !is_a_taker && end.key_of_file().is_some_and(|file| holders.contains(&file)) {
             return Ok(false);
+        }
+        if tie == Tie::Unordered {
+            return Ok(other.file_id() != end.file_id());
         }
         for (_, holder) in self.listed_files(if is_merged(other) { holders } else { Vec::new() }, other)? {
             if !self.is_later(&holder, end)? {
@@ -276,8 +331,13 @@ impl Files<'_> {
     }
 }
 
-fn is_unknown(part: &Object) -> bool {
-    part.details.part.is_some_and(|it| it.displaces == Some(Displaces::Unknown))
+fn predates_its_era(part: &Object) -> bool {
+    part.details.heard.is_some_and(|(_, predates_start)| predates_start)
+}
+
+/// Whether its gateway saved it under a made-up name, and before the card may have been put back.
+fn is_an_old_aside(part: &Object) -> bool {
+    predates_its_era(part) && name_before_aside(&part.key.name).is_some()
 }
 
 fn station_of(object: &Object) -> &str {

@@ -22,6 +22,8 @@ pub struct Trail {
     dots: Vec<Dot>,
     /// Heard of, and not yet named by any life.
     news: Vec<Dot>,
+    /// How often another disk has been heard of since the start. It is not written down.
+    hearings: u64,
     /// An archive's digest of the other disks' runs that it has shown.
     shown: u32,
     /// The last life with an object that is not held. The outbox shows which that is, so it is not written down.
@@ -44,6 +46,16 @@ impl Trail {
     /// Whether something has been heard of that no life has named.
     pub fn has_news(&self) -> bool {
         !self.news.is_empty()
+    }
+
+    /// It grows with each piece of news of another disk. Any news that an earlier process left counts as one.
+    pub fn hearings(&self) -> u64 {
+        self.hearings
+    }
+
+    /// What a later process would begin with.
+    pub fn as_read_back(&self) -> Self {
+        Self { hearings: self.has_news().into(), ..self.clone() }
     }
 
     /// What a new life is to name. Held rows may be saved again in it, and are no later for that, so while
@@ -134,6 +146,13 @@ impl Trail {
         self.news.push(Dot { life, end, is_heard: true });
     }
 
+    /// The same, if another disk saved them.
+    pub fn hear_of_another(&mut self, objects: Dot) {
+        let before = self.news.last().copied();
+        self.hear(objects);
+        self.hearings += u64::from(self.news.last().copied() != before);
+    }
+
     /// A batch of this life is replicated, so its capsule speaks for all before it.
     pub fn note_replicated(&mut self, life: Life) {
         if let Some(index) = self.dots.iter().position(|dot| dot.life == life && !dot.is_heard) {
@@ -187,10 +206,12 @@ impl Trail {
     pub(super) fn decode(mut bytes: &[u8]) -> Option<Self> {
         let shown = bytes.try_get_u32_le().ok()?;
         let dots = decode_dots(&mut bytes, MAX_DOTS + 1)?;
+        let news = decode_dots(&mut bytes, MAX_NEWS)?;
         Some(Self {
             shown,
             dots,
-            news: decode_dots(&mut bytes, MAX_NEWS)?,
+            hearings: (!news.is_empty()).into(),
+            news,
             last_unheld: None,
             logs: Logs::decode(bytes),
         })
@@ -338,7 +359,7 @@ mod tests {
         }
         Priority::ALL.into_iter().for_each(|log| trail.note_last(log.first_position(), own(999, 65_536), 7));
         assert_eq!(trail.encode().len(), MAX_TRAIL_BYTES);
-        assert_eq!(Trail::decode(&trail.encode()), Some(trail.clone()));
+        assert_eq!(Trail::decode(&trail.encode()), Some(trail.as_read_back()));
         let named = trail.begin_life(false);
         assert_eq!((named.len(), named[0].life), (MAX_DOTS, 0));
     }

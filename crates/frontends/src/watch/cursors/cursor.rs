@@ -156,12 +156,18 @@ pub struct Cursor {
     /// Whether looks had missed it before another file took its name. Its rows then show no move, but only a twin.
     #[cbor(n(58), default, skip_if = "is_false")]
     pub was_put_aside: bool,
+    /// Whether its card has heard of another since its last part, which a further part is to say.
+    #[cbor(n(60), default, skip_if = "is_false")]
+    pub is_unvouched: bool,
     /// When a look first found its file as it was last written. `None` if that was before this process began.
     #[cbor(skip)]
     pub seen_at: Option<Instant>,
     /// How far it had come before the pieces that wait to be packed, if there are any. The disk has only that.
     #[cbor(skip)]
     pub durable: Option<Box<Progress>>,
+    /// The same for its forerunner, with the number of the file whose pieces wait.
+    #[cbor(skip)]
+    pub durable_forerunner: Option<Box<(u64, Option<Forerunner>)>>,
 }
 
 /// All of a cursor that a piece changes.
@@ -239,6 +245,9 @@ pub struct Forerunner {
     /// Whether it is to stay listed beside the new one.
     #[cbor(n(4), default)]
     stays: bool,
+    /// Whether it, or a file between the two, was moved, and a crash took that back.
+    #[cbor(n(5), default, skip_if = "is_false")]
+    is_left_behind: bool,
 }
 
 /// A file up to the end of a part.
@@ -312,11 +321,17 @@ impl Earlier {
 
 impl Forerunner {
     /// What is saved under the name of this cursor.
-    pub fn of(number: u64, cursor: &Cursor, stays: bool) -> Option<Self> {
+    fn of(number: u64, cursor: &Cursor, stays: bool) -> Option<Self> {
         let &Cursor { saved, mark, origin, .. } = cursor;
-        let own =
-            cursor.has_parts_of_its_own().then_some(Self { number, len: saved.len, mark, origin, stays });
-        cursor.forerunner.or(own)
+        let own = cursor.has_parts_of_its_own().then_some(Self {
+            number,
+            len: saved.len,
+            mark,
+            origin,
+            stays,
+            is_left_behind: cursor.is_arriving && cursor.is_rotated,
+        });
+        cursor.forerunner.map(|it| Self { is_left_behind: cursor.has_left_its_forerunner(), ..it }).or(own)
     }
 
     /// A cursor that can only be given a name.
@@ -392,9 +407,25 @@ impl Cursor {
             written_before_its_wal: None,
             last_part_from: None,
             was_put_aside: false,
+            is_unvouched: false,
             seen_at: None,
             durable: None,
+            durable_forerunner: None,
         }
+    }
+
+    /// Whether its forerunner is still under an earlier name.
+    pub fn has_left_its_forerunner(&self) -> bool {
+        self.forerunner.is_some_and(|it| it.is_left_behind || self.is_rotated)
+    }
+
+    /// Notes the file that it has overwritten, and whether that `stays` listed.
+    pub fn follow(&mut self, number: u64, former: &Self, stays: bool) {
+        self.forerunner = Forerunner::of(number, former, stays);
+        self.durable_forerunner = match former.durable {
+            Some(_) => Some(Box::new((number, Forerunner::of(number, &former.after_a_crash(), stays)))),
+            None => former.forerunner.and(former.durable_forerunner.clone()),
+        };
     }
 
     /// One that was read from a disk, unless its numbers are impossible.
@@ -435,9 +466,18 @@ impl Cursor {
         }
     }
 
+    /// The same, if its forerunner's pieces were lost too.
+    fn after_a_crash(&self) -> Self {
+        let mut it = self.as_far_as_durable();
+        if let Some(durable) = it.durable_forerunner.take() {
+            it.forerunner = it.forerunner.and(durable.1);
+        }
+        it
+    }
+
     /// Once its file has gone, the disk keeps nothing against which a thief could check a guess at a few bytes.
     pub(super) fn for_the_disk(&self) -> Self {
-        let it = self.as_far_as_durable();
+        let it = self.after_a_crash();
         if !it.is_gone {
             return it;
         }
@@ -456,7 +496,8 @@ impl Cursor {
         let lose_the_rest = |it: &mut Self| {
             (it.torn_at, it.is_repeated, it.repeated_lens, it.follows_a_saved_file, it.has_a_stuck_time) =
                 Default::default();
-            it.was_put_aside = false;
+            (it.was_put_aside, it.is_unvouched) = (false, false);
+            it.forerunner.iter_mut().for_each(|it| it.is_left_behind = false);
             it != self
         };
         (it.last_part_from.take().is_some()

@@ -18,7 +18,7 @@ use blindmesh_platform::files::{FileExt, is_bad_inode, open_private, sync_dir};
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
-pub use self::cursor::{Cursor, Earlier, Forerunner, LONG_BYTES, Merge, Offered, Origin, Progress, Unended};
+pub use self::cursor::{Cursor, Earlier, LONG_BYTES, Merge, Offered, Origin, Progress, Unended};
 use self::resting::{Key, Resting, key_of};
 
 const FILE: &str = "cursors";

@@ -12,7 +12,7 @@ use super::{Matcher, Scan, Stranger};
 use crate::watch::cursors::{Cursor, LONG_BYTES, Merge, Origin, hash_name};
 use crate::watch::database::has_a_commit;
 use crate::watch::files::Stamp;
-use crate::watch::found::Found;
+use crate::watch::found::{Found, ToSave};
 use crate::watch::outline::{Outline, Rows};
 use crate::watch::records::{SAMPLE_BYTES, unrotated};
 use crate::watch::sides::Sides;
@@ -97,14 +97,18 @@ impl Matcher {
             let has_changed = !scan.is_in(number, cursor, &file)?;
             if !has_changed || scan.has_become(number, cursor, stranger.found) {
                 if !has_changed && self.may_be_alike_by_chance(scan, number, cursor, stranger) {
-                    self.twins.entry(stranger.name.to_owned()).or_insert(number);
+                    if !cursor.rows().is_some_and(Rows::is_one_heading) {
+                        self.twins.entry(stranger.name.to_owned()).or_insert(number);
+                    }
                     continue;
                 }
                 self.unclaimed.remove(&number);
                 return Ok(Some(Move { number, has_changed }));
             }
             // It may have been edited as it was put away. Both stay listed, and readers are told.
-            if cursor.has_grown
+            let opening =
+                cursor.outline.and_then(Outline::opening).filter(|_| cursor.saved.len >= LONG_BYTES);
+            if (cursor.has_grown || opening.is_some_and(|it| it.opens(&start, &mut hashes)))
                 && !cursor.may_recur()
                 && !self.missing.contains_key(&number)
                 && cursor.outline.map_or(Ok(false), |it| it.ends_in(&file, stranger.found.stamp.len))?
@@ -147,9 +151,32 @@ impl Matcher {
         let forerunner = scan.cursors.get(moved.number).and_then(|it| it.forerunner);
         let Some(forerunner) = forerunner else { return moved };
         scan.cursors.update(moved.number, |cursor| cursor.forerunner = None);
-        scan.cursors.insert(forerunner.number, forerunner.cursor(hash_name(name), stamp));
+        let durable = scan.queue.durable(forerunner.number);
+        scan.cursors
+            .insert(forerunner.number, Cursor { durable, ..forerunner.cursor(hash_name(name), stamp) });
+        scan.handles.rename(moved.number, name);
         self.unclaimed.insert(moved.number);
         Move { number: forerunner.number, has_changed: true }
+    }
+
+    /// The cursor that is to have this one's name. A crash may have taken back all of a file that has moved since, and
+    /// its forerunner must then move first after all.
+    pub(super) fn owner_after_a_crash(
+        &mut self,
+        scan: &mut Scan,
+        number: u64,
+        name: &str,
+        found: &mut Found,
+    ) -> u64 {
+        let Some(cursor) = scan.cursors.get(number).filter(|it| it.has_left_its_forerunner()) else {
+            return number;
+        };
+        let displaces =
+            if cursor.displaces() == Displaces::Version { Displaces::Log } else { cursor.displaces() };
+        scan.cursors.update(number, |cursor| cursor.name = None);
+        let moved =
+            self.with_its_forerunner_first(scan, Move { number, has_changed: false }, name, found.stamp);
+        scan.rename(moved, name, found, displaces)
     }
 
     /// The cursors with no file that may be this one's.
@@ -371,6 +398,8 @@ impl Scan<'_> {
             has_room_for_it && (is_alike || self.may_be_at(number, cursor, found))
         };
         let mut copies = Vec::from_iter((0..kept.len()).filter(|&at| may_be_copy(kept[at].1)));
+        // A forerunner's move must be saved first.
+        copies.retain(|&at| !matches!(kept[at].1.to_save, ToSave::OnlyItsName));
         copies.retain(|&at| {
             !self.options.policy.is_overwritten(kept[at].0) || self.may_be_at(number, cursor, kept[at].1)
         });

@@ -94,12 +94,18 @@ impl Matcher {
     /// Adds to `found` each file whose rows have been found in another.
     pub(super) fn announce_merges(&mut self, scan: &mut Scan, found: &mut BTreeMap<String, Found>) {
         let merged = scan.cursors.iter().filter_map(|(number, it)| Some((number, it.merge?, it.clone())));
-        for (number, Merge { into, .. }, cursor) in Vec::from_iter(merged) {
+        for (number, Merge { into, end, .. }, cursor) in Vec::from_iter(merged) {
             // The other's parts would not have the offsets that were compared.
             let is_saved_otherwise =
                 |it: &Cursor| it.earlier.len > 0 || matches!(it.origin, Origin::Gzipped | Origin::Repeat);
             let (name, is_back) = (merged_name(number), !self.unclaimed.contains(&number));
+            // A twin's own file may have left the folder with more rows, which a look has put off.
+            let has_more = |own: &Source| {
+                own.stat().is_ok_and(|it| it.len > cursor.saved.len)
+                    && cursor.is_start_of(own, false).unwrap_or(false)
+            };
             if is_back
+                || end == 0 && scan.handles.get(number).is_some_and(has_more)
                 || !cursor.has_parts_of_its_own()
                 || scan.cursors.get(into).is_some_and(is_saved_otherwise)
             {

@@ -30,7 +30,7 @@ use self::merging::carry_long_parts;
 pub use self::remnants::Remnant;
 use super::Options;
 use super::cards::Folder;
-use super::cursors::{Cursor, Cursors, Forerunner, Merge, NameHash, Origin, hash_name};
+use super::cursors::{Cursor, Cursors, Merge, NameHash, Origin, hash_name};
 use super::files::Stamp;
 use super::found::{Found, ToSave};
 use super::handles::Handles;
@@ -137,6 +137,7 @@ impl Matcher {
         let (owners, mut kept, mut strangers) = (owners(scan.cursors), Vec::new(), Vec::new());
         for (name, found) in files {
             let owner = owners.get(&hash_name(name)).copied();
+            let owner = owner.map(|number| self.owner_after_a_crash(scan, number, name, found));
             let is_strange = match owner {
                 Some(number) => scan.still_fits(number, name, found).map(|fits| !fits),
                 None => Ok(true),
@@ -352,11 +353,16 @@ fn next_after(stranger: &Stranger, file: &Source, displaces: Displaces) -> io::R
     if displaces != Displaces::Version {
         if !former.is_gone && is_edited()? {
             let is_in_place = former.stamp.is_of_the_same_file(cursor.stamp);
-            cursor.forerunner = Forerunner::of(*number, former, true).filter(|_| is_in_place);
+            if is_in_place {
+                cursor.follow(*number, former, true);
+            }
             // Readers compare only plain text, so they are told of a recording that was given its header, or of framed rows.
             let is_framed = file.read(0, 512)?.iter().filter(|it| matches!(it, 1..=8 | 14..=25)).count() > 1;
-            cursor.repeats =
-                Some(*number).filter(|_| former.has_grown && (former.rows().is_none() || is_framed));
+            let needs_telling = former.has_grown && (former.rows().is_none() || is_framed);
+            // A crash may have kept the zeros that it was offered with from being saved. Readers then find it to go on here.
+            if needs_telling && !(former.saved.len > 0 && former.saved.matches_all(file)?) {
+                cursor.repeats = Some(*number);
+            }
         }
         cursor.follows_a_log = former.has_grown;
         return Ok(cursor);
@@ -369,7 +375,7 @@ fn next_after(stranger: &Stranger, file: &Source, displaces: Displaces) -> io::R
         _ => false,
     };
     (cursor.has_grown, cursor.inherits_growth) = (is_recording, true);
-    cursor.forerunner = Forerunner::of(*number, former, false);
+    cursor.follow(*number, former, false);
     cursor.tables.clone_from(&former.tables);
     cursor.ends_open = former.ends_open || former.unended.is_some() && former.rows().is_some();
     Ok(cursor)

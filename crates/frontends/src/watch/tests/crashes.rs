@@ -225,7 +225,7 @@ fn a_version_whose_forerunner_has_rotted_does_not_hide_the_log_before_that() {
 /// It names every field, so that one which is added must be given its longest value here.
 #[test]
 fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
-    use crate::watch::cursors::{Cursor, Forerunner, Merge, Offered, Origin, Slot};
+    use crate::watch::cursors::{Cursor, Merge, Offered, Origin, Slot};
     use crate::watch::files::Stamp;
     use crate::watch::fingerprint::Fingerprint;
     let mut logger = Logger::new();
@@ -247,12 +247,16 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
     let mut stat = blindmesh_platform::files::Stat::at(&logger.path("a.csv")).unwrap();
     (stat.id.inode, stat.len, stat.born) = (far, far, Some((0, 999_999_999)));
     [stat.changed, stat.written] = [(i64::MAX, i64::MAX), (i64::MAX, 999_999_999)];
+    let mut next = real.clone();
+    next.follow(far, &Cursor { earlier: Default::default(), ..*real.clone() }, true);
     let fullest = Cursor {
         written_before_its_wal: Some(u64::MAX),
         last_part_from: Some(far),
         was_put_aside: true,
         seen_at: None,
         durable: None,
+        durable_forerunner: None,
+        is_unvouched: false,
         tables: None,
         torn_at: None,
         is_repeated: false,
@@ -286,9 +290,7 @@ fn the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints() {
         unended: Some(real.unended.unwrap()),
         ends_open: true,
         snapshot_len: Some(far),
-        forerunner: Some(
-            Forerunner::of(far, &Cursor { earlier: Default::default(), ..*real.clone() }, true).unwrap(),
-        ),
+        forerunner: Some(next.forerunner.unwrap()),
         is_overwritten: true,
         merge: Some(Merge { into: far, start: far, end: far }),
         lineage: Some(blindmesh_seal::Lineage { first: far, is_sure: true }),

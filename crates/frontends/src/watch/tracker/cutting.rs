@@ -293,7 +293,14 @@ impl Tracker {
     }
 
     /// Its `after` is the cursor's mark, which is right only if it ends with the same bytes as that.
-    fn piece(&self, name: &str, number: u64, cursor: &Cursor, found: &Found, to: Fingerprint) -> Piece {
+    pub(super) fn piece(
+        &self,
+        name: &str,
+        number: u64,
+        cursor: &Cursor,
+        found: &Found,
+        to: Fingerprint,
+    ) -> Piece {
         let (from, before) = cursor.next_from();
         Piece {
             name: name.to_owned(),

@@ -57,7 +57,7 @@ impl Tracker {
             let is_saved = is_saved(&self.cursors, found);
             let cursor = found.number.and_then(|number| self.cursors.get(number));
             let idle = cursor.filter(|it| (is_saved || found.awaits_ending) && it.held_among(held).is_none());
-            let idle = idle.filter(|_| !doomed.contains(name));
+            let idle = idle.filter(|it| !it.is_unvouched && !doomed.contains(name));
             let stillness = idle.and_then(|it| found.stillness(it.is_unchecked, !is_saved));
             !found.number.zip(stillness).is_some_and(|(number, it)| self.cursors.rest(number, Some(it)))
         });

@@ -8,6 +8,7 @@ mod memos;
 mod proof;
 mod queue;
 mod sweep;
+mod vouching;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
@@ -100,6 +101,8 @@ pub struct Tracker {
     /// Whether the last look left files for the next.
     has_deferred: bool,
     sweep: sweep::Sweep,
+    /// As in the outbox's marks, at the last scan.
+    hearings: u64,
     /// When the last `sync` was taken up.
     asked_at: Option<Instant>,
     /// How many pieces the last scan found, and how many of those are neither saved nor wait to be.
@@ -154,6 +157,7 @@ impl Tracker {
             has_backlog,
             has_deferred: false,
             sweep: Default::default(),
+            hearings: 0,
             asked_at: None,
             scanned_pieces: 0,
             unsaved_pieces: 0,
@@ -174,11 +178,13 @@ impl Tracker {
 
     /// Finds what is new.
     pub(super) fn scan(&mut self, now: Instant, outbox: OutboxMarks) -> Vec<Piece> {
+        self.hear(outbox);
         self.check_against(outbox);
         self.let_rest(&outbox.held());
         self.has_backlog = false;
         self.look(now);
-        let pieces = self.new_pieces(now);
+        let mut pieces = self.new_pieces(now);
+        self.vouch(&mut pieces);
         (self.scanned_pieces, self.unsaved_pieces) = (pieces.len(), pieces.len());
         self.stillest_saved = None;
         if self.commit() { pieces } else { Vec::new() }

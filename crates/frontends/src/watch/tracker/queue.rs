@@ -93,7 +93,7 @@ impl Queue {
     }
 
     /// How far a file is durable, if any of its pieces wait.
-    fn durable(&self, number: u64) -> Option<Box<Progress>> {
+    pub fn durable(&self, number: u64) -> Option<Box<Progress>> {
         let own = self.waiting.iter().filter(|it| it.piece.number == number);
         own.map(|it| it.before).reduce(Progress::and_then).map(Box::new)
     }
@@ -246,6 +246,9 @@ impl Tracker {
                         cursor.durable = self.queue.durable(piece.number);
                     });
                     self.note_durable(&piece);
+                    if self.queue.durable(piece.number).is_none() {
+                        self.cursors.update_where(|it| it.awaits(&piece), |it| it.durable_forerunner = None);
+                    }
                 }
                 Packed::Failed(fault) => {
                     let waiting = &mut self.queue.waiting[at];
@@ -279,6 +282,10 @@ impl Tracker {
             *cursor = cursor.as_far_as_durable();
             cursor.is_unchecked = true;
         });
+        let fall_back = |it: &mut Cursor| {
+            it.forerunner = it.forerunner.and(it.durable_forerunner.as_ref().and_then(|it| it.1))
+        };
+        self.cursors.update_where(|it| it.awaits(&piece), fall_back);
         let is_here = |it: &&Found| it.number == Some(piece.number) && it.departed.is_none();
         let own = self.found.iter().find(|(_, it)| is_here(it));
         let has_it = own.is_some_and(|(name, _)| {
@@ -326,6 +333,13 @@ impl Tracker {
 fn is_worth_copying(stamp: Stamp, copied_bytes: u64) -> bool {
     let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     copied_bytes < AMPLE_BYTES || now_s.abs_diff(stamp.changed().0.unsigned_abs()) < LATELY.as_secs()
+}
+
+impl Cursor {
+    /// Whether this piece is of the file that it has overwritten, and was waiting then.
+    fn awaits(&self, piece: &Piece) -> bool {
+        self.durable_forerunner.as_ref().is_some_and(|it| it.0 == piece.number)
+    }
 }
 
 impl Piece {

@@ -1,5 +1,5 @@
 """A card saves a log and sends nothing. On a spare card the log is cut back, with both clocks set back. The first
-card returns once the file has gone, and sends its backlog. Reads give the longer, older log in silence. That breaks P31 and P38.
+card returns once the file has gone, and sends its backlog. Reads gave the longer, older log in silence. That broke P31 and P38.
 
 Right: the read reports a conflict. With --control the second card is a new one, which saves the longer log and syncs
 without a restart. That read is right, and gives no warning.
