@@ -1,5 +1,6 @@
 //! One block of plaintext, packed alone by whichever method makes it smallest.
 
+use crate::columns::picture::{Finder, Pictures};
 use crate::{BadPacking, Result, columns, require, zstd};
 
 /// The plaintext in each block but an object's last.
@@ -15,6 +16,7 @@ const ZSTD: u8 = 1;
 const COLUMNS: u8 = 2;
 const RECORDS: u8 = 3;
 const STEIM: u8 = 4;
+const PICTURES: u8 = 5;
 
 /// How hard to try. Reading back costs about the same either way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,9 +28,58 @@ pub enum Effort {
     Thorough,
 }
 
-/// Whether [`pack_block`] is worth calling. This looks at a few kilobytes, so that photographs and
-/// other bytes that are dense already cost next to nothing.
-pub fn looks_packable(block: &[u8]) -> bool {
+/// Is shown each block of an object in turn, and says how to pack it. That is quick, and the packing can be done anywhere.
+pub struct Planner {
+    effort: Effort,
+    pictures: Finder,
+}
+
+/// How to pack one block.
+pub struct Plan {
+    effort: Effort,
+    pictures: Pictures,
+    is_sparse: bool,
+}
+
+impl Planner {
+    /// Begins an object.
+    pub fn new(effort: Effort) -> Self {
+        Self { effort, pictures: Finder::default() }
+    }
+
+    /// `None` if the next block is not worth trying.
+    pub fn plan(&mut self, block: &[u8]) -> Option<Plan> {
+        let pictures =
+            (self.effort == Effort::Thorough).then(|| self.pictures.find(block)).unwrap_or_default();
+        let is_sparse = looks_packable(block);
+        (is_sparse || !pictures.is_empty()).then_some(Plan { effort: self.effort, pictures, is_sparse })
+    }
+}
+
+impl Plan {
+    /// How hard it will try.
+    pub fn effort(&self) -> Effort {
+        self.effort
+    }
+
+    /// Packs the block that it was made for, unless that would not shrink it. What this returns has been unpacked and compared.
+    pub fn pack(&self, block: &[u8]) -> Option<Vec<u8>> {
+        if self.pictures.is_empty() {
+            return pack_block(block, self.effort);
+        }
+        let pictures = by(PICTURES, columns::picture::pack(block, &self.pictures));
+        let is_mostly_other = self.is_sparse && self.pictures.len_bytes() < block.len() / 2;
+        let other = is_mostly_other.then(|| pack_block(block, self.effort)).flatten();
+        // A flat picture repeats itself, and so may one that is there twice.
+        let repeats = by(ZSTD, zstd::compress(block, QUICK_LEVEL));
+        let best = smallest(block, [pictures, other, repeats]);
+        zstd::forget();
+        best
+    }
+}
+
+/// This looks at a few kilobytes, so that bytes that are dense already cost next to nothing.
+fn looks_packable(block: &[u8]) -> bool {
     if block.len() < MIN_BYTES {
         return false;
     }
@@ -44,8 +95,7 @@ pub fn looks_packable(block: &[u8]) -> bool {
     pairs > random_pairs + samples / 4 || columns::steim::has_records(block)
 }
 
-/// Packs a block, unless that would not shrink it. What this returns has been unpacked and compared.
-pub fn pack_block(block: &[u8], effort: Effort) -> Option<Vec<u8>> {
+fn pack_block(block: &[u8], effort: Effort) -> Option<Vec<u8>> {
     if effort == Effort::Quick {
         return smallest(block, [by(ZSTD, zstd::compress(block, QUICK_LEVEL))]);
     }
@@ -64,7 +114,7 @@ pub(crate) fn pack_remainder(bytes: Vec<u8>) -> Vec<u8> {
 }
 
 pub(crate) fn unpack_remainder(packed: &[u8], len: usize) -> Result<Vec<u8>> {
-    require(packed.len() == len || packed.first() != Some(&STEIM))?;
+    require(packed.len() == len || !matches!(packed, [STEIM | PICTURES, ..]))?;
     unpack_block(packed, len)
 }
 
@@ -109,6 +159,7 @@ pub fn unpack_block(packed: &[u8], len: usize) -> Result<Vec<u8>> {
         [COLUMNS, body @ ..] => columns::unpack(body, len)?,
         [RECORDS, body @ ..] => columns::records::unpack(body, len)?,
         [STEIM, body @ ..] => columns::steim::unpack(body, len)?,
+        [PICTURES, body @ ..] => columns::picture::unpack(body, len)?,
         _ => return Err(BadPacking),
     };
     require(block.len() == len)?;

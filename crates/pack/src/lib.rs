@@ -1,7 +1,7 @@
 //! Compression for what data loggers write: bytes in, bytes out.
 //!
 //! Ciphertext does not compress, so this happens before an object is encrypted. Its plaintext is cut
-//! into blocks, and each is packed alone: as columns of numbers, by zstd, or not at all, whichever is
+//! into blocks, and each is packed alone: as columns of numbers, as pictures, by zstd, or not at all, whichever is
 //! smallest. The blocks and their [`Index`] are the object's *payload*. If no block shrinks, the
 //! payload is the plaintext itself. `docs/PACKING.md` gives every byte.
 //!
@@ -24,7 +24,7 @@ pub mod delta;
 mod payload;
 mod zstd;
 
-pub use block::{BLOCK_BYTES, Effort, looks_packable, pack_block, unpack_block, wild_block};
+pub use block::{BLOCK_BYTES, Effort, Plan, Planner, unpack_block, wild_block};
 pub use payload::{Block, Index, Layout, pack, unpack};
 
 /// Bytes that no packer wrote, or that do not unpack to the size that they should.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{BLOCK_BYTES, BadPacking, Effort, Result, looks_packable, pack_block, require, unpack_block};
+use crate::{BLOCK_BYTES, BadPacking, Effort, Planner, Result, require, unpack_block};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 const ENTRY_BYTES: u64 = 8;
@@ -101,9 +101,9 @@ impl Block {
 
 /// Packs plaintext that is all in memory. `None` means that it is best left as it is.
 pub fn pack(plaintext: &[u8], effort: Effort) -> Option<Vec<u8>> {
-    let (mut index, mut payload) = (Index::default(), Vec::new());
+    let (mut planner, mut index, mut payload) = (Planner::new(effort), Index::default(), Vec::new());
     for block in plaintext.chunks(BLOCK_BYTES) {
-        let packed = looks_packable(block).then(|| pack_block(block, effort)).flatten();
+        let packed = planner.plan(block).and_then(|plan| plan.pack(block));
         payload.extend_from_slice(index.add(block, packed.as_deref()));
     }
     payload.extend(index.finish()?);

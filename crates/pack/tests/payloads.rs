@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use blindmesh_pack::{BLOCK_BYTES, Effort, Layout, looks_packable, pack, unpack};
+use blindmesh_pack::{BLOCK_BYTES, Effort, Layout, Planner, pack, unpack};
 use proptest::prelude::*;
 
 fn real(file: &str) -> Vec<u8> {
@@ -47,7 +47,10 @@ fn text_that_is_no_table_is_no_larger_than_with_zstd() {
 #[test]
 fn bytes_that_do_not_shrink_are_left_alone_and_hardly_looked_at() {
     assert_eq!(pack(&noise(3 * BLOCK_BYTES + 1), Effort::Thorough), None);
-    assert_eq!((0..3_000).filter(|&len| looks_packable(&noise(len))).count(), 0);
+    assert_eq!(
+        (0..3_000).filter(|&len| Planner::new(Effort::Thorough).plan(&noise(len)).is_some()).count(),
+        0
+    );
 }
 
 #[test]

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import zstandard
 
+from . import pictures
 from .conventions import Fields, Refused
 
 BLOCK_BYTES = 131072
@@ -42,9 +43,9 @@ def unpack(read, length, size):
 def _block(packed, length):
     if len(packed) == length:
         return packed
-    _require(1 <= packed[0] <= 4)
+    _require(1 <= packed[0] <= 5)
     try:
-        block = (_bare_frame, _columns, _records, _steim)[packed[0] - 1](packed[1:], length)
+        block = (_bare_frame, _columns, _records, _steim, _pictures)[packed[0] - 1](packed[1:], length)
     except Refused:
         raise Refused("bad-packing") from None
     _require(len(block) == length)
@@ -126,6 +127,21 @@ def _steim(packed, length):
     return bytes(block + remainder.rest())
 
 
+def _pictures(packed: bytes, length: int) -> bytes:
+    fields = _Table(packed)
+    description, block, model = _description(fields), bytearray(), pictures.Model()
+    for _ in range(description._number(1)):
+        block += description.counted()
+        run, tiles = description.run()
+        for done in range(0, tiles, 1024):
+            stream = _Stream(fields.counted())
+            for _ in range(min(tiles - done, 1024)):
+                block += run.next_tile(model, stream)
+                _require(len(block) <= length and model.values <= 8 * length)
+    fields.end()
+    return bytes(block + description.rest())
+
+
 def _columns(packed, length):
     fields = Fields(packed)
     columns = _description(fields).columns()
@@ -170,9 +186,23 @@ class _Table(Fields):
         shapes, records = _SHAPES[self._number(0, 1)], self._number(1, (length - lead) // (header + 64 * frames))
         count, packed = self._number(0, 2 * length), self.take(self._number(1, length))
         left = length - records * (64 * frames - 8)
-        _require(len(packed) == left or len(packed) < left and packed[0] != 4)
+        _require(len(packed) == left or len(packed) < left and packed[0] < 4)
         weights = [self._signed(2**31) for _ in range(24)]
         return lead, header, frames, shapes, records, count, Fields(_block(packed, left)), weights
+
+    def counted(self) -> bytes:
+        return self.take(self._number())
+
+    def run(self) -> tuple[pictures.Run, int]:
+        lead, tiles, components = self._number(1, 255), self._number(1, 4 * BLOCK_BYTES), []
+        for _ in range(self._number(1, 4)):
+            steps = self.take(64)
+            _require(0 not in steps)
+            components.append(pictures.Component(steps, pictures.code(self), pictures.code(self), self._signed(2048)))
+        count = self._number(1, 10)
+        slots = [(self._number(0, len(components) - 1), self._number(1, 8191), self._number(1, 8191)) for _ in range(count)]
+        slot, interval = self._number(0, count - 1), self._number(0, 2**20)
+        return pictures.Run(lead, components, slots, slot, interval, self._number(0, interval), self._number(0, 7)), tiles
 
     def _appearance(self, c, count):
         links = [(self._relative(c, count), self.take(self._number())) for _ in range(self._number(1))]

@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use blindmesh_pack::{BLOCK_BYTES, Effort, looks_packable, pack_block, unpack_block};
+use blindmesh_pack::{BLOCK_BYTES, Effort, Planner, unpack_block};
 use blindmesh_seal::{
     Encryptor, Label, MachineId, MeshId, ObjectKey, OsEntropy, Signer, saturating_u32, saturating_usize,
 };
@@ -35,8 +35,9 @@ pub(super) fn seal(
 ) -> crate::Result<(SentFile, Attachment, Vec<u8>)> {
     let (mut encryptor, mut ciphertext) =
         (Encryptor::new(signer.mesh(), signer.id(), &mut OsEntropy), Vec::new());
+    let mut planner = Planner::new(Effort::Thorough);
     for block in contents.chunks(BLOCK_BYTES) {
-        let packed = if looks_packable(block) { pack_block(block, Effort::Thorough) } else { None };
+        let packed = planner.plan(block).and_then(|plan| plan.pack(block));
         encryptor.update(&saturating_u32(packed.as_ref().map_or(0, Vec::len)).to_le_bytes(), &mut ciphertext);
         encryptor.update(packed.as_deref().unwrap_or(block), &mut ciphertext);
     }

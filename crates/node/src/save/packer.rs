@@ -1,6 +1,6 @@
 //! Turning an object's plaintext into its payload, a block at a time.
 
-use blindmesh_pack::{BLOCK_BYTES, Effort, Index, looks_packable, pack_block};
+use blindmesh_pack::{BLOCK_BYTES, Effort, Index, Planner};
 use blindmesh_seal::leaving_no_plaintext;
 
 use crate::tasks::Tasks;
@@ -10,14 +10,14 @@ const BRIEF_BYTES: usize = 2 << 10;
 
 pub(super) struct Packer {
     /// `None` leaves everything as it is.
-    effort: Option<Effort>,
+    planner: Option<Planner>,
     block: Vec<u8>,
     index: Index,
 }
 
 impl Packer {
     pub fn new(effort: Option<Effort>) -> Self {
-        Self { effort, block: Vec::new(), index: Index::default() }
+        Self { planner: effort.map(Planner::new), block: Vec::new(), index: Index::default() }
     }
 
     /// Takes what the present block has room for, and says whether that has filled it.
@@ -57,15 +57,16 @@ impl Packer {
     }
 
     async fn pack(&mut self, tasks: &Tasks) -> Option<Vec<u8>> {
-        let effort = self.effort.filter(|_| looks_packable(&self.block))?;
-        if effort == Effort::Quick || self.block.len() <= BRIEF_BYTES {
-            return leaving_no_plaintext(|| pack_block(&self.block, effort));
+        let planner = self.planner.as_mut()?;
+        let plan = leaving_no_plaintext(|| planner.plan(&self.block))?;
+        if plan.effort() == Effort::Quick || self.block.len() <= BRIEF_BYTES {
+            return leaving_no_plaintext(|| plan.pack(&self.block));
         }
         // Taking turns bounds the memory too: a block needs several megabytes.
         let block = std::mem::take(&mut self.block);
         let pack = move || {
             crate::memory::make_room();
-            (leaving_no_plaintext(|| pack_block(&block, effort)), block)
+            (leaving_no_plaintext(|| plan.pack(&block)), block)
         };
         let packed;
         (packed, self.block) = tasks.long_job(pack).await;

@@ -26,12 +26,19 @@ impl Encoder {
     }
 
     pub fn put_symbol(&mut self, odds: &mut Odds, symbol: usize) {
-        let (start, len) = odds.share(symbol);
-        self.shares.push(Share { start, len: len as u16, bits: TOTAL_BITS as u8 });
+        self.put_by(odds, symbol);
         odds.learn(symbol);
     }
 
+    /// The same, by odds that do not learn.
+    #[inline(always)]
+    pub fn put_by(&mut self, odds: &Odds, symbol: usize) {
+        let (start, len) = odds.share(symbol);
+        self.shares.push(Share { start, len: len as u16, bits: TOTAL_BITS as u8 });
+    }
+
     /// Puts the lowest `count` bits of `value`.
+    #[inline]
     pub fn put_bits(&mut self, count: u32, value: u64) {
         for shift in (0..count).step_by(PIECE_BITS as usize) {
             let bits = PIECE_BITS.min(count - shift);
@@ -83,12 +90,19 @@ impl<'a> Decoder<'a> {
 
     #[inline(always)]
     pub fn take_symbol(&mut self, odds: &mut Odds) -> usize {
+        let symbol = self.take_by(odds);
+        odds.learn(symbol);
+        symbol
+    }
+
+    /// The same, by odds that do not learn.
+    #[inline(always)]
+    pub fn take_by(&mut self, odds: &Odds) -> usize {
         let slot = low_bits(self.state, TOTAL_BITS) as u32;
         let symbol = odds.symbol_at(slot);
         let (start, len) = odds.share(symbol);
         self.state = u64::from(len) * (self.state >> TOTAL_BITS) + u64::from(slot - start);
         self.refill();
-        odds.learn(symbol);
         symbol
     }
 

@@ -108,8 +108,7 @@ impl Output {
         self.put(column.links.len() as u64);
         for Link { text, to } in &column.links {
             self.put_signed(*to as i64 - number);
-            self.put(text.len() as u64);
-            self.0.extend_from_slice(text);
+            self.put_bytes(text);
         }
         self.put(column.forms.len() as u64);
         column.forms.iter().for_each(|form| self.put_form(form));
@@ -147,6 +146,12 @@ impl Output {
         }
     }
 
+    /// Puts them behind their length.
+    pub fn put_bytes(&mut self, bytes: &[u8]) {
+        self.put(bytes.len() as u64);
+        self.0.extend_from_slice(bytes);
+    }
+
     pub fn put_signed(&mut self, value: i64) {
         self.put((value << 1 ^ value >> 63) as u64);
     }
@@ -166,8 +171,7 @@ impl<'a> Input<'a> {
     fn take_appearance(&mut self, column: &mut Column, number: usize, count: usize) -> Result<()> {
         for _ in 0..self.take(1..=u64::MAX)? {
             let to = self.take_relative(number, count)?;
-            let len = self.take(0..=u64::MAX)?;
-            column.links.push(Link { text: self.take_bytes(len)?.to_vec(), to });
+            column.links.push(Link { text: self.take_counted_bytes()?.to_vec(), to });
         }
         for _ in 0..self.take(1..=u64::MAX)? {
             column.forms.push(self.take_form()?);
@@ -233,6 +237,11 @@ impl<'a> Input<'a> {
             }
         }
         Err(BadPacking)
+    }
+
+    pub fn take_counted_bytes(&mut self) -> Result<&'a [u8]> {
+        let len = self.take(0..=u64::MAX)?;
+        self.take_bytes(len)
     }
 
     pub fn take_bytes(&mut self, len: u64) -> Result<&'a [u8]> {

@@ -19,6 +19,7 @@ pub(crate) mod fuzz;
 mod header;
 mod model;
 mod odds;
+pub(crate) mod picture;
 pub(crate) mod records;
 mod series;
 pub(crate) mod steim;

@@ -57,6 +57,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "watch", run: files::watch, seeds: files::watch_seeds },
     Target { name: "stubs", run: files::stubs, seeds: files::stub_seeds },
     Target { name: "phrase", run: files::phrase, seeds: files::phrase_seeds },
+    Target { name: "picture", run: packing::picture, seeds: packing::picture_seeds },
     Target { name: "unpack", run: packing::payload, seeds: packing::payload_seeds },
     Target { name: "columns", run: packing::columns, seeds: packing::column_seeds },
     Target { name: "range", run: objects::range, seeds: objects::range_seeds },

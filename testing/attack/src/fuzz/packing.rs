@@ -1,9 +1,11 @@
 //! Packing, and unpacking what a stolen gateway may have packed.
 
-use blindmesh_pack::{BLOCK_BYTES, Effort, pack, unpack, unpack_block, wild_block};
+use blindmesh_pack::{BLOCK_BYTES, Effort, Planner, pack, unpack, unpack_block, wild_block};
 use blindmesh_seal::{Entropy, SeededEntropy};
 
 use super::Input;
+
+const PICTURE: &[u8] = include_bytes!("../../../workloads/sensor/pictures/restarts.jpg");
 
 /// Any text, made into rows by counting up one of its digits. The packer itself asserts that each way of
 /// packing it gives it back.
@@ -28,6 +30,19 @@ pub fn text_seeds() -> Vec<Vec<u8>> {
     rows.map(Vec::from).into()
 }
 
+/// Any picture, at any place across the end of a block.
+pub fn picture(input: &[u8]) -> bool {
+    let mut input = Input(input);
+    let mut planner = Planner::new(Effort::Thorough);
+    let cut = (input.number() % (input.0.len() as u64 + 1)) as usize;
+    let blocks = [&input.0[..cut], &input.0[cut..]].map(|block| &block[..block.len().min(BLOCK_BYTES)]);
+    blocks.map(|block| planner.plan(block).and_then(|plan| plan.pack(block)).is_some()).contains(&true)
+}
+
+pub fn picture_seeds() -> Vec<Vec<u8>> {
+    [0u64, 300, 900].map(|cut| [&cut.to_le_bytes(), &PICTURE[..2500]].concat()).into()
+}
+
 /// A claimed size, and a payload.
 pub fn payload(input: &[u8]) -> bool {
     let mut input = Input(input);
@@ -46,6 +61,7 @@ pub fn payload_seeds() -> Vec<Vec<u8>> {
     let records = &include_bytes!("../../../workloads/sensor/binary/mast.tob3")[16..950];
     [
         (samples, Effort::Thorough),
+        (&PICTURE[..2000], Effort::Thorough),
         (records, Effort::Thorough),
         (rows, Effort::Thorough),
         (rows, Effort::Quick),

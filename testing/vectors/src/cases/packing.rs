@@ -48,6 +48,7 @@ pub(super) fn payloads() -> Cases {
     add_bad_tables(&mut cases);
     add_blocks(&mut cases);
     add_binary(&mut cases);
+    add_pictures(&mut cases);
     cases
 }
 
@@ -65,6 +66,41 @@ fn add_binary(cases: &mut Cases) {
     cases.accept("records that count", given(&records(13), 100));
     cases.refuse("bad-packing", "a block that ends inside a field", given(&records(13), 101));
     cases.refuse("bad-packing", "a field of an unknown kind", given(&records(32), 100));
+}
+
+fn add_pictures(cases: &mut Cases) {
+    for file in ["colour.jpg", "grey.jpg", "restarts.jpg", "scans.jpg", "fine.jpg"] {
+        let make = || {
+            let bytes = std::fs::read(crate::folder().join("../../workloads/sensor/pictures").join(file))
+                .expect("it is there");
+            given(&pack(&bytes, Effort::Thorough).expect("it shrinks"), bytes.len() as u64)
+        };
+        cases.accept(file, frozen_or(file, make));
+    }
+    // Flat tiles of two bits each. Both codes have one word, and empty streams give symbol 0 for ever.
+    let code = [&[1][..], &[0; 16]].concat();
+    let flat = |steps: u8, code: &[u8], [component, above]: [u8; 2], streams: &[u8]| {
+        let run = [1, 0, 1, 0x80, 0x10, 1];
+        let tables = [&run[..], &[steps; 64], code, code, &[0, 1, component, above, 1, 0, 0, 0, 0]].concat();
+        [&[5, (2 * tables.len()) as u8 | 0x80, (tables.len() / 64) as u8], &tables[..], streams].concat()
+    };
+    cases.accept("2,048 flat tiles", given(&flat(1, &code, [0, 1], &[0, 0]), 512));
+    cases.refuse("bad-packing", "tiles that write too much", given(&flat(1, &code, [0, 1], &[0, 0]), 511));
+    for (name, payload) in [
+        ("a stream too few", flat(1, &code, [0, 1], &[0])),
+        ("a stream too many", flat(1, &code, [0, 1], &[0, 0, 0])),
+        ("a step of 0", flat(0, &code, [0, 1], &[0, 0])),
+        ("a slot whose component is not there", flat(1, &code, [1, 1], &[0, 0])),
+        ("a tile that is its own neighbour", flat(1, &code, [0, 0], &[0, 0])),
+        ("a code that lacks a symbol", flat(1, &patched(&code, 16, &[1]), [0, 1], &[0, 0])),
+        ("a symbol with two words", flat(1, &lengthened(&patched(&code, 0, &[2])), [0, 1], &[0, 0])),
+        (
+            "three words of one bit",
+            flat(1, &[&patched(&code, 0, &[3])[..], &[1, 2]].concat(), [0, 1], &[0, 0]),
+        ),
+    ] {
+        cases.refuse("bad-packing", name, given(&payload, 512));
+    }
 }
 
 fn add_wild_tables(cases: &mut Cases) {
