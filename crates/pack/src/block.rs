@@ -32,6 +32,7 @@ pub enum Effort {
 pub struct Planner {
     effort: Effort,
     pictures: Finder,
+    picture_bytes: u64,
 }
 
 /// How to pack one block.
@@ -44,13 +45,19 @@ pub struct Plan {
 impl Planner {
     /// Begins an object.
     pub fn new(effort: Effort) -> Self {
-        Self { effort, pictures: Finder::default() }
+        Self { effort, pictures: Finder::default(), picture_bytes: 0 }
+    }
+
+    /// How much of the object so far it has found to be pictures.
+    pub fn picture_bytes(&self) -> u64 {
+        self.picture_bytes
     }
 
     /// `None` if the next block is not worth trying.
     pub fn plan(&mut self, block: &[u8]) -> Option<Plan> {
         let pictures =
             (self.effort == Effort::Thorough).then(|| self.pictures.find(block)).unwrap_or_default();
+        self.picture_bytes += pictures.len_bytes() as u64;
         let is_sparse = looks_packable(block);
         (is_sparse || !pictures.is_empty()).then_some(Plan { effort: self.effort, pictures, is_sparse })
     }

@@ -109,7 +109,7 @@ impl Joiner {
 }
 
 impl Portion {
-    /// Takes up to a few milliseconds.
+    /// Takes a few milliseconds for rows, and about twenty for pictures.
     pub fn into_plaintext(self) -> Result<Bytes, BadPacking> {
         match self {
             Self::Plain(bytes) => Ok(bytes),

@@ -120,6 +120,7 @@ def fill(mesh):
     noise = random.Random(1).randbytes
     files = {"empty": b"", "one chunk": noise(65536), "2027/Gießen.raw": noise(1_000_000), "2027": b"not a folder"}
     files["rows.csv"] = "".join(f"{n},{n * n % 1999 / 120}\n" for n in range(9000)).encode() + noise(140_000)
+    files["weir.jpg"] = (REPOSITORY / "testing/workloads/sensor/pictures/restarts.jpg").read_bytes()
     files["notes.txt"] = b"the second version"
     mesh.run("gauge", "put", "--name", "notes.txt", "-", data=b"the first version")
     for name, data in files.items():

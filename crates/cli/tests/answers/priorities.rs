@@ -313,3 +313,14 @@ fn photographs_that_were_confirmed_are_not_called_unsent_however_often_the_card_
     assert_eq!((listing.status.success(), &*String::from_utf8_lossy(&listing.stderr)), (true, ""));
     Ok(())
 }
+
+#[test]
+fn a_picture_that_is_small_only_once_it_is_packed_still_waits_behind_rows() -> Result<()> {
+    let station = Station::new()?;
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/workloads/sensor/pictures");
+    let picture = fs::read(format!("{folder}/colour.jpg"))?.repeat(5);
+    let saved = station.gateway().put("weir.jpg", &picture)?;
+    assert!(station.gateway().get_raw(saved.id)?.len() < 64 << 10);
+    assert!(station.gateway().data_dir().join("outbox/cursor-low").exists());
+    Ok(())
+}

@@ -73,3 +73,25 @@ async fn any_range_of_a_packed_file_costs_only_its_blocks() -> Result {
     analyst.shutdown().await;
     Ok(())
 }
+
+#[tokio::test]
+async fn pictures_shrink_and_come_back_whole_or_in_ranges_though_one_is_cut_short() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/workloads/sensor/pictures");
+    let pictures =
+        ["colour", "grey", "restarts", "scans"].map(|name| fs::read(format!("{folder}/{name}.jpg")));
+    let pictures = pictures.into_iter().collect::<std::io::Result<Vec<_>>>()?;
+    let bytes = [&pictures[0][..5000], &noise_bytes(0, 90_000), &pictures[1..].concat()[..]].concat();
+    let saved = fleet["gateway-0"].put_replicated("film.mjpeg", &bytes)?;
+    let stored = fleet["gateway-0"].get_raw(saved.id)?.len();
+    assert!(stored - 90_000 < (bytes.len() - 90_000) * 9 / 10, "{stored} of {}", bytes.len());
+
+    let analyst = adopt(&fleet["analyst-0"]).await?;
+    let reader = analyst.reader()?;
+    for range in [0..bytes.len(), 700..701, BLOCK - 9..BLOCK + 9] {
+        let read = read(&reader, "gateway-0/film.mjpeg", Some(range.start as u64..range.end as u64)).await?;
+        assert!(read == bytes[range]);
+    }
+    analyst.shutdown().await;
+    Ok(())
+}

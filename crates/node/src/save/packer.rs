@@ -51,6 +51,11 @@ impl Packer {
         }
     }
 
+    /// How much of the plaintext so far is pictures.
+    pub fn picture_bytes(&self) -> u64 {
+        self.planner.as_ref().map_or(0, Planner::picture_bytes)
+    }
+
     /// What ends the payload, if anything was packed.
     pub fn finish(self) -> Option<Vec<u8>> {
         self.index.finish()

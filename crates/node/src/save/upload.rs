@@ -156,7 +156,7 @@ impl Upload {
         let Self {
             saver, differ, unpacked_len, packer, mut encryptor, size, mut ciphertext, mut file, ..
         } = self;
-        let mut packed = None;
+        let (mut packed, is_picture) = (None, packer.picture_bytes() > unpacked_len / 2);
         if let Some(index) = packer.finish() {
             encryptor.update(&index, &mut ciphertext);
             packed = Some(unpacked_len);
@@ -192,11 +192,14 @@ impl Upload {
         };
         let Resting { awaits, repeated_bytes, bases } =
             differ.as_ref().map(|it| it.resting()).unwrap_or_default();
+        // That a picture shrinks does not make it as urgent as rows.
+        let bulk_bytes = if is_picture { unpacked_len } else { sealed.item.size };
         let own_priority =
-            saver.priority_of(priority, &label.name, sealed.item.size.saturating_sub(repeated_bytes));
+            saver.priority_of(priority, &label.name, bulk_bytes.saturating_sub(repeated_bytes));
         // A delta must not be replicated before its base, so it follows that into its log.
         let priority = awaits.map_or(own_priority, Priority::at);
-        let memo = differ.and_then(|differ| differ.into_draft(&label, &sealed.item, priority > own_priority));
+        let memo = differ
+            .and_then(|differ| differ.into_draft(&label, &sealed.item, priority > own_priority, is_picture));
         let own_bytes = delta.map_or(size, |delta| delta.own_len);
         let awaits = (!bases.is_empty()).then_some(Awaited { bases, first_unsent: awaits });
         let subjects = super::chains::Subjects::of(&label);

@@ -167,7 +167,13 @@ impl Differ {
     }
 
     /// The memo of the object that has [`end`](Self::end)ed. If no window could lock that, a delta gets a stub, and any other none.
-    pub fn into_draft(mut self, label: &Label, item: &OwnedItem, is_demoted: bool) -> Option<Draft> {
+    pub fn into_draft(
+        mut self,
+        label: &Label,
+        item: &OwnedItem,
+        is_demoted: bool,
+        is_picture: bool,
+    ) -> Option<Draft> {
         let notes = self.notes.filter(|it| !it.picker.windows.is_empty() && self.size <= MAX_DELTA_BYTES / 2);
         if label.delta.is_none() && (notes.is_none() || item.size <= CHEAP_BYTES) {
             return None;
@@ -177,7 +183,7 @@ impl Differ {
         self.chain.push(Version { base, sent_bytes: item.size, is_demoted });
         let prospect = if self.subject.overwrites {
             Prospect::Changing
-        } else if self.chain[0].sent_bytes < self.size / 10 * 9 {
+        } else if self.chain[0].sent_bytes < self.size / 10 * 9 && !is_picture {
             Prospect::Packable
         } else {
             Prospect::Dense

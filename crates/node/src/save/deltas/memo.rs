@@ -87,7 +87,7 @@ pub enum Prospect {
     /// Its file has changed before.
     #[n(0)]
     Changing,
-    /// Its file is new, and shrinks when it is packed.
+    /// Its file is new, is no picture, and shrinks when it is packed.
     #[n(1)]
     Packable,
     /// Its file is new, and does not.
