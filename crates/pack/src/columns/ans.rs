@@ -25,6 +25,7 @@ impl Encoder {
         Self { shares: Vec::with_capacity(shares) }
     }
 
+    #[inline(always)]
     pub fn put_symbol(&mut self, odds: &mut Odds, symbol: usize) {
         self.put_by(odds, symbol);
         odds.learn(symbol);

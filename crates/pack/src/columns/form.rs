@@ -69,7 +69,7 @@ impl Form {
 
 impl Rounding {
     /// `None` if the number is out of range.
-    #[inline]
+    #[inline(always)]
     pub fn apply(self, value: i64, divisor: u64) -> Option<Decimal> {
         let (above, below) = (value.unsigned_abs(), u128::from(divisor));
         let limit = TENS[usize::from(self.digits)];

@@ -69,6 +69,7 @@ impl<'a> Model<'a> {
         Self { table, inputs: Inputs::new(table.columns.len()), columns: columns.collect(), errors }
     }
 
+    #[inline]
     pub fn put_link(&mut self, encoder: &mut Encoder, column: usize, link: usize) {
         self.columns[column].links.put(encoder, false, link);
     }
@@ -78,6 +79,7 @@ impl<'a> Model<'a> {
         self.columns[column].links.take(decoder, false)
     }
 
+    #[inline]
     pub fn put_form(&mut self, encoder: &mut Encoder, column: usize, form: usize) {
         self.columns[column].forms.put(encoder, self.inputs.get(Inputs::change_of(column)) == 0, form);
     }
@@ -87,6 +89,7 @@ impl<'a> Model<'a> {
         self.columns[column].forms.take(decoder, self.inputs.get(Inputs::change_of(column)) == 0)
     }
 
+    #[inline]
     pub fn put_value(&mut self, encoder: &mut Encoder, column: usize, value: i64) {
         let forecast = self.forecast(column);
         let error = self.table.columns[column].ladder.rank(value).0 - forecast.rank;
@@ -121,7 +124,7 @@ impl<'a> Model<'a> {
         Ok(value)
     }
 
-    #[inline]
+    #[inline(always)]
     fn forecast(&self, column: usize) -> Forecast {
         let (described, learnt) = (&self.table.columns[column], &self.columns[column]);
         let (rank, digits) =
@@ -170,6 +173,7 @@ impl Choice {
         }
     }
 
+    #[inline(always)]
     fn put(&mut self, encoder: &mut Encoder, hint: bool, choice: usize) {
         if let Some(odds) = self.odds(hint) {
             encoder.put_symbol(odds, choice.min(ESCAPE));

@@ -45,23 +45,26 @@ pub(super) fn fit(
     let grid = Grid::best(&sample, numbers.len(), largest);
     let styles = Styles::of(text, numbers);
 
-    let value = |number: &Number| grid.value(number.decimal());
+    let values = Vec::from_iter(numbers.iter().map(|number| grid.value(number.decimal())));
     let mut forms = Vec::with_capacity(numbers.len());
-    for number in numbers {
-        let (value, decimal) = (value(number), number.decimal().trimmed());
-        let form = grid.form(value, decimal).or_else(|| grid.slack(value, decimal))?;
-        forms.push(Form { style: styles.of_number(text, number), ..form });
+    for (number, &value) in numbers.iter().zip(&values) {
+        let decimal = || number.decimal().trimmed();
+        let form = grid.plain_form(value, number.places).or_else(|| grid.form(value, decimal()));
+        forms.push(Form {
+            style: styles.of_number(text, number),
+            ..form.or_else(|| grid.slack(value, decimal()))?
+        });
     }
     let (distinct, choices) = by_frequency(forms.iter().copied());
-    for (nth, number) in numbers.iter().enumerate() {
-        let (value, Form { rounding, slack_bits, style, .. }) = (value(number), forms[nth]);
+    for (nth, (number, &value)) in numbers.iter().zip(&values).enumerate() {
+        let Form { rounding, slack_bits, style, .. } = forms[nth];
         let correction = match slack_bits {
             0 => 0,
             _ => number.decimal().trimmed().digits - rounding.apply(value, grid.divisor)?.digits,
         };
         found(nth, number.padded_to(style.width), Cell { value, form: choices[nth], correction, link: 0 });
     }
-    let ladder = ladder(numbers.iter().map(value));
+    let ladder = ladder(values.iter().copied());
     Some(Column { forms: distinct, divisor: grid.divisor, ladder, ..Column::default() })
 }
 
@@ -128,8 +131,22 @@ impl Grid {
     /// The nearest step.
     fn value(self, number: Decimal) -> i64 {
         let below = TENS[usize::from(number.places)];
+        if below == self.divisor.into() {
+            return number.digits;
+        }
         let steps = (u128::from(number.digits.unsigned_abs()) * u128::from(self.divisor) + below / 2) / below;
         steps as i64 * number.digits.signum()
+    }
+
+    /// What [`form`](Self::form) would give for most numbers: those that are a whole count of decimal steps.
+    fn plain_form(self, value: i64, places: u8) -> Option<Form> {
+        let exact = self
+            .exact_places
+            .filter(|&exact| TENS[exact] == self.divisor.into() && exact >= places.into())?;
+        let rounding = Rounding { is_single: false, places: exact as u8, digits: MAX_DIGITS };
+        let is_plain =
+            !self.rounding.is_single && value.unsigned_abs() < TENS[usize::from(MAX_DIGITS)] as u64;
+        is_plain.then_some(Form { rounding, ..Form::default() })
     }
 
     /// A form that makes `number` of `value`.
@@ -195,7 +212,10 @@ fn usual_rounding(sample: &[Decimal]) -> Rounding {
 fn ladder(values: impl ExactSizeIterator<Item = i64> + Clone) -> Ladder {
     let without_zeros =
         |value: i64| Decimal { digits: value, places: MAX_DIGITS }.trimmed().digits.unsigned_abs();
-    let least = values.clone().map(without_zeros).max().unwrap_or_default() / 10 + 1;
+    let most = |most: u64, value: i64| {
+        if value.unsigned_abs() > most { most.max(without_zeros(value)) } else { most }
+    };
+    let least = values.clone().fold(0, most) / 10 + 1;
     // A round number is likelier to be the logger's own, and to be shared with other columns.
     let knee = least.next_multiple_of(TENS[least.ilog10() as usize] as u64);
     let beyond = values.clone().filter(|value| value.unsigned_abs() / 10 >= knee).count();
@@ -221,20 +241,17 @@ impl Styles {
         let least = |forced: fn(&Number) -> bool, measure: fn(&Number) -> u8| {
             mode(numbers.iter().filter(|number| forced(number)).map(measure)).map(|(usual, _)| usual)
         };
-        let padded = mode(numbers.iter().map(|number| spaces_before(text, number) + number.span().len()));
         let spaced = mode(numbers.iter().map(|number| spaces_before(text, number)));
+        let lens = numbers.iter().map(|number| spaces_before(text, number) + number.span().len());
+        let padded = spaced.filter(|spaced| spaced.1 < numbers.len()).and_then(|_| mode(lens));
         let width =
             padded.zip(spaced).filter(|(padded, spaced)| padded.1 > spaced.1 && padded.0 <= MAX_WIDTH);
         let usual = Style {
             sign: numbers.iter().map(|number| text[number.span().start]).find(|&first| first == b'+'),
-            min_whole: least(|number| number.whole > needed_whole(number), |number| number.whole)
+            min_whole: least(has_spare_whole, |number| number.whole)
                 .unwrap_or(numbers.iter().all(|number| number.whole > 0).into()),
-            min_places: least(
-                |number| number.decimal().trimmed().places < number.places,
-                |number| number.places,
-            )
-            .unwrap_or(0),
-            has_comma: numbers.iter().any(|number| text[number.span()].contains(&b',')),
+            min_places: least(has_spare_places, |number| number.places).unwrap_or(0),
+            has_comma: numbers.iter().any(|number| has_comma(text, number)),
             width: width.map_or(0, |(padded, _)| padded.0 as u8),
         };
         Self { usual }
@@ -243,26 +260,37 @@ impl Styles {
     /// A number's style: the usual one, as far as that will do.
     fn of_number(&self, text: &[u8], number: &Number) -> Style {
         let (span, mut style) = (number.span(), self.usual);
-        let needed_places = number.decimal().trimmed().places;
-        if needed_places.max(style.min_places) != number.places {
+        if style.min_places > number.places || style.min_places < number.places && has_spare_places(number) {
             style.min_places = number.places;
         }
-        if needed_whole(number).max(style.min_whole).max((number.places == 0).into()) != number.whole {
+        let least_whole = style.min_whole.max((number.places == 0).into());
+        if least_whole > number.whole || least_whole < number.whole && has_spare_whole(number) {
             style.min_whole = number.whole;
         }
         if number.places > 0 {
-            style.has_comma = text[span.clone()].contains(&b',');
+            style.has_comma = has_comma(text, number);
         }
         if number.decimal().digits >= 0 {
             style.sign = Some(text[span.start]).filter(|first| b"+-".contains(first));
         }
         let padding = usize::from(style.width).saturating_sub(span.len());
-        if padding > spaces_before(text, number) { Style { width: 0, ..style } } else { style }
+        if padding > 0 && padding > spaces_before(text, number) { Style { width: 0, ..style } } else { style }
     }
 }
 
-fn needed_whole(number: &Number) -> u8 {
-    count_digits(number.decimal()).saturating_sub(number.places)
+/// Whether it begins with a zero.
+fn has_spare_whole(number: &Number) -> bool {
+    let least = || TENS.get(usize::from(number.whole + number.places) - 1).copied().unwrap_or(u128::MAX);
+    number.whole > 0 && u128::from(number.decimal().digits.unsigned_abs()) < least()
+}
+
+/// Whether its fraction ends with a zero.
+fn has_spare_places(number: &Number) -> bool {
+    number.places > 0 && number.decimal().digits % 10 == 0
+}
+
+fn has_comma(text: &[u8], number: &Number) -> bool {
+    number.places > 0 && text[number.span().end - usize::from(number.places) - 1] == b','
 }
 
 fn spaces_before(text: &[u8], number: &Number) -> usize {

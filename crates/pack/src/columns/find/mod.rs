@@ -9,7 +9,7 @@ mod regress;
 mod scan;
 
 use std::collections::HashMap;
-use std::hash::Hash;
+use std::hash::{Hash, Hasher};
 
 use foldhash::fast::RandomState;
 
@@ -47,7 +47,7 @@ pub(super) fn table(text: &[u8]) -> Option<(Table, Vec<Cell>)> {
 fn link(text: &[u8], numbers: &[Number], members: &[Members], table: &mut Table, cells: &mut [Cell]) {
     let end_before = |at: usize| at.checked_sub(1).map_or(0, |before| numbers[before].span().end);
     let link_to =
-        |at: usize| (&text[end_before(at)..numbers[at].span().start], usize::from(numbers[at].column));
+        |at: usize| (Short(&text[end_before(at)..numbers[at].span().start]), usize::from(numbers[at].column));
     // The cells that follow a column's own. The text begins as if it followed the first column.
     let following = |column: usize| {
         members[column].iter().map(|&at| usize::from(at) + 1).chain((column == 0).then_some(0))
@@ -56,31 +56,23 @@ fn link(text: &[u8], numbers: &[Number], members: &[Members], table: &mut Table,
     // Any link will do for the end, if it begins with the bytes that are left.
     let (end, last_column) = (numbers.len(), usize::from(numbers[numbers.len() - 1].column));
     let rest = &text[end_before(end)..];
-    let like = following(last_column).rfind(|&at| at < end && link_to(at).0.starts_with(rest));
-    let last = like.map_or((rest, last_column), link_to);
+    let like = following(last_column).rfind(|&at| at < end && link_to(at).0.0.starts_with(rest));
+    let last = like.map_or((Short(rest), last_column), link_to);
     cells[end] = cells[members[last.1].last().map_or(0, |&at| at.into())];
 
     for (number, column) in table.columns.iter_mut().enumerate() {
         let (links, choices) =
             by_frequency(following(number).map(|at| if at < end { link_to(at) } else { last }));
-        column.links = links.into_iter().map(|(text, to)| Link { text: text.to_vec(), to }).collect();
+        column.links = links.into_iter().map(|(text, to)| Link { text: text.0.to_vec(), to }).collect();
         following(number).zip(choices).for_each(|(at, choice)| cells[at].link = choice);
     }
 }
 
 /// The distinct items with the commonest first, and where each item is in that list.
 fn by_frequency<T: Copy + Eq + Hash>(items: impl Iterator<Item = T>) -> (Vec<T>, Vec<u16>) {
-    let (mut distinct, mut numbers) = (Vec::<(T, u16)>::new(), HashMap::with_hasher(RandomState::default()));
-    let mut last = 0;
-    let number = |item| {
-        if distinct.get(last).is_none_or(|&(known, _)| known != item) {
-            last = *numbers.entry(item).or_insert(distinct.len());
-            distinct.extend((last == distinct.len()).then_some((item, 0)));
-        }
-        distinct[last].1 += 1;
-        last as u16
-    };
-    let mut choices: Vec<u16> = items.map(number).collect();
+    let mut counts = Counts::default();
+    let mut choices = Vec::from_iter(items.map(|item| counts.add(item) as u16));
+    let distinct = counts.distinct;
     let mut order: Vec<usize> = (0..distinct.len()).collect();
     order.sort_by_key(|&number| std::cmp::Reverse(distinct[number].1));
     let mut places = vec![0; order.len()];
@@ -89,8 +81,53 @@ fn by_frequency<T: Copy + Eq + Hash>(items: impl Iterator<Item = T>) -> (Vec<T>,
     (order.iter().map(|&number| distinct[number].0).collect(), choices)
 }
 
-/// The commonest item.
+/// The commonest item, and how often it comes.
 fn mode<T: Copy + Eq + Hash>(items: impl Iterator<Item = T>) -> Option<(T, usize)> {
-    let (distinct, choices) = by_frequency(items);
-    Some((*distinct.first()?, choices.iter().filter(|&&choice| choice == 0).count()))
+    let mut counts = Counts::default();
+    items.for_each(|item| _ = counts.add(item));
+    counts.distinct.into_iter().rev().max_by_key(|it| it.1).map(|(item, count)| (item, count.into()))
+}
+
+/// Distinct items in the order in which they came, and how often each has.
+struct Counts<T> {
+    distinct: Vec<(T, u16)>,
+    numbers: HashMap<T, usize, RandomState>,
+    last: usize,
+}
+
+impl<T> Default for Counts<T> {
+    fn default() -> Self {
+        Self { distinct: Vec::new(), numbers: HashMap::default(), last: 0 }
+    }
+}
+
+impl<T: Copy + Eq + Hash> Counts<T> {
+    /// Gives the item's place. Most are the same as the last, and so need no hashing.
+    #[inline(always)]
+    fn add(&mut self, item: T) -> usize {
+        if self.distinct.get(self.last).is_none_or(|&(known, _)| known != item) {
+            self.last = *self.numbers.entry(item).or_insert(self.distinct.len());
+            self.distinct.extend((self.last == self.distinct.len()).then_some((item, 0)));
+        }
+        self.distinct[self.last].1 += 1;
+        self.last
+    }
+}
+
+/// A few bytes, which are compared sooner than a call to the library is made.
+#[derive(Clone, Copy, Eq)]
+struct Short<'a>(&'a [u8]);
+
+impl PartialEq for Short<'_> {
+    #[inline(always)]
+    fn eq(&self, other: &Self) -> bool {
+        self.0.len() == other.0.len()
+            && if self.0.len() <= 1 { self.0.first() == other.0.first() } else { self.0 == other.0 }
+    }
+}
+
+impl Hash for Short<'_> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.0.hash(hasher);
+    }
 }

@@ -2,6 +2,8 @@
 //!
 //! This also discovers the calendar: hours go up when minutes go down, in whatever order they are written.
 
+use std::ops::Range;
+
 use super::{Members, mode};
 use crate::columns::Cell;
 use crate::columns::header::{MAX_SHIFT, MAX_TERMS, Table};
@@ -15,13 +17,16 @@ const AFTER: usize = 4;
 const MAX_ROWS: usize = 2048;
 /// About what a term adds to the table.
 const TERM_BITS: f64 = 24.0;
-/// So many rows are added to the sums in one pass, since to load and store a sum takes longer than to add to it.
-const ROWS_PER_PASS: usize = 8;
+/// A sum is kept in this many parts, which the processor adds to side by side.
+const LANES: usize = 8;
 
 /// Sets each column's predictor. `members` lists each column's cells.
 pub(in crate::columns) fn fit(table: &mut Table, members: &[Members], cells: &[Cell]) {
+    // One buffer serves all columns, since a gateway pays for each page of a fresh one.
+    let most_rows = members.iter().map(|own| own.len().min(MAX_ROWS)).max().unwrap_or_default();
+    let mut known = Vec::with_capacity(most_rows * (2 * members.len().min(BEFORE + AFTER + 1) + 2));
     for (number, column) in table.columns.iter_mut().enumerate() {
-        let rows = Rows::of(number, members, cells);
+        let mut rows = Rows::of(number, members, cells, &mut known);
         let plain = Predictor { start: cells[usize::from(members[number][0])].value, ..Predictor::default() };
         let round = Predictor { period: rows.period().unwrap_or_default(), ..plain.clone() };
         let fitted = [rows.regress(&round, false), rows.regress(&plain, true)];
@@ -34,42 +39,50 @@ pub(in crate::columns) fn fit(table: &mut Table, members: &[Members], cells: &[C
 }
 
 /// A column's cells, each with what the inputs were just before it.
-struct Rows {
+struct Rows<'a> {
     column: usize,
     /// The inputs that are tried.
-    inputs: Vec<usize>,
-    /// A row of those for each cell.
-    known: Vec<i64>,
+    inputs: Range<usize>,
+    /// For each of those, what it was at each cell. Then the changes that are to be predicted, and ones.
+    known: &'a mut [f64],
     values: Vec<i64>,
     changes: Vec<i64>,
 }
 
-impl Rows {
-    fn of(column: usize, members: &[Members], cells: &[Cell]) -> Self {
-        let own = &members[column][..members[column].len().min(MAX_ROWS)];
+impl<'a> Rows<'a> {
+    fn of(column: usize, members: &[Members], cells: &[Cell], known: &'a mut Vec<f64>) -> Self {
+        let (own, value) = (&members[column][..members[column].len().min(MAX_ROWS)], |at: &u16| {
+            cells[usize::from(*at)].value
+        });
         let near = column.saturating_sub(BEFORE)..members.len().min(column + AFTER + 1);
-        let inputs: Vec<usize> = (Inputs::change_of(near.start)..Inputs::change_of(near.end)).collect();
-        let (mut state, mut seen) = (Inputs::new(members.len()), vec![0; members.len()]);
-        let (known, value) =
-            (Vec::with_capacity(own.len() * inputs.len()), |at: u16| cells[usize::from(at)].value);
-        let mut rows = Self { column, inputs, known, values: Vec::new(), changes: Vec::new() };
-        for &at in own {
-            for other in near.clone() {
-                while let Some(&earlier) = members[other].get(seen[other]).filter(|&&earlier| earlier < at) {
-                    state.record(other, value(earlier) - value(members[other][0]));
-                    seen[other] += 1;
+        let inputs = Inputs::change_of(near.start)..Inputs::change_of(near.end);
+        known.clear();
+        known.resize((inputs.len() + 2) * own.len(), 1.0);
+        for (theirs, both) in members[near].iter().zip(known.chunks_mut(2 * own.len())) {
+            let (changes, drifts) = both.split_at_mut(own.len());
+            let (start, mut seen, mut change, mut drift) = (value(&theirs[0]), 0, 0, 0);
+            for ((at, known_change), known_drift) in own.iter().zip(changes).zip(drifts) {
+                while let Some(earlier) = theirs.get(seen).filter(|&earlier| earlier < at) {
+                    (change, drift, seen) =
+                        (value(earlier) - start - drift, value(earlier) - start, seen + 1);
                 }
+                (*known_change, *known_drift) = (change as f64, drift as f64);
             }
-            rows.known.extend(rows.inputs.iter().map(|&input| state.get(input)));
-            rows.changes.push(value(at) - rows.values.last().unwrap_or(&value(at)));
-            rows.values.push(value(at));
         }
-        rows
+        let values = Vec::from_iter(own.iter().map(value));
+        let changes =
+            std::iter::once(0).chain(values.array_windows().map(|[last, next]| next - last)).collect();
+        Self { column, inputs, known, values, changes }
     }
 
     fn errors(&self, predictor: &Predictor) -> impl Iterator<Item = u64> {
-        self.known.chunks(self.inputs.len()).zip(&self.values).map(|(known, value)| {
-            value.abs_diff(predictor.predict(self.column, |input| known[input - self.inputs[0]]))
+        self.values.iter().enumerate().map(|(row, value)| {
+            let input = |input| match input == Inputs::drift_of(self.column) {
+                // A float might not hold all of it.
+                true => value - self.changes[row] - self.values[0],
+                false => self.known[(input - self.inputs.start) * self.values.len() + row] as i64,
+            };
+            value.abs_diff(predictor.predict(self.column, input))
         })
     }
 
@@ -97,7 +110,7 @@ impl Rows {
     }
 
     /// A robust fit pays less heed to large changes, which may be glitches or a code for "missing".
-    fn regress(&self, base: &Predictor, is_robust: bool) -> Option<Predictor> {
+    fn regress(&mut self, base: &Predictor, is_robust: bool) -> Option<Predictor> {
         let mut sizes: Vec<u64> =
             self.changes.iter().map(|change| change.unsigned_abs()).filter(|&size| size > 0).collect();
         let middle = sizes.len().checked_sub(1)? / 2;
@@ -106,12 +119,12 @@ impl Rows {
             |change: i64| if is_robust { 1.0 / (1.0 + (change as f64 / (3.0 * usual)).powi(2)) } else { 1.0 };
         let unwound = |change: i64| if change < 0 { change + base.period as i64 } else { change };
 
-        let mut sums = Sums::new(self.inputs.len());
-        let mut rows = self.known.chunks(self.inputs.len()).zip(&self.changes).skip(1);
-        while rows.len() > 0 {
-            sums.add_next(rows.by_ref().map(|(known, &change)| (known, unwound(change), heed(change))));
-        }
-        let fit = sums.select(self.values.len() as f64);
+        let count = self.values.len();
+        let targets = self.known[self.inputs.len() * count..].iter_mut();
+        targets.zip(&self.changes).for_each(|(target, &change)| *target = unwound(change) as f64);
+        let mut heeds = Vec::from_iter(self.changes.iter().map(|&change| heed(change)));
+        heeds[0] = 0.0;
+        let fit = Sums::new(self.known, heeds).select();
 
         // Weights need be no finer than keeps their rounding well below the errors.
         let widest = fit.terms.iter().map(|term| term.spread).fold(0.0, f64::max);
@@ -120,7 +133,7 @@ impl Rows {
         for term in &fit.terms {
             let weight = (term.weight * unit).round();
             bias -= weight / unit * term.mean;
-            terms.push(Term { input: self.inputs[term.input], weight: weight as i64 });
+            terms.push(Term { input: self.inputs.start + term.input, weight: weight as i64 });
         }
         let bias = ((bias + 0.5) * unit).floor() as i64;
         let is_bounded =
@@ -129,12 +142,17 @@ impl Rows {
     }
 }
 
-/// Weighted sums of the products of each two of: the inputs, the change to be predicted, and one.
-struct Sums {
-    side: usize,
-    products: Vec<f64>,
-    /// Room for the rows of one pass.
-    rows: [Vec<f64>; ROWS_PER_PASS],
+/// Weighted sums of the products of two *series*, of what the chosen ones leave unexplained.
+/// Few are ever chosen, so only their sums are worked out.
+struct Sums<'a> {
+    /// The inputs, the change to be predicted, and one.
+    series: Vec<&'a [f64]>,
+    heeds: Vec<f64>,
+    /// Of each series with itself, and with the change.
+    squares: Vec<f64>,
+    with_target: Vec<f64>,
+    /// Each chosen series, and its weight in the fit of each other.
+    chosen: Vec<(usize, Vec<f64>)>,
 }
 
 struct Fit {
@@ -152,82 +170,79 @@ struct FittedTerm {
     spread: f64,
 }
 
-impl Sums {
-    fn new(inputs: usize) -> Self {
-        let side = inputs + 2;
-        Self { side, products: vec![0.0; side * side], rows: std::array::from_fn(|_| vec![1.0; side]) }
+impl<'a> Sums<'a> {
+    fn new(known: &'a [f64], heeds: Vec<f64>) -> Self {
+        let series = Vec::from_iter(known.chunks(heeds.len()));
+        let squares = series.iter().map(|own| dot(&heeded(own, &heeds), own)).collect();
+        let mut sums = Self { series, heeds, squares, with_target: Vec::new(), chosen: Vec::new() };
+        sums.with_target = sums.products(sums.series.len() - 2);
+        sums
     }
 
-    /// Adds one pass's rows, each given as its inputs, its change and its heed. Fills only the lower triangle.
-    fn add_next<'a>(&mut self, next: impl Iterator<Item = (&'a [i64], i64, f64)>) {
-        // What is left of the last pass gets no heed.
-        let mut heeds = [0.0; ROWS_PER_PASS];
-        for (nth, (known, change, heed)) in next.take(ROWS_PER_PASS).enumerate() {
-            self.rows[nth].iter_mut().zip(known).for_each(|(place, &input)| *place = input as f64);
-            (self.rows[nth][known.len()], heeds[nth]) = (change as f64, heed);
-        }
-        for (at, products) in self.products.chunks_mut(self.side).enumerate() {
-            let sums = &mut products[..at + 1];
-            let rows: [&[f64]; ROWS_PER_PASS] = std::array::from_fn(|nth| &self.rows[nth][..sums.len()]);
-            let scaled: [f64; ROWS_PER_PASS] = std::array::from_fn(|nth| rows[nth][at] * heeds[nth]);
-            for other in 0..sums.len() {
-                sums[other] =
-                    (0..ROWS_PER_PASS).fold(sums[other], |sum, nth| sum + scaled[nth] * rows[nth][other]);
-            }
-        }
+    fn products(&self, of: usize) -> Vec<f64> {
+        let own = heeded(self.series[of], &self.heeds);
+        self.series.iter().map(|other| dot(&own, other)).collect()
     }
 
-    /// Takes the most helpful input for as long as one pays for itself over `rows` cells.
-    fn select(mut self, rows: f64) -> Fit {
-        let (side, target, one) = (self.side, self.side - 2, self.side - 1);
-        for (a, b) in (0..side).flat_map(|a| (0..a).map(move |b| (a, b))) {
-            self.products[b * side + a] = self.at(a, b);
-        }
-        let total = self.at(one, one);
-        self.eliminate(one);
-        let (means, spreads): (Vec<f64>, Vec<f64>) =
-            (0..=target).map(|at| (self.at(one, at), self.at(at, at))).unzip();
-
-        let mut chosen = Vec::new();
-        while chosen.len() < MAX_TERMS {
-            let gain = |input: usize| self.at(input, target).powi(2) / self.at(input, input);
-            let fresh = (0..target)
-                .filter(|at| !chosen.contains(at) && self.at(*at, *at) > 1e-9 * spreads[*at] + 1e-6);
+    /// Takes the most helpful input for as long as one pays for itself.
+    fn select(mut self) -> Fit {
+        let (rows, target, one) = (self.heeds.len() as f64, self.series.len() - 2, self.series.len() - 1);
+        let total = self.squares[one];
+        self.choose(one);
+        let (means, spreads) = (self.chosen[0].1.clone(), self.squares.clone());
+        while self.chosen.len() <= MAX_TERMS {
+            let gain = |input: usize| self.with_target[input].powi(2) / self.squares[input];
+            let is_chosen = |at: usize| self.chosen.iter().any(|chosen| chosen.0 == at);
+            let fresh =
+                (0..target).filter(|&at| !is_chosen(at) && self.squares[at] > 1e-9 * spreads[at] + 1e-6);
             let Some(best) = fresh.max_by(|&a, &b| gain(a).total_cmp(&gain(b))) else { break };
             // Errors far below one step cost as little as none.
-            let error = self.at(target, target) + 1e-4 * total;
+            let error = self.squares[target] + 1e-4 * total;
             if rows / 2.0 * (error / (error - gain(best)).max(1e-9)).log2() < TERM_BITS {
                 break;
             }
-            self.eliminate(best);
-            chosen.push(best);
+            self.choose(best);
         }
-        let term = |input| FittedTerm {
+        let term = |&(input, ref weights): &(usize, Vec<f64>)| FittedTerm {
             input,
-            weight: self.at(input, target),
+            weight: weights[target],
             mean: means[input],
             spread: (spreads[input] / total).sqrt(),
         };
         Fit {
-            terms: chosen.into_iter().map(term).collect(),
+            terms: self.chosen[1..].iter().map(term).collect(),
             mean: means[target],
-            error: (self.at(target, target).max(0.0) / total).sqrt(),
+            error: (self.squares[target].max(0.0) / total).sqrt(),
         }
     }
 
-    /// One step of Gauss-Jordan elimination. The pivot's row then holds its weight in each other's fit.
-    fn eliminate(&mut self, pivot: usize) {
-        let scale = self.at(pivot, pivot);
-        let unit: Vec<f64> = (0..self.side).map(|at| self.at(pivot, at) / scale).collect();
-        for (at, row) in self.products.chunks_mut(self.side).enumerate() {
-            let times = row[pivot];
-            row.iter_mut()
-                .zip(&unit)
-                .for_each(|(sum, unit)| *sum = if at == pivot { *unit } else { *sum - times * unit });
+    /// One step of Gauss-Jordan elimination.
+    fn choose(&mut self, pivot: usize) {
+        let less = |row: &mut [f64], times: f64, other: &[f64]| {
+            row.iter_mut().zip(other).for_each(|(sum, other)| *sum -= times * other);
+        };
+        let whole = self.products(pivot);
+        let mut left = whole.clone();
+        self.chosen.iter().for_each(|(earlier, weights)| less(&mut left, whole[*earlier], weights));
+        let unit = Vec::from_iter(left.iter().map(|sum| sum / left[pivot]));
+        less(&mut self.with_target, left[left.len() - 2], &unit);
+        less(&mut self.squares, 1.0, &heeded(&left, &unit));
+        for (_, weights) in &mut self.chosen {
+            let times = weights[pivot];
+            less(weights, times, &unit);
         }
+        self.chosen.push((pivot, unit));
     }
+}
 
-    fn at(&self, a: usize, b: usize) -> f64 {
-        self.products[a * self.side + b]
+fn heeded(series: &[f64], heeds: &[f64]) -> Vec<f64> {
+    series.iter().zip(heeds).map(|(value, heed)| value * heed).collect()
+}
+
+fn dot(a: &[f64], b: &[f64]) -> f64 {
+    let ((a, a_rest), (b, b_rest), mut sums) = (a.as_chunks::<LANES>(), b.as_chunks::<LANES>(), [0.0; LANES]);
+    for (a, b) in a.iter().zip(b) {
+        (0..LANES).for_each(|lane| sums[lane] += a[lane] * b[lane]);
     }
+    sums.into_iter().chain(a_rest.iter().zip(b_rest).map(|(a, b)| a * b)).sum()
 }

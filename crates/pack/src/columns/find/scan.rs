@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use foldhash::fast::RandomState;
 
+use super::Short;
 use crate::columns::form::{Decimal, MAX_DIGITS, MAX_PLACES};
 use crate::columns::header::MAX_COLUMNS;
 
@@ -52,7 +53,7 @@ impl Number {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Key<'a> {
     /// The last name, or else the line's first word and how many fields it has.
-    name: &'a [u8],
+    name: Short<'a>,
     fields: u32,
     /// The fields since then, and the numbers so far in this one.
     field: u32,
@@ -63,16 +64,28 @@ struct Key<'a> {
 pub(super) fn numbers(text: &[u8]) -> Vec<Number> {
     let mut numbers = Vec::with_capacity(MAX_NUMBERS.min(text.len() / 4));
     let mut keys = HashMap::with_hasher(RandomState::default());
+    // For each column, the key that came after it last time, and that one's column. It mostly comes again.
+    let (mut after, mut last) = (Vec::<Option<(Key, u16)>>::new(), 0);
     let (mut start, mut kind) = (0, Kind::default());
-    for line in text.split_inclusive(|&byte| byte == b'\n' || byte == b'\r') {
+    for end in memchr::memchr2_iter(b'\n', b'\r', text).map(|at| at + 1).chain([text.len()]) {
+        let line = &text[start as usize..end];
         // A line that the block cuts short is probably like the one before it.
         if start == 0 || line.len() > 1 && matches!(line.last(), Some(b'\n' | b'\r')) {
             kind = Kind::of(line);
         }
         kind.scan(line, &mut |key, mut number| {
             if keys.len() < MAX_KEYS && numbers.len() < MAX_NUMBERS {
-                let next = keys.len() as u16;
-                (number.start, number.column) = (number.start + start, *keys.entry(key).or_insert(next));
+                let column = match after.get(last) {
+                    Some(&Some((expected, column))) if expected == key => column,
+                    _ => {
+                        let next = keys.len() as u16;
+                        let column = *keys.entry(key).or_insert(next);
+                        after.resize(keys.len(), None);
+                        after[last] = Some((key, column));
+                        column
+                    }
+                };
+                (number.start, number.column, last) = (number.start + start, column, column.into());
                 numbers.push(number);
             }
         });
@@ -94,10 +107,14 @@ struct Kind {
 
 impl Kind {
     fn of(line: &[u8]) -> Self {
-        let delimiter = DELIMITERS.into_iter().find(|delimiter| line.contains(delimiter));
+        let delimiter = DELIMITERS.into_iter().find(|delimiter| memchr::memchr(*delimiter, line).is_some());
         let has_commas = delimiter.is_some_and(|delimiter| delimiter != b',') && has_decimal_commas(line);
         let kind = Self { delimiter, fields: 0, has_commas };
-        Self { fields: (0..line.len()).filter(|&at| kind.ends_field(line, at)).count() as u32, ..kind }
+        let by_spaces = || (0..line.len()).filter(|&at| kind.ends_field(line, at)).count();
+        Self {
+            fields: delimiter.map_or_else(by_spaces, |it| memchr::memchr_iter(it, line).count()) as u32,
+            ..kind
+        }
     }
 
     fn ends_field(&self, line: &[u8], at: usize) -> bool {
@@ -110,16 +127,17 @@ impl Kind {
     fn scan<'a>(&self, line: &'a [u8], found: &mut impl FnMut(Key<'a>, Number)) {
         // Some instruments begin each kind of line with a word of its own, such as `$GPGGA`.
         let word_len = line.iter().take_while(|byte| **byte == b'$' || byte.is_ascii_uppercase()).count();
-        let mut key = Key { name: &line[..word_len], fields: self.fields, field: 0, nth: 0 };
+        let mut key = Key { name: Short(&line[..word_len]), fields: self.fields, field: 0, nth: 0 };
         let mut at = 0;
         while at < line.len() {
-            if let Some(number) = parse(line, at, self.has_commas) {
+            let may_begin = matches!(line[at], b'+'..=b'9') && Some(line[at]) != self.delimiter;
+            if may_begin && let Some(number) = parse(line, at, self.has_commas) {
                 found(key, number);
                 (key.nth, at) = (key.nth + 1, number.span().end);
                 continue;
             }
             if let Some(name) = name_before(line, at) {
-                key = Key { name, fields: 0, field: 0, nth: 0 };
+                key = Key { name: Short(name), fields: 0, field: 0, nth: 0 };
             } else if self.ends_field(line, at) {
                 (key.field, key.nth) = (MAX_FIELDS.min(key.field + 1), 0);
             } else if line[at] == b'[' {
@@ -169,7 +187,7 @@ fn parse(line: &[u8], start: usize, has_commas: bool) -> Option<Number> {
     let append = |digits: i64, byte: &u8| digits * 10 + i64::from(byte - b'0');
     let mut digits = line[first..point].iter().fold(0, append);
     let mut kept = 0;
-    while kept < places && digits < 10i64.pow(u32::from(MAX_DIGITS) - 1) {
+    while kept < places && digits < const { 10i64.pow(MAX_DIGITS as u32 - 1) } {
         kept += 1;
         digits = append(digits, &line[point + kept]);
     }
@@ -187,7 +205,7 @@ fn parse(line: &[u8], start: usize, has_commas: bool) -> Option<Number> {
 fn keep_columns(text: &[u8], numbers: &mut Vec<Number>, keys: usize) {
     #[derive(Clone, Default)]
     struct Tally<'a> {
-        first: Option<&'a [u8]>,
+        first: Option<Short<'a>>,
         count: u32,
         varies: bool,
         column: Option<u16>,
@@ -196,7 +214,7 @@ fn keep_columns(text: &[u8], numbers: &mut Vec<Number>, keys: usize) {
     for number in numbers.iter() {
         let (tally, written) = (&mut tallies[usize::from(number.column)], &text[number.span()]);
         tally.count += 1;
-        tally.varies |= *tally.first.get_or_insert(written) != written;
+        tally.varies = tally.varies || *tally.first.get_or_insert(Short(written)) != Short(written);
     }
     let kept = tallies.iter_mut().filter(|tally| tally.varies && tally.count >= MIN_CELLS);
     kept.zip(0..MAX_COLUMNS as u16).for_each(|(tally, column)| tally.column = Some(column));
