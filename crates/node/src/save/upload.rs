@@ -18,7 +18,7 @@ use crate::{Error, Result};
 
 /// A large object goes to its file in pieces of this size, one being written while the next is encrypted.
 const SPILL_BYTES: usize = 512 << 10;
-/// A gateway's are smaller, once the object is known to be large.
+/// A gateway's are smaller while it is online, once the object is known to be large.
 const GATEWAY_SPILL_BYTES: usize = 64 << 10;
 
 /// An object that is being written.
@@ -101,6 +101,7 @@ impl Upload {
     pub async fn pause(&mut self) -> Result<Vec<u8>> {
         self.begin_writing()?;
         let mut ciphertext = std::mem::take(&mut self.ciphertext);
+        self.packer.catch_up(|payload| self.encryptor.update(payload, &mut ciphertext)).await;
         self.file.flush().await?;
         if self.file.is_due(&ciphertext) {
             self.file.append(&self.saver, std::mem::take(&mut ciphertext)).await?;
@@ -229,8 +230,8 @@ impl Upload {
         self.packer
             .end_block(&self.saver.cx().tasks, |payload| self.encryptor.update(payload, &mut self.ciphertext))
             .await;
-        let spill_bytes =
-            if self.saver.cx().role == Role::Gateway { GATEWAY_SPILL_BYTES } else { SPILL_BYTES };
+        let is_cramped = self.saver.cx().role == Role::Gateway && !self.saver.cx().tasks.has_spares();
+        let spill_bytes = if is_cramped { GATEWAY_SPILL_BYTES } else { SPILL_BYTES };
         if self.ciphertext.len() >= spill_bytes && self.file.is_due(&self.ciphertext) {
             // With all its room at once, since a gateway copies and wipes a buffer each time that it grows.
             let next = Vec::with_capacity(spill_bytes + BLOCK_BYTES);

@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use memchr::memmem;
+
 use super::huffman::{Code, MARKER, Reader, Tile};
 use super::scan::{Component, MAX_COMPONENTS, MAX_DISTANCE, MAX_SLOTS, Place, Scan, Slot};
 
@@ -24,12 +26,15 @@ const CARRIED_BYTES: usize = 2560;
 const MIN_RUN_BYTES: usize = 256;
 /// Each may have tables of its own, so this bounds their memory.
 const MAX_RUNS: usize = 64;
+/// No picture has this many blocks of other things before its tiles.
+const MAX_BLOCKS_WITHOUT: usize = 16;
 
 /// Is shown each block of a stream in turn, and says where it has pictures. It holds a few kilobytes between blocks.
 #[derive(Default)]
 pub struct Finder {
-    /// `None` until a picture has begun.
+    /// `None` until a picture begins, and again once none has shown for long. Other bytes are so passed over quickly.
     tables: Option<Box<Tables>>,
+    blocks_without: usize,
     /// The scan that the last block ended in, and how many bits of `carried` it has taken.
     scan: Option<(Arc<Scan>, Place, u32)>,
     /// The start of a tile or a segment that the last block cut off.
@@ -69,6 +74,8 @@ impl Finder {
         while from < block.len() {
             from = self.find_from(block, from, &mut runs);
         }
+        self.blocks_without = if runs.is_empty() { self.blocks_without + 1 } else { 0 };
+        self.tables.take_if(|_| self.blocks_without > MAX_BLOCKS_WITHOUT);
         Pictures(runs)
     }
 
@@ -92,7 +99,12 @@ impl Finder {
                     return from + at + len + gap - before;
                 }
             }
-            at += memchr::memchr(MARKER, &bytes[at..]).unwrap_or(bytes.len() - at);
+            let rest = &bytes[at..];
+            at += match self.tables {
+                Some(_) => memchr::memchr(MARKER, rest).unwrap_or(rest.len()),
+                None => memmem::find(rest, &[MARKER, START_OF_IMAGE, MARKER])
+                    .unwrap_or(rest.len().saturating_sub(2)),
+            };
             let Some(len) = self.heed(&bytes[at..]) else {
                 self.carried = bytes[at..].to_vec();
                 return block.len();
@@ -106,7 +118,7 @@ impl Finder {
         let &[_, kind, high, low] = bytes.first_chunk()?;
         let len = 2 + usize::from(u16::from_be_bytes([high, low]));
         if (kind, high) == (START_OF_IMAGE, MARKER) {
-            self.tables.get_or_insert_default().interval = 0;
+            (self.tables.get_or_insert_default().interval, self.blocks_without) = (0, 0);
         }
         let Some(tables) = &mut self.tables else { return Some(1) };
         if kind == END_OF_IMAGE {
