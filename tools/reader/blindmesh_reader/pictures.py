@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import accumulate
-from operator import mul
+from operator import add, mul
 from typing import Any
 
 from .conventions import Fields, require
@@ -93,7 +93,7 @@ class Model:
         above, left, before = neighbours
         beside = left or _Tile()
         over, earlier = above or beside, (before or _Tile()).errors
-        near = [a + b for a, b in zip(over.errors, beside.errors)]
+        near = list(map(add, over.errors, beside.errors))
         tile = _Tile(self._last(stream, plane, over.last + beside.last))
         self.values += tile.last + 1
         own, values, top, side, lately = tile.errors, [0] * (tile.last + 1), [0] * 8, [0] * 8, 0
@@ -107,8 +107,9 @@ class Model:
             guess = base + (self._trust[plane][k] * mismatch >> 12)
 
             at = _ROW * (v + 1) + u
-            clues = [own[at + 1] + own[at + _ROW], own[at + 2] + own[at + _ROW + 1] + own[at + 2 * _ROW], 2 * lately, near[at]]
-            clues += [(near[at - _ROW] + near[at - 1] + near[at + 1] + near[at + _ROW]) // 2, earlier[at], 16, min(abs(mismatch), 2047)]
+            clues = [own[at + 1] + own[at + _ROW], own[at + 2] + own[at + _ROW + 1] + own[at + 2 * _ROW], 2 * lately]
+            clues += [near[at], (near[at - _ROW] + near[at - 1] + near[at + 1] + near[at + _ROW]) // 2]
+            clues += [earlier[at], 16, min(abs(mismatch), 2047)]
             weights, is_last = self._weights[plane][k], k == tile.last and k > 0
             size = sum(map(mul, weights, clues)) >> 11
             value = values[k] = self._value(stream, guess, size, is_last)
@@ -118,9 +119,11 @@ class Model:
             lately += own[at] - lately >> 2
             if not is_last:
                 surprise, shift = own[at] - size // 16, scale + _log(sum(clues) + 64) - 9
-                self._weights[plane][k] = [_within(w + (surprise * clue >> shift), 0, 32767) for w, clue in zip(weights, clues)]
+                changes = [surprise * clue >> shift for clue in clues]
+                self._weights[plane][k] = [_within(w, 0, 32767) for w in map(add, weights, changes)]
             if mismatch:
-                pull = (32 * _within(miss, -2 << scale, 2 << scale) >> scale) * _within(mismatch, -4 << scale, 4 << scale)
+                pull = 32 * _within(miss, -2 << scale, 2 << scale) >> scale
+                pull *= _within(mismatch, -4 << scale, 4 << scale)
                 self._trust[plane][k] = _within(self._trust[plane][k] + (pull >> scale), 0, 4096)
             down, across = _AT_EDGE[v] * step * value, _AT_EDGE[u] * step * value
             top[u], side[v] = top[u] + down, side[v] + across
