@@ -65,6 +65,7 @@ So blocks cost about 1%. Lepton counts a tile's values and sends the edges last.
 
 Each block is unpacked and compared before it is saved. A tile that would not be written back as it is ends its run, and the rest of that scan stays as it is. A block may have eight values for each byte, where photographs have two or three.
 Without that bound, a few hostile bytes cost a reader 11 million values for each block. Neighbours lie at most 8,191 tiles back, which is 3 MB.
-The Python reader has the same author as the Rust. It agreed at its first run, on three real pictures.
+The Python reader has the same author as the Rust. It agreed at its first run, on three real pictures, and then on all of 447 random tables and streams.
+With checks for overflow, 1.8 million of those made no panic, and nor did 26,000 spoilt pictures that were cut into blocks at random. None of this has been run on ARM.
 
 A delta packs only its own bytes. If it copies a picture's tables from an earlier one, the rest goes whole. That needs 4 kB or more in common, and no camera of the three set it off by overwriting one name.

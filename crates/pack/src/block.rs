@@ -56,7 +56,7 @@ impl Planner {
     /// `None` if the next block is not worth trying.
     pub fn plan(&mut self, block: &[u8]) -> Option<Plan> {
         let pictures =
-            (self.effort == Effort::Thorough).then(|| self.pictures.find(block)).unwrap_or_default();
+            if self.effort == Effort::Thorough { self.pictures.find(block) } else { Pictures::default() };
         self.picture_bytes += pictures.len_bytes() as u64;
         let is_sparse = looks_packable(block);
         (is_sparse || !pictures.is_empty()).then_some(Plan { effort: self.effort, pictures, is_sparse })

@@ -166,7 +166,7 @@ impl<'a> Reader<'a> {
             return None;
         }
         let bits = self.take(size.into())? as i32;
-        Some(if 2 * bits >> size == 0 { bits + 1 - (1 << size) } else { bits })
+        Some(if (2 * bits) >> size == 0 { bits + 1 - (1 << size) } else { bits })
     }
 
     #[inline]
