@@ -126,6 +126,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Group keys](group-keys.md) | Generations in a grow-only roster, and not MLS |
 | [The roster](roster.md) | Judging each record on its own past, cheaply |
 | [Stubs](stubs.md) | Retirements, and a try at gateways that skip what cannot concern them |
+| [Room for ten years](turnover.md) | Whole records that weigh what they take, and short forms for the radio |
 | [An attack on retirements and stubs](attack-on-retirements.md) | How the finds were made, and what held |
 | [Administration](administration.md) | What `remove` signs, and how the phrase gets back in |
 | [Ending a theft](thefts.md) | Six holes around sound cryptography, and a search for the next |
@@ -202,6 +203,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Noticing what got slower](regressions.md) | Two commits in turn, with more rounds only where something looks worse |
 | [A flaky fault test](flaky-convergence.md) | Asking for a status kept it from being refreshed |
 | [An attack on upgrades from the office](attack-on-upgrades.md) | What a tester found in the launcher and the rollouts, and what held |
+| [Standing by, and diagnosing](standby-and-diagnosis.md) | Reaching a gateway whose proved program crashes, or that sends no data |
 | [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
 | [A third attack](third-attack.md) | Names that never resolve, and other things that outlasted a thief |
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |

@@ -1,5 +1,6 @@
 //! The roster's rules, through its public interface.
 
+mod ageing;
 mod bounds;
 mod cast;
 mod charter;
@@ -7,6 +8,7 @@ mod copies;
 mod costs;
 mod deeds;
 mod editions;
+mod frozen;
 mod guests;
 mod input;
 mod lapsed;
@@ -21,3 +23,4 @@ mod shares;
 mod theft;
 mod trust;
 mod wrong_guesses;
+mod years;
