@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use blindmesh_pack::{BLOCK_BYTES, Effort, pack_block, unpack_block};
+use blindmesh_pack::{BLOCK_BYTES, Effort, Planner, unpack_block};
 use blindmesh_seal::{MachineId, MeshId, OrderKey, OsEntropy, saturating_u32};
 use blindmesh_sync::orders::{OrderId, SealedDiagnosis};
 use blindmesh_unseal::OrderSecret;
@@ -55,7 +55,8 @@ impl Diagnosis {
     ) -> Option<SealedDiagnosis> {
         loop {
             let json = serde_json::to_vec(&self).ok()?;
-            let packed = (json.len() <= BLOCK_BYTES).then(|| pack_block(&json, Effort::Thorough)).flatten();
+            let plan = (json.len() <= BLOCK_BYTES).then(|| Planner::new(Effort::Thorough).plan(&json));
+            let packed = plan.flatten().and_then(|plan| plan.pack(&json));
             let bytes = packed.as_ref().unwrap_or(&json);
             if bytes.len() <= MOST_PACKED_BYTES {
                 let unpacked_bytes = packed.as_ref().map_or(0, |_| saturating_u32(json.len()));
