@@ -3,10 +3,10 @@
 
 One gateway has the files before its link comes up. The clock and the count of IP bytes, both ways, run until
 the sender knows that they have arrived, and the count goes on through its goodbyes. Then every file is read
-back from the far side, and compared. The peers keep one copy, and only restic encrypts it; blindmesh makes
-three. It needs root, for packet links.
+back from the far side, and compared. blindmesh and Syncthing make three encrypted copies. The others keep
+one, and only restic encrypts it. It needs root, for packet links.
 
-    sudo apt install rsync restic rclone mosquitto mosquitto-clients zstd
+    sudo apt install rsync syncthing restic rclone mosquitto mosquitto-clients zstd
     cargo build --release --workspace && sudo testing/drivers/compare_bytes.py
 """
 
@@ -46,13 +46,13 @@ def cut(path, count, size, turn):
 def measure(kind, files, settings):
     with ExitStack() as cleanup:
         root = Path(cleanup.enter_context(tempfile.TemporaryDirectory())).resolve()
-        links = [(settings.rtt_ms / 1000, settings.kbit * 1000), HUB_LINK]
+        links = [(settings.rtt_ms / 1000, settings.kbit * 1000, f"loss={settings.loss}"), HUB_LINK]
         shaper = cleanup.enter_context(closing(Shaper(settings.shaper, links, packets=True)))
         gateway, hub = (Place(*node, cleanup) for node in shaper.namespaces)
         (root / "files").mkdir()
         for name, content in files.items():
             (root / "files" / name).write_bytes(content)
-        sender = kind(root, gateway, hub, settings)
+        sender = kind(root, gateway, hub, shaper, settings)
         sender.prepare()
 
         bytes_before, began = shaper.up()[0], time.monotonic()
@@ -65,10 +65,10 @@ def measure(kind, files, settings):
     return dict(system=kind.name, seconds=seconds, ip_bytes=ip_bytes, raw_bytes=sum(map(len, files.values())))
 
 
-def show(runs, sets):
+def show(runs, sets, senders):
     print("IP bytes for each raw byte, by medians (least to most), and seconds\n")
     print(f"{'':18}" + "".join(f"{name:>32}" for name in sets))
-    for kind in SENDERS:
+    for kind in senders:
         cells = []
         for name in sets:
             own = [run for run in runs if (run["system"], run["set"]) == (kind.name, name)]
@@ -83,6 +83,9 @@ def parse_settings():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--sets", nargs="+", default=["schwingbach.csv", "toa5.dat", "usgs.rdb", "usgs.jsonl"])
+    parser.add_argument("--folders", nargs="+", type=Path, help="send these, as `blindmesh-lab backlog` writes them")
+    parser.add_argument("--only", nargs="+", choices=[kind.name for kind in SENDERS], help="the systems to compare")
+    parser.add_argument("--loss", type=float, default=0, help="the share of packets that the radio loses")
     parser.add_argument("--files", type=int, default=20, help="as many as a gateway has in the storm")
     parser.add_argument("--size", type=int, default=29_000, help="bytes in each file")
     parser.add_argument("--rtt-ms", type=int, default=600)
@@ -98,16 +101,22 @@ def parse_settings():
 def main():
     settings, runs = parse_settings(), []
     exit_on_sigterm(1)
+    senders = [kind for kind in SENDERS if kind.name in (settings.only or [kind.name])]
+    folders = {folder.name: folder for folder in settings.folders or []}
+    sets = list(folders) or settings.sets
     for turn in range(settings.repeats):
-        for name in settings.sets:
-            files = cut(REPOSITORY / f"testing/workloads/sensor/{name}.zst", settings.files, settings.size, turn)
-            for kind in SENDERS:
+        for name in sets:
+            if folders:
+                files = {path.name: path.read_bytes() for path in folders[name].iterdir()}
+            else:
+                files = cut(REPOSITORY / f"testing/workloads/sensor/{name}.zst", settings.files, settings.size, turn)
+            for kind in senders:
                 runs.append(dict(measure(kind, files, settings), set=name))
                 print("{system} sent {set} in {ip_bytes:,} bytes".format(**runs[-1]), file=sys.stderr)
     if settings.json:
         print(json.dumps(runs, indent=2))
     else:
-        show(runs, settings.sets)
+        show(runs, sets, senders)
 
 
 if __name__ == "__main__":

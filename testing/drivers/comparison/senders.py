@@ -1,11 +1,18 @@
 """The sides of compare_bytes.py. Each moves the folder `files` from a gateway to a hub."""
 
+import itertools
+import json
 import os
 import subprocess
 import tempfile
+import time
+import xml.etree.ElementTree as ET
+from shutil import copytree
 
 from common.node import Node, admit, end
-from common.waiting import wait_until
+from common.waiting import side_by_side, wait_until
+
+from .syncthing import REDIAL_HOLD_S, Device, share
 
 PORT = 14_900
 
@@ -32,7 +39,8 @@ class Place:
 
 
 class Sender:
-    def __init__(self, root, gateway, hub, settings):
+    def __init__(self, root, gateway, hub, shaper, settings):
+        self.shaper = shaper
         self.root, self.gateway, self.hub, self.settings = root, gateway, hub, settings
         self.files, self.copies = root / "files", root / "copies"
         self.copies.mkdir()
@@ -90,6 +98,7 @@ class Rsync(Sender):
     """To a daemon, without SSH's bytes. One zstd stream runs through all the files."""
 
     name = "rsync, zstd 19"
+    compression = ["-z", "--zc=zstd", "--zl=19"]
 
     def prepare(self):
         module = ["[copies]", f"path = {self.copies}", "read only = no", "uid = 0", "gid = 0", "use chroot = no"]
@@ -98,7 +107,59 @@ class Rsync(Sender):
 
     def send(self):
         target = f"rsync://{self.hub.ip}:{PORT}/copies/"
-        self.gateway.run("rsync", "-r", "--fsync", "-z", "--zc=zstd", "--zl=19", f"{self.files}/", target)
+        self.gateway.run("rsync", "-r", "--fsync", *self.compression, f"{self.files}/", target)
+
+
+class PlainRsync(Rsync):
+    name, compression = "rsync -z", ["-z"]
+
+
+class PlacedDevice(Device):
+    def __init__(self, place, root, name, ports):
+        super().__init__(root, name, ports, place.ip)
+        self.place, self.prefix = place, place.prefix
+        place.cleanup.callback(self.stop)
+
+    def api(self, path, method="GET"):
+        curl = ["curl", "-sf", "--noproxy", "*", "-X", method, "-H", f"X-API-Key: {self.api_key}"]
+        try:
+            return json.loads(self.place.run(*curl, f"http://{self.api_address}/rest/{path}") or "null")
+        except subprocess.CalledProcessError as error:
+            raise OSError(f"{self.name} does not answer") from error
+
+
+class Syncthing(Sender):
+    """To three untrusted devices, which also share with each other. The clock stops when all three have everything."""
+
+    name = "syncthing"
+
+    def prepare(self):
+        ports = itertools.count(PORT)
+        self.gauge = PlacedDevice(self.gateway, self.root, "gauge", ports)
+        self.archives = [PlacedDevice(self.hub, self.root, f"archive-{n}", ports) for n in range(3)]
+        share([self.gauge], self.archives)
+        side_by_side(Device.start, [self.gauge, *self.archives])
+        # Archives learn a folder's token on first contact, so that happens before the clock starts.
+        self.shaper.up()
+        wait_until("Syncthing to connect", lambda: self.gauge.connections() == 3, 300)
+        wait_until("its archives to connect", lambda: all(it.connections() >= 2 for it in self.archives), 300)
+        time.sleep(REDIAL_HOLD_S)
+        self.gauge.api("system/pause", "POST")
+        copytree(self.files, self.gauge.data / "gauge", dirs_exist_ok=True)
+        self.gauge.api("db/scan?folder=gauge", "POST")
+        time.sleep(REDIAL_HOLD_S)
+
+    def send(self):
+        count = len(list(self.files.iterdir()))
+        self.gauge.api("system/resume", "POST")
+        wait_until("three copies", lambda: all(it.holds("gauge", count) for it in self.archives), self.settings.timeout)
+
+    def received(self):
+        password = ET.parse(self.gauge.home / "config.xml").findall("folder/device/encryptionPassword")
+        password = next(it.text for it in password if it.text)
+        folder = self.archives[-1].data / "gauge"
+        self.hub.run("syncthing", "decrypt", f"--to={self.copies}", f"--password={password}", "--folder-id=gauge", folder)
+        return super().received()
 
 
 class Restic(Sender):
@@ -155,4 +216,4 @@ class MosquittoWithZstd(Mosquitto):
     encode, decode = ["zstd", "-19", "-c"], ["zstd", "-dc"]
 
 
-SENDERS = [Blindmesh, Rsync, Restic, Mosquitto, MosquittoWithZstd]
+SENDERS = [Blindmesh, Rsync, PlainRsync, Syncthing, Restic, Mosquitto, MosquittoWithZstd]

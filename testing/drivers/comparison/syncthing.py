@@ -65,9 +65,10 @@ def element(parent, tag, children=(), **attributes):
 class Device:
     """One Syncthing process."""
 
-    def __init__(self, root, name, ports):
+    def __init__(self, root, name, ports, ip="127.0.0.1"):
         self.name, self.home, self.data = name, root / name / "home", root / name / "data"
-        self.address, self.api_address = (f"127.0.0.1:{next(ports)}" for _ in range(2))
+        self.address, self.api_address = f"{ip}:{next(ports)}", f"127.0.0.1:{next(ports)}"
+        self.prefix = []
         self.api_key = secrets.token_hex(16)
         self.process = None
         generated = subprocess.check_output(
@@ -110,6 +111,7 @@ class Device:
         with open(self.home / "log", "ab") as log:
             self.process = subprocess.Popen(
                 [
+                    *self.prefix,
                     "syncthing",
                     "serve",
                     f"--home={self.home}",
@@ -153,6 +155,16 @@ class Device:
         return sum(len(files) for path, _, files in os.walk(self.data) if ".stfolder" not in path)
 
 
+def share(gateways, archives):
+    for gateway in gateways:
+        passwords = dict.fromkeys(archives, secrets.token_hex(16))
+        gateway.configure(archives, [], "sendonly", {gateway.name: passwords})
+    for n, archive in enumerate(archives):
+        earlier, later = archives[:n], archives[n + 1 :]
+        folders = {g.name: dict.fromkeys([g, *earlier, *later], "") for g in gateways}
+        archive.configure(earlier, later + gateways, "receiveencrypted", folders)
+
+
 class Syncthing:
     name = "syncthing"
 
@@ -160,13 +172,7 @@ class Syncthing:
         self.settings = settings
         self.gateways = [Device(root, f"gateway-{n}", ports) for n in range(settings.gateways)]
         self.archives = [Device(root, f"archive-{n}", ports) for n in range(settings.archives)]
-        for gateway in self.gateways:
-            passwords = dict.fromkeys(self.archives, secrets.token_hex(16))
-            gateway.configure(self.archives, [], "sendonly", {gateway.name: passwords})
-        for n, archive in enumerate(self.archives):
-            earlier, later = self.archives[:n], self.archives[n + 1 :]
-            folders = {g.name: dict.fromkeys([g, *earlier, *later], "") for g in self.gateways}
-            archive.configure(earlier, later + self.gateways, "receiveencrypted", folders)
+        share(self.gateways, self.archives)
 
     @staticmethod
     def version():

@@ -1,15 +1,18 @@
 //! The objects of a run. The seed fixes them all, so none has to be kept in order to be compared.
 
 use std::ops::Range;
+use std::path::Path;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use memchr::memmem;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, Exp1, StandardNormal, Zipf};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use crate::real_files::{MARK_BYTES, Picture, RealFiles};
 use crate::sensor::Set;
-use crate::workload::{Name, Size, Workload};
+use crate::workload::{Data, Name, Size, Workload};
 
 const WORD_BYTES: usize = 8;
 const FOLDER_LETTERS: usize = 8;
@@ -42,6 +45,8 @@ pub enum Draw {
     Damage,
     /// What the checker samples.
     Sample,
+    /// Whether one object is a picture, and which.
+    Picture,
 }
 
 /// A save of the live load.
@@ -69,21 +74,33 @@ pub struct Dataset {
     phases: [(Phase, usize, Size); 3],
     folder: String,
     word_key: u64,
-    /// Empty if the bytes are random.
+    /// With neither sets nor files, the bytes are random.
     sets: Vec<Set>,
+    files: Option<RealFiles>,
+    picture_share: f64,
 }
 
 impl Dataset {
-    /// Draws what a workload describes.
-    pub fn new(workload: &Workload) -> Self {
+    /// Draws what a workload describes. `files` is the folder of a workload that takes real ones.
+    pub fn new(workload: &Workload, files: Option<&Path>) -> Result<Self> {
         let Workload { seed, fleet, objects, history, backlog, .. } = workload;
+        ensure!(
+            files.is_some() == (objects.data == Data::Files),
+            "a workload with `data = \"files\"` needs `--files DIR`, and no other takes that"
+        );
+        let files = files.map(RealFiles::read).transpose()?;
+        let picture_share = objects.pictures.map_or(0.0, |share| share.0);
+        ensure!(
+            picture_share == 0.0 || files.iter().any(|files| files.picture(0, u64::MAX).is_some()),
+            "the workload has `pictures`, and the folder has no JPEG"
+        );
         let (old, old_writers, old_size) =
             history.as_ref().map_or((0, None, None), |it| (it.objects, it.gateways, it.size));
         let (new, new_writers, new_size) =
             backlog.as_ref().map_or((0, None, None), |it| (it.objects, it.gateways, it.size));
         let live = live_writes(workload, old + new);
         let mut disguise = rng(*seed, Draw::Disguise, 0);
-        Self {
+        Ok(Self {
             history: share_out(0..old, old_writers.unwrap_or(fleet.gateways), objects.skew),
             backlog: share_out(old..old + new, new_writers.unwrap_or(fleet.gateways), objects.skew),
             seed: *seed,
@@ -96,7 +113,9 @@ impl Dataset {
             folder: (0..FOLDER_LETTERS).map(|_| disguise.random_range('a'..='z')).collect(),
             word_key: disguise.random(),
             sets: objects.sensor_sets(),
-        }
+            files,
+            picture_share,
+        })
     }
 
     /// The objects of one phase.
@@ -122,9 +141,19 @@ impl Dataset {
 
     /// An object's size in bytes.
     pub fn size(&self, object: usize) -> u64 {
+        if let Some(picture) = self.picture(object) {
+            return picture.size();
+        }
         let Size { median, sigma, max } = self.phases[self.phase(object) as usize].2;
         let deviation: f64 = self.rng(Draw::Size, object).sample(StandardNormal);
         ((median.0 as f64 * (sigma * deviation).exp()).round() as u64).min(max.map_or(u64::MAX, |max| max.0))
+    }
+
+    fn picture(&self, object: usize) -> Option<Picture<'_>> {
+        let files = self.files.as_ref()?;
+        let mut rng = self.rng(Draw::Picture, object);
+        let most_bytes = self.phases[self.phase(object) as usize].2.max.map_or(u64::MAX, |max| max.0);
+        rng.random_bool(self.picture_share).then(|| files.picture(rng.random::<u32>() as usize, most_bytes))?
     }
 
     /// The size of some objects together.
@@ -150,6 +179,12 @@ impl Dataset {
     /// An object's bytes.
     pub fn bytes(&self, object: usize) -> Vec<u8> {
         let size = self.size(object) as usize;
+        if let Some(picture) = self.picture(object) {
+            return picture.marked(&self.random_bytes(object, MARK_BYTES));
+        }
+        if let Some(files) = &self.files {
+            return files.rows(self.rng(Draw::Bytes, object).random::<u32>() as usize, size);
+        }
         let Some(nth) = object.checked_div(self.sets.len()) else { return self.random_bytes(object, size) };
         let first = u64::from(self.word_key as u16);
         self.sets[object % self.sets.len()].excerpt(first + nth as u64, size)
@@ -158,7 +193,7 @@ impl Dataset {
     /// Where `haystack` holds plaintext.
     pub fn find_plaintext(&self, haystack: &[u8]) -> Option<usize> {
         match &self.sets[..] {
-            [] => self.find_random_bytes(haystack),
+            [] => self.find_random_bytes(haystack).or_else(|| self.files.as_ref()?.find_rows(haystack)),
             sets => sets.iter().find_map(|set| set.find(haystack)),
         }
     }
@@ -252,7 +287,33 @@ mod tests {
              history = {{ objects = 100, per_sync = 5, size.median = '64B' }}
              backlog = {{ objects = 10_001, gateways = 5 }}"
         );
-        Dataset::new(&text.parse().unwrap())
+        Dataset::new(&text.parse().unwrap(), None).unwrap()
+    }
+
+    #[test]
+    fn real_files_give_whole_pictures_and_rows_that_are_found_on_a_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let rows: String = (0..500).map(|row| format!("2019-03-07 12:{row},{}\n", row * 7919)).collect();
+        std::fs::write(folder.path().join("level.csv"), &rows).unwrap();
+        for (name, size) in [("small.jpg", 3_000), ("large.jpg", 9_000)] {
+            std::fs::write(folder.path().join(name), [vec![0xff, 0xd8], vec![7; size]].concat()).unwrap();
+        }
+        let text = "name = 'x'\nfleet = { gateways = 1, archives = 3, analysts = 1 }\nbacklog.objects = 200
+            objects = { data = 'files', pictures = '25%', size = { median = '100B', max = '4KiB' } }";
+        assert!(Dataset::new(&text.parse().unwrap(), None).is_err());
+        let dataset = Dataset::new(&text.parse().unwrap(), Some(folder.path())).unwrap();
+
+        let mut pictures = std::collections::HashSet::new();
+        for object in dataset.new_objects() {
+            let bytes = dataset.bytes(object);
+            assert_eq!(bytes.len() as u64, dataset.size(object));
+            assert!(dataset.find_plaintext(&bytes).is_some());
+            match bytes.len() {
+                100 => assert!(rows.repeat(2).contains(str::from_utf8(&bytes).unwrap())),
+                size => assert!(size == 3_030 && pictures.insert(bytes)),
+            }
+        }
+        assert!((30..70).contains(&pictures.len()));
     }
 
     #[test]

@@ -10,6 +10,7 @@ pub mod disks;
 pub mod harness;
 pub mod measure;
 pub mod play;
+pub mod real_files;
 pub mod record;
 pub mod report;
 pub mod sensor;

@@ -1,12 +1,14 @@
 //! `blindmesh-lab`: the command line.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use blindmesh_lab::dataset::Dataset;
 use blindmesh_lab::play::{Options, play};
+use blindmesh_lab::workload::{Name, Workload};
 use blindmesh_links::Kind;
 use clap::{Args, Parser, ValueEnum};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -17,6 +19,19 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 enum Command {
     /// Plays a workload file and reports. Exits 1 if a promise was broken, and 2 if it could not be played.
     Run(Run),
+    /// Writes a workload's backlog as files, with a folder for each gateway, for other programs to send.
+    Backlog(Backlog),
+}
+
+#[derive(Args)]
+struct Backlog {
+    /// The workload; see testing/workloads/README.md
+    file: PathBuf,
+    /// Where the gateways' folders go
+    out: PathBuf,
+    /// The folder of pictures and rows, for a workload with `data = "files"`
+    #[arg(long, value_name = "DIR")]
+    files: Option<PathBuf>,
 }
 
 #[derive(Args)]
@@ -29,6 +44,9 @@ struct Run {
     /// Multiplies the counts of objects, for small machines
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = positive)]
     scale: f64,
+    /// The folder of pictures and rows, for a workload with `data = "files"`
+    #[arg(long, value_name = "DIR")]
+    files: Option<PathBuf>,
     /// The blindmesh binary to measure [default: the one beside this program]
     #[arg(long, value_name = "PATH")]
     binary: Option<PathBuf>,
@@ -77,18 +95,39 @@ fn positive(text: &str) -> Result<f64, &'static str> {
 }
 
 fn main() -> ExitCode {
-    let Command::Run(run) = Command::parse();
-    run.execute().unwrap_or_else(|error| {
+    let outcome = match Command::parse() {
+        Command::Run(run) => run.execute(),
+        Command::Backlog(backlog) => backlog.write().map(|()| ExitCode::SUCCESS),
+    };
+    outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::from(2)
     })
 }
 
+fn read_workload(path: &Path) -> Result<Workload> {
+    let file = path.display();
+    let text = fs::read_to_string(path).with_context(|| format!("could not read {file}"))?;
+    text.parse().with_context(|| format!("{file} is not a workload"))
+}
+
+impl Backlog {
+    fn write(self) -> Result<()> {
+        let dataset = Dataset::new(&read_workload(&self.file)?, self.files.as_deref())?;
+        for (gateway, objects) in dataset.backlog.iter().enumerate() {
+            let folder = self.out.join(Name::gateway(gateway).to_string());
+            fs::create_dir_all(&folder).with_context(|| format!("could not make {}", folder.display()))?;
+            for object in objects.clone() {
+                fs::write(folder.join(object.to_string()), dataset.bytes(object))?;
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Run {
     fn execute(self) -> Result<ExitCode> {
-        let file = self.file.display();
-        let text = fs::read_to_string(&self.file).with_context(|| format!("could not read {file}"))?;
-        let workload = text.parse().with_context(|| format!("{file} is not a workload"))?;
+        let workload = read_workload(&self.file)?;
         let options = self.options()?;
         for signal in [SIGINT, SIGTERM, SIGHUP] {
             signal_hook::flag::register(signal, options.interrupt.clone())?;
@@ -109,6 +148,7 @@ impl Run {
         let beside_us = || std::env::current_exe().map(|lab| lab.with_file_name("blindmesh"));
         Ok(Options {
             scale: self.scale,
+            files: self.files.clone(),
             links: match self.links {
                 Links::Stream => Kind::Stream,
                 Links::Packet => Kind::Packet,

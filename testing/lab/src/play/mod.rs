@@ -46,6 +46,8 @@ pub struct Options {
     pub binary: PathBuf,
     /// Multiplies the counts of objects.
     pub scale: f64,
+    /// The folder of a workload that takes real files.
+    pub files: Option<PathBuf>,
     /// The kind of link.
     pub links: Kind,
     /// Whether the hosts take TCP Fast Open, as they do once the Debian package is installed.
@@ -74,6 +76,7 @@ impl Options {
         Self {
             binary: binary.into(),
             scale: 1.0,
+            files: None,
             links: Kind::Stream,
             fast_open: false,
             work_dir: std::env::temp_dir(),
@@ -91,7 +94,7 @@ impl Options {
 /// Plays a workload, checks every promise, and cleans up. A broken promise is a report, not an error.
 pub fn play(workload: Workload, options: Options) -> Result<Report> {
     let workload = workload.scaled(options.scale);
-    let dataset = Dataset::new(&workload);
+    let dataset = Dataset::new(&workload, options.files.as_deref())?;
     preflight::check(&workload, &dataset, &options)?;
     let stage = Stage::new(workload, dataset, options)?;
     let calls = Calls::default();

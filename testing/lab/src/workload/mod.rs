@@ -73,6 +73,7 @@ pub struct Objects {
     #[serde(default)]
     pub data: Data,
     pub sets: Option<Vec<Set>>,
+    pub pictures: Option<Share>,
 }
 
 /// What objects' bytes are.
@@ -84,13 +85,15 @@ pub enum Data {
     Random,
     /// Real rows from data loggers.
     Sensor,
+    /// Pictures and rows from a folder that the run is given.
+    Files,
 }
 
 impl Objects {
-    /// The sets that objects are drawn from in turn. None means that their bytes are random.
+    /// The sets that objects are drawn from in turn. There are none unless `data` is `Sensor`.
     pub fn sensor_sets(&self) -> Vec<Set> {
         match self.data {
-            Data::Random => Vec::new(),
+            Data::Random | Data::Files => Vec::new(),
             // These two are as their loggers wrote them, and are the hardest to shrink.
             Data::Sensor => self.sets.clone().unwrap_or(vec![Set::Schwingbach, Set::Toa5]),
         }

@@ -36,6 +36,10 @@ fn distributions(Workload { objects, history, backlog, live, .. }: &Workload) ->
         objects.sets.as_ref().is_none_or(|sets| !sets.is_empty() && objects.data == Data::Sensor),
         "`sets` names at least one, and goes with `data = \"sensor\"`",
     )?;
+    require(
+        objects.pictures.is_none() || objects.data == Data::Files,
+        "`pictures` goes with `data = \"files\"`",
+    )?;
     let sizes = history.iter().flat_map(|it| it.size).chain(backlog.iter().flat_map(|it| it.size));
     let mut numbers = sizes
         .map(|size| size.sigma)
