@@ -17,6 +17,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from datetime import UTC, datetime
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
@@ -178,7 +179,7 @@ def play(trouble: str, mesh: Mesh) -> bool:
     def cause() -> tuple[float, float]:
         time.sleep(CALM_S)
         victim, began = mesh.busiest(), time.monotonic()
-        print(f"{trouble}: {victim.name} at {time.strftime('%T', time.gmtime())}", file=sys.stderr)
+        print(f"{trouble}: {victim.name} at {clock(began)}", file=sys.stderr)
         TROUBLES[trouble](mesh, victim)
         ended = time.monotonic()
         time.sleep(AFTER_S)
@@ -202,8 +203,15 @@ def play(trouble: str, mesh: Mesh) -> bool:
     wrong = sum(it.is_confirmed and (copies / it.name).read_bytes() != it.body for it in writes)
     before = spread([it.took_s for it in writes if it.due + it.took_s < began])
     during = spread([it.took_s for it in writes if it.due + it.took_s >= began and it.due < ended])
+    for it in sorted(writes, key=lambda it: -it.took_s)[:3]:
+        print(f"{trouble}: {it.name} took {it.took_s:.2f} s from {clock(it.due)}", file=sys.stderr)
     print(f"{trouble:17} before {before}  during {during}  {failed} failed, {wrong} wrong", flush=True)
     return not failed and not wrong
+
+
+def clock(moment: float) -> str:
+    """As the nodes' logs have it."""
+    return datetime.fromtimestamp(time.time() - time.monotonic() + moment, UTC).time().isoformat("milliseconds")
 
 
 def spread(seconds: list[float]) -> str:

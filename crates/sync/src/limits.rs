@@ -126,6 +126,10 @@ pub const FLIGHTS: usize = 256;
 pub const FIRST_WORD: Duration = millis(150);
 /// The least that it waits for a partner that has spoken, before it asks another.
 pub const HEDGE: Duration = millis(1_000);
+/// The same for a live write, and for our own disk. It has to end before [`LATE_WRITE`].
+pub const LIVE_HEDGE: Duration = millis(750);
+/// The least that a publisher waits for a live write's receipts, before it tries another archive.
+pub const LATE_WRITE: Duration = millis(1_050);
 /// How long an archive that let us down is the last choice.
 pub const PENALTY: Duration = millis(10_000);
 /// Once gateways' connections hold this much between them, no further upload is read until one ends.

@@ -157,6 +157,8 @@ pub(crate) enum News {
     AskAbout(MachineId),
     /// A publisher waits for an announcement, and we know of too few holders to make it.
     SeekHolders(MachineId),
+    /// The same wait is for this batch, and one of its three holders may have failed.
+    RelayAgain(BatchRef),
     /// A producer's run has just been announced, and each of these archives has pledged so much of it.
     Announced(MachineId, Vec<(MachineId, Run)>),
     /// This archive's book has gained an announcement of these positions, by whatever way.

@@ -101,6 +101,14 @@ impl Outputs {
         }
     }
 
+    /// The same, but it may stop inside a frame. No other frame may leave until the queue is empty.
+    pub fn take_bytes(&mut self, conn: ConnId, out: &mut Vec<u8>, max_bytes: usize) {
+        match self.queues.get_mut(&conn).filter(|queue| queue.len() > max_bytes) {
+            Some(queue) => out.extend(queue.drain(..max_bytes)),
+            None => out.extend(self.take_queue(conn)),
+        }
+    }
+
     pub fn take_queue(&mut self, conn: ConnId) -> Vec<u8> {
         self.queues.remove(&conn).unwrap_or_default()
     }

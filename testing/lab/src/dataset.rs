@@ -153,7 +153,8 @@ impl Dataset {
         let files = self.files.as_ref()?;
         let mut rng = self.rng(Draw::Picture, object);
         let most_bytes = self.phases[self.phase(object) as usize].2.max.map_or(u64::MAX, |max| max.0);
-        rng.random_bool(self.picture_share).then(|| files.picture(rng.random::<u32>() as usize, most_bytes))?
+        rng.random_bool(self.picture_share)
+            .then(|| files.picture(rng.random::<u32>() as usize, most_bytes))?
     }
 
     /// The size of some objects together.

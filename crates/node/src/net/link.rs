@@ -124,6 +124,11 @@ impl Link {
         self.holes = self.socket.look_for_radio(handshake).map(Holes::new);
     }
 
+    /// The least round trip that the kernel has seen, where it can say.
+    pub fn least_round_trip(&mut self) -> Option<Duration> {
+        tcp::progress(self.socket.stream()).map(|it| it.least_round_trip)
+    }
+
     /// About how much of what was queued the other host has yet to acknowledge.
     pub fn unacknowledged_bytes(&mut self) -> u64 {
         // Where the kernel cannot say, what it has taken counts as gone, and TCP alone shares out the line.

@@ -1,12 +1,14 @@
 //! Where frames go out: control messages first, and whatever is bulky in its turn on the line.
 
+use std::time::Duration;
+
 use blindmesh_roster::Role;
 use blindmesh_seal::saturating_usize;
 
 use super::side::Side;
 use crate::follower::follows;
 use crate::line::{Lead, Priority};
-use crate::peers::{Expense, Peer};
+use crate::peers::{Conn, Expense, Peer};
 use crate::publisher::Publisher;
 use crate::query::View;
 use crate::{ConnId, Engine, Now};
@@ -62,11 +64,26 @@ impl Engine {
         self.uplink.on_unacknowledged(cx!(self), conn, bytes);
     }
 
+    /// Says the least round trip that the kernel has seen on a connection. Heartbeats tell that only of archives.
+    pub fn least_round_trip(&mut self, conn: ConnId, round_trip: Duration) {
+        if let Some(open) = self.conns.get_mut(conn).filter(|open| !open.is_archive()) {
+            open.least_rtt = round_trip;
+        }
+    }
+
     fn transmit_in_turn(&mut self, peer: Peer, out: &mut Vec<u8>) {
         let conn = peer.conn;
-        // Somebody is waiting for what a gateway or an analyst is told, and their own links bound it.
-        if self.out.queued_bytes(conn) <= SMALL_TALK_BYTES || !peer.is_archive() {
+        let queued_bytes = self.out.queued_bytes(conn);
+        if queued_bytes <= SMALL_TALK_BYTES {
             self.take_control(conn, out, usize::MAX);
+        } else if !peer.is_archive() {
+            // Somebody is waiting for this, so it takes no turn. A gateway's own link bounds what it is told.
+            let round_trip = self.conns.get(conn).and_then(Conn::measured_least_rtt);
+            let bytes = match round_trip.filter(|_| peer.role != Role::Gateway) {
+                Some(round_trip) => self.uplink.take_for_reader(conn, round_trip, queued_bytes),
+                None => queued_bytes,
+            };
+            self.take_control(conn, out, bytes);
         }
         let (now, start) = (self.now, out.len());
         let room_bytes = self.lead(conn).map_or(usize::MAX, |lead| saturating_usize(lead.room_bytes(now)));
@@ -108,19 +125,23 @@ impl Engine {
     /// That of what a connection has to send next, if it has anything.
     fn priority(&self, conn: ConnId) -> Option<Priority> {
         if self.out.queued_bytes(conn) > 0 {
-            return Some(Priority::Control);
+            return self.conns.get(conn).is_some_and(Conn::is_archive).then_some(Priority::Control);
         }
         self.transfer.priority(conn).or(self.speeds.has_padding_for(conn).then_some(Priority::Padding))
     }
 
     /// A connection that was closed with a flush still has its last messages here.
-    /// Appends whole control messages, up to the one that reaches `max_bytes`.
+    /// Appends control messages up to `max_bytes`, and to an archive the rest of the one that reaches those.
     fn take_control(&mut self, conn: ConnId, out: &mut Vec<u8>, max_bytes: usize) {
         if self.out.is_overflowing(conn) {
             return self.close(conn, false);
         }
         let was_paused = !self.wants_input(conn);
-        self.out.take_frames(conn, out, max_bytes);
+        if self.conns.get(conn).is_some_and(Conn::is_archive) {
+            self.out.take_frames(conn, out, max_bytes);
+        } else {
+            self.out.take_bytes(conn, out, max_bytes);
+        }
         let queued_bytes = self.out.queued_bytes(conn);
         self.membership.on_sent(cx!(self), conn);
         self.charge(conn, Expense::Records, self.out.queued_bytes(conn) - queued_bytes);

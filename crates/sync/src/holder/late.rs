@@ -11,7 +11,7 @@ use super::relay::{Partner, Relay, Request};
 use super::{Holder, View};
 use crate::Now;
 use crate::cx::Cx;
-use crate::limits::{FIRST_WORD, FRESH_BYTES, HEDGE, PENALTY, PROGRESS};
+use crate::limits::{FIRST_WORD, FRESH_BYTES, HEDGE, LIVE_HEDGE, PENALTY, PROGRESS};
 use crate::news::News;
 use crate::peers::{Conn, UsualWait};
 use crate::transfer::UNASKED_BYTES;
@@ -46,6 +46,11 @@ impl UsualWaits {
 impl Relay {
     fn is_live_write(&self) -> bool {
         self.outline.is_some_and(|outline| outline.size <= FRESH_BYTES)
+    }
+
+    /// The least time that a disk gets to sign for it.
+    pub fn least_patience(&self) -> Duration {
+        if self.is_live_write() { LIVE_HEDGE } else { HEDGE }
     }
 
     /// Whether a partner's silence is reason enough to ask another. A ping may wait long behind a very large object.
@@ -89,7 +94,7 @@ impl Holder {
         let waiting =
             self.relays.values().filter(|it| it.size() <= FRESH_BYTES && cx.now > it.since + FIRST_WORD);
         for id in Vec::from_iter(waiting.map(|relay| relay.batch.id)) {
-            if self.time_out_partners(cx, view, id) {
+            if self.time_out_partners(cx, view, id) || view.committing_for > LIVE_HEDGE {
                 self.advance(cx, view, id);
             }
         }
@@ -111,7 +116,11 @@ impl Holder {
             else {
                 continue;
             };
-            let least = if open.heard_at < asked_at { open.first_word_time().min(HEDGE) } else { HEDGE };
+            let least = if open.heard_at < asked_at {
+                open.first_word_time().min(HEDGE)
+            } else {
+                relay.least_patience()
+            };
             // A partner has the same bases to read as we have.
             let is_overdue = cx.now > since + sending_time + self.usual_waits.of(relay).timeout(least)
                 && !self.bases.excuses_partners(relay.batch, cx.now);

@@ -210,7 +210,8 @@ impl Holder {
     pub fn visitors_waits(&self, cx: &Cx, view: View) -> BTreeMap<ConnId, Duration> {
         let visitors = &self.visits.visitors;
         let uncleared = visitors.values().filter(|visitor| visitor.lacks_quorum()).count();
-        let wait = QUEUE_STEP * saturating_u32(self.relays.len() + uncleared);
+        let relays = self.relays.values().filter(|relay| !relay.is_mending).count();
+        let wait = QUEUE_STEP * saturating_u32(relays + uncleared);
         // A batch may wait in our line's queue and then in a carrier's, and twice as long as each would seem to need.
         let wait = wait.max(4 * our_queue(cx, view, Priority::Low));
         // The line may be slower than its gauge says.

@@ -9,6 +9,7 @@
 mod downlink;
 mod gauge;
 mod lead;
+mod readers;
 #[cfg(test)]
 mod tests;
 mod uplink;

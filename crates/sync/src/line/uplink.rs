@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use super::readers::Readers;
 use super::{FIRST_BYTES_PER_S, Gauge, LEAST_BYTES_PER_S};
 use crate::cx::Cx;
 use crate::limits::{HOUSEKEEPING, SILENCE, TRANSMIT_BYTES};
@@ -16,12 +17,12 @@ use crate::{ConnId, Now};
 /// The budget is what the line carries in this long.
 const IN_FLIGHT: Duration = Duration::from_millis(250);
 /// About how long it takes us to learn of an acknowledgement that has come.
-const LOOKING_TIME: Duration = Duration::from_millis(25);
+pub(super) const LOOKING_TIME: Duration = Duration::from_millis(25);
 /// While the gauge is rising, it is this much more.
 const PROBING_GAIN: f64 = 1.5;
 /// A turn is this small a part of the budget, so that little of that is spent on what waits in sockets.
 const TURNS_PER_BUDGET: u64 = 32;
-const LEAST_TURN_BYTES: usize = 4 << 10;
+pub(super) const LEAST_TURN_BYTES: usize = 4 << 10;
 /// A connection that has had nothing acknowledged for this much longer than our own bytes explain holds up
 /// nobody else, and gets no turn.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
@@ -66,6 +67,7 @@ pub(crate) struct Uplink {
     /// Since the last housekeeping, there has been a moment when little was in flight.
     has_run_low: bool,
     is_making_way: bool,
+    readers: Readers,
 }
 
 /// A connection in the queue.
@@ -159,8 +161,8 @@ impl Uplink {
     /// It starts from the speed that was declared or last measured, if there is one.
     pub fn new(bytes_per_s: Option<u64>) -> Self {
         let gauge = Gauge::new(IN_FLIGHT, bytes_per_s.unwrap_or(FIRST_BYTES_PER_S));
-        let (queue, handed_over_bytes, wait, waited_at, has_run_low) = Default::default();
-        Self { gauge, queue, handed_over_bytes, wait, waited_at, has_run_low, is_making_way: false }
+        let (queue, handed_over_bytes, wait, waited_at, has_run_low, readers) = Default::default();
+        Self { gauge, queue, handed_over_bytes, wait, waited_at, has_run_low, is_making_way: false, readers }
     }
 
     /// Says whether first copies are arriving. Their receipts and relays pass our own queue, but cannot pass the modem's. So
@@ -194,6 +196,12 @@ impl Uplink {
 
     pub fn has_in_flight(&self, conn: ConnId) -> bool {
         self.index_of(conn).is_some_and(|index| self.queue[index].unacknowledged_bytes > 0)
+            || self.readers.has(conn)
+    }
+
+    /// How much of the long answers that are queued for a laptop is to leave now. Those wait for no turn.
+    pub fn take_for_reader(&mut self, conn: ConnId, round_trip: Duration, queued_bytes: usize) -> usize {
+        self.readers.take(conn, round_trip, queued_bytes, self.bytes_per_s())
     }
 
     /// Whether a peer has stopped taking what it is sent.
@@ -268,6 +276,9 @@ impl Uplink {
 
     /// Of all that a connection has been given to send, only the last `bytes` are unacknowledged.
     pub fn on_unacknowledged(&mut self, cx: &mut Cx, conn: ConnId, bytes: u64) {
+        if let read_bytes @ 1.. = self.readers.on_unacknowledged(conn, bytes) {
+            self.gauge.count(cx.now, read_bytes);
+        }
         let Some(index) = self.index_of(conn) else { return };
         let arrived_bytes = self.queue[index].unacknowledged_bytes.saturating_sub(bytes);
         if arrived_bytes == 0 {
@@ -313,6 +324,7 @@ impl Uplink {
 
     pub fn on_closed(&mut self, cx: &mut Cx, conn: ConnId) {
         self.queue.retain(|flow| flow.conn != conn);
+        self.readers.on_unacknowledged(conn, 0);
         self.advance(cx);
     }
 

@@ -20,6 +20,11 @@ const LATE_FACTOR: u32 = 4;
 pub struct UsualWait(Duration);
 
 impl UsualWait {
+    /// Starts from one answer's wait.
+    pub fn of(wait: Duration) -> Self {
+        Self(wait)
+    }
+
     /// Takes in how long a good answer took.
     pub fn note(&mut self, wait: Duration) {
         self.0 = (7 * self.0 + wait) / 8;

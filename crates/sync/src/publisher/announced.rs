@@ -137,14 +137,20 @@ impl Publisher {
         if signatures.len() > COPIES {
             return Err(Refusal::TooMuch);
         }
-        let announcing = self.flights.announcing_mut();
-        let Some(asked) = announcing.asked.as_ref().filter(|asked| asked.conn == conn) else { return Ok(()) };
+        let asked = self.flights.announcing().asked.as_ref();
+        let Some(asked) = asked.filter(|asked| asked.conn == conn) else { return Ok(()) };
         let awaited = Awaited::of(cx.me(), &asked.runs);
         if awaited.prefix() != prefix {
             return Ok(());
         }
-        let signers = awaited.signers(cx.roster, signatures);
-        if asked.is_ahead {
+        let (signers, is_ahead) = (awaited.signers(cx.roster, signatures), asked.is_ahead);
+        if signers >= COPIES {
+            let took = cx.now - asked.at;
+            self.flights.pace_mut().note_wait(took);
+            self.session.iter_mut().for_each(|session| session.watch().on_delivery());
+        }
+        let announcing = self.flights.announcing_mut();
+        if is_ahead {
             // Without its receipts, the run is not yet among those that are owed.
             if let Some(Asked { runs, .. }) = announcing.asked.take()
                 && signers >= COPIES

@@ -10,26 +10,29 @@
 //! 5. For batches that had left whole, the gateway only asks for receipts (`Attest`). The new archive gets them from
 //!    those that have the batch (`holder/relay.rs`). Only if none has is it sent again.
 //!
-//! An archive that talks and does not deliver is left at a timeout instead. When several sessions in a row come to
+//! An archive that talks and does not deliver is left at a timeout instead, or sooner if only live writes would move. When several sessions in a row come to
 //! nothing, no one archive is to blame, so every timeout backs off.
+
+use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
 use super::Publisher;
 use super::calls::is_stopped;
+use super::flight::Flight;
 use super::route::Wanted;
 use super::session::Session;
 use super::watch::{Hedge, Pending, Verdict, Vigilance};
 use crate::cx::Cx;
-use crate::limits::PARCEL_SILENCE;
+use crate::limits::{FRESH_BYTES, PARCEL_SILENCE};
 
 /// A handshake that loses the race wastes about 0.8 kB. That is 1% of a backlog of this size.
 const WORTH_A_RACE_BYTES: u64 = 80_000;
 
 impl Publisher {
     pub(super) fn judge_archive(&mut self, cx: &mut Cx) {
-        let is_publishing = self.wants_to_publish(cx);
+        let (is_publishing, patience) = (self.wants_to_publish(cx), self.patience_for_delivery(cx));
         let Some(session) = &mut self.session else { return };
         if !is_publishing {
             session.watch().forget_lateness();
@@ -43,7 +46,7 @@ impl Publisher {
             return;
         }
         let pending = session.pending(cx, is_publishing.then_some(&self.flights));
-        match session.judge(cx, pending, self.route.backoff()) {
+        match session.judge(cx, pending, patience, self.route.backoff()) {
             Verdict::Unchanged => {}
             Verdict::Recovered => {
                 tracing::debug!("the archive has spoken");
@@ -65,6 +68,22 @@ impl Publisher {
         }
     }
 
+    /// How long the archive may deliver nothing, if all that it owes would be cheap to ask of another.
+    fn patience_for_delivery(&self, cx: &Cx) -> Option<Duration> {
+        // A wait for witnesses is not the archive's doing.
+        let session = self.session.as_ref().filter(|it| !(it.is_held() && it.has_fresh_roster()))?;
+        if !self.wants_to_publish(cx) {
+            // It may first have to replace a holder that has failed.
+            return Some(
+                2 * self.flights.pace().patience(0).filter(|_| self.awaits_announced(session.conn()))?,
+            );
+        }
+        let first = self.flights.iter().next()?;
+        let is_live = self.flights.iter().map(Flight::bytes).sum::<u64>() <= FRESH_BYTES
+            && session.pending(cx, Some(&self.flights)).is_some();
+        self.flights.pace().patience(first.bytes()).filter(|_| is_live)
+    }
+
     /// A gateway has reached an archive. False if it is content with those that it has.
     pub fn accepts(&mut self, cx: &mut Cx, rival: MachineId) -> bool {
         let is_appealing = self.standbys.end_appeal(rival);
@@ -80,6 +99,7 @@ impl Publisher {
                     self.log_silence(cx);
                 }
                 Some(Hedge::Slow) => self.leave_slow_archive(cx),
+                Some(Hedge::Late) => self.leave_late_archive(cx),
                 Some(Hedge::Silent(_)) => self.leave_silent_archive(cx, "another answered first"),
             }
         }
@@ -155,6 +175,16 @@ impl Publisher {
         session.give_up(cx);
     }
 
+    /// That too is only a trial.
+    fn leave_late_archive(&mut self, cx: &mut Cx) {
+        let Some(session) = &self.session else { return };
+        tracing::info!(archive = cx.name_of(session.archive()), "a write is late, so trying another archive");
+        self.flights.pace_mut().on_impatience();
+        self.route.penalise(cx, session.archive());
+        cx.counters.archives_left += 1;
+        session.give_up(cx);
+    }
+
     pub(super) fn dial_rival(&mut self, cx: &mut Cx, hedge: Hedge) {
         let Some(session) = &mut self.session else { return };
         if cx.role == Role::Gateway {
@@ -169,6 +199,7 @@ impl Publisher {
             // An analyst is connected to its rivals already.
             match hedge {
                 Hedge::Slow => self.leave_slow_archive(cx),
+                Hedge::Late => self.leave_late_archive(cx),
                 Hedge::Silent(_) => self.leave(cx, "it is silent"),
             }
         }
@@ -264,7 +295,7 @@ impl Publisher {
             return needs_session.then_some(Wanted::Home);
         };
         Some(match session.hedge(cx)? {
-            Hedge::Slow => Wanted::Another,
+            Hedge::Slow | Hedge::Late => Wanted::Another,
             // The connection may be all that has died, and home has whatever was cut short.
             Hedge::Silent(_) => {
                 Wanted::Any { is_home_better: session.is_probing() || self.flights.has_half_sent_object() }

@@ -368,6 +368,7 @@ impl Session {
     pub fn on_delivery(&mut self, received: u64) {
         self.on_received(received);
         self.resent.clear();
+        self.watch.on_delivery();
     }
 
     pub fn may_resend(&mut self, batch: BatchId) -> bool {
@@ -447,9 +448,18 @@ impl Session {
         roster.or(for_flights).or(self.visits.front().copied().map(Pending::Reply))
     }
 
-    pub fn judge(&mut self, cx: &mut Cx, pending: Option<Pending>, backoff: Backoff) -> Verdict {
+    pub fn judge(
+        &mut self,
+        cx: &mut Cx,
+        pending: Option<Pending>,
+        patience: Option<Duration>,
+        backoff: Backoff,
+    ) -> Verdict {
         let Some(open) = cx.conns.get(self.conn) else { return Verdict::Unchanged };
-        self.watch.judge(cx, open, pending, backoff)
+        match self.watch.judge(cx, open, pending, backoff) {
+            Verdict::Unchanged => self.watch.judge_lateness(cx, patience),
+            verdict => verdict,
+        }
     }
 
     /// Hangs up on an archive for which we are still waiting.

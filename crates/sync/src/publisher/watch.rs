@@ -6,6 +6,7 @@
 //! own words count, since the host of a frozen archive goes on taking bytes.
 //!
 //! Or it may talk, and not deliver. At any moment one thing is [`Pending`] first, and that can **time out**.
+//! That takes seconds, since a move may cost a backlog much. A live write moves cheaply, so it hedges once it is **late**.
 //! The pace of an upload is for `crawl` to judge.
 
 use std::time::Duration;
@@ -55,6 +56,8 @@ pub(super) enum Hedge {
     Silent(Now),
     /// It answers, but another would be quicker.
     Slow,
+    /// It has taken far longer than is usual to deliver anything. Its next delivery ends the hedge.
+    Late,
 }
 
 /// How often to ask for `Progress`. Each costs two packets, which counts on a slow radio.
@@ -100,6 +103,8 @@ pub(super) struct Watch {
     waiting_since: Option<Now>,
     /// What we wait for first, and since when.
     pending: Option<(Pending, Now)>,
+    /// Since when it has owed us something small, and delivered nothing.
+    owed_since: Option<Now>,
     /// When we asked for a prompt word, and how long that may take, until something is heard.
     prompt: Option<(Now, Duration)>,
     hedge: Option<Hedge>,
@@ -179,9 +184,9 @@ impl Watch {
         std::mem::replace(&mut self.is_accused, is_accused) != is_accused
     }
 
-    /// Whether the archive had missed a word when it was last judged.
+    /// Whether the archive had missed a word, or a delivery, when it was last judged.
     pub fn was_silent(&self) -> bool {
-        matches!(self.hedge, Some(Hedge::Silent(_)))
+        matches!(self.hedge, Some(Hedge::Silent(_) | Hedge::Late))
     }
 
     pub fn begin_hedge(&mut self, now: Now, hedge: Hedge) {
@@ -202,6 +207,22 @@ impl Watch {
         }
     }
 
+    pub fn on_delivery(&mut self) {
+        self.owed_since = None;
+    }
+
+    /// `patience` is for a delivery, if one is owed that another archive could take over at little cost.
+    pub fn judge_lateness(&mut self, cx: &mut Cx, patience: Option<Duration>) -> Verdict {
+        self.owed_since.take_if(|_| patience.is_none());
+        if self.owed_since.is_none() && self.hedge.take_if(|hedge| *hedge == Hedge::Late).is_some() {
+            return Verdict::Recovered;
+        }
+        let Some(patience) = patience else { return Verdict::Unchanged };
+        let due = *self.owed_since.get_or_insert(cx.now) + patience;
+        let is_late = self.hedge.is_none() && self.queue_wait.is_zero() && cx.is_due(due);
+        if is_late { Verdict::Hedge(Hedge::Late) } else { Verdict::Unchanged }
+    }
+
     pub fn judge(&mut self, cx: &mut Cx, open: &Conn, pending: Option<Pending>, backoff: Backoff) -> Verdict {
         if self.prompt.is_some_and(|(asked_at, _)| open.heard_at >= asked_at) {
             self.prompt = None;
@@ -211,7 +232,9 @@ impl Watch {
         } else {
             self.waiting_since = None;
         }
-        if self.hedge.is_some() && (self.hedge(open).is_none() || !self.is_waiting()) {
+        if self.hedge.is_some_and(|it| it != Hedge::Late)
+            && (self.hedge(open).is_none() || !self.is_waiting())
+        {
             self.hedge = None;
             return Verdict::Recovered;
         }
@@ -263,8 +286,11 @@ impl Watch {
                 until_next_word.max(open.rtt) + jitter + WORD_SLACK
             }
         };
+        let due = since + timeout * backoff.answers;
         match self.hedge {
-            None if cx.is_due(since + timeout * backoff.answers) => {
+            None if cx.is_due(due) => Verdict::Hedge(Hedge::Silent(open.heard_at)),
+            // No other has answered, so home is worth a dial too.
+            Some(Hedge::Late) if cx.is_due(due.max(self.hedged_at + 3 * open.rtt + WORD_SLACK)) => {
                 Verdict::Hedge(Hedge::Silent(open.heard_at))
             }
             Some(_) if cx.now > since + 2 * PARCEL_SILENCE => Verdict::Dead,

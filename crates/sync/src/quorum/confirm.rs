@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_seal::{BatchRef, BundledSignature, Domain, MachineId, MeshId, Signer};
-use blindmesh_store::Run;
+use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
 use super::ancestry::Ancestry;
@@ -23,8 +23,8 @@ use super::{Book, CallId, Certainty, Knowledge, Roll, View};
 use crate::collector::Collector;
 use crate::cx::Cx;
 use crate::limits::{
-    ANNOUNCEMENT_PAGE_BYTES, ANNOUNCING, AWAITED_RUNS, CALLS_PER_CONN, COPIES, FIRST_WORD, NAMED_PRODUCERS,
-    REDIAL,
+    ANNOUNCEMENT_PAGE_BYTES, ANNOUNCING, AWAITED_RUNS, CALLS_PER_CONN, COPIES, FIRST_WORD, FRESH_BYTES,
+    NAMED_PRODUCERS, REDIAL,
 };
 use crate::news::News;
 use crate::peers::Peer;
@@ -40,6 +40,9 @@ const PAUSE: Duration = Duration::from_millis(400);
 /// How long runs that live archives hold may come no nearer, while no line has a queue. The sweep has tried again by then.
 const STANDSTILL: Duration = Duration::from_secs(45);
 
+/// How many batches of one wait get their third copy again at a time. Only live writes do: a backlog is left to repair.
+const MENDED_BATCHES: usize = 64;
+
 /// How much of the time that [`cost_of_call`] charges can be saved up.
 const SAVINGS: Duration = Duration::from_secs(1);
 
@@ -52,6 +55,11 @@ fn cost_of_call(cx: &Cx) -> Duration {
 /// The same for a call that only gives. Only the clerks make those.
 fn cost_of_giving(cx: &Cx) -> Duration {
     Duration::from_millis(1) * blindmesh_seal::saturating_u32(cx.roster.archives().len())
+}
+
+/// Between two tries for runs that have been awaited for this long.
+fn pause_after(age: Duration) -> Duration {
+    PAUSE.max(age / 16).min(REDIAL)
 }
 
 /// What three archives sign: some runs of one producer.
@@ -137,6 +145,7 @@ struct Wait {
     signatures: Collector<BundledSignature>,
     /// Once our own check has passed: who answered it.
     heard: Option<BTreeSet<MachineId>>,
+    next_mending: Now,
 }
 
 struct Check {
@@ -181,7 +190,16 @@ impl Confirmations {
         }
         let checkers = if is_for_clerks { Checkers::Clerks } else { Checkers::Holders };
         let (awaited, signatures) = (Awaited::of(producer, &runs), Collector::new(cx.now));
-        let wait = Wait { producer, runs, awaited, checkers, excused_at: cx.now, signatures, heard: None };
+        let wait = Wait {
+            producer,
+            runs,
+            awaited,
+            checkers,
+            excused_at: cx.now,
+            signatures,
+            heard: None,
+            next_mending: cx.now,
+        };
         self.waits.insert((asker.conn, whose), wait);
         Ok(())
     }
@@ -289,15 +307,7 @@ impl Confirmations {
         Some((id, Errand { producers, ..Errand::default() }))
     }
 
-    pub fn on_called(
-        &mut self,
-        cx: &mut Cx,
-        view: View,
-        book: &Book,
-        pledging: &mut Pledging,
-        id: CallId,
-        roll: &Roll,
-    ) {
+    pub fn on_called(&mut self, cx: &mut Cx, view: View, book: &Book, id: CallId, roll: &Roll) {
         let (has_quorum, mut passed) = (roll.certainty == Certainty::Certain, Vec::new());
         for mut check in
             Vec::from_iter(self.checks.extract_if(.., |it| it.call.is_some_and(|call| call.0 == id)))
@@ -310,12 +320,7 @@ impl Confirmations {
                 continue;
             }
             if has_quorum && !was_covered && check.is_worth_waiting_for(cx, view, book) {
-                if check.wait.is_some() && !pledging.is_announcing(check.producer) {
-                    // Its holders may not have told us of it yet.
-                    cx.tell(News::SeekHolders(check.producer));
-                    wish_all(cx, view, book, pledging, check.producer, &check.runs);
-                }
-                check.next_search = cx.now + PAUSE.max((cx.now - check.since) / 16).min(REDIAL);
+                check.next_search = cx.now + pause_after(cx.now - check.since);
                 check.quorum_at = cx.now;
                 self.checks.push(check);
                 continue;
@@ -374,7 +379,7 @@ impl Confirmations {
     }
 
     /// Asks other archives to check too, and tells each publisher whose wait is over.
-    pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge) {
+    pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge, pledging: &mut Pledging) {
         self.waits.retain(|&(conn, whose), wait| {
             let is_ours = |check: &Check| (check.asker.conn, check.wait) == (conn, Some(whose));
             if wait.signatures.answers().len() < COPIES
@@ -385,6 +390,11 @@ impl Confirmations {
                     self.checks.iter_mut().filter(|it| is_ours(it)).for_each(|it| it.not_before = at);
                 }
                 wait.ask_others(cx, view, knowledge);
+            } else if wait.signatures.answers().len() < COPIES
+                && cx.is_due(wait.next_mending)
+                && !pledging.is_announcing(cx, wait.producer)
+            {
+                wait.mend(cx, view, &knowledge.book, pledging);
             }
             if view.follower.load().is_any_queuing() {
                 wait.excused_at = cx.now;
@@ -411,6 +421,12 @@ impl Confirmations {
         self.waits.values().any(|wait| {
             wait.checkers == Checkers::Clerks && matches!(wait.runs[..], [run] if run.tip == tip.id)
         })
+    }
+
+    /// Whether a publisher waits for this batch.
+    pub fn awaits(&self, batch: BatchRef) -> bool {
+        let has_it = |run: &Run| run.positions().contains(&batch.first);
+        self.waits.values().any(|wait| wait.producer == batch.producer && wait.runs.iter().any(has_it))
     }
 
     pub fn is_checking(&self) -> bool {
@@ -443,6 +459,29 @@ impl Check {
 }
 
 impl Wait {
+    /// For when nothing is about to announce the runs. Their holders may not have told us of them yet, or one may have failed.
+    /// It takes three that are live to pledge, and repair is too slow for that: it first waits to be sure that one is dark.
+    fn mend(&mut self, cx: &mut Cx, view: View, book: &Book, pledging: &mut Pledging) {
+        self.next_mending = cx.now + pause_after(self.signatures.age(cx.now));
+        cx.wake_by(self.next_mending);
+        cx.tell(News::SeekHolders(self.producer));
+        wish_all(cx, view, book, pledging, self.producer, &self.runs);
+        if !cx.is_writer(self.producer) || view.follower.load().are_most_queuing(cx) {
+            return;
+        }
+        let (announced, mut batches) = (book.positions(self.producer), Vec::new());
+        for run in self.runs.iter().rev() {
+            for gap in announced.gaps(&run.positions()) {
+                let most = MENDED_BATCHES - batches.len();
+                batches.extend(
+                    cx.store.chain(Shelf::Held, self.producer, run, gap, true, most).unwrap_or_default(),
+                );
+            }
+        }
+        let live = batches.into_iter().rev().filter(|&(_, bytes)| bytes <= FRESH_BYTES);
+        live.for_each(|(batch, _)| cx.tell(News::RelayAgain(batch)));
+    }
+
     /// For when the book covers the runs. If our own check was put off, says until when.
     fn choose_checkers(&mut self, cx: &Cx, view: View, knowledge: &Knowledge) -> Option<Now> {
         if self.checkers != Checkers::Clerks || self.signatures.has_asked_any() {

@@ -214,7 +214,7 @@ impl RollCalls {
         self.next_step = cx.now + pause_between_steps(cx);
         if cx.role == Role::Archive {
             self.pledging.advance(cx, view, &mut self.knowledge, |tip| self.confirmations.is_for_clerks(tip));
-            self.confirmations.advance(cx, view, &self.knowledge);
+            self.confirmations.advance(cx, view, &self.knowledge, &mut self.pledging);
             self.begin_own_calls(cx, view);
             if self.catch_up.finish(cx, view, &mut self.knowledge) {
                 cx.tell(News::Sure);
@@ -337,9 +337,7 @@ impl RollCalls {
         match caller {
             Caller::CatchUp => self.catch_up.on_read(cx, &mut self.knowledge, id, roll),
             Caller::Comparison => self.catch_up.on_compared(cx, &self.knowledge.book),
-            Caller::Check => {
-                self.confirmations.on_called(cx, view, &self.knowledge.book, &mut self.pledging, id, &roll)
-            }
+            Caller::Check => self.confirmations.on_called(cx, view, &self.knowledge.book, id, &roll),
             _ => cx.tell(News::Called(caller, id, roll)),
         }
     }
@@ -431,6 +429,9 @@ impl RollCalls {
     pub fn on_replicated(&mut self, cx: &mut Cx, view: View, batch: BatchRef, holders: Vec<MachineId>) {
         let run = Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
         self.pledging.wish(cx, batch.producer, Wish { run, holders });
+        if self.confirmations.awaits(batch) {
+            self.pledging.hurry(batch.producer);
+        }
         self.begin_waits(cx, view, |awaited, _| awaited.tip == batch.id);
     }
 

@@ -20,6 +20,8 @@ use crate::limits::{
     ANNOUNCEMENT_GAP, ANNOUNCEMENT_PAGE_BYTES, COLD_WAIT, COPIES, FIRST_WORD, PASSED_TIPS, QUERY_SILENCE,
     REREADS, RUNS_PER_PRODUCER,
 };
+use crate::news::News;
+use crate::peers::Conn;
 use crate::refusal::Handled;
 use crate::wire::{self, Message, Passes, Pledge};
 use crate::{ConnId, Now, Refusal};
@@ -77,6 +79,8 @@ struct Attempt {
     /// The archives that have yet to be asked, the best last.
     unasked: Vec<MachineId>,
     pledges: Collector<Pledge>,
+    /// When the last of those was asked.
+    asked_at: Now,
 }
 
 struct Request {
@@ -93,7 +97,9 @@ impl Pledging {
         let queue = self.producers.entry(producer).or_default();
         queue.note_pace(cx, producer);
         let wishes = &mut queue.wishes;
-        if wishes.iter().all(|earlier| earlier.run != wish.run) {
+        if let Some(earlier) = wishes.iter_mut().find(|earlier| earlier.run == wish.run) {
+            earlier.holders = wish.holders;
+        } else {
             wishes.insert(wishes.partition_point(|earlier| earlier.run.end <= wish.run.end), wish);
             wishes.drain(..wishes.len().saturating_sub(RUNS_PER_PRODUCER));
         }
@@ -105,9 +111,10 @@ impl Pledging {
         self.producers.entry(producer).or_default().is_awaited = true;
     }
 
-    /// Whether a round is under way. Wishes that only await the gap are none.
-    pub fn is_announcing(&self, producer: MachineId) -> bool {
-        self.producers.get(&producer).is_some_and(|it| it.attempt.is_some() || !it.round.is_empty())
+    /// Whether a round is under way, and not stuck. Wishes that only await the gap are none.
+    pub fn is_announcing(&self, cx: &mut Cx, producer: MachineId) -> bool {
+        let Some(queue) = self.producers.get(&producer) else { return false };
+        queue.attempt.as_ref().map_or(!queue.round.is_empty(), |attempt| !attempt.is_stuck(cx))
     }
 
     pub fn is_busy_with(&self, producer: MachineId) -> bool {
@@ -129,6 +136,13 @@ impl Pledging {
                 let announcement = attempt.into_announcement(cx).map(Announcement::trust);
                 knowledge.add_fresh(cx, announcement.iter().cloned().collect());
                 made.extend(announcement.filter(|it| !is_for_clerks(it.tip())));
+            }
+            // The rest of its round may rest on the same holder, and what a publisher waits for since may not.
+            if queue.is_awaited
+                && !queue.wishes.is_empty()
+                && queue.attempt.take_if(|attempt| attempt.is_stuck(cx)).is_some()
+            {
+                queue.round.clear();
             }
             if queue.attempt.is_none() && queue.has_work_due(cx, producer, are_lines_full) {
                 queue.attempt = queue.next_attempt(cx, view, knowledge, producer);
@@ -337,6 +351,7 @@ impl Queue {
                 passes: passes_for(cx, knowledge, producer, &run),
                 unasked: candidates(cx, view, &batch, &run, &holders),
                 pledges: Collector::new(cx.now),
+                asked_at: cx.now,
             });
         }
         if !self.wishes.is_empty() {
@@ -389,6 +404,7 @@ impl Attempt {
                 break;
             };
             self.pledges.note_asked(cx, conn);
+            self.asked_at = cx.now;
             let rtt = cx.conns.get(conn).map_or(Duration::ZERO, |it| it.rtt);
             self.pledges.allow(cx, self.pledges.age(cx.now) + FIRST_WORD + 2 * rtt);
             cx.send(conn, &Message::WantPledge { batch: self.batch, passes: self.passes.clone() });
@@ -398,6 +414,15 @@ impl Attempt {
     /// How many pledges of others are neither here nor on their way.
     fn uncounted(&self, cx: &Cx) -> usize {
         self.pledges.missing(cx, COPIES - 1).saturating_sub(self.pledges.pending())
+    }
+
+    /// Whether it cannot do without an archive that has fallen silent. Those are checked on.
+    fn is_stuck(&self, cx: &mut Cx) -> bool {
+        let silent_at = |open: &Conn| open.heard_at.max(self.asked_at) + open.first_word_time();
+        let awaited = cx.conns.archives().filter(|&(conn, _)| self.pledges.is_waiting_for(conn));
+        let (silent, talking): (Vec<_>, Vec<_>) = awaited.partition(|(_, open)| cx.is_due(silent_at(open)));
+        silent.iter().for_each(|&(conn, _)| cx.tell(News::CheckArchive(conn)));
+        !silent.is_empty() && talking.len() + self.unasked.len() < self.pledges.missing(cx, COPIES - 1)
     }
 
     fn is_over(&self, cx: &mut Cx) -> bool {

@@ -575,3 +575,31 @@ fn a_no_to_a_question_that_went_ahead_does_not_end_a_wait_that_began_later() {
     ring.run_for(10 * SECOND);
     assert_eq!(ring.announced, [false, true]);
 }
+
+#[test]
+fn rows_whose_holder_falls_silent_before_it_pledges_get_another_at_once_though_none_would_fetch_them() {
+    let mut ring = with_a_gateway();
+    let (silent, signers) = (Rc::new(RefCell::new(None)), Rc::new(RefCell::new(Vec::new())));
+    let (is_silent, signed) = (silent.clone(), signers.clone());
+    ring.tap = Box::new(move |from, sent| {
+        let is_dropped = match message(sent.clone()) {
+            _ if *is_silent.borrow() == Some(from) => true,
+            Some(Message::Pledged { .. }) => is_silent.borrow().is_none(),
+            Some(Message::Receipts { receipts, .. }) if receipts.len() == 1 => {
+                signed.borrow_mut().push(from);
+                false
+            }
+            said => matches!(said, Some(Message::Want { .. })),
+        };
+        if is_dropped { Vec::new() } else { vec![sent] }
+    });
+    for _ in 0..5 {
+        let row = ring.save_quietly(GATEWAY);
+        ring.run_for(SECOND / 4);
+        assert!(ring.replicated.contains(&row));
+    }
+    *silent.borrow_mut() = Some(signers.borrow()[0]);
+    let began = ring.now;
+    assert!(wait(&mut ring));
+    assert!(ring.now < began + 2 * SECOND, "{:?}", ring.now - began);
+}

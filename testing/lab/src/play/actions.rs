@@ -36,7 +36,7 @@ impl Stage {
             Action::Destroy { .. } => self.destroy(&targets),
             Action::Partition { sides } => self.partition(sides),
             Action::Heal {} => self.partition(&[]),
-            Action::Remove { by, .. } => self.remove(&targets, self.machine(*by)),
+            Action::Remove { by, not_stolen, .. } => self.remove(&targets, self.machine(*by), *not_stolen),
             Action::Admit { role, by } => {
                 return Ok(self.admit(*role, self.machine(*by)).into_iter().collect());
             }

@@ -10,9 +10,10 @@ use crate::harness::{Node, Role};
 use crate::workload::Name;
 
 impl Stage {
-    pub(super) fn remove(&self, targets: &[&Machine], admin: &Machine) {
+    pub(super) fn remove(&self, targets: &[&Machine], admin: &Machine, not_stolen: bool) {
         for target in targets {
-            let flags = self.sparing(target.name);
+            let mut flags = self.sparing(target.name);
+            flags.extend(not_stolen.then(|| "--not-stolen".to_owned()));
             let flags: Vec<_> =
                 flags.iter().map(String::as_str).chain(["--force"]).chain(self.haste()).collect();
             match self.as_admin(admin, |node| Ok(node.remove(target.node.name(), &flags)?)) {

@@ -79,6 +79,8 @@ pub enum Action {
     Remove {
         nodes: Nodes,
         by: Name,
+        #[serde(default)]
+        not_stolen: bool,
     },
     Admit {
         role: Role,
@@ -147,7 +149,7 @@ impl fmt::Display for Action {
             Self::Destroy { .. } => "destroy",
             Self::Partition { .. } => "partition",
             Self::Heal {} => return f.write_str("heal"),
-            Self::Remove { nodes, by } => return write!(f, "remove {nodes} by {by}"),
+            Self::Remove { nodes, by, .. } => return write!(f, "remove {nodes} by {by}"),
             Self::Admit { role, by } => return write!(f, "admit one {role} by {by}"),
         };
         let targets: Vec<_> = self.targets().iter().map(Nodes::to_string).collect();

@@ -353,3 +353,48 @@ fn a_flood_of_news_about_other_disks_queues_one_write() {
         assert_eq!(gateway.kit.run_jobs().len(), 1);
     }
 }
+
+/// A gateway whose last row was replicated promptly, and the connection on which it has just sent so many more bytes.
+fn after_a_prompt_row(size: usize) -> (Gateway, ConnId, Upload) {
+    let mut gateway = Gateway::new();
+    gateway.save(100);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    let batch = gateway.upload(conn).batches.remove(0);
+    gateway.kit.advance(SECOND / 20);
+    gateway.receipts(conn, &batch, &ARCHIVES[..3]);
+    gateway.save(size);
+    let upload = gateway.upload(conn);
+    (gateway, conn, upload)
+}
+
+#[test]
+fn a_row_moves_soon_from_an_archive_that_talks_and_delivers_nothing_and_the_next_gets_longer() {
+    let (mut gateway, conn, _) = after_a_prompt_row(100);
+    let news = gateway.wait(2 * SECOND, Some(conn));
+    assert!(!closes(&news) && dials(&news)[0] != kit::id(ARCHIVES[0]));
+    assert!(gateway.publisher.accepts(&mut gateway.kit.cx(), kit::id(ARCHIVES[1])));
+    assert!(closes(&gateway.kit.news()));
+
+    gateway.hang_up(conn);
+    let conn = gateway.check_in(ARCHIVES[1]);
+    assert_eq!(gateway.upload(conn).batches.len(), 1);
+    assert_eq!(dials(&gateway.wait(3 * SECOND, Some(conn))), []);
+}
+
+#[test]
+fn a_late_row_stays_if_its_receipts_come_before_another_archive_answers() {
+    let (mut gateway, conn, upload) = after_a_prompt_row(100);
+    assert!(!dials(&gateway.wait(2 * SECOND, Some(conn))).is_empty());
+    gateway.receipts(conn, &upload.batches[0], &ARCHIVES[..3]);
+    assert!(gateway.wait(SECOND, Some(conn)).iter().any(|news| matches!(news, News::CancelDial(_))));
+    assert!(!gateway.publisher.accepts(&mut gateway.kit.cx(), kit::id(ARCHIVES[1])));
+}
+
+#[test]
+fn a_picture_is_not_moved_so_soon_and_nor_is_a_row_that_waits_in_a_queue() {
+    for (size, queue_tenths) in [(100_000, 0), (100, 50)] {
+        let (mut gateway, conn, _) = after_a_prompt_row(size);
+        gateway.publisher.on_queue(&mut gateway.kit.cx(), conn, queue_tenths);
+        assert_eq!(dials(&gateway.wait(RECEIPTS_DUE, Some(conn))), []);
+    }
+}
