@@ -73,10 +73,7 @@ impl Publisher {
         // A wait for witnesses is not the archive's doing.
         let session = self.session.as_ref().filter(|it| !(it.is_held() && it.has_fresh_roster()))?;
         if !self.wants_to_publish(cx) {
-            // It may first have to replace a holder that has failed.
-            return Some(
-                2 * self.flights.pace().patience(0).filter(|_| self.awaits_announced(session.conn()))?,
-            );
+            return self.flights.pace().patience(0).filter(|_| self.awaits_announced(session.conn()));
         }
         let first = self.flights.iter().next()?;
         let is_live = self.flights.iter().map(Flight::bytes).sum::<u64>() <= FRESH_BYTES
