@@ -146,3 +146,14 @@ Targets are in brackets. [The figures of `090a275`](#storms-with-failures) are f
 |---|---|---|---|---|---|
 | `churn` | 27.7, 27.4, 27.0 | 1.18, 1.16, 1.14 (1.12) | 4.2, 3.9, 3.6 (2) | 1.174, 1.172, 1.186 (1.13) | 19.6, 20.2, 21.5 (5) |
 | `rough-storm` | 45.2, 45.4, 46.3 | 1.28, 1.29, 1.31 (1.15) | 3.0, 5.0, 5.7 (2.5) | 1.170, 1.169, 1.176 (1.14) | 21.4, 17.1, 23.4 (10) |
+
+## Milder storms, at `51fde248`
+
+Commits `51fde248` and `090a275` took turns in the same way. No run broke a promise. In `field`, the worst gateway and the time until the mesh has converged are worse than they were.
+
+| Workload | p99 wait, s | p99 over floor | Worst gateway | Link bytes | Fresh p99, s | Converged, s |
+|---|---|---|---|---|---|---|
+| `storm`, at `090a275` | 28.8 to 28.9 | 1.044 to 1.047 | 1.20 to 1.22 | 1.089 | 2.8 | 43 |
+| `51fde248` | 28.0 to 28.1 | 1.033 to 1.034 | 1.17 to 1.19 | 1.091 | 3.1 | 42 |
+| `field`, at `090a275` | 28.2 to 28.9 | 1.34 to 1.39 | 3.3 to 3.4 | 1.141 to 1.145 | 6.1 to 8.7 | 58 |
+| `51fde248` | 24.6 to 25.1 | 1.28 to 1.31 | 3.8 | 1.148 to 1.153 | 5.8 to 6.7 | 65 to 73 |
