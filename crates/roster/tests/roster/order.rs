@@ -70,19 +70,21 @@ fn state(roster: &Roster) -> String {
     let mut usable: Vec<_> = roster.ids().filter(|&id| roster.is_usable_generation(id)).collect();
     usable.sort();
     let retracted: Vec<_> = roster.retracted().collect();
-    format!("{:?}", (roster.digest(), roster.audience(), machines, usable, retracted))
+    format!("{:?}", (roster.digest(), roster.weight_bytes(), roster.audience(), machines, usable, retracted))
 }
 
 /// Delivers the records one by one, each time picking any whose past has arrived.
 fn deliver(all: &Roster, picks: &[Index]) -> Roster {
     let mut roster = founded();
     for pick in picks.iter().cycle() {
-        let is_ready = |record: &&Record| !roster.contains(&record.id()) && roster.knows(record.parents());
+        let is_ready = |record: &&Record| !roster.contains(&record.id()) && roster.knows(&record.parents());
         let ready: Vec<_> = all.records().filter(is_ready).collect();
         if ready.is_empty() {
             break;
         }
+        let before = roster.weight_bytes();
         assert_eq!(roster.merge(&[pick.get(&ready).bytes().clone()], true), Ok(1));
+        assert!(roster.weight_bytes() >= before);
     }
     roster
 }
