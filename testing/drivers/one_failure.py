@@ -1,9 +1,9 @@
-"""How long `put --wait` takes while one archive dies, freezes, flaps or half works, or laptops fill the archives' lines.
+"""How long `put --wait` takes while one archive dies, freezes, flaps or half works, or laptops read much.
 
     python3 -m testing.drivers.one_failure [--copies 4] [TROUBLE...]
 
-It needs root and iptables, since every machine has a network namespace. Each trouble gets a new mesh. Its gateways' loggers
-save all the time, and other writes that wait come at random times. The archive with the most gateways is the one that fails.
+It needs root and iptables, since every machine has a network namespace. Each trouble gets a new mesh. Loggers save all
+the time, and writes that wait come at random times. The archive with the most gateways is the one that fails.
 Afterwards a laptop reads everything back. It exits with 1 if a write failed, or was read back wrong.
 """
 
@@ -15,7 +15,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from datetime import UTC, datetime
 from pathlib import Path
@@ -158,7 +158,8 @@ def write(gateway: Machine, name: str, due: float) -> Write:
 
 
 def log_rows(gateway: Machine, is_over: Callable[[], bool]) -> None:
-    with subprocess.Popen(gateway.command("put", "--tar", "-"), stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as put:
+    command = gateway.command("put", "--tar", "-")
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as put:
         assert put.stdin
         for number in range(sys.maxsize):
             if is_over():
@@ -186,7 +187,8 @@ def play(trouble: str, mesh: Mesh) -> bool:
         return began, ended
 
     with ThreadPoolExecutor(1000) as pool:
-        caused, pending, due = pool.submit(cause), [], time.monotonic()
+        caused, due = pool.submit(cause), time.monotonic()
+        pending: list[Future[Write]] = []
         loggers = [pool.submit(log_rows, it, caused.done) for it in mesh.gateways[::2]]
         while not caused.done():
             due += random.expovariate(WRITES_PER_S)
