@@ -385,3 +385,8 @@ fn a_file_that_leaves_while_its_forerunner_moves_is_saved_by_the_name_that_it_la
 fn a_lone_heading_is_no_twin_of_a_new_log() {
     assert_pass_with_vouching(&["--rows", "--spool"], &[60_100_649]);
 }
+
+#[test]
+fn a_branch_is_not_hidden_by_the_made_up_name_that_another_card_gave_its_file() {
+    assert_pass_with_vouching(&["--rows", "--spool"], &[80_100_399]);
+}

@@ -300,7 +300,10 @@ class Places:
         if not end.label.part.displaces and self._is.is_settled(end.id):
             return None
         era = end.era[0] << 32 | end.era[1] if end.era else 0
-        return aside_name(name, end.label.part.file ^ (~era & 2**64 - 1 if later else 0))
+        plain = aside_name(name, end.label.part.file)
+        ends = self._ends.get(file_of(end), {}).values()
+        is_taken = any(it.label.name == plain and it.era != end.era for it in ends)
+        return aside_name(name, end.label.part.file ^ (~era & 2**64 - 1)) if later or is_taken else plain
 
     def _later_ends(self, end: Part) -> list[Part]:
         ends = [it for it in self._ends.get(file_of(end), {}).values() if self._is.is_later(it, end)]

@@ -60,8 +60,13 @@ impl Files<'_> {
         if is_old(end) && self.visibility.is_settled(end.key.id) {
             return Ok(Place::Overwritten);
         }
-        let tag = if later.is_empty() { tag_of(end) } else { branch_tag(tag_of(end), end.key.rank.era()) };
-        Ok(Place::Aside(aside_name(&end.key.name, tag)))
+        let plain = aside_name(&end.key.name, tag_of(end));
+        // Another disk may have saved its own last rows of this file under that very name.
+        let spans = end.key_of_file().map_or(Ok(Vec::new()), |file| self.snapshot.spans_of(file))?;
+        if later.is_empty() && !spans.iter().any(|it| it.name == plain && it.rank != end.key.rank) {
+            return Ok(Place::Aside(plain));
+        }
+        Ok(Place::Aside(aside_name(&end.key.name, branch_tag(tag_of(end), end.key.rank.era()))))
     }
 
     /// Follows a file to its last part, and gives that with its place.
