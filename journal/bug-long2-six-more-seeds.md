@@ -26,6 +26,7 @@ These were played with `--vouching`, which gives each seed a new story.
 | 60200710, and 70300388 without `--vouching`, `--rows --spool` | As 105, but the file was overwritten again before the kill. | The note of the forerunner says that it was left behind. |
 | 60100649, `--rows --spool` | A file with only its header warned that it was a new log's twin. | A lone heading is no twin. |
 | 80100399, `--rows --spool` | **Rows were hidden.** One card had saved a file's last rows under its made-up name. Another card's branch of that file was then given the same name, and left the listing. | That branch has its era in its name. |
+| 80300774 without `--vouching`, `--rows --spool` | Half a row was saved with no flag. A kill took back a log's first piece, so it seemed never to have grown, and passed for a table that is written whole. | A file that goes on from what was offered has grown. |
 | 60601925 | A file was seen under a new name while its forerunner moved, and then left. Its last bytes were saved under the name before. | Its handle takes the new name at once. |
 
 Each seed is a test of `testing/histories`.

@@ -390,3 +390,8 @@ fn a_lone_heading_is_no_twin_of_a_new_log() {
 fn a_branch_is_not_hidden_by_the_made_up_name_that_another_card_gave_its_file() {
     assert_pass_with_vouching(&["--rows", "--spool"], &[80_100_399]);
 }
+
+#[test]
+fn a_log_whose_first_piece_was_lost_has_grown_and_its_half_row_waits() {
+    assert_each_row_once_from_the_spool(&[80_300_774]);
+}

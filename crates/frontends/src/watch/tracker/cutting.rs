@@ -265,7 +265,8 @@ impl Tracker {
         }
         // A last line that only had to wait is no sign that the logger adds to the file.
         let is_added = ends_a_line || !is_rows || *tail == Tail::Grown;
-        let has_grown = is_added && cursor.saved.len > 0 && end > cursor.saved.len;
+        let has_grown = is_added
+            && (cursor.saved.len > 0 && end > cursor.saved.len || cursor.has_outgrown_its_offer(end));
         let more_follows = end < len && len - from.len > MAX_PART_BYTES;
         self.has_backlog |= more_follows;
         // Any other file that never rests is promised to leave within the time that it takes to be finished.
@@ -360,6 +361,15 @@ impl Tracker {
     }
 }
 
+impl Cursor {
+    /// Whether a crash took back its first piece, and the logger has added to that since.
+    fn has_outgrown_its_offer(&self, len: u64) -> bool {
+        self.saved.len == 0
+            && self.offered.is_some_and(|it| (1..len).contains(&it.len))
+            && self.unended.is_none()
+    }
+}
+
 impl Tail {
     fn of(cursor: &Cursor, file: &Source, len: u64) -> io::Result<Self> {
         Ok(match cursor.unended {
@@ -445,7 +455,10 @@ impl Uncut<'_> {
         let cursor = self.cursor;
         let is_overwritten = cursor.ends_open || self.tail == Tail::Overwritten;
         self.declared == Some(Kind::Overwritten)
-            || is_overwritten && !cursor.has_grown && !cursor.follows_a_log
+            || is_overwritten
+                && !cursor.has_grown
+                && !cursor.follows_a_log
+                && !cursor.has_outgrown_its_offer(self.found.stamp.len)
     }
 
     /// Whether the end of a file of rows, which this scan leaves from `start` on, would be left by the next too.
