@@ -20,7 +20,7 @@ But a refusal would be right in both, as [a second reading](second-reading-of-th
 | The same, from lives alone | A card that has nothing to send has no life. And a thief's copy, or a clone of long ago, would put old meshes' names in doubt. |
 | Have the gateway save an unsure part for each such file, once it hears that it was put back | It spares the deleted names. But it needs a new label and a mark in each cursor that outlasts a kill, and costs a part for every file on a FAT card. |
 
-The account in which a card takes over now has its own dots, as field 10. A card that comes back after a spare signs one too, which it used to leave to its batches. The catalog keeps the account beside the lives, so `resolve` decides for every reader.
+The account in which a card takes over now has the dots that it had at its start, as field 10. With later ones, a card that is put back at each boot, and only holds files back, would sign a new fork each time. A card that comes back after a spare signs one too, which it used to leave to its batches. The catalog keeps the account beside the lives, so `resolve` decides for every reader.
 The conflict does not stop a listing, and there is none if the latest begins with all of the earlier file. A card that is put back so often that it shifts its positions signs no account, since archives take only so many forks. Its names read as after a wipe.
 
 **Test.** The two settled scripts, and `a_file_that_is_renamed_away_and_back_claims_its_name_again_and_one_that_is_given_a_mode_does_not`. The model takes its folders' times away, since the real clock would decide its seeds.

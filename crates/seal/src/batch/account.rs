@@ -35,7 +35,7 @@ pub struct Account {
     /// That this disk has taken over from another, which had signed up to this *ordinal* in this era. What that one had
     /// yet to send is then no longer on its way.
     pub follows: Option<Point>,
-    /// What this disk had saved by then, if it was no new one. Its logger's files may still be as those objects have them.
+    /// What this disk had saved when it was started, if it was no new one. Its logger's files may still be as those objects have them.
     pub had: Vec<Dot>,
 }
 
