@@ -1,6 +1,6 @@
 //! Which version each copy in a folder is.
 //!
-//! A copy's extended attributes say so, with a checksum of its bytes. A note says that it has not been touched since, so
+//! A copy's extended attribute says so, with a checksum of its bytes. A note says that it has not been touched since, so
 //! that it need not be read. The notes lie in the machine's own folder, and have no names. One that is lost or wrong only has
 //! a copy read again, or fetched again where the disk keeps no attributes.
 
@@ -12,9 +12,10 @@ use std::path::{Path, PathBuf};
 use blindmesh_node::{Fingerprint, Folder};
 use blindmesh_platform::files::{self, Stat};
 
-/// The extended attribute that says which version a copy was, when it was written.
-pub const VERSION_ATTRIBUTE: &str = "user.blindmesh.version";
-/// This one has the start of that, and the CRC-32 that the copy's bytes then had.
+/// The extended attribute that says which version a copy was when it was written, and then the CRC-32 of its bytes and a 1.
+/// It fits in an inode of ext4, where a second one would take a block.
+const VERSION_ATTRIBUTE: &str = "user.blindmesh.version";
+/// Earlier releases wrote only the version there. This one has the start of that, and the CRC-32.
 const SUM_ATTRIBUTE: &str = "user.blindmesh.sum";
 
 /// Hashes of the copy's path and of its state just after it was written, and then its version's fingerprint.
@@ -23,6 +24,7 @@ type Note = [[u8; 32]; 3];
 pub struct Notes {
     file: PathBuf,
     by_path: BTreeMap<[u8; 32], Note>,
+    unwritten: Vec<Note>,
 }
 
 impl Notes {
@@ -38,66 +40,76 @@ impl Notes {
         {
             _ = fs::write(&file, Vec::from_iter(by_path.values().flatten().flatten().copied()));
         }
-        Self { file, by_path }
+        Self { file, by_path, unwritten: Vec::new() }
     }
 
-    /// `None` if the copy has been edited, or was not made by `get -r`.
-    pub fn version_of(&mut self, copy: &Path) -> Option<Fingerprint> {
-        let noted = self.fingerprint_of(copy);
-        let Some(version) = files::attribute(copy, VERSION_ATTRIBUTE) else { return noted };
+    /// `None` if the copy, which is now as `stat` says, has been edited, or was not made by `get -r`.
+    pub fn version_of(&mut self, copy: &Path, stat: &Stat) -> Option<Fingerprint> {
+        let noted = self.by_path.get(&hash_of(copy)).filter(|it| it[1] == state_of(stat)).map(|it| it[2]);
+        let Some((version, kept)) = mark_of(copy) else { return noted };
         // A missing attribute reads as zeros.
         if version == [0; 32] {
             return None;
         }
         if noted != Some(version) {
             let sum = sum_from(copy, 0, 0).ok()?;
-            match kept_sum(copy, version) {
+            match kept {
                 Some(kept) if kept != sum => return None,
                 Some(_) => {}
                 // An earlier release wrote it.
-                None => _ = keep_sum(copy, version, sum),
+                None => _ = File::open(copy).map(|it| mark(&it, version, sum)),
             }
-            _ = self.note(copy, version);
+            _ = Stat::at(copy).map(|it| self.note(copy, &it, version));
         }
         Some(version)
     }
 
-    /// Notes a copy that has just been written. If it was only added to, this is given the size and version that it had.
-    pub fn note_written(
-        &mut self,
-        copy: &Path,
-        version: Fingerprint,
-        before: Option<(u64, Fingerprint)>,
-    ) -> io::Result<()> {
-        if files::attribute::<32>(copy, VERSION_ATTRIBUTE).is_some() {
-            let (from, sum) =
-                before.and_then(|(size, version)| Some((size, kept_sum(copy, version)?))).unwrap_or_default();
-            keep_sum(copy, version, sum_from(copy, from, sum)?)?;
-        }
-        self.note(copy, version)
-    }
-
-    /// `None` if the copy has been touched since it was noted.
-    fn fingerprint_of(&self, copy: &Path) -> Option<Fingerprint> {
-        let [_, state, fingerprint] = *self.by_path.get(&hash_of(copy))?;
-        (state_of(copy).ok()? == state).then_some(fingerprint)
-    }
-
-    pub fn note(&mut self, copy: &Path, fingerprint: Fingerprint) -> io::Result<()> {
-        let note = [hash_of(copy), state_of(copy)?, fingerprint];
+    pub fn note(&mut self, copy: &Path, stat: &Stat, fingerprint: Fingerprint) {
+        let note = [hash_of(copy), state_of(stat), fingerprint];
         self.by_path.insert(note[0], note);
-        self.file.parent().map_or(Ok(()), fs::create_dir_all)?;
-        File::options().create(true).append(true).open(&self.file)?.write_all(note.as_flattened())
+        self.unwritten.push(note);
+    }
+
+    /// A copy whose note is lost is only read or fetched again, so failures do not matter.
+    pub fn write(&mut self) {
+        let notes = std::mem::take(&mut self.unwritten);
+        if !notes.is_empty() {
+            _ = self.file.parent().map(fs::create_dir_all);
+            let file = File::options().create(true).append(true).open(&self.file);
+            _ = file.and_then(|mut it| it.write_all(notes.as_flattened().as_flattened()));
+        }
     }
 }
 
-fn kept_sum(copy: &Path, version: Fingerprint) -> Option<u32> {
-    let [start @ .., a, b, c, d]: [u8; 12] = files::attribute(copy, SUM_ATTRIBUTE)?;
-    version.starts_with(&start).then(|| u32::from_le_bytes([a, b, c, d]))
+impl Drop for Notes {
+    fn drop(&mut self) {
+        self.write();
+    }
 }
 
-fn keep_sum(copy: &Path, version: Fingerprint, sum: u32) -> io::Result<()> {
-    files::set_attribute(&File::open(copy)?, SUM_ATTRIBUTE, &[&version[..8], &sum.to_le_bytes()].concat())
+/// A copy that cannot be marked is only fetched again.
+pub fn mark(copy: &File, version: Fingerprint, sum: u32) {
+    _ = files::set_attribute(copy, VERSION_ATTRIBUTE, &[&version[..], &sum.to_le_bytes(), &[1]].concat());
+}
+
+/// The version and the checksum that a copy was written with. `None` if its disk keeps no attributes.
+fn mark_of(copy: &Path) -> Option<(Fingerprint, Option<u32>)> {
+    let [version @ .., a, b, c, d, has_sum]: [u8; 37] = files::attribute(copy, VERSION_ATTRIBUTE)?;
+    let of_earlier_release = || {
+        let [start @ .., a, b, c, d]: [u8; 12] = files::attribute(copy, SUM_ATTRIBUTE)?;
+        version.starts_with(&start).then_some([a, b, c, d])
+    };
+    let sum = if has_sum == 1 { Some([a, b, c, d]) } else { of_earlier_release() };
+    Some((version, sum.map(u32::from_le_bytes)))
+}
+
+/// The checksum of a copy that has been added to since it was marked, when it had this size.
+pub fn sum_after_adding(copy: &Path, size: u64) -> io::Result<u32> {
+    match mark_of(copy) {
+        Some((_, Some(sum))) => sum_from(copy, size, sum),
+        Some((_, None)) => sum_from(copy, 0, 0),
+        None => Err(io::ErrorKind::Unsupported.into()),
+    }
 }
 
 /// Of all of a copy, given the `sum` of its bytes before some offset.
@@ -118,10 +130,7 @@ fn hash_of(path: &Path) -> [u8; 32] {
 }
 
 /// No program can set the time of a file's last change.
-fn state_of(copy: &Path) -> io::Result<[u8; 32]> {
-    let Stat { id, changed: (seconds, nanoseconds), .. } = Stat::at(copy)?;
-    Ok(blake3::hash(
-        [id.inode.to_le_bytes(), seconds.to_le_bytes(), nanoseconds.to_le_bytes()].as_flattened(),
-    )
-    .into())
+fn state_of(&Stat { id, changed: (seconds, nanoseconds), .. }: &Stat) -> [u8; 32] {
+    blake3::hash([id.inode.to_le_bytes(), seconds.to_le_bytes(), nanoseconds.to_le_bytes()].as_flattened())
+        .into()
 }

@@ -36,6 +36,9 @@ pub fn read_if_cached(_: &File, _offset: u64, _len: usize) -> Option<Vec<u8>> {
 /// There is no way to ask for this.
 pub fn wait_for_writes(_: &File) {}
 
+/// Each file is left to its own sync.
+pub(crate) fn hasten_syncs(_: &File) {}
+
 /// It may stand still while the machine sleeps.
 pub fn uptime() -> Duration {
     static START: LazyLock<Instant> = LazyLock::new(Instant::now);

@@ -47,6 +47,29 @@ pub fn sync_if_possible(file: &std::fs::File) -> io::Result<()> {
     file.sync_all().or_else(|error| if is_unsupported(&error) { Ok(()) } else { Err(error) })
 }
 
+/// Syncs many files, and gives the outcome for each. The disk is asked for all at once, so they share its waits.
+pub fn sync_together(files: &[&std::fs::File]) -> Vec<io::Result<()>> {
+    const THREADS: usize = 32;
+    let sync_each = |some: &[&std::fs::File]| Vec::from_iter(some.iter().map(|it| sync_if_possible(it)));
+    if files.len() <= 1 {
+        return sync_each(files);
+    }
+    if files.len() > 2 * THREADS {
+        crate::linux::hasten_syncs(files[0]);
+    }
+    std::thread::scope(|scope| {
+        let shares = files.chunks(files.len().div_ceil(THREADS));
+        let threads =
+            Vec::from_iter(shares.map(|some| {
+                (some, std::thread::Builder::new().spawn_scoped(scope, move || sync_each(some)))
+            }));
+        let outcomes = threads.into_iter().map(|(some, thread)| {
+            thread.ok().and_then(|it| it.join().ok()).unwrap_or_else(|| sync_each(some))
+        });
+        outcomes.flatten().collect()
+    })
+}
+
 /// Makes what has been written to standard output durable, if that is a plain file.
 pub fn sync_standard_output() -> io::Result<()> {
     #[cfg(unix)]

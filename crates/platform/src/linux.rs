@@ -79,6 +79,11 @@ pub fn wait_for_writes(file: &File) {
     let _ = rustix::fs::seek(file, SeekFrom::Data(0));
 }
 
+/// Writes out all of this file's file system in one go, so that each file's own sync then has little to wait for.
+pub(crate) fn hasten_syncs(file: &File) {
+    let _ = rustix::fs::syncfs(file);
+}
+
 /// Gives an empty file this length, and the blocks for it, without writing them.
 pub fn allocate(file: &File, len: u64) -> io::Result<()> {
     Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, len)?)

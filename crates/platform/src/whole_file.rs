@@ -70,7 +70,13 @@ impl WholeFile {
     /// Gives the file its name, once the disk has its bytes. A share may tell of a failed write only then, and the file
     /// that this replaces must not be lost for one that is not whole.
     pub fn commit(self) -> io::Result<()> {
-        self.as_plain_file().map_or(Ok(()), files::sync_if_possible)?;
+        let synced = self.as_plain_file().map_or(Ok(()), files::sync_if_possible);
+        self.commit_after(synced)
+    }
+
+    /// The same, given how [a sync along with others](files::sync_together) has ended.
+    pub fn commit_after(self, synced: io::Result<()>) -> io::Result<()> {
+        synced?;
         let mut draft = match self.draft {
             Draft::Unnamed => {
                 let give_name = |path: &Path| files::give_name(&self.file, path);

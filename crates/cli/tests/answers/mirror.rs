@@ -276,7 +276,7 @@ fn rows_that_have_not_reached_the_disk_do_not_make_a_copy_current() -> Result<()
     station.wait_to_read("level.csv", "1,1.42\n2,1.43\n")?;
 
     let (copy, mut strace) = (folder.join("gateway-0/level.csv"), Command::new("strace"));
-    strace.args(["-o", "/dev/null", "-e", "inject=fsync,fdatasync:error=EIO", "-P"]).arg(&copy).arg(BINARY);
+    strace.args(["-fo", "/dev/null", "-e", "inject=fsync,fdatasync:error=EIO", "-P"]).arg(&copy).arg(BINARY);
     strace.arg("--dir").arg(station.analyst().dir()).args(["get", "-r", "gateway-0/", "-o"]).arg(&folder);
     let refused = strace.output()?;
     if refused.stderr.starts_with(b"strace:") {

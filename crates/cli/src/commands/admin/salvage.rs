@@ -224,10 +224,10 @@ impl Rescue<'_> {
         let written = self.destination.update(name, 0, Stamp::plain(file.stat()), |out| {
             Ok(file.write_to(0..size, &mut self.bar.wrap_write(out))?)
         });
-        if let Err(error) = written {
+        if let Err(error) = &written {
             self.failed += 1;
-            self.bar.suspend(|| output::failed(name, &error))?;
-            if crate::is_lack(&error) {
+            self.bar.suspend(|| output::failed(name, error))?;
+            if crate::is_lack(error) {
                 self.is_damaged = true;
                 if let Err(error) = self.write_intact_ranges(name, &file) {
                     self.bar.suspend(|| output::failed(name, &error))?;
@@ -235,7 +235,7 @@ impl Rescue<'_> {
             }
             return Ok(());
         }
-        if let Some(said) = self.destination.remark_on(name) {
+        if let Some(said) = written?.remark {
             self.bar.suspend(|| remark(printable(&said)))?;
         }
         self.files += 1;

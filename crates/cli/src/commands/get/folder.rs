@@ -8,8 +8,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
-use std::mem;
 use std::path::Path;
+use std::sync::Arc;
+use std::{mem, thread};
 
 use anyhow::{Context as _, Result, ensure};
 use blindmesh_node::{Demand, Shortcuts, Whereabouts};
@@ -17,10 +18,11 @@ use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::committing::Committer;
 use super::copy;
-use super::repeating::count_repeating;
+use super::repeating::Repeating;
 use crate::commands::Context;
-use crate::destination::{Change, Destination, Stamp};
+use crate::destination::{Change, Destination, Stamp, Written};
 use crate::local::{Client, Failure, Receiver, Sender};
 use crate::output::{self, count, printable, remark, say, say_json, size};
 use crate::selection::Period;
@@ -103,7 +105,7 @@ pub struct Wanted {
 /// The command's side of one pass.
 struct Pass<'a> {
     folder: &'a Path,
-    destination: Destination<'a>,
+    destination: Arc<Destination<'a>>,
     bar: ProgressBar,
     json: bool,
     written: u64,
@@ -122,8 +124,8 @@ struct Pass<'a> {
     untraced: Vec<Wanted>,
     moved: BTreeMap<String, Whereabouts>,
     spares: Vec<Spare>,
-    /// The copies that have been written from their start.
-    new: BTreeSet<String>,
+    /// It begins with the first copy that is written from its start.
+    repeating: Option<Repeating>,
 }
 
 /// A copy whose rows the mesh says are in other files.
@@ -138,7 +140,8 @@ impl Mirror {
     pub fn run(&self, client: &Client, folder: &Path, context: &Context) -> Result<()> {
         let (mut wants, mut replies) = client.converse(self)?;
         let (mut pass, mut last) = (Pass::new(folder, context), None::<Pass<'_>>);
-        while let Some(reply) = replies.next()? {
+        let mut after_files = None;
+        while let Some(reply) = after_files.take().map_or_else(|| replies.next(), |it| Ok(Some(it)))? {
             match reply {
                 Reply::Page(offers) => pass.note_offers(offers),
                 Reply::Listed(prefixes) => {
@@ -158,7 +161,10 @@ impl Mirror {
                     pass.ask_whereabouts(&mut wants, last.as_ref())?;
                 }
                 Reply::Ready => pass.ask_for_files(&mut wants, last.as_ref())?,
-                Reply::File(heading) => pass.receive(&heading, &mut replies, last.as_ref())?,
+                Reply::File(heading) => {
+                    after_files = pass.receive_all(heading, (&mut wants, &mut replies), last.as_ref())?;
+                    ensure!(after_files.is_some(), "the node's answer ended too soon");
+                }
                 Reply::Passed => {
                     pass.delete_spares(last.as_ref())?;
                     pass.summarise(last.is_none())?;
@@ -184,7 +190,7 @@ impl Mirror {
 impl<'a> Pass<'a> {
     fn new(folder: &'a Path, context: &Context) -> Self {
         let (destination, bar, json) =
-            (Destination::mirror(folder, &context.folder), ProgressBar::hidden(), context.json);
+            (Destination::mirror(folder, &context.folder).into(), ProgressBar::hidden(), context.json);
         let (written, bytes, unchanged, failed, outdated, is_lack) = Default::default();
         let (current, offers, untraced, moved) = Default::default();
         Self {
@@ -204,7 +210,7 @@ impl<'a> Pass<'a> {
             untraced,
             moved,
             spares: Vec::new(),
-            new: BTreeSet::new(),
+            repeating: None,
         }
     }
 
@@ -386,27 +392,70 @@ impl<'a> Pass<'a> {
         Ok(())
     }
 
-    /// Takes one stream off the socket, whether or not it can be written. A failure is told once, and not at each pass.
+    /// Takes files until the node has some other reply than a file or a request for more, and gives that.
+    fn receive_all(
+        &mut self,
+        first: Heading,
+        (wants, replies): (&mut Sender, &mut Receiver<Reply>),
+        last: Option<&Self>,
+    ) -> Result<Option<Reply>> {
+        let destination = self.destination.clone();
+        thread::scope(|scope| {
+            let (mut committer, mut reply) =
+                (Committer::start(scope, &destination), Ok(Some(Reply::File(first))));
+            loop {
+                match reply {
+                    Ok(Some(Reply::File(heading))) => self.receive(heading, replies, &mut committer, last)?,
+                    Ok(Some(Reply::Ready)) => self.ask_for_files(wants, last)?,
+                    other => return self.note_outcomes(&mut committer, true, last).and(other),
+                }
+                reply = replies.next();
+            }
+        })
+    }
+
+    /// Takes one stream off the socket, whether or not it can be written.
     fn receive(
         &mut self,
-        heading: &Heading,
+        heading: Heading,
         replies: &mut Receiver<Reply>,
+        committer: &mut Committer,
         last: Option<&Self>,
     ) -> Result<()> {
-        let (Heading { name, at, stamp, .. }, mut is_taken) = (heading, false);
+        let (Heading { name, at, stamp, .. }, mut is_taken) = (&heading, false);
+        let waits = committer.is_in_the_way_of(name);
+        self.note_outcomes(committer, waits, last)?;
         let fill = |file: &mut dyn Write| {
             copy(replies, file, &self.bar)?;
             is_taken = true;
             Ok(())
         };
-        let error = match self.destination.update(name, *at, *stamp, fill) {
-            Ok(change) => return self.note_written(heading, change),
-            Err(error) => error,
-        };
-        if !is_taken && !error.is::<Failure>() {
-            // This file has failed already, and a socket that has failed fails the next read too.
-            let _ = copy(replies, &mut io::sink(), &self.bar);
+        match self.destination.stage(name, *at, *stamp, fill) {
+            Ok(staged) => committer.add(heading, staged),
+            Err(error) => {
+                if !is_taken && !error.is::<Failure>() {
+                    // This file has failed already, and a socket that has failed fails the next read too.
+                    let _ = copy(replies, &mut io::sink(), &self.bar);
+                }
+                self.note_failed(&heading, error, last)?;
+            }
         }
+        Ok(())
+    }
+
+    fn note_outcomes(&mut self, committer: &mut Committer, waits: bool, last: Option<&Self>) -> Result<()> {
+        while let Some((heading, outcome)) = committer.next(waits) {
+            match outcome {
+                Ok(written) => self.note_written(&heading, written)?,
+                Err(error) => self.note_failed(&heading, error, last)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// A failure is told once, and not at each pass.
+    fn note_failed(&mut self, heading: &Heading, error: anyhow::Error, last: Option<&Self>) -> Result<()> {
+        let name = &heading.name;
         self.is_lack |= crate::is_lack(&error);
         let (has_failed, is_untold) =
             last.map_or((false, false), |last| (last.failed.contains(name), last.untold.contains_key(name)));
@@ -423,16 +472,18 @@ impl<'a> Pass<'a> {
     fn note_written(
         &mut self,
         Heading { name, at, stamp, is_watched, .. }: &Heading,
-        change: Change,
+        Written { change, remark: said }: Written,
     ) -> Result<()> {
         let (fetched, replaced) = (stamp.size - at, change == Change::Replaced);
         self.written += 1;
         self.bytes += fetched;
-        self.new.extend((*at == 0).then(|| name.clone()));
+        if *at == 0 {
+            self.repeating.get_or_insert_with(|| Repeating::start(self.folder)).add(name);
+        }
         if self.json {
             say_json(&json!({"name": name, "size": stamp.size, "fetched": fetched, "replaced": replaced}))?;
         }
-        if let Some(said) = self.destination.remark_on(name) {
+        if let Some(said) = said {
             self.bar.suspend(|| remark(printable(&said)))?;
         }
         let name = printable(name);
@@ -449,8 +500,8 @@ impl<'a> Pass<'a> {
     }
 
     /// The logger wrote those rows twice, so the copies are right, and this is no warning.
-    fn tell_of_repeats(&self) -> io::Result<()> {
-        let copies @ 1.. = count_repeating(self.folder, &self.new) else { return Ok(()) };
+    fn tell_of_repeats(&mut self) -> io::Result<()> {
+        let Some(copies @ 1..) = self.repeating.take().map(Repeating::count) else { return Ok(()) };
         let said = format!(
             "Dated rows of other files are repeated in {}. `blindmesh rows` gives each row once.",
             count(copies, "file")

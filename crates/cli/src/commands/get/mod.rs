@@ -1,5 +1,6 @@
 //! `get`: one file. `folder` and `serve` have `get -r`.
 
+mod committing;
 mod folder;
 mod repeating;
 mod serve;

@@ -1,9 +1,11 @@
 //! Counting the copies that repeat the dated rows of others, since whoever adds up a folder's files counts those twice.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Read;
+use std::iter;
 use std::path::Path;
+use std::sync::mpsc;
+use std::thread::{self, JoinHandle};
 
 use blindmesh_rows::{Gatherer, RowSet, Shared, shared};
 
@@ -11,19 +13,47 @@ use blindmesh_rows::{Gatherer, RowSet, Shared, shared};
 const MAX_BYTES: usize = 64 << 20;
 const PIECE_BYTES: usize = 64 << 10;
 
-/// How many of the copies with these full names have a dated row that an earlier one of their station has.
-pub fn count_repeating(folder: &Path, names: &BTreeSet<String>) -> u64 {
-    let names = Vec::from_iter(names);
-    let stations = names.chunk_by(|one, next| one.split('/').next() == next.split('/').next());
-    stations.filter(|names| names.len() > 1).map(|names| count_at_station(folder, names)).sum()
+/// Counts the copies that have a dated row of an earlier one of their station. It reads them while more are written.
+pub struct Repeating {
+    names: mpsc::Sender<String>,
+    counter: JoinHandle<u64>,
 }
 
-fn count_at_station(folder: &Path, names: &[&String]) -> u64 {
+impl Repeating {
+    pub fn start(folder: &Path) -> Self {
+        let (folder, (names, written)) = (folder.to_owned(), mpsc::channel::<String>());
+        let counter = thread::spawn(move || {
+            let (mut names, mut count) = (written.into_iter().peekable(), 0);
+            while let Some(first) = names.next() {
+                let station = first.split('/').next().map(str::to_owned);
+                let is_there = |name: &String| name.split('/').next() == station.as_deref();
+                if names.peek().is_some_and(is_there) {
+                    let rest = iter::from_fn(|| names.next_if(is_there));
+                    count += count_at_station(&folder, iter::once(first).chain(rest));
+                }
+            }
+            count
+        });
+        Self { names, counter }
+    }
+
+    /// Takes the full name of a copy that has been written whole. They must come in order.
+    pub fn add(&self, name: &str) {
+        _ = self.names.send(name.to_owned());
+    }
+
+    pub fn count(self) -> u64 {
+        drop(self.names);
+        self.counter.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+}
+
+fn count_at_station(folder: &Path, names: impl Iterator<Item = String>) -> u64 {
     // Each set has the rows of so many copies, and no two have as many. So a row is sorted only a few times.
     let (mut seen, mut count, mut left) = (Vec::<(u64, RowSet)>::new(), 0, MAX_BYTES);
     let mut piece = vec![0; PIECE_BYTES];
     for name in names {
-        let Ok(mut file) = File::open(folder.join(name)) else { continue };
+        let Some(Ok(mut file)) = (left > 0).then(|| File::open(folder.join(name))) else { continue };
         let mut gatherer = Gatherer::default();
         while left > 0
             && let Ok(len @ 1..) = file.read(&mut piece)

@@ -1,19 +1,22 @@
 //! A folder into which files are written under the names that their producers gave them.
 
-use std::cell::RefCell;
+mod staged;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
+use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use blindmesh_node::{Fingerprint, Folder, Stat};
 use blindmesh_platform::files::{self, FileId, TIME_STEP_NS};
-use blindmesh_platform::{WholeFile, names};
+use blindmesh_platform::names;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::copies::{Notes, VERSION_ATTRIBUTE};
+pub use self::staged::{Change, Staged, Written};
+use crate::copies::Notes;
 
 /// The last six digits of a copy's time are its version's. This is what they span: 1 ms, or 100 ms on Windows.
 const DIGITS_SPAN_NS: u64 = DIGITS * TIME_STEP_NS;
@@ -43,15 +46,6 @@ pub struct Stamp {
 #[derive(Clone, Copy)]
 pub struct Stamper {
     secret: [u8; 32],
-}
-
-/// What writing a file did to the copy that was there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Change {
-    /// There was none, or the file begins with all of it.
-    Added,
-    /// Some of its bytes are gone.
-    Replaced,
 }
 
 impl Stamper {
@@ -97,14 +91,6 @@ impl Stamp {
         self == version && self.fingerprint.is_some()
     }
 
-    /// A copy that cannot be stamped is only fetched again, so failures do not matter.
-    fn apply(self, file: &File) {
-        if let Some(fingerprint) = self.fingerprint {
-            let _ = files::set_attribute(file, VERSION_ATTRIBUTE, &fingerprint);
-        }
-        let _ = file.set_modified(self.time());
-    }
-
     fn time(self) -> SystemTime {
         SystemTime::UNIX_EPOCH + Duration::from_nanos(self.time_ns)
     }
@@ -113,12 +99,12 @@ impl Stamp {
 pub struct Destination<'a> {
     folder: &'a Path,
     /// Each file so far, and where it was. A stick may take `a` and `A` for one name.
-    written: BTreeMap<FileId, PathBuf>,
-    notes: Option<RefCell<Notes>>,
+    written: Mutex<BTreeMap<FileId, PathBuf>>,
+    notes: Option<Mutex<Notes>>,
     /// The copies that more may be added to, as they were when that was asked for.
-    to_extend: BTreeMap<String, Stamp>,
-    /// The names in each folder, as the disk spelt them when it was last asked.
-    listings: RefCell<BTreeMap<PathBuf, BTreeSet<String>>>,
+    to_extend: Mutex<BTreeMap<String, Stamp>>,
+    /// The names in each folder, as the disk spelt them when it was last asked, or as they have been written since.
+    listings: Mutex<BTreeMap<PathBuf, BTreeSet<String>>>,
 }
 
 impl<'a> Destination<'a> {
@@ -132,76 +118,49 @@ impl<'a> Destination<'a> {
         Self { notes: Some(Notes::load(machine, folder).into()), ..Self::new(folder) }
     }
 
-    /// What to tell the user, if a file is not where its name would put it.
-    pub fn remark_on(&self, name: &str) -> Option<String> {
-        let usual =
-            name.split('/').fold(self.folder.to_owned(), |path, step| path.join(&*names::file_name(step)));
-        let path = self.path_of(name).ok().filter(|path| *path != usual)?;
-        Some(format!(
-            "{name} was written as {}, since its name is too long for a disk, or is both a file's and a folder's.",
-            path.display()
-        ))
-    }
-
     /// Of the plain file that has this name, if there is one.
     pub fn stamp_of(&self, name: &str) -> Option<Stamp> {
-        let path = self.path_of(name).ok()?;
-        let file = fs::metadata(&path).ok().filter(fs::Metadata::is_file)?;
+        let (path, found) = self.find(name).ok()?;
+        let file = found.filter(fs::Metadata::is_file)?;
         let time = file.modified().ok()?.duration_since(SystemTime::UNIX_EPOCH).ok()?;
-        let fingerprint = match &self.notes {
-            Some(notes) => notes.borrow_mut().version_of(&path),
-            None => files::attribute(&path, VERSION_ATTRIBUTE),
-        };
+        let fingerprint =
+            self.notes.as_ref().and_then(|it| it.lock().version_of(&path, &files::Stat::at(&path).ok()?));
         Some(Stamp { size: file.len(), time_ns: time.as_nanos().try_into().ok()?, fingerprint })
     }
 
     /// Keeps the file that has this name from being taken for another's. False if it has been already.
-    pub fn keep(&mut self, name: &str) -> bool {
-        self.path_of(name).is_ok_and(|path| !self.is_written(&path) && self.note_written(&path))
+    pub fn keep(&self, name: &str) -> bool {
+        self.path_of(name).is_ok_and(|path| !self.is_written(&path) && self.note_written(&path, None))
     }
 
     /// Another run may have replaced a copy since, and the disk may have given that one's number to another file.
     fn is_written(&self, path: &Path) -> bool {
         identity(path)
-            .is_some_and(|file| self.written.get(&file).is_some_and(|it| identity(it) == Some(file)))
+            .is_some_and(|file| self.written.lock().get(&file).is_some_and(|it| identity(it) == Some(file)))
     }
 
     /// False if there is no such file.
-    fn note_written(&mut self, path: &Path) -> bool {
-        identity(path).map(|file| self.written.insert(file, path.to_owned())).is_some()
+    fn note_written(&self, path: &Path, version: Option<Fingerprint>) -> bool {
+        let Ok(file) = files::Stat::at(path) else { return false };
+        self.written.lock().insert(file.id, path.to_owned());
+        self.notes.iter().zip(version).for_each(|(notes, version)| notes.lock().note(path, &file, version));
+        true
     }
 
     /// Notes the copy to which the next update of this name may add. It adds to no other, though that be as long.
-    pub fn expect(&mut self, name: &str, copy: Stamp) {
-        self.to_extend.insert(name.to_owned(), copy);
+    pub fn expect(&self, name: &str, copy: Stamp) {
+        self.to_extend.lock().insert(name.to_owned(), copy);
     }
 
     /// Writes all of a file from `at` on, or none of that; and never in place of one that it has written.
     pub fn update(
-        &mut self,
+        &self,
         name: &str,
         at: u64,
         stamp: Stamp,
         fill: impl FnOnce(&mut dyn Write) -> Result<()>,
-    ) -> Result<Change> {
-        let (path, expected) = (self.path_of(name)?, self.to_extend.remove(name));
-        ensure!(!self.is_written(&path), SAME_AS_ANOTHER);
-        let change = if at == 0 {
-            fs::create_dir_all(path.parent().unwrap_or(self.folder))?;
-            replace(&path, stamp, fill)?
-        } else {
-            let mut rows = tempfile::tempfile_in(path.parent().unwrap_or(self.folder))?;
-            fill(&mut rows)?;
-            append(&path, at, rows, stamp, || self.stamp_of(name) == expected)?;
-            Change::Added
-        };
-        self.note_written(&path);
-        if let Some((notes, version)) = self.notes.as_mut().zip(stamp.fingerprint) {
-            let before = expected.filter(|_| at > 0).and_then(|it| Some((at, it.fingerprint?)));
-            // Without a note, it is only read or fetched again.
-            _ = notes.get_mut().note_written(&path, version, before);
-        }
-        Ok(change)
+    ) -> Result<Written> {
+        self.commit(vec![self.stage(name, at, stamp, fill)?]).remove(0)
     }
 
     /// The plain files whose paths here start so. Those that cannot be looked at are left out.
@@ -226,72 +185,106 @@ impl<'a> Destination<'a> {
     }
 
     /// Gives a copy a name that nothing has.
-    pub fn rename(&mut self, name: &str, new_name: &str) -> Result<()> {
+    pub fn rename(&self, name: &str, new_name: &str) -> Result<()> {
         let (stamp, mut from) = (self.stamp_of(name), self.path_of(name)?);
         if new_name.strip_prefix(name).is_some_and(|rest| rest.starts_with('/')) {
             // The file's name is to be its folder's.
             let out_of_the_way = self.path_of(&format!("{name}~file"))?;
-            fs::rename(std::mem::replace(&mut from, out_of_the_way.clone()), out_of_the_way)?;
+            fs::rename(&from, &out_of_the_way)?;
+            self.note_gone(&std::mem::replace(&mut from, out_of_the_way));
         }
         let to = self.path_of(new_name)?;
         ensure!(!self.is_written(&to), SAME_AS_ANOTHER);
         ensure!(!to.exists(), "{new_name} is there already");
         fs::create_dir_all(to.parent().unwrap_or(self.folder))?;
-        fs::rename(from, &to)?;
-        self.listings.get_mut().clear();
-        if let Some((notes, version)) = self.notes.as_mut().zip(stamp.and_then(|it| it.fingerprint)) {
-            _ = notes.get_mut().note(&to, version);
+        fs::rename(&from, &to)?;
+        self.note_gone(&from);
+        self.note_made(&to);
+        if let Some((notes, version)) = self.notes.as_ref().zip(stamp.and_then(|it| it.fingerprint)) {
+            _ = files::Stat::at(&to).map(|it| notes.lock().note(&to, &it, version));
+            notes.lock().write();
         }
         Ok(())
     }
 
     /// Deletes a copy, but only if the copies of these other names have all its rows.
-    pub fn remove_spare(&mut self, name: &str, others: &[String]) -> Result<()> {
+    pub fn remove_spare(&self, name: &str, others: &[String]) -> Result<()> {
         let path = self.path_of(name)?;
         let others = others.iter().filter_map(|other| self.path_of(other).ok());
         let others = Vec::from_iter(others.filter(|it| it.is_file() && identity(it) != identity(&path)));
         ensure!(crate::containment::is_within(&path, &others)?, "no other file here has all its rows");
-        fs::remove_file(path)?;
-        self.listings.get_mut().clear();
+        fs::remove_file(&path)?;
+        self.note_gone(&path);
         Ok(())
     }
 
-    /// Names come from gateways, and gateways get stolen.
     fn path_of(&self, name: &str) -> Result<PathBuf> {
-        let (mut path, mut steps) = (self.folder.to_owned(), name.split('/').peekable());
+        self.find(name).map(|(path, _)| path)
+    }
+
+    /// Where a name goes, and what is there. Names come from gateways, and gateways get stolen.
+    fn find(&self, name: &str) -> Result<(PathBuf, Option<fs::Metadata>)> {
+        let (mut path, mut steps, mut found) = (self.folder.to_owned(), name.split('/').peekable(), None);
         while let Some(step) = steps.next() {
             ensure!(!matches!(step, "" | "." | ".."), "this name would lead out of the folder");
             let (step, is_folder) = (names::file_name(step), steps.peek().is_some());
+            let may_be_there = found.is_some() || path == self.folder;
             path.push(shortened(&step));
+            found = may_be_there.then(|| path.symlink_metadata().ok()).flatten();
             // Names are never deleted, so what was once a file can be a folder too.
-            if path.symlink_metadata().is_ok_and(|it| if is_folder { it.is_file() } else { it.is_dir() }) {
+            if found.as_ref().is_some_and(|it| if is_folder { it.is_file() } else { it.is_dir() }) {
                 path.set_file_name(shortened(&format!(
                     "{step}~{}",
                     if is_folder { "folder" } else { "file" }
                 )));
+                found = path.symlink_metadata().ok();
             }
-            let is_anothers = names::is_spelt_otherwise(&path) || path.exists() && self.has_other_case(&path);
+            let is_anothers =
+                names::is_spelt_otherwise(&path) || found.is_some() && self.has_other_case(&path);
             ensure!(!is_anothers, SAME_AS_ANOTHER);
-            ensure!(!path.is_symlink(), "{} is a link, which may lead out of the folder", path.display());
+            let is_link = found.as_ref().is_some_and(fs::Metadata::is_symlink);
+            ensure!(!is_link, "{} is a link, which may lead out of the folder", path.display());
         }
-        Ok(path)
+        Ok((path, found))
+    }
+
+    /// Keeps the listings current, so that no folder is read again for each file that is added to it.
+    fn note_made(&self, path: &Path) {
+        let mut listings = self.listings.lock();
+        for (folder, name) in path.ancestors().take_while(|it| *it != self.folder).filter_map(folder_and_name)
+        {
+            if let Some(listing) = listings.get_mut(folder).filter(|it| !it.contains(name)) {
+                listing.insert(name.to_owned());
+            }
+        }
+    }
+
+    fn note_gone(&self, path: &Path) {
+        if let Some((folder, name)) = folder_and_name(path) {
+            self.listings.lock().get_mut(folder).map(|it| it.remove(name));
+        }
     }
 
     /// Whether a folder lists this name only in another case.
     fn has_other_case(&self, path: &Path) -> bool {
-        let Some((folder, name)) = path.parent().zip(path.file_name().and_then(|name| name.to_str())) else {
-            return false;
-        };
-        let mut listings = self.listings.borrow_mut();
+        let Some((folder, name)) = folder_and_name(path) else { return false };
+        let mut listings = self.listings.lock();
         let listing = listings.entry(folder.to_owned()).or_default();
         if !listing.contains(name) {
             let entries = fs::read_dir(folder).into_iter().flatten().flatten();
             *listing = entries.filter_map(|entry| entry.file_name().into_string().ok()).collect();
         }
-        // Two small letters can share a capital, as Greek's sigmas do, and two capitals a small letter.
-        let folded = |name: &str| name.to_uppercase().to_lowercase();
         !listing.contains(name) && listing.iter().any(|other| folded(other) == folded(name))
     }
+}
+
+/// Two small letters can share a capital, as Greek's sigmas do, and two capitals a small letter.
+pub fn folded(name: &str) -> String {
+    name.to_uppercase().to_lowercase()
+}
+
+fn folder_and_name(path: &Path) -> Option<(&Path, &str)> {
+    path.parent().zip(path.file_name()?.to_str())
 }
 
 /// A step that is too long keeps its start and its end, with a hash of all of it between them.
@@ -304,65 +297,6 @@ fn shortened(step: &str) -> String {
     format!("{}~{}~{}", &step[..boundary(180)], &hash[..32], &step[boundary(step.len() - 24)..])
 }
 
-fn replace(path: &Path, stamp: Stamp, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<Change> {
-    let old = if path.is_file() { Some(BufReader::new(File::open(path)?)) } else { None };
-    let mut file = Comparing { new: WholeFile::create(path)?, old, change: Change::Added };
-    fill(&mut file)?;
-    let Comparing { new, old, change } = file;
-    let is_shorter = match old {
-        Some(mut rest) => !rest.fill_buf()?.is_empty(),
-        None => false,
-    };
-    if let Some(file) = new.as_plain_file() {
-        stamp.apply(file);
-    }
-    new.commit()?;
-    Ok(if is_shorter { Change::Replaced } else { change })
-}
-
-/// Writes a file, and finds out whether it begins with the one that it will replace.
-struct Comparing {
-    new: WholeFile,
-    /// The rest of the old file, until they differ.
-    old: Option<BufReader<File>>,
-    change: Change,
-}
-
-impl Write for Comparing {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let written = self.new.write(bytes)?;
-        if let Some(old) = &mut self.old {
-            let mut had = Vec::new();
-            old.take(written as u64).read_to_end(&mut had)?;
-            if !bytes.starts_with(&had) {
-                (self.old, self.change) = (None, Change::Replaced);
-            }
-        }
-        Ok(written)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.new.flush()
-    }
-}
-
-/// Adds to a file in place, so that whoever is following it sees the new rows.
-fn append(path: &Path, at: u64, mut rows: File, stamp: Stamp, is_unchanged: impl Fn() -> bool) -> Result<()> {
-    let mut file = File::options().write(true).open(path)?;
-    // That keeps two runs apart, if the disk has locks. On Windows one would shut out the file's readers.
-    let is_locked = cfg!(unix) && matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock));
-    ensure!(!is_locked, "something else has it locked");
-    ensure!(is_unchanged() && file.seek(SeekFrom::End(0))? == at, "something else is writing to it");
-    rows.rewind()?;
-    // If it cannot be cut back either, its stamp no longer matches, and the next run replaces it.
-    // The stamp must not reach the disk before the rows, or a power cut would leave zeros that pass for them.
-    io::copy(&mut rows, &mut file)
-        .and_then(|_| files::sync_if_possible(&file))
-        .inspect_err(|_| drop(file.set_len(at)))?;
-    stamp.apply(&file);
-    Ok(())
-}
-
 fn identity(path: &Path) -> Option<FileId> {
     files::Stat::at(path).ok().map(|file| file.id)
 }
@@ -370,6 +304,35 @@ fn identity(path: &Path) -> Option<FileId> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn mirror(folder: &Path) -> Destination<'_> {
+        Destination::mirror(folder, &Folder::new(folder.join(".machine")))
+    }
+
+    #[test]
+    fn no_staged_file_shows_before_its_commit_and_one_that_fails_leaves_the_others() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, destination) = (|name: &str| folder.path().join(name), mirror(folder.path()));
+        let stage = |name: &str, at| {
+            let stamp = Stamp { size: at + 1, time_ns: 7, fingerprint: Some([1; 32]) };
+            destination.stage(name, at, stamp, |file| Ok(file.write_all(b"x")?)).unwrap()
+        };
+        for name in ["log", "edited"] {
+            fs::write(path(name), "1").unwrap();
+            destination.expect(name, destination.stamp_of(name).unwrap());
+        }
+        let names = Vec::from_iter((0..100).map(|it| format!("day/{it}")));
+        let staged =
+            [stage("edited", 1), stage("log", 1)].into_iter().chain(names.iter().map(|it| stage(it, 0)));
+        let staged = Vec::from_iter(staged);
+        assert!(names.iter().all(|it| !path(it).exists()) && fs::read(path("log")).unwrap() == b"1");
+        fs::write(path("edited"), "22").unwrap();
+
+        let outcomes = destination.commit(staged);
+        assert!(outcomes[0].is_err() && outcomes[1..].iter().all(Result::is_ok));
+        assert_eq!(["edited", "log"].map(|it| fs::read_to_string(path(it)).unwrap()), ["22", "1x"]);
+        assert!(names.iter().all(|it| destination.stamp_of(it).unwrap().fingerprint == Some([1; 32])));
+    }
 
     #[test]
     #[cfg(unix)]
@@ -402,7 +365,7 @@ mod tests {
         let write = |text: &str| {
             let fill =
                 |file: &mut dyn Write| Ok(text.bytes().try_for_each(|byte| file.write_all(&[byte]))?);
-            Destination::new(folder.path()).update("a", 0, Stamp::default(), fill).unwrap()
+            Destination::new(folder.path()).update("a", 0, Stamp::default(), fill).unwrap().change
                 == Change::Replaced
         };
         assert_eq!(["ab", "ab", "abc", "ab", "axc", ""].map(write), [false, false, false, true, true, true]);
@@ -423,7 +386,7 @@ mod tests {
     fn two_versions_with_one_size_and_time_to_the_nanosecond_are_told_apart() {
         let folder = tempfile::tempdir().unwrap();
         let [old, new] = [1, 2].map(|byte| Stamp { size: 0, time_ns: 7, fingerprint: Some([byte; 32]) });
-        let mut destination = Destination::new(folder.path());
+        let destination = mirror(folder.path());
         destination.update("a", 0, old, |_| Ok(())).unwrap();
         let copy = destination.stamp_of("a").unwrap();
         assert!(copy.matches(old) && !copy.matches(new));
@@ -433,7 +396,7 @@ mod tests {
     fn rows_are_not_added_to_another_version_that_another_run_has_put_in_the_copys_place() {
         for (is_replaced, outcome) in [(false, "a1a2"), (true, "b1")] {
             let folder = tempfile::tempdir().unwrap();
-            let write = |run: &mut Destination, at: u64, text: &str| {
+            let write = |run: &Destination, at: u64, text: &str| {
                 let stamp = Stamp {
                     size: at + 2,
                     time_ns: 7,
@@ -441,11 +404,11 @@ mod tests {
                 };
                 run.update("a", at, stamp, |file| Ok(file.write_all(text.as_bytes())?)).is_ok()
             };
-            let [mut first, mut slow, mut quick] = [(); 3].map(|()| Destination::new(folder.path()));
-            assert!(write(&mut first, 0, "a1"));
+            let [first, slow, quick] = [(); 3].map(|()| mirror(folder.path()));
+            assert!(write(&first, 0, "a1"));
             slow.expect("a", slow.stamp_of("a").unwrap());
-            assert!(!is_replaced || write(&mut quick, 0, "b1"));
-            assert_eq!(write(&mut slow, 2, "a2"), !is_replaced);
+            assert!(!is_replaced || write(&quick, 0, "b1"));
+            assert_eq!(write(&slow, 2, "a2"), !is_replaced);
             assert_eq!(fs::read_to_string(folder.path().join("a")).unwrap(), outcome);
         }
     }
@@ -456,12 +419,10 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (path, stamp) = (folder.path().join("a"), Stamp { size: 2, time_ns: 7, fingerprint: None });
         fs::write(&path, "1").unwrap();
-        let reader = File::open(&path).unwrap();
+        let reader = fs::File::open(&path).unwrap();
         reader.lock_shared().unwrap();
-        let (ended, outcome) = std::sync::mpsc::channel();
-        std::thread::spawn(move || {
-            ended.send(append(&path, 1, tempfile::tempfile().unwrap(), stamp, || true))
-        });
+        let ((ended, outcome), folder) = (std::sync::mpsc::channel(), folder.path().to_owned());
+        std::thread::spawn(move || ended.send(Destination::new(&folder).update("a", 1, stamp, |_| Ok(()))));
         let error = outcome.recv_timeout(std::time::Duration::from_secs(60)).unwrap().unwrap_err();
         assert!(error.to_string().contains("locked"), "{error}");
     }
@@ -469,7 +430,7 @@ mod tests {
     #[test]
     fn a_file_that_has_the_number_of_a_copy_that_another_run_replaced_is_not_taken_for_that_copy() {
         let folder = tempfile::tempdir().unwrap();
-        let mut destination = Destination::new(folder.path());
+        let destination = Destination::new(folder.path());
         for (earlier, later) in [("a", "b"), ("c", "d")] {
             destination.update(earlier, 0, Stamp::default(), |_| Ok(())).unwrap();
             // A disk gives a freed number to the next new file. A renaming makes sure of that.
@@ -483,7 +444,7 @@ mod tests {
     #[test]
     fn two_names_that_the_disk_takes_for_one_do_not_overwrite_each_other() {
         let folder = tempfile::tempdir().unwrap();
-        let mut destination = Destination::new(folder.path());
+        let destination = Destination::new(folder.path());
         destination.update("A", 0, Stamp::default(), |_| Ok(())).unwrap();
         fs::hard_link(folder.path().join("A"), folder.path().join("a")).unwrap();
         assert!(destination.update("a", 0, Stamp::default(), |_| Ok(())).is_err());
