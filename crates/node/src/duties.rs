@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use blindmesh_store::files;
+use blindmesh_sync::State;
 use tokio::time::Instant;
 
+use crate::admin::Admin;
 use crate::driver::Driver;
 use crate::local_store::LocalStore;
 use crate::read::LazyReader;
@@ -40,6 +42,8 @@ pub(crate) struct Duties {
     pub saver: Option<Arc<Saver>>,
     pub scrub_interval: Duration,
     pub stays_running: bool,
+    pub admin: Admin,
+    pub since: Instant,
 }
 
 impl Duty {
@@ -159,6 +163,19 @@ impl Duties {
                 else {
                     return FIRST_PAUSE;
                 };
+                if self.stays_running && self.since.elapsed() >= librarian::STAYS_RUNNING_AFTER {
+                    let status = self.driver.with_engine(|engine, now| engine.status(now));
+                    // One that is cut off may not have heard of another's appointment.
+                    if status.state == State::Ready && !status.offline {
+                        librarian::volunteer(
+                            &self.admin,
+                            &self.roster.get(),
+                            self.driver.cx().signer.id(),
+                            status.objects.known,
+                        )
+                        .await;
+                    }
+                }
                 return librarian::round(&reader, saver).await.unwrap_or(FIRST_PAUSE);
             }
         };

@@ -1,4 +1,4 @@
-//! A librarian's rounds, on a laptop that the roster names as one.
+//! A librarian's rounds, on a laptop that the roster names as one. An admin's names itself if there is need.
 
 use std::io;
 use std::sync::Arc;
@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use blindmesh_reader::{Desk, Reader, Round, SheetLock};
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{Filing, ObjectId};
+use blindmesh_seal::{Filing, MachineId, ObjectId};
 use futures_util::future::BoxFuture;
 
+use crate::admin::Admin;
 use crate::{Meta, Result, Saver, blocking};
 
 /// A listing fetches every batch since the last round, and each round adds a few kB to the archives for each station.
@@ -16,6 +17,19 @@ const ROUNDS_APART: Duration = Duration::from_secs(3600);
 
 /// With more objects than this for each gateway, a station's first listing takes seconds. It is a week of a row a minute.
 const LONG_HISTORY: u64 = 10_000;
+
+/// A laptop that has run for this long is taken for one that stays running.
+pub(crate) const STAYS_RUNNING_AFTER: Duration = Duration::from_secs(300);
+
+/// Has an admin's laptop name itself, if a librarian would help and nobody has dismissed this one.
+pub(crate) async fn volunteer(admin: &Admin, roster: &Roster, me: MachineId, objects: u64) {
+    if would_help(roster, objects) && roster.is_admin(me) && !roster.is_dismissed(me) {
+        match admin.name_librarian(&me.to_string(), true).await {
+            Ok(()) => tracing::info!("the history is long, so this laptop is now its librarian"),
+            Err(error) => tracing::debug!(%error, "this laptop will offer to be the librarian later"),
+        }
+    }
+}
 
 /// Whether a mesh with so many objects has no librarian, and would be quicker to read with one.
 pub(crate) fn would_help(roster: &Roster, objects: u64) -> bool {

@@ -329,6 +329,11 @@ impl Roster {
         named.map(|(&machine, _)| machine).filter(|&machine| self.is_admin(machine))
     }
 
+    /// Whether an admin's last word is that this laptop is not to be a librarian.
+    pub fn is_dismissed(&self, laptop: MachineId) -> bool {
+        self.state().decisions.librarians.get(&laptop).is_some_and(|(_, is_named)| !is_named)
+    }
+
     /// How many bytes a month the archives take from a producer.
     pub fn allowance(&self, producer: MachineId) -> u64 {
         let decisions = &self.state().decisions;
