@@ -13,6 +13,7 @@ use tempfile::TempDir;
 
 const STAND_INS: &str = include_str!("handbook.sh");
 const HANDBOOK: &str = include_str!("../../../docs/OPERATIONS.md");
+const FURTHER_GATEWAYS: &str = "## Old files, checked data and cameras";
 const HOSTS: [&str; 4] = ["north", "south", "east", "west"];
 /// News takes time to travel, so these may be asked again.
 const NEWS: [&str; 2] = ["blindmesh status", "blindmesh orders"];
@@ -53,7 +54,13 @@ fn the_recipes_connect_a_logger_and_a_camera_and_query_them() {
 
 #[test]
 fn the_handbook_takes_a_fleet_through_every_mishap() {
-    follow(HANDBOOK, &NEWS);
+    follow(HANDBOOK.split_once(FURTHER_GATEWAYS).unwrap().0, &NEWS);
+}
+
+#[test]
+fn further_gateways_bring_in_old_files_and_keep_a_camera_from_a_guest() {
+    let document = [section("## Enrolling a fleet"), section(FURTHER_GATEWAYS)].join("\n");
+    follow(&document, &["blindmesh rows", "blindmesh get camera-weir"]);
 }
 
 #[test]

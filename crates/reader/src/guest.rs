@@ -23,6 +23,8 @@ pub enum Uninvited {
     Lapsed,
     /// Its invitation has run out, by its own clock.
     Over,
+    /// It has asked by its id for something that an admin has retracted.
+    Retracted,
     /// It has asked for another station than those that its invitation names.
     Elsewhere {
         /// What it asked for.
@@ -67,6 +69,7 @@ impl fmt::Display for Uninvited {
                 f,
                 "This guest's invitation has expired, by this machine's clock. {CURE}, with a later --until."
             ),
+            Self::Retracted => write!(f, "An admin has retracted that, so no guest may read it."),
             Self::Elsewhere { station, stations } => {
                 write!(
                     f,

@@ -21,6 +21,7 @@ use crate::{
 };
 
 const FILES_AT_ONCE: usize = 256;
+const CATALOGS_AT_ONCE: usize = 16;
 const PIECES_AT_ONCE: usize = 4096;
 
 type Found = Resolved<Answer<Reading>>;
@@ -34,6 +35,13 @@ impl Reader {
             &opened
         {
             self.note_told(doubts);
+        }
+        let is_retracted = |it: &Doubt| matches!(it, Doubt::Flaw(_, Flaw::Retracted));
+        let store = &self.parts.store;
+        if opened.as_ref().is_ok_and(|it| it.doubts.iter().any(is_retracted))
+            && store.roster().is_guest(store.id())
+        {
+            return Err(Error::Uninvited(crate::Uninvited::Retracted));
         }
         opened
     }
@@ -97,12 +105,28 @@ impl Reader {
     }
 
     /// Opens the first few of some names, and at least one, given the doubts of a [`check`](Self::check) that
-    /// covered them. It takes as many as one query should.
+    /// covered them. It takes as many as one query of each catalog should.
     pub async fn open_some(&self, names: Vec<String>, known: &Doubts) -> Vec<Result<Answer<File>>> {
-        let reader = self.at(names.first().map_or("", String::as_str));
-        let catalog = |reader: &Self| reader.view().map(|view| Arc::as_ptr(&view.excerpt).addr());
-        let in_one_catalog = names.into_iter().take_while(|name| catalog(&self.at(name)) == catalog(&reader));
-        reader.open_together(in_one_catalog.take(FILES_AT_ONCE).collect(), known).await
+        let catalog = |name: &String| self.at(name).view().map(|view| Arc::as_ptr(&view.excerpt).addr());
+        let names = &names[..names.len().min(FILES_AT_ONCE * CATALOGS_AT_ONCE)];
+        let lots =
+            Vec::from_iter(names.chunk_by(|one, next| catalog(one) == catalog(next)).take(CATALOGS_AT_ONCE));
+        // What follows a lot that is cut short would be opened in vain.
+        let count = lots.iter().position(|it| it.len() > FILES_AT_ONCE).map_or(lots.len(), |at| at + 1);
+        let open = |lot: &[String]| {
+            let (reader, names) = (self.at(&lot[0]), lot.iter().take(FILES_AT_ONCE).cloned().collect());
+            async move { reader.open_together(names, known).await }
+        };
+        let (opened, mut all) =
+            (join_all(Vec::from_iter(lots[..count].iter().copied().map(open))).await, Vec::new());
+        for (lot, files) in lots.iter().zip(opened) {
+            let is_short = files.len() < lot.len();
+            all.extend(files);
+            if is_short {
+                break;
+            }
+        }
+        all
     }
 
     async fn open_together(&self, names: Arc<[String]>, known: &Doubts) -> Vec<Result<Answer<File>>> {
