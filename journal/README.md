@@ -99,6 +99,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Earlier runs of growth](earlier-growth.md) | The runs and forecasts that GROWTH.md no longer gives in full |
 | [Lost to the others](lost-to-the-others.md) | Calling an archive dark on two facts, before its heartbeat runs out |
 | [Lazy laptops](lazy-laptops.md) | Listing only the stations that are read, and all that had rested on listing everything |
+| [Reading the whole fleet](the-whole-fleet.md) | The last row of 10,000 stations, the list of stations, and a librarian that appoints itself |
+| [`get -r` of many small files](many-files.md) | Syncing copies in groups, and no listing for each file |
 | [Skipping](skipping.md) | A catalog for one read, and when the rest of a log cannot matter |
 | [Manifests and repacks](manifests.md) | A librarian that can only leave things out |
 | [Listing since some time](since.md) | One rule for every laptop, and a librarian that notes where clocks went back |

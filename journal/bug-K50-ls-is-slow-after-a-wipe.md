@@ -8,5 +8,6 @@
 
 **Fix.** That file is asked first, and the station is searched only if it is no repeat. The heirs were always asked in that order, so no answer changes.
 
-**Still open.** In two runs of a debug build on a busy host, listings took 0.1 s before the wipe, and between 0.9 and 2 s after it. The profile is now flat: each name has two files, and `successor` is asked of each several times.
-The script lies at its own limit, so it stays in `bugs`. Remembering each file's place within one snapshot is the next thing to try.
+**Still open.** In a release build, a repeated listing takes 0.03 s of processor time before the wipe, and 0.5 to 0.65 s after it. Each file's place is remembered within one snapshot already, and the profile is flat.
+A quarter finds that each old file is aside, a sixth goes through the names that might be, and a seventh looks for conflicts. Keeping a name's rows in memory would help only files with few parts.
+The cure is to keep the verdict that an old file is left out from one listing to the next. It must end when either file, the name or the roster changes, and was not built.

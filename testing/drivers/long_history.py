@@ -3,6 +3,8 @@
 
     cargo build --release --workspace --bins --example backfill
     testing/drivers/long_history.py --workdir /var/tmp/history --gateways 420 --days 7
+    testing/drivers/long_history.py --workdir /var/tmp/fleet --gateways 10000 --rows-of-last-day 48 \\
+        --steps tail stations --again-after-s 60
 
 `backfill` writes what the gateways would have published into an archive's store, and two more archives share those
 files. All that is measured is the unchanged program, through its command line. It prints a line of JSON for each step.
@@ -24,7 +26,7 @@ from typing import Any
 from common.node import Node, admit, free_ports
 from common.shaper import Shaper
 from common.steps import exit_on_sigterm
-from common.usage import cpu_s, disk_mib, evict_from_cache
+from common.usage import cpu_s, disk_mib, evict_from_cache, peak_rss_mib
 from common.waiting import wait_until
 
 DAY_S, ROWS_A_DAY, ROW_BYTES = 86_400, 1_440, 60
@@ -40,7 +42,8 @@ class History:
         self.admin = self.node("admin")
         self.archives = [self.node(f"archive-{number}") for number in range(3)]
         self.gateways = [self.node(f"gauge-{number:05}") for number in range(settings.gateways)]
-        self.objects = settings.gateways * settings.days * ROWS_A_DAY
+        self.rows = (settings.days - 1) * ROWS_A_DAY + settings.rows_of_last_day
+        self.objects = settings.gateways * self.rows
 
     def node(self, name: str) -> Node:
         return Node(self.program, self.root / name)
@@ -58,8 +61,7 @@ class History:
             self.admin.output("sync")
 
         first, start_s = self.archives[0], (int(time.time()) // DAY_S - self.settings.days) * DAY_S
-        rows = self.settings.days * ROWS_A_DAY
-        words = ["--mesh", mesh, "--archive", first.folder, "--start-s", start_s, "--rows", rows]
+        words = ["--mesh", mesh, "--archive", first.folder, "--start-s", start_s, "--rows", self.rows]
         words += ["--rows-a-batch", self.settings.rows_a_batch, *(it.folder for it in self.gateways)]
         subprocess.run([self.settings.programs / "examples/backfill", *map(str, words)], check=True)
         finished = {str(path) for path in sorted((first.folder / "data/segments").iterdir())[:-1]}
@@ -113,7 +115,8 @@ class History:
         return {
             "week": (["rows", "--json", f"{station}/", "--since", since, "--until", until], 7 * ROWS_A_DAY),
             "week-by-name": (["get", "-r", "--json", names, "-o", str(self.root / "mirror")], 7),
-            "get": (["get", f"{station}/{day}.csv"], ROWS_A_DAY),
+            "get": (["get", f"{station}/{day}.csv"], self.settings.rows_of_last_day),
+            "stations": (["ls", "--shallow", "--json"], len(self.gateways)),
             "tail": (["tail", "-n", "1", f"gauge-*/{day}.csv"], len(self.gateways)),
             "sync": (["sync", "--json", "--timeout", "24h"], 1),
             "oldest": (["get", f"{station}/{first_day}.csv"], ROWS_A_DAY),
@@ -133,13 +136,22 @@ class History:
                     evict_from_cache(archive)
             began = time.monotonic()
             self.start(laptop, running, *flags)
-            if laptop.output(*words).count(b"\n") != lines:
-                raise SystemExit(f"`{' '.join(words)}` gave something else")
-            figures = {"step": step, **cost(laptop, began)}
+            check(laptop, words, lines)
+            figures = {"step": step, **cost(laptop, began), "peak_mib": round(peak_rss_mib(laptop))}
+            if self.settings.again_after_s is not None:
+                time.sleep(self.settings.again_after_s)
+                before, began = cost(laptop, began) | {"seconds": 0}, time.monotonic()
+                check(laptop, words, lines)
+                figures["again"] = {key: round(now - before[key], 2) for key, now in cost(laptop, began).items()}
             if step.startswith("week"):
                 figures["times_the_weeks_bytes"] = round(figures["received_mb"] * 1e6 / (7 * ROWS_A_DAY * ROW_BYTES), 2)
             wait_until("it to know of every object", lambda: laptop.status()["objects"]["known"] >= self.objects)
             return figures
+
+
+def check(laptop: Node, words: list[str], lines: int) -> None:
+    if laptop.output(*words).count(b"\n") != lines:
+        raise SystemExit(f"`{' '.join(words)}` gave something else")
 
 
 def cost(node: Node, began: float) -> Figures:
@@ -156,10 +168,12 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--workdir", type=Path, required=True)
     parser.add_argument("--gateways", type=int, default=420)
     parser.add_argument("--days", type=int, default=1)
+    parser.add_argument("--rows-of-last-day", type=int, default=ROWS_A_DAY)
+    parser.add_argument("--again-after-s", type=float, help="repeat each step on the running laptop, after this pause")
     parser.add_argument("--rows-a-batch", type=int, default=1)
     parser.add_argument("--programs", type=Path, default=Path("target/release"))
     parser.add_argument("--keep", nargs="+", default=["own"], choices=["own", "catalog"], help="of each laptop in turn")
-    steps = ["get", "tail", "sync", "oldest", "ls", "mirror", "since", "week-by-name", "week"]
+    steps = ["get", "tail", "sync", "oldest", "ls", "mirror", "since", "week-by-name", "week", "stations"]
     parser.add_argument("--steps", nargs="+", default=steps[:3], choices=steps, help="each on a new laptop")
     parser.add_argument("--librarian", action="store_true", help="first have one keep manifests, which then stay")
     parser.add_argument("--loopback", action="store_true", help="do not put the laptop behind 20 Mbit/s and 50 ms")

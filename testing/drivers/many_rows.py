@@ -23,10 +23,11 @@ from pathlib import Path
 from common.node import Node, admit, free_ports
 from common.steps import exit_on_sigterm
 from common.usage import peak_rss_mib
+from common.waiting import side_by_side
 
 FIRST_DAY = datetime.date(2023, 1, 1)
 DAY_S = 86_400
-FILES_AT_ONCE = 30
+FILES_AT_ONCE, PUTS_AT_ONCE = 10, 4
 DUCKDB = """
 import duckdb
 database = duckdb.connect(config={"memory_limit": "512MiB", "threads": 8})
@@ -54,9 +55,15 @@ def build(settings: argparse.Namespace, root: Path, running: ExitStack) -> Node:
     text = "time,level,volts\n" + "".join(rows)
     days = [str(FIRST_DAY + datetime.timedelta(number)) for number in range(settings.days)]
     names = [(f"{day}.csv", day) for day in days] + [("copy.csv", days[0])]
-    for first in range(0, len(names), FILES_AT_ONCE):
+    gauge.start(root / "gauge.log")
+    running.callback(gauge.stop)
+
+    def save(first: int) -> None:
         gauge.put_all((name, text.replace("DAY", day).encode()) for name, day in names[first : first + FILES_AT_ONCE])
-        gauge.output("sync", "--timeout", "1h")
+
+    # Packing the rows takes several times as long as reading them.
+    side_by_side(save, range(0, len(names), FILES_AT_ONCE), PUTS_AT_ONCE)
+    gauge.output("sync", "--timeout", "1h")
     for name, day in names * settings.duckdb:
         (root / name).write_text(text.replace("DAY", day))
     admin.start(root / "admin.log")
@@ -100,7 +107,9 @@ def main() -> None:
     settings = parser.parse_args()
     with ExitStack() as running:
         root = Path(running.enter_context(tempfile.TemporaryDirectory(dir=settings.workdir)))
+        began = time.monotonic()
         laptop = build(settings, root, running)
+        print(json.dumps({"saved_in_seconds": round(time.monotonic() - began, 2)}), flush=True)
         if settings.duckdb:
             measure_duckdb(root, settings.days * DAY_S)
         measure(laptop, settings.days * DAY_S)

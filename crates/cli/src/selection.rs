@@ -128,7 +128,15 @@ impl Selection {
         want: impl Fn(String) -> Want,
     ) -> Result<(Reader, Doubts)> {
         let wants = Vec::from_iter(self.prefixes(reader).into_iter().map(want));
-        let (reader, doubts) = reader.check_for(self.start(), &wants).await?;
+        self.take_in(reader.check_for(self.start(), &wants).await?).await
+    }
+
+    /// The same for a listing that rolls names up into folders.
+    pub async fn check_folders(&mut self, reader: &Reader) -> Result<(Reader, Doubts)> {
+        self.take_in(reader.check_for_folders(self.start()).await?).await
+    }
+
+    async fn take_in(&mut self, (reader, doubts): (Reader, Doubts)) -> Result<(Reader, Doubts)> {
         self.find_arrivals(&reader).await?;
         let mut doubts = doubts.under(&self.prefixes(&reader));
         doubts.extend(reader.contests().into_iter().filter(|doubt| self.is_left_short_by(doubt)));
@@ -183,7 +191,7 @@ impl Selection {
             return Vec::new();
         };
         // A station may have joined since this laptop last heard the archives. If they cannot be heard, the read says so.
-        _ = reader.feed_waiting_as(self.start(), reader.demand()).await;
+        reader.hear_roster().await;
         self.stations_among(reader.folders().into_iter())
             .iter()
             .map(|station| station.full_name(rest))

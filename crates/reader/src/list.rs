@@ -243,6 +243,17 @@ impl Reader {
         let (mut page, mut limit, mut after) = (Page::default(), request.limit, request.after.clone());
         for within in self.by_catalog(&request.prefix, request.after.as_deref().unwrap_or_default()) {
             let reader = self.at(&within);
+            if reader.view().is_some_and(|it| it.is_only_a_folder) {
+                if after.as_ref().is_some_and(|after| within <= *after) {
+                    continue;
+                } else if limit == 0 {
+                    (page.next, page.seam) = (Some(after.unwrap_or_default()), None);
+                    break;
+                }
+                (limit, after) = (limit - 1, Some(within.clone()));
+                page.folders.push(within);
+                continue;
+            }
             let request = Browse { limit, after: after.clone(), ..request.clone() };
             let Page { files, folders, next, seam } =
                 request.list_within(within, known.clone(), &reader).await?.tell(&mut doubts);

@@ -23,7 +23,8 @@ use crate::{KeyStore, Network};
 
 /// Long enough to serve a burst of reads. A laptop that is stolen asleep holds no more than that.
 pub(crate) const SEED_LIFETIME: Duration = Duration::from_secs(30);
-const MAX_CACHED_SEEDS: usize = 4096;
+/// A read of the largest fleet opens one for each gateway to find its names, and then needs it again for the bytes.
+const MAX_CACHED_SEEDS: usize = 24_576;
 
 /// A fetch has no more than this many on their way.
 const CAPSULES_AT_ONCE: usize = 4 * QUERY_CAPSULES;

@@ -85,6 +85,20 @@ fn mesh_with_two_versions() -> Result<Fleet> {
 }
 
 #[test]
+fn the_stations_are_listed_without_their_names_but_for_one_whose_files_may_all_be_hidden() -> Result {
+    let mut fleet = mesh_with_history(1, 1)?;
+    let others = fleet.enrol(Role::Gateway, 3)?;
+    others[0].put_replicated("kept", b"kept")?;
+    others[1].put_replicated("wrong", b"wrong")?;
+    run(&fleet["analyst-0"], &["retract", &format!("{}/wrong", others[1].name())])?;
+    let (listed, bytes) = cost_of(&*new_laptop(&mut fleet)?, &["ls", "--shallow", "--json"])?;
+    let folders = ["gateway-0", others[0].name()].map(|it| format!("{{\"folder\":\"{it}/\"}}"));
+    assert_eq!(Vec::from_iter(listed.lines()), folders);
+    assert!(bytes < DAY_BYTES / 8, "{bytes}");
+    Ok(())
+}
+
+#[test]
 fn with_a_librarian_a_listing_an_old_file_and_a_missing_one_cost_no_history() -> Result {
     let mut fleet = mesh_with_history(1, 8)?;
     fleet["analyst-0"].sync()?;

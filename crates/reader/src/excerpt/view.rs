@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use blindmesh_roster::{Roster, StationName};
+use blindmesh_roster::{Role, Roster, StationName};
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
+use blindmesh_sync::Roll;
 use futures_util::{StreamExt, stream};
 use rangemap::RangeSet;
 
@@ -22,7 +23,12 @@ use crate::{Doubts, Reader, Result};
 const FEW_POSITIONS: u64 = 256;
 /// With no manifest, reads walk back through a quarter of what is not listed, or this much, before they list it all.
 const LEAST_BUDGET: u64 = 4096;
-const STATIONS_AT_ONCE: usize = 128;
+/// So many stations share an excerpt. Each of its transactions takes longer as it grows, and only one runs at a time.
+const STATIONS_TOGETHER: usize = 64;
+const GROUPS_AT_ONCE: usize = 8;
+/// The last bytes of more stations than this cost more in bytes than in round trips, so the first step is a short one.
+const MANY_STATIONS: usize = 256;
+const SHORT_STEP: u64 = 3;
 
 /// What a reader may leave unfetched of a long history. The answers are the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -42,6 +48,8 @@ pub(crate) struct View {
     /// Whose sheets it has.
     pub librarian: Option<MachineId>,
     pub want: Want,
+    /// Whether the excerpt has nothing of it, since all that is wanted is that it has some file.
+    pub is_only_a_folder: bool,
 }
 
 /// A station that is worth an excerpt.
@@ -62,20 +70,54 @@ impl Reader {
     /// station. A long history is then fetched only as far as that takes. The reader that this gives answers
     /// [`browse`](Self::browse) and [`open_some`](Self::open_some) for what was wanted, and knows no more.
     pub async fn check_for(&self, prefix: &str, wants: &[Want]) -> Result<(Self, Doubts)> {
+        self.check_lazily(prefix, wants, false).await
+    }
+
+    /// The same for a listing of this prefix, of any date, that rolls names up at each slash. If that lists stations, nothing is
+    /// fetched of those that surely have a file, and nothing is said of what their files may lack.
+    pub async fn check_for_folders(&self, prefix: &str) -> Result<(Self, Doubts)> {
+        let want = Want::Listing { prefix: prefix.to_owned(), since_ns: None };
+        self.check_lazily(prefix, &[want], !prefix.contains('/')).await
+    }
+
+    async fn check_lazily(
+        &self,
+        prefix: &str,
+        wants: &[Want],
+        lists_stations: bool,
+    ) -> Result<(Self, Doubts)> {
         let mut reader = Self { views: Arc::default(), view: None, ..self.clone() };
-        let Some((remote, under_prefix, asked)) = self.hear_lazily(prefix).await else {
+        let claimed = if lists_stations { self.stations_claimed(prefix).await } else { BTreeSet::new() };
+        let Some((remote, under_prefix, asked)) = self.hear_lazily(prefix, &claimed).await else {
             return Ok((reader, self.check(prefix).await?));
         };
         let (mut views, mut holes, mut excerpted) = (BTreeMap::new(), Doubts::default(), BTreeSet::new());
-        let mut candidates = self.candidates(&remote, &under_prefix, wants);
-        candidates.retain(|_| !remote.roll.answered.is_empty());
         let stations = stations_of(remote.roster(), &under_prefix);
+        if lists_stations {
+            let roster = remote.roster().clone();
+            let excerpt = Arc::new(blocking(move || Excerpt::new(roster)).await?);
+            for (name, ids) in stations.iter().filter(|(_, ids)| {
+                ids.iter().any(|&id| {
+                    claimed.contains(&id) || shows_a_file(remote.roster(), id, &remote.runs_of(id))
+                })
+            }) {
+                let (excerpt, remote) = (excerpt.clone(), remote.clone());
+                let want = Want::Listing { prefix: name.prefix(), since_ns: None };
+                views.insert(
+                    name.as_str().to_owned(),
+                    Arc::new(View { excerpt, remote, librarian: None, want, is_only_a_folder: true }),
+                );
+                excerpted.extend(ids);
+            }
+        }
+        let mut candidates = self.candidates(&remote, &(&under_prefix - &excerpted), wants);
+        candidates.retain(|_| !remote.roll.answered.is_empty());
         for (name, Taken { excerpt, librarian, want, holes: its_holes, .. }) in
             self.take_all(&remote, candidates).await
         {
             views.insert(
                 name.as_str().to_owned(),
-                Arc::new(View { excerpt, remote: remote.clone(), librarian, want }),
+                Arc::new(View { excerpt, remote: remote.clone(), librarian, want, is_only_a_folder: false }),
             );
             excerpted.extend(&stations[&name]);
             holes.extend(its_holes);
@@ -88,10 +130,28 @@ impl Reader {
         Ok((reader, doubts))
     }
 
+    /// The producers of the stations that are known to have a file from the archives' have-lists, so that no roll call need name them.
+    async fn stations_claimed(&self, prefix: &str) -> BTreeSet<MachineId> {
+        if self.shortcuts == Shortcuts::None {
+            return BTreeSet::new();
+        }
+        self.hear_roster().await;
+        let (roster, none) = (self.parts.store.roster(), Roll::default());
+        let has_a_file = |&id: &MachineId| shows_a_file(&roster, id, &self.parts.checker.runs_of(&none, id));
+        let stations = stations_of(&roster, &producers_under(&roster, self.parts.store.id(), prefix));
+        stations.into_values().filter(|ids| ids.iter().any(has_a_file)).flatten().collect()
+    }
+
+    /// Learns of any station that has joined, and has the archives' have-lists, if they can be heard.
+    pub async fn hear_roster(&self) {
+        self.parts.checker.call_roll(&[self.parts.store.id()].into(), self.demand()).await;
+    }
+
     /// Calls the roll, unless no station could be excerpted. Returns the producers under the prefix, and all that it asked about.
     async fn hear_lazily(
         &self,
         prefix: &str,
+        unasked: &BTreeSet<MachineId>,
     ) -> Option<(Arc<Remote>, BTreeSet<MachineId>, BTreeSet<MachineId>)> {
         if self.shortcuts == Shortcuts::None {
             return None;
@@ -102,7 +162,7 @@ impl Reader {
             if under_prefix.iter().all(|&id| self.parts.logs.mirrors(id)) {
                 return None;
             }
-            let asked = under_prefix.iter().copied().chain(roster.librarians()).collect();
+            let asked = under_prefix.difference(unasked).copied().chain(roster.librarians()).collect();
             let remote =
                 Remote::new(self, self.parts.checker.call_roll(&asked, self.demand()).await?, &asked).await;
             // The answers may have come behind the admission of a producer, or the appointment of a librarian.
@@ -204,15 +264,31 @@ impl Reader {
             let kept = self.kept_for(remote.roster(), candidate);
             kept.map(|kept| taken.insert(candidate.name.clone(), kept)).is_none()
         });
-        if !candidates.is_empty() {
-            match self.take_afresh(remote, candidates).await {
-                Ok(new) => {
-                    self.parts.kept.add(new.clone());
-                    taken.extend(new);
-                }
+        if candidates.is_empty() {
+            return taken;
+        }
+        let library = Arc::new(if self.shortcuts == Shortcuts::Manifests {
+            Library::best(self, remote).await
+        } else {
+            None
+        });
+        let (is_one_of_many, mut candidates) = (candidates.len() > MANY_STATIONS, candidates.into_iter());
+        let groups = std::iter::from_fn(|| {
+            let group = Vec::from_iter(candidates.by_ref().take(STATIONS_TOGETHER));
+            let (reader, remote, library) = (self.clone(), remote.clone(), library.clone());
+            (!group.is_empty())
+                .then_some(async move { reader.take_afresh(&remote, &library, group, is_one_of_many).await })
+        });
+        let mut groups = stream::iter(Vec::from_iter(groups)).buffer_unordered(GROUPS_AT_ONCE).boxed();
+        let mut new = BTreeMap::new();
+        while let Some(group) = groups.next().await {
+            match group {
+                Ok(stations) => new.extend(stations),
                 Err(error) => tracing::debug!(%error, "an excerpt could not be begun"),
             }
         }
+        self.parts.kept.add(new.clone());
+        taken.extend(new);
         taken
     }
 
@@ -234,26 +310,31 @@ impl Reader {
     async fn take_afresh(
         &self,
         remote: &Arc<Remote>,
+        library: &Arc<Option<Library>>,
         candidates: Vec<Candidate>,
+        is_one_of_many: bool,
     ) -> Result<BTreeMap<StationName, Taken>> {
         let roster = remote.roster().clone();
         let excerpt = blocking(move || Excerpt::new(roster));
-        let library = Arc::new(if self.shortcuts == Shortcuts::Manifests {
-            Library::best(self, remote).await
-        } else {
-            None
-        });
         let (excerpt, mut stations) = (Arc::new(excerpt.await?), BTreeMap::new());
         let take = |candidate: Candidate| {
             let (reader, remote, excerpt, library) =
                 (self.clone(), remote.clone(), excerpt.clone(), library.clone());
             let asked = (candidate.name.clone(), candidate.want.clone(), Tips::of(&candidate.producers));
+            let first_step = if is_one_of_many && candidate.want.is_for_last_bytes() {
+                SHORT_STEP
+            } else {
+                NEAR_POSITIONS
+            };
             ahead(async move {
-                (asked, reader.take_excerpt(&remote, &excerpt, (*library).as_ref(), candidate).await)
+                (
+                    asked,
+                    reader.take_excerpt(&remote, &excerpt, (*library).as_ref(), candidate, first_step).await,
+                )
             })
         };
-        let librarian = (*library).as_ref().map(|it| it.librarian);
-        let mut taken = stream::iter(candidates).map(take).buffer_unordered(STATIONS_AT_ONCE).boxed();
+        let librarian = (**library).as_ref().map(|it| it.librarian);
+        let mut taken = stream::iter(candidates).map(take).buffer_unordered(STATIONS_TOGETHER).boxed();
         while let Some(((name, want, tips), outcome)) = taken.next().await {
             match outcome {
                 Ok(Excerpted { holes, .. }) => {
@@ -274,6 +355,7 @@ impl Reader {
         excerpt: &Arc<Excerpt>,
         library: Option<&Library>,
         Candidate { name, mut producers, want, unlisted }: Candidate,
+        first_step: u64,
     ) -> Tried<Excerpted> {
         for (producer, library) in producers.iter_mut().zip(library.into_iter().cycle()) {
             let root = library.root_of(remote, producer.id).await?;
@@ -290,9 +372,7 @@ impl Reader {
             return Err(NoShortcut::TooLong);
         }
         let budget = if has_manifest { u64::MAX / 2 } else { LEAST_BUDGET.max(unlisted / 4) };
-        let taken =
-            excerpt_station(remote, excerpt, &producers, &want, Pace { first_step: NEAR_POSITIONS, budget })
-                .await?;
+        let taken = excerpt_station(remote, excerpt, &producers, &want, Pace { first_step, budget }).await?;
         if is_counted {
             *self.parts.walked.lock().entry(name).or_default() += taken.positions_read;
         }
@@ -335,6 +415,14 @@ impl Want {
         }
         want.start().starts_with(&station.prefix()).then_some(want)
     }
+}
+
+/// Whether it is a gateway that has published something which nothing can hide. A laptop may have saved only a librarian's sheets.
+fn shows_a_file(roster: &Roster, producer: MachineId, runs: &[Run]) -> bool {
+    roster.member(producer).is_some_and(|it| it.role == Role::Gateway)
+        && roster.unplaced_retractions().is_empty()
+        && roster.retracted_positions(producer).next().is_none()
+        && runs.iter().any(|run| !run.is_of_losses())
 }
 
 /// These producers, by their stations.

@@ -593,8 +593,14 @@ fn is_all_elsewhere(
 /// The machines whose objects could have names that start with `prefix`, among those that `reader` lists.
 pub(crate) fn producers_under(roster: &Roster, reader: MachineId, prefix: &str) -> BTreeSet<MachineId> {
     let may_match = |producer: &MachineId| roster.station_of(*producer).name.may_hold(prefix);
-    let writers = roster.machines().filter(|machine| machine.role.writes());
-    writers
+    // A station has the name of one of its machines.
+    let machines = match prefix.split_once('/') {
+        Some((station, _)) => roster.find(station).map(|it| roster.station_mates(it.id)).unwrap_or_default(),
+        None => roster.machines().collect(),
+    };
+    machines
+        .into_iter()
+        .filter(|machine| machine.role.writes())
         .map(|machine| machine.id)
         .filter(may_match)
         .filter(|&id| is_in_scope(roster, reader, id))

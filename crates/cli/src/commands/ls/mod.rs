@@ -206,7 +206,10 @@ impl Call for List {
             View::Versions => Want::Listing { prefix, since_ns: None },
             View::Names | View::Exact | View::Shallow => Want::Listing { prefix, since_ns },
         };
-        let (reader, doubts) = selection.check(&reader, want).await?;
+        let (reader, doubts) = match self.view {
+            View::Shallow => selection.check_folders(&reader).await?,
+            _ => selection.check(&reader, want).await?,
+        };
         let (losses, doubts) = (doubts.written_off(), doubts.for_listing());
         let verdict = reader.demand().accept(self.lacks(&selection, doubts.clone()));
         let mut flaws = Flaws::default();
