@@ -15,6 +15,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Batch and page](batch-and-page.md) | What one signature covers, and when it is made |
 | [A batch with a head](batch-head.md) | Proving a place in a log without the batch, and room for what comes next |
 | [Logs of losses](logs-of-losses.md) | A loss as a signed batch, health as one register, and a write-off as a deed |
+| [Packing pictures](packing-pictures.md) | JPEGs a block at a time. Lepton and JPEG XL lost |
 | [Packing binary records](binary-records.md) | TOB files and miniSEED as numbers |
 | [A copy within reach](a-copy-within-reach.md) | Data that only archives which dial hold |
 | [Only a reader's removal starts a rewrap](rewrap-only-for-readers.md) | Who may have had a generation |
@@ -1260,7 +1261,7 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [brook17](bug-brook17-next-log-is-lost-meanwhile.md) | The next log is lost while the last one's copy is packed |
 | [brook18](bug-brook18-merge-that-is-copied-back.md) | A merge that is copied back is listed twice |
 | [long1](bug-long1-eight-seeds-of-the-long-run.md) | Eight seeds of the loggers' model fail |
-| [long2](bug-long2-six-more-seeds.md) | Six more seeds of the loggers' model fail |
+| [long2](bug-long2-six-more-seeds.md) | Six more seeds of the loggers' model failed |
 | [fleet2](bug-fleet2-warning-names-an-unlisted-file.md) | A warning names a file that is not listed |
 | [mead1](bug-mead1-death-just-after-newcomers-are-ready.md) | A death just after newcomers are ready stops confirmations |
 | [moat1](bug-moat1-slow-archive-and-stale-clock.md) | A slow archive and a stale clock end an order |
