@@ -15,6 +15,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Batch and page](batch-and-page.md) | What one signature covers, and when it is made |
 | [A batch with a head](batch-head.md) | Proving a place in a log without the batch, and room for what comes next |
 | [Logs of losses](logs-of-losses.md) | A loss as a signed batch, health as one register, and a write-off as a deed |
+| [Packing pictures](packing-pictures.md) | JPEGs a block at a time. Lepton and JPEG XL lost |
 | [Packing binary records](binary-records.md) | TOB files and miniSEED as numbers |
 | [A copy within reach](a-copy-within-reach.md) | Data that only archives which dial hold |
 | [Only a reader's removal starts a rewrap](rewrap-only-for-readers.md) | Who may have had a generation |
@@ -99,6 +100,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Earlier runs of growth](earlier-growth.md) | The runs and forecasts that GROWTH.md no longer gives in full |
 | [Lost to the others](lost-to-the-others.md) | Calling an archive dark on two facts, before its heartbeat runs out |
 | [Lazy laptops](lazy-laptops.md) | Listing only the stations that are read, and all that had rested on listing everything |
+| [Reading the whole fleet](the-whole-fleet.md) | The last row of 10,000 stations, the list of stations, and a librarian that appoints itself |
+| [`get -r` of many small files](many-files.md) | Syncing copies in groups, and no listing for each file |
 | [Skipping](skipping.md) | A catalog for one read, and when the rest of a log cannot matter |
 | [Manifests and repacks](manifests.md) | A librarian that can only leave things out |
 | [Listing since some time](since.md) | One rule for every laptop, and a librarian that notes where clocks went back |
