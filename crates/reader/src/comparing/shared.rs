@@ -149,9 +149,9 @@ impl Compared {
         // Pictures that take each other's place are not compared any further.
         if *tie == Tie::Next
             && (shared != Shared::Nothing
-                || !self.side.is_unique(evidence).await?
-                    && !self.side.is_being_filled_in(&own.file, evidence).await?
-                    && !(side.size > self.side.size && self.side.is_start_of(side, evidence).await?))
+                || !(self.side.is_unique(evidence).await?
+                    || self.side.is_being_filled_in(&own.file, evidence).await?
+                    || side.size > self.side.size && self.side.is_start_of(side, evidence).await?))
         {
             return Some(shared);
         }
