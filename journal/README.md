@@ -101,6 +101,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Earlier runs of growth](earlier-growth.md) | The runs and forecasts that GROWTH.md no longer gives in full |
 | [Lost to the others](lost-to-the-others.md) | Calling an archive dark on two facts, before its heartbeat runs out |
 | [Lazy laptops](lazy-laptops.md) | Listing only the stations that are read, and all that had rested on listing everything |
+| [Reading the whole fleet](the-whole-fleet.md) | The last row of 10,000 stations, the list of stations, and a librarian that appoints itself |
+| [`get -r` of many small files](many-files.md) | Syncing copies in groups, and no listing for each file |
 | [Skipping](skipping.md) | A catalog for one read, and when the rest of a log cannot matter |
 | [Manifests and repacks](manifests.md) | A librarian that can only leave things out |
 | [Listing since some time](since.md) | One rule for every laptop, and a librarian that notes where clocks went back |
@@ -1261,6 +1263,7 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [brook18](bug-brook18-merge-that-is-copied-back.md) | A merge that is copied back is listed twice |
 | [long1](bug-long1-eight-seeds-of-the-long-run.md) | Eight seeds of the loggers' model fail |
 | [long2](bug-long2-six-more-seeds.md) | Six more seeds of the loggers' model failed |
+| [long3](bug-long3-two-more-seeds.md) | Two more seeds of the loggers' model fail |
 | [fleet2](bug-fleet2-warning-names-an-unlisted-file.md) | A warning names a file that is not listed |
 | [mead1](bug-mead1-death-just-after-newcomers-are-ready.md) | A death just after newcomers are ready stops confirmations |
 | [moat1](bug-moat1-slow-archive-and-stale-clock.md) | A slow archive and a stale clock end an order |
