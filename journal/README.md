@@ -15,6 +15,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Batch and page](batch-and-page.md) | What one signature covers, and when it is made |
 | [A batch with a head](batch-head.md) | Proving a place in a log without the batch, and room for what comes next |
 | [Logs of losses](logs-of-losses.md) | A loss as a signed batch, health as one register, and a write-off as a deed |
+| [Saving a large file](saving-quickly.md) | A quicker search for columns, and three blocks at once. Both goals are missed |
 | [Packing pictures](packing-pictures.md) | JPEGs a block at a time. Lepton and JPEG XL lost |
 | [Packing binary records](binary-records.md) | TOB files and miniSEED as numbers |
 | [A copy within reach](a-copy-within-reach.md) | Data that only archives which dial hold |
