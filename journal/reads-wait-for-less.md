@@ -66,6 +66,7 @@ Pairs are the median and the p99 in seconds, with the command's own start. Round
 | Without `runs` | 0.68, 11 |
 | Without `pieces` | 0.46, 3.6 |
 | **With all** | **0.34, 1.5** |
+| With all, at 100 reads a second, while the host's load was 180 | 1.0, 28 |
 
 | `experiments/reads/by-id.toml`, at 28 reads a second | |
 |---|---|
@@ -78,12 +79,13 @@ Pairs are the median and the p99 in seconds, with the command's own start. Round
 | `station`, while the same laptop lists 800,000 objects of another station | 20 | 0.15 |
 | `silent`, just after an archive has frozen with a batch that only it has | 4.1 | 0.82 |
 
-`likely`, `ahead` and the changes with no switch were not measured by themselves. The rule for a slow link changed after these runs.
+`likely`, `ahead` and the changes with no switch were not measured by themselves. The rule for a slow link changed after all but the run by name at 100 a second.
 `experiments/reads/play.sh` plays both workloads at 100 reads a second, and `switches.patch` there turns each change off and records the traces.
 
 ## What stays open
 
 - The target is a median of three round trips and a p99 of one second, at 100 reads a second. No run on a quiet host has shown that yet, and `churn` and `rough-storm` have not been played.
-- By name, the slowest reads left were of two kinds. Some waited 0.85 s for an archive that had just frozen with a batch of their station. Others walked an excerpt to an old file of a station with no manifest.
+- The run by name at 100 reads a second was not traced. Its tail may be the starved host, or reads of one station queueing for its turn at the catalog.
+- At 15 a second, the slowest reads left were of two kinds. Some waited 0.85 s for an archive that had just frozen with a batch of their station. Others walked an excerpt to an old file of a station with no manifest.
 - Capsules could come with their batches, as they do for `Find`. That would save a read by name one round trip.
 - Logs are still fetched in two ways, by `whole/fetch.rs` for the store and by `excerpt/remote.rs` for one read. They now share the choice of archives, and no more.
