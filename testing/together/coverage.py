@@ -29,6 +29,7 @@ NOT_DRAWN = {
     "set --for --sync-timeout": "It changes when data is sent, and no answer. See crates/cli/tests/orders.",
     "send --sync-timeout": "Its file is no object. See crates/cli/tests/orders.",
     "orders --cancel --sync-timeout": "The same.",
+    "diagnose --timeout --sync-timeout": "The same.",
     "run --inbox --on-receive": "The same.",
     "upgrade --first --status --stop --sync-timeout": "It changes programs, and no answer. See crates/cli/tests/upgrade.",
     "charter --release-key --least-serial --phrase-file --sync-timeout": "The same.",

@@ -55,7 +55,7 @@ fn among_420_stations_the_page_shows_which_are_in_trouble_and_why() -> Result<()
 
     page.eval("document.querySelector('#found td a').click()");
     page.wait_for("#machine", "Its gateway checks in, and has data that it cannot send");
-    page.wait_for("#machine", "raise monthly-budget");
+    page.wait_for("#machine", "blindmesh set STATION monthly-budget=SIZE");
     page.wait_for("#machine", "Waiting to be sent 8.0 MB");
     page.wait_for("#machine", "of 1 kB");
     page.assert_fits("station");
