@@ -66,6 +66,8 @@ pub(crate) enum Tag {
     Spoilt,
     /// A key log's name: how long it was when the index was lost, and with it the record of what had been flushed.
     Unvouched,
+    /// Any key: a row of the owner's agenda.
+    Agenda = 64,
 }
 
 impl Tag {

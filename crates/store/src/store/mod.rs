@@ -1,5 +1,6 @@
 //! The [`Store`], and the questions that it answers from its runs and its index.
 
+mod agenda;
 mod arrivals;
 mod commit;
 mod erase;

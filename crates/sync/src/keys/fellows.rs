@@ -47,7 +47,7 @@ impl Keys {
         if !self.lacks_rewraps() || cannot_store || may_have_them || !cx.is_due(self.rounds.next_step_at()) {
             return;
         }
-        let page = self.capsules_without_rewraps(self.rounds.after, NOTES_PER_MESSAGE);
+        let page = Self::capsules_without_rewraps(cx, self.rounds.after, NOTES_PER_MESSAGE);
         let (mut fellows, mut wanted) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
         for &capsule in &page {
             let Ok(Some(summary)) = cx.store.capsule_summary(&capsule) else { continue };

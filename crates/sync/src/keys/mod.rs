@@ -248,6 +248,7 @@ impl Keys {
     }
 
     pub fn keep_house(&mut self, cx: &mut Cx, claims: &Claims) {
+        self.survey_if_lists_are_gone(cx);
         // A survey reads the keys, and damage begins it anew. So all that one finds is told together, at its end.
         if !self.is_surveying() {
             let records = cx.store.writable(WRITES).take_rotten_keys();

@@ -144,23 +144,33 @@ fn only_the_removal_of_its_author_puts_off_the_end_of_a_rewraps_grace_period() {
     }
 }
 
-/// The known issue K44. No real mesh makes enough capsules in a test, so this counts the entries of the list in memory.
 #[test]
-#[should_panic(expected = "are listed in memory")]
-fn the_capsules_that_await_a_rewrap_take_no_more_memory_as_they_grow_more() {
-    let mut in_memory = [1, 2].map(|pages| pages * crate::limits::QUERY_DUE_CAPSULES);
-    for count in &mut in_memory {
-        let (mut kit, ..) = after_a_removal();
-        for first in 1..=*count as u64 {
-            let seed = *blake3::hash(&first.to_le_bytes()).as_bytes();
-            Sample::from_seed(GATEWAYS[0], first, 10, seed).put(&mut kit.store);
-        }
-        let mut keys = restart(&mut kit);
-        survey(&mut kit, &mut keys);
-        assert_eq!(keys.access(&mut kit.cx(), &Claims::default()).to_rewrap, *count as u64 + 1);
-        *count = keys.retirement.due_in_memory();
+fn the_lists_of_a_rewrap_are_paged_from_the_index_and_outlast_a_restart() {
+    let (mut kit, _, first) = after_a_removal();
+    let mut all = BTreeSet::from([first]);
+    for first in 1..=2 * crate::limits::QUERY_DUE_CAPSULES as u64 {
+        let sample =
+            Sample::from_seed(GATEWAYS[0], first, 10, *blake3::hash(&first.to_le_bytes()).as_bytes());
+        sample.put(&mut kit.store);
+        all.insert(sample.capsule.id());
     }
-    assert!(in_memory[1] <= in_memory[0], "{in_memory:?} capsules are listed in memory");
+    let mut keys = restart(&mut kit);
+    survey(&mut kit, &mut keys);
+    push_rewrap(&mut kit, &mut keys, ADMIN, first).unwrap();
+    all.remove(&first);
+
+    // With no survey, so nothing but the index can have told it.
+    let mut keys = restart(&mut kit);
+    let mut listed = Vec::new();
+    while let crate::Reply::Due(page) = keys.due_capsules(&kit.cx(), listed.last().copied())
+        && !page.is_empty()
+    {
+        listed.extend(page);
+    }
+    assert_eq!(listed, Vec::from_iter(all));
+    survey(&mut kit, &mut keys);
+    let access = keys.access(&mut kit.cx(), &Claims::default());
+    assert_eq!(access, Access { to_rewrap: listed.len() as u64, to_erase: 1 });
 }
 
 #[test]

@@ -20,12 +20,11 @@ const LATER: Duration = Duration::from_secs(1_000_000);
 /// Whether a file's contents decode.
 type Decodes = fn(&[u8]) -> bool;
 
-const FILES: [(&str, Decodes); 11] = [
+const FILES: [(&str, Decodes); 10] = [
     ("stranded", decodes::<BTreeMap<MachineId, Vec<ProducerRuns>>>),
     ("lost", decodes::<BTreeMap<MachineId, Vec<Run>>>),
     ("suspect", decodes::<BTreeMap<MachineId, u64>>),
     ("scrub", decodes::<Scrub>),
-    ("grace", decodes::<BTreeMap<u64, u64>>),
     ("home", |bytes| bytes.len() == 32),
     ("debts", decodes::<BTreeMap<MachineId, u64>>),
     ("unlisted", decodes::<BTreeMap<MachineId, [Vec<(u64, u64)>; 2]>>),

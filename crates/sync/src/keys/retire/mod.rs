@@ -7,77 +7,39 @@
 //! but the period of the first [runs on](outdated).
 
 mod grace;
+mod lists;
 mod outdated;
 mod reseal;
 mod survey;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Unbounded};
+use std::collections::BTreeSet;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{CapsuleId, GenerationId, Note, NoteId};
+use blindmesh_seal::{CapsuleId, GenerationId, Note};
 use blindmesh_store::Error;
 
 use self::grace::Grace;
+use self::lists::{List, Lists, Period};
 use self::survey::Survey;
 use super::{is_live, standing};
 use crate::cx::Cx;
 use crate::keys::Keys;
 use crate::limits::{ERASED_AT_ONCE, QUERY_DUE_CAPSULES, REPLY_BYTES};
 use crate::wire::{RewrapReport, Serial};
-use crate::{Access, Now, Reply};
+use crate::{Access, Reply};
 
 #[derive(Default)]
 pub(super) struct Retirement {
-    /// Exposed, with no live rewrap.
-    due: BTreeSet<CapsuleId>,
-    /// Not exposed, but with nothing better than a reseal to open it, as after rot.
-    bare: BTreeSet<CapsuleId>,
-    /// Exposed, with a live rewrap.
-    rewrapped: BTreeMap<CapsuleId, Rewrapped>,
-    by_number: BTreeMap<u64, CapsuleId>,
-    by_deadline: BTreeSet<(Now, CapsuleId)>,
-    /// When the period ends of each rewrap that a later removal has made stale.
-    outdated: BTreeMap<(CapsuleId, NoteId), Now>,
-    /// None of those ends before this.
-    outdated_due: Now,
-    latest: Serial,
+    lists: Lists,
+    /// Tells the numbers of this run's changes from those of another's.
+    session: u64,
     survey: Survey,
     grace: Grace,
 }
 
-#[derive(Clone, Copy)]
-struct Rewrapped {
-    /// The rewrap that started the grace period.
-    note: NoteId,
-    erase_at: Now,
-    /// How many live rewraps it has, and the number of the change that brought the last.
-    rewraps: usize,
-    number: u64,
-}
-
 impl Retirement {
-    #[cfg(test)]
-    pub(super) fn due_in_memory(&self) -> usize {
-        self.due.len()
-    }
-
-    fn next_number(&mut self) -> u64 {
-        self.latest.number += 1;
-        self.latest.number
-    }
-
-    fn take_rewrapped(&mut self, capsule: CapsuleId) -> Option<Rewrapped> {
-        let entry = self.rewrapped.remove(&capsule)?;
-        self.by_number.remove(&entry.number);
-        self.by_deadline.remove(&(entry.erase_at, capsule));
-        Some(entry)
-    }
-
-    fn put_rewrapped(&mut self, capsule: CapsuleId, entry: Rewrapped) {
-        self.by_number.insert(entry.number, capsule);
-        self.by_deadline.insert((entry.erase_at, capsule));
-        self.rewrapped.insert(capsule, entry);
+    fn latest(&self) -> Serial {
+        Serial { session: self.session, number: self.lists.totals.number }
     }
 }
 
@@ -125,56 +87,49 @@ impl Keys {
         Some(Openers { is_here: summary.is_some(), has_seal, has_stale_seal, live, stale, closed })
     }
 
+    fn are_lists_in_doubt(&self, cx: &Cx) -> bool {
+        self.is_surveying() || Lists::are_gone(cx)
+    }
+
     /// Puts a capsule on the list where it now belongs, if on any.
     pub(super) fn review(&mut self, cx: &mut Cx, capsule: CapsuleId) {
+        if Lists::are_gone(cx) {
+            return;
+        }
         let Some(openers) = self.openers(cx, capsule) else { return };
         let (is_exposed, Openers { is_here, has_seal, live, stale, .. }) = (openers.is_exposed(), openers);
-        let lists = &mut self.retirement;
-        let before = lists.take_rewrapped(capsule);
-        lists.keep_periods(cx, capsule, before, &stale);
-        if !(is_exposed && is_here && live.is_empty()) {
-            lists.due.remove(&capsule);
-        } else if !lists.due.contains(&capsule) {
-            lists.due.insert(capsule);
+        let lists = &mut self.retirement.lists;
+        let before = lists.period(cx, capsule);
+        if let Some(period) = before.filter(|it| stale.iter().any(|note| note.id() == it.note)) {
+            lists.set_outdated(cx, period, true);
+        }
+        if lists.set(cx, List::Due, capsule, is_exposed && is_here && live.is_empty()) {
             lists.next_number();
             self.rounds.note_news();
         }
-        let is_bare = is_here && !has_seal && !is_exposed && live.is_empty();
-        if !is_bare {
-            lists.bare.remove(&capsule);
-        } else if lists.bare.insert(capsule) {
+        if lists.set(cx, List::Bare, capsule, is_here && !has_seal && !is_exposed && live.is_empty()) {
             self.rounds.note_news();
         }
-        if !is_exposed || live.is_empty() {
-            return;
-        }
-        let rewraps = live.len();
-        let before = before.filter(|it| live.iter().any(|note| note.id() == it.note));
-        let entry = match before {
-            Some(before) if before.rewraps == rewraps => before,
-            Some(before) => Rewrapped { rewraps, number: lists.next_number(), ..before },
+        let (running, rewraps) =
+            (before.filter(|it| live.iter().any(|note| note.id() == it.note)), live.len());
+        let after = live.first().filter(|_| is_exposed).map(|first| match running {
+            Some(running) if running.rewraps == rewraps => running,
+            Some(running) => Period { rewraps, number: lists.next_number(), ..running },
             None => {
-                let left = cx.config.retire_after.saturating_sub(lists.grace.served(&live));
-                Rewrapped {
-                    note: live[0].id(),
-                    erase_at: cx.now + left,
-                    rewraps,
-                    number: lists.next_number(),
-                }
+                let (since_ms, number) = (lists.clock_ms(cx), lists.next_number());
+                Period { capsule, note: first.id(), since_ms, rewraps, number }
             }
-        };
-        lists.put_rewrapped(capsule, entry);
+        });
+        lists.set_period(cx, before, after);
     }
 
     /// Not before the roster is known to be fresh: an old one may take a thief's rewrap for a live one.
     pub(super) fn erase_retired(&mut self, cx: &mut Cx) {
-        if !cx.has_quorum || !self.are_durable() || self.is_surveying() {
+        if !cx.has_quorum || !self.are_durable() || self.are_lists_in_doubt(cx) {
             return;
         }
         self.erase_under_outdated(cx);
-        let deadlines = self.retirement.by_deadline.iter().take_while(|(at, _)| *at <= cx.now);
-        let expired: Vec<_> = deadlines.map(|(_, capsule)| *capsule).take(ERASED_AT_ONCE).collect();
-        for capsule in expired {
+        for Period { capsule, .. } in self.retirement.lists.ended(cx, List::ByAge, ERASED_AT_ONCE) {
             let Some(openers) = self.openers(cx, capsule) else { continue };
             if openers.is_exposed() && !openers.live.is_empty() && !self.erase(cx, capsule, openers) {
                 return;
@@ -198,14 +153,14 @@ impl Keys {
     }
 
     pub(super) fn rewrap_report(&mut self, cx: &mut Cx) -> Option<RewrapReport> {
-        if cx.role != Role::Archive || self.is_surveying() {
+        if cx.role != Role::Archive || self.are_lists_in_doubt(cx) {
             return None;
         }
         let Access { to_rewrap, to_erase } = self.own_access(cx);
         Some(RewrapReport {
             to_rewrap,
             to_erase,
-            latest: self.retirement.latest,
+            latest: self.retirement.latest(),
             unhanded: self.handouts.owed.report(cx),
         })
     }
@@ -213,25 +168,28 @@ impl Keys {
     /// Neither count falls to zero before all of its work is known and on the disk.
     pub(super) fn own_access(&mut self, cx: &mut Cx) -> Access {
         self.finish_survey_if_alone(cx);
-        let lists = &self.retirement;
-        let is_unsure = self.is_surveying() && self.has_stale_generation(cx);
-        let is_erasing = lists.grace.erasing.is_some_and(|erased| erased > cx.store.durable())
+        let (totals, grace) = (self.retirement.lists.totals, &self.retirement.grace);
+        let is_unsure = self.has_stale_generation(cx) && self.are_lists_in_doubt(cx);
+        let is_erasing = grace.erasing.is_some_and(|erased| erased > cx.store.durable())
             || self.handouts.may_have_to_erase(cx);
         Access {
-            to_rewrap: lists.due.len().max(is_unsure.into()) as u64,
-            to_erase: lists.rewrapped.len().max(is_erasing.into()) as u64,
+            to_rewrap: totals.due.max(is_unsure.into()),
+            to_erase: totals.rewrapped.max(is_erasing.into()),
         }
     }
 
     pub(super) fn lacks_rewraps(&self) -> bool {
-        !self.retirement.due.is_empty() || !self.retirement.bare.is_empty()
+        self.retirement.lists.totals.due + self.retirement.lists.totals.bare > 0
     }
 
     /// The first few capsules after this one that need a live rewrap and have none.
-    pub(super) fn capsules_without_rewraps(&self, after: Option<CapsuleId>, count: usize) -> Vec<CapsuleId> {
-        let lists = [&self.retirement.due, &self.retirement.bare];
-        let next = lists.map(|it| it.range((after.map_or(Unbounded, Excluded), Unbounded)).take(count));
-        BTreeSet::from_iter(next.into_iter().flatten().copied()).into_iter().take(count).collect()
+    pub(super) fn capsules_without_rewraps(
+        cx: &Cx,
+        after: Option<CapsuleId>,
+        count: usize,
+    ) -> Vec<CapsuleId> {
+        let next = [List::Due, List::Bare].map(|list| Lists::page(cx, list, after, count));
+        BTreeSet::from_iter(next.into_iter().flatten()).into_iter().take(count).collect()
     }
 
     /// Answers [`Query::Due`](crate::Query::Due).
@@ -240,20 +198,22 @@ impl Keys {
             // Their rewraps may be here already, and a second of each would only lengthen the queue.
             return Reply::Due(Vec::new());
         }
-        let due = self.retirement.due.range((after.map_or(Unbounded, Excluded), Unbounded));
-        Reply::Due(due.take(QUERY_DUE_CAPSULES).copied().collect())
+        let page = Lists::page(cx, List::Due, after, QUERY_DUE_CAPSULES);
+        // A short page says that there is no more, and an index that is being made again cannot say that.
+        if Lists::are_gone(cx) { Reply::Behind } else { Reply::Due(page) }
     }
 
     /// Answers [`Query::Rewrapped`](crate::Query::Rewrapped).
     pub fn rewraps_to_check(&self, cx: &mut Cx, after: Serial) -> Result<Reply, Error> {
-        if self.is_surveying() {
+        if self.are_lists_in_doubt(cx) {
             // The asker would go on from beyond rewraps that we have yet to find live again.
             return Ok(Reply::Behind);
         }
-        let Retirement { by_number, latest, .. } = &self.retirement;
+        let latest = self.retirement.latest();
         let after = if after.session == latest.session { after.number } else { 0 };
-        let (mut notes, mut bytes, mut through) = (Vec::new(), 0, *latest);
-        for (count, (&number, capsule)) in by_number.range((Excluded(after), Unbounded)).enumerate() {
+        let (mut notes, mut bytes, mut through) = (Vec::new(), 0, latest);
+        let changed = Lists::changed_after(cx, after, QUERY_DUE_CAPSULES + 1)?;
+        for (count, &Period { number, ref capsule, .. }) in changed.iter().enumerate() {
             if count == QUERY_DUE_CAPSULES || bytes > REPLY_BYTES / 2 {
                 through.number = number - 1;
                 break;

@@ -4,55 +4,33 @@
 //! unless the rewrap's own author is out. At its end only what that rewrap replaced is erased, since a later one may not
 //! have been checked yet.
 
-use blindmesh_seal::{CapsuleId, Note, NoteId};
+use blindmesh_seal::{Note, NoteId};
 
-use super::{Openers, Retirement, Rewrapped};
-use crate::Now;
+use super::Openers;
+use super::lists::List;
 use crate::cx::Cx;
 use crate::keys::{Keys, is_trusted};
 use crate::limits::ERASED_AT_ONCE;
 
-impl Retirement {
-    /// Goes on with the periods that a capsule's stale rewraps had begun, just `before` or when the node last ran.
-    pub(super) fn keep_periods(
-        &mut self,
-        cx: &Cx,
-        capsule: CapsuleId,
-        before: Option<Rewrapped>,
-        stale: &[Note],
-    ) {
-        for note in stale {
-            let running = before.filter(|it| it.note == note.id()).map(|it| it.erase_at);
-            let saved =
-                self.grace.served_by(note).map(|it| cx.now + cx.config.retire_after.saturating_sub(it));
-            if let Some(erase_at) = running.or(saved) {
-                self.outdated.entry((capsule, note.id())).or_insert(erase_at);
-                self.outdated_due = self.outdated_due.min(erase_at);
-            }
-        }
-    }
-}
-
 impl Keys {
     pub(super) fn erase_under_outdated(&mut self, cx: &mut Cx) {
+        let ended = self.retirement.lists.ended(cx, List::Outdated, ERASED_AT_ONCE);
         // What is erased is resealed first, which takes a generation that no removed laptop has.
-        if cx.now < self.retirement.outdated_due || cx.roster.first_closed_generation().is_none() {
+        if ended.is_empty() || cx.roster.first_closed_generation().is_none() {
             return;
         }
-        let expired = self.retirement.outdated.iter().filter(|(_, at)| **at <= cx.now);
-        for (capsule, rewrap) in Vec::from_iter(expired.map(|(it, _)| *it).take(ERASED_AT_ONCE)) {
-            let Some(openers) = self.openers(cx, capsule) else { continue };
+        for period in ended {
+            let Some(openers) = self.openers(cx, period.capsule) else { continue };
             // It is forgotten only once a look finds nothing left.
-            let Some(replaced) = replaced_by(cx, openers, rewrap) else {
-                self.retirement.outdated.remove(&(capsule, rewrap));
+            let Some(replaced) = replaced_by(cx, openers, period.note) else {
+                self.retirement.lists.set_outdated(cx, period, false);
                 continue;
             };
-            if !self.erase(cx, capsule, replaced) {
+            if !self.erase(cx, period.capsule, replaced) {
                 return;
             }
-            self.review(cx, capsule);
+            self.review(cx, period.capsule);
         }
-        self.retirement.outdated_due = self.retirement.outdated.values().copied().min().unwrap_or(Now::MAX);
     }
 }
 

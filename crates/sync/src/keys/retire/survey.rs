@@ -23,6 +23,8 @@ pub(super) struct Survey {
 
 #[derive(Clone, Copy)]
 enum Step {
+    /// For those that are listed as lacking a rewrap, and may have gone since.
+    ListedAfter(Option<CapsuleId>),
     CapsulesAfter(Option<CapsuleId>),
     /// For the rewraps whose capsules are not here, or not stale.
     NotesAfter(Option<NoteId>),
@@ -38,7 +40,9 @@ fn basis(roster: &Roster) -> Basis {
 impl Keys {
     pub(in crate::keys) fn begin_survey(&mut self, cx: &mut Cx) {
         if cx.role == Role::Archive {
-            let next = Some(Step::CapsulesAfter(None));
+            self.retirement.lists.load(cx);
+            let next =
+                Some(if self.lacks_rewraps() { Step::ListedAfter(None) } else { Step::CapsulesAfter(None) });
             self.retirement.survey = Survey { next, step_at: cx.now, basis: basis(cx.roster) };
             cx.wake_by(cx.now);
         }
@@ -50,6 +54,12 @@ impl Keys {
         }
     }
 
+    pub(in crate::keys) fn survey_if_lists_are_gone(&mut self, cx: &mut Cx) {
+        if cx.role == Role::Archive && super::Lists::are_gone(cx) {
+            self.begin_survey(cx);
+        }
+    }
+
     pub(in crate::keys) fn is_surveying(&self) -> bool {
         self.retirement.survey.next.is_some() || self.waits_for_disk()
     }
@@ -57,6 +67,9 @@ impl Keys {
     pub fn tick_survey(&mut self, cx: &mut Cx) {
         if self.is_surveying() && cx.is_due(self.retirement.survey.step_at) {
             self.step_survey(cx);
+            if cx.store.written() > cx.store.durable() {
+                cx.commit_soon();
+            }
             self.retirement.survey.step_at = cx.now + STEP_EVERY;
             cx.wake_by(cx.now + STEP_EVERY);
             self.send_reports(cx);
@@ -78,6 +91,7 @@ impl Keys {
             return false;
         }
         let next = match self.retirement.survey.next {
+            Some(Step::ListedAfter(after)) => Ok(Some(self.survey_listed(cx, after))),
             Some(Step::CapsulesAfter(after)) => self.survey_capsules(cx, after),
             Some(Step::NotesAfter(after)) => self.survey_notes(cx, after),
             None => Ok(None),
@@ -85,6 +99,12 @@ impl Keys {
         let Ok(next) = next else { return false };
         self.retirement.survey.next = next;
         true
+    }
+
+    fn survey_listed(&mut self, cx: &mut Cx, after: Option<CapsuleId>) -> Step {
+        let page = Self::capsules_without_rewraps(cx, after, STEP_ROWS);
+        page.iter().for_each(|&capsule| self.review(cx, capsule));
+        page.get(STEP_ROWS - 1).map_or(Step::CapsulesAfter(None), |&last| Step::ListedAfter(Some(last)))
     }
 
     fn survey_capsules(
