@@ -102,6 +102,10 @@ impl KeyDuties {
         checked.through = through;
         for (capsule, rewraps) in rewraps {
             checked.doubts.remove(&capsule);
+            // To check its own work, the analyst that rewraps would fetch every capsule again.
+            if rewraps.iter().any(|it| it.author() == self.signer.id() && !it.is_blank()) {
+                continue;
+            }
             // A copy that cannot be read here is as good as none: the archive's is asked for later.
             let copy = self.store.capsule(&capsule).ok().flatten();
             if !copy.is_some_and(|copy| self.are_sufficient(&copy, &rewraps)) {

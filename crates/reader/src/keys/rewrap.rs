@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::Standing;
-use blindmesh_seal::{BatchRef, Capsule, CapsuleId, GenerationId, MachineId, Note, Target};
+use blindmesh_seal::{
+    BatchRef, Capsule, CapsuleId, Entropy, GenerationId, MachineId, Note, OsEntropy, Target,
+};
 use blindmesh_store::Cursor;
 use blindmesh_sync::limits::{QUERY_CAPSULES, QUERY_DUE_CAPSULES};
 use blindmesh_sync::wire::{RewrapReport, Serial};
@@ -22,6 +24,9 @@ use crate::seeds::Effort;
 use crate::{Error, Result, Store};
 
 const PARALLEL_QUERIES: usize = 4;
+
+/// Every analyst helps with a list of this length, by pages that begin anywhere. Two then seldom take the same capsules.
+const LONG_LIST: u64 = 64 * QUERY_DUE_CAPSULES as u64;
 
 /// The longest that a sync spends on rewrapping.
 const REWRAP_IN_A_SYNC: Duration = Duration::from_secs(5);
@@ -70,6 +75,11 @@ enum Sweep {
 }
 
 impl Sweep {
+    /// Whether another analyst is at work on a long list. Only while that shrinks, or capsules that never open would keep all busy.
+    fn needs_help(&self, report: &RewrapReport) -> bool {
+        matches!(*self, Self::Watching(_, length) if (LONG_LIST..length).contains(&report.to_rewrap))
+    }
+
     fn is_due(&mut self, report: &RewrapReport, wait: Duration) -> bool {
         match self {
             Self::Watching(turn, length) => {
@@ -101,7 +111,13 @@ impl KeyDuties {
             }
             for (archive, report) in reports {
                 let sweep = archives.entry(archive).or_insert(Sweep::Watching(Turn::default(), 0));
+                let needs_help = sweep.needs_help(&report);
                 if !sweep.is_due(&report, self.wait(&roster)) {
+                    if needs_help {
+                        let mut anywhere = [0; 32];
+                        OsEntropy.fill(&mut anywhere);
+                        self.sweep_page(archive, Some(CapsuleId::from_bytes(anywhere)), &mut attempts).await;
+                    }
                     continue;
                 }
                 let (after, backoff) = match *sweep {
