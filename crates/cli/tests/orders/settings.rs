@@ -305,3 +305,42 @@ fn a_bad_order_is_refused_as_it_is_typed_and_nothing_of_it_is_given() -> Result<
     assert_eq!(lines(&fleet[ADA], &["orders", "--sync-timeout", "0s"])?.len(), 0);
     Ok(())
 }
+
+#[test]
+fn a_replacement_takes_over_its_stations_open_settings_and_expectations_and_no_file() -> Result<()> {
+    let mut fleet = enrolled(1, 3)?;
+    fleet.enrol(Role::Analyst, 1)?;
+    fleet.start_all()?;
+    wait_for_key(&fleet[ADA], WEIR)?;
+    wait_for_key(&fleet[BEN], WEIR)?;
+    let budgeted = give(&fleet[ADA], &["set", WEIR, "monthly-budget=50MB"])?;
+    wait_for_state(&fleet[BEN], WEIR, &budgeted, "applied")?;
+    lines(&fleet[ADA], &["expect", WEIR, "--within", "5h"])?;
+    fleet[WEIR].kill();
+    let paced = give(&fleet[BEN], &["set", WEIR, "sync-interval=10m"])?;
+    let cancelled = give(&fleet[ADA], &["set", WEIR, "monthly-budget=7MB", "--for", "3d"])?;
+    lines(&fleet[ADA], &["orders", "--cancel", &cancelled])?;
+    give(&fleet[ADA], &["send", WEIR, &file(&fleet, "logger.cr1", b"old")?])?;
+
+    // The other admin is away until the station's second replacement.
+    fleet[BEN].stop();
+    let mut last = WEIR.to_owned();
+    for _ in 0..2 {
+        let heir = fleet.add(Role::Gateway);
+        fleet[ADA].remove(&last, &["--not-stolen"])?;
+        fleet[ADA].kill();
+        fleet.admit_with(&fleet[ADA], std::slice::from_ref(&heir), &["--replaces", &last])?;
+        fleet[ADA].start()?;
+        heir.start()?;
+        wait_until("the station's budget", || Ok(budget(&heir)? == Some(50_000_000)))?;
+        last = heir.name().to_owned();
+    }
+    fleet[BEN].start()?;
+    wait_for_setting(&fleet[ADA], &last, "sync-interval", "10m")?;
+    let orders = lines(&fleet[last.as_str()], &["orders"])?;
+    assert_eq!(Vec::from_iter(orders.iter().map(|it| &it["order"])), [&budgeted, &paced]);
+    assert_eq!(lines(&fleet[ADA], &["stations"])?[0]["limit_s"], 5 * 3600);
+
+    lines(&fleet[ADA], &["orders", "--cancel", &budgeted])?;
+    wait_until("its own budget again", || Ok(budget(&fleet[last.as_str()])?.is_none()))
+}

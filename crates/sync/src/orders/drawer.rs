@@ -4,6 +4,7 @@
 //!   second would carry the first one's orders out again.
 //! - An order of this laptop's that a docket takes for ended, though none has said how. `orders` has to tell of it, so its
 //!   transcript stays too.
+//! - The transcript of an order that this laptop may have to hand down to a new gateway.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,6 +31,10 @@ impl FromIterator<Mail> for Drawer {
 impl Drawer {
     pub fn iter(&self) -> impl Iterator<Item = &Mail> {
         self.mail.values()
+    }
+
+    pub fn get(&self, slot: Slot) -> Option<&Mail> {
+        self.mail.get(&slot)
     }
 
     pub fn edition(&self) -> u64 {
@@ -94,9 +99,15 @@ impl Drawer {
         }
     }
 
-    /// Drops what is about machines that are out, and the transcripts that no order needs.
-    pub fn sweep(&mut self, cx: &Cx) {
-        let named = BTreeSet::from_iter(self.iter().filter_map(Mail::order).map(|order| order.id));
+    /// Drops what is about machines that are out, and the transcripts that no order needs. Call it before the mailbag
+    /// drops those of the `lapsed` orders.
+    pub fn sweep(&mut self, cx: &Cx, bag: &Mailbag, lapsed: &[Mail]) {
+        let heritable = lapsed.iter().filter_map(Mail::order).filter(|it| super::heirs::is_heritable(cx, it));
+        let mut named = BTreeSet::from_iter(heritable.map(|order| order.id));
+        for slot in named.iter().map(|&id| Slot::Transcript(id)) {
+            bag.get(slot).filter(|_| self.get(slot).is_none()).inspect(|it| self.put(it));
+        }
+        named.extend(self.iter().filter_map(Mail::order).map(|order| order.id));
         self.mail.retain(|slot, _| match *slot {
             Slot::Description(gateway) | Slot::Order(gateway, _) => cx.roster.member(gateway).is_some(),
             Slot::Transcript(id) => named.contains(&id),

@@ -6,6 +6,7 @@
 //! Every archive and laptop is a `post_office`:
 //! - `mailbag` is all the mail that still counts, and the rules for what replaces what. `bag_file` keeps it on the disk.
 //! - `drawer` has what the mailbag drops, and this machine must not forget.
+//! - `heirs` hands a gateway's orders down to its replacement.
 //! - `exchange` makes two mailbags alike, and `posting` gets a laptop's mail to three archives.
 //! - `counter` is where an archive deals with its gateways. By `vouching`, others confirm that a gateway's card is not an old one.
 //!
@@ -18,6 +19,7 @@ mod counter;
 mod docket;
 mod drawer;
 mod exchange;
+mod heirs;
 mod mail;
 mod mailbag;
 mod post_office;

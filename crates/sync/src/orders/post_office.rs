@@ -134,6 +134,7 @@ impl PostOffice {
         };
         office.drop_lapsed(cx);
         office.file = BagFile::having(office.edition());
+        office.hand_down(cx);
         office.want_files();
         office
     }
@@ -466,7 +467,21 @@ impl PostOffice {
 impl PostOffice {
     pub fn on_roster_changed(&mut self, cx: &mut Cx) {
         self.drop_lapsed(cx);
+        self.hand_down(cx);
         self.exchange.retry();
+    }
+
+    /// What finds no room is tried again at the next start, or change of the roster.
+    fn hand_down(&mut self, cx: &mut Cx) {
+        let owed = super::heirs::owed(cx, &self.bag, &self.lapsed, &self.drawer);
+        if owed.is_empty() {
+            return;
+        }
+        match self.post(cx, &owed) {
+            // The node seals them.
+            Ok(()) => cx.emit(Event::Orders),
+            Err(NoRoom) => tracing::warn!("a new gateway's orders find no room: cancel some others"),
+        }
     }
 
     fn drop_lapsed(&mut self, cx: &Cx) {
@@ -513,8 +528,8 @@ impl PostOffice {
     pub fn keep_house(&mut self, cx: &mut Cx) {
         if cx.now >= self.next_sweep {
             self.next_sweep = cx.now + SWEEP_EVERY;
+            self.drawer.sweep(cx, &self.bag, &self.lapsed);
             self.bag.drop_spent_transcripts();
-            self.drawer.sweep(cx);
         }
         // News goes ahead of the digest that it has changed, or everyone would pull it.
         self.advance(cx);
