@@ -18,6 +18,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Packing binary records](binary-records.md) | TOB files and miniSEED as numbers |
 | [A copy within reach](a-copy-within-reach.md) | Data that only archives which dial hold |
 | [Only a reader's removal starts a rewrap](rewrap-only-for-readers.md) | Who may have had a generation |
+| [A rewrap in year ten](rewrap-in-year-ten.md) | Lists in the index, laptops that share the work, and no key for each month |
 | [Rewraps under shares](rewraps-under-shares.md) | Asking fellow holders, in the place of one tree of all rewraps |
 | [Quick queries](quick-queries.md) | A librarian notes the times of rows, and small files are listed and unpacked side by side |
 | [Rows are a query](rows.md) | A parser for loggers' text, a table in bounded memory, and a follower that remembers no row |

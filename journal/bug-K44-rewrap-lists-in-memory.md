@@ -6,6 +6,6 @@
 
 **Cause.** The capsules that are due, and those that await erasure, are listed in memory.
 
-**Not fixed.** They could be paged from the index, as handouts are.
+**Fix.** They are [rows of the index](rewrap-in-year-ten.md).
 
-**Test.** A gateway makes one capsule for each start or day, so unchanged programs cannot make that many in a test. `the_capsules_that_await_a_rewrap_take_no_more_memory_as_they_grow_more`, in `crates/sync`, counts the entries of one list instead. It is expected to panic.
+**Test.** `the_lists_of_a_rewrap_are_paged_from_the_index_and_outlast_a_restart`, in `crates/sync`. It took the place of one that counted the entries of a list in memory, and was expected to panic.

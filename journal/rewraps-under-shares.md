@@ -31,4 +31,4 @@ nothing left hold every position that any archive is known to. It then writes th
 
 ## What breaks next
 
-The lists of capsules that are due, and that await erasure, are in memory. Ten years of 10,000 gateways give each of 120 archives 1.8 million capsules, which would not fit in 256 MiB after a removal.
+The lists of capsules that are due, and that await erasure, are in memory. Ten years of 10,000 gateways give each of 120 archives 1.8 million capsules, which would not fit in 256 MiB after a removal. They are [now in the index](rewrap-in-year-ten.md).

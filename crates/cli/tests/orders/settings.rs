@@ -332,7 +332,7 @@ fn a_replacement_takes_over_its_stations_open_settings_and_expectations_and_no_f
         fleet.admit_with(&fleet[ADA], std::slice::from_ref(&heir), &["--replaces", &last])?;
         fleet[ADA].start()?;
         heir.start()?;
-        wait_until("the station's budget", || Ok(budget(&heir)? == Some(50_000_000)))?;
+        wait_until("the station's budget", || Ok(budget(&heir).unwrap() == Some(50_000_000)))?;
         last = heir.name().to_owned();
     }
     fleet[BEN].start()?;
@@ -342,5 +342,5 @@ fn a_replacement_takes_over_its_stations_open_settings_and_expectations_and_no_f
     assert_eq!(lines(&fleet[ADA], &["stations"])?[0]["limit_s"], 5 * 3600);
 
     lines(&fleet[ADA], &["orders", "--cancel", &budgeted])?;
-    wait_until("its own budget again", || Ok(budget(&fleet[last.as_str()])?.is_none()))
+    Ok(wait_until("its own budget again", || Ok(budget(&fleet[last.as_str()]).unwrap().is_none()))?)
 }
