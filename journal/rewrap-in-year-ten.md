@@ -28,7 +28,18 @@ Now the row of counts is the proof that the lists are there. Without it nothing 
 - The laptop that rewrapped then checked its own rewraps, for which it fetched capsules again. It no longer does. A copy of its key in a thief's hands is still checked by the others, and the reseal still keeps what was erased.
 - Only one laptop worked, however many ran. Now each takes pages that begin at random, for as long as a list has over 65,536 capsules and shrinks. By arithmetic, two of ten laptops then overlap on about one page in four at that length, and one in a hundred at 1.8 million.
 
-MEASURED
+## What was measured
+
+Three archives on loopback held 100,000 capsules, written by the lab's backfill with one row a day, and had a grace period of a minute. One laptop ran. Each figure is one run on a very busy machine,
+of a quick release build before and a test build after, so the times say nothing.
+
+| | Before | After |
+|---|--:|--:|
+| The largest archive's heap: before the removal, and at its peak | 9 and 54 MiB | 10 and 29 MiB |
+| The laptop's link, for each capsule | 9.1 kB | 4.9 kB |
+
+The memory is the lists' gain, and the link is that of not checking one's own work. We had expected 3.2 kB. The two archives that hear of rewraps from the first fell far behind it, so the laptop probably rewrapped much of their lists again.
+At 4.9 kB, one laptop on 20 Mbit/s needs 20 hours for year ten, if it fills its link. It filled 60% of it at `412e7ab7`, so a day is likely to take two laptops.
 
 ## A key for each month
 

@@ -21,13 +21,14 @@ pub(super) struct Survey {
     basis: Basis,
 }
 
+/// Each goes on after that id.
 #[derive(Clone, Copy)]
 enum Step {
     /// For those that are listed as lacking a rewrap, and may have gone since.
-    ListedAfter(Option<CapsuleId>),
-    CapsulesAfter(Option<CapsuleId>),
+    Listed(Option<CapsuleId>),
+    Capsules(Option<CapsuleId>),
     /// For the rewraps whose capsules are not here, or not stale.
-    NotesAfter(Option<NoteId>),
+    Notes(Option<NoteId>),
 }
 
 type Basis = (Vec<GenerationId>, Vec<(MachineId, bool)>);
@@ -41,8 +42,7 @@ impl Keys {
     pub(in crate::keys) fn begin_survey(&mut self, cx: &mut Cx) {
         if cx.role == Role::Archive {
             self.retirement.lists.load(cx);
-            let next =
-                Some(if self.lacks_rewraps() { Step::ListedAfter(None) } else { Step::CapsulesAfter(None) });
+            let next = Some(if self.lacks_rewraps() { Step::Listed(None) } else { Step::Capsules(None) });
             self.retirement.survey = Survey { next, step_at: cx.now, basis: basis(cx.roster) };
             cx.wake_by(cx.now);
         }
@@ -91,9 +91,9 @@ impl Keys {
             return false;
         }
         let next = match self.retirement.survey.next {
-            Some(Step::ListedAfter(after)) => Ok(Some(self.survey_listed(cx, after))),
-            Some(Step::CapsulesAfter(after)) => self.survey_capsules(cx, after),
-            Some(Step::NotesAfter(after)) => self.survey_notes(cx, after),
+            Some(Step::Listed(after)) => Ok(Some(self.survey_listed(cx, after))),
+            Some(Step::Capsules(after)) => self.survey_capsules(cx, after),
+            Some(Step::Notes(after)) => self.survey_notes(cx, after),
             None => Ok(None),
         };
         let Ok(next) = next else { return false };
@@ -104,7 +104,7 @@ impl Keys {
     fn survey_listed(&mut self, cx: &mut Cx, after: Option<CapsuleId>) -> Step {
         let page = Self::capsules_without_rewraps(cx, after, STEP_ROWS);
         page.iter().for_each(|&capsule| self.review(cx, capsule));
-        page.get(STEP_ROWS - 1).map_or(Step::CapsulesAfter(None), |&last| Step::ListedAfter(Some(last)))
+        page.get(STEP_ROWS - 1).map_or(Step::Capsules(None), |&last| Step::Listed(Some(last)))
     }
 
     fn survey_capsules(
@@ -118,7 +118,7 @@ impl Keys {
                 self.review(cx, capsule.id);
             }
         }
-        Ok(Some(page.last().map_or(Step::NotesAfter(None), |last| Step::CapsulesAfter(Some(last.id)))))
+        Ok(Some(page.last().map_or(Step::Notes(None), |last| Step::Capsules(Some(last.id)))))
     }
 
     fn survey_notes(&mut self, cx: &mut Cx, after: Option<NoteId>) -> blindmesh_store::Result<Option<Step>> {
@@ -131,6 +131,6 @@ impl Keys {
                 self.review(cx, capsule);
             }
         }
-        Ok(page.last().map(|last| Step::NotesAfter(Some(*last))))
+        Ok(page.last().map(|last| Step::Notes(Some(*last))))
     }
 }
