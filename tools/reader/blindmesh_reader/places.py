@@ -115,10 +115,8 @@ class Places:
         is_shorter = other.end() < latest.end()
         is_dated_later = time_of(other) > time_of(latest) or is_shorter and time_of(other) == time_of(latest)
         era, reach, predates_start = latest.comes_after or ((), 0, False)
-        is_beyond = other.position < reach or other.position >> 56 != reach >> 56
-        is_signed_after = other.era < era or other.era == era and is_beyond
-        is_saved_after = not predates_start or latest.label.time_ns > other.label.time_ns
-        is_after = not other.era or is_signed_after and is_saved_after
+        is_beyond = other.position < reach and other.position >> 56 == reach >> 56
+        is_after = not other.era or other.era == era and is_beyond and not predates_start
         seems_later = is_dated_later and not has_grown_since or is_shorter and not is_after
         return bool(is_aside and shown and not seems_later and self._is_found_again(end, shown))
 
@@ -302,7 +300,10 @@ class Places:
         if not end.label.part.displaces and self._is.is_settled(end.id):
             return None
         era = end.era[0] << 32 | end.era[1] if end.era else 0
-        return aside_name(name, end.label.part.file ^ (~era & 2**64 - 1 if later else 0))
+        plain = aside_name(name, end.label.part.file)
+        ends = self._ends.get(file_of(end), {}).values()
+        is_taken = any(it.label.name == plain and it.era != end.era for it in ends)
+        return aside_name(name, end.label.part.file ^ (~era & 2**64 - 1)) if later or is_taken else plain
 
     def _later_ends(self, end: Part) -> list[Part]:
         ends = [it for it in self._ends.get(file_of(end), {}).values() if self._is.is_later(it, end)]
