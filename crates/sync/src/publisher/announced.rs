@@ -63,6 +63,10 @@ impl Publisher {
         else {
             return;
         };
+        let announcing = self.flights.announcing_mut();
+        if announcing.asked.take_if(|asked| asked.is_ahead && asked.conn != conn).is_some() {
+            announcing.asked_ahead = None;
+        }
         let (mut flights, announcing) = (self.flights.iter(), self.flights.announcing());
         let Some(flight) = flights.next().filter(|_| flights.next().is_none()) else { return };
         drop(flights);

@@ -59,10 +59,11 @@ impl Dials {
     }
 
     /// If a power cut interrupts a long upload, the next start can then pass dark archives without guessing how long an answer takes.
+    /// On a long link, that guess would cost every start a needless dial.
     pub fn set_rtt(&mut self, cx: &mut Cx, rtt: Duration) {
         self.rtt = Some(rtt);
         let is_news = self.saved_rtt.is_none_or(|saved| saved.abs_diff(rtt) > SLACK + saved / 2);
-        if self.wants_two && is_news {
+        if (self.wants_two || rtt > FIRST_STAGGER) && is_news {
             self.saved_rtt = Some(rtt);
             cx.save_state(RTT_FILE, &u16::try_from(rtt.as_millis()).ok());
         }

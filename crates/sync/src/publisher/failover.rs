@@ -43,10 +43,14 @@ impl Publisher {
             return;
         }
         let pending = session.pending(cx, is_publishing.then_some(&self.flights));
+        let was_presumed_dead = session.is_presumed_dead();
         match session.judge(cx, pending, self.route.backoff()) {
             Verdict::Unchanged => {}
             Verdict::Recovered => {
                 tracing::debug!("the archive has spoken");
+                if was_presumed_dead {
+                    self.route.set_deadly_pause(None);
+                }
                 self.route.call_off_dials(cx);
                 self.stir(cx);
             }
@@ -76,6 +80,7 @@ impl Publisher {
                 // This dial began before the doubt, so it has won no race. It will soon say whether home has stopped.
                 Some(_) if self.standbys.is_dialling(rival) && session.is_doubt_young(cx) => return true,
                 Some(_) if rival == session.archive() => {
+                    self.route.set_deadly_pause(session.pause_before_silence(cx));
                     session.give_up(cx);
                     self.log_silence(cx);
                 }
@@ -229,6 +234,7 @@ impl Publisher {
             self.standbys.reset(cx);
             self.log_silence(cx);
         } else {
+            session.presume_dead_after(cx, self.route.deadly_pause());
             session.probe(cx);
         }
     }
@@ -266,9 +272,11 @@ impl Publisher {
         Some(match session.hedge(cx)? {
             Hedge::Slow => Wanted::Another,
             // The connection may be all that has died, and home has whatever was cut short.
-            Hedge::Silent(_) => {
-                Wanted::Any { is_home_better: session.is_probing() || self.flights.has_half_sent_object() }
-            }
+            Hedge::Silent(heard_at) => Wanted::Any {
+                is_home_better: session.is_probing()
+                    || self.flights.has_half_sent_object()
+                    || self.route.blames_the_link(heard_at, self.flights.pending_bytes()),
+            },
         })
     }
 }

@@ -69,6 +69,9 @@ pub(super) struct Route {
     next_visit: Now,
     next_nudge: Now,
     nudge_pause: Duration,
+    nudged_at: Option<Now>,
+    /// How long a connection had been idle when it died, though its archive had not. Such a link is likely to do so again.
+    deadly_pause: Option<Duration>,
 
     /// Sessions and rounds of dials that came to nothing, since the last that did not.
     failures: u32,
@@ -92,6 +95,10 @@ impl Route {
     pub fn start(&mut self, cx: &mut Cx, has_work: bool, has_crashed: bool) {
         (self.referral, self.dials) = (Referral::load(cx), Dials::load(cx));
         self.is_after_crash = has_crashed;
+        if !cx.config.stays_running {
+            // The command that has started us nudges a moment later, which must not call off our first dial.
+            self.next_nudge = cx.now + DIAL_STAGGER / 2;
+        }
         // A file that cannot be read costs only part of an object sent again.
         let saved = cx.store.load_file(HOME_FILE).ok().flatten();
         self.saved_home = saved.and_then(|bytes| bytes[..].try_into().ok()).map(MachineId::from_bytes);
@@ -310,7 +317,20 @@ impl Route {
             self.next_nudge = cx.now + self.nudge_pause;
             self.start_afresh(cx);
         }
-        self.next_visit = cx.now;
+        (self.next_visit, self.nudged_at) = (cx.now, Some(cx.now));
+    }
+
+    /// Whether the link has come up since home was last heard, and so little is waiting that a race would cost more than it could save.
+    pub fn blames_the_link(&self, heard_at: Now, backlog_bytes: u64) -> bool {
+        self.nudged_at.is_some_and(|at| heard_at < at) && backlog_bytes < FAST_OPEN_BYTES
+    }
+
+    pub fn deadly_pause(&self) -> Option<Duration> {
+        self.deadly_pause
+    }
+
+    pub fn set_deadly_pause(&mut self, pause: Option<Duration>) {
+        self.deadly_pause = pause;
     }
 
     fn start_afresh(&mut self, cx: &mut Cx) {

@@ -510,6 +510,23 @@ impl Session {
         }
     }
 
+    /// For how long a radio's connection had been idle, when the wait began that has ended in silence.
+    pub fn pause_before_silence(&self, cx: &Cx) -> Option<Duration> {
+        let (waiting_since, _) = self.silence(cx)?;
+        Some(waiting_since - cx.conns.get(self.conn)?.heard_at).filter(|&it| it > PROGRESS && self.rtt > NEAR)
+    }
+
+    /// After anything like a pause that has killed a connection before, only a knock goes on this one, and home is dialled at once.
+    pub fn presume_dead_after(&mut self, cx: &mut Cx, pause: Option<Duration>) {
+        if cx.conns.get(self.conn).zip(pause).is_some_and(|(open, pause)| cx.now > open.heard_at + pause / 2) {
+            self.knock(cx, Duration::ZERO);
+        }
+    }
+
+    pub fn is_presumed_dead(&self) -> bool {
+        self.watch.is_presumed_dead()
+    }
+
     fn knock(&mut self, cx: &mut Cx, allowed: Duration) {
         if self.watch.expect_word_if_idle(cx.now, allowed) {
             cx.send(self.conn, &Message::Knock);

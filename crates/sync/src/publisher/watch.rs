@@ -146,6 +146,11 @@ impl Watch {
         self.prompt.is_some()
     }
 
+    /// Whether that word was allowed no time at all.
+    pub fn is_presumed_dead(&self) -> bool {
+        self.prompt.is_some_and(|(_, allowed)| allowed.is_zero())
+    }
+
     /// Leaving costs a handshake and all that is in flight, and when every archive is busy it only makes
     /// them busier. So we wait our turn. A liar gains [`QUEUE_WAIT`], and then goes to the back of the line.
     pub fn on_queue(&mut self, tenths: u32) {
