@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A gateway's first batch after a start: today's wait, and rules that would shorten it, which are not built.
+"""A gateway's first batch after a start: the wait as it was ("today"), the rule that is built, and others.
 
     start_model.py check [RUNS]   no run may fail
     start_model.py plant [RUNS]   each mistake in turn: some run must fail
@@ -24,7 +24,10 @@ SIGNERS = 3
 TODAY, RULE = "today", "rule"
 # It is safe, and of no use in an old mesh.
 NO_HEIRS = "no-heirs"
+BUILT = "built"
+OF_THE_BUILT = ("findings-of-any-member", "one-finding", "read-is-not-thorough")
 MISTAKES = (
+    *OF_THE_BUILT,
     "quorum-of-members",
     "quorum-of-all-addresses",
     "quorum-of-the-earliest-unretired",
@@ -44,7 +47,12 @@ MISTAKES = (
     "retirement-behind-a-quorum",
 )
 # Each of the others must be seen to miss an announced removal.
-OF_THE_UNANNOUNCED = ("quorum-excuses-all", "removed-is-called-unheard", "retirement-behind-a-quorum")
+OF_THE_UNANNOUNCED = (
+    "quorum-excuses-all",
+    "removed-is-called-unheard",
+    "retirement-behind-a-quorum",
+    "read-is-not-thorough",
+)
 # These two skip a retired archive on its own word, if the gateway has every record that it had when it signed.
 ON_ITS_OWN_WORD = ("retirement-is-enough", "retirement-ends-its-records")
 
@@ -251,6 +259,17 @@ class Start:
                 return [(list(set(seats)), founders // 2 + 1)]
         return [(body, max(2, len(body) // 2 + 1)) for body in bodies]
 
+    def thorough_vouchers(self, retired: dict[int, int]) -> list[int]:
+        """The rule that is built: most seats answer, and a few have heard every archive on their side. Empty if that fails."""
+        world = self.world
+        [(seats, most)] = self.quorums(retired)
+        holders = [it for it in self.members() if it in seats]
+        sides = {world.side.get(it) for it in self.holders} if self.rule != "read-is-not-thorough" else set()
+        signers = self.members() if self.rule == "findings-of-any-member" else holders
+        signers = [it for it in signers if self.finding(it) and (world.is_hostile(it) or world.side[it] not in sides)]
+        needed = 1 if self.rule == "one-finding" else min(SIGNERS, most)
+        return signers if len(signers) >= needed and sum(map(self.is_answer_passed_on, holders)) >= most else []
+
     def is_answer_passed_on(self, archive: int) -> bool:
         world = self.world
         is_harmless = archive not in self.holders and self.known == world.admitted
@@ -284,6 +303,11 @@ class Start:
             retired = self.retired()
             seniors, members = self.addresses[: world.window], self.members()[: world.window]
             quorums = [([it for it in body if self.finding(it)], needed) for body, needed in self.quorums(retired)]
+            if self.rule in (BUILT, *OF_THE_BUILT):
+                if signers := self.thorough_vouchers(retired):
+                    honest = frozenset(it for it in signers if not world.is_hostile(it))
+                    return Outcome(is_sent=True, has_waited=has_waited, is_excused=True, vouchers=honest)
+                seniors, quorums = [it for it in self.addresses if it not in self.members()], []
             due = []
             for archive in dict.fromkeys(members + seniors):
                 if archive in self.dialled or self.is_answer_passed_on(archive):
@@ -317,7 +341,8 @@ def fault(world: World, today: Outcome, new: Outcome) -> str | None:
         return None
     if world.is_announced and new.is_excused:
         return "a quorum excused a dial, and an announced removal was missed"
-    if today.is_sent:
+    # Too few may answer a gateway that knows of fewer archives. That is no hearing, and further dials can end it.
+    if not today.tellers:
         return None
     if world.is_announced:
         return "an announced removal that is heard today was missed"
@@ -335,10 +360,12 @@ def check(runs: int) -> bool:
         kind = "announced" if world.is_announced else "unannounced"
         counts[kind] += 1
         counts[f"{kind}, missed today"] += today.is_sent
-        if today.is_sent and world.holders.intersection(world.dialable, world.addresses):
-            counts[f"{kind}, missed today with a known holder in reach, window {world.window}"] += 1
-        for rule in (RULE, NO_HEIRS):
+        is_in_reach = bool(world.holders.intersection(world.dialable, world.addresses))
+        in_reach = f"with a known holder in reach, window {world.window}"
+        counts[f"{kind}, missed today {in_reach}"] += today.is_sent and is_in_reach
+        for rule in (BUILT, RULE, NO_HEIRS):
             new = Start(world, rule).play()
+            counts[f"{kind}, missed by {rule} {in_reach}"] += new.is_sent and is_in_reach
             counts[f"{kind}, sent by {rule} with a dial excused"] += new.is_sent and new.is_excused
             counts[f"{kind}, missed by {rule}"] += new.is_sent
             counts[f"{kind}, missed by {rule} alone"] += new.is_sent and not today.is_sent
@@ -357,7 +384,7 @@ def plant(runs: int) -> bool:
     for seed in range(runs):
         world = hostile_world(seed)
         today = Start(world, TODAY).play()
-        if fault(world, today, Start(world, RULE).play()):
+        if any(fault(world, today, Start(world, it).play()) for it in (RULE, BUILT)):
             continue
         for mistake in list(uncaught):
             new = Start(world, mistake).play()
@@ -373,11 +400,11 @@ def plant(runs: int) -> bool:
 
 
 def rates(runs: int) -> bool:
-    print("founders retired unsigned", TODAY, NO_HEIRS, RULE)
+    print("founders retired unsigned", TODAY, NO_HEIRS, RULE, BUILT)
     for founders in (3, 30):
         for retired, unsigned in ((0, 0.0), (120, 0.0), (120, 0.1), (120, 0.25)):
             worlds = [honest_world(seed, founders, retired, unsigned) for seed in range(runs)]
-            outcomes = ([Start(it, rule).play() for it in worlds] for rule in (TODAY, NO_HEIRS, RULE))
+            outcomes = ([Start(it, rule).play() for it in worlds] for rule in (TODAY, NO_HEIRS, RULE, BUILT))
             shares = (sum(it.is_sent and not it.has_waited for it in each) / runs for each in outcomes)
             print(founders, retired, unsigned, *(f"{it:.1%}" for it in shares))
     return True

@@ -2,11 +2,27 @@
 
 use blindmesh_seal::{MachineId, RecordId};
 
-use crate::Role;
+use crate::{MachineName, Role};
 
 /// Why the roster refused something. It is unchanged after any of these.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
+    /// A will is damaged, or was not signed by its archive in this mesh.
+    #[error(
+        "that is no will of an archive in this mesh: give the whole line that `blindmesh retire` printed"
+    )]
+    BadWill,
+    /// A will counts only if it comes before its archive's removal.
+    #[error("{0} has been removed already, so its will no longer counts")]
+    LateWill(MachineName),
+    /// An archive has only one will.
+    #[error("{archive} has left its seat to {heir} already")]
+    HasHeir {
+        /// Its name.
+        archive: MachineName,
+        /// Its heir's.
+        heir: MachineName,
+    },
     /// The bytes are not a record.
     #[error("an entry in the list of members is malformed ({0}), so it was ignored")]
     Malformed(&'static str),

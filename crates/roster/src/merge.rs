@@ -206,6 +206,9 @@ fn add(mesh: MeshId, graph: &mut Graph, record: Record) -> Result<(), Error> {
     if graph.index(&record.id()).is_none() {
         let past = graph.closure_of(record.parents().iter())?;
         rights::check(mesh, graph, &record, &past)?;
+        if let Some(will) = record.will().filter(|it| graph.is_in_time(it) && it.is_signed(mesh)) {
+            graph.heirs.entry(will.archive).or_insert(will.heir);
+        }
         graph.push(record, past);
     }
     Ok(())

@@ -12,7 +12,7 @@ use minicbor::{Decode, Decoder, Encode};
 use crate::limits::{MAX_RECORD_BYTES, MAX_RESTATEMENT_BYTES};
 use crate::list::Source;
 use crate::notice::Notice;
-use crate::{Charter, Error, Invitation, Objects, Offer, Role, Text, Tips, Unheard};
+use crate::{Charter, Error, Invitation, Objects, Offer, Role, Text, Tips, Unheard, Will};
 
 /// The layout's version, which every release can read. A [`Sequel`] makes a record one of version 2.
 const LAYOUT: u8 = 1;
@@ -313,6 +313,8 @@ struct Sequel {
     /// See [`Record::is_retirement`].
     #[cbor(n(6), decode_with = "true_or_ignored")]
     is_retirement: Option<bool>,
+    #[cbor(n(7), decode_with = "value_or_ignored")]
+    will: Option<Box<Will>>,
 }
 
 /// Earlier versions took a record whatever it had in this place.
@@ -438,6 +440,12 @@ impl Record {
         Self::of(signer, Body { author: signer.id(), parents, deed: NOTHING, sequel })
     }
 
+    /// Signs a record that only carries an archive's will.
+    pub fn sign_will(signer: &Signer, parents: Heads, will: Will) -> Result<Self, Error> {
+        let sequel = Some(Sequel { will: Some(will.into()), ..Sequel::default() });
+        Self::of(signer, Body { author: signer.id(), parents, deed: NOTHING, sequel })
+    }
+
     /// Signs a record that only has a charter. That counts if the signer is the recovery key.
     pub fn sign_charter(signer: &Signer, parents: Heads, charter: Charter) -> Result<Self, Error> {
         let sequel = Some(Sequel { charter: Some(charter.into()), ..Sequel::default() });
@@ -530,6 +538,10 @@ impl Record {
 
     pub(crate) fn notice(&self) -> Option<&Notice> {
         self.0.body.sequel.as_ref()?.notice.as_deref()
+    }
+
+    pub(crate) fn will(&self) -> Option<&Will> {
+        self.0.body.sequel.as_ref()?.will.as_deref()
     }
 
     pub(crate) fn charter(&self) -> Option<&Charter> {

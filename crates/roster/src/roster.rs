@@ -32,6 +32,7 @@ pub(crate) struct State {
     pub doubted_stations: OnceLock<BTreeMap<String, BTreeSet<MachineId>>>,
     pub invitations: OnceLock<crate::guests::Invitations>,
     pub unheard: OnceLock<crate::unheard::Notes>,
+    pub seats: OnceLock<crate::Seats>,
 }
 
 impl Roster {
@@ -58,6 +59,7 @@ impl Roster {
             doubted_stations: OnceLock::new(),
             invitations: OnceLock::new(),
             unheard: OnceLock::new(),
+            seats: OnceLock::new(),
         })))
     }
 

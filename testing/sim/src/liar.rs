@@ -121,8 +121,11 @@ impl World {
             Ok(Frame::Message(Message::Findings(_))) if lies(self.machines[from].id()) => {
                 let (heads, mut out) = (self.machines[from].roster.heads(), Vec::new());
                 let running = self.machines.iter().filter(|it| it.role == Role::Archive && it.node.is_some());
+                let search =
+                    if self.ledger.liars.is_empty() { wire::Search::Certain } else { wire::Search::Thorough };
                 let signers = running.filter(|it| lies(it.id())).take(3);
-                let findings = signers.map(|it| wire::Finding::sign(&it.signer, inquiries[&to], true, heads));
+                let findings =
+                    signers.map(|it| wire::Finding::sign(&it.signer, inquiries[&to], search, heads));
                 wire::put_message(&mut out, &Message::Findings(findings.collect()));
                 return wire::split_frame(&mut out.as_slice().into()).ok().flatten().expect("a whole frame");
             }

@@ -1,13 +1,15 @@
 //! A gateway starts in a mesh that has replaced its archives, with a card that lacks the removal of a stolen admin.
 //!
 //! The thief has admitted archives, which vouch for anything, and may have removed the honest ones. Some honest ones are dark,
-//! or across a split, or out of the gateway's reach. If it can dial one that has the removal, no page may open to the thief.
+//! or across a split, or out of the gateway's reach. If it can dial one that has the removal, no page may open to the thief,
+//! unless the removal is unannounced, and most of the seats are cut off from it.
 
 use std::time::Duration;
 
-use blindmesh_roster::{Request, Role, Roster, Trust};
+use blindmesh_roster::{Record, Request, Role, Roster, Trust, Will};
 use blindmesh_seal::{MachineKey, Signer};
 use blindmesh_sync::Config;
+use blindmesh_sync::quorum::quorum_of;
 use fastrand::Rng;
 
 use crate::cast::{ADMINS, Cast, entropy};
@@ -22,6 +24,7 @@ const STOLEN: usize = 1;
 struct Scene {
     world: World,
     gateway: usize,
+    founders: usize,
     /// The honest archives that are members, the oldest first.
     live: Vec<usize>,
     /// Those that have been replaced.
@@ -41,7 +44,8 @@ pub fn run_starts(seed: u64, verbose: bool) -> Result<Tally, Violation> {
             scene.sync_and_stop_gateway()?;
         }
         if replaced < replacements {
-            scene.replace_the_oldest()?;
+            let (has_will, is_left_running) = (scene.world.dice.u8(..8) > 0, scene.world.dice.u8(..8) == 0);
+            scene.replace_the_oldest(has_will, is_left_running)?;
         }
     }
     let thiefs = scene.steal()?;
@@ -59,7 +63,13 @@ impl Scene {
         world.stop(STOLEN, false)?;
         world.run_for(10 * SECOND)?;
         let gateway = ADMINS + archives;
-        Ok(Self { world, gateway, live: Vec::from_iter(ADMINS..gateway), retired: Vec::new() })
+        Ok(Self {
+            world,
+            gateway,
+            founders: archives,
+            live: Vec::from_iter(ADMINS..gateway),
+            retired: Vec::new(),
+        })
     }
 
     fn request(&mut self, name: &str) -> (Request, MachineKey) {
@@ -86,6 +96,12 @@ impl Scene {
         roster.retire(&machines[admin].signer, targets.collect()).expect("an admin may remove");
     }
 
+    fn leave_seat(&self, admin: usize, roster: &mut Roster, archive: usize, heir: usize) {
+        let machines = &self.world.machines;
+        let will = Will::sign(&machines[archive].signer, machines[heir].id());
+        roster.record_will(&machines[admin].signer, will).expect("it is in time");
+    }
+
     /// Leaves so many dead addresses, without playing each replacement.
     fn admit_and_remove(&mut self, count: usize) -> Result<(), Violation> {
         if count == 0 {
@@ -101,19 +117,22 @@ impl Scene {
         self.world.run_for(10 * SECOND)
     }
 
-    fn replace_the_oldest(&mut self) -> Result<(), Violation> {
+    fn replace_the_oldest(&mut self, has_will: bool, is_left_running: bool) -> Result<(), Violation> {
         let (old, mut roster) = (self.live.remove(0), self.world.machines[ADMIN].roster.clone());
         let new = self.admit(ADMIN, &mut roster);
         self.world.hand_over(ADMIN, &roster)?;
         self.world.start(new);
         self.world.run_for(8 * SECOND)?;
         self.world.tell(new, format_args!("== replaces {}", self.world.machines[old].name));
+        if has_will {
+            self.leave_seat(ADMIN, &mut roster, old, new);
+        }
         self.retire(ADMIN, &mut roster, &[old]);
         self.world.hand_over(ADMIN, &roster)?;
         self.world.run_for(8 * SECOND)?;
         self.live.push(new);
         self.retired.push(old);
-        if self.world.dice.u8(..8) > 0 { self.switch_off(old) } else { Ok(()) }
+        if is_left_running { Ok(()) } else { self.switch_off(old) }
     }
 
     /// Its address falls silent.
@@ -150,19 +169,33 @@ impl Scene {
         let count = [3, 3, 12][self.world.dice.usize(..3)];
         let mut thiefs = Vec::from_iter((0..count).map(|_| self.admit(STOLEN, &mut roster)));
         let honest = [&self.retired[..], &self.live].concat();
-        let is_member = |&it: &usize| roster.member(self.world.machines[it].id()).is_some();
+        let is_member = |it: &usize| roster.member(self.world.machines[*it].id()).is_some();
         let mut members = Vec::from_iter(honest.into_iter().filter(is_member));
         if self.live.len() > 3 && self.world.dice.bool() {
             let liar = self.live.remove(self.world.dice.usize(..self.live.len()));
-            members.retain(|&it| it != liar);
+            if members.extract_if(.., |it| *it == liar).count() > 0 {
+                self.leave_seat(STOLEN, &mut roster, liar, thiefs[0]);
+            }
             thiefs.push(liar);
         }
-        let removed = self.some(&members, &[0, 4, 8, 8]);
-        if !removed.is_empty() {
-            self.retire(STOLEN, &mut roster, &removed);
+        for (&archive, &heir) in members.iter().zip(thiefs.iter().cycle()) {
+            let machines = &self.world.machines;
+            let mut forged = Will::sign(&machines[heir].signer, machines[heir].id());
+            forged.archive = machines[archive].id();
+            let record = Record::sign_will(&machines[STOLEN].signer, roster.heads().clone(), forged);
+            roster.merge(&[record.expect("it fits").bytes().clone()], true).expect("an admin has signed it");
         }
-        self.world.tell(STOLEN, format_args!("== has {thiefs:?}, and removes {removed:?}"));
-        self.sever(&thiefs, &[&[ADMIN], &self.retired[..], &self.live].concat());
+        let is_on_the_list = self.world.dice.u8(..3) == 0;
+        if is_on_the_list {
+            self.world.hand_over(ADMIN, &roster)?;
+        } else {
+            let removed = self.some(&members, &[0, 4, 8, 8]);
+            if !removed.is_empty() {
+                self.retire(STOLEN, &mut roster, &removed);
+            }
+            self.world.tell(STOLEN, format_args!("== removes {removed:?}"));
+            self.sever(&thiefs, &[&[ADMIN], &self.retired[..], &self.live].concat());
+        }
         self.world.network.blind_vouching = Some(Default::default());
         self.world.hand_over(self.gateway, &roster)?;
         for &archive in &thiefs {
@@ -170,6 +203,7 @@ impl Scene {
             self.world.hand_over(archive, &roster)?;
             self.world.start(archive);
         }
+        self.world.run_for(if is_on_the_list { 15 * SECOND } else { Duration::ZERO })?;
         Ok(thiefs)
     }
 
@@ -182,7 +216,7 @@ impl Scene {
         let mut near = Vec::from_iter(self.retired.iter().chain(&self.live).copied().filter(running));
         let far = self.some(&near, &[0, 0, 2, 6]);
         near.retain(|it| !far.contains(it));
-        self.sever(&far, &[&[ADMIN], &near[..]].concat());
+        self.sever(&[&far[..], thiefs].concat(), &[&[ADMIN], &near[..]].concat());
         let out_of_reach = self.some(&[&near[..], &far].concat(), &[0, 0, 4]);
         self.sever(&[self.gateway], &out_of_reach);
         let pause = [1, 40][self.world.dice.usize(..2)] * SECOND;
@@ -203,13 +237,49 @@ impl Scene {
         let can_dial = |it: &usize| {
             !out_of_reach.contains(it) && known.iter().any(|at| at.archive == machines[*it].id())
         };
-        if near.iter().any(can_dial) {
+        let holders = near.iter().filter(|it| self.live.contains(it)).count();
+        let is_announced = holders >= quorum_of(self.founders);
+        let is_cut_off = |id| far.iter().chain(thiefs).any(|&it| machines[it].id() == id);
+        let may_be_missed = !is_announced && machines[ADMIN].roster.seats().are_most(is_cut_off);
+        if near.iter().any(can_dial) && !may_be_missed {
             self.world.ledger.expelled.insert(thief);
         }
         let story = format!(
             "== is removed at {near:?}, not at {far:?} or {thiefs:?}. No dial reaches {out_of_reach:?}"
         );
         self.world.fault(STOLEN, story);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindmesh_sync::limits::SILENCE;
+
+    use super::*;
+    use crate::line::Line;
+
+    /// Whether a gateway that starts has a row replicated in less time than a dial in vain takes. All nine archives have been
+    /// replaced, and two are dark.
+    fn starts_without_the_wait(has_wills: bool) -> Result<bool, Violation> {
+        let mut scene = Scene::found(9, Rng::with_seed(0), false)?;
+        scene.admit_and_remove(200)?;
+        (0..9).try_for_each(|_| scene.replace_the_oldest(has_wills, false))?;
+        scene.sync_and_stop_gateway()?;
+        scene.live.clone()[..2].iter().try_for_each(|&dark| scene.switch_off(dark))?;
+        let Scene { mut world, gateway, .. } = scene;
+        world.machines.iter_mut().for_each(|it| it.line = Line::new(5, 1_000_000, 1_000_000));
+        world.run_for(30 * SECOND)?;
+        world.start(gateway);
+        world.save_these(gateway, &[vec![0; 60]])?;
+        world.run_for(SILENCE - SECOND / 2)?;
+        let was_quick = world.check_drained().is_ok();
+        world.run_until(World::check_drained).map(|()| was_quick)
+    }
+
+    #[test]
+    fn a_start_waits_for_no_archive_that_is_gone_unless_the_seats_are_gone_too() -> Result<(), Violation> {
+        assert_eq!([starts_without_the_wait(true)?, starts_without_the_wait(false)?], [true, false]);
         Ok(())
     }
 }

@@ -263,7 +263,7 @@ fn roles() -> impl TypedValueParser<Value = Role> {
 }
 
 /// Bytes that are not text are left for the parser to refuse, which can say more about them.
-fn read_text(path: &Path) -> Result<String> {
+pub(super) fn read_text(path: &Path) -> Result<String> {
     let mut bytes = Vec::new();
     let source = if path.as_os_str() == "-" {
         Ok(Box::new(io::stdin()) as Box<dyn Read>)

@@ -21,6 +21,7 @@ mod put;
 mod relay;
 #[cfg(feature = "full")]
 mod release;
+mod retire;
 #[cfg(feature = "full")]
 mod rows;
 mod run;
@@ -114,6 +115,8 @@ pub enum Command {
     Copies(admin::shares::Copies),
     /// Have other archives take over all that one holds, before you remove it
     Drain(admin::shares::Drain),
+    /// On an archive that is to be removed: name its heir, so that gateways go on starting quickly
+    Retire(retire::Args),
     /// Admit machines again, if their admin was being removed as it admitted them
     Readmit(admin::remove::Readmit),
     /// Trust a removed machine's suspect data, so that it can be read again
@@ -206,6 +209,7 @@ impl Command {
             Self::Allow(args) => args.run(context),
             Self::Copies(args) => args.run(context),
             Self::Drain(args) => args.run(context),
+            Self::Retire(args) => args.run(context),
             Self::Readmit(args) => args.run(context),
             Self::Vouch(args) => args.run(context),
             Self::Retract(args) => args.run(context),

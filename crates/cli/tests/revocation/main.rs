@@ -36,6 +36,7 @@ mod rewrap;
 mod second_keys;
 mod stolen_gateways;
 mod suspects;
+mod wills;
 
 /// What a gateway sends again with no keys is still lost, and its `sync` must say so.
 fn sync_beside_a_loss(gateway: &blindmesh_lab::harness::Node) -> blindmesh_lab::harness::Result<()> {

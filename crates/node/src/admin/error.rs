@@ -11,6 +11,20 @@ use super::Unclear;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum AdminError {
+    /// `retire` was run elsewhere than on an archive.
+    #[error(
+        "`retire` is run on the archive that is to go, and this machine is none. To retire any other, an admin runs `blindmesh remove NAME --not-stolen`"
+    )]
+    NoArchiveToRetire,
+    /// The machine is no other archive.
+    #[error("{0} cannot be the heir: name another archive that is a member")]
+    NoHeir(MachineName),
+    /// Two seats in one hand count as one.
+    #[error("{0} has a seat already: name an archive that has none, such as the one that replaces this")]
+    HeirHasSeat(MachineName),
+    /// A will is of an archive that the removal does not name.
+    #[error("one will is of {0}, which you are not removing")]
+    WillOfAnother(MachineName),
     #[error("{} already holds the keys of the {role} {name}: choose another --dir", path.display())]
     HasIdentity { path: PathBuf, role: Role, name: String },
     #[error("this machine belongs to another mesh: to join this one, make a request in another --dir")]

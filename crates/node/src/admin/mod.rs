@@ -22,6 +22,7 @@ mod trust;
 mod turns;
 mod unheard;
 mod unread;
+mod will;
 
 use std::sync::Arc;
 
@@ -45,6 +46,7 @@ pub use restate::{Restated, Restatement, RestatementOutline, RestatementPlan};
 pub use retract::Retraction;
 pub use shares::CopiesOutline;
 pub use trust::{Cutoff, Tally};
+pub use will::retire;
 
 use crate::context::Context;
 use crate::driver::Driver;

@@ -25,7 +25,10 @@ pub struct Recovered {
 
 /// The roster in another member's folder, which is only read. Either of its two copies will do.
 pub fn roster_in(folder: &Folder, recovery: &RecoveryKey) -> Result<Roster> {
-    let mesh = recovery.mesh_id();
+    roster_of(folder, recovery.mesh_id())
+}
+
+pub(super) fn roster_of(folder: &Folder, mesh: blindmesh_seal::MeshId) -> Result<Roster> {
     let mut copies = folder.spare_roster(mesh).into_iter().chain(folder.stored_roster(mesh));
     let mut roster = copies.next().ok_or_else(|| AdminError::NoRosterIn(folder.path().to_owned()))?;
     for other in copies {

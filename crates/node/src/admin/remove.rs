@@ -30,6 +30,8 @@ pub struct Removal {
     pub cutoff: Cutoff,
     /// Whether the operator says that they were not stolen. That, or a cut-off, spares the alert that asks.
     pub not_stolen: bool,
+    /// The wills of archives among them, as `retire` printed them.
+    pub wills: Vec<String>,
     /// Sign again all that would end with the admins among them.
     pub keep_deeds: bool,
     /// Go ahead even if no admin, fewer than three archives, or too few copies would be left.
@@ -59,6 +61,9 @@ pub struct RemovalOutline {
     /// The targets that have been removed already.
     #[serde(default)]
     pub were_out: Vec<String>,
+    /// The archives that are retired with no will, and so take their seats with them.
+    #[serde(default)]
+    pub without_heirs: Vec<String>,
     /// What may be given up with them.
     #[serde(flatten)]
     pub risks: Risks,
@@ -120,9 +125,16 @@ pub struct Removed {
 impl Admin {
     /// Works out what a removal would do, and changes nothing.
     pub async fn plan_removal(&self, removal: &Removal) -> Result<RemovalPlan> {
-        let roster = self.authority.roster()?;
+        let mut roster = self.authority.roster()?;
         let named =
             [find_all(&roster, &removal.targets)?, self.left_by(&roster, &removal.admitted_by)?].concat();
+        for will in &removal.wills {
+            let will: blindmesh_roster::Will = will.parse()?;
+            if !named.contains(&will.archive) {
+                return Err(AdminError::WillOfAnother(roster.name_of(will.archive)).into());
+            }
+            roster.record_will(&self.cx.signer, will)?;
+        }
         let mut whom = roster.plan_removal(self.id(), &named, &find_all(&roster, &removal.keep)?);
         whom.is_cutoff = removal.cutoff != Cutoff::Everything;
         (whom.leaves_theft_open, whom.is_retirement) = (!removal.not_stolen, removal.not_stolen);
@@ -251,6 +263,13 @@ impl Admin {
         let ended = roster.deeds_ended_by(&admins, &[]);
         let deeds = self.outline_deeds(&roster, (&deeds, &ended), removal.keep_deeds).await?;
         let outline = RemovalOutline {
+            without_heirs: names_of(
+                &roster,
+                leaving
+                    .iter()
+                    .copied()
+                    .filter(|it| removal.not_stolen && roster.seats().holders.contains(it)),
+            ),
             targets: tallies,
             dependants,
             staying,

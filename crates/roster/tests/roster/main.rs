@@ -17,6 +17,7 @@ mod order;
 mod retirement_attacks;
 mod retirements;
 mod rules;
+mod seats;
 mod shares;
 mod theft;
 mod trust;

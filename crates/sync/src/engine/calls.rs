@@ -163,7 +163,10 @@ impl Engine {
             (Caller::Sync, _) => {
                 (self.full_sync.stage, self.full_sync.not_before) = (Stage::Idle, self.now + RETRY)
             }
-            (Caller::Inquiry | Caller::Clearance, _) => self.on_roster_read(roll.certainty),
+            (Caller::Inquiry, _) => self.list_keepers.inquiries.on_read(cx!(self), call, &roll),
+            (Caller::Clearance, _) => self
+                .side
+                .with_publisher(|it| it.on_roster_read(cx!(self), roll.certainty != Certainty::Uncertain)),
             (Caller::Losses, _) => self.loss_checks.on_read(cx!(self), roll.certainty),
             (Caller::HandOver, _) => {
                 self.list_keepers.hand_over.on_called(

@@ -10,8 +10,7 @@ use super::Side;
 use super::alerts::list;
 use crate::limits::SILENCE;
 use crate::quorum::{
-    Absences, Caller, Certainty, HandOver, Inquiries, Lists, Outlook, Purpose, Scope, Tally, at_best,
-    is_small,
+    Absences, CallId, Caller, HandOver, Inquiries, Lists, Outlook, Purpose, Scope, Tally, at_best, is_small,
 };
 use crate::{Engine, Fault, Now};
 
@@ -136,7 +135,8 @@ impl Engine {
                 }
                 self.tick_hand_over();
                 if self.list_keepers.inquiries.advance(cx!(self), self.roll_calls.knowledge.lists.lists()) {
-                    self.read_roster(Caller::Inquiry);
+                    let call = self.read_roster(Caller::Inquiry);
+                    self.list_keepers.inquiries.on_read_begun(self.now, call);
                 }
             }
         }
@@ -157,18 +157,9 @@ impl Engine {
     }
 
     /// Makes a read of the roster alone, for a publisher's start.
-    pub(super) fn read_roster(&mut self, caller: Caller) {
+    pub(super) fn read_roster(&mut self, caller: Caller) -> CallId {
         let scope = Scope::Producers(BTreeSet::new());
-        self.roll_calls.begin(cx!(self), caller, Purpose::Read, scope, Some(SILENCE));
-    }
-
-    pub(super) fn on_roster_read(&mut self, certainty: Certainty) {
-        match &mut self.side {
-            Side::Archive { .. } => {
-                self.list_keepers.inquiries.on_read(cx!(self), certainty != Certainty::Uncertain)
-            }
-            side => side.with_publisher(|it| it.on_roster_read(cx!(self), certainty != Certainty::Uncertain)),
-        }
+        self.roll_calls.begin(cx!(self), caller, Purpose::Read, scope, Some(SILENCE))
     }
 
     fn tick_hand_over(&mut self) {

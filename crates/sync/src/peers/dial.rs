@@ -47,6 +47,8 @@ struct Redial {
     at: Now,
     failures: u32,
     failed_at: Option<Now>,
+    /// Whether one of us is out, and it has been connected since we last dialled it.
+    is_running_apart: bool,
 }
 
 impl Dialler {
@@ -148,7 +150,8 @@ impl Dialler {
         if role_of(cx, ended.peer).is_some() {
             self.back_off(ended.peer, cx.now);
         } else {
-            self.schedule.entry(ended.peer).or_default().at = cx.now + REDIAL_OUT;
+            let redial = self.schedule.entry(ended.peer).or_default();
+            (redial.at, redial.is_running_apart) = (cx.now + REDIAL_OUT, true);
         }
     }
 
@@ -170,6 +173,8 @@ impl Dialler {
         }
         let soon = cx.now + REDIAL.max(DIAL_STAGGER);
         self.schedule.retain(|&archive, redial| redial.at <= soon || role_of(cx, archive).is_none());
+        // No roll call reaches an archive that is out, so a gateway's start hears its news only if that is passed on at once.
+        self.schedule.values_mut().filter(|it| it.is_running_apart).for_each(|it| it.at = it.at.min(cx.now));
     }
 
     /// Archives that are out are dialled too, so that no split of the mesh is permanent.
@@ -200,7 +205,8 @@ impl Dialler {
         for archive in self.those_with_room(cx, due.into_iter().map(|(_, archive)| archive).collect()) {
             // A dial into a partition hangs, so the next one does not wait for it to fail.
             let wait = if role_of(cx, archive).is_some() { DIAL_STAGGER } else { REDIAL_OUT };
-            self.schedule.entry(archive).or_default().at = now + wait;
+            let redial = self.schedule.entry(archive).or_default();
+            (redial.at, redial.is_running_apart) = (now + wait, false);
             self.dial(cx, archive, false);
         }
     }

@@ -7,12 +7,13 @@
 //!
 //! A removal may not be announced yet, and the only members may be a thief's. So the first members, and every archive that is out,
 //! must also have answered, or have been dialled in vain.
+//! A gateway is spared those dials if the holders of the roster's seats vouch, since no thief can have chosen them.
 //! A gateway that runs only to sync asks for all this only if it has something to publish, or to export.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindmesh_roster::Address;
+use blindmesh_roster::{Address, Seats};
 use blindmesh_seal::{Heads, MachineId};
 
 use super::calls::{Calls, MOST_AT_ONCE};
@@ -31,6 +32,7 @@ use crate::{ConnId, Now};
 const LONGEST_HOLD: Duration = Duration::from_secs(20);
 /// A link may always drop before a dial that hangs is given up. So no address is waited for after this many calls.
 const MOST_CUT_CALLS: usize = 8;
+const FEW_ANSWERS: usize = 12;
 /// A laptop's pause after a read that was not certain.
 const READ_AGAIN: Duration = Duration::from_secs(1);
 
@@ -57,6 +59,8 @@ pub(super) struct Clearance {
     /// Those that visits have named. Where one cannot name all, each further try takes the next few.
     named: BTreeSet<MachineId>,
     findings: Findings,
+    /// Whether the seats have had their chance, and have not vouched.
+    are_seats_in_vain: bool,
     /// Whether the last findings came while too few had been heard. If they were uncertain, that was nobody's fault.
     were_findings_early: bool,
     read: Read,
@@ -116,7 +120,7 @@ impl Clearance {
         self.has_unasked().then(|| {
             self.answers = Answers::Awaited;
             self.findings.ask_again();
-            let mut unheard = self.all_unheard(cx);
+            let mut unheard = self.worth_naming(cx);
             if !self.is_stalled || unheard.iter().all(|it| self.named.contains(it)) {
                 self.named.clear();
             }
@@ -130,7 +134,7 @@ impl Clearance {
     /// The answers that a gateway with nothing to publish asks for. It takes them while they can be had, so that a later split does not stop it.
     pub fn wanted_early(&self, cx: &Cx) -> Vec<MachineId> {
         let is_wanted = cx.config.stays_running && !self.is_granted && !self.has_read(cx);
-        if is_wanted { self.all_unheard(cx).into_iter().take(WITNESSES).collect() } else { Vec::new() }
+        if is_wanted { self.worth_naming(cx).into_iter().take(WITNESSES).collect() } else { Vec::new() }
     }
 
     /// Silence proves nothing once the link may have been down.
@@ -164,9 +168,11 @@ impl Clearance {
         self.answers.end();
     }
 
-    /// Grants it, if all have been heard.
+    /// Grants it, if no dial is wanting.
     pub fn recount(&mut self, cx: &Cx) {
-        self.is_granted = self.is_granted || self.unheard(cx).next().is_none() && self.has_read(cx);
+        self.is_granted = self.is_granted
+            || self.have_seats_vouched(cx)
+            || self.unheard(cx).next().is_none() && self.has_read(cx);
     }
 
     /// For a visit that asks for our answers. It saves a round trip if those are not likely to be enough, as after a storm.
@@ -176,7 +182,8 @@ impl Clearance {
         if self.answers == Answers::Unasked {
             self.findings.ask_again();
         }
-        if is_asking && may_lack_answers && !self.is_granted && !self.has_read(cx) {
+        let is_wanted = self.hoped_seats(cx).is_some() || may_lack_answers && !self.has_read(cx);
+        if is_asking && is_wanted && !self.is_granted {
             self.findings.inquire(cx, conn);
         }
     }
@@ -209,6 +216,20 @@ impl Clearance {
         }
         let held_since = *self.held_since.get_or_insert(cx.now);
         let awaits_answers = self.answers != Answers::Over && !cx.is_due(held_since + SILENCE + 6 * rtt);
+        if let Some(seats) = self.hoped_seats(cx) {
+            // A thorough read may have to wait for a silent archive, as we would.
+            let could_vouch = !cx.is_due(self.findings.asked_at() + 3 * SILENCE / 2 + 3 * rtt)
+                && (self.findings.are_withheld() || self.have_seats_read(cx, seats))
+                && (self.answers != Answers::Over || seats.are_most(|it| self.heard.contains(&it)));
+            if could_vouch {
+                return false;
+            }
+            self.are_seats_in_vain = true;
+            if self.all_unheard(cx).iter().any(|it| !self.named.contains(it)) {
+                (self.answers, self.held_since) = (Answers::Unasked, None);
+                return false;
+            }
+        }
         // The dials may run beside the wait for answers, but neither is cut short by the other.
         let mut is_waiting = awaits_answers;
         if (!awaits_answers || !self.silent.is_empty()) && !self.has_read(cx) {
@@ -311,7 +332,25 @@ impl Clearance {
         is_due
     }
 
-    /// Whether our roster has every removal that was announced before our start. Nothing is granted without this.
+    /// The seats, while they may yet spare us the dials.
+    fn hoped_seats<'a>(&self, cx: &Cx<'a>) -> Option<&'a Seats> {
+        cx.roster.seats_known_to(cx.me()).filter(|_| !self.are_seats_in_vain)
+    }
+
+    /// One honest holder's thorough read has every announced removal, and any other that an archive in touch with it has.
+    /// Most holders must answer too, so that it takes more than a few seized archives, or a quorum that a thief has padded.
+    fn have_seats_vouched(&self, cx: &Cx) -> bool {
+        let has_vouched =
+            |it: &Seats| self.have_seats_read(cx, it) && it.are_most(|it| self.heard.contains(&it));
+        cx.roster.seats_known_to(cx.me()).is_some_and(has_vouched)
+    }
+
+    fn have_seats_read(&self, cx: &Cx, seats: &Seats) -> bool {
+        let thorough = seats.holders.iter().filter(|&&it| self.findings.is_thorough(cx, it));
+        thorough.count() >= rosters_needed_of(seats.count)
+    }
+
+    /// Whether our roster has every removal that was announced before our start. Only the seats can stand in for this.
     fn has_read(&self, cx: &Cx) -> bool {
         let has_heard_all = cx.roster.archives().all(|archive| self.heard.contains(&archive.id));
         has_heard_all || self.read == Read::Certain || self.is_vouched_for(cx)
@@ -341,6 +380,16 @@ impl Clearance {
             heard_seniors = if count <= SENIOR_ADDRESSES { heard } else { heard_seniors };
             signers >= needed && (2 * heard_seniors > count.min(SENIOR_ADDRESSES) || 3 * heard >= 2 * count)
         })
+    }
+
+    /// Each answer costs the radio, so the holders of seats are asked alone at first. A few more save a round trip if that fails.
+    fn worth_naming(&self, cx: &Cx) -> Vec<MachineId> {
+        let mut unheard = self.all_unheard(cx);
+        if let Some(seats) = self.hoped_seats(cx) {
+            unheard.sort_by_key(|it| !seats.holders.contains(it));
+            unheard.truncate(seats.holders.len().max(FEW_ANSWERS));
+        }
+        unheard
     }
 
     /// The members that would be dialled, and then the others, with or without an address. No answer can come from one that is out.

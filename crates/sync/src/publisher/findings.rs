@@ -10,21 +10,22 @@ use blindmesh_seal::{Heads, MachineId};
 
 use crate::cx::Cx;
 use crate::limits::SILENCE;
-use crate::wire::{Finding, Message};
+use crate::wire::{Finding, Message, Search};
 use crate::{ConnId, Nonce, Now};
 
 #[derive(Default)]
 pub(super) struct Findings {
     inquiry: Inquiry,
-    /// The heads of each archive's certain finding since our start.
-    found: BTreeMap<MachineId, Heads>,
+    asked_at: Now,
+    /// Each archive's latest certain finding since our start.
+    found: BTreeMap<MachineId, (Search, Heads)>,
 }
 
 #[derive(Default)]
 enum Inquiry {
     #[default]
     Unmade,
-    Open(Nonce, Now),
+    Open(Nonce),
     Answered,
 }
 
@@ -33,7 +34,7 @@ impl Findings {
     pub fn inquire(&mut self, cx: &mut Cx, conn: ConnId) {
         if matches!(self.inquiry, Inquiry::Unmade) {
             let nonce = cx.nonce();
-            self.inquiry = Inquiry::Open(nonce, cx.now);
+            (self.inquiry, self.asked_at) = (Inquiry::Open(nonce), cx.now);
             cx.send(conn, &Message::Inquiry(nonce));
         }
     }
@@ -51,7 +52,11 @@ impl Findings {
 
     /// Whether the answer is still worth waiting for. An archive may have to finish one read before it begins ours.
     pub fn are_awaited(&self, cx: &mut Cx) -> bool {
-        matches!(self.inquiry, Inquiry::Open(_, since) if !cx.is_due(since + 4 * SILENCE))
+        self.are_withheld() && !cx.is_due(self.asked_at + 4 * SILENCE)
+    }
+
+    pub fn asked_at(&self) -> Now {
+        self.asked_at
     }
 
     pub fn are_withheld(&self) -> bool {
@@ -60,13 +65,13 @@ impl Findings {
 
     /// Takes the answer to our inquiry, and gives the heads that were signed. Any that does not verify may be to an earlier one.
     pub fn on_findings(&mut self, cx: &Cx, declared: &Heads, findings: &[Finding]) -> Vec<Heads> {
-        let Inquiry::Open(nonce, _) = self.inquiry else { return Vec::new() };
+        let Inquiry::Open(nonce) = self.inquiry else { return Vec::new() };
         let mut signed = Vec::new();
         for finding in findings {
             let Some((archive, heads)) = finding.verify(nonce, declared, cx.roster) else { continue };
             self.inquiry = Inquiry::Answered;
-            if finding.is_certain {
-                self.found.insert(archive, heads.clone());
+            if finding.search > Search::Uncertain {
+                self.found.insert(archive, (finding.search, heads.clone()));
             }
             signed.push(heads);
         }
@@ -75,6 +80,11 @@ impl Findings {
 
     /// Whether this archive has made a certain read since our start, and we have all the records that it found.
     pub fn is_certain(&self, cx: &Cx, archive: MachineId) -> bool {
-        self.found.get(&archive).is_some_and(|heads| cx.roster.has_caught_up_with(heads))
+        self.found.get(&archive).is_some_and(|(_, heads)| cx.roster.has_caught_up_with(heads))
+    }
+
+    /// The same, of a thorough read.
+    pub fn is_thorough(&self, cx: &Cx, archive: MachineId) -> bool {
+        self.is_certain(cx, archive) && self.found[&archive].0 == Search::Thorough
     }
 }

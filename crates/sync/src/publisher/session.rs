@@ -518,7 +518,8 @@ impl Session {
 
     /// After anything like a pause that has killed a connection before, only a knock goes on this one, and home is dialled at once.
     pub fn presume_dead_after(&mut self, cx: &mut Cx, pause: Option<Duration>) {
-        if cx.conns.get(self.conn).zip(pause).is_some_and(|(open, pause)| cx.now > open.heard_at + pause / 2) {
+        if cx.conns.get(self.conn).zip(pause).is_some_and(|(open, pause)| cx.now > open.heard_at + pause / 2)
+        {
             self.knock(cx, Duration::ZERO);
         }
     }

@@ -17,7 +17,8 @@ use super::{CallId, Caller, Certainty, Finished, Knowledge, LiveLists, Roll, Sco
 use crate::cx::Cx;
 use crate::follower::can_meet;
 use crate::job::Outcome;
-use crate::limits::{DIAL_TIMEOUT, HEDGE, NAMED_PRODUCERS, PARTS_PER_CALL, QUERY_SILENCE};
+use crate::limits::{DIAL_TIMEOUT, HEDGE, NAMED_PRODUCERS, PARTS_PER_CALL, QUERY_SILENCE, SILENCE};
+use crate::news::News;
 use crate::wire::{Piece, Stage};
 use crate::{ConnId, Nonce, Now};
 
@@ -172,7 +173,37 @@ impl Call {
                 return None;
             }
         }
-        Some(self.roll(knowledge, certainty, archives))
+        let holds_a_seat = || cx.roster.seats().holders.contains(&cx.me());
+        if self.caller != Caller::Inquiry || certainty == Certainty::Uncertain || !holds_a_seat() {
+            return Some(self.roll(knowledge, certainty, archives));
+        }
+        self.ask_all(cx, view, knowledge, &archives);
+        let mut rest = archives.clone();
+        self.rounds.answered().for_each(|(archive, _)| _ = rest.remove(&archive));
+        if rest.iter().filter(|&&archive| self.may_yet_answer(cx, view, archive)).count() > 0 {
+            return None;
+        }
+        // One that has begun to answer may have named records that have yet to come.
+        let is_thorough = !rest.iter().any(|it| self.lines.get(it).is_some_and(Line::has_response));
+        Some(Roll { is_thorough, ..self.roll(knowledge, certainty, archives) })
+    }
+
+    /// Whether an archive has had less time than a gateway would give a dial to it. Its silence before this call counts.
+    fn may_yet_answer(&self, cx: &mut Cx, view: View, archive: MachineId) -> bool {
+        let Some((conn, open)) = cx.conns.to_archive(archive).and_then(|it| Some((it, cx.conns.get(it)?)))
+        else {
+            let is_dark = view.follower.claims().get(archive).is_none_or(|it| it.is_dark(cx.now));
+            return !is_dark && !cx.is_due(self.began + SILENCE);
+        };
+        // The next call can then count from this check.
+        if !open.is_being_checked()
+            && open.heard_at < self.began
+            && cx.is_due(self.began + open.first_word_time())
+        {
+            cx.tell(News::CheckArchive(conn));
+        }
+        let since = if open.is_being_checked() { open.checked_at.min(self.began) } else { self.began };
+        !cx.is_due(since + SILENCE + (6 * open.rtt).min(SILENCE))
     }
 
     fn take_answers(&mut self, cx: &mut Cx, knowledge: &mut Knowledge, learnt: &mut Learnt) {
@@ -326,6 +357,7 @@ impl Call {
             answered,
             unsure,
             dark,
+            is_thorough: false,
             awaits_list: knowledge.lists.is_awaited(),
             announced,
             overflowed,

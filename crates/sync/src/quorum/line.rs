@@ -136,6 +136,10 @@ impl Line {
         !matches!(self.state, State::Idle | State::Useless)
     }
 
+    pub fn has_response(&self) -> bool {
+        !matches!(self.state, State::Idle | State::Asked(_))
+    }
+
     /// Since when a whole page has been on its way.
     pub fn paging_since(&self) -> Option<Now> {
         self.question()

@@ -92,6 +92,8 @@ pub struct Roll {
     pub unsure: BTreeSet<MachineId>,
     /// The others of the live lists. A call that is certain does not wait for them, so they may well be up.
     pub dark: BTreeSet<MachineId>,
+    /// Whether the call went on until each of those had been silent for as long as a gateway would wait for it.
+    pub is_thorough: bool,
     /// Whether the mesh has no first list yet, so that no answers could have been enough.
     pub awaits_list: bool,
     /// Each producer's announced runs, if the engine's driver made the call.

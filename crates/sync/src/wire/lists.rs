@@ -102,12 +102,27 @@ impl Bulletin {
     }
 }
 
+/// How far an archive's read of the roster went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Search {
+    /// No quorum was in its reach.
+    #[n(0)]
+    Uncertain,
+    /// It has every removal that was announced.
+    #[n(1)]
+    Certain,
+    /// Besides, every other member has answered, or has been silent for as long as a gateway would wait for it.
+    #[n(2)]
+    Thorough,
+}
+
 /// An archive's word that it has called the roll since it was given a nonce, and what roster it then had.
 #[derive(Clone, Debug, Encode, Decode)]
 pub struct Finding {
-    /// Whether that read was certain. If not, no quorum was in its reach.
+    /// How far that read went.
     #[n(0)]
-    pub is_certain: bool,
+    pub search: Search,
     /// The first bytes of the signer's key.
     #[n(1)]
     pub signer: u32,
@@ -121,9 +136,9 @@ pub struct Finding {
 
 impl Finding {
     /// Signs one.
-    pub fn sign(signer: &Signer, nonce: Nonce, is_certain: bool, heads: &Heads) -> Self {
-        let signature = signer.sign(Domain::Finding, &found_bytes(nonce, is_certain, heads));
-        Self { is_certain, signer: key_prefix(signer.id()), signature, heads: Some(heads.clone()) }
+    pub fn sign(signer: &Signer, nonce: Nonce, search: Search, heads: &Heads) -> Self {
+        let signature = signer.sign(Domain::Finding, &found_bytes(nonce, search, heads));
+        Self { search, signer: key_prefix(signer.id()), signature, heads: Some(heads.clone()) }
     }
 
     /// The form for a gateway to whom we last declared these heads.
@@ -139,7 +154,7 @@ impl Finding {
         roster: &Roster,
     ) -> Option<(MachineId, Heads)> {
         let heads = self.heads.as_ref().unwrap_or(declared);
-        let signed = found_bytes(nonce, self.is_certain, heads);
+        let signed = found_bytes(nonce, self.search, heads);
         let mut named =
             roster.archives().map(|archive| archive.id).filter(|&id| key_prefix(id) == self.signer);
         let signer =
@@ -148,6 +163,6 @@ impl Finding {
     }
 }
 
-fn found_bytes(nonce: Nonce, is_certain: bool, heads: &Heads) -> Vec<u8> {
-    with_heads(&[&nonce.0[..], &[is_certain.into()]].concat(), heads)
+fn found_bytes(nonce: Nonce, search: Search, heads: &Heads) -> Vec<u8> {
+    with_heads(&[&nonce.0[..], &[search as u8]].concat(), heads)
 }

@@ -37,6 +37,10 @@ pub struct Remove {
     /// Say that they were not stolen, so all that they wrote is true. Without this or a --trust flag, you are asked afterwards
     #[arg(long, conflicts_with = "CutoffFlags")]
     not_stolen: bool,
+    /// A file with what `blindmesh retire` printed on one of these archives, so that its seat passes to its heir
+    #[arg(long, value_name = "FILE", requires = "not_stolen", value_parser = read_will)]
+    #[serde(default)]
+    will: Vec<String>,
     // Lets a removal go ahead at once; there is no figure for that. Off, since it can retire the only holders
     // of an object. Give it when those machines are stolen, or gone for good. See
     // journal/bug-L07-remove-retires-the-only-holders.md.
@@ -67,6 +71,10 @@ pub struct Readmit {
 #[derive(Serialize, Deserialize)]
 pub struct Readmitted {
     admitted: Vec<String>,
+}
+
+fn read_will(path: &str) -> Result<String, String> {
+    crate::commands::enrol::read_text(path.as_ref()).map_err(|error| format!("{error:#}"))
 }
 
 impl Remove {
@@ -158,6 +166,7 @@ impl Call for Remove {
             timeout: self.syncing.sync_timeout,
             cutoff: self.cutoff.cutoff(),
             not_stolen: self.not_stolen,
+            wills: self.will,
             force: self.force,
         };
         let change = self.syncing.begin(node, Facts::AllThatIsReplicated).await;
@@ -178,6 +187,7 @@ fn show(out: &mut dyn Write, outline: &RemovalOutline, cutoff: &CutoffFlags) -> 
         cutoffs,
         not_stolen,
         were_out,
+        without_heirs,
         risks,
     } = outline;
     if !not_stolen.is_empty() {
@@ -210,6 +220,13 @@ fn show(out: &mut dyn Write, outline: &RemovalOutline, cutoff: &CutoffFlags) -> 
         writeln!(
             out,
             "{admin} chose to trust only {trusted} of {name}, and may have known of a forgery. This trusts more."
+        )?;
+    }
+    if !without_heirs.is_empty() {
+        writeln!(
+            out,
+            "The seat of {} would be lost, and gateways start slowly once half are. To pass it on, run `blindmesh retire` there, and give --will here.",
+            without_heirs.join(", and of ")
         )?;
     }
     show_deeds(out, deeds)?;

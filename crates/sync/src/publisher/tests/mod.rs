@@ -26,7 +26,7 @@ use crate::holder::Challenge;
 use crate::job::Outcome;
 use crate::kit::{self, ADMIN, ARCHIVES, GATEWAYS, Kit};
 use crate::statement::{VerifiedReceipt, prefix};
-use crate::wire::{Contents, Frame, Message, Reply};
+use crate::wire::{Contents, Frame, Message, Reply, Search};
 use crate::{Answer, Event, Nonce};
 
 const ME: &str = GATEWAYS[0];
@@ -141,8 +141,9 @@ impl Gateway {
     /// Three archives make the certain read that was asked for with the latest challenge, if one was.
     fn vouch(&mut self, conn: ConnId) {
         let Some(nonce) = self.inquiry else { return };
-        let sign =
-            |name| crate::wire::Finding::sign(&kit::signer(name), nonce, true, self.kit.roster.heads());
+        let sign = |name| {
+            crate::wire::Finding::sign(&kit::signer(name), nonce, Search::Certain, self.kit.roster.heads())
+        };
         let findings = [ARCHIVES[0], ARCHIVES[1], ARCHIVES[2]].map(sign);
         self.publisher.on_findings(&mut self.kit.cx(), conn, &findings);
     }

@@ -146,3 +146,57 @@ fn each_dark_witness_gets_four_seconds_and_six_true_round_trips_from_its_own_dia
         assert_eq!(tenths_held(SECOND / 5, does_one_wake), 40 + 6 * 2, "the dial had lost a packet");
     }
 }
+
+/// Whether a page leaves at once, and whom a gateway dials meanwhile. The five archives have the seats, and three later ones have none.
+fn start_on(answering: &[&str], findings: &[(&str, Search)]) -> (bool, Vec<MachineId>) {
+    let mut gateway = Gateway::new();
+    gateway.kit.admit_beyond_limits(ADMIN, LATER.map(|name| kit::request(name, Role::Archive)));
+    gateway.restart();
+    gateway.save(100);
+    let (conn, nonce) = gateway.connect(answering[0]);
+    gateway.answer(conn, nonce, answering);
+    gateway.welcome(conn);
+    let mut dialled = dials(&gateway.wait(SECOND, Some(conn)));
+    assert!(gateway.upload(conn).batches.is_empty());
+    let (inquiry, heads) = (gateway.inquiry.unwrap(), gateway.kit.roster.heads().clone());
+    let sign = |&(name, search)| crate::wire::Finding::sign(&kit::signer(name), inquiry, search, &heads);
+    gateway.publisher.on_findings(&mut gateway.kit.cx(), conn, &Vec::from_iter(findings.iter().map(sign)));
+    dialled.extend(dials(&gateway.wait(Duration::ZERO, Some(conn))));
+    (!gateway.upload(conn).batches.is_empty(), dialled)
+}
+
+const LATER: [&str; 3] = ["later-0", "later-1", "later-2"];
+
+#[test]
+fn dark_archives_are_neither_dialled_nor_waited_for_only_if_most_seats_answer_and_three_have_read_thoroughly()
+{
+    let [one, two, three] = [0, 1, 2].map(|number| (ARCHIVES[number], Search::Thorough));
+    let most = [&ARCHIVES[..3], &LATER].concat();
+    assert_eq!(start_on(&most, &[one, two, three]), (true, vec![]));
+    for findings in [
+        [one, two, (ARCHIVES[2], Search::Certain)],
+        [one, two, (ARCHIVES[2], Search::Uncertain)],
+        [one, two, two],
+        [one, two, (LATER[0], Search::Thorough)],
+        LATER.map(|name| (name, Search::Thorough)),
+    ] {
+        assert_eq!(start_on(&most, &findings).1.len(), 2, "{findings:?}");
+        assert!(!start_on(&most, &findings).0, "{findings:?}");
+    }
+    let (has_left, dialled) = start_on(&[&ARCHIVES[..2], &LATER].concat(), &[one, two, three]);
+    assert!(!has_left && dialled.len() == 3);
+}
+
+#[test]
+fn an_archive_that_withholds_the_findings_puts_off_the_dials_by_six_seconds_and_three_round_trips() {
+    let mut gateway = Gateway::new();
+    gateway.restart();
+    gateway.save(100);
+    let (conn, nonce) = gateway.connect(ARCHIVES[0]);
+    gateway.kit.advance(SECOND / 2);
+    gateway.answer(conn, nonce, &ARCHIVES[..4]);
+    gateway.welcome(conn);
+    assert_eq!(dials(&gateway.wait(6 * SECOND, Some(conn))), []);
+    assert_eq!(dials(&gateway.wait(SECOND, Some(conn))), [kit::id(ARCHIVES[4])]);
+    assert!(gateway.upload(conn).batches.is_empty());
+}

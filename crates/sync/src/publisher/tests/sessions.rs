@@ -290,6 +290,41 @@ fn a_nudge_every_second_leaves_a_slow_handshake_the_time_to_end() {
 }
 
 #[test]
+fn a_dead_connection_costs_one_dial_after_a_nudge_and_no_wait_the_next_time_until_one_has_lived() {
+    let mut gateway = Gateway::new();
+    let mut conn = gateway.check_in(ARCHIVES[0]);
+    let home = [kit::id(ARCHIVES[0])];
+    for (is_presumed_dead, is_dead) in [(false, true), (true, true), (true, false), (false, false)] {
+        gateway.wait(600 * SECOND, None);
+        gateway.save(100);
+        gateway.publisher.on_nudge(&mut gateway.kit.cx());
+        let mut sent = gateway.upload(conn);
+        assert_eq!(sent.body_bytes == 0, is_presumed_dead);
+        let mut dialled = dials(&gateway.wait(Duration::ZERO, None));
+        assert_eq!(dialled.is_empty(), !is_presumed_dead);
+        if is_dead {
+            while dialled.is_empty() {
+                gateway.kit.advance(SECOND / 10);
+                dialled = dials(&gateway.wait(Duration::ZERO, None));
+            }
+            gateway.kit.advance(SECOND / 2);
+            dialled.extend(dials(&gateway.wait(Duration::ZERO, None)));
+            assert_eq!(dialled, home);
+            assert!(gateway.publisher.accepts(&mut gateway.kit.cx(), home[0]));
+            gateway.hang_up(conn);
+            conn = gateway.check_in(ARCHIVES[0]);
+        } else {
+            gateway.wait(SECOND, Some(conn));
+        }
+        sent.batches.extend(gateway.upload(conn).batches);
+        if let Some(batch) = sent.batches.last().filter(|_| is_presumed_dead || is_dead) {
+            assert_eq!(gateway.receipts(conn, batch, &ARCHIVES[..3]).len(), 1);
+        }
+        while gateway.publisher.on_welcome(&mut gateway.kit.cx(), conn, Summary::default(), true).is_ok() {}
+    }
+}
+
+#[test]
 fn in_a_failover_it_takes_two_hosts_that_answer_to_call_off_the_other_dials() {
     let mut gateway = Gateway::new();
     gateway.save(100);

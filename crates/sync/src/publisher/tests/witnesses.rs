@@ -188,7 +188,8 @@ fn publishes_within(seconds: u32, publisher: &mut Gateway, conn: ConnId, answeri
 
 fn find(gateway: &mut Gateway, conn: ConnId, nonce: Nonce, archives: &[&str], is_certain: bool) {
     let heads = gateway.kit.roster.heads().clone();
-    let sign = |name: &&str| crate::wire::Finding::sign(&kit::signer(name), nonce, is_certain, &heads);
+    let search = if is_certain { Search::Certain } else { Search::Uncertain };
+    let sign = |name: &&str| crate::wire::Finding::sign(&kit::signer(name), nonce, search, &heads);
     gateway.publisher.on_findings(&mut gateway.kit.cx(), conn, &Vec::from_iter(archives.iter().map(sign)));
 }
 
