@@ -94,7 +94,8 @@ impl Publisher {
         if needs_an_archive && !cx.frugal {
             self.find_an_archive(cx);
         }
-        !cx.frugal && (self.asking.open.is_some() || needs_an_archive)
+        let is_put_off = self.asking.is_due && self.session.as_ref().is_some_and(|it| it.is_presumed_dead());
+        !cx.frugal && (self.asking.open.is_some() || needs_an_archive || is_put_off)
     }
 
     /// A visit is about to be made, so a gateway's radio is awake.
@@ -111,7 +112,9 @@ impl Publisher {
     }
 
     fn ask_now(&mut self, cx: &mut Cx) {
-        let Some(conn) = self.session.as_ref().map(|it| it.conn()) else { return };
+        let Some(conn) = self.session.as_ref().filter(|it| !it.is_presumed_dead()).map(|it| it.conn()) else {
+            return;
+        };
         if self.asking.awaits_hello && cx.conns.get(conn).is_none_or(|open| open.their_heads.is_none()) {
             return;
         }

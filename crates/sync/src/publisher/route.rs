@@ -96,8 +96,7 @@ impl Route {
         (self.referral, self.dials) = (Referral::load(cx), Dials::load(cx));
         self.is_after_crash = has_crashed;
         if !cx.config.stays_running {
-            // The command that has started us nudges a moment later, which must not call off our first dial.
-            self.next_nudge = cx.now + DIAL_STAGGER / 2;
+            self.expect_nudge(cx);
         }
         // A file that cannot be read costs only part of an object sent again.
         let saved = cx.store.load_file(HOME_FILE).ok().flatten();
@@ -155,6 +154,10 @@ impl Route {
         if self.moving_to.take().is_some_and(|to| to != open.peer) {
             // What an archive can reach, we may not.
             self.next_move = cx.now + FRESH_FOR;
+        }
+        // A connection that died of its pause is no sign of a storm.
+        if self.is_home(open.peer) && self.deadly_pause.is_some() && self.failures == 1 {
+            self.failures = 0;
         }
         self.home = Some(open.peer);
         self.is_after_crash = false;
@@ -318,6 +321,11 @@ impl Route {
             self.start_afresh(cx);
         }
         (self.next_visit, self.nudged_at) = (cx.now, Some(cx.now));
+    }
+
+    /// We are about to dial for a command, whose nudge a moment later must not call that off.
+    pub fn expect_nudge(&mut self, cx: &Cx) {
+        self.next_nudge = self.next_nudge.max(cx.now + DIAL_STAGGER / 2);
     }
 
     /// Whether the link has come up since home was last heard, and so little is waiting that a race would cost more than it could save.

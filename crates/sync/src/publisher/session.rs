@@ -517,21 +517,26 @@ impl Session {
     }
 
     /// After anything like a pause that has killed a connection before, only a knock goes on this one, and home is dialled at once.
-    pub fn presume_dead_after(&mut self, cx: &mut Cx, pause: Option<Duration>) {
-        if cx.conns.get(self.conn).zip(pause).is_some_and(|(open, pause)| cx.now > open.heard_at + pause / 2)
-        {
-            self.knock(cx, Duration::ZERO);
-        }
+    /// Says whether that is news.
+    pub fn presume_dead_after(&mut self, cx: &mut Cx, pause: Option<Duration>) -> bool {
+        let is_long = cx
+            .conns
+            .get(self.conn)
+            .zip(pause)
+            .is_some_and(|(open, pause)| cx.now > open.heard_at + pause / 2);
+        is_long && self.knock(cx, Duration::ZERO)
     }
 
     pub fn is_presumed_dead(&self) -> bool {
         self.watch.is_presumed_dead()
     }
 
-    fn knock(&mut self, cx: &mut Cx, allowed: Duration) {
-        if self.watch.expect_word_if_idle(cx.now, allowed) {
+    fn knock(&mut self, cx: &mut Cx, allowed: Duration) -> bool {
+        let is_idle = self.watch.expect_word_if_idle(cx.now, allowed);
+        if is_idle {
             cx.send(self.conn, &Message::Knock);
             cx.wake_by(cx.now);
         }
+        is_idle
     }
 }
