@@ -78,6 +78,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Every deadline](deadlines.md) | Whether each limit can cut a transfer short |
 | [One check after every start](one-start-check.md) | Why a clean stop no longer counts, and whose findings are believed |
 | [The roster at a start](start-check.md) | Three findings, and why the dials stay |
+| [A visit on a narrow link](a-visit-on-a-narrow-link.md) | Every packet of one row after an outage, and five small cures |
 | [A start without the wait](start-without-the-wait.md) | Seats and wills: who may say that an archive is gone, and why seniority and retirement alone fail |
 | [Couriers](couriers.md) | A stick in place of the first hop |
 

@@ -2,7 +2,7 @@ Status: current
 
 # A start without the wait
 
-**This is a model, and nothing on this page is built.** The product still waits as [the check at a start](one-start-check.md) says. Nobody but its author has attacked the rule.
+Seats are built, in a simpler form than the one that we first modelled. "Today" on this page is `412e7ab7`, which waits as [the check at a start](one-start-check.md) says.
 
 ## The problem
 
@@ -12,7 +12,52 @@ took 9 s and 9.5 kB among thirty archives. After 120 had been replaced, and with
 We proposed two rules. An archive that has signed its own retirement would hold up no start. Nor would one that a quorum, counted by seniority, has not heard for as long as today's wait.
 The condition was that no announced removal is missed, whatever a thief has admitted. **Neither rule holds as it was proposed.** One narrower rule does.
 
-## The rule that holds
+## What is built
+
+1. The first 31 archives of [the first list](lists.md) have **seats**. A restatement gives them anew. A gateway goes by the first list only if its own admission came later, so that its ticket had it.
+2. `blindmesh retire` has an archive sign a **will**, which names an heir. An admin's record carries it, but no admin can make or void one. The first will to arrive stands, and none counts once the card has its archive's removal.
+3. A seat's holder makes its read for a gateway **thorough**: it goes on until every other member has answered, or has been silent for four seconds and six round trips. Silence before the read counts.
+4. **A gateway dials nobody if the holders of most seats answer, and three have thorough findings.** With three seats, two will do. Otherwise it waits as before, and a little longer, since it first gives the seats up to six seconds.
+
+An archive that is out gets no roll call. If it runs, it now passes on any change of its roster at once, where it took up to 30 s.
+
+### How that differs from the first model
+
+| The first model | Built | Why |
+|---|---|---|
+| A new message for retirements, kept in a file and traded. | A record of the roster carries the will. | It reaches tickets, couriers and cards with no new state. |
+| Each finding has a bit for every archive ever admitted. | One more outcome of a finding. | A voucher that waits for all that are in touch has their records, so nobody need be named. |
+| Most of the seats make certain reads. | Three do, and most only answer. | One honest reader is the whole proof. Answers exist already, and cost an archive one signature and no roll call. |
+| Only `init` gives seats. | The first list and restatements do. | Most meshes admit their archives after `init`, and a restatement renews worn seats. |
+
+### Simpler rules that we dropped
+
+These were reasoned, and not modelled.
+
+| Rule | Why not |
+|---|---|
+| The archive signs a roster record itself. | One hostile archive could then flood every roster, which today takes an admin's key. |
+| Three thorough findings, and no majority. Seats would hardly wear out. | Three seized archives would be enough. So would three honest ones on the small side of a split, whose quorum a thief has padded. The model has neither, and `--starts` has the second. |
+| The list that the archives have voted for. | A thief is an admin, so honest archives hand over to its list. |
+| The archives in the gateway's ticket. | A thief who is unnoticed for a day gets into tickets, and a gateway outlives its ticket's archives. |
+| The gateway remembers whom it dialled in vain. | It spares no dark member in a storm, and an attacker who blocks one sync spoils every later start. |
+| Seats pass to archives that have been members for a month. | That rests on a clock, and on the theft being noticed in time. |
+
+**Seats still wear out,** exactly as the table below says of the first model. We found no cure but a restatement. `remove` says when a seat would be lost.
+
+### The checks
+
+`start_model.py check 200000` plays the built rule too. It excused a dial in no run with an announced removal, and catches three more mistakes: `findings-of-any-member`, `one-finding` and `read-is-not-thorough`.
+Of 60,341 unannounced removals, it alone missed 2,145, where the first model missed 5,215.
+
+At first it failed two seeds in 60,000, neither by the seats. The old rule had heard nothing there either, but knew of too few archives to pass `has_read`, and the further dials ended that stall.
+A run now fails only if the old rule really heard the removal. There are seven such stalls in 200,000.
+
+The simulator's `--starts` plays real engines: replacements with and without wills, forged wills, a liar that leaves its seat to the thief, and a thief's archives on the honest list.
+
+A laptop still waits as before. It has just started, so it cannot know who has long been silent.
+
+## The rule that we first modelled
 
 1. Each archive that was given to `init` has a **seat**. The recovery key admits those before the first admin, so no thief's can be among them. A mesh that was founded with fewer than three has no seats.
 2. An archive's operator may have it sign one **retirement**, which names an **heir** by its key. The heir takes its seat. No roster record causes a retirement, chooses an heir, or moves a seat. A gateway takes one retirement for each key.
@@ -26,7 +71,7 @@ So a retirement excuses no dial by itself. A retired archive that is off is unhe
 There are at least two vouchers, and at most one is hostile. The other has made a certain read since the start, so the gateway has every announced removal, and the dials could add only unannounced ones.
 The assumption is stronger than today's in one way: a seat that a liar leaves to a thief's archive is hostile for good, and so is one whose retired holder's key leaks. The model has one such archive in a mesh's whole life.
 
-**What we give up** is an unannounced removal whose holders are cut off from a voucher, though the gateway could have dialled one. It is heard within 25 syncs, and not before the first batch. The threat model must say so when this is built.
+**What we give up** is an unannounced removal whose holders are cut off from a voucher, though the gateway could have dialled one. It is heard within 25 syncs, and not before the first batch.
 
 ## The model
 
@@ -54,6 +99,7 @@ The simulator's `--starts` showed the same of the product, in seeds 13 and 15 of
 
 A start now dials every archive that is out, unless a restatement has left it out. Nothing on a card tells a thief's removals from honest ones, so no shorter list is sure to have a holder.
 Our first guess was to dial the seats' holders, but seats wear out, and an old card does not know the heirs.
+That leaves 1,191 of the 7,803, all with a window of 8, in which the holder is a member beyond the window. To ask all of 300 members would cost each such start 21 kB, so that stays a known limit.
 
 ### What failed
 
@@ -93,19 +139,6 @@ Three more keep every announced removal, and lose an unannounced one whose holde
 
 So heirs are needed, and **seats wear out**: an archive that dies without signing takes its seat with it. The rule is then safe and useless. A restatement could name the seats anew, since no thief can sign one. That is not modelled,
 and a card that is put back would go on trusting the old seats.
-
-## The smallest change that would build it
-
-- **One new message,** `Retirements`, which carries statements of (archive, heir, signature). A command on the archive's own machine signs one. Archives keep and trade them, and a gateway keeps them on its card.
-  They are no roster records, so nothing that an admin signs can make or void one. No existing message can serve, since none outlives its signer's machine.
-- **`Finding` gains `unheard`,** under its signature. It has a bit for each archive that was ever admitted under the signed heads, in order of id. It must not use the four-byte prefixes of `WitnessesAreSilent`, which a thief can match by grinding keys.
-- **`quorum/inquiry.rs`** also gathers the findings of most of the seats. `quorum/absence.rs` cannot supply the bits as it is, since it forgets those that are not members, and keeps its times across restarts.
-  A holder must go on dialling removed archives. It could spare those that have retired, if a retired archive that runs dials the holders itself.
-- **`publisher/findings.rs`** keeps each certain finding's bits beside its heads, and drops them in `try_afresh`.
-- **`clearance.rs`** gains `is_excused(archive)`, which is step 4, and `unheard` filters by it. `inquire_early` and `advance` must then ask for findings whenever an address is unheard, and not only while `has_read` is false.
-  `has_read`, the dials and a laptop's check do not change.
-
-By arithmetic, sixteen findings over 150 archives are about 1.5 kB at each start, and 120 retirements are about 15 kB once. Nothing was measured on a link.
 
 ## What the model leaves out
 

@@ -260,7 +260,7 @@ class Start:
         return [(body, max(2, len(body) // 2 + 1)) for body in bodies]
 
     def thorough_vouchers(self, retired: dict[int, int]) -> list[int]:
-        """The rule that is built: most seats answer, and a few have heard every archive on their side. Empty if that fails."""
+        """The built rule: most seats answer, and a few have heard all on their side. Empty if that fails."""
         world = self.world
         [(seats, most)] = self.quorums(retired)
         holders = [it for it in self.members() if it in seats]

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""What one row of 140 bytes costs on a narrow, long link: on an open connection, after an outage, and from a stopped node.
+"""What a row of 140 bytes costs on a narrow link: on an open connection, after an outage, and from a stopped node.
 
     python3 -m testing.drivers.visits --archives 30 --retired 120
 
-It needs root, since the mesh runs in network namespaces of its own. The link has 32 kbit/s up, 64 down, a round trip of 1.5 s
-and 2% loss, and whole IP packets are counted, both ways. The oldest archives are replaced ten at a time, and their addresses
-then fall silent. Each kind of visit is measured with all archives up, and then with a fifth dark.
+It needs root, since the mesh runs in network namespaces of its own. The link has 32 kbit/s up, 64 down, a round trip
+of 1.5 s and 2% loss, and whole IP packets are counted, both ways. The oldest archives are replaced ten at a time, and
+their addresses then fall silent. Each kind of visit is measured with all archives up, and then with a fifth dark.
 """
 
 import argparse
@@ -154,7 +154,7 @@ class Mesh:
 def measure(mesh: Mesh, gateways: list[Placed], phase: str, seconds: float) -> None:
     played = side_by_side(lambda it: mesh.play(it, gateways.index(it) + 1, seconds), gateways)
     for kind in KINDS:
-        visits = [it for gateway, all_its in zip(gateways, played, strict=True) if kind in gateway.name for it in all_its]
+        visits = [it for gateway, its in zip(gateways, played, strict=True) if kind in gateway.name for it in its]
         figures = {
             "phase": phase,
             "kind": kind,
