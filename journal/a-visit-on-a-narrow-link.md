@@ -34,6 +34,7 @@ Linux sends a SYN again after one second, at both ends, so a link with a longer 
 | The question about the announcement is asked again on the new connection. It had stayed with the dead one. | 1.6 s |
 | A command's nudge no longer calls off the dial that the same command began 20 ms before. | 260 B |
 | A round trip of over a second is saved, so a start does not race its first dial. | 160 B |
+| Retired archives that are silent take their turns 32 at a time. With 120 of them, every sync had some, and waited 13 s for those dials after its row was safe. | 13 s in most syncs, and no bytes in the mean |
 
 If a connection that was presumed dead answers, the pause is forgotten. That costs one round trip and one dial.
 

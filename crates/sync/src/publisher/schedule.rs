@@ -11,6 +11,8 @@
 //!
 //! A thief can admit thousands of addresses, and nothing tells them from honest ones until a restatement leaves them out.
 //! So each is asked whenever it is due. Only those that are left out, and are not among the first [`SENIOR_ADDRESSES`], queue.
+//!
+//! A sync lasts as long for one dial in vain as for many. So archives that are out and silent take their turns in groups.
 
 use std::collections::BTreeMap;
 
@@ -21,6 +23,9 @@ use minicbor::{Decode, Encode};
 
 use crate::cx::Cx;
 use crate::limits::{JUNIORS_PER_SYNC, SENIOR_ADDRESSES, TURNS, TURNS_AFTER_DIAL};
+
+/// The first packets of so many dials take half a second of the slowest radio.
+const GROUP_ADDRESSES: usize = 32;
 
 #[derive(Default, Encode, Decode)]
 pub(super) struct Schedule {
@@ -56,6 +61,8 @@ struct Turn {
     /// Whether its last answer took no dial, where the wait alone does not show that.
     #[n(2)]
     is_cheap: Option<bool>,
+    #[n(3)]
+    was_silent: Option<bool>,
 }
 
 /// What came of asking an address.
@@ -101,14 +108,19 @@ impl Schedule {
                 due: first,
                 wait,
                 is_cheap: is_senior.then_some(true),
+                was_silent: None,
             });
             // Earlier releases let a wait grow without end.
             if turn.wait > TURNS_AFTER_DIAL {
-                *turn = Turn { due: first, wait: TURNS_AFTER_DIAL, is_cheap: None };
+                *turn = Turn { due: first, wait: TURNS_AFTER_DIAL, is_cheap: None, was_silent: None };
+            }
+            let queues = || !is_senior && roster.is_left_out(address.archive);
+            let is_gone = turn.was_silent.is_some() && roster.member(address.archive).is_none();
+            if is_gone && is_turn_of_group(place, self.sync) && !queues() {
+                turn.due = turn.due.min(self.sync);
             }
             if turn.due <= self.sync {
-                let list =
-                    if is_senior || !roster.is_left_out(address.archive) { &mut due } else { &mut queue };
+                let list = if queues() { &mut queue } else { &mut due };
                 list.push((!is_senior, turn.due, address));
             }
         }
@@ -146,6 +158,21 @@ impl Schedule {
         roster.addresses().iter().enumerate().filter(is_due).map(|(_, address)| address.clone()).collect()
     }
 
+    /// About one turn's share of the junior addresses from this place on, except those that would queue.
+    pub fn draw_juniors(&self, cx: &mut Cx, from: usize) -> Vec<Address> {
+        let (roster, mut drawn_sync) = (cx.roster, None);
+        let mut draw = || cx.random_below(TURNS_AFTER_DIAL.into());
+        let juniors = roster.addresses().iter().enumerate().skip(from.max(SENIOR_ADDRESSES));
+        let is_drawn = |&(place, it): &(usize, &Address)| match self.turns.get(&fingerprint(it)) {
+            _ if roster.is_left_out(it.archive) => false,
+            Some(Turn { was_silent: Some(_), .. }) => {
+                is_turn_of_group(place, *drawn_sync.get_or_insert_with(&mut draw))
+            }
+            _ => draw() == 0,
+        };
+        juniors.filter(is_drawn).map(|(_, address)| address.clone()).collect()
+    }
+
     /// Any senior address whose last answer took no dial.
     pub fn draw_cheap_address(&self, cx: &mut Cx) -> Option<Address> {
         let is_cheap = |it: &&Address| {
@@ -165,6 +192,7 @@ impl Schedule {
     pub fn note(&mut self, address: &Address, outcome: Outcome) {
         let Some(turn) = self.turns.get_mut(&fingerprint(address)) else { return };
         turn.is_cheap = matches!(outcome, Outcome::Heard).then_some(true);
+        turn.was_silent = matches!(outcome, Outcome::Silent).then_some(true);
         let least_if_silent = self.cheap_wait.max(2 * TURNS);
         turn.wait = match outcome {
             Outcome::Heard => self.cheap_wait,
@@ -185,13 +213,9 @@ fn cheap_wait(roster: &Roster) -> u32 {
     TURNS.saturating_mul(thirties).clamp(TURNS, TURNS_AFTER_DIAL)
 }
 
-/// About one turn's share of the junior addresses from this place on, except those that would queue.
-pub(super) fn draw_juniors(cx: &mut Cx, from: usize) -> Vec<Address> {
-    let roster = cx.roster;
-    let juniors = roster.addresses().iter().skip(from.max(SENIOR_ADDRESSES));
-    let is_drawn =
-        |it: &&Address| !roster.is_left_out(it.archive) && cx.random_below(TURNS_AFTER_DIAL.into()) == 0;
-    juniors.filter(is_drawn).cloned().collect()
+fn is_turn_of_group(place: usize, sync: u64) -> bool {
+    let period = u64::from(TURNS_AFTER_DIAL);
+    (place / GROUP_ADDRESSES) as u64 % period == sync % period
 }
 
 fn fingerprint(address: &Address) -> Fingerprint {

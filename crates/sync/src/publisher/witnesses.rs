@@ -15,7 +15,7 @@ use blindmesh_store::{WriteNumber, files};
 
 use super::calls::{Calls, is_stopped};
 use super::clearance::{Clearance, seniors};
-use super::schedule::{Outcome, Schedule, draw_juniors};
+use super::schedule::{Outcome, Schedule};
 use crate::cx::Cx;
 use crate::limits::{JUNIORS_PER_SYNC, SILENCE};
 use crate::{Action, ConnId, DialId, Embargo, Event, Now};
@@ -115,7 +115,8 @@ impl Witnesses {
             _ => Some((known, Extra::All)),
         };
         if syncs == 0 {
-            let drawn = draw_juniors(cx, 0).into_iter().filter(|it| !round.unheard.contains(it));
+            let drawn =
+                self.schedule.draw_juniors(cx, 0).into_iter().filter(|it| !round.unheard.contains(it));
             round.unheard.extend(Vec::from_iter(drawn));
         }
         if let Some(spare) = self.schedule.draw_cheap_address(cx)
@@ -133,7 +134,7 @@ impl Witnesses {
             let first_new = std::mem::replace(known, cx.roster.addresses().len());
             match extra {
                 Extra::All => unheard.extend(cx.roster.addresses().iter().skip(first_new).cloned()),
-                Extra::ByChance => unheard.extend(draw_juniors(cx, first_new)),
+                Extra::ByChance => unheard.extend(self.schedule.draw_juniors(cx, first_new)),
             }
         }
     }

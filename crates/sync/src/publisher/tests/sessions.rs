@@ -295,7 +295,7 @@ fn a_dead_connection_costs_one_dial_after_a_nudge_and_no_wait_the_next_time_unti
     let mut conn = gateway.check_in(ARCHIVES[0]);
     let home = [kit::id(ARCHIVES[0])];
     for (is_presumed_dead, is_dead) in [(false, true), (true, true), (true, false), (false, false)] {
-        gateway.wait(600 * SECOND, None);
+        gateway.wait(20 * SECOND, None);
         gateway.save(100);
         gateway.publisher.on_nudge(&mut gateway.kit.cx());
         let mut sent = gateway.upload(conn);

@@ -141,6 +141,20 @@ fn archives_that_are_gone_for_good_are_dialled_once_a_day_and_no_more() {
 }
 
 #[test]
+fn retired_archives_that_are_silent_keep_their_turns_and_take_them_in_few_syncs() {
+    let (mut kit, mut schedule) = (Kit::new(ME), Schedule::default());
+    admit_archives(&mut kit, 120);
+    let retired = kit.roster.addresses()[ARCHIVES.len()..].to_vec();
+    let targets = retired.iter().map(|it| Trust { machine: it.archive, tips: [].into() });
+    kit.roster.remove(&kit::signer(ADMIN), targets.collect()).unwrap();
+    let day = TURNS_AFTER_DIAL as usize;
+    let played = play(&kit, &mut schedule, 4 * TURNS_AFTER_DIAL, Asked::Silent);
+    assert_asked_every(day, &retired, &played);
+    let counts = played[3 * day..].iter().map(|sync| sync.iter().filter(|it| retired.contains(it)).count());
+    assert_eq!(Vec::from_iter(counts.filter(|&count| count > 0)), [32, 32, 29, 27]);
+}
+
+#[test]
 fn a_call_that_is_cut_short_is_made_again_at_the_next_sync_but_only_once() {
     let (kit, mut schedule) = (Kit::new(ME), Schedule::default());
     let played = play(&kit, &mut schedule, TURNS_AFTER_DIAL, Asked::CutShort);
