@@ -23,9 +23,9 @@ fn a_seat_passes_to_the_heir_that_a_stopped_archive_names_and_bad_wills_remove_n
         assert!(refusal(old.command(["retire", "--heir", name])).contains(complaint), "{name}");
     }
     assert!(refusal(admin.command(["retire", "--heir", heir.name()])).contains("this machine is none"));
-    let will = old.output(old.command(["retire", "--heir", heir.name()]))?;
+    let will = old.output(old.plain_command(["retire", "--heir", heir.name()]))?;
     old.stop();
-    assert_eq!(old.output(old.command(["retire", "--heir", heir.name()]))?, will);
+    assert_eq!(old.output(old.plain_command(["retire", "--heir", heir.name()]))?, will);
 
     let file = mesh.root().join("will");
     let remove =
