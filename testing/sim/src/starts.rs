@@ -273,8 +273,10 @@ mod tests {
         world.start(gateway);
         world.save_these(gateway, &[vec![0; 60]])?;
         world.run_for(SILENCE - SECOND / 2)?;
-        let was_quick = world.check_drained().is_ok();
-        world.run_until(World::check_drained).map(|()| was_quick)
+        let was_quick = !world.ledger.replicated.is_empty();
+        world.run_for(60 * SECOND)?;
+        assert!(!world.ledger.replicated.is_empty());
+        Ok(was_quick)
     }
 
     #[test]
