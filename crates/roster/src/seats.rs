@@ -124,7 +124,9 @@ impl Roster {
     }
 
     fn first_holders(&self) -> Option<(Option<Index>, BTreeSet<MachineId>)> {
-        if !self.graph().restatements.is_empty() {
+        if let Some(&restatement) = self.graph().restatements.last() {
+            // An archive of the first release hangs up on an inquiry, before it has told its version.
+            self.graph().record(restatement).is_wary().then_some(())?;
             return Some((None, self.archives_restated_in(&self.edition(self.heads())?)));
         }
         let FirstList::Signed(heads) = self.first_list() else { return None };
