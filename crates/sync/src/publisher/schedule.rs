@@ -165,7 +165,7 @@ impl Schedule {
         let juniors = roster.addresses().iter().enumerate().skip(from.max(SENIOR_ADDRESSES));
         let is_drawn = |&(place, it): &(usize, &Address)| match self.turns.get(&fingerprint(it)) {
             _ if roster.is_left_out(it.archive) => false,
-            Some(Turn { was_silent: Some(_), .. }) => {
+            Some(Turn { was_silent: Some(_), .. }) if roster.member(it.archive).is_none() => {
                 is_turn_of_group(place, *drawn_sync.get_or_insert_with(&mut draw))
             }
             _ => draw() == 0,

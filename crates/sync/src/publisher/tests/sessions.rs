@@ -299,7 +299,7 @@ fn a_dead_connection_costs_one_dial_after_a_nudge_and_no_wait_the_next_time_unti
         gateway.save(100);
         gateway.publisher.on_nudge(&mut gateway.kit.cx());
         let mut sent = gateway.upload(conn);
-        assert_eq!(sent.body_bytes == 0, is_presumed_dead);
+        assert_eq!(sent.bytes == 0, is_presumed_dead, "{is_dead}");
         let mut dialled = dials(&gateway.wait(Duration::ZERO, None));
         assert_eq!(dialled.is_empty(), !is_presumed_dead);
         if is_dead {
