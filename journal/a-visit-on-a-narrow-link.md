@@ -38,6 +38,24 @@ Linux sends a SYN again after one second, at both ends, so a link with a longer 
 
 If a connection that was presumed dead answers, the pause is forgotten. That costs one round trip and one dial.
 
+## The result
+
+Thirty archives had replaced 120, with wills. These are medians of 31 to 48 visits, in one run of a debug build on a host with eight times as much load as cores.
+
+| | After an outage | From a stopped node |
+|---|---|---|
+| Goal | 4 kB, 9 s | 12 kB, 12 s |
+| All up | 3,993 B, 8.2 s | 9,852 B, 10.0 s |
+| A fifth dark | 5,460 B, **13.9 s** | 9,860 B, **13.7 s** |
+| Their means, all up and a fifth dark | 4.3 and 11.4 kB | 18.7 and 11.0 kB |
+| The worst | 25 s | 33 s |
+
+**With a fifth dark both times are missed.** A run before the groups had 4,437 B and 8.4 s after an outage, in fewer syncs than a cycle of turns. We did not capture the slow visits.
+We expect that they wait for witnesses: a `sync` ends only when its turns' dials have, 13 s after its row is safe, and dark members are not grouped. A new gateway's first start dials all 120, which is 58 kB.
+The measured build also drew dark members by group at a start. That broke a test's bound on one sync's dials, and is undone, so starts may be a little slower than this.
+
+We first thought that the seats alone would bring a start to 9 s. Its row was indeed safe by then, but the command took 23 s, for the turns.
+
 ## What we left
 
 - **Dialling at every nudge.** It needs no memory, but each `sync` on a live connection would pay about 300 B.
