@@ -15,6 +15,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Batch and page](batch-and-page.md) | What one signature covers, and when it is made |
 | [A batch with a head](batch-head.md) | Proving a place in a log without the batch, and room for what comes next |
 | [Logs of losses](logs-of-losses.md) | A loss as a signed batch, health as one register, and a write-off as a deed |
+| [Saving a large file](saving-quickly.md) | A quicker search for columns, and three blocks at once. Both goals are missed |
 | [Packing pictures](packing-pictures.md) | JPEGs a block at a time. Lepton and JPEG XL lost |
 | [Packing binary records](binary-records.md) | TOB files and miniSEED as numbers |
 | [A copy within reach](a-copy-within-reach.md) | Data that only archives which dial hold |
@@ -38,6 +39,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Where the time goes](where-the-time-goes.md) | Each step of four storms beside its limit, how busy the machines were, and why the last were last |
 | [Confirming in one round](one-round.md) | Why receipts alone are unsafe, and a rule that holds in the model, with and without groups |
 | [Sharing work among writes](sharing-among-writes.md) | One round, bundles, clerks and the tray; and why not groups, or receipts alone |
+| [One failed archive, and twenty readers](one-failure.md) | A late write moves, an awaited batch gets a third live copy, and laptops share a window |
 | [Earlier runs of the drain](earlier-runs.md) | Each release's figures |
 | [What the fixes cost](cost-of-the-fixes.md) | The price of mending 400 bugs one by one |
 | [What the bold fixes cost](cost-of-the-bold-fixes.md) | Two storms, before and after the first fixes since `3246982c` |
@@ -160,6 +162,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [The catalog](catalog.md) | Derived, checksummed, and thrown away at the first doubt |
 | [A real doubt exits 3](real-doubts.md) | One weight for each doubt, for commands, S3 and Python |
 | [The reader on the roll call](certain-reads.md) | What a read fetches, what a missing run stops, and the real reader in the simulator |
+| [A read waits only for what it needs](reads-wait-for-less.md) | Archives find ids, one record of silence, and a storm's log fetched in pieces |
 | [Whole answers](whole-answers.md) | One test for every read: ask all but two archives, and stop only for what is known to be missing |
 | [One answer](one-answer.md) | One function decides what a name reads as, and its doubts cannot be left behind |
 | [Reading fast](reading-speed.md) | Shared queries, and a window that follows the link |

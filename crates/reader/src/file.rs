@@ -2,19 +2,28 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use blindmesh_seal::ObjectId;
 use bytes::Bytes;
 use futures_util::future::ready;
 use futures_util::stream::{self, BoxStream};
-use futures_util::{Stream, StreamExt, TryStreamExt};
+use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 
 use crate::catalog::Object;
 use crate::layout::{Layout, fingerprint};
 use crate::object::Located;
 use crate::tasks::ahead;
 use crate::{Fingerprint, Reader, Result, Step, is_time_doubtful};
+
+/// While too many reads are under way, one that has stalled holds two such pieces. Thousands may have.
+const PIECE_BYTES: usize = 16 << 10;
+const STALLED: Duration = Duration::from_millis(50);
+const LEAST_TURN_BYTES: u64 = 64 << 10;
+const MOST_TURN_BYTES: u64 = 1 << 20;
 
 /// What to read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,12 +192,65 @@ impl File {
     pub fn read(&self, range: Range<u64>) -> Result<Contents> {
         // So that a range which cannot be read fails here, before any of it is sent.
         self.layout.pieces_within(&range)?;
-        let steps = self.reader.read_many(stream::iter([((), Ok((self.clone(), vec![range])))]));
-        Ok(Contents(
-            steps
-                .filter_map(|step| ready(if let Step::More(bytes) = step { Some(bytes) } else { None }))
-                .boxed(),
-        ))
+        Ok(Contents(self.clone().stream(range)))
+    }
+
+    /// While too many reads are under way, it goes in turns. Each is for twice as much as its caller took in the last.
+    fn stream(self, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
+        let window = self.reader.parts.ranges.window().clone();
+        if range.is_empty() || !window.is_crowded() {
+            return self.stream_ahead(range);
+        }
+        let given_to = Arc::new(AtomicU64::new(range.start));
+        let next = move |last_start: Option<u64>| {
+            let (given_to, start) = (given_to.clone(), given_to.load(Relaxed));
+            // A turn gives a piece unless the file has ended.
+            if start >= range.end || last_start == Some(start) {
+                return ready(None);
+            }
+            if !window.is_crowded() {
+                given_to.store(range.end, Relaxed);
+                return ready(Some((self.clone().stream_ahead(start..range.end), Some(start))));
+            }
+            let end = range.end.min(
+                start + (2 * (start - last_start.unwrap_or(start))).clamp(LEAST_TURN_BYTES, MOST_TURN_BYTES),
+            );
+            let (sender, mut pieces) = mpsc::channel(1);
+            // It has a task of its own, since a caller that stalls would keep its turn.
+            let mut turn =
+                ahead(window.clone().in_turn(self.clone().hand_over(start..end, sender))).boxed().fuse();
+            let pieces = stream::poll_fn(move |context| {
+                _ = turn.poll_unpin(context);
+                pieces.poll_recv(context)
+            });
+            let note = move |piece: &Result<Bytes>| match piece {
+                Ok(bytes) => _ = given_to.fetch_add(bytes.len() as u64, Relaxed),
+                Err(_) => given_to.store(u64::MAX, Relaxed),
+            };
+            ready(Some((pieces.inspect(note).boxed(), Some(start))))
+        };
+        stream::unfold(None, next).flatten().boxed()
+    }
+
+    /// Sends a range in small pieces. If its caller stalls, the rest is dropped, and will be fetched again.
+    async fn hand_over(self, range: Range<u64>, caller: mpsc::Sender<Result<Bytes>>) {
+        let mut fetched = self.stream_ahead(range);
+        while let Some(bytes) = fetched.next().await {
+            let pieces = match &bytes {
+                Ok(bytes) => bytes.chunks(PIECE_BYTES),
+                Err(_) => return drop(caller.send_timeout(bytes, STALLED).await),
+            };
+            for piece in pieces {
+                if caller.send_timeout(Ok(Bytes::copy_from_slice(piece)), STALLED).await.is_err() {
+                    return;
+                }
+            }
+        }
+    }
+
+    fn stream_ahead(self, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
+        let steps = self.reader.clone().read_many(stream::iter([((), Ok((self, vec![range])))]));
+        steps.filter_map(|step| ready(if let Step::More(bytes) = step { Some(bytes) } else { None })).boxed()
     }
 
     /// The objects that hold some ranges, and which of their bytes, each with the reader that found it. It fails if

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindmesh_reader::{Doubt, Doubts, Error, Reader, Target};
+use blindmesh_reader::{Doubt, Doubts, Error, Reader, Shortcuts, Target};
 use blindmesh_roster::Role;
 use blindmesh_seal::{Note, ObjectId};
 use blindmesh_sync::{CallId, QueryId, Reply, Roll};
@@ -138,6 +138,8 @@ impl World {
         doubts: &mut Doubts,
     ) -> Result<Result<(ObjectId, Vec<u8>), Error>, Violation> {
         self.with_reader(process, async |reader| {
+            let is_by_id = matches!(target, Target::Id(_));
+            let reader = if is_by_id { reader.clone().taking(Shortcuts::Skipping) } else { reader.clone() };
             let file = reader.open(target).await?.tell(doubts);
             let (mut contents, mut bytes) = (file.read(0..file.stat().size)?, Vec::new());
             while let Some(more) = contents.next().await? {
