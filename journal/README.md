@@ -205,7 +205,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Tests that failed now and then](tests-that-fail-now-and-then.md) | Two bugs of the product, and four tests that rested on luck |
 | [An attack on the mends of losses](attack-on-losses.md) | What a tester tried against them, what held, and the choices among its own mends |
 | [A second reading, with protocol 5](second-reading-with-protocol-5.md) | Which changed tests had become weaker, and which proofs of no fix hold |
-| [A second reading of the last changes](second-reading-of-the-last-changes.md) | Four tests that became weaker, and six proofs of no fix that fail |
+| [A second reading of the last changes](second-reading-of-the-last-changes.md) | Which tests became weaker, which proofs of no fix failed, and what became of each |
 | [The checker](checker.md) | How the lab knows that a promise held |
 | [Noticing what got slower](regressions.md) | Two commits in turn, with more rounds only where something looks worse |
 | [A flaky fault test](flaky-convergence.md) | Asking for a status kept it from being refreshed |
@@ -1267,7 +1267,7 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [brook18](bug-brook18-merge-that-is-copied-back.md) | A merge that is copied back is listed twice |
 | [long1](bug-long1-eight-seeds-of-the-long-run.md) | Eight seeds of the loggers' model fail |
 | [long2](bug-long2-six-more-seeds.md) | Six more seeds of the loggers' model failed |
-| [long3](bug-long3-two-more-seeds.md) | Two more seeds of the loggers' model fail |
+| [long3](bug-long3-two-more-seeds.md) | Two more seeds of the loggers' model failed |
 | [fleet2](bug-fleet2-warning-names-an-unlisted-file.md) | A warning names a file that is not listed |
 | [mead1](bug-mead1-death-just-after-newcomers-are-ready.md) | A death just after newcomers are ready stops confirmations |
 | [moat1](bug-moat1-slow-archive-and-stale-clock.md) | A slow archive and a stale clock end an order |

@@ -1,7 +1,7 @@
 # long2: six more seeds of the loggers' model failed
 
 **Who found it.** A model that played 2,080 new seeds after [the last mends of the four rules](four-rules.md). The aim was 20,000, and the machine was too busy. Most were of `--rows`, with and without `--spool`.
-Each plays with `blindmesh-histories --rows --replay SEED`, and all but the first need `--spool`. A change to the watcher or the outbox can give a seed another story. None was shown on real processes.
+Each plays with `blindmesh-histories --without-vouching --rows --replay SEED`, and all but the first need `--spool`. A change to the watcher or the outbox can give a seed another story. None was shown on real processes.
 
 | Seed | How it showed | Cause | Fix |
 |---|---|---|---|
@@ -13,7 +13,7 @@ Each plays with `blindmesh-histories --rows --replay SEED`, and all but the firs
 
 ## What further seeds found
 
-These were played with `--vouching`, which gives each seed a new story.
+These were played with vouching, which gives each seed a new story.
 
 | Seed | Fault | Fix |
 |---|---|---|
@@ -23,10 +23,10 @@ These were played with `--vouching`, which gives each seed a new story.
 | 60100464, `--rows --spool`; 60500502, `--rows` | A recording that never grew was edited and moved while the gateway was off, and its folder had new inodes. The two were doubled in silence. | A long file with the first and last dated rows of one that has just gone is named as its twin. |
 | 60400094, 60400921, 60500706, `--rows` | A folder was put back over a log that had never grown, so the old copy said *version*, and was compared with nothing. | An older file that says so is compared too. |
 | 60100188, `--rows --spool` | A file that the gateway had saved under a made-up name was not compared with an old copy that came back. | It is compared like any file that is aside. |
-| 60200710, and 70300388 without `--vouching`, `--rows --spool` | As 105, but the file was overwritten again before the kill. | The note of the forerunner says that it was left behind. |
+| 60200710, and 70300388 with `--without-vouching`, `--rows --spool` | As 105, but the file was overwritten again before the kill. | The note of the forerunner says that it was left behind. |
 | 60100649, `--rows --spool` | A file with only its header warned that it was a new log's twin. | A lone heading is no twin. |
 | 80100399, `--rows --spool` | **Rows were hidden.** One card had saved a file's last rows under its made-up name. Another card's branch of that file was then given the same name, and left the listing. | That branch has its era in its name. |
-| 80300774 without `--vouching`, `--rows --spool` | Half a row was saved with no flag. A kill took back a log's first piece, so it seemed never to have grown, and passed for a table that is written whole. | A file that goes on from what was offered has grown. |
+| 80300774 with `--without-vouching`, `--rows --spool` | Half a row was saved with no flag. A kill took back a log's first piece, so it seemed never to have grown, and passed for a table that is written whole. | A file that goes on from what was offered has grown. |
 | 60601925 | A file was seen under a new name while its forerunner moved, and then left. Its last bytes were saved under the name before. | Its handle takes the new name at once. |
 
 Each seed is a test of `testing/histories`.

@@ -5,7 +5,7 @@ wiped, restored, cloned, filled and rotted, under any clock. The watcher, the ou
 product's own. Encryption, the network and the archives are modelled.
 
 **The rules.** No read mixes two histories. A read gives the last write, or warns. One disk alone raises no warning.
-Nothing confirmed is lost. The tests play 500 seeds; `blindmesh-histories --replay SEED` tells one's story.
+Nothing confirmed is lost. The tests play 500 seeds; `blindmesh-histories --replay SEED` tells one's story. A seed that this journal names needs `--without-vouching`, unless its page speaks of vouching.
 
 **It finds the old bugs** when they are put back. The first seed that fails: ordering by the clock, 0; an unannounced
 rename, 0; ignoring the frontier, 3; gathering rows uncounted, 3; stitching by offsets, 15; hiding conflicts, 18; trusting

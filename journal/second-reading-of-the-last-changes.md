@@ -6,11 +6,11 @@ A language model that wrote none of these changes did this reading, which is no 
 so every verdict and every remedy comes from reading. It read the changes from `0388f8ed` to `91e6b2a2f`, and `7c1933710`, to the tests whose authors had reported a change.
 Of the 65 scripts that moved to one shared node, it read that node and the lines about verdicts and hangs.
 
-The remedies for `well5` and for hangs in races are applied. `stress34` has three outages again, but has not been played so, and a release build's whole peak is still unmeasured.
+The tables give what it found then. Another model has since added what became of each finding, and [read the watcher's last changes](#the-watchers-last-changes).
 
-## Tests that are weaker
+## Tests that were weaker
 
-None of these remedies has been made.
+The remedies for `well5` and for hangs in races are applied. `stress34` has three outages again. We know of no run of it so, and of no measure of a release build's whole peak.
 
 | Test | What it no longer catches | Remedy |
 |---|---|---|
@@ -39,7 +39,9 @@ These lose less.
 ## The proofs
 
 That no answer suits two histories does not prove that there is no fix. Where nobody can know, the product's rule is to refuse.
-A cost is no proof either. Six ids fail on such grounds, and are in [the known issues](../docs/KNOWN-ISSUES.md).
+A cost is no proof either. Six ids failed on such grounds.
+[`K88`](bug-K88-renamed-away-and-back.md), [`left4`](bug-left4-rotation-between-two-connections.md), [`field12`](bug-field12-databases-of-an-earlier-release.md) and [`W102`](bug-W102-query-mixes-two-versions.md) have since been fixed, not always in the way that is proposed here.
+[`K86`](bug-K86-edit-far-back.md) and [`K6`](bug-K6-rows-that-no-look-saw.md) are stated limits, and their pages say why the fixes were not built.
 
 | Id | Verdict | The fix, or why there is none |
 |---|---|---|
@@ -53,3 +55,17 @@ A cost is no proof either. Six ids fail on such grounds, and are in [the known i
 | `user36` | Holds. | The gateway finds the same file with the same date, and nothing is hidden. The words `wrong clock` do claim more than is known. |
 | `wire4` | Holds. | The requests are the same, both spellings are documented as one name, and the first body stays as a version. |
 | `lock7`, compressed | Holds. | The bytes are a backup's. A gzip header may name its source, but has no name after a pipe, and a new one after a copy. A plain twin is as doubtful and is printed, so only the older promise about backups decides which way this one errs. |
+
+## The watcher's last changes
+
+A model that wrote none of them read the tests' changes from `b358cf496` to `1c637940d`. It made the remedies below and played them. No third model has read those.
+
+| Test | Verdict | Remedy |
+|---|---|---|
+| `a_file_that_is_begun_again_on_a_wiped_card_is_a_new_version_and_the_old_one_stays_listed` | **Weaker.** It demanded a conflict, and then only that none remains. A reader that never raised one would have passed. | The gateway first syncs with no watcher, and the conflict is demanded as before. The watcher's voucher must then end it. |
+| The model's `has_held` | **Weaker than its seed needs.** It let any file's bytes excuse an unended line, if any file with the bytes before that line had moved to the name. | The line must go on from that very move, by file and mark, and be flagged as half a row. |
+| `cards.rs` | **Weaker.** A gateway's clock that is ahead took the place of one that is behind. | It plays both. |
+| The flag `--vouching` | **Weaker.** The product always vouches, but the model did so only if asked, and in 80 of its tests' unpinned seeds. | It vouches unless it is given `--without-vouching`. The older tests pass that, and keep their stories and their planted bugs. 300 seeds in five modes vouch. No planted bug is sought with vouching. |
+| The model's `check_table` | Holds. It gives the table the listed files too, as `rows` does. The rows that are owed can only grow by that, and the count is still exact. | None. |
+| The model's batches | Stricter. They now carry the flag for objects that are older than their process, as the product's do. | None. |
+| `the_fullest_cursor_fits_its_slot_and_keeps_all_but_its_hints` | Holds. The new `is_unvouched` is false in it, like the other flags that a full slot may drop. | None. |

@@ -53,4 +53,4 @@ That part's life names the other card's, so the order is proved by the means tha
 **New state.** A flag in the cursor, since the part may wait for a full card or a restart. And a count of hearings in memory, since the trail's news is used up by whichever save comes first.
 
 **Cost.** One empty part for each unsent log or file of over 4 kB, once for each change of cards. A restored card that is restarted before it syncs has a conflict for a log that has ended by then.
-The model plays this with `--vouching`. It is a flag only so that the older seeds keep their stories.
+The model vouches too. With `--without-vouching`, the older seeds keep their stories.

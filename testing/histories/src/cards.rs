@@ -75,15 +75,15 @@ fn the_start_of_another_cards_file_is_a_conflict_if_it_seems_to_have_been_writte
         (2, true, false, true),
         (3, true, false, true),
     ] {
-        let mut cards = Cards { has_synced, predates_start, ..Cards::new() };
-        cards.save(0, found("a.csv", 1, 0, second), &days(1..10));
-        // The gateway's own clock counts for nothing.
-        let label = found("a.csv", 2, 0, 2);
-        cards.save(1, Label { time_ns: 9 << 30, written_ns: Some(label.time_ns), ..label }, &days(1..20));
-        assert_eq!(
-            cards.oracle.names.latest("a.csv").unwrap().unwrap().conflicts.len(),
-            usize::from(is_a_conflict)
-        );
+        // The gateway's own clock counts for nothing, whether it is behind or ahead.
+        for time_ns in [1, 9 << 30] {
+            let mut cards = Cards { has_synced, predates_start, ..Cards::new() };
+            cards.save(0, found("a.csv", 1, 0, second), &days(1..10));
+            let label = found("a.csv", 2, 0, 2);
+            cards.save(1, Label { time_ns, written_ns: Some(label.time_ns), ..label }, &days(1..20));
+            let conflicts = cards.oracle.names.latest("a.csv").unwrap().unwrap().conflicts;
+            assert_eq!(conflicts.len(), usize::from(is_a_conflict));
+        }
     }
 }
 

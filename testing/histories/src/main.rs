@@ -76,9 +76,9 @@ struct Args {
     /// Most pieces wait in the spool, as large ones do, and the packer falls behind
     #[arg(long)]
     spool: bool,
-    /// The watcher learns when its card has heard of another, and vouches for its files. Older seeds were found without that
+    /// The watcher never learns that its card has heard of another. The older seeds need this to keep their stories
     #[arg(long)]
-    vouching: bool,
+    without_vouching: bool,
     /// The watcher always deletes, and the logger pauses often
     #[arg(long)]
     deleting: bool,
@@ -115,7 +115,7 @@ fn main() -> ExitCode {
     let play = || {
         while let Some(seed) = take_seed() {
             let mut record = Record::new(seed, !args.without_clocks, gather_for, args.replay.is_some());
-            (record.awaits_confirmation, record.vouches) = (args.once_confirmed, args.vouching);
+            (record.awaits_confirmation, record.vouches) = (args.once_confirmed, !args.without_vouching);
             (record.many_cursors, record.is_deleting) = (args.many_cursors, args.deleting);
             (record.has_real_loggers, record.goes_past_doubles) = (args.rows, args.past_doubles);
             (record.is_read_lazily, record.spools) = (args.lazy, args.spool);

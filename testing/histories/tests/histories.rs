@@ -1,8 +1,17 @@
 //! Five hundred histories keep every rule, and each old bug, put back, breaks one.
 
+use std::ffi::OsStr;
 use std::process::{Command, Output};
 
 const HISTORIES: &str = env!("CARGO_BIN_EXE_blindmesh-histories");
+
+/// Vouching gives a seed another story, and most seeds here were chosen without it. So their reads are also right before any
+/// voucher has come.
+fn without_vouching(program: impl AsRef<OsStr>) -> Command {
+    let mut command = Command::new(program);
+    command.arg("--without-vouching");
+    command
+}
 
 /// A bug is planted for a whole process, so each run gets its own.
 fn play(seeds: u32, bug: &str) -> Output {
@@ -11,7 +20,7 @@ fn play(seeds: u32, bug: &str) -> Output {
 
 fn play_with(flags: &[&str], seeds: u32, bug: &str) -> Output {
     let program = if bug.is_empty() { HISTORIES.into() } else { blindmesh_plant::planted(HISTORIES) };
-    let mut histories = Command::new(program);
+    let mut histories = without_vouching(program);
     histories
         .args(flags)
         .arg(format!("--seeds={seeds}"))
@@ -122,14 +131,14 @@ fn a_chain_of_files_that_no_gateway_saw_replaced_raises_no_false_alarm() {
 
 #[test]
 fn so_does_every_read_of_rows_that_are_gathered_while_the_link_is_up() {
-    let mut histories = Command::new(HISTORIES);
+    let mut histories = without_vouching(HISTORIES);
     let played = histories.args(["--seeds=300", "--fail-fast", "--live"]).output().unwrap();
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
 }
 
 #[test]
 fn no_deleted_log_drops_out_of_the_reads_in_silence() {
-    let mut histories = Command::new(HISTORIES);
+    let mut histories = without_vouching(HISTORIES);
     let played = histories.args(["--seeds=500", "--fail-fast", "--deleting"]).output().unwrap();
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
 }
@@ -138,7 +147,7 @@ fn no_deleted_log_drops_out_of_the_reads_in_silence() {
 fn a_watcher_that_deletes_what_is_confirmed_deletes_nothing_unpublished_and_hides_no_row() {
     for loggers in [None, Some("--rows")] {
         let flags = ["--seeds=200", "--fail-fast", "--deleting", "--once-confirmed"];
-        let played = Command::new(HISTORIES).args(flags).args(loggers).output().unwrap();
+        let played = without_vouching(HISTORIES).args(flags).args(loggers).output().unwrap();
         assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
     }
 }
@@ -146,14 +155,14 @@ fn a_watcher_that_deletes_what_is_confirmed_deletes_nothing_unpublished_and_hide
 #[test]
 fn a_write_that_adds_no_row_is_not_gathered_into_rows_that_another_disk_has_gone_on_from() {
     let flags = ["--deleting", "--many-cursors=1", "--from=3680", "--seeds=1"];
-    let played = Command::new(HISTORIES).args(flags).output().unwrap();
+    let played = without_vouching(HISTORIES).args(flags).output().unwrap();
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
 }
 
 /// Each of these once failed, with no clocks. It is played with them too.
 fn assert_pass(seeds: &[u32]) {
     for (seed, clocks) in seeds.iter().flat_map(|seed| [(seed, Some("--without-clocks")), (seed, None)]) {
-        let mut histories = Command::new(HISTORIES);
+        let mut histories = without_vouching(HISTORIES);
         let played = histories.args([&format!("--from={seed}"), "--seeds=1"]).args(clocks).output().unwrap();
         assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
     }
@@ -340,19 +349,27 @@ fn a_recording_whose_zeros_were_lost_from_the_spool_is_no_twin_and_moves_from_wh
     assert_each_row_once_from_the_spool(&[50_001_086, 50_005_131, 50_013_000]);
 }
 
+fn assert_all_pass_with_vouching(flags: &[&str], from: u32, count: u32) {
+    let seeds = [format!("--from={from}"), format!("--seeds={count}")];
+    let played = Command::new(HISTORIES).args(flags).args(seeds).arg("--fail-fast").output().unwrap();
+    assert!(played.status.success(), "{flags:?}: {}", String::from_utf8_lossy(&played.stdout));
+}
+
 #[test]
 fn a_card_that_vouches_for_its_files_keeps_every_rule() {
-    for loggers in [&["--vouching"][..], &["--vouching", "--rows", "--spool"]] {
-        let played = play_with(loggers, 40, "");
-        assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+    for flags in [&[][..], &["--live"], &["--deleting"]] {
+        assert_all_pass_with_vouching(flags, 0, 60);
     }
 }
 
+#[test]
+fn a_card_that_vouches_for_its_files_has_each_row_listed_once() {
+    assert_all_pass_with_vouching(&["--rows", "--spool"], 0, 60);
+    assert_all_pass_with_vouching(&["--rows"], 0, 60);
+}
+
 fn assert_pass_with_vouching(flags: &[&str], seeds: &[u32]) {
-    for seed in seeds {
-        let played = play_with(&[flags, &["--vouching", &format!("--from={seed}")]].concat(), 1, "");
-        assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
-    }
+    seeds.iter().for_each(|&seed| assert_all_pass_with_vouching(flags, seed, 1));
 }
 
 #[test]
@@ -394,4 +411,14 @@ fn a_branch_is_not_hidden_by_the_made_up_name_that_another_card_gave_its_file() 
 #[test]
 fn a_log_whose_first_piece_was_lost_has_grown_and_its_half_row_waits() {
     assert_each_row_once_from_the_spool(&[80_300_774]);
+}
+
+#[test]
+fn a_log_that_a_restored_card_last_saw_in_mid_row_is_no_table_that_is_written_whole() {
+    assert_each_row_once_from_the_spool(&[100_300_900]);
+}
+
+#[test]
+fn a_recording_is_compared_with_another_cards_copy_of_a_successor_that_has_a_gap() {
+    assert_pass_with_vouching(&["--rows"], &[100_400_821]);
 }

@@ -283,8 +283,11 @@ fn a_file_that_is_begun_again_on_a_wiped_card_is_a_new_version_and_the_old_one_s
     station.watch(&OFFLINE)?;
     station.log("level.csv", "noon\n")?;
     station.gateway().stop();
+    station.gateway().set_flags([""; 0]);
+    assert_eq!(station.wait_to_read("level.csv", "noon\n")?, Read::against("noon\n", &["morning\n"]));
+
+    // It has heard of the old card, so its watcher vouches for its file. The conflict ends with no further row.
     station.watch(&[])?;
-    // Once it has heard of the old card, it vouches for its file. So the conflict ends with no further row.
     station.gateway().sync()?;
     wait_until("the conflict to end", || Ok(station.read("level.csv")? == Read::plainly("noon\n")))?;
     assert_eq!(station.wait_to_list(&[("level.csv", "noon\n"), ("level.csv~", "morning\n")])?, 0);

@@ -142,6 +142,11 @@ impl Shape {
     /// Whether its last line, which has no ending, is the start of a row like each of the few before it. It then has fewer
     /// fields than they all have, or a shorter last one.
     pub fn ends_in_half_a_row(&self, file: &Source) -> io::Result<bool> {
+        self.ends_short_of(LIKE_ROWS, file)
+    }
+
+    /// The same, by only so many rows.
+    pub fn ends_short_of(&self, count: usize, file: &Source) -> io::Result<bool> {
         let from = self.used.saturating_sub(SEARCH_BYTES).next_multiple_of(4);
         let tail = self.encoding.unwrap_or(BYTES).narrow(&file.read(from, self.used - from)?);
         let form = |line: &[u8]| {
@@ -149,13 +154,9 @@ impl Shape {
             (fields().count(), fields().next_back().map(<[u8]>::len))
         };
         let forms = Vec::from_iter(
-            lines(&tail)
-                .rev()
-                .take(LIKE_ROWS + 1)
-                .take_while(|it| it.iter().any(u8::is_ascii_digit))
-                .map(form),
+            lines(&tail).rev().take(count + 1).take_while(|it| it.iter().any(u8::is_ascii_digit)).map(form),
         );
-        let Some((last, rows)) = forms.split_first().filter(|(_, rows)| rows.len() == LIKE_ROWS) else {
+        let Some((last, rows)) = forms.split_first().filter(|(_, rows)| rows.len() == count) else {
             return Ok(false);
         };
         let is_alike =

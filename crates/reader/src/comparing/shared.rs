@@ -61,8 +61,13 @@ impl Compared {
         });
         let mut own = Vec::new();
         for other in others.await? {
-            let is_anothers =
-                OptionFuture::from(other.namesake.as_ref().map(|it| it.is_start_of(&other.side, evidence)));
+            // A gap in the namesake may hide the very rows that it shares with this file.
+            let is_anothers = OptionFuture::from(other.namesake.as_ref().map(|it| async {
+                Some(
+                    it.is_start_of(&other.side, evidence).await?
+                        && after_gaps(&it.layout(evidence).await?) == 0,
+                )
+            }));
             if Box::pin(is_anothers).await != Some(Some(true)) {
                 own.push(other);
             }

@@ -377,8 +377,19 @@ fn next_after(stranger: &Stranger, file: &Source, displaces: Displaces) -> io::R
     (cursor.has_grown, cursor.inherits_growth) = (is_recording, true);
     cursor.follow(*number, former, false);
     cursor.tables.clone_from(&former.tables);
-    cursor.ends_open = former.ends_open || former.unended.is_some() && former.rows().is_some();
+    cursor.ends_open = former.ends_open || ends_open_as(former, file, cursor.stamp.len)?;
     Ok(cursor)
+}
+
+/// Whether both files end as a table does that is written whole. But the first may be a log that ended its line unseen, and
+/// was begun again. So a line that is shorter than the row before it counts only from the second overwriting on.
+fn ends_open_as(former: &Cursor, file: &Source, len: u64) -> io::Result<bool> {
+    if former.unended.is_none() || former.rows().is_none() {
+        return Ok(false);
+    }
+    let shape = Shape::of(file, len)?;
+    Ok(shape.end_of_lines(file, shape.used.saturating_sub(1), shape.used)?.is_none()
+        && (former.displaces() == Displaces::Version || !shape.ends_short_of(1, file)?))
 }
 
 fn owners(cursors: &Cursors) -> HashMap<NameHash, u64> {

@@ -339,6 +339,33 @@ fn a_file_of_state_whose_last_line_never_ends_is_saved_once_it_is_seen_to_be_ove
 }
 
 #[test]
+fn a_log_that_is_begun_again_after_half_a_row_is_not_taken_for_a_file_of_state() {
+    for writes in [&["time,level\n3,1234\n4,12"][..], &["time,level\n3,1234\n", "4,12"]] {
+        let mut logger = Logger::new();
+        logger.write("a.csv", "time,level\n1,1234\n2,12");
+        logger.rest();
+        logger.write("a.csv", "");
+        logger.restart();
+        for text in writes {
+            logger.append("a.csv", text);
+            logger.rest();
+        }
+        assert_eq!(logger.read("a.csv"), "time,level\n3,1234\n");
+    }
+}
+
+#[test]
+fn a_file_of_state_whose_last_line_is_its_shortest_is_saved_whole_from_its_third_version_on() {
+    let mut logger = Logger::new();
+    for turn in 1..5 {
+        let text = format!("gauge,level\n1,{turn}.25\n2,{turn}.5");
+        logger.write("latest.csv", &text);
+        logger.rest();
+        assert_eq!(logger.read("latest.csv") == text, turn >= 3, "{text}");
+    }
+}
+
+#[test]
 fn rows_are_cut_at_the_end_of_a_line_in_any_encoding() {
     let encode = |text: &str, width: usize, is_big: bool| -> Vec<u8> {
         let unit = |it: char| {
