@@ -1,4 +1,7 @@
 //! The tracker against a real folder, with a list of parts in place of a node and a clock of our own.
+//!
+//! Run these with nextest, which gives each a process. Under `cargo test`, a program that one test starts has every other
+//! test's open files until its `exec`, and a lease then shows a writer that the logger does not have.
 
 mod crashes;
 mod crowds;
