@@ -279,7 +279,7 @@ class Watched(unittest.TestCase):
         self.rotate_to(b"x\n")
         self.assert_both_read(b"x\n", [b"1\n2\n", b"1\n4\n"], doubted=b"1\n2\n")
 
-    def test_rows_that_one_card_gathered_and_its_copy_sent_later_are_no_conflict(self):
+    def test_rows_that_one_card_gathered_and_its_copy_sent_later_conflict_only_since_that_was_put_back(self):
         with self.watching():
             for count in range(1, 4):
                 with open(self.log, "ab") as file:
@@ -292,4 +292,6 @@ class Watched(unittest.TestCase):
             self.write(b"begun again\n", "wb")
             self.send()
         self.put_image_back()
-        self.assert_both_read(b"begun again\n", [b"1\n2\n3\n"])
+        self.assert_both_read(b"begun again\n", [b"1\n2\n3\n"], doubted=b"1\n2\n3\n")
+        said = subprocess.run(self.mesh.command("ada", "get", "gauge/level.csv", "-o", self.root / "out"), capture_output=True).stderr
+        self.assertTrue(b"card was put back" in said and b"Another disk" not in said, said)

@@ -210,7 +210,11 @@ fn rows_that_were_held_when_a_card_was_copied_are_no_later_than_what_the_other_c
     fs::File::open(station.logger.join("level.csv"))?.set_modified(written)?;
     station.gateway().set_flags([""; 0]);
     station.gateway().sync()?;
-    assert_eq!(station.read("level.csv")?, Read::plainly("begun again\n"));
+    // Their order is in no doubt. But the card that is in now has those rows under the name.
+    assert_eq!(station.read("level.csv")?, Read::against("begun again\n", &[&rows]));
+    let refused = station.analyst().plain_command(["get", "gateway-0/level.csv"]).output()?;
+    let said = String::from_utf8_lossy(&refused.stderr);
+    assert!(said.contains("card was put back") && !said.contains("Another disk"), "{said}");
     Ok(())
 }
 
