@@ -18,6 +18,8 @@ Status: current
 The rule for safety is as it was: a copy gets its name, or its new stamp, only after its own fsync has succeeded. A group needs no timer, since it is whatever came during the last sync. So one file alone waits for nothing.
 A name waits for the group before it if a file there has its name, or its folder's, in any case. Otherwise `a` and `a/b` would land differently from run to run.
 
+The aim is not met yet. For 100,000 files on a busy host, the command took 25 s of processor time and the node 15, against 4.4 for `tar`. The node lists all the names before the first file is sent.
+
 ## How to sync a group
 
 A C program made 10,240 files of 300 bytes in groups of 512, on ext4, on a host with a load of 100. These are single runs.

@@ -17,6 +17,10 @@ The aims are 30 s and 40 MB, 5 s on a laptop that is running, and 2 s for the st
 
 The first four together gave 52 s and 65 MB, on a host with a load of 150. They were not timed apart.
 We had not foreseen that files were opened one catalog at a time, so that small groups cost a round trip each. Sixteen catalogs are now asked together.
+With that and the fifth it took 38 s, on a less busy host. We had guessed that the second roll call cost over 10 MB, but the bytes hardly moved.
+
+**What is left.** A repeat fetches 2.56 kB for each station, which is the size of a capsule. Nearly half of that is its recovery seal, which no laptop can open. Leaving that out would save 12 MB each time, and needs a change of the protocol.
+Each station also costs 2 to 3 ms of processor, with a flat profile, of which a quarter goes into filling catalogs.
 
 **The aim of 5 s cannot be met behind 20 Mbit/s.** A laptop keeps no seed for more than 30 s, so that a thief gets none. Each station's seal has 1,168 bytes, and those alone take 4.7 s.
 A librarian could publish each station's last rows in shared pages, but those would be as old as its last round. That was not built.
