@@ -55,6 +55,8 @@ NOT_DRAWN = {
     "du --since --until --arrived-since": "The same.",
     "status --timeout": "It only bounds a wait.",
     "passphrase --from --remove": "It changes how keys are kept, and no answer. See crates/cli/tests/command_line.",
+    "retire --heir": "It changes how long a start waits, and no answer. See crates/cli/tests/revocation/wills.rs.",
+    "remove --will": "The same.",
     "remove --admitted-by --keep": "They are for rival admins. See testing/sim and crates/cli/tests/revocation.",
     "keep --admitted-by --doubted --yes --dry-run --sync-timeout": "The same.",
     "readmit --all --admin --sync-timeout": "The same.",
