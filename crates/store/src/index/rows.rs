@@ -70,6 +70,8 @@ pub(crate) enum Tag {
     NewIds,
     /// A bucket, and a stretch's number inverted: the same for earlier objects. With neither: how many stretches there are.
     Ids,
+    /// Any key: a row of the owner's agenda.
+    Agenda,
 }
 
 impl Tag {
