@@ -15,10 +15,12 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Batch and page](batch-and-page.md) | What one signature covers, and when it is made |
 | [A batch with a head](batch-head.md) | Proving a place in a log without the batch, and room for what comes next |
 | [Logs of losses](logs-of-losses.md) | A loss as a signed batch, health as one register, and a write-off as a deed |
+| [Saving a large file](saving-quickly.md) | A quicker search for columns, and three blocks at once. Both goals are missed |
 | [Packing pictures](packing-pictures.md) | JPEGs a block at a time. Lepton and JPEG XL lost |
 | [Packing binary records](binary-records.md) | TOB files and miniSEED as numbers |
 | [A copy within reach](a-copy-within-reach.md) | Data that only archives which dial hold |
 | [Only a reader's removal starts a rewrap](rewrap-only-for-readers.md) | Who may have had a generation |
+| [A rewrap in year ten](rewrap-in-year-ten.md) | Lists in the index, laptops that share the work, and no key for each month |
 | [Rewraps under shares](rewraps-under-shares.md) | Asking fellow holders, in the place of one tree of all rewraps |
 | [Quick queries](quick-queries.md) | A librarian notes the times of rows, and small files are listed and unpacked side by side |
 | [Rows are a query](rows.md) | A parser for loggers' text, a table in bounded memory, and a follower that remembers no row |
@@ -38,6 +40,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Where the time goes](where-the-time-goes.md) | Each step of four storms beside its limit, how busy the machines were, and why the last were last |
 | [Confirming in one round](one-round.md) | Why receipts alone are unsafe, and a rule that holds in the model, with and without groups |
 | [Sharing work among writes](sharing-among-writes.md) | One round, bundles, clerks and the tray; and why not groups, or receipts alone |
+| [One failed archive, and twenty readers](one-failure.md) | A late write moves, an awaited batch gets a third live copy, and laptops share a window |
 | [Earlier runs of the drain](earlier-runs.md) | Each release's figures |
 | [What the fixes cost](cost-of-the-fixes.md) | The price of mending 400 bugs one by one |
 | [What the bold fixes cost](cost-of-the-bold-fixes.md) | Two storms, before and after the first fixes since `3246982c` |
@@ -79,7 +82,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Every deadline](deadlines.md) | Whether each limit can cut a transfer short |
 | [One check after every start](one-start-check.md) | Why a clean stop no longer counts, and whose findings are believed |
 | [The roster at a start](start-check.md) | Three findings, and why the dials stay |
-| [A start without the wait](start-without-the-wait.md) | A model, not yet built: who may say that an archive is gone, and why seniority and retirement alone fail |
+| [A visit on a narrow link](a-visit-on-a-narrow-link.md) | Every packet of one row after an outage, and five small cures |
+| [A start without the wait](start-without-the-wait.md) | Seats and wills: who may say that an archive is gone, and why seniority and retirement alone fail |
 | [Couriers](couriers.md) | A stick in place of the first hop |
 
 ## Keeping every copy
@@ -159,6 +163,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [The catalog](catalog.md) | Derived, checksummed, and thrown away at the first doubt |
 | [A real doubt exits 3](real-doubts.md) | One weight for each doubt, for commands, S3 and Python |
 | [The reader on the roll call](certain-reads.md) | What a read fetches, what a missing run stops, and the real reader in the simulator |
+| [A read waits only for what it needs](reads-wait-for-less.md) | Archives find ids, one record of silence, and a storm's log fetched in pieces |
 | [Whole answers](whole-answers.md) | One test for every read: ask all but two archives, and stop only for what is known to be missing |
 | [One answer](one-answer.md) | One function decides what a name reads as, and its doubts cannot be left behind |
 | [Reading fast](reading-speed.md) | Shared queries, and a window that follows the link |
@@ -1262,6 +1267,7 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [brook18](bug-brook18-merge-that-is-copied-back.md) | A merge that is copied back is listed twice |
 | [long1](bug-long1-eight-seeds-of-the-long-run.md) | Eight seeds of the loggers' model fail |
 | [long2](bug-long2-six-more-seeds.md) | Six more seeds of the loggers' model failed |
+| [long3](bug-long3-two-more-seeds.md) | Two more seeds of the loggers' model fail |
 | [fleet2](bug-fleet2-warning-names-an-unlisted-file.md) | A warning names a file that is not listed |
 | [mead1](bug-mead1-death-just-after-newcomers-are-ready.md) | A death just after newcomers are ready stops confirmations |
 | [moat1](bug-moat1-slow-archive-and-stale-clock.md) | A slow archive and a stale clock end an order |
