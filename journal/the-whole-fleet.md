@@ -34,3 +34,5 @@ We first called the roll for all of them. That took 5.5 to 8.3 s and 8 to 16 MB,
 
 An admin's laptop appoints itself when it has run for five minutes, is in touch, sees no librarian, and knows of 10,000 objects for each gateway. That is the record which `librarian appoint` signs, so readers need no new rule.
 A laptop that has been dismissed stays so. Two may appoint themselves at the same moment, and then check each other. Having readers believe any admin's manifests was the other way. But then each would have to look in every admin's log, and nobody could opt out.
+
+**A first round over ten years is slow.** For one station with a row a minute, in batches of 15, it had not ended after 12 minutes of processor time, in 320 MiB. So one week of those ten years is still untimed.
