@@ -1268,6 +1268,7 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [long1](bug-long1-eight-seeds-of-the-long-run.md) | Eight seeds of the loggers' model fail |
 | [long2](bug-long2-six-more-seeds.md) | Six more seeds of the loggers' model failed |
 | [long3](bug-long3-two-more-seeds.md) | Two more seeds of the loggers' model failed |
+| [long4](bug-long4-branches-of-one-era.md) | Further seeds of the loggers' model fail |
 | [fleet2](bug-fleet2-warning-names-an-unlisted-file.md) | A warning names a file that is not listed |
 | [mead1](bug-mead1-death-just-after-newcomers-are-ready.md) | A death just after newcomers are ready stops confirmations |
 | [moat1](bug-moat1-slow-archive-and-stale-clock.md) | A slow archive and a stale clock end an order |
