@@ -12,6 +12,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use blindmesh_frontends::monitor::{Notify, Target};
 use blindmesh_frontends::watch;
 use blindmesh_node::orders::StationOptions;
+use blindmesh_node::upgrade::{Launch, Part};
 #[cfg(feature = "full")]
 use blindmesh_node::{BucketLocation, ColdStore};
 use blindmesh_node::{Folder, Keep, NetOptions, Options, Pattern, Priorities, Priority};
@@ -313,7 +314,13 @@ pub fn file_flags(folder: &Folder) -> Result<Vec<(String, String)>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         bytes => flags(crate::text::decode(&bytes?)?.parse()?),
     };
-    read().with_context(|| path.display().to_string())
+    let mut flags = read().with_context(|| path.display().to_string())?;
+    // The file is written for the later release in whose place a standby runs.
+    if Launch::part() == Part::Standby {
+        let known = <Settings as clap::CommandFactory>::command();
+        flags.retain(|(field, _)| known.get_arguments().any(|it| it.get_id() == field));
+    }
+    Ok(flags)
 }
 
 pub fn flags(table: toml::Table) -> Result<Vec<(String, String)>> {

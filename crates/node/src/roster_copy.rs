@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 
 use crate::context::Context;
 use crate::threads::blocking;
+use crate::upgrade::Launch;
 use crate::{Fault, Folder, IdentityFile, Result};
 
 const RETRY_EVERY: Duration = Duration::from_secs(5);
@@ -95,8 +96,16 @@ impl RosterCopy {
             Some((roster, true)) => (Some(roster), true),
             None => (folder.stored_roster(mesh), false),
         };
-        let roster = roster.ok_or_else(|| folder.damaged(IdentityFile::Roster))?;
+        let mut roster = roster.ok_or_else(|| folder.damaged(IdentityFile::Roster))?;
         let saved = Mutex::new(if is_whole { roster.record_count() } else { 0 });
+        // Only a standby may have heard of the admin or the release key that asks for this trial.
+        if Launch::is_trial() {
+            folder
+                .clone()
+                .for_standby()
+                .stored_roster_file()
+                .and_then(|file| roster.absorb_bytes(&file).ok());
+        }
         // Any 32 bytes are a key. One that has rotted would have saves confirmed that no archive ever takes.
         if roster.machine(cx.signer.id()).is_none() {
             return Err(folder.damaged(if is_whole {
