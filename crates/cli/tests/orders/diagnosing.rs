@@ -57,3 +57,20 @@ fn a_gateway_that_runs_only_for_a_sync_answers_one_question_however_often_it_is_
     assert_eq!(lines(ada, &["orders"])?[0]["state"], "cancelled");
     Ok(())
 }
+
+#[test]
+fn a_question_that_the_gateway_refuses_is_asked_once_and_the_command_says_why() -> Result<()> {
+    let fleet = enrolled(1, 3)?;
+    let (gateway, ada) = (&fleet[WEIR], &fleet[ADA]);
+    start_all_but_gateways(&fleet)?;
+    gateway.start()?;
+    wait_for_key(ada, WEIR)?;
+    // Each ends before the last, so all stay open.
+    for days in (68..100).rev() {
+        give(ada, &["set", WEIR, "monthly-budget=5GB", "--for", &format!("{days}d")])?;
+    }
+    let refusal = ada.json::<Value>(&["diagnose", WEIR, "--timeout", "100s", "--sync-timeout", "100s"]);
+    assert!(format!("{:#}", refusal.unwrap_err()).contains("has not taken the question"));
+    assert_eq!(lines(ada, &["orders"])?.len(), 33);
+    Ok(())
+}

@@ -76,6 +76,8 @@ pub enum OrderError {
         "this laptop has given no order {0} that is still open there. Only its author can cancel one, and any admin can override it"
     )]
     NotOpen(String),
+    #[error("the gateway has not taken the question: {0}")]
+    NoDiagnosis(String),
 }
 
 /// What a wait for the archives is for.
@@ -124,19 +126,37 @@ impl Office {
         self.give(gateways, Task::Set { settings, for_s: lasting.map(|it| it.as_secs()) }, None).await
     }
 
-    /// Asks a gateway for a diagnosis, unless this laptop has. Once the answer is here, it returns that and ends the order.
-    pub async fn diagnose(self: &Arc<Self>, gateway: MachineId) -> Result<Option<Diagnosis>> {
+    /// Returns a gateway's diagnosis once that is here, and ends the order that asked for it.
+    ///
+    /// If this laptop has no question in force, it asks, but only once for each `asked`.
+    pub async fn diagnose(
+        self: &Arc<Self>,
+        gateway: MachineId,
+        asked: &mut Option<String>,
+    ) -> Result<Option<Diagnosis>> {
         let (signer, office) = (&self.driver.cx().signer, self.clone());
         let (secret, fleet) = (OrderSecret::of(signer), blocking(move || office.fleet()).await);
         let setting = Setting { key: DIAGNOSIS, value: Value::Key(secret.key().0) };
-        let me = self.driver.name_of(signer.id());
-        let question = fleet.orders_to(gateway).into_iter().rfind(|it| {
+        let (me, orders) = (self.driver.name_of(signer.id()), fleet.orders_to(gateway));
+        let question = orders.iter().rfind(|it| {
             it.by == me
                 && it.set.contains_key(setting.name())
-                && matches!(it.state, OrderState::Waiting | OrderState::Applied | OrderState::Overridden)
+                && matches!(it.state, OrderState::Waiting | OrderState::Applied)
         });
         let Some(question) = question else {
-            return self.set(vec![gateway], vec![setting], Some(QUESTION_LASTS)).await.map(|_| None);
+            let Some(label) = asked else {
+                *asked = Some(self.set(vec![gateway], vec![setting], Some(QUESTION_LASTS)).await?.order);
+                return Ok(None);
+            };
+            let why = match orders.iter().find(|it| it.order == *label).map(|it| (it.state, &it.why)) {
+                Some((OrderState::Refused, why)) => why.clone().unwrap_or_default(),
+                Some((OrderState::Expired, _)) => {
+                    "its clock is over a week ahead of this laptop's".to_owned()
+                }
+                // Another admin's question may end first.
+                _ => return Ok(None),
+            };
+            return Err(OrderError::NoDiagnosis(why).into());
         };
         let sealed = self.bag().description(gateway).and_then(|it| it.diagnosis.clone());
         let sealed = sealed.filter(|it| it.order.label() == question.order);

@@ -81,9 +81,9 @@ impl Call for Diagnose {
         let [gateway] = gateways(node, std::slice::from_ref(&self.station))?[..] else {
             bail!("{} stands for several gateways: name one", self.station)
         };
-        let began = Instant::now();
+        let (began, mut asked) = (Instant::now(), None);
         loop {
-            let answer = office.diagnose(gateway).await?;
+            let answer = office.diagnose(gateway, &mut asked).await?;
             if is_in_reach {
                 office.settle(Errand::Uploads, self.reaching.sync_timeout).await;
             }
