@@ -4,7 +4,7 @@ use blindmesh_roster::limits::{
     MAX_ADDRESS_BYTES, MAX_ANALYSTS, MAX_RECORD_BYTES, MAX_RETRACTED, MAX_TIPS, NAMED_HEADS,
 };
 use blindmesh_roster::{Deed, Error, Profile, Record, Request, Role, Roster, Seat, Tip, Trust};
-use blindmesh_seal::ObjectId;
+use blindmesh_seal::{Heads, ObjectId};
 
 use crate::cast::*;
 
@@ -173,4 +173,23 @@ fn a_restatement_seats_only_known_machines_and_makes_only_analysts_admins() {
     assert_eq!(restate("gauge", false), Ok(1));
     assert_eq!(restate("gauge", true), Err(Error::AdminNotAnalyst("gauge".into())));
     assert_eq!(restate("stranger", false), Err(Error::UnknownMachine(id("stranger"))));
+}
+
+/// The known issue `dusk3`.
+#[test]
+#[should_panic = "the gateway is still full"]
+fn one_restatement_makes_room_for_a_flood_that_its_author_was_spared() {
+    let (start, thief) = (founded(), signer("b"));
+    let flooded = |first_length| {
+        let mut heads = start.heads().clone();
+        let chain = Vec::from_iter([first_length].into_iter().chain([0; 16_000]).map(|length| {
+            let record = Record::sign(&thief, heads.clone(), junk(length)).unwrap();
+            heads = Heads::new([record.id()]);
+            record
+        }));
+        start.then(|it| it.merge(&bytes(&chain), true))
+    };
+    let (archive, gateway) = (flooded(1), flooded(2));
+    assert!(archive.is_full() && gateway.is_full());
+    assert!(!gateway.and(&archive.restates("a c d")).is_full(), "the gateway is still full");
 }
