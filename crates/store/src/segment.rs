@@ -1,10 +1,12 @@
 //! What a segment holds: batches, each followed by its bodies if they are small.
 
+use std::ops::Range;
+
 use blindmesh_seal::{Batch, BatchId, MeshId};
 use bytes::Bytes;
 
 use crate::index::rows::Place;
-use crate::log::{HEADER_BYTES, Log, Reader, Record};
+use crate::log::{HEADER_BYTES, Log, LogName, Reader, Record};
 use crate::{Disk, Error, LargeFile, Result};
 
 pub(crate) const SEGMENTS: &str = "segments";
@@ -72,6 +74,40 @@ pub(crate) enum Contents {
     Large,
 }
 
+/// What a walk has met.
+pub(crate) enum Met {
+    /// The intact records of a batch and its bodies. To parse the batch takes longer than to read and check both.
+    Whole {
+        batch: Record,
+        bodies: Record,
+    },
+    Other(Entry),
+}
+
+impl Met {
+    pub fn offsets(&self) -> Range<u64> {
+        match self {
+            Self::Whole { batch, bodies } => batch.offset..bodies.end(),
+            Self::Other(entry) => entry.place.offset..entry.end,
+        }
+    }
+
+    pub fn into_entry(self, mesh: MeshId, log: LogName) -> Option<Entry> {
+        let (record, bodies) = match self {
+            Self::Whole { batch, bodies } => (batch, bodies),
+            Self::Other(entry) => return Some(entry),
+        };
+        let (place, end) = (Place { log, offset: record.offset }, bodies.end());
+        let batch = Batch::parse_trusted(mesh, record.payload).ok()?;
+        let contents = match bodies.payload {
+            _ if batch.is_large() => Contents::Large,
+            bodies if bodies.len() as u64 == batch.body_bytes() => Contents::Small(bodies),
+            _ => Contents::Rotten,
+        };
+        Some(Entry { place, end, batch, contents })
+    }
+}
+
 /// Walks a segment's entries. It must not be used again after an error.
 pub(crate) struct Entries {
     mesh: MeshId,
@@ -92,40 +128,38 @@ impl Entries {
         self.unfinished.unwrap_or(self.records.offset())
     }
 
-    fn next_entry(&mut self) -> Result<Option<Entry>> {
+    pub fn meet_next(&mut self) -> Result<Option<Met>> {
         while let Some(record) = self.records.next().transpose()? {
-            if ![LISTED_BATCH, WHOLE_BATCH].contains(&record.kind) {
-                continue;
+            if [LISTED_BATCH, WHOLE_BATCH].contains(&record.kind) {
+                self.unfinished = Some(record.offset);
+                let met = self.with_bodies(record)?;
+                self.unfinished = None;
+                if met.is_some() {
+                    return Ok(met);
+                }
             }
-            let Ok(batch) = Batch::parse_trusted(self.mesh, record.payload.clone()) else { continue };
-            let (contents, end) = match record.kind {
-                LISTED_BATCH => (Contents::Absent, record.end()),
-                _ if batch.is_large() => (Contents::Large, record.end()),
-                _ => self.bodies_after(&record, batch.body_bytes())?,
-            };
-            return Ok(Some(Entry {
-                place: Place { log: self.log.name(), offset: record.offset },
-                end,
-                batch,
-                contents,
-            }));
         }
         Ok(None)
     }
 
-    fn bodies_after(&mut self, batch: &Record, len: u64) -> Result<(Contents, u64)> {
-        let end = batch.end() + HEADER_BYTES + len;
-        let fits = |record: &Record| (record.kind, record.offset, record.end()) == (BODIES, batch.end(), end);
-        self.unfinished = Some(batch.offset);
-        let found = match self.records.next_if_here(fits)? {
-            Some(bodies) => (Contents::Small(bodies.payload), end),
+    fn with_bodies(&mut self, record: Record) -> Result<Option<Met>> {
+        if record.kind == WHOLE_BATCH
+            && let Some(bodies) = self.records.next_if_here(|it| it.kind == BODIES)?
+        {
+            return Ok(Some(Met::Whole { batch: record, bodies }));
+        }
+        let (place, end) = (Place { log: self.log.name(), offset: record.offset }, record.end());
+        let Ok(batch) = Batch::parse_trusted(self.mesh, record.payload) else { return Ok(None) };
+        let bodies = end..end + HEADER_BYTES + batch.body_bytes();
+        let contents = match record.kind {
+            LISTED_BATCH => Contents::Absent,
+            _ if batch.is_large() => Contents::Large,
             // A write that a crash cut short is not rot.
-            None if end > self.to => (Contents::Absent, batch.end()),
-            None if self.log.has_blank_sector(batch.end()..end)? => (Contents::Torn, batch.end()),
-            None => (Contents::Rotten, batch.end()),
+            _ if bodies.end > self.to => Contents::Absent,
+            _ if self.log.has_blank_sector(bodies)? => Contents::Torn,
+            _ => Contents::Rotten,
         };
-        self.unfinished = None;
-        Ok(found)
+        Ok(Some(Met::Other(Entry { place, end, batch, contents })))
     }
 }
 
@@ -133,6 +167,8 @@ impl Iterator for Entries {
     type Item = Result<Entry>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.next_entry().transpose()
+        let (mesh, log) = (self.mesh, self.log.name());
+        std::iter::from_fn(|| self.meet_next().transpose())
+            .find_map(|met| met.map(|met| met.into_entry(mesh, log)).transpose())
     }
 }

@@ -25,11 +25,13 @@ use crate::{Error, Result, replay};
 pub use lookups::LendThread;
 pub(crate) use lookups::Lookups;
 use recent::Recent;
-use sqlite::{Change, Pair, Table, TableError};
+use sqlite::{Change, Page, Pair, Table, TableError};
 
 /// Most scans stop after a row or two, so they start with small reads.
 const FIRST_PAGE_ROWS: usize = 2;
-const MAX_PAGE_ROWS: usize = 256;
+const MAX_PAGE_ROWS: usize = 512;
+/// The later pages of a long scan would only push the rest out of [`Recent`].
+const REMEMBERED_PAGE_ROWS: usize = 32;
 
 /// Where the index lives.
 #[derive(Clone, Debug, Default)]
@@ -165,7 +167,8 @@ impl Index {
         if let Some(pending) = self.pending.get(key) {
             return pending.as_deref().map(|value| self.decode(value)).transpose();
         }
-        self.first_stored(key, 1)?.filter(|row| row.0 == key).map(|row| self.decode(&row.1)).transpose()
+        let first = self.stored_page(key, 1)?.pop();
+        first.filter(|row| row.0 == key).map(|row| self.decode(&row.1)).transpose()
     }
 
     pub fn set<T: Value>(&mut self, key: Vec<u8>, value: &T) {
@@ -261,29 +264,48 @@ impl Index {
 
     /// SQLite's rows from `from` on, read a page at a time.
     fn stored(&self, from: Vec<u8>) -> impl Iterator<Item = Result<Pair>> {
-        let (mut next, mut limit) = (Some(from), FIRST_PAGE_ROWS);
+        let (mut next, mut limit, mut page) = (Some(from), FIRST_PAGE_ROWS, Vec::new().into_iter());
         std::iter::from_fn(move || {
-            let row = self.first_stored(&next.take()?, limit).transpose()?;
-            next = row.as_ref().ok().map(|(key, _)| rows::after(key.clone()));
-            limit = (limit + 1).min(MAX_PAGE_ROWS);
-            Some(row)
+            if page.len() == 0 {
+                let rows = match self.stored_page(&next.take()?, limit) {
+                    Ok(rows) => rows,
+                    Err(error) => return Some(Err(error)),
+                };
+                next = rows.last().map(|(key, _)| rows::after(key.clone()));
+                limit = (limit + 3 * rows.len()).min(MAX_PAGE_ROWS);
+                page = rows.into_iter();
+            }
+            page.next().map(Ok)
         })
     }
 
-    /// SQLite's first row from `from` on. If it must be asked, it is asked for `limit` rows.
-    fn first_stored(&self, from: &[u8], limit: usize) -> Result<Option<Pair>> {
+    /// Up to `limit` of SQLite's rows from `from` on. There are none only if the table ends there.
+    fn stored_page(&self, from: &[u8], limit: usize) -> Result<Vec<Pair>> {
         let mut recent = self.recent.lock();
         if let Some(known) = recent.first_from(from) {
-            return Ok(known);
+            return Ok(Vec::from_iter(known));
         }
+        let page = self.page(from, limit)?;
+        if limit > REMEMBERED_PAGE_ROWS {
+            return Ok(page.rows);
+        }
+        let rows = page.rows.clone();
+        recent.learn(page);
+        Ok(rows)
+    }
+
+    /// Checks up to `limit` of SQLite's rows from `from` on. Gives the last one's key, if more may follow with the same first `prefix_len` bytes.
+    pub fn check(&self, from: &[u8], prefix_len: usize, limit: usize) -> Result<Option<Vec<u8>>> {
+        let Page { mut rows, is_last, .. } = self.page(from, limit)?;
+        Ok(rows.pop().map(|(key, _)| key).filter(|key| !is_last && key.starts_with(&from[..prefix_len])))
+    }
+
+    fn page(&self, from: &[u8], limit: usize) -> Result<Page> {
         let page = match &self.lookups {
             Some(lookups) => lookups.lock().page(&self.reader, from, limit),
             None => self.reader.page(from, limit),
         };
-        let page = page.map_err(|fault| self.distrust(fault))?;
-        let first = page.rows.first().cloned();
-        recent.learn(page);
-        Ok(first)
+        page.map_err(|fault| self.distrust(fault))
     }
 
     fn decode<T: Value>(&self, value: &[u8]) -> Result<T> {

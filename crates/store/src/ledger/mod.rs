@@ -130,6 +130,18 @@ impl Ledger {
         rows.take_while(|row| !matches!(row, Ok(row) if row.filed.place >= end)).collect()
     }
 
+    /// The same batches by their offsets. These lie side by side in the index, where their rows do not.
+    pub fn placed_between(&self, log: LogName, offsets: Range<u64>) -> Result<Vec<(u64, BatchRef)>> {
+        let prefix_len = Tag::Place.log_key(log).len();
+        let aliases = self.index.scan(Place { log, offset: offsets.start }.key(), prefix_len).map(|alias| {
+            let (key, batch) = alias?;
+            let offset =
+                key[prefix_len..].try_into().map_err(|_| self.index.distrust("a key is malformed"))?;
+            Ok((u64::from_be_bytes(offset), batch))
+        });
+        aliases.take_while(|alias| !matches!(alias, Ok((offset, _)) if *offset >= offsets.end)).collect()
+    }
+
     /// Replaces a batch's row, and moves the batch on or off each shelf to match.
     pub fn update(&mut self, old: Option<Row>, new: Option<Row>) -> Result<()> {
         let Some(row) = new.or(old).filter(|_| old != new) else { return Ok(()) };

@@ -63,6 +63,7 @@ impl Ledger {
             }
             let mut row =
                 self.member(shelf, producer, run, if newest_first { part.end - 1 } else { part.start })?;
+            let mut later = None;
             loop {
                 rows.push(row);
                 let last =
@@ -70,7 +71,12 @@ impl Ledger {
                 if last || rows.len() == max {
                     break;
                 }
-                row = if newest_first { self.parent(&row) } else { self.child(shelf, &row) }?;
+                row = if newest_first {
+                    self.parent(&row)?
+                } else {
+                    let later = later.get_or_insert_with(|| self.rows_after(producer, row.batch.end()));
+                    self.child_among(later, shelf, &row)?
+                };
             }
         }
         Ok(rows)
@@ -122,10 +128,20 @@ impl Ledger {
 
     /// The batch after one that does not end its run.
     fn child(&self, shelf: Shelf, row: &Row) -> Result<Row> {
-        let follows =
-            |next: &Row| next.batch.first == row.batch.end() && next.filed.prev == Some(row.batch.id);
-        let rows = self.covering(row.batch.producer, row.batch.end())?;
-        rows.into_iter().find(|next| follows(next) && next.is_on(shelf)).ok_or_else(|| self.broken_chain())
+        self.child_among(self.rows_after(row.batch.producer, row.batch.end()), shelf, row)
+    }
+
+    /// The same, from rows that are in the order of their ends. So one scan serves a whole run.
+    fn child_among(
+        &self,
+        mut later: impl Iterator<Item = Result<Row>>,
+        shelf: Shelf,
+        row: &Row,
+    ) -> Result<Row> {
+        let follows = |next: &Row| {
+            next.batch.first == row.batch.end() && next.filed.prev == Some(row.batch.id) && next.is_on(shelf)
+        };
+        later.find(|next| next.as_ref().map_or(true, follows)).unwrap_or_else(|| Err(self.broken_chain()))
     }
 
     fn broken_chain(&self) -> crate::Error {

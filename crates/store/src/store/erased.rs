@@ -8,7 +8,7 @@ use blindmesh_seal::saturating_usize;
 use super::Store;
 use crate::index::rows::Place;
 use crate::key_record::{CAPSULE, ERASED};
-use crate::log::{HEADER_BYTES, Piece};
+use crate::log::{HEADER_BYTES, Log, Piece};
 use crate::{Error, Result};
 
 /// How many bytes of intact records one step reads.
@@ -28,14 +28,20 @@ pub(super) fn erasable_len(piece: &Piece) -> Option<usize> {
     is_erasable.then(|| saturating_usize(piece.bytes - HEADER_BYTES))
 }
 
+/// Reads a step's worth of intact records that follow one another, and says where they end.
+pub(super) fn end_of_intact(log: &Log, from: u64, size: u64) -> Result<u64> {
+    let mut intact = log.reader(from, size);
+    while intact.offset() - from < STEP_BYTES && intact.next_if_here(|_| true)?.is_some() {}
+    Ok(intact.offset())
+}
+
 impl Store {
     /// Checks the next stretch of a key log. Returns where that ends, and whether it is newly found damaged.
     pub(super) fn check_erased(&mut self, from: Place, size: u64) -> Result<(u64, bool)> {
         let log = self.key_logs.reopen(from.log)?;
-        let mut intact = log.reader(from.offset, size);
-        while intact.offset() - from.offset < STEP_BYTES && intact.next_if_here(|_| true)?.is_some() {}
-        if intact.offset() > from.offset {
-            return Ok((intact.offset(), false));
+        let end = end_of_intact(&log, from.offset, size)?;
+        if end > from.offset {
+            return Ok((end, false));
         }
 
         let search_to = size.min(from.offset + SEARCH_BYTES);

@@ -1,24 +1,34 @@
 //! Reading everything back, a little at a time, to find rot before it is needed.
 //!
 //! What has been checked is dropped from the kernel's cache, so that the next pass reads the medium.
+//!
+//! The logs are read from end to end. A record's row lies anywhere in the index, and takes a seek, so it is
+//! looked up only where something is amiss. Otherwise the rows are only checked against their checksums, many at once.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
-use blindmesh_seal::BatchRef;
 use blindmesh_seal::range::GROUP_BYTES;
+use blindmesh_seal::{BatchRef, MachineId, Priority};
 use minicbor::{Decode, Encode};
 
 use super::Store;
+use super::erased::end_of_intact;
 use super::keys::{Found, KeyRow};
 use super::read::is_rot;
-use crate::index::rows::{Condition, Place, Row, Tag, after};
+use crate::index::rows::{Condition, PRODUCER_PREFIX_BYTES, Place, Row, Tag, after};
 use crate::log_set::LogSet;
-use crate::segment::{Contents, Entries, Entry};
+use crate::segment::{Contents, Entries, Entry, Met};
 use crate::{Error, Result};
 
 const LARGE_STEP_BYTES: u64 = 4 * GROUP_BYTES;
 /// So much damage is not stepped over again after a wait, since the disk's answers are not kept for ever.
 const DAMAGE_STEP_BYTES: u64 = 256 << 10;
+const ROWS_AT_ONCE: usize = 128;
+/// About what one takes of the index.
+const ROW_BYTES: u64 = 128;
+/// With more damaged batches than this, every row is looked up.
+const FEW_DAMAGED: usize = 1_024;
 /// The tables whose rows name the records of the key logs.
 pub(crate) const KEY_TABLES: [Tag; 4] = [Tag::Capsule, Tag::Seal, Tag::Note, Tag::Handout];
 
@@ -43,6 +53,14 @@ pub struct Scrub {
     /// The damage that it has counted so far.
     #[cbor(n(5), default)]
     damaged: u64,
+    /// How far the key logs have proved intact. That comes first, and their records are looked up only if they are not.
+    #[n(6)]
+    intact_keys: Option<Place>,
+    #[n(7)]
+    are_keys_intact: Option<bool>,
+    /// For each producer's log, the ends of the batches whose rows were last checked.
+    #[cbor(skip)]
+    checked_rows: BTreeMap<(MachineId, Priority), RangeInclusive<u64>>,
 }
 
 /// What one step of a scrub found.
@@ -119,6 +137,8 @@ impl Store {
     fn scrub_something(&mut self, scrub: &mut Scrub, max_bytes: u64, step: &mut ScrubStep) -> Result<()> {
         if self.ledger.index.is_broken() {
             Err(Error::Index)
+        } else if scrub.key_table == 0 && scrub.are_keys_intact.is_none() {
+            self.walk_key_log(scrub, step)
         } else if let Some(&table) = KEY_TABLES.get(scrub.key_table) {
             self.scrub_key(table, scrub, step)
         } else if scrub.key_table == KEY_TABLES.len() {
@@ -158,13 +178,35 @@ impl Store {
         Ok(())
     }
 
-    fn scrub_key(&mut self, table: Tag, scrub: &mut Scrub, step: &mut ScrubStep) -> Result<()> {
-        if (scrub.key_table, &scrub.next_key) == (0, &None) {
+    fn walk_key_log(&mut self, scrub: &mut Scrub, step: &mut ScrubStep) -> Result<()> {
+        if scrub.intact_keys.is_none() {
             self.read_again()?;
         }
+        let Some((from, size)) = next_stretch(&self.key_logs, scrub.intact_keys) else {
+            scrub.are_keys_intact = Some(true);
+            return Ok(());
+        };
+        match self.key_logs.reopen(from.log).and_then(|log| end_of_intact(&log, from.offset, size)) {
+            Ok(end) if end > from.offset => {
+                step.bytes += end - from.offset;
+                scrub.intact_keys = Some(Place { offset: end, ..from });
+            }
+            read if must_wait(&read) => return read.map(drop),
+            _ => scrub.are_keys_intact = Some(false),
+        }
+        Ok(())
+    }
+
+    fn scrub_key(&mut self, table: Tag, scrub: &mut Scrub, step: &mut ScrubStep) -> Result<()> {
         // The key comes from a file, and may be another version's.
         let first = table.key(&[]);
         let from = scrub.next_key.clone().filter(|key| key.starts_with(&first)).unwrap_or(first);
+        if scrub.are_keys_intact == Some(true) {
+            scrub.next_key = self.ledger.index.check(&from, 1, ROWS_AT_ONCE)?.map(after);
+            scrub.key_table += usize::from(scrub.next_key.is_none());
+            step.bytes += if scrub.next_key.is_some() { ROWS_AT_ONCE as u64 * ROW_BYTES } else { 0 };
+            return Ok(());
+        }
         let Some((key, row)) = self.ledger.index.scan::<KeyRow>(from, 1).next().transpose()? else {
             // A pass that was saved by a version with fewer tables may be among the segments already.
             let next = if scrub.next_place.is_some() { KEY_TABLES.len() } else { scrub.key_table } + 1;
@@ -186,7 +228,8 @@ impl Store {
     }
 
     fn scrub_key_log(&mut self, scrub: &mut Scrub, step: &mut ScrubStep) -> Result<()> {
-        let Some((from, size)) = next_stretch(&self.key_logs, scrub.next_place) else {
+        let next = next_stretch(&self.key_logs, scrub.next_place);
+        let Some((from, size)) = next.filter(|_| scrub.are_keys_intact != Some(true)) else {
             (scrub.key_table, scrub.next_place) = (scrub.key_table + 1, None);
             return Ok(());
         };
@@ -254,19 +297,34 @@ impl Store {
         scrub: &mut Scrub,
         step: &mut ScrubStep,
     ) -> Result<()> {
-        let (mut entries, end) = self.read_stretch(from, size, max_bytes)?;
-        for row in self.ledger.rows_between(from.log, from.offset..end)? {
-            self.compare(row, entries.remove(&row.filed.place.offset), scrub, step)?;
+        let (met, end) = self.read_stretch(from, size, max_bytes)?;
+        let (mut met, mut unnamed, mesh) = (met.into_iter().peekable(), Vec::new(), self.mesh);
+        let damaged = self.ledger.index.values(Tag::Rotten.key(&[])).take(FEW_DAMAGED);
+        let damaged: BTreeSet<BatchRef> = damaged.collect::<Result<_>>()?;
+        for (offset, batch) in self.ledger.placed_between(from.log, from.offset..end)? {
+            unnamed.extend(std::iter::from_fn(|| met.next_if(|it| it.offsets().start < offset)));
+            let here = met.next_if(|it| it.offsets().start == offset);
+            // A record's checksum covers its place, and no place is ever used twice.
+            if matches!(here, Some(Met::Whole { .. }))
+                && damaged.len() < FEW_DAMAGED
+                && !damaged.contains(&batch)
+            {
+                self.check_row(&batch, scrub)?;
+                step.checked += u64::from(batch.count);
+            } else {
+                let entry = here.and_then(|it| it.into_entry(mesh, from.log));
+                self.compare(self.ledger.named_row(&batch)?, entry, scrub, step)?;
+            }
         }
         // Most entries that no row names have a better copy elsewhere.
-        for entry in entries.values() {
+        for entry in unnamed.into_iter().chain(met).filter_map(|it| it.into_entry(mesh, from.log)) {
             let known = self.ledger.row(&entry.batch.reference())?.map(|row| row.filed.bodies);
             if known.is_none() {
                 self.end_epoch()?;
             }
             match (known, &entry.contents) {
-                (None | Some(Condition::Absent), Contents::Large) => self.look_for_file(entry, scrub)?,
-                (None, _) | (_, Contents::Small(_)) => self.adopt(entry)?,
+                (None | Some(Condition::Absent), Contents::Large) => self.look_for_file(&entry, scrub)?,
+                (None, _) | (_, Contents::Small(_)) => self.adopt(&entry)?,
                 _ => {}
             }
         }
@@ -275,20 +333,27 @@ impl Store {
         Ok(())
     }
 
-    /// The entries in about `max_bytes` of a segment, by offset, and where that stretch ends.
-    fn read_stretch(
-        &mut self,
-        from: Place,
-        size: u64,
-        max_bytes: u64,
-    ) -> Result<(BTreeMap<u64, Entry>, u64)> {
-        let mut entries = BTreeMap::new();
+    /// Checks the rows that follow it too, since their batches will be met later.
+    fn check_row(&self, batch: &BatchRef, scrub: &mut Scrub) -> Result<()> {
+        let log = (batch.producer, Priority::at(batch.first));
+        if scrub.checked_rows.get(&log).is_none_or(|ends| !ends.contains(&batch.end())) {
+            let from = Tag::Batch.key(&[batch.producer.as_bytes(), &batch.end().to_be_bytes()]);
+            let last = self.ledger.index.check(&from, PRODUCER_PREFIX_BYTES, ROWS_AT_ONCE)?;
+            let end = last.and_then(|key| key[PRODUCER_PREFIX_BYTES..].first_chunk().copied());
+            scrub.checked_rows.insert(log, batch.end()..=end.map_or(u64::MAX, u64::from_be_bytes));
+        }
+        Ok(())
+    }
+
+    /// The entries in about `max_bytes` of a segment, in order, and where that stretch ends.
+    fn read_stretch(&mut self, from: Place, size: u64, max_bytes: u64) -> Result<(Vec<Met>, u64)> {
+        let mut entries = Vec::new();
         let log = match self.segments.reopen(from.log) {
             Err(Error::Missing) => return Ok((entries, size)),
             log => log?,
         };
         let mut walk = Entries::new(self.mesh, &log, from.offset, size);
-        while let Some(entry) = walk.next() {
+        while let Some(entry) = walk.meet_next().transpose() {
             let entry = match entry {
                 Err(Error::Cold)
                     if !entries.is_empty() || walk.offset() >= from.offset + DAMAGE_STEP_BYTES =>
@@ -297,8 +362,8 @@ impl Store {
                 }
                 entry => entry?,
             };
-            let end = entry.end;
-            entries.insert(entry.place.offset, entry);
+            let end = entry.offsets().end;
+            entries.push(entry);
             if end - from.offset >= max_bytes && end < size {
                 return Ok((entries, end));
             }

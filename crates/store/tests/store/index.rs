@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use blindmesh_store::{Error, FsDisk, MemDisk, Options, Shelf, Store};
+use blindmesh_store::{Error, FsDisk, MemDisk, Options, Scrub, Shelf, Store};
 
 use crate::fixture::{Parcel, Producer, open, options_with_index, scrub};
 
@@ -89,4 +89,30 @@ fn a_start_reads_only_the_tail() {
         !open(&disk, &Options { index: Default::default(), ..options })
             .contains(Shelf::Listed, &log[0].reference())
     );
+}
+
+#[test]
+fn a_scrub_finds_rot_in_the_row_of_a_batch_that_is_itself_intact() {
+    let (producer, disk, dir) = (Producer::new(0), MemDisk::new(), tempfile::tempdir().unwrap());
+    let (log, options) = (producer.small_log(300), options_with_index(dir.path()));
+    let mut store = open(&disk, &options);
+    producer.fill(&mut store, &log);
+    store.checkpoint_next();
+    store.commit().unwrap();
+    drop(store);
+    let (index, segments) = (dir.path().join("index.db"), disk.snapshot());
+    let intact = fs::read(&index).unwrap();
+
+    for batch in [5, 127, 128, 200].map(|at| log[at].reference()) {
+        let (key, mut rotten) =
+            ([&batch.end().to_be_bytes()[..], batch.id.as_bytes()].concat(), intact.clone());
+        let rows = intact.windows(key.len()).enumerate().filter(|(_, bytes)| *bytes == key);
+        rows.for_each(|(at, _)| rotten[at + key.len() + 4] ^= 1);
+        fs::write(&index, rotten).unwrap();
+        disk.restore(&segments);
+        let (mut store, mut pass) = (open(&disk, &options), Scrub::default());
+        assert!(store.scrub(&mut pass, u64::MAX).unwrap().waiting);
+        store.commit().unwrap();
+        assert_eq!(store.scrub(&mut pass, u64::MAX).unwrap().rotten_indexes, 1);
+    }
 }
