@@ -43,6 +43,9 @@ pub struct Status {
     /// Only an archive has one, once it has been measured or declared.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uplink: Option<UplinkStatus>,
+    /// How long an archive's scrub takes over all that it holds now.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scrub_round_s: Option<u64>,
     /// Absent while no archive has made an offer or is draining, and no number of copies is set. A gateway has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shares: Option<SharesStatus>,

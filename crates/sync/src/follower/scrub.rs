@@ -1,15 +1,20 @@
-//! Reading our own disk back, at the pace that gets through all of it once in each `scrub_interval`.
+//! Reading our own disk back, at the pace that gets through all of it once in each [`round`].
 
 use std::time::Duration;
 
 use blindmesh_store::Scrub;
 
 use crate::cx::Cx;
+use crate::limits::HOUSEKEEPING;
 use crate::news::News;
-use crate::{Event, Now};
+use crate::{Config, Event, Now};
 
 /// The most that one step reads. At four steps a second, that is about 10 TB in a week.
 const STEP_BYTES: f64 = (4 << 20) as f64;
+/// What a disk is to be read at: 150 TB a year. Those that are made for servers at home are rated for 180 or more.
+const DISK_BYTES_PER_S: f64 = 4.75e6;
+/// A larger store is taken to have more than one disk.
+const DISK_BYTES: f64 = 20e12;
 /// A nearly empty store is paced as if it had this much, since its keys are not counted.
 const LEAST_PASS_BYTES: u64 = 1 << 20;
 /// The longest between two saves of the place, and so the most progress that a crash undoes.
@@ -17,6 +22,14 @@ const SAVE_EVERY: Duration = Duration::from_secs(600);
 const SCRUB_FILE: &str = "scrub";
 /// The first pause between passes that look for what nobody else has. Each is twice the last.
 const FIRST_RETRY: Duration = Duration::from_secs(2);
+
+/// How long a routine pass over so many bytes takes. Only an interval below the default may wear a disk beyond its rating.
+pub(crate) fn round(interval: Duration, bytes: u64) -> Duration {
+    let is_hurried = interval < Config::SCRUB_INTERVAL;
+    let rated_s = if is_hurried { 0.0 } else { (bytes as f64).min(DISK_BYTES) / DISK_BYTES_PER_S };
+    let fastest_s = bytes as f64 / STEP_BYTES * HOUSEKEEPING.as_secs_f64();
+    interval.max(Duration::from_secs_f64(rated_s.max(fastest_s)))
+}
 
 #[derive(Default)]
 pub(crate) struct Scrubber {
@@ -71,7 +84,8 @@ impl Scrubber {
     }
 
     pub fn tick(&mut self, cx: &mut Cx) {
-        let (interval, pass_bytes) = (cx.config.scrub_interval, self.pass_bytes(cx));
+        let (interval, pass_bytes) =
+            (round(cx.config.scrub_interval, cx.store.stored_bytes()), self.pass_bytes(cx));
         let waited = cx.now - self.budgeted_at;
         self.budgeted_at = cx.now;
         let earned = pass_bytes * waited.div_duration_f64(interval.max(Duration::from_millis(1)));
@@ -119,4 +133,18 @@ pub(crate) fn note_damage(cx: &mut Cx, records: u64) {
 fn count_damage(cx: &mut Cx, records: u64) {
     cx.counters.damaged += records;
     cx.emit(Event::Damaged { records });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_round_lasts_as_long_as_keeps_each_disk_within_its_rating_unless_the_operator_asks_for_less() {
+        let days = |asked: u64, terabytes: u64| {
+            round(Duration::from_secs(asked * 86_400), terabytes * 1_000_000_000_000).as_secs() / 86_400
+        };
+        assert_eq!([1, 8, 20, 40, 120].map(|terabytes| days(7, terabytes)), [7, 19, 48, 48, 82]);
+        assert_eq!([days(90, 20), days(6, 8), days(1, 8)], [90, 6, 5]);
+    }
 }
