@@ -152,3 +152,20 @@ fn a_mesh_of_nothing_but_thin_lines_converges_at_their_rate() -> Result<(), Viol
     assert_graceful(storm(|_| Line::new(60, 2 * MBIT, 2 * MBIT))?, PAYLOAD_BYTES / (2 * MBIT));
     Ok(())
 }
+
+/// The floor runs from their return, since no line can bring them anything sooner.
+#[test]
+fn a_third_that_was_dark_in_a_storm_has_all_its_copies_within_twice_what_its_lines_need()
+-> Result<(), Violation> {
+    let mut world = mesh(|_| Line::new(30, 10 * MBIT, 10 * MBIT))?;
+    let is_dark = |n: usize| ARCHIVES.contains(&n) && n.is_multiple_of(3);
+    save_backlog(&mut world)?;
+    world.run_for(2 * SECOND)?;
+    (0..world.machines.len()).filter(|&n| is_dark(n)).for_each(|n| world.machines[n].side = n as u8);
+    world.cut(|here, there| is_dark(here) || is_dark(there));
+    world.run_for(30 * SECOND)?;
+    world.machines.iter_mut().for_each(|machine| machine.side = 0);
+    let spread = spread(&mut world)?;
+    assert!(spread.seconds * 10 * MBIT <= 2 * PAYLOAD_BYTES && spread.waste < 1.3, "{spread:?}");
+    Ok(())
+}
