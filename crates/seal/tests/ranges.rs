@@ -7,7 +7,7 @@ use bao_tree::{BlockSize, ChunkNum, ChunkRanges};
 use blake3::hazmat::{HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
 use blindmesh_seal::{
     Entropy, Error, MAX_OBJECT_BYTES, ObjectId, SeededEntropy,
-    range::{self, GROUP_BYTES, ProveError, from_memory},
+    range::{self, GROUP_BYTES, Passing, ProveError, from_memory, sliced},
 };
 use bytes::Bytes;
 use proptest::{prelude::*, sample::Index};
@@ -28,11 +28,11 @@ impl Held {
     }
 
     fn prove(&self, range: Range<u64>) -> Result<Bytes, ProveError> {
-        range::prove(self.id, self.size, range, from_memory(&self.data), from_memory(&self.outboard))
+        range::prove(self.id, self.size, range, sliced(&self.data), from_memory(&self.outboard))
     }
 
     fn read(&self, range: Range<u64>) -> Result<Bytes, ProveError> {
-        range::read_checked(self.id, self.size, range, from_memory(&self.data), from_memory(&self.outboard))
+        range::read_checked(self.id, self.size, range, sliced(&self.data), from_memory(&self.outboard))
     }
 }
 
@@ -140,11 +140,31 @@ fn the_end_of_an_object_too_large_for_32_bits_is_proved() {
         }
         let id = ObjectId::from_bytes(merge_subtrees_root(&LEFT, &hash, Mode::Hash).into());
         let pairs_start = range::outboard_len(size) - pairs.len() as u64;
-        let data = |at, buffer: &mut [u8]| from_memory(&group)(at - start, buffer);
+        let data = |at, len| sliced(&group)(at - start, len);
         let outboard = |at, buffer: &mut [u8]| from_memory(&pairs)(at - pairs_start, buffer);
 
         let proof = range::prove(id, size, size - 10..size, data, outboard).unwrap();
         assert_eq!(range::check(id, size, size - 10..size, &proof).unwrap(), group[..10]);
         assert_eq!(range::read_checked(id, size, start..size, data, outboard).unwrap(), group);
+    }
+}
+
+#[test]
+fn bytes_that_pass_give_the_same_outboard_and_only_the_rest_are_read_back() {
+    for size in [3 * GROUP_BYTES, 5 * GROUP_BYTES + 7] {
+        let data = Vec::from_iter((0..size).map(|at| (at % 251) as u8));
+        let mut expected = Vec::new();
+        let id = range::outboard(&data[..], size, &mut expected).unwrap();
+        for (from, piece, groups_before) in [(0, 8_192, 0), (1, 70_001, 1), (2 * GROUP_BYTES, 999, 2)] {
+            let (mut passing, mut outboard, read_bytes) =
+                (Passing::from(from), Vec::new(), std::cell::Cell::new(0));
+            data[usize::try_from(from).unwrap()..].chunks(piece).for_each(|it| passing.update(it));
+            let read = |at, buffer: &mut [u8]| {
+                read_bytes.set(read_bytes.get() + buffer.len() as u64);
+                from_memory(&data)(at, buffer)
+            };
+            assert_eq!((passing.outboard(size, read, &mut outboard).unwrap(), &outboard), (id, &expected));
+            assert_eq!(read_bytes.get(), groups_before * GROUP_BYTES + size % GROUP_BYTES);
+        }
     }
 }

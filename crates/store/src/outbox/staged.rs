@@ -51,7 +51,7 @@ impl StagedWriter {
 
     /// Hashes what reached the file, and syncs it. That takes about a second a gigabyte.
     pub fn finish(self) -> Result<StagedFile> {
-        let id = self.writer.add_outboard()?;
+        let id = self.writer.add_outboard(None)?;
         let size = self.writer.size();
         let crc = bits::crc_with(self.crc, self.writer.file(), size..file_bytes(size))?;
         let file = self.writer.sync(id).map_err(|error| match error {

@@ -30,6 +30,10 @@ impl Holdings<'_> {
         self.0.bodies(batch, offset, max)
     }
 
+    pub fn fresh_bodies(&mut self, batch: &BatchRef, offset: u64, max: usize) -> Result<Bytes> {
+        self.0.fresh_bodies(batch, offset, max)
+    }
+
     pub fn object(&mut self, batch: &BatchRef, index: u32) -> Result<Bytes> {
         self.0.object(batch, index)
     }

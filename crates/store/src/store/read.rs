@@ -1,4 +1,4 @@
-//! Reading batches and bodies. Nothing is returned unchecked, and rot that a read finds becomes a hole.
+//! Reading batches and bodies. Nothing but [`Store::fresh_bodies`] is returned unchecked, and rot that a read finds becomes a hole.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -65,6 +65,16 @@ impl Store {
             .noting_rot(row, record)?
             .payload
             .slice(saturating_usize(wanted.start)..saturating_usize(wanted.end)))
+    }
+
+    /// The same, of a large object that was hashed a moment ago, for an archive that will hash it too. It is not hashed again.
+    pub fn fresh_bodies(&mut self, batch: &BatchRef, offset: u64, max: usize) -> Result<Bytes> {
+        match self.with_bodies(batch)? {
+            row if row.filed.large && row.filed.bodies == Condition::Intact => {
+                self.read_large(row, |file| file.read_unchecked(offset, max))
+            }
+            _ => self.bodies(batch, offset, max),
+        }
     }
 
     /// Reads back a batch that is held, and its bodies if they are small. A large object is left for another

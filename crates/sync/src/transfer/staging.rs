@@ -21,8 +21,8 @@ use crate::{ConnId, Now};
 const LEAST_WEIGHT_BYTES: usize = 16 << 10;
 /// How many are kept for each lane. Several lack their batches at once only if they were parked.
 const CUT_SHORT_PER_LANE: u64 = 8;
-/// A spool writes straight to its file, so this is only for keeping that open.
-const SPOOL_BYTES: usize = 4 << 10;
+/// A spool writes straight to its file, so this is only for keeping that open, and for hashing.
+const SPOOL_BYTES: usize = 6 << 10;
 
 /// A parcel that is arriving.
 pub(super) struct Staged {

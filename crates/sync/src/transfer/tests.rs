@@ -573,3 +573,22 @@ fn a_window_of_forwarded_photographs_is_kept_and_a_relay_that_outlasts_its_spool
     assert!(matches!(sent[..], [.., Message::Resume { offset: 0, .. }, Message::Lack(_)]), "{sent:?}");
     assert!(!scene.kit.news().iter().any(|news| matches!(news, News::Close { .. })));
 }
+
+#[test]
+fn a_first_copy_is_hashed_again_only_once_a_partner_has_turned_it_down() {
+    use blindmesh_store::Disk;
+
+    let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, LARGE));
+    scene.complete(&sample, 0);
+    scene.kit.store.commit().unwrap();
+    let file = scene.kit.disk.open(&format!("large/{}", sample.batch.id())).unwrap();
+    file.write_at(9, &[&[!sample.body[9]]]).unwrap();
+    let (partner, batch, now) = (scene.kit.peer(ARCHIVES[1]), sample.batch.reference(), scene.kit.now);
+    for is_unchecked in [true, false] {
+        let (cx, mut out) = (&mut scene.kit.cx(), Vec::new());
+        scene.transfer.push(cx, partner.conn, batch, Outline::of(&sample.batch), now);
+        scene.transfer.transmit(cx, partner, crate::line::Priority::Low, &mut out, 2 * LARGE);
+        assert_eq!((out.len() > LARGE, cx.store.contains(Shelf::Held, &batch)), (is_unchecked, is_unchecked));
+        scene.transfer.on_lacked(now, partner.conn);
+    }
+}

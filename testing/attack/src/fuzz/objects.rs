@@ -87,7 +87,7 @@ pub fn object_seeds() -> Vec<Vec<u8>> {
 pub fn range(input: &[u8]) -> bool {
     let ((id, object, _), mut input) = (&*PROVEN, Input(input));
     let [size, start, end] = [(); 3].map(|()| input.number());
-    let (data, outboard) = (range::from_memory(object), range::from_memory(input.0));
+    let (data, outboard) = (range::sliced(object), range::from_memory(input.0));
     let read = range::check(*id, size, start..end, input.0)
         .or_else(|_| range::read_checked(*id, size, start..end, data, outboard));
     read.map(|bytes| assert!(object[start as usize..].starts_with(&bytes), "a false proof passed")).is_ok()
