@@ -94,7 +94,8 @@ fn a_start_reads_only_the_tail() {
 #[test]
 fn a_scrub_finds_rot_in_the_row_of_a_batch_that_is_itself_intact() {
     let (producer, disk, dir) = (Producer::new(0), MemDisk::new(), tempfile::tempdir().unwrap());
-    let (log, options) = (producer.small_log(300), options_with_index(dir.path()));
+    let log = producer.small_log(300);
+    let options = Options { segment_bytes: 1 << 20, ..options_with_index(dir.path()) };
     let mut store = open(&disk, &options);
     producer.fill(&mut store, &log);
     store.checkpoint_next();
@@ -103,7 +104,8 @@ fn a_scrub_finds_rot_in_the_row_of_a_batch_that_is_itself_intact() {
     let (index, segments) = (dir.path().join("index.db"), disk.snapshot());
     let intact = fs::read(&index).unwrap();
 
-    for batch in [5, 127, 128, 200].map(|at| log[at].reference()) {
+    // A start reads the first rows and the last.
+    for batch in [60, 127, 128, 200].map(|at| log[at].reference()) {
         let (key, mut rotten) =
             ([&batch.end().to_be_bytes()[..], batch.id.as_bytes()].concat(), intact.clone());
         let rows = intact.windows(key.len()).enumerate().filter(|(_, bytes)| *bytes == key);
