@@ -65,6 +65,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A log that another card may have cut back](shortened-on-another-card.md) | When the longer of two unordered logs may win in silence |
 | [What a lone row costs the radio](lone-row.md) | A batch that follows the last, and two signatures for three receipts |
 | [An archive's processor time](archive-processor.md) | Where one core's time goes, and what did not help |
+| [Bulk and the kernel's cache](bulk-and-the-cache.md) | Hashing once, direct writes, and why longer gaps gain a live write nothing |
+| [A scrub at the disk's speed](scrub-at-the-disks-speed.md) | Checking small batches with no lookup for each, and a pace that disks are rated for |
 | [One signature for many statements](bundles.md) | What bundles gain a busy archive |
 | [A gateway's processor time](gateway-processor.md) | Page faults cost more than hashing, so a few large blocks are used again |
 | [Radio bytes](radio-bytes.md) | Every byte of an empty sync, and the packets that an upload can do without |

@@ -49,3 +49,16 @@ gateways elsewhere: some 50 needless reconnects in a healthy storm, and 1.107 li
 do so only if their relays are slow as well.
 
 The window, and the precedence of relays, have since given way to [one budget for the line](thin-lines.md). Fetching gently in a drain [no longer pays](one-budget.md), but [not fetching at all does](first-copies-first.md).
+
+## After a third has been dark
+
+The lab's `converged_over_floor` is over four for `dark-third.toml`. But its floor knows nothing of the archives' lines, nor that ten of them are dark for the first two minutes.
+So we played smaller storms in the simulator, with 20 archives of which six went dark, and counted from their return. The floor is the payload that the slowest of those lacked, over its line.
+
+| | Floor, s | All copies made, s |
+|---|--:|--:|
+| 10,000 objects of 1 kB, on lines of 10 Mbit/s | 7.8 | 12 |
+| The same, with four live writes a second | 7.8 | 14 |
+| 400 objects of 20 kB, with six archives on 2 Mbit/s | 30 | 36 |
+
+Each line was full within three seconds of the return, and stayed so. The rest is labels, signatures and packets' headers. So nothing was changed, and a scene in `thin_lines.rs` now holds this to twice the floor.
