@@ -44,6 +44,18 @@ These are runs of one build with [switches](../experiments/gaps/switches.patch),
 
 Among 60 archives a write took 17.0 ms. With ticks 4 ms apart it took 15.8, and with half as many calls and 5 s in the tray as well, 16.1. Both lowered the rate, and neither was kept.
 
+## Against `412e7ab7`
+
+Builds without LTO took turns, three times. The virtual machine waited for its host's processors for longer than each run took, and longer in the later build's runs. NATS was not played.
+
+| For each second of an archive's processor | `412e7ab7` | `cc9b56eb` |
+|---|---|---|
+| 12 MB objects, MB | 335, 266, 252 | 300, 286, 292 |
+| 29 kB objects, MB | 198, 169, 239 | 186, 193, 228 |
+| Live writes, which also have [the earlier gains](sharing-among-writes.md) | 921, 1,126, 1,020 | 1,262, 1,684, 1,820 |
+
+**So these runs show no gain for bulk beyond their noise.** Only the switches do. If a quiet machine does not confirm that, the direct writes should go.
+
 ## Wrong guesses
 
 - **That a live write's cost was mostly its group's:** fsyncs, wake-ups and bundles. Then longer gaps would have cut it, and they gained nothing. It is spread over each write's 22 messages.

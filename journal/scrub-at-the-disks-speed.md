@@ -29,6 +29,9 @@ These are single runs on a busy machine, with cold files. Each row adds to the o
 | In the order of their keys, after the segments | Pages lie in the order in which they were made, so each would take a seek. |
 | **A station's next 128, as its batches are met** | Chosen. It reads each row once, in about the order of the pages. |
 
+With `testing/drivers/verify_speed.py`, three times in turn, `412e7ab7` took 10.8, 8.9 and 13.3 s, and `cc9b56eb` took 2.6, 1.9 and 1.8. That is 180 to 270 MB/s, and the processor is still the limit.
+It is more than half of what a spinning disk reads, **but not of a solid one:** the plain read took 0.15 s there.
+
 ## The pace
 
 A round lasts long enough that a disk is read for at most 150 TB a year. We cannot see the disks behind a folder, so each 20 TB counts as one. An interval below the default is the operator's choice, and lifts that limit.

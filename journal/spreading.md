@@ -62,3 +62,6 @@ So we played smaller storms in the simulator, with 20 archives of which six went
 | 400 objects of 20 kB, with six archives on 2 Mbit/s | 30 | 36 |
 
 Each line was full within three seconds of the return, and stayed so. The rest is labels, signatures and packets' headers. So nothing was changed, and a scene in `thin_lines.rs` now holds this to twice the floor.
+
+**Real processes have not shown that.** One run of `dark-third.toml`, on a host that was short of processors, was cut off 66 s after the return, and had not converged. Its lines needed about 30 s.
+We did not trace it. The rests that a starved archive takes between requests are the first thing to look at.
