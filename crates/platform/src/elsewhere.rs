@@ -41,6 +41,9 @@ pub fn write_direct(_: &File, _parts: &[&[u8]], _offset: u64) -> io::Result<()> 
 /// There is no way to ask for this.
 pub fn wait_for_writes(_: &File) {}
 
+/// Each file is left to its own sync.
+pub(crate) fn hasten_syncs(_: &File) {}
+
 /// It may stand still while the machine sleeps.
 pub fn uptime() -> Duration {
     static START: LazyLock<Instant> = LazyLock::new(Instant::now);

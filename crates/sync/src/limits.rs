@@ -126,6 +126,10 @@ pub const FLIGHTS: usize = 256;
 pub const FIRST_WORD: Duration = millis(150);
 /// The least that it waits for a partner that has spoken, before it asks another.
 pub const HEDGE: Duration = millis(1_000);
+/// The same for a live write, and for our own disk. It has to end before [`LATE_WRITE`].
+pub const LIVE_HEDGE: Duration = millis(750);
+/// The least that a publisher waits for a live write's receipts, before it tries another archive.
+pub const LATE_WRITE: Duration = millis(1_050);
 /// How long an archive that let us down is the last choice.
 pub const PENALTY: Duration = millis(10_000);
 /// Once gateways' connections hold this much between them, no further upload is read until one ends.
@@ -258,6 +262,8 @@ pub const QUERY_TIMEOUT: Duration = millis(60_000);
 pub const SLOWEST_REPLY_RATE: u32 = 2_000;
 /// The most ciphertext that one query asks for.
 pub const QUERY_RANGE_BYTES: u64 = 256 << 10;
+/// So little ciphertext takes about as long as its question, and so waits behind no larger answer.
+pub const SMALL_ANSWER_BYTES: u64 = 32 << 10;
 /// Queries of one analyst's connection that we have passed on to other archives, and await replies to.
 pub const PASSED_ON_QUERIES: usize = 48;
 /// Queries of one connection that wait for earlier answers to leave.
