@@ -11,6 +11,9 @@ An object was written, read back and hashed, and then read and hashed again for 
 
 ## What was built
 
+**Changes 3 and 5 are not in the product,** and are kept as [a patch](../experiments/gaps/direct-and-lazy.patch). Direct writes showed no gain against the last release, and needed a second way to write with a fallback.
+The lazy note gained 8%, but took away a defence against a disk that loses what it has synced. The runs below had both, unless they say otherwise.
+
 1. **An object is hashed as it arrives.** Only what came before its spool was last opened is read back. The old reading came from the kernel's cache, so it said nothing of the disk.
    It holds the engine for about 20 µs a frame.
 2. **A first copy is not hashed again for its partners,** who hash it themselves. Once one has turned a batch down, the batches that were waiting are checked as they are read. So an archive still finds its own rot.
@@ -54,7 +57,7 @@ Builds without LTO took turns, three times. The virtual machine waited for its h
 | 29 kB objects, MB | 198, 169, 239 | 186, 193, 228 |
 | Live writes, which also have [the earlier gains](sharing-among-writes.md) | 921, 1,126, 1,020 | 1,262, 1,684, 1,820 |
 
-**So these runs show no gain for bulk beyond their noise.** Only the switches do. If a quiet machine does not confirm that, the direct writes should go.
+**So these runs show no gain for bulk beyond their noise.** Only the switches do.
 
 ## Wrong guesses
 

@@ -186,10 +186,6 @@ impl File for AlertingFile {
         self.watch.note("writing", &self.path, self.file.write_at(offset, parts))
     }
 
-    fn write_past_cache(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
-        self.watch.note("writing", &self.path, self.file.write_past_cache(offset, parts))
-    }
-
     /// A failure is no alert, since the caller then writes the blocks instead.
     fn allocate(&self, len: u64) -> io::Result<()> {
         self.file.allocate(len)

@@ -33,11 +33,6 @@ pub fn read_if_cached(_: &File, _offset: u64, _len: usize) -> Option<Vec<u8>> {
     None
 }
 
-/// The caller writes through the cache instead.
-pub fn write_direct(_: &File, _parts: &[&[u8]], _offset: u64) -> io::Result<()> {
-    Err(Unsupported.into())
-}
-
 /// There is no way to ask for this.
 pub fn wait_for_writes(_: &File) {}
 

@@ -6,9 +6,6 @@ use std::path::Path;
 pub use crate::linux::*;
 pub use crate::system::files::*;
 
-/// What direct writes are aligned to.
-pub const PAGE_BYTES: usize = 4_096;
-
 /// Tells a file from every other that exists now, under whatever name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FileId {

@@ -73,14 +73,6 @@ pub fn read_if_cached(file: &File, offset: u64, len: usize) -> Option<Vec<u8>> {
     (read == Ok(len)).then_some(buffer)
 }
 
-/// Writes past the kernel's cache. The offset, and each part's address and length, must be multiples of
-/// [`PAGE_BYTES`](crate::files::PAGE_BYTES). Not every file system can.
-pub fn write_direct(file: &File, parts: &[&[u8]], offset: u64) -> io::Result<()> {
-    let flags = OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC;
-    let direct = rustix::fs::open(format!("/proc/self/fd/{}", file.as_raw_fd()), flags, Mode::empty())?;
-    crate::files::write_parts_at(&direct.into(), parts, offset)
-}
-
 /// Waits for any write to this file that is under way. The kernel dates a write before it adds the bytes, and holds the
 /// file's lock over both. On ext4, Btrfs and tmpfs a search for data takes that lock too.
 pub fn wait_for_writes(file: &File) {

@@ -56,8 +56,6 @@ pub(crate) struct HeldNote {
     old_lives: BTreeMap<MachineId, Vec<Stretch>>,
     tail: Option<Tail>,
     is_saved: bool,
-    /// Whether what it adds to a log is left for a later fsync, or for the kernel.
-    pub is_lazy: bool,
 }
 
 impl EverHeld {
@@ -138,7 +136,7 @@ impl EverHeld {
             merge(&mut positions, self.positions.clone());
             lives = self.lives.iter().map(|(&producer, all)| (producer, all.stretches().collect())).collect();
         }
-        Some(HeldNote { positions, lives, old_lives, tail, is_saved: false, is_lazy: false })
+        Some(HeldNote { positions, lives, old_lives, tail, is_saved: false })
     }
 
     /// Takes back the note of a commit that has made its runs durable.
@@ -159,7 +157,7 @@ impl HeldNote {
             Err(error) => matches!(error, Error::Full),
         });
         let written = match self.tail.take() {
-            Some(tail) => self.append(&tail.log, tail.end, self.is_lazy).map(|end| Tail { end, ..tail }),
+            Some(tail) => self.append(&tail.log, tail.end).map(|end| Tail { end, ..tail }),
             None => self.start_log(disk),
         };
         self.tail = written.inspect_err(|error| tracing::debug!(%error, "what is held was not noted")).ok();
@@ -169,13 +167,13 @@ impl HeldNote {
     fn start_log(&self, disk: &dyn Disk) -> Result<Tail> {
         disk.create_dir(DIR)?;
         let (older, log) = (LogName::list(disk, DIR)?, Log::create(disk, DIR, 0)?);
-        let end = self.append(&log, 0, false).inspect_err(|_| drop(disk.remove(&log.name().path(DIR))))?;
+        let end = self.append(&log, 0).inspect_err(|_| drop(disk.remove(&log.name().path(DIR))))?;
         disk.sync_dir(DIR)?;
         older.iter().try_for_each(|name| remove_unless_bad(disk, &name.path(DIR)))?;
         Ok(Tail { log, end, limit: end + GROWTH_BYTES })
     }
 
-    fn append(&self, log: &Log, offset: u64, is_lazy: bool) -> Result<u64> {
+    fn append(&self, log: &Log, offset: u64) -> Result<u64> {
         let of_producer = |(producer, stretches): (&MachineId, &Layers)| {
             let stretches = Vec::from_iter(stretches.bands());
             Vec::from_iter(stretches.chunks(STRETCHES_IN_RECORD).map(|some| encode(*producer, some)))
@@ -183,9 +181,7 @@ impl HeldNote {
         let lives = self.lives.iter().map(|(producer, stretches)| encode_lives(*producer, stretches));
         let payloads = Vec::from_iter(self.positions.iter().flat_map(of_producer).chain(lives));
         let end = log.append(offset, &Vec::from_iter(payloads.iter().map(|it| (STRETCHES, &it[..]))))?;
-        if !is_lazy {
-            log.sync_in_place()?;
-        }
+        log.sync_in_place()?;
         Ok(end)
     }
 }

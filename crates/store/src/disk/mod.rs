@@ -77,10 +77,6 @@ pub trait File: Send + Sync {
     fn forget_cached(&self) {}
     /// Writes all the parts, one after another. After an error, any prefix may have been written.
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
-    /// The same, for bytes that nobody is about to read. To cache those takes longer than all else that is done with them.
-    fn write_past_cache(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
-        self.write_at(offset, parts)
-    }
     /// Gives an empty file this length, and the blocks for it, without writing them. Not every disk can.
     fn allocate(&self, _len: u64) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())

@@ -112,13 +112,6 @@ impl Commit {
         Committed { commit: self, outcome }
     }
 
-    /// Saves one of its two fsyncs: that of the note of what has ever been held. A start makes good what a power cut
-    /// takes of that note, unless the disk has lost the batches too, in spite of their own fsync.
-    pub fn with_lazy_note(mut self) -> Self {
-        self.flush.held.iter_mut().for_each(|note| note.is_lazy = true);
-        self
-    }
-
     /// A segment has been dropped before this could run.
     pub(super) fn leave_out(&mut self, segment: LogName) {
         self.flush.logs.retain(|unsynced| unsynced.log.name() != segment);

@@ -250,9 +250,7 @@ impl Transfer {
         });
         self.staging.forget_discarded(&cx.store);
         match spool {
-            Ok(spool) if offset <= spool.len() => {
-                Some(Place::Spool(spool.for_the_rest(!sender.is_archive())))
-            }
+            Ok(spool) if offset <= spool.len() => Some(Place::Spool(spool.for_the_rest())),
             // What it had forwarded has made way since. Its connection carries other uploads too, so that must last.
             Ok(_) if sender.is_archive() => {
                 let contents = Contents::Large { id, size };

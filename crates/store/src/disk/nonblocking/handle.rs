@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use blindmesh_platform::files::PAGE_BYTES;
 use blindmesh_seal::saturating_usize;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -30,7 +29,6 @@ struct Facts {
     writes: VecDeque<(u64, Bytes)>,
     /// Whether a [`Change::Write`] that has yet to begin is in the queue.
     is_queued: bool,
-    is_past_cache: bool,
 }
 
 impl Handle {
@@ -81,24 +79,15 @@ impl Handle {
 
     /// Makes the writes so far, those that follow one another in one call, and tells `made` of each call's length.
     pub fn write_out(&self, disk: &dyn Disk, mut made: impl FnMut(u64)) -> io::Result<()> {
-        let (writes, is_past_cache): (Vec<_>, _) = {
+        let writes: Vec<_> = {
             let mut facts = self.facts.lock();
             facts.is_queued = false;
-            (facts.writes.iter().cloned().collect(), facts.is_past_cache)
+            facts.writes.iter().cloned().collect()
         };
         let file = self.file(disk)?;
-        let is_direct =
-            |(offset, bytes): &(u64, Bytes)| is_past_cache && are_whole_pages(*offset, bytes.len());
-        let go_together = |one: &(u64, Bytes), next: &(u64, Bytes)| {
-            one.0 + one.1.len() as u64 == next.0 && is_direct(one) == is_direct(next)
-        };
-        for run in writes.chunk_by(go_together) {
+        for run in writes.chunk_by(|(offset, bytes), (next, _)| offset + bytes.len() as u64 == *next) {
             let parts: Vec<_> = run.iter().map(|(_, bytes)| &bytes[..]).collect();
-            if is_direct(&run[0]) {
-                file.write_past_cache(run[0].0, &parts)?;
-            } else {
-                file.write_at(run[0].0, &parts)?;
-            }
+            file.write_at(run[0].0, &parts)?;
             self.facts.lock().writes.drain(..run.len());
             made(parts.iter().map(|part| part.len() as u64).sum());
         }
@@ -118,15 +107,6 @@ impl Facts {
 
     /// The bytes, if the writes that wait and the operating system's cache have them between them.
     fn read_from_memory(&self, offset: u64, len: usize) -> Option<Bytes> {
-        let overlaps = |(at, bytes): &&(u64, Bytes)| {
-            *at < offset.saturating_add(len as u64) && offset < at + bytes.len() as u64
-        };
-        if let Some((at, latest)) = self.writes.iter().rfind(overlaps)
-            && let Some(start) = offset.checked_sub(*at).map(saturating_usize)
-            && len <= latest.len() - start
-        {
-            return Some(latest.slice(start..start + len));
-        }
         // Writes that wait mostly follow one another, up to the end of the file.
         let mut from = offset.saturating_add(len as u64);
         for (at, bytes) in self.writes.iter().rev() {
@@ -165,31 +145,7 @@ pub(super) struct QueuedFile {
     pub handle: Arc<Handle>,
 }
 
-/// Short writes are left out, since each would take a page more of memory.
-fn are_whole_pages(offset: u64, len: usize) -> bool {
-    len >= 8 * PAGE_BYTES && len.is_multiple_of(PAGE_BYTES) && offset.is_multiple_of(PAGE_BYTES as u64)
-}
-
 impl QueuedFile {
-    fn queue_write(&self, offset: u64, bytes: Bytes, is_past_cache: bool) -> io::Result<()> {
-        let (mut state, len) = (self.disk.state(), bytes.len() as u64);
-        let mut facts = self.handle.facts.lock();
-        facts.usable()?;
-        if len > state.free_bytes() {
-            return Err(ErrorKind::StorageFull.into());
-        }
-        state.queued_bytes += len;
-        facts.written_to = facts.written_to.max(offset + len);
-        facts.is_past_cache |= is_past_cache;
-        facts.writes.push_back((offset, bytes));
-        if !facts.is_queued {
-            facts.is_queued = true;
-            state.changes.push_back(Change::Write(self.handle.clone()));
-            state.answers.keep_file(&self.handle);
-        }
-        Ok(())
-    }
-
     fn ask(&self, range: Option<(u64, usize)>) -> io::Error {
         self.disk.state().answers.ask(&self.handle, range);
         ErrorKind::WouldBlock.into()
@@ -226,19 +182,22 @@ impl File for QueuedFile {
     }
 
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
-        self.queue_write(offset, parts.concat().into(), false)
-    }
-
-    fn write_past_cache(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
-        let len = parts.iter().map(|part| part.len()).sum();
-        if !are_whole_pages(offset, len) {
-            return self.write_at(offset, parts);
+        let bytes = Bytes::from(parts.concat());
+        let (mut state, len) = (self.disk.state(), bytes.len() as u64);
+        let mut facts = self.handle.facts.lock();
+        facts.usable()?;
+        if len > state.free_bytes() {
+            return Err(ErrorKind::StorageFull.into());
         }
-        let mut buffer = Vec::<u8>::with_capacity(len + PAGE_BYTES);
-        let padding = buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
-        buffer.resize(padding, 0);
-        parts.iter().for_each(|part| buffer.extend_from_slice(part));
-        self.queue_write(offset, Bytes::from(buffer).slice(padding..), true)
+        state.queued_bytes += len;
+        facts.written_to = facts.written_to.max(offset + len);
+        facts.writes.push_back((offset, bytes));
+        if !facts.is_queued {
+            facts.is_queued = true;
+            state.changes.push_back(Change::Write(self.handle.clone()));
+            state.answers.keep_file(&self.handle);
+        }
+        Ok(())
     }
 
     /// Nothing may be written after a cut that takes anything away.

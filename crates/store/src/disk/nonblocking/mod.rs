@@ -21,8 +21,8 @@ use crate::error::is_want_of_descriptors;
 use answers::{Answers, Question};
 use handle::{Handle, QueuedFile};
 
-/// Less than this is left for the next commit to write, which saves waking a thread, and makes direct writes long enough to pay.
-const WRITE_AT_BYTES: u64 = 2 << 20;
+/// Less than this is left for the next commit to write, which saves waking a thread.
+const WRITE_AT_BYTES: u64 = 256 << 10;
 /// With this much queued the disk has stalled, and it counts as full.
 const MAX_QUEUED_BYTES: u64 = 32 << 20;
 
