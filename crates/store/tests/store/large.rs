@@ -253,13 +253,13 @@ fn a_spool_counts_against_its_sender_after_a_restart_too() {
 }
 
 #[test]
-fn an_object_that_goes_past_the_cache_in_pieces_of_any_length_is_stored_whole() {
+fn an_object_that_is_hashed_as_it_comes_in_pieces_of_any_length_is_stored_whole() {
     let (producer, dir) = (Producer::new(0), tempfile::tempdir().unwrap());
     let (disk, parcel) = (FsDisk::new(dir.path()), producer.log(&[&[3_000_000]]).remove(0));
     let (mut store, mut rest) = (open(&disk, &options()), &parcel.bodies[..]);
     store.set_blocking(false);
     let spool = store.spool(producer.id(), ObjectId::of(rest), rest.len() as u64);
-    let mut spool = spool.unwrap().for_the_rest(false);
+    let mut spool = spool.unwrap().for_the_rest();
     for len in [[1 << 16; 16].as_slice(), &[1, 65_535], &[1 << 16; 16], &[837_312]].concat() {
         spool.append(rest.split_off(..len).unwrap()).unwrap();
     }
