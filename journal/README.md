@@ -41,6 +41,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Confirming in one round](one-round.md) | Why receipts alone are unsafe, and a rule that holds in the model, with and without groups |
 | [Sharing work among writes](sharing-among-writes.md) | One round, bundles, clerks and the tray; and why not groups, or receipts alone |
 | [One failed archive, and twenty readers](one-failure.md) | A late write moves, an awaited batch gets a third live copy, and laptops share a window |
+| [Real bytes, and what the narrow links allow](floors-with-real-bytes.md) | Storms of pictures and rows beside two peers, and three goals that are below the format's floor |
 | [Earlier runs of the drain](earlier-runs.md) | Each release's figures |
 | [What the fixes cost](cost-of-the-fixes.md) | The price of mending 400 bugs one by one |
 | [What the bold fixes cost](cost-of-the-bold-fixes.md) | Two storms, before and after the first fixes since `3246982c` |
