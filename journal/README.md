@@ -20,6 +20,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Packing binary records](binary-records.md) | TOB files and miniSEED as numbers |
 | [A copy within reach](a-copy-within-reach.md) | Data that only archives which dial hold |
 | [Only a reader's removal starts a rewrap](rewrap-only-for-readers.md) | Who may have had a generation |
+| [A rewrap in year ten](rewrap-in-year-ten.md) | Lists in the index, laptops that share the work, and no key for each month |
 | [Rewraps under shares](rewraps-under-shares.md) | Asking fellow holders, in the place of one tree of all rewraps |
 | [Quick queries](quick-queries.md) | A librarian notes the times of rows, and small files are listed and unpacked side by side |
 | [Rows are a query](rows.md) | A parser for loggers' text, a table in bounded memory, and a follower that remembers no row |
@@ -40,6 +41,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Confirming in one round](one-round.md) | Why receipts alone are unsafe, and a rule that holds in the model, with and without groups |
 | [Sharing work among writes](sharing-among-writes.md) | One round, bundles, clerks and the tray; and why not groups, or receipts alone |
 | [One failed archive, and twenty readers](one-failure.md) | A late write moves, an awaited batch gets a third live copy, and laptops share a window |
+| [Real bytes, and what the narrow links allow](floors-with-real-bytes.md) | Storms of pictures and rows beside two peers, and three goals that are below the format's floor |
 | [Earlier runs of the drain](earlier-runs.md) | Each release's figures |
 | [What the fixes cost](cost-of-the-fixes.md) | The price of mending 400 bugs one by one |
 | [What the bold fixes cost](cost-of-the-bold-fixes.md) | Two storms, before and after the first fixes since `3246982c` |
@@ -68,6 +70,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A log that another card may have cut back](shortened-on-another-card.md) | When the longer of two unordered logs may win in silence |
 | [What a lone row costs the radio](lone-row.md) | A batch that follows the last, and two signatures for three receipts |
 | [An archive's processor time](archive-processor.md) | Where one core's time goes, and what did not help |
+| [Bulk and the kernel's cache](bulk-and-the-cache.md) | Hashing once, direct writes, and why longer gaps gain a live write nothing |
+| [A scrub at the disk's speed](scrub-at-the-disks-speed.md) | Checking small batches with no lookup for each, and a pace that disks are rated for |
 | [One signature for many statements](bundles.md) | What bundles gain a busy archive |
 | [A gateway's processor time](gateway-processor.md) | Page faults cost more than hashing, so a few large blocks are used again |
 | [Radio bytes](radio-bytes.md) | Every byte of an empty sync, and the packets that an upload can do without |
@@ -81,7 +85,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Every deadline](deadlines.md) | Whether each limit can cut a transfer short |
 | [One check after every start](one-start-check.md) | Why a clean stop no longer counts, and whose findings are believed |
 | [The roster at a start](start-check.md) | Three findings, and why the dials stay |
-| [A start without the wait](start-without-the-wait.md) | A model, not yet built: who may say that an archive is gone, and why seniority and retirement alone fail |
+| [A visit on a narrow link](a-visit-on-a-narrow-link.md) | Every packet of one row after an outage, and five small cures |
+| [A start without the wait](start-without-the-wait.md) | Seats and wills: who may say that an archive is gone, and why seniority and retirement alone fail |
 | [Couriers](couriers.md) | A stick in place of the first hop |
 
 ## Keeping every copy
@@ -203,7 +208,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Tests that failed now and then](tests-that-fail-now-and-then.md) | Two bugs of the product, and four tests that rested on luck |
 | [An attack on the mends of losses](attack-on-losses.md) | What a tester tried against them, what held, and the choices among its own mends |
 | [A second reading, with protocol 5](second-reading-with-protocol-5.md) | Which changed tests had become weaker, and which proofs of no fix hold |
-| [A second reading of the last changes](second-reading-of-the-last-changes.md) | Four tests that became weaker, and six proofs of no fix that fail |
+| [A second reading of the last changes](second-reading-of-the-last-changes.md) | Which tests became weaker, which proofs of no fix failed, and what became of each |
 | [The checker](checker.md) | How the lab knows that a promise held |
 | [Noticing what got slower](regressions.md) | Two commits in turn, with more rounds only where something looks worse |
 | [A flaky fault test](flaky-convergence.md) | Asking for a status kept it from being refreshed |
@@ -1266,7 +1271,7 @@ The open ones are in [the known issues](../docs/KNOWN-ISSUES.md).
 | [brook18](bug-brook18-merge-that-is-copied-back.md) | A merge that is copied back is listed twice |
 | [long1](bug-long1-eight-seeds-of-the-long-run.md) | Eight seeds of the loggers' model fail |
 | [long2](bug-long2-six-more-seeds.md) | Six more seeds of the loggers' model failed |
-| [long3](bug-long3-two-more-seeds.md) | Two more seeds of the loggers' model fail |
+| [long3](bug-long3-two-more-seeds.md) | Two more seeds of the loggers' model failed |
 | [fleet2](bug-fleet2-warning-names-an-unlisted-file.md) | A warning names a file that is not listed |
 | [mead1](bug-mead1-death-just-after-newcomers-are-ready.md) | A death just after newcomers are ready stops confirmations |
 | [moat1](bug-moat1-slow-archive-and-stale-clock.md) | A slow archive and a stale clock end an order |
