@@ -41,6 +41,8 @@ of a quick release build before and a test build after, so the times say nothing
 The memory is the lists' gain, and the link is that of not checking one's own work. We had expected 3.2 kB. The two archives that hear of rewraps from the first fell far behind it, so the laptop probably rewrapped much of their lists again.
 At 4.9 kB, one laptop on 20 Mbit/s needs 20 hours for year ten, if it fills its link. It filled 60% of it at `412e7ab7`, so a day is likely to take two laptops.
 
+With 200,000 capsules and four laptops, the heap peaked at 31 MiB. By the end of the rewrap the laptops had moved 1.0, 1.3, 1.4 and 3.3 kB for each capsule. So the busiest moved a third less than one alone, and all together half as much again.
+
 ## A key for each month
 
 The other way is to wrap each month's seeds once, under a key for that month, and later to rewrap only those 120 keys.

@@ -101,7 +101,23 @@ def by(column, name, label):
     return fleets
 
 
+def ageing():
+    rows = table.read(FOLDER / "ageing.csv")
+
+    def fill(roster, radio, memory):
+        series(roster, rows, "year", "roster_bytes", scale=1e-6)
+        series(radio, [row for row in rows if row["year"] != "0"], "year", "sleepers_bytes", scale=1e-3)
+        radio.axhline(100, color="grey", linestyle=":", label="target")
+        for build in sorted({row["build"] for row in rows}):
+            series(memory, [row for row in rows if row["build"] == build], "year", "awake_mib", f"{build} build")
+        memory.axhline(32, color="grey", linestyle=":", label="target")
+
+    titles = ["The roster, MB", "A year's sleep, kB of radio", "A running gateway's peak memory, MiB"]
+    draw("ageing", "Ten years of a national fleet's churn", "Year", list(range(0, 11, 2)), titles, fill, log=False)
+
+
 def main():
+    ageing()
     plt.rcParams.update(
         {
             "font.size": 9,
