@@ -13,7 +13,7 @@ use minicbor::{Decode, Decoder, Encode};
 use crate::limits::{MAX_RECORD_BYTES, MAX_RESTATEMENT_BYTES};
 use crate::list::Source;
 use crate::notice::Notice;
-use crate::{Charter, Error, Invitation, Objects, Offer, RemovalPlan, Role, Text, Tips, Unheard};
+use crate::{Charter, Error, Invitation, Objects, Offer, RemovalPlan, Role, Text, Tips, Unheard, Will};
 
 /// The layout's version, which every release can read. A [`Sequel`] makes a record one of version 2.
 const LAYOUT: u8 = 1;
@@ -317,6 +317,8 @@ struct Sequel {
     /// See [`Record::unclosed`].
     #[cbor(n(7), decode_with = "value_or_ignored")]
     unclosed: Option<Vec<u32>>,
+    #[cbor(n(8), decode_with = "value_or_ignored")]
+    will: Option<Box<Will>>,
 }
 
 /// Earlier versions took a record whatever it had in this place.
@@ -388,7 +390,7 @@ struct Parsed {
     is_wary: bool,
     leaves_theft_open: bool,
     is_retirement: bool,
-    /// If it has a note, a notice or a charter.
+    /// If it has a note, a notice, a charter or a will.
     sequel: Option<Box<Sequel>>,
 }
 
@@ -406,7 +408,10 @@ impl Parsed {
             }
             _ => {}
         }
-        let has_more = sequel.unheard.is_some() || sequel.notice.is_some() || sequel.charter.is_some();
+        let has_more = sequel.unheard.is_some()
+            || sequel.notice.is_some()
+            || sequel.charter.is_some()
+            || sequel.will.is_some();
         Self {
             id,
             bytes,
@@ -485,6 +490,12 @@ impl Record {
     /// Signs a record that only says which archives are about to be removed.
     pub(crate) fn sign_notice(signer: &Signer, parents: Heads, notice: Notice) -> Result<Self, Error> {
         let sequel = Some(Sequel { notice: Some(notice.into()), ..Sequel::default() });
+        Self::of(signer, Body { author: signer.id(), parents, deed: NOTHING, sequel })
+    }
+
+    /// Signs a record that only carries an archive's will.
+    pub fn sign_will(signer: &Signer, parents: Heads, will: Will) -> Result<Self, Error> {
+        let sequel = Some(Sequel { will: Some(will.into()), ..Sequel::default() });
         Self::of(signer, Body { author: signer.id(), parents, deed: NOTHING, sequel })
     }
 
@@ -600,6 +611,10 @@ impl Record {
 
     pub(crate) fn notice(&self) -> Option<&Notice> {
         self.0.sequel.as_ref()?.notice.as_deref()
+    }
+
+    pub(crate) fn will(&self) -> Option<&Will> {
+        self.0.sequel.as_ref()?.will.as_deref()
     }
 
     pub(crate) fn charter(&self) -> Option<&Charter> {
