@@ -41,6 +41,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Confirming in one round](one-round.md) | Why receipts alone are unsafe, and a rule that holds in the model, with and without groups |
 | [Sharing work among writes](sharing-among-writes.md) | One round, bundles, clerks and the tray; and why not groups, or receipts alone |
 | [One failed archive, and twenty readers](one-failure.md) | A late write moves, an awaited batch gets a third live copy, and laptops share a window |
+| [Real bytes, and what the narrow links allow](floors-with-real-bytes.md) | Storms of pictures and rows beside two peers, and three goals that are below the format's floor |
 | [Earlier runs of the drain](earlier-runs.md) | Each release's figures |
 | [What the fixes cost](cost-of-the-fixes.md) | The price of mending 400 bugs one by one |
 | [What the bold fixes cost](cost-of-the-bold-fixes.md) | Two storms, before and after the first fixes since `3246982c` |
@@ -69,6 +70,8 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A log that another card may have cut back](shortened-on-another-card.md) | When the longer of two unordered logs may win in silence |
 | [What a lone row costs the radio](lone-row.md) | A batch that follows the last, and two signatures for three receipts |
 | [An archive's processor time](archive-processor.md) | Where one core's time goes, and what did not help |
+| [Bulk and the kernel's cache](bulk-and-the-cache.md) | Hashing once, direct writes, and why longer gaps gain a live write nothing |
+| [A scrub at the disk's speed](scrub-at-the-disks-speed.md) | Checking small batches with no lookup for each, and a pace that disks are rated for |
 | [One signature for many statements](bundles.md) | What bundles gain a busy archive |
 | [A gateway's processor time](gateway-processor.md) | Page faults cost more than hashing, so a few large blocks are used again |
 | [Radio bytes](radio-bytes.md) | Every byte of an empty sync, and the packets that an upload can do without |
@@ -211,6 +214,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A flaky fault test](flaky-convergence.md) | Asking for a status kept it from being refreshed |
 | [An attack on upgrades from the office](attack-on-upgrades.md) | What a tester found in the launcher and the rollouts, and what held |
 | [Standing by, and diagnosing](standby-and-diagnosis.md) | Reaching a gateway whose proved program crashes, or that sends no data |
+| [An attack on turnover, standbys and packed pictures](attack-on-turnover-and-standby.md) | What a tester tried, the four faults that were mended, and the two that were not |
 | [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
 | [A third attack](third-attack.md) | Names that never resolve, and other things that outlasted a thief |
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |
