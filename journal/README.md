@@ -214,7 +214,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A flaky fault test](flaky-convergence.md) | Asking for a status kept it from being refreshed |
 | [An attack on upgrades from the office](attack-on-upgrades.md) | What a tester found in the launcher and the rollouts, and what held |
 | [Standing by, and diagnosing](standby-and-diagnosis.md) | Reaching a gateway whose proved program crashes, or that sends no data |
-| [An attack on turnover, standbys and packed pictures](attack-on-turnover-and-standby.md) | What a tester tried, the four faults that were mended, and the two that were not |
+| [An attack on turnover, standbys and packed pictures](attack-on-turnover-and-standby.md) | What a tester tried, the five faults that were mended, and the one that was not |
 | [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
 | [A third attack](third-attack.md) | Names that never resolve, and other things that outlasted a thief |
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |

@@ -13,12 +13,12 @@ It read the code, and ran test builds of `19067a5a` on loopback. This is no outs
 | `config.toml` had a setting of the later release (`dusk1 --setting`). | No standby could start, in thirty starts. | A standby passes over such lines. An unknown flag of `run` still stops it. |
 | The gateway refused a question, or its clock was 30 days ahead. | `diagnose` gave a new order each time that the last had ended, 37 in 20 s, and then said that the gateway had not answered yet. | A command asks once, and says why it failed. Such a gateway still gives no diagnosis. |
 | A second admin asked too (`dusk4`). | The first got no answer until the second had fetched one, which could be a week. | A question that is overridden is asked again. |
-| Power cuts pass for crashes (`dusk2`). | After three kills, a sound gateway with twelve dark archives stood by for 114 s, and a `put` failed after 62. With three archives it was 30 s, and the `put` was saved. | Open. |
+| Power cuts pass for crashes (`dusk2`). | After three kills, a sound gateway with twelve dark archives stood by for 114 s, and a `put` failed after 62. With three archives it was 30 s, and the `put` was saved. | A standby has its own lock, so `put` saves beside it. A watched folder still waits for it. |
 | Two floods outweigh a restatement (`dusk3`). | See below. | Open. |
 
 We let the trial read the standby's roster, and not the standby write the gateway's, since an older program may drop records that it cannot parse.
 
-Neither mend of `dusk2` is sure. A limit on a standby's time would starve a slow radio of its fix. Counting only the starts of one boot is better, but misses a release that takes the machine down with it.
+Neither way to spare a sound gateway its standby is sure. A limit on a standby's time would starve a slow radio of its fix. Counting only the starts of one boot is better, but misses a release that takes the machine down with it.
 
 ### Two floods
 

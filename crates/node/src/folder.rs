@@ -136,8 +136,10 @@ impl Folder {
 
     /// Takes the lock, making the folder if need be. Blocks for up to `timeout` while another has it.
     pub fn lock(&self, timeout: Duration) -> Result<FolderLock> {
-        create_private_dir(&self.root)?;
-        let (path, deadline) = (self.root.join("lock"), Instant::now() + timeout);
+        // A standby leaves the gateway's own lock to commands, which may well be able to save.
+        let root = if self.is_standing_by { self.data_dir() } else { self.root.clone() };
+        create_private_dir(&root)?;
+        let (path, deadline) = (root.join("lock"), Instant::now() + timeout);
         let (mut lock, lacking_locks) =
             (FolderLock { files: Vec::new() }, |error| Error::at(&path)(lacking("locks")(error)));
         // A bad inode can be neither opened nor replaced. The folder itself is locked as well, and then has to do alone.
@@ -150,7 +152,7 @@ impl Folder {
             }
         };
         let folder =
-            File::open(&self.root).map_or_else(|error| Ok(Err(error)), |it| self.wait_for_lock(it, deadline));
+            File::open(&root).map_or_else(|error| Ok(Err(error)), |it| self.wait_for_lock(it, deadline));
         match folder? {
             Ok(folder) => lock.files.push(folder),
             Err(error) if needs_folder => return Err(lacking_locks(error)),

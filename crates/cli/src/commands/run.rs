@@ -54,6 +54,13 @@ impl Args {
         let runtime = blindmesh_node::runtime(role)?;
         let folder = folder::unlock(&context.folder)?;
         let mut claim = claim(&folder)?;
+        if Launch::part() == Part::Standby {
+            // No node is running, and commands are to go on as they do then.
+            drop(claim);
+            runtime.block_on(self.stand_by(&folder))?;
+            runtime.shutdown_background();
+            return Err(crate::launcher::launch_again());
+        }
         wait_for_commands(&folder, role == Role::Gateway || self.settings.watch.options().is_some());
         if role == Role::Gateway {
             // Opening a full roster takes twice its size for a moment.
@@ -68,6 +75,14 @@ impl Args {
         }
     }
 
+    async fn stand_by(&self, folder: &Folder) -> Result<()> {
+        tracing::warn!("the upgraded program does not stay up, so the installed one looks for a fix");
+        let node = Node::open(folder, Options { stays_running: true, ..self.settings.options() }).await?;
+        let outcome = node.stand_by(self.settings.network()).await;
+        node.shutdown().await;
+        Ok(outcome?)
+    }
+
     async fn run_node(&self, folder: &Folder, claim: &mut Claim) -> Result<Next> {
         let options = Options {
             lock_timeout: COMMAND_TIMEOUT,
@@ -77,12 +92,7 @@ impl Args {
             ..self.settings.options()
         };
         let node = Node::open(folder, options).await?;
-        let outcome = if Launch::part() == Part::Standby {
-            tracing::warn!("the upgraded program does not stay up, so the installed one looks for a fix");
-            node.stand_by(self.settings.network()).await.map(|()| Next::Launch).map_err(Into::into)
-        } else {
-            self.serve(&node, claim).await
-        };
+        let outcome = self.serve(&node, claim).await;
         // To systemd the launcher is the same service, which goes on.
         if !matches!(outcome, Ok(Next::Launch)) {
             process::announce_stopping();
