@@ -14,10 +14,10 @@ The condition was that no announced removal is missed, whatever a thief has admi
 
 ## What is built
 
-1. The first 31 archives of [the first list](lists.md) have **seats**. A restatement gives them anew. A gateway goes by the first list only if its own admission came later, so that its ticket had it.
+1. The first 31 archives of [the first list](lists.md) have **seats**, if it has [six or more](attack-on-seats.md). A restatement gives them anew. A gateway goes by the first list only if its own admission came later, so that its ticket had it.
 2. `blindmesh retire` has an archive sign a **will**, which names an heir. An admin's record carries it, but no admin can make or void one. The first will to arrive stands, and none counts once the card has its archive's removal.
 3. A seat's holder makes its read for a gateway **thorough**: it goes on until every other member has answered, or has been silent for four seconds and six round trips. Silence before the read counts.
-4. **A gateway dials nobody if the holders of most seats answer, and three have thorough findings.** With three seats, two will do. Otherwise it waits as before, and a little longer, since it first gives the seats up to six seconds.
+4. **A gateway dials nobody if the holders of most seats answer, and three have thorough findings.** Otherwise it waits as before, and a little longer, since it first gives the seats up to six seconds.
 
 An archive that is out gets no roll call. If it runs, it now passes on any change of its roster at once, where it took up to 30 s.
 
@@ -51,7 +51,7 @@ These were reasoned, and not modelled.
 Of 60,341 unannounced removals, it alone missed 2,145, where the first model missed 5,215.
 
 At first it failed two seeds in 60,000, neither by the seats. The old rule had heard nothing there either, but knew of too few archives to pass `has_read`, and the further dials ended that stall.
-A run now fails only if the old rule really heard the removal. There are seven such stalls in 200,000.
+A run now fails only if the old rule really heard the removal. There are seven such stalls in 200,000. These figures are from before [the attack](attack-on-seats.md), which changed the rule and the model.
 
 The simulator's `--starts` plays real engines: replacements with and without wills, forged wills, a liar that leaves its seat to the thief, and a thief's archives on the honest list.
 

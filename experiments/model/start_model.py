@@ -16,7 +16,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from quorum_rule import quorum
+from quorum_rule import SMALL, quorum
 
 FIRST_OF_THIEFS = 1000
 SIGNERS = 3
@@ -25,7 +25,7 @@ TODAY, RULE = "today", "rule"
 # It is safe, and of no use in an old mesh.
 NO_HEIRS = "no-heirs"
 BUILT = "built"
-OF_THE_BUILT = ("findings-of-any-member", "one-finding", "read-is-not-thorough")
+OF_THE_BUILT = ("findings-of-any-member", "one-finding", "read-is-not-thorough", "few-seats")
 MISTAKES = (
     *OF_THE_BUILT,
     "quorum-of-members",
@@ -89,9 +89,9 @@ class World:
     def is_hostile(self, archive: int) -> bool:
         return archive >= FIRST_OF_THIEFS or archive == self.liar
 
-    def read(self, archive: int) -> tuple[bool, bool]:
+    def read(self, archive: int, liars: int) -> tuple[bool, bool]:
         """Whether an honest archive's read is certain, and whether it then has the removal. Holders answer last."""
-        needed = len(self.live) - quorum(len(self.live)) + 2
+        needed = len(self.live) - quorum(len(self.live)) + 1 + liars
         near = [it for it in self.live if it == self.liar or self.side.get(it) == self.side[archive]]
         is_certain = archive in self.live and len(near) >= needed
         return is_certain, archive in self.holders or is_certain and len(set(near) - self.holders) < needed
@@ -209,7 +209,9 @@ class Start:
             return True
         if archive not in self.world.side or archive in self.world.retirements:
             return False
-        is_certain, has_removal = self.world.read(archive)
+        # The program gives a small list no margin for a liar.
+        is_trusting = self.rule in (BUILT, *OF_THE_BUILT) and len(self.world.live) <= SMALL
+        is_certain, has_removal = self.world.read(archive, 0 if is_trusting else 1)
         is_hidden = not has_removal and self.known == self.world.admitted
         return self.rule == "finding-without-nonce" or (
             (is_certain or self.rule == "uncertain-findings-count")
@@ -262,6 +264,8 @@ class Start:
     def thorough_vouchers(self, retired: dict[int, int]) -> list[int]:
         """The built rule: most seats answer, and a few have heard all on their side. Empty if that fails."""
         world = self.world
+        if world.founders <= SMALL and self.rule != "few-seats":
+            return []
         [(seats, most)] = self.quorums(retired)
         holders = [it for it in self.members() if it in seats]
         sides = {world.side.get(it) for it in self.holders} if self.rule != "read-is-not-thorough" else set()

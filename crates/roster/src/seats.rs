@@ -17,6 +17,9 @@ use crate::{Error, FirstList, Record, Roster, armor};
 
 /// A gateway hears the holders at each start, so they are few. More than half of so many are nearly always up.
 const MOST_SEATS: usize = 31;
+/// Most of fewer may share only one archive with a quorum, or with those that a list was handed over by. If that one lies,
+/// or has an old disk, they would vouch for a roster that lacks an announced removal. So a smaller list gives no seats.
+const FEWEST_SEATS: usize = 6;
 const PREFIX: &str = "blindmesh-will-1:";
 
 /// An archive's own word that it is retired, and which archive takes its seat.
@@ -72,7 +75,7 @@ impl FromStr for Will {
 impl Seats {
     /// Whether these are the holders of more than half. One that holds several counts once, so that one liar is never most.
     pub fn are_most(&self, is_counted: impl Fn(MachineId) -> bool) -> bool {
-        2 * self.holders.iter().filter(|&&it| is_counted(it)).count() > self.count.max(2)
+        2 * self.holders.iter().filter(|&&it| is_counted(it)).count() > self.count
     }
 }
 
@@ -108,6 +111,9 @@ impl Roster {
             let by_seniority = self.graph().listeners().map(|it| it.id).filter(|id| left.remove(id));
             let holders = Vec::from_iter(by_seniority.take(MOST_SEATS).map(|it| self.last_heir_of(it)));
             let count = holders.len();
+            if count < FEWEST_SEATS {
+                return Seats::default();
+            }
             Seats {
                 count,
                 holders: holders.into_iter().filter(|&it| self.member(it).is_some()).collect(),

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use blindmesh_roster::{Record, Request, Role, Roster, Trust, Will};
-use blindmesh_seal::{MachineKey, Signer};
+use blindmesh_seal::{MachineId, MachineKey, Signer};
 use blindmesh_sync::Config;
 use blindmesh_sync::quorum::quorum_of;
 use fastrand::Rng;
@@ -207,6 +207,18 @@ impl Scene {
         Ok(thiefs)
     }
 
+    fn remove_the_thief(&mut self) -> Result<MachineId, Violation> {
+        let thief = self.world.machines[STOLEN].id();
+        self.world.ledger.removed.insert(thief);
+        self.world.mint_after(self.world.process(ADMIN).expect("it runs"), |engine, roster| {
+            let target = Trust { machine: thief, tips: [].into() };
+            roster.remove(engine.signer(), vec![target]).expect("an admin may remove");
+        })?;
+        self.world.run_for(5 * SECOND)?;
+        self.world.stop(ADMIN, false)?;
+        Ok(thief)
+    }
+
     /// The other admin removes the thief, on one side of a split.
     fn respond(&mut self, thiefs: &[usize]) -> Result<(), Violation> {
         for archive in self.some(&self.live.clone(), &[0, 0, 2]) {
@@ -222,15 +234,7 @@ impl Scene {
         let pause = [1, 40][self.world.dice.usize(..2)] * SECOND;
         self.world.run_for(pause)?;
 
-        let thief = self.world.machines[STOLEN].id();
-        self.world.ledger.removed.insert(thief);
-        self.world.mint_after(self.world.process(ADMIN).expect("it runs"), |engine, roster| {
-            let target = Trust { machine: thief, tips: [].into() };
-            roster.remove(engine.signer(), vec![target]).expect("an admin may remove");
-        })?;
-        self.world.run_for(5 * SECOND)?;
-        self.world.stop(ADMIN, false)?;
-
+        let thief = self.remove_the_thief()?;
         let machines = &self.world.machines;
         near.retain(|&it| machines[it].roster.member(thief).is_none());
         let known = machines[self.gateway].roster.addresses();
@@ -283,5 +287,38 @@ mod tests {
     fn a_start_waits_for_no_archive_that_is_gone_unless_the_seats_are_gone_too() -> Result<(), Violation> {
         assert_eq!([starts_without_the_wait(true)?, starts_without_the_wait(false)?], [true, false]);
         Ok(())
+    }
+
+    /// All but one of a quorum have the removal, and are cut off from the rest. One of the rest may have signed for it too, and
+    /// then lie or get an old disk. The gateway can dial every archive. `first` says where the rest begin.
+    fn start_in_a_split(archives: usize, first: usize, does_thief_remove: bool) -> Result<(), Violation> {
+        let mut scene = Scene::found(archives, Rng::with_seed(0), false)?;
+        scene.sync_and_stop_gateway()?;
+        let mut far = scene.live.clone();
+        far.rotate_left(first);
+        let near = far.split_off(archives + 1 - quorum_of(archives));
+        scene.sever(&far, &[&[ADMIN], &near[..]].concat());
+        if does_thief_remove {
+            let mut roster = scene.world.machines[far[0]].roster.clone();
+            scene.retire(STOLEN, &mut roster, &near);
+            far.iter().try_for_each(|&it| scene.world.hand_over(it, &roster))?;
+        }
+        scene.world.run_for(40 * SECOND)?;
+        let thief = scene.remove_the_thief()?;
+        let Scene { mut world, gateway, .. } = scene;
+        world.ledger.expelled.insert(thief);
+        world.start(gateway);
+        world.save_these(gateway, &[vec![0; 60]])?;
+        world.run_for(60 * SECOND)
+    }
+
+    #[test]
+    fn one_liar_in_a_split_list_of_five_or_six_hides_no_removal_from_a_start() -> Result<(), Violation> {
+        (5..=6).try_for_each(|all| (0..all).try_for_each(|first| start_in_a_split(all, first, false)))
+    }
+
+    #[test]
+    fn a_thief_that_removes_the_other_side_of_such_a_split_hides_none_either() -> Result<(), Violation> {
+        (5..=6).try_for_each(|all| (0..all).try_for_each(|first| start_in_a_split(all, first, true)))
     }
 }

@@ -9,13 +9,16 @@ use crate::mesh::*;
 
 #[test]
 fn a_seat_passes_to_the_heir_that_a_stopped_archive_names_and_bad_wills_remove_nobody() -> Result<()> {
-    let mut mesh = Mesh::running(1, 3, 1)?;
+    let mut mesh = Mesh::running(1, 6, 1)?;
     let heir = mesh.admit_and_start("analyst-0", Role::Archive)?;
-    mesh.await_roster_of("analyst-0", "archive-0 archive-1 archive-2 archive-3")?;
+    mesh.await_roster_of(
+        "analyst-0",
+        "archive-0 archive-1 archive-2 archive-3 archive-4 archive-5 archive-6",
+    )?;
     let (admin, old) = (&mesh["analyst-0"], &mesh["archive-0"]);
     let plan = |name| admin.json::<Value>(&["remove", name, "--not-stolen", "--force", "--dry-run"]);
     assert_eq!(plan("archive-0")?["without_heirs"], json!(["archive-0"]));
-    assert_eq!(plan("archive-3")?["without_heirs"], json!([]));
+    assert_eq!(plan("archive-6")?["without_heirs"], json!([]));
 
     for (name, complaint) in
         [("archive-0", "cannot be"), ("gateway-0", "cannot be"), ("archive-1", "has a seat")]
@@ -38,6 +41,6 @@ fn a_seat_passes_to_the_heir_that_a_stopped_archive_names_and_bad_wills_remove_n
     old.start()?;
     mesh.converge()?;
     admin.output(remove("archive-0"))?;
-    assert_eq!(plan("archive-3")?["without_heirs"], json!(["archive-3"]));
+    assert_eq!(plan("archive-6")?["without_heirs"], json!(["archive-6"]));
     Ok(())
 }

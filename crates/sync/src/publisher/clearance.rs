@@ -347,7 +347,7 @@ impl Clearance {
 
     fn have_seats_read(&self, cx: &Cx, seats: &Seats) -> bool {
         let thorough = seats.holders.iter().filter(|&&it| self.findings.is_thorough(cx, it));
-        thorough.count() >= rosters_needed_of(seats.count)
+        thorough.count() >= COPIES
     }
 
     /// Whether our roster has every removal that was announced before our start. Only the seats can stand in for this.

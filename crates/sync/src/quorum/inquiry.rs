@@ -12,7 +12,7 @@ use super::{CallId, Certainty, Lists, Roll};
 use crate::collector::{Collector, usual_rank};
 use crate::cx::Cx;
 use crate::limits::{COPIES, INQUIRIES_PER_ARCHIVE, SILENCE};
-use crate::membership::{rosters_needed, rosters_needed_of};
+use crate::membership::rosters_needed;
 use crate::peers::{Conn, Peer};
 use crate::wire::{Finding, Message, Search};
 use crate::{ConnId, Nonce, Now};
@@ -149,10 +149,10 @@ impl Gathering {
             .iter()
             .filter(|(it, heads)| it.search == Search::Thorough && cx.roster.knows(heads))
             .count();
-        let (needed, failed) = (rosters_needed_of(seats.count), answers.len() - thorough);
+        let failed = answers.len() - thorough;
         let is_in_reach = |archive| archive == cx.me() || cx.conns.to_archive(archive).is_some();
         let in_reach = seats.holders.iter().filter(|&&it| is_in_reach(it)).count();
         // Once a few have failed, so will the rest.
-        thorough < needed && failed < COPIES && in_reach >= needed + failed && seats.are_most(is_in_reach)
+        thorough < COPIES && failed < COPIES && in_reach >= COPIES + failed && seats.are_most(is_in_reach)
     }
 }

@@ -61,7 +61,11 @@ impl Gateway {
 
     /// A laptop publishes too.
     fn named(me: &str) -> Self {
-        let (kit, mut entropy) = (Kit::new(me), SeededEntropy::new([7; 32]));
+        Self::of(Kit::new(me), me)
+    }
+
+    fn of(kit: Kit, me: &str) -> Self {
+        let mut entropy = SeededEntropy::new([7; 32]);
         let (mesh, audience) = (kit.roster.mesh(), kit.roster.audience());
         let outbox = Arc::new(Outbox::open(Arc::new(kit.disk.clone()), mesh, &mut entropy).unwrap());
         let outboxes = Arc::new(Outboxes::from(outbox.clone()));

@@ -1,5 +1,7 @@
 //! Uploading while the check after a start holds pages back.
 
+use blindmesh_seal::{Heads, RecordId};
+
 use super::*;
 use crate::statement::key_prefix;
 
@@ -147,9 +149,29 @@ fn each_dark_witness_gets_four_seconds_and_six_true_round_trips_from_its_own_dia
     }
 }
 
-/// Whether a page leaves at once, and whom a gateway dials meanwhile. The five archives have the seats, and three later ones have none.
+const SEATS: [&str; 6] = ["seat-0", "seat-1", "seat-2", "seat-3", "seat-4", "seat-5"];
+
+fn among_six_seats() -> Gateway {
+    let (mut kit, admin) = (Kit::new(ME), kit::signer(ADMIN));
+    kit.roster = kit::founded();
+    kit.roster.admit(&admin, &SEATS.map(|name| kit::request(name, Role::Archive)), false).unwrap();
+    kit.roster.admit(&admin, &[kit::request(ME, Role::Gateway)], false).unwrap();
+    kit.roster.mint(&admin, kit::sealing_key("first generation")).unwrap();
+    Gateway::of(kit, ME)
+}
+
+/// Whether a page leaves at once, and whom a gateway dials meanwhile. Six archives have the seats, and three later ones have none.
 fn start_on(answering: &[&str], findings: &[(&str, Search)]) -> (bool, Vec<MachineId>) {
-    let mut gateway = Gateway::new();
+    start_on_spoilt(answering, findings, |_| ())
+}
+
+/// The same, but `spoil` may change what the last finding is signed over.
+fn start_on_spoilt(
+    answering: &[&str],
+    findings: &[(&str, Search)],
+    spoil: fn(&mut (Nonce, Heads)),
+) -> (bool, Vec<MachineId>) {
+    let mut gateway = among_six_seats();
     gateway.kit.admit_beyond_limits(ADMIN, LATER.map(|name| kit::request(name, Role::Archive)));
     gateway.restart();
     gateway.save(100);
@@ -158,9 +180,12 @@ fn start_on(answering: &[&str], findings: &[(&str, Search)]) -> (bool, Vec<Machi
     gateway.welcome(conn);
     let mut dialled = dials(&gateway.wait(SECOND, Some(conn)));
     assert!(gateway.upload(conn).batches.is_empty());
-    let (inquiry, heads) = (gateway.inquiry.unwrap(), gateway.kit.roster.heads().clone());
-    let sign = |&(name, search)| crate::wire::Finding::sign(&kit::signer(name), inquiry, search, &heads);
-    gateway.publisher.on_findings(&mut gateway.kit.cx(), conn, &Vec::from_iter(findings.iter().map(sign)));
+    let mut signed = vec![(gateway.inquiry.unwrap(), gateway.kit.roster.heads().clone()); findings.len()];
+    spoil(signed.last_mut().unwrap());
+    let findings = findings.iter().zip(signed).map(|(&(name, search), (inquiry, heads))| {
+        crate::wire::Finding::sign(&kit::signer(name), inquiry, search, &heads)
+    });
+    gateway.publisher.on_findings(&mut gateway.kit.cx(), conn, &Vec::from_iter(findings));
     dialled.extend(dials(&gateway.wait(Duration::ZERO, Some(conn))));
     (!gateway.upload(conn).batches.is_empty(), dialled)
 }
@@ -170,12 +195,12 @@ const LATER: [&str; 3] = ["later-0", "later-1", "later-2"];
 #[test]
 fn dark_archives_are_neither_dialled_nor_waited_for_only_if_most_seats_answer_and_three_have_read_thoroughly()
 {
-    let [one, two, three] = [0, 1, 2].map(|number| (ARCHIVES[number], Search::Thorough));
-    let most = [&ARCHIVES[..3], &LATER].concat();
+    let [one, two, three] = [0, 1, 2].map(|number| (SEATS[number], Search::Thorough));
+    let most = [&SEATS[..4], &LATER].concat();
     assert_eq!(start_on(&most, &[one, two, three]), (true, vec![]));
     for findings in [
-        [one, two, (ARCHIVES[2], Search::Certain)],
-        [one, two, (ARCHIVES[2], Search::Uncertain)],
+        [one, two, (SEATS[2], Search::Certain)],
+        [one, two, (SEATS[2], Search::Uncertain)],
         [one, two, two],
         [one, two, (LATER[0], Search::Thorough)],
         LATER.map(|name| (name, Search::Thorough)),
@@ -183,20 +208,30 @@ fn dark_archives_are_neither_dialled_nor_waited_for_only_if_most_seats_answer_an
         assert_eq!(start_on(&most, &findings).1.len(), 2, "{findings:?}");
         assert!(!start_on(&most, &findings).0, "{findings:?}");
     }
-    let (has_left, dialled) = start_on(&[&ARCHIVES[..2], &LATER].concat(), &[one, two, three]);
+    let (has_left, dialled) = start_on(&[&SEATS[..3], &LATER].concat(), &[one, two, three]);
     assert!(!has_left && dialled.len() == 3);
 }
 
 #[test]
+fn a_thorough_finding_that_is_replayed_or_comes_without_its_records_spares_no_dial() {
+    let findings = [0, 1, 2].map(|number| (SEATS[number], Search::Thorough));
+    let replay = |it: &mut (Nonce, Heads)| it.0.0[0] ^= 1;
+    let withhold = |it: &mut (Nonce, Heads)| it.1 = Heads::new([RecordId::from_bytes([7; 32])]);
+    for spoil in [replay, withhold] {
+        assert!(!start_on_spoilt(&[&SEATS[..4], &LATER].concat(), &findings, spoil).0);
+    }
+}
+
+#[test]
 fn an_archive_that_withholds_the_findings_puts_off_the_dials_by_six_seconds_and_three_round_trips() {
-    let mut gateway = Gateway::new();
+    let mut gateway = among_six_seats();
     gateway.restart();
     gateway.save(100);
-    let (conn, nonce) = gateway.connect(ARCHIVES[0]);
+    let (conn, nonce) = gateway.connect(SEATS[0]);
     gateway.kit.advance(SECOND / 2);
-    gateway.answer(conn, nonce, &ARCHIVES[..4]);
+    gateway.answer(conn, nonce, &SEATS[..5]);
     gateway.welcome(conn);
     assert_eq!(dials(&gateway.wait(6 * SECOND, Some(conn))), []);
-    assert_eq!(dials(&gateway.wait(SECOND, Some(conn))), [kit::id(ARCHIVES[4])]);
+    assert_eq!(dials(&gateway.wait(SECOND, Some(conn))), [kit::id(SEATS[5])]);
     assert!(gateway.upload(conn).batches.is_empty());
 }
