@@ -210,6 +210,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [Noticing what got slower](regressions.md) | Two commits in turn, with more rounds only where something looks worse |
 | [A flaky fault test](flaky-convergence.md) | Asking for a status kept it from being refreshed |
 | [An attack on upgrades from the office](attack-on-upgrades.md) | What a tester found in the launcher and the rollouts, and what held |
+| [An attack on seats](attack-on-seats.md) | How few seats let a start miss an announced removal, and what held |
 | [Standing by, and diagnosing](standby-and-diagnosis.md) | Reaching a gateway whose proved program crashes, or that sends no data |
 | [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
 | [A third attack](third-attack.md) | Names that never resolve, and other things that outlasted a thief |

@@ -301,7 +301,7 @@ mod tests {
         if does_thief_remove {
             let mut roster = scene.world.machines[far[0]].roster.clone();
             scene.retire(STOLEN, &mut roster, &near);
-            far.iter().try_for_each(|&it| scene.world.hand_over(it, &roster))?;
+            far.iter().chain([&scene.gateway]).try_for_each(|&it| scene.world.hand_over(it, &roster))?;
         }
         scene.world.run_for(40 * SECOND)?;
         let thief = scene.remove_the_thief()?;
