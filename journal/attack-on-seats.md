@@ -12,10 +12,11 @@ A model that had written none of [the rule](start-without-the-wait.md) tried to 
 |--:|---|---|
 | 3 | One is replaced while it is cut off. A second is put back from a backup, and catches up from the first alone. Their reads are certain, and they are two of three seats. Nobody is hostile. | `seat2`, on real processes. It passes with a build from before seats. |
 | 5 | Three are split from two. The removal's quorum was those two and one of the three, which lies. The read is certain only "if nobody lies", and still counted as thorough. | `one_liar_in_a_split_list_of_five_or_six_hides_no_removal_from_a_start`, and the model's `few-seats` at seed 618. |
-| 5 | The same, but the thief removes the two. The three hand over to a list of their own, in which their reads are fully certain. | Reasoned. `a_thief_that_removes_the_other_side_of_such_a_split_hides_none_either` plays it. |
+| 5 | The same, but the thief removes the two, and admits one. The three hand over to a list of their own, in which their reads are fully certain. | `a_thief_that_removes_the_other_side_of_such_a_split_hides_none_either`, which fails if five may have seats. |
 
 The model had missed the second because it gave every list the margin for a liar, which the program gives only to lists of six or more. It now does as the program does. It has no hand-over and no old disks, so it cannot show the other two.
-The simulator's `--starts` had missed it because it never counts the liar towards a removal's quorum.
+The simulator's `--starts` never counts the liar towards a removal's quorum, so it missed them too.
+Our first test of the third history passed without the mend, since an honest archive passes on only two findings among three members. The thief's admission undoes that.
 
 ### The mends that we weighed
 
@@ -57,7 +58,7 @@ The two new tests in `parking.rs` weakened no old one. But nothing in them would
 In two, the only holders in reach were beyond a window of 8, which is a known limit. In two, the thief had removed every archive, so the program would have had nowhere to send. In three, the thief had removed honest archives or admitted its own, and no holder could be dialled.
 The old wait missed 25,273 announced removals in those runs, and the new one misses 16,843, so the narrowing is fair. But the threat model promised that none is missed, and now states the exception.
 
-After the mend, `start_model.py check 200000` has no failure, and `plant` catches all 21 mistakes. Of 60,341 unannounced removals, the rule alone misses 636.
+After the mend, `start_model.py check 200000` has no failure, and `plant` catches all 21 mistakes. Of 60,341 unannounced removals, the rule alone misses 636. The first 60 seeds of `--starts` hold.
 
 ## What we did not try
 

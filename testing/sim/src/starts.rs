@@ -300,6 +300,8 @@ mod tests {
         scene.sever(&far, &[&[ADMIN], &near[..]].concat());
         if does_thief_remove {
             let mut roster = scene.world.machines[far[0]].roster.clone();
+            // Among three members, an honest archive would pass on only two findings.
+            scene.admit(STOLEN, &mut roster);
             scene.retire(STOLEN, &mut roster, &near);
             far.iter().chain([&scene.gateway]).try_for_each(|&it| scene.world.hand_over(it, &roster))?;
         }
