@@ -17,7 +17,7 @@ use crate::catalog::Object;
 use crate::layout::{Layout, fingerprint};
 use crate::object::Located;
 use crate::tasks::ahead;
-use crate::{Fingerprint, Reader, Result, Step, is_time_doubtful};
+use crate::{Error, Fingerprint, Reader, Result, Step, is_time_doubtful};
 
 /// While too many reads are under way, one that has stalled holds two such pieces. Thousands may have.
 const PIECE_BYTES: usize = 16 << 10;
@@ -204,9 +204,16 @@ impl File {
         let given_to = Arc::new(AtomicU64::new(range.start));
         let next = move |last_start: Option<u64>| {
             let (given_to, start) = (given_to.clone(), given_to.load(Relaxed));
-            // A turn gives a piece unless the file has ended.
-            if start >= range.end || last_start == Some(start) {
+            if start >= range.end {
                 return ready(None);
+            }
+            // A turn gives nothing only if its task was ended, as when the node stops. That is not the file's end.
+            if last_start == Some(start) {
+                given_to.store(u64::MAX, Relaxed);
+                return ready(Some((
+                    stream::iter([Err(Error::Unreachable(self.stat().id))]).boxed(),
+                    last_start,
+                )));
             }
             if !window.is_crowded() {
                 given_to.store(range.end, Relaxed);

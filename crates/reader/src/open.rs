@@ -22,7 +22,8 @@ use crate::tasks::beside;
 use crate::visibility::Visibility;
 use crate::whole::producers_under;
 use crate::{
-    Absence, Answer, Cause, Contents, Doubt, Doubts, Error, File, Flaw, Reader, Result, Stat, Target, Want,
+    Absence, Answer, Cause, Contents, Doubt, Doubts, Error, File, Flaw, Reader, Result, Stat, Target,
+    Uninvited, Want,
 };
 
 const FILES_AT_ONCE: usize = 256;
@@ -41,14 +42,19 @@ impl Reader {
         {
             self.note_told(doubts);
         }
-        let is_retracted = |it: &Doubt| matches!(it, Doubt::Flaw(_, Flaw::Retracted));
-        let store = &self.parts.store;
-        if opened.as_ref().is_ok_and(|it| it.doubts.iter().any(is_retracted))
-            && store.roster().is_guest(store.id())
-        {
-            return Err(Error::Uninvited(crate::Uninvited::Retracted));
+        self.hold_to_invitation(opened?)
+    }
+
+    /// An id or a version gets a guest nothing that a name would not.
+    fn hold_to_invitation(&self, mut file: Answer<File>) -> Result<Answer<File>> {
+        let (roster, me) = (self.parts.store.roster(), self.parts.store.id());
+        if roster.is_guest(me) && file.doubts.iter().any(|it| matches!(it, Doubt::Flaw(_, Flaw::Retracted))) {
+            return Err(Error::Uninvited(Uninvited::Retracted));
         }
-        opened
+        if let Some(why) = Uninvited::to(&roster, me, &file.value.stat().name) {
+            file.doubts.extend(self.demand().accept(Doubt::Uninvited(why).into())?);
+        }
+        Ok(file)
     }
 
     async fn open_target(&self, target: &Target) -> Result<Answer<File>> {
@@ -327,7 +333,7 @@ impl Reader {
         let stat = self.stat_of(object);
         let bases = listed_bases(object, self).await?;
         let flaws = self.flaws_of(object, &located, &bases).into_iter();
-        let mut doubts = known.only(Doubt::is_cut_off);
+        let mut doubts = known.only(Doubt::may_miss_a_decision);
         doubts.extend(flaws.map(|flaw| Doubt::Flaw(stat.name.clone(), flaw)));
         let layout = Layout::whole(stat, located).resting_on(&bases);
         doubts.extend(layout.gaps().map(|gap| Doubt::Flaw(layout.stat.name.clone(), Flaw::Gap(gap))));

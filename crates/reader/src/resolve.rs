@@ -335,11 +335,11 @@ impl<'a> Choice<'a> {
         Ok(self.parts.layout()?.gaps().collect())
     }
 
-    /// Nothing that is absent can replace a version that was asked for by its id. But a node that hears no
-    /// archive does not know what has been hidden since.
+    /// Nothing that is absent can replace a version that was asked for by its id. But a node that hears too few
+    /// archives does not know what has been hidden since.
     fn among(&self, known: &Doubts) -> Result<Doubts> {
         if self.which != Which::Latest {
-            return Ok(known.only(Doubt::is_cut_off));
+            return Ok(known.only(Doubt::may_miss_a_decision));
         }
         let (last, mut doubts) = (&self.parts.last, Doubts::default());
         for doubt in known.about(&last.key.name) {

@@ -251,6 +251,11 @@ impl Doubt {
         matches!(self, Self::Removed | Self::Offline | Self::Unasked)
     }
 
+    /// Whether too few archives were heard to know what an admin has retracted, or found suspect.
+    pub(crate) fn may_miss_a_decision(&self) -> bool {
+        self.is_cut_off() || matches!(self, Self::Uncertain(_) | Self::NoList(_))
+    }
+
     /// Its kind, for programs.
     pub fn code(&self) -> &'static str {
         match self {
