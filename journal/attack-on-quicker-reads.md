@@ -1,0 +1,45 @@
+# An attack on the quicker reads
+
+Status: current
+
+A tester who had written none of it tried [the shortcuts of reads](reads-wait-for-less.md), [the whole fleet's listing](the-whole-fleet.md), [`get -r` in groups](many-files.md), and the rule that a guest gets no retracted data.
+The tester was a language model, so this is no outside audit. It read the changes, and then played each history on real processes of a debug build.
+
+## What is promised
+
+- A read that exits with 0 and no warning has every write that was announced before it began (P31), and nearly half of the archives may be dark (P34).
+- A read gives exactly what was saved (P30). A loss never gives an older version in silence (P40).
+- What is retracted or suspect is read by id only with a warning (P44, P82). Nothing is read under a contested name (P90), and a replaced gateway's versions stay readable (P96).
+- A guest gets exit 1 for another station, for retracted data, and after its invitation has ended.
+
+## What broke
+
+The first two came from one filter, which kept only "no archive was heard" among the doubts about an id or a version. It is older than the shortcuts. `walker2` shows both.
+
+| Fault | Mend |
+|---|---|
+| With only those archives in reach that had missed a retraction, a read by id or `--version` gave pinned data in silence, to a guest too. A read by name exited with 3. | It warns that too few archives answer. It is not refused, since it is not with no archive either. |
+| A guest whose invitation had ended read what it had pinned by id or `--version`, in silence. So did one that had lost the station, by id. | Every file that is opened is held to the invitation, as a name is. `--stale` still gives it, with a warning. |
+| Beyond 128 reads, a turn that gave nothing was taken for the end of the file, and `get` counts no bytes. A task that is ended as the node stops could do that. This was only reasoned. | That is now an error. It has no test, since no run could provoke it. |
+
+Two things are now said in the manual. A guest's `rows` takes its column names from a header that is retracted, as an analyst's does, or the other rows would have none.
+`ls --shallow` of the stations exits with 0 beside a loss that is not written off.
+
+## What held
+
+| History | Seen |
+|---|---|
+| A third of the archives dark, of six that keep everything and of nine with shares | A new laptop read the latest version, and was warned of a retraction by id. |
+| Only that third in reach, and then one more | Reads by name and both shallow listings exited with 3. An id that they lacked was never "not found". |
+| A guest, by name, id, version, S3, `rows`, `tail`, `--follow` and `get -r` | It got nothing of another station, and no retracted row, though a row was split between two parts and the log was then renamed. |
+| A stolen gateway, then replaced twice, once under another name | Its ids warned, even on a running laptop that had just read them. Its names exited with 3. The later gateways read under the station's name. |
+| A contested name, before and after `keep` | Nothing read under it. The guest got neither contestant, and then only the one that was kept. |
+| A write that every archive had lost | The name exited with 3, and warned after `write-off`. |
+| Three gateways writing for a minute, while one archive after another was killed or paused | None of 5,750 reads by name and id was old, refused or warned. The readers were a laptop, one that keeps the catalog, and a guest. |
+| 150 reads of 6 MB, whose archives were all killed, or whose node was stopped or killed | All 450 failed, each after a true start of the file. |
+| `get -r` killed at five points, and at a sync, a mark, a stamp, a link and a rename; and with a failed sync or a full disk | No copy was torn. The next run made the folder exact, and removed the one temporary file that a kill had left. |
+| `ls --shallow` beside stations that are idle, retracted, suspect or only diagnosed | It named the same stations as `ls`. |
+
+## What was not tried
+
+A lying archive's answer to `Find` was only read: the batch, the capsules and the bytes are each checked. Nor were tried a guest behind an archive that only dials, a cold bucket, a power cut under `get -r`, a librarian's manifests beside these faults, Python, or more than a few stations.
