@@ -209,6 +209,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [An attack on the mends of losses](attack-on-losses.md) | What a tester tried against them, what held, and the choices among its own mends |
 | [A second reading, with protocol 5](second-reading-with-protocol-5.md) | Which changed tests had become weaker, and which proofs of no fix hold |
 | [A second reading of the last changes](second-reading-of-the-last-changes.md) | Which tests became weaker, which proofs of no fix failed, and what became of each |
+| [A second reading of rewraps and scrubs](second-reading-of-rewraps-and-scrubs.md) | Whether a seal is erased too soon, rot is missed, or a cancelled order is handed down |
 | [The checker](checker.md) | How the lab knows that a promise held |
 | [Noticing what got slower](regressions.md) | Two commits in turn, with more rounds only where something looks worse |
 | [A flaky fault test](flaky-convergence.md) | Asking for a status kept it from being refreshed |
