@@ -1,4 +1,4 @@
-"""Checks records against docs/PROMISES.md, by the promises as they are made.
+"""Checks records against PROMISES.md, by the promises as they are made.
 
 Exits 1 if any is breached, or a run did not finish.
 

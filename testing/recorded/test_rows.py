@@ -1,4 +1,4 @@
-"""Each promise in docs/PROMISES.md is judged here, or names tests that exist."""
+"""Each promise in PROMISES.md is judged here, or names tests that exist."""
 
 import ast
 import re
@@ -7,7 +7,7 @@ import unittest
 from . import REPOSITORY
 
 ID = r"\b[BP]\d+\b"
-PAGE = (REPOSITORY / "docs/PROMISES.md").read_text()
+PAGE = (REPOSITORY / "testing/recorded/PROMISES.md").read_text()
 
 
 def section(title):

@@ -2,7 +2,7 @@
 
 The courier's laptop reaches three of nine archives, while the others are off. `put --wait` and `sync` exit 3 there.
 Later those three are off and the other six are up. `get` gives the old version, with exit 0 and no warning. A station
-with no link has no other way to wait for its data. That breaks P31 and B14, and the rule of docs/PROMISES.md that a
+with no link has no other way to wait for its data. That breaks P31 and B14, and the rule of PROMISES.md that a
 writer who waits loses nothing by the quorums.
 
 The cause: `Deliverer::finish` (node/src/courier/deliver.rs) waits only for three receipts. `Flights::add_receipts`
