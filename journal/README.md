@@ -167,6 +167,7 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [A real doubt exits 3](real-doubts.md) | One weight for each doubt, for commands, S3 and Python |
 | [The reader on the roll call](certain-reads.md) | What a read fetches, what a missing run stops, and the real reader in the simulator |
 | [A read waits only for what it needs](reads-wait-for-less.md) | Archives find ids, one record of silence, and a storm's log fetched in pieces |
+| [An attack on the quicker reads](attack-on-quicker-reads.md) | What a tester tried against the shortcuts, what held, and two doubts that a read by id dropped |
 | [Whole answers](whole-answers.md) | One test for every read: ask all but two archives, and stop only for what is known to be missing |
 | [One answer](one-answer.md) | One function decides what a name reads as, and its doubts cannot be left behind |
 | [Reading fast](reading-speed.md) | Shared queries, and a window that follows the link |
@@ -209,12 +210,14 @@ before any of this is in [the research](research.md). [The bugs](#the-bugs) have
 | [An attack on the mends of losses](attack-on-losses.md) | What a tester tried against them, what held, and the choices among its own mends |
 | [A second reading, with protocol 5](second-reading-with-protocol-5.md) | Which changed tests had become weaker, and which proofs of no fix hold |
 | [A second reading of the last changes](second-reading-of-the-last-changes.md) | Which tests became weaker, which proofs of no fix failed, and what became of each |
+| [A second reading of rewraps and scrubs](second-reading-of-rewraps-and-scrubs.md) | Whether a seal is erased too soon, rot is missed, or a cancelled order is handed down |
 | [The checker](checker.md) | How the lab knows that a promise held |
 | [Noticing what got slower](regressions.md) | Two commits in turn, with more rounds only where something looks worse |
 | [A flaky fault test](flaky-convergence.md) | Asking for a status kept it from being refreshed |
 | [An attack on upgrades from the office](attack-on-upgrades.md) | What a tester found in the launcher and the rollouts, and what held |
+| [An attack on seats](attack-on-seats.md) | How few seats let a start miss an announced removal, and what held |
 | [Standing by, and diagnosing](standby-and-diagnosis.md) | Reaching a gateway whose proved program crashes, or that sends no data |
-| [An attack on turnover, standbys and packed pictures](attack-on-turnover-and-standby.md) | What a tester tried, the four faults that were mended, and the two that were not |
+| [An attack on turnover, standbys and packed pictures](attack-on-turnover-and-standby.md) | What a tester tried, the five faults that were mended, and the one that was not |
 | [Attacking it](attack.md) | What a stolen key, a stranger and a fuzzer found |
 | [A third attack](third-attack.md) | Names that never resolve, and other things that outlasted a thief |
 | [Links](links.md) | Slow by exactly as much as they are told; power cuts |
