@@ -3,7 +3,7 @@
 Status: current
 
 **The problem.** One archive could keep a removal from a running gateway for good, by cutting it off from the others
-([K30](bug-K30-one-archive-hides-a-removal.md)). Its page named one cause, [the last resort](last-resort.md). Deleting that closed the leak on a new
+([K30](bugs/K30-one-archive-hides-a-removal.md)). Its page named one cause, [the last resort](last-resort.md). Deleting that closed the leak on a new
 connection, and the script still failed, because an old connection's check never ended.
 
 | Option | |

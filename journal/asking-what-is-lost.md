@@ -5,7 +5,7 @@ Status: current
 ## The problem
 
 A producer had three words for a write that the archives had lost: *gone*, *vanished* and *forgotten*. Each had its own field in a welcome and in the ledger, and its own way to be mended.
-Each rested on one archive's word, so each needed a bound against a liar, and the bounds were bugs ([left26](bug-left26-lost-log-is-not-saved-again.md), [well2](bug-well2-dark-archive-hides-a-last-copy.md), [well3](bug-well3-only-a-keeper-takes-a-last-copy.md)).
+Each rested on one archive's word, so each needed a bound against a liar, and the bounds were bugs ([left26](bugs/left26-lost-log-is-not-saved-again.md), [well2](bugs/well2-dark-archive-hides-a-last-copy.md), [well3](bugs/well3-only-a-keeper-takes-a-last-copy.md)).
 One dark archive, of any number, kept a loss from being called forgotten (`unlisted4`).
 
 ## One question
@@ -36,7 +36,7 @@ A courier carries the gateway's signed question, and brings back only a proof.
 
 | When copies are offered | |
 |---|---|
-| At each visit, as gateways did | It needed a saved list of dark holders, or a restart had history sent again ([left15](bug-left15-history-sent-to-a-restarted-keeper.md)). |
+| At each visit, as gateways did | It needed a saved list of dark holders, or a restart had history sent again ([left15](bugs/left15-history-sent-to-a-restarted-keeper.md)). |
 | **When the archive asks, after the rule** | Chosen. The pledges in the announcement already say who the holders are. |
 
 No existing message served. A welcome must not wait for a certain read, and `Announced` is asked only about runs that are not announced yet. The four new messages replace the welcome's three fields, the offers and lists of a visit, and the state file `old-holders`.
@@ -61,7 +61,7 @@ The radio's bytes with 30 archives, as the median of nine runs:
 - An answer from the small side of a split stood until the next `sync`, and kept writes unconfirmed after the split had healed (seed 2 of `--confirming`).
 - The 30 s for an answer first ran from the asking. Behind a flooded roster on a slow radio, the gateway then left each archive before its question had arrived (seed 196 of `--siege`).
 - The minute for taking copies first ran from the last write to the socket, and a slow proxy holds more than that. Each byte that the archive reports now adds 4 ms, up to what we have sent. That alone failed in two plays of six, since one frame of 64 KiB took most of the minute. With a radio's frames, ten of ten brought the file back, and three of those still hung up once at the start.
-- A copy with no keys first counted as found. `sync` then exited with 0 beside a file that nobody could read ([K8](bug-K8-resent-without-keys.md)).
+- A copy with no keys first counted as found. `sync` then exited with 0 beside a file that nobody could read ([K8](bugs/K8-resent-without-keys.md)).
 
 ## What stays
 

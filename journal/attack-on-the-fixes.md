@@ -9,7 +9,7 @@ Four models had about half an hour each, and used `3246982c` as a control. They 
 
 - **A fix that added a guess lost something.** The follower's memory of dated rows dropped new readings, the splitting of patterns ignored every file, and a merge into any equal file hid dry days. The first was taken out, and the others were narrowed.
 - **A fix that stopped hiding rows listed some twice.** [The rule of leaving](leaving-a-listing.md) errs that way on purpose. But S3 then refuses the extra file, or serves it with no warning.
-- **[One check after every start](one-start-check.md) stopped more drains.** Wherever a small mesh could make no read certain, a gateway that started sent nothing. Of those, [dark5](bug-dark5-no-drain-among-six.md) is open.
+- **[One check after every start](one-start-check.md) stopped more drains.** Wherever a small mesh could make no read certain, a gateway that started sent nothing. Of those, [dark5](bugs/dark5-no-drain-among-six.md) is open.
 
 A fifth model attacked the fixes of those finds, for about a quarter of an hour. It found `late1` to `late6`, of which three were new with them.
 
@@ -48,10 +48,10 @@ The sorting is one model's, from the causes on the bugs' pages.
 
 Some ran in chains, where each fix traded one failure for its opposite.
 
-- dark7 made a hand-over wait, [gauge8](bug-gauge8-spare-holds-back-a-safer-list.md) found that it waited too long, and pool1, pool2 and pool4 found that it no longer waited long enough. That fix was undone.
-- tide11 made [removals take turns](removals-take-turns.md), [reef1](bug-reef1-called-off-removal-lands.md) found a turn that ended too soon, and sluice1 and sluice5 found turns that never ended.
-- [hub5](bug-hub5-log-packed-unseen.md) had a follower unpack logs, and mill1 found their rows twice. The next fix left rows out (lock7), and the one after gave them twice again (lock13).
-- [quay1](bug-quay1-database-keyed-by-time.md) and quay9 stopped hiding a day, and bank3 and bank6 found days listed twice.
+- dark7 made a hand-over wait, [gauge8](bugs/gauge8-spare-holds-back-a-safer-list.md) found that it waited too long, and pool1, pool2 and pool4 found that it no longer waited long enough. That fix was undone.
+- tide11 made [removals take turns](removals-take-turns.md), [reef1](bugs/reef1-called-off-removal-lands.md) found a turn that ended too soon, and sluice1 and sluice5 found turns that never ended.
+- [hub5](bugs/hub5-log-packed-unseen.md) had a follower unpack logs, and mill1 found their rows twice. The next fix left rows out (lock7), and the one after gave them twice again (lock13).
+- [quay1](bugs/quay1-database-keyed-by-time.md) and quay9 stopped hiding a day, and bank3 and bank6 found days listed twice.
 
 ## The lesson
 
@@ -60,7 +60,7 @@ The finds were fixed quickly, each against its script, and a script shows only o
 
 - Before adding a guess, write the harmless history that looks the same, and play both. If no label tells them apart, choose the error that repeats rows over the one that hides them, and say that the bug is open.
 - A refusal needs a test of the handbook's steps beside it, and a way out that works from another laptop. A wait needs a bound, and an answer to what goes unseen meanwhile.
-- Undoing is a fix. It was the right one for [bank1 and bank4](bug-bank1-database-unread-while-it-waits.md), for gauge8, and for the first try at hub5.
+- Undoing is a fix. It was the right one for [bank1 and bank4](bugs/bank1-database-unread-while-it-waits.md), for gauge8, and for the first try at hub5.
 - Stop changing the code one attack before the end. The fixes of `ford`, `lock`, `sluice` and `bank` came last, and were attacked only briefly, or not at all. By the counts above, some of them probably have bugs.
 
 ## The last attacks
@@ -95,15 +95,15 @@ The smaller fixes were in no tester's brief. The fifth model only read the fixes
 
 | Where | What it no longer checks |
 |---|---|
-| `watch/tests/succession.rs` and `histories/src/rows.rs` | They accept that a log which grew and was corrected stays listed, with a warning. That is the open bug [left27](bug-left27-corrected-log-is-listed-twice.md). |
+| `watch/tests/succession.rs` and `histories/src/rows.rs` | They accept that a log which grew and was corrected stays listed, with a warning. That is the open bug [left27](bugs/left27-corrected-log-is-listed-twice.md). |
 | About thirty set-ups | They let all archives meet first, or switch the check at a start off. That hides stalls such as `dark5`. |
 
 ## Leads of the first attack
 
-One was followed, and is [crowd1](bug-crowd1-copied-in-a-crowded-folder.md). These were not.
+One was followed, and is [crowd1](bugs/crowd1-copied-in-a-crowded-folder.md). These were not.
 
 - A frozen archive uses up half of the 10 s after which `export` goes ahead unchecked. Over a slow radio it might use all.
 - `put` saves another machine's key file, and `send` accepts the admin's own.
 - After a restored card, the Python reader and the program once differed on files that are listed aside. They agreed after each of 48 random steps of rows, rotations and restored cards, none of them with no link.
 - One `sync` on a fresh mesh hung for 100 s, and 250 more runs did not.
-- A doubt about one station fails an s3fs read of others by a pattern. [K49](bug-K49-one-loss-stops-every-listing.md) has the part of that which is fixed.
+- A doubt about one station fails an s3fs read of others by a pattern. [K49](bugs/K49-one-loss-stops-every-listing.md) has the part of that which is fixed.

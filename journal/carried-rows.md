@@ -3,7 +3,7 @@
 Status: replaced by [Following by the table](following-by-the-table.md)
 
 **The problem.** A follower printed rows again whenever a logger carried them into another file: by a merge (wire24), by copying and
-truncating (K16), or in a longer version (client13). An earlier fix remembered dated rows, [dropped new readings](bug-desk1-follower-drops-new-readings.md),
+truncating (K16), or in a longer version (client13). An earlier fix remembered dated rows, [dropped new readings](bugs/desk1-follower-drops-new-readings.md),
 and was taken out.
 
 **The rule.** Equal bytes alone leave nothing out. The file that had them must have been given, and it must have *made way* for the

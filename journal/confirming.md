@@ -3,7 +3,7 @@
 ## The problem
 
 "Confirmed" was a boolean that each command put together from several waits. Three testers found three ways to make it true of a write that no quorum knew:
-[a kill](bug-core1-kill-forgets-an-unannounced-write.md), [a `write-off`](bug-core2-write-off-confirms.md) and [an order](bug-core11-released-by-an-order.md).
+[a kill](bugs/core1-kill-forgets-an-unannounced-write.md), [a `write-off`](bugs/core2-write-off-confirms.md) and [an order](bugs/core11-released-by-an-order.md).
 And `sync` exited 0 beside files that it had not looked at or held back, while two cures told the operator to delete a card on that word.
 
 ## One answer

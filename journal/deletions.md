@@ -54,7 +54,7 @@ An archive drops no segment: it is refused a `--disk-budget`, and its copies are
 | `store/store/put.rs`, `spool.rs` | Unfinished uploads | No receipt covers a spool, so its sender still has the object. A finished one has been linked into the store. |
 | `tier/mover.rs`: `leave_stub` | The local copy of a file that has moved to the bucket | The bucket has this archive's landmark, took the upload, and then gives the same size. The stub is durable, and the file has not been replaced meanwhile. The bytes are not read back. |
 | `tier/mover.rs`: `upload` | An object of that name in the bucket | It is no longer than the local file. A longer one is left, and must begin with the local bytes. Nothing is ever deleted from the bucket. |
-| `node/admin/copies.rs` | No bytes, but `remove` ends an archive's part in holding them | Three others hold all that it claims, by a fresh count after the yes. `--force` goes without. See [L07](bug-L07-remove-retires-the-only-holders.md). |
+| `node/admin/copies.rs` | No bytes, but `remove` ends an archive's part in holding them | Three others hold all that it claims, by a fresh count after the yes. `--force` goes without. See [L07](bugs/L07-remove-retires-the-only-holders.md). |
 
 ## Keys
 
@@ -67,7 +67,7 @@ A recovery seal in the store is never overwritten, even if it has rotted.
 | `store/store/keys.rs`: `read_row` | A reader seal, a rewrap or an envelope that has rotted | It was read with no error, and failed its check. One that cannot be read is left alone. |
 | `store/store/erase.rs`: `wipe_remnants` | Up to 256 KiB between two intact key records | It is read again, and whatever is intact, or looks like a recovery seal, is spared. |
 | `store/store/keys.rs`: `erase_unwanted_seals` | Every reader seal in a gateway's or a laptop's store | Only the node's role. [See below](#where-there-is-no-proof). |
-| `node/admin/enrol.rs`: `make_request` | `machine.key` and `opening.key` | Keys that are there are written again as they were ([L19](bug-L19-request-replaces-the-keys.md)), and only if their spares agree ([L31](bug-L31-request-deletes-the-spare-key.md)). |
+| `node/admin/enrol.rs`: `make_request` | `machine.key` and `opening.key` | Keys that are there are written again as they were ([L19](bugs/L19-request-replaces-the-keys.md)), and only if their spares agree ([L31](bugs/L31-request-deletes-the-spare-key.md)). |
 | `node/passphrase.rs` | The keys' files, and the passphrase's | Each key is read first, and replaced by a durable rename. The file key is on the disk before anything is under it, and until nothing is. |
 | `node/salvage.rs` | The spare of a key or of the profile | It is made from a good read of the file, and removed only when that is about to be replaced. |
 | `node/admin/authority.rs`: `keep_envelopes` | `identity/envelopes` | The new file has every envelope that could be read. One that could not all be read is set aside first, and goes on being read. |

@@ -17,7 +17,7 @@ its own `select!`, and the other twenty did not. In the same way, each admin's c
 The cost is a second descriptor for each call, and one system call for each poll. A call that is only waiting is woken once a second, so that its memory is freed; correctness does not rest on that.
 Work that has gone to a thread cannot be dropped, so the next change of the roster waits for it (`Admin::finish_earlier_changes`). `status` does not, since it must answer beside a hung disk.
 
-We first put a release's number after the name of every call. The page on [W176](bug-W176-new-command-beside-an-old-node.md) then reminded us why not: a logger's `put` from cron would fail between an
+We first put a release's number after the name of every call. The page on [W176](bugs/W176-new-command-beside-an-old-node.md) then reminded us why not: a logger's `put` from cron would fail between an
 upgrade and the restart, and lose that reading. So the default is turned round. Every call has the number, but for five that say that they are timeless.
 
 ## Fresh facts

@@ -135,7 +135,7 @@ ends when the gateway has synced, or has imported a courier's file, and then sav
 
 ## Thefts: hearing of a removal
 
-The bug that is left here is [T19](bug-T19-exceptions-to-the-25-syncs.md). See also [the histories that look alike](../docs/THREAT_MODEL.md#histories-that-look-alike).
+The bug that is left here is [T19](bugs/T19-exceptions-to-the-25-syncs.md). See also [the histories that look alike](../docs/THREAT_MODEL.md#histories-that-look-alike).
 
 - Only a sync in which some archive answers counts towards the 25. A thief who leaves a gateway hardly any member that does can make those take much longer than its interval. If it stays running, the next sync then takes the turns that were missed.
 - Flooding a gateway's link during its dials uses up those archives' turns.
@@ -188,9 +188,9 @@ The bug that is left here is [T19](bug-T19-exceptions-to-the-25-syncs.md). See a
 ## Copies, disks and memory
 
 - **A gateway that has an empty `data` at each boot, and only ever exports,** has its files refused from the 2,049th on, since each is a run of its own. Those that it exports after it has imported a laptop's file, in the same boot, are taken.
-- **Two dozen hostile archives together can take an archive [past its 256 MiB](bug-A12-floods.md),** to about 310, while a storm's uploads fill its budget for them.
+- **Two dozen hostile archives together can take an archive [past its 256 MiB](bugs/A12-floods.md),** to about 310, while a storm's uploads fill its budget for them.
 - About 24,000 envelopes spread: one for each generation and analyst. Beyond that, an analyst that lacks an old generation may need a ticket or the phrase for it.
-- If a stolen admin mints [a generation for nobody](bug-T30-generation-for-nobody.md), and also forces a rewrap and spoils it, older data takes `recover keys` too, unless another laptop synced within `retire-after`.
+- If a stolen admin mints [a generation for nobody](bugs/T30-generation-for-nobody.md), and also forces a rewrap and spoils it, older data takes `recover keys` too, unless another laptop synced within `retire-after`.
 - A reseal that rots is not fetched again, and one of over 32 KiB is not taken from another archive. The capsule's rewrap and its recovery seal still open it.
 - **An archive cannot know of rot that it has not found.** It then claims something that it lacks, and a read gets that from
   another archive. Nor does its `sync` wait for a producer that is beyond its cap, or a member that is beyond its bound on forks.
@@ -213,7 +213,7 @@ The bug that is left here is [T19](bug-T19-exceptions-to-the-25-syncs.md). See a
 
 - **A laptop counts copies by the archives' runs,** unless it has `--keep catalog`. So does an archive outside [its share](../docs/SHARES.md#limits). It hears that one side of a fork is scarce from the archives that hold it, some seconds after they know. One archive that lies about forks can give it a false `below_three`.
 - `vouch` goes by the roster that the laptop has. Run `sync` first if another admin has just removed the machine, or trusted less of it.
-- **A proxy that is dead one way can pass for a slow line.** If it stops passing on what a laptop sends just as that sends much, and still brings what archives send, the laptop [says only that it cannot tell](bug-H90-late-report-behind-a-proxy.md) for about a minute before it raises `holders_dark`.
+- **A proxy that is dead one way can pass for a slow line.** If it stops passing on what a laptop sends just as that sends much, and still brings what archives send, the laptop [says only that it cannot tell](bugs/H90-late-report-behind-a-proxy.md) for about a minute before it raises `holders_dark`.
 - **An archive that only dials out is not told of the faults of another such archive.** Put `--notify` on one that listens.
 - **An archive that reaches no other may be the only one to hear that a gateway's alert has ended.** Elsewhere it stands until they meet, or the gateway next syncs.
 - **Any object counts as data.** A logger that goes on writing one stuck value, or one of a station's two loggers, keeps it `sending`.
@@ -243,7 +243,7 @@ The bug that is left here is [T19](bug-T19-exceptions-to-the-25-syncs.md). See a
 - On a Mac and on Windows, `--watch-delete` is refused, since only Linux's leases say whether a logger still has a file open.
 - **`scripts/test-platforms.sh` last passed whole at `313f794`,** before the fixes. In an earlier run the demo had failed under wine, and an armv7 archive had run out of memory as it served
   an object of 4 GiB. [The likely cause of that](platforms.md#the-linkers-allocator) is mended.
-  At `2d19303` its vectors, its run under systemd and its check for macOS passed. It found [a hang on Windows](bug-H124-windows-command-never-ends.md), which is fixed, and [a gateway build that is too large](bug-H125-gateway-build-has-outgrown-8-mb.md). It has not been run whole since.
+  At `2d19303` its vectors, its run under systemd and its check for macOS passed. It found [a hang on Windows](bugs/H124-windows-command-never-ends.md), which is fixed, and [a gateway build that is too large](bugs/H125-gateway-build-has-outgrown-8-mb.md). It has not been run whole since.
 - The static programs use musl's allocator, and the gateway build is compiled for size. Neither has been benchmarked.
 - The release has been built only with `install-cross-tools.sh --debian-rust`, and never with rustup's targets. The workflow's jobs for macOS and Windows have never run.
 - Clippy forbids truncating casts in every crate, but not in the codec for columns, whose sizes all lie within one block.

@@ -43,7 +43,7 @@ No new state, message or timer was needed, and nothing new crosses the radio: no
 The second must get the new file, or no rotated log could be read by name. So the first gets it too, unless the server goes by other connections' earlier requests.
 It could: it already keeps each name's last listing, in `LastListed`, and might refuse a `GET` if that gave another file. Reads would then fail needlessly between a rotation and the next listing.
 The miss would still be silent if a second client listed in between, or after a restart. So no answer is right for both clients, and this is a choice between a silent miss and some needless refusals.
-We first kept the miss, so that no client's answer is refused for another's request. [It is now refused](bug-left4-rotation-between-two-connections.md).
+We first kept the miss, so that no client's answer is refused for another's request. [It is now refused](bugs/left4-rotation-between-two-connections.md).
 The listing could carry the state instead, by giving lasting keys only, but then no logger's own name would be listed. A further key that fails after a rotation does not help either, since a client may read it first.
 A client that sends the listed ETag in `If-Match` gets 412.
 

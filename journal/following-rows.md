@@ -49,7 +49,7 @@ I also took the logs of one card to start near each other, and told cards apart 
 
 ### Copies of copies
 
-This is W212, which [has since been fixed](bug-W212-copies-of-copies.md). A script of 45 random wipes, restores and rotations printed 5,165 rows, of which 2,073 were distinct. Each jump came when the follower restarted after two or more wipes.
+This is W212, which [has since been fixed](bugs/W212-copies-of-copies.md). A script of 45 random wipes, restores and rotations printed 5,165 rows, of which 2,073 were distinct. Each jump came when the follower restarted after two or more wipes.
 A fault of the gateway had put those cards' copies in one log, and is mended. But a card that is put back again and again still shows it: twelve restores print 97 rows for 16. Two causes are known.
 
 | Cause | Cure, in `experiments/copies-of-copies.patch` | Rows then printed |
@@ -81,6 +81,6 @@ That showed one more fault: a read from an excerpt left out the losses that only
 | The stamps that archives keep for cut-offs | They name a batch, and so all before it. But the newest batch is sent first, and the backlog behind it arrives later. |
 | **Each archive notes a time for each stretch of positions** | Chosen. Times are rounded up as they age, so ten years of minutes come to fewer than 256 entries. |
 
-A reader takes a position for old only if [enough archives](bug-client15-arrived-on-two-archives.md) say so. These errors therefore show more files, and never fewer: rounding, a crash, a refill, an upgrade, or one liar.
+A reader takes a position for old only if [enough archives](bugs/client15-arrived-on-two-archives.md) say so. These errors therefore show more files, and never fewer: rounding, a crash, a refill, an upgrade, or one liar.
 
 A laptop's `events` counts arrivals from the have-lists, which it already follows. To name the files it would have to fetch every batch, which is what `tail --follow` is for.

@@ -3,8 +3,8 @@
 Status: current
 
 **The problem.** The founder's laptop signed the first list of archives, whenever it had seen three. So a laptop that was put back from before
-then could sign another, among archives that had had just the messages of a new mesh ([left25](bug-left25-restored-founder-makes-a-second-mesh.md)).
-And nothing was announced until that one laptop had heard of the archives ([K71](bug-K71-second-admins-first-archives.md)). We had called the first
+then could sign another, among archives that had had just the messages of a new mesh ([left25](bugs/left25-restored-founder-makes-a-second-mesh.md)).
+And nothing was announced until that one laptop had heard of the archives ([K71](bugs/K71-second-admins-first-archives.md)). We had called the first
 unfixable. That proof took the order of enrolment for granted.
 
 | Option | |
@@ -24,6 +24,6 @@ could refuse, but those archives do replicate while the founder is away, and a r
 ## A newcomer is ready once it is on the list
 
 A list of three cannot be handed over without all three. So there is always a window in which a death stops confirmations although newcomers run, and
-each tuning of `propose` only moved it ([mead1](bug-mead1-death-just-after-newcomers-are-ready.md)). What was wrong is that the newcomers said `ready`
+each tuning of `propose` only moved it ([mead1](bugs/mead1-death-just-after-newcomers-are-ready.md)). What was wrong is that the newcomers said `ready`
 inside that window. They now say `catching_up` until a completed list has them. That is only what `status` shows: they store and serve as before.
 It follows from the list that they know, so it needs no state. The handbook recommends founding with seven.

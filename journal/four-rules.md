@@ -52,7 +52,7 @@ Each file's neighbours led to the places of dozens of others, which were worked 
 A query now remembers those places, in `naming/memo.rs`, and the model keeps that memory until the next batch arrives. It also reads nothing again if nothing has arrived, and asks about a fold only when a row is in no listed file.
 The places alone saved about two fifths. With all of it, the same eight histories take 0.45 s each, and 1.2 s with `--arrivals`. Those are single runs on a busy machine.
 
-**What new seeds then found.** About one in 300 failed at first. Each of these is now a test, and so are [six more](bug-long2-six-more-seeds.md).
+**What new seeds then found.** About one in 300 failed at first. Each of these is now a test, and so are [six more](bugs/long2-six-more-seeds.md).
 
 | Seeds | Fault | Fix |
 |---|---|---|

@@ -5,7 +5,7 @@ and a profile showed page faults and unmapping far ahead of hashing and TLS.
 
 | | |
 |---|---|
-| Let glibc keep large blocks | Its holes were [H38](bug-H38-many-watched-files.md). |
+| Let glibc keep large blocks | Its holes were [H38](bugs/H38-many-watched-files.md). |
 | A buffer to use again in each of the store, the publisher and the connection | Three mechanisms, for bytes that pass from one to the next. |
 | **The gateway's allocator keeps up to eight wiped blocks, and 2 MiB** (`node/spare.rs`) | Chosen. It resizes the nearest, which keeps its pages. All are given back before a block is packed hard. |
 

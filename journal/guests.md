@@ -78,7 +78,7 @@ Totals in a manifest's pointers would be cheaper still, but they could count onl
 
 ## Concurrent invitations
 
-At first the one of higher rank won. That let [a narrowing be dropped](bug-keys11-narrowing-loses-to-a-renewal.md), and [a removal widen a guest](bug-keys7-removal-brings-back-a-wider-invitation.md).
+At first the one of higher rank won. That let [a narrowing be dropped](bugs/keys11-narrowing-loses-to-a-renewal.md), and [a removal widen a guest](bugs/keys7-removal-brings-back-a-wider-invitation.md).
 
 | Option | Outcome |
 |---|---|

@@ -1,6 +1,6 @@
 # Giving up the last copy or key
 
-A plain `remove` [lost replicated data](bug-core8-plain-remove-of-three-dark-archives.md), a forced one [lost it in silence](bug-K4-forced-removal-drops-a-write.md), and retiring a laptop [stranded it](bug-keys12-last-laptop-that-opens.md).
+A plain `remove` [lost replicated data](bugs/core8-plain-remove-of-three-dark-archives.md), a forced one [lost it in silence](bugs/K4-forced-removal-drops-a-write.md), and retiring a laptop [stranded it](bugs/keys12-last-laptop-that-opens.md).
 
 ## Archives
 
@@ -22,7 +22,7 @@ With no link all are unheard, so such a note counts towards any two that die lat
 | It warns if the others made a certain read, and refuses otherwise. | Chosen. |
 
 Only `write-off` ends the doubt. At first a producer's run ended it too, if it began before the note, ended after it and had no gap beside it.
-That was a wrong guess, since [a card that is put back](bug-tide7-old-card-ends-a-doubt.md) gives the same run.
+That was a wrong guess, since [a card that is put back](bugs/tide7-old-card-ends-a-doubt.md) gives the same run.
 
 `recover read` and the Python reader ignore the note. They speak only for the folders that they are given.
 

@@ -23,7 +23,7 @@ and compares its own copies.
 - The prototype let a merge count once the other file had arrived *so far*. A backlog arrives newest first, so the marker now names the bytes, and all must be there.
 - It brought a merged file back if the other was retracted. That would have shown retracted rows again.
 - It put the warning on the listed file. A name whose last file has moved away has none, so the warning belongs to the page.
-- Listing the tables of [gate8](bug-gate8-daily-table-hidden.md) raised a false alarm for each, since the reader too took a serial number for a row.
+- Listing the tables of [gate8](bugs/gate8-daily-table-hidden.md) raised a false alarm for each, since the reader too took a serial number for a row.
 
 ## The model
 
@@ -34,7 +34,7 @@ Before the fix, 294 of 300 histories failed, 46 of them on the daily table of ga
 After the fix the model found two more. A dry day under a new name was taken for a move of the last, deleted one. And the design let a new card's next file of a name hide any
 file that it began with. It must now be longer, and not have been seen to begin.
 
-**The long run** had 20,500 new seeds, from 10,000,000 on, in lots of 50. All 16,400 of `--arrivals` passed. Of the 4,100 of `--rows`, [seven failed](bug-long1-eight-seeds-of-the-long-run.md).
+**The long run** had 20,500 new seeds, from 10,000,000 on, in lots of 50. All 16,400 of `--arrivals` passed. Of the 4,100 of `--rows`, [seven failed](bugs/long1-eight-seeds-of-the-long-run.md).
 It took 37 minutes on ten cores of a busy machine, at `opt-level = 2`. Use a process for each core: eight threads in one played 2.1 seeds of `--arrivals` a second, and eight processes 5.7.
 Later fixes were not in that build. Those of crowd1, brook5, brook6 and brook16 act only beside over 1,024 files or a write-ahead log, which these seeds never have.
 

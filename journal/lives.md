@@ -145,4 +145,4 @@ which goes on with the same `file`. A wiped card draws a new one, and its warnin
 | Warn only while the new file is the shorter | The catalog alone can tell | It ends by itself within hours, before most people read, and never for a file that stays shorter |
 | **A new version, as when a logger deletes a file and makes it again** | One rule, and no warning that cannot be ended | The reader must be told, or look at `ls --versions` |
 
-None of this was measured. The first has [since been built](bug-W03-rows-that-drop-out.md), with `retract` to end the warning.
+None of this was measured. The first has [since been built](bugs/W03-rows-that-drop-out.md), with `retract` to end the warning.

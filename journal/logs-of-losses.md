@@ -49,7 +49,7 @@ An id has the hole's end and the named object's life, and not the hole's start. 
 ## A loss that a removal does not trust
 
 We first let a suspect account say nothing, like any suspect batch. A tester then removed a gateway from a laptop with no link, just after its card had lost a file's latest version. The read that had exited 3 gave the older version in silence.
-So did a loss that came while `remove` asked, or by courier afterwards. That was [W54](bug-W54-removal-forgets-a-loss.md) again, and its rule is back: such an account adds its holes, and takes none away. The price is that a thief's account, if an archive takes it,
+So did a loss that came while `remove` asked, or by courier afterwards. That was [W54](bugs/W54-removal-forgets-a-loss.md) again, and its rule is back: such an account adds its holes, and takes none away. The price is that a thief's account, if an archive takes it,
 stops that station's reads until an admin writes it off. A suspect version costs the same for one name.
 
 That rule went by runs, and left two ways to hide a true loss. A log whose first accounts were trusted counted as a whole, with any that a thief had added. And a cut-off trusts every account, since none has a time.

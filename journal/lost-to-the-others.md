@@ -17,7 +17,7 @@ Each column is one run with 100 gateways on packet links, on a busy host, as see
 The worst machines were the archives that only dial, and then the laptops. Both hear some archives only through others. They waited for the 20 s of a heartbeat to run out,
 though every other archive had told them within a second that it had lost that one. A direct connection is given up after 4 s and three round trips, which a storm lengthens, and its archive then had 5 s more to be dialled again.
 
-**What changed since `313f794` is not known.** No deadline of an archive's did. That commit did take slow archives for dark ([H37](bug-H37-heartbeats-behind-have-lists.md)), and the lab checks the number of dark
+**What changed since `313f794` is not known.** No deadline of an archive's did. That commit did take slow archives for dark ([H37](bugs/H37-heartbeats-behind-have-lists.md)), and the lab checks the number of dark
 archives and not their names. So false reports may have made up the number. That is a guess: the old commit was not built again.
 
 ## What was weighed
@@ -34,7 +34,7 @@ The rule is in `follower/silence.rs`. It takes half of the archives in reach, so
 **A mistake on the way.** The first version counted probes that had gone unanswered before the archive was last heard. An archive that was killed 6 s after a pause was then dark after one second, with no time to restart.
 The log showed it, in the run of the table's second column.
 
-**It does not end [H90](bug-H90-late-report-behind-a-proxy.md).** There the archives have lost nobody: the laptop's own line is dead one way.
+**It does not end [H90](bugs/H90-late-report-behind-a-proxy.md).** There the archives have lost nobody: the laptop's own line is dead one way.
 
 **Tests.** `a_silent_archive_that_most_others_have_lost_is_dark_before_its_heartbeat_runs_out` and `an_archive_that_was_heard_through_others_is_dark_soon_after_they_have_all_lost_it` fail without the rule, and
 `an_archive_that_only_we_can_reach_stays_live` guards against too much of it.

@@ -2,7 +2,7 @@
 
 Status: current
 
-**The problem.** A passphrase locked a laptop's keys, and left every name that it had listed in `catalog.sqlite` ([K38](bug-K38-catalog-in-the-clear.md)).
+**The problem.** A passphrase locked a laptop's keys, and left every name that it had listed in `catalog.sqlite` ([K38](bugs/K38-catalog-in-the-clear.md)).
 Pinned names were in `pins.sqlite` too, and in the list of pins.
 
 | Option | |

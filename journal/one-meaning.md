@@ -6,7 +6,7 @@ A tester who followed the handbook removed the wrong gateway twice, lost a time 
 
 | Option | Outcome |
 |---|---|
-| A station's name means its present gateway. | That mends [user22](bug-user22-remove-of-a-replaced-station.md), and is the cause of [user2](bug-user2-second-remove-hits-the-replacement.md). |
+| A station's name means its present gateway. | That mends [user22](bugs/user22-remove-of-a-replaced-station.md), and is the cause of [user2](bugs/user2-second-remove-hits-the-replacement.md). |
 | Refuse only while an earlier gateway has an open theft or suspect data. | An admin who corrects an old cut-off still removes the replacement, for good. |
 | Refuse every name that has meant two machines, and list them. | Chosen. It costs one more command, and a wrong removal costs a field visit. |
 

@@ -2,8 +2,8 @@
 
 ## The problem
 
-[The check at a start](start-check.md) had four ways round its certain read: a clean stop ([T05](bug-T05-forgotten-at-a-start.md)), five archives or fewer ([core6](bug-core6-small-mesh-skips-the-read.md)), a laptop
-([lead9](bug-lead9-restored-laptop-publishes.md)) and `export` ([K29](bug-K29-export-skips-the-check.md)). Each let a restored disk publish to a thief. And where it did apply, it could stop the whole fleet beside a quorum ([stress9](bug-stress9-homes-count-for-nothing.md)).
+[The check at a start](start-check.md) had four ways round its certain read: a clean stop ([T05](bugs/T05-forgotten-at-a-start.md)), five archives or fewer ([core6](bugs/core6-small-mesh-skips-the-read.md)), a laptop
+([lead9](bugs/lead9-restored-laptop-publishes.md)) and `export` ([K29](bugs/K29-export-skips-the-check.md)). Each let a restored disk publish to a thief. And where it did apply, it could stop the whole fleet beside a quorum ([stress9](bugs/stress9-homes-count-for-nothing.md)).
 
 ## The rule
 
@@ -33,7 +33,7 @@ A card that was put back and has no link has the same bytes as one that never sa
 ## What it costs
 
 - A publisher that starts on the small side of a split replicates nothing there. One that was running goes on.
-- No read is certain with two of five or six archives dark and one more restarted, nor with one of four or five dark and all the others restarted. Gateways that start then wait until a dark one is back or removed ([dark5](bug-dark5-no-drain-among-six.md)).
+- No read is certain with two of five or six archives dark and one more restarted, nor with one of four or five dark and all the others restarted. Gateways that start then wait until a dark one is back or removed ([dark5](bugs/dark5-no-drain-among-six.md)).
 - A start asks for the answers of homes too. A gateway that stays running asks for findings even if it is idle, unless all have answered.
 - An export beside a dead link takes up to 10 s longer.
 
@@ -56,7 +56,7 @@ Each was played once, by a debug build on stream links, on a host with two to th
 | `blackout` | 21 s | 100% | 0 |
 | `blackout-shares` | 17 s | 100% | 0 |
 
-The lab ends a drain at three receipts, so these runs do not show that every object was also announced while those ten were dark. The script of [stress2](bug-stress2-storm-ends-the-wait.md) has a hundred gateways wait for that beside ten dark archives, and none was refused.
+The lab ends a drain at three receipts, so these runs do not show that every object was also announced while those ten were dark. The script of [stress2](bugs/stress2-storm-ends-the-wait.md) has a hundred gateways wait for that beside ten dark archives, and none was refused.
 
 A scene of the simulator then failed too, with three copies unreported for 10 s. That was an old race, which new timings had hit: a partner finished its copy, claimed it, and only then declined ours.
 One that declined first was asked to sign, and this one was not. It now is, once for each relay (`an_archive_that_is_slow_to_receive_is_sent_a_large_object_once`).

@@ -2,8 +2,8 @@
 
 ## The problem
 
-Testers found five ways to get a certain read that lacked an announced write: [core3](bug-core3-sure-by-an-old-roster.md), [core4](bug-core4-certain-among-two.md), [core9](bug-core9-first-list-elected-again.md),
-[lead10](bug-lead10-second-first-list.md) and [lead18](bug-lead18-sure-on-an-outcasts-word.md). The arithmetic was right each time, and was done on the wrong list.
+Testers found five ways to get a certain read that lacked an announced write: [core3](bugs/core3-sure-by-an-old-roster.md), [core4](bugs/core4-certain-among-two.md), [core9](bugs/core9-first-list-elected-again.md),
+[lead10](bugs/lead10-second-first-list.md) and [lead18](bugs/lead18-sure-on-an-outcasts-word.md). The arithmetic was right each time, and was done on the wrong list.
 
 The model and the simulator had missed them for one reason: both admitted every archive before any started. So the simulator got a mode, `--lists`, in which the mesh grows from nothing.
 Before any fix, 100 of its first 200 seeds failed:

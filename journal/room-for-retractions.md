@@ -2,7 +2,7 @@
 
 ## The problem
 
-A gateway keeps the whole roster in memory, so it is bounded, and a full one stops publication. Each admin left the last MiB for removals, but only on its own copy. [Two who could not hear each other](bug-stress6-honest-retractions-flood-the-roster.md) passed the bound together.
+A gateway keeps the whole roster in memory, so it is bounded, and a full one stops publication. Each admin left the last MiB for removals, but only on its own copy. [Two who could not hear each other](bugs/stress6-honest-retractions-flood-the-roster.md) passed the bound together.
 
 ## The options
 

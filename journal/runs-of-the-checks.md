@@ -38,7 +38,7 @@ machines never started. What the judge said of those four machines is left out a
 | **Breaches** of the 31 checks | **0** | **2 checks** |
 
 Seed 7402 ran under a load of 100 to 150, and did not converge in its time. `archive-0` lacked the same 43 objects, and stayed `catching_up`, for about three minutes, with a line that was
-nearly idle. It then got them. That is H46: [two causes that fit](../journal/bug-H46-a-need-is-parked.md) have since been mended. And one gateway was still sending a large object, at 4.4 kB/s, when the run ended, so that was on no archive.
+nearly idle. It then got them. That is H46: [two causes that fit](bugs/H46-a-need-is-parked.md) have since been mended. And one gateway was still sending a large object, at 4.4 kB/s, when the run ended, so that was on no archive.
 Nothing that was replicated was lost, and every check of reads held. Of its 31 breaches of convergence, only the first three were read.
 
 [`testing/together`](../testing/together/README.md) failed 2 of seeds 700001 to 700150 at `ac8e9f5`. One was H42. In 700131 the model did not know that S3 now refuses a listing
@@ -70,7 +70,7 @@ Last, at `3b9dcc1`, `testing/together` passed seeds 902001 to 902040, and record
 
 A third check ran the release build of `44a9ba3`, under a load of 50 to 100. `testing/recorded` had no breach in 36 runs from seed 11000, with 38,792 reads and 3,308 faults. `testing/together` passed 100 histories, and 50 harsh ones.
 Two runs of `testing/promises` with 24 gateways held all 31 checks. A third ran out of time, and showed H66. **Those passes say less than they seem to.** On the same build, a stricter recorder that was written for the occasion (89 runs, 207,490 reads, 4,824 faults)
-found L21, L23, W64, W66 and W70, and testers who read the code for ways to break a promise found over thirty more. None of them lost replicated data. Each has [its page](../journal/README.md#the-bugs).
+found L21, L23, W64, W66 and W70, and testers who read the code for ways to break a promise found over thirty more. None of them lost replicated data. Each has [its page](../journal/bugs/README.md).
 
 It was repeated after most of those had been fixed, mostly at `88bb3d4`. Of 22 recorded runs from seed 12000, only 12019 had breaches, and its record was deleted unread by mistake. Played three more times at `132b8dc`, it had as many once:
 they were W41, a log that is rewritten just as its gateway comes back from a power cut. `testing/together` passed 140 histories, of which 40 were harsh. The lab's `rough-storm`, `overload`, `bad-links`, `home-servers` and `revocation` held every promise that
@@ -83,7 +83,7 @@ Four runs had breaches that fit W41. In a fifth, 14031, objects that had never b
 
 It was repeated after some sixty fixes, at `a8008ee`, under a load of 80 to 210. Of seeds 15001 to 15030, only 15016 had breaches: W137, and what fits W41. `testing/promises` held all 31 checks at fleet size (seed 15001).
 `testing/together` failed 6 of 707 histories, and none of 72 harsh ones. Two were W139 and W140, and three were faults of the test, since mended. In 974106, which fails now and then, reads briefly call objects lost while two running clones drain their backlogs.
-In seed 15010 an archive whose reads were failing raised `keys_lost` for two seconds. The first is [W142](../journal/bug-W142-backlog-of-a-running-clone.md), and the second was [H107](../journal/bug-H107-keys-lost-without-a-capsule.md).
+In seed 15010 an archive whose reads were failing raised `keys_lost` for two seconds. The first is [W142](bugs/W142-backlog-of-a-running-clone.md), and the second was [H107](bugs/H107-keys-lost-without-a-capsule.md).
 
 A fifth check ran the product of `a3d81bf`. Of recorded seeds 16011 to 16030, with 30,931 writes, 15,099 reads and 1,785 faults, three had breaches, all W41. `testing/together` failed 1 of 540 histories, by a race in the test.
 `testing/promises` held all 31 checks at fleet size. **On that build, too, testers who read the code found over twenty bugs,** many of them silent wrong answers.
@@ -100,7 +100,7 @@ A sixth check followed those fixes, under a load of 100 to 290. No replicated ob
 One of the six that failed was H122. Three were faults of the test, which are not mended: 990048, 990118 and 990435. In 990119 and 990256, `get --stale` called an archive dark that took over 100 ms to answer.
 In four recorded runs a stricter checker found a `recover read` that exited 3 for a reason that has not been traced (17009, 17025, 17028 and 17037). Each of seven such exits in the next check was for a save that had never been replicated, and so was right.
 
-The last check ran before and after some forty more fixes. No replicated object was lost, and no read gave wrong bytes, or an old version in silence. One change followed `e72abf9`: a fix was undone, which brought back [H133](../journal/bug-H133-retraction-after-a-rotation-is-a-false-conflict.md).
+The last check ran before and after some forty more fixes. No replicated object was lost, and no read gave wrong bytes, or an old version in silence. One change followed `e72abf9`: a fix was undone, which brought back [H133](bugs/H133-retraction-after-a-rotation-is-a-false-conflict.md).
 
 | | `60e0af6` | `9f8e676`, a test build | `e72abf9` |
 |---|--:|--:|--:|
@@ -280,9 +280,9 @@ So it wrote a second recording, `testing/recorded/features`. These are all of it
 - **A. `sync` did not look at the watched folder first.** The judge asked for that before the program promised it, which it does from `3bb340af`.
 - **B. During a split, a read called an object lost that was only out of reach,** as in 33004. `c61ad6e5` mends that. The second judge now checks it, and the last runs did not show it.
 - **C. The judge is wrong.** One `put` was saved during a split, and its card was put back seven seconds later, before any sync had succeeded. That loss is allowed. But the judge takes all that `logger1` writes
-  to outlive its card, which is true only of its watched files. Limiting `outlives_card` to those clears these 19 breaches, and not D. [The judge has since been mended](bug-judge-takes-a-put-to-outlive-its-card.md).
-- **D. `status` took 5.3 s on an archive whose disk was stalled,** and answered as the stall ended. Its bucket was down too. No other `status` was slow just then, so the program is at fault. What it waited for was not found then. [A lock that would explain it](bug-status-waits-for-the-tiers-queue.md) has since been split.
-- **E. `verify` exited 0 on a copy of a folder with zeros in its first log of keys,** from byte 630,182. It found zeros elsewhere in the same file. The folder was not kept, so we cannot say whether those bytes were still needed. It counts against the program. [Two such blind spots](bug-verify-skips-erased-keys.md) have since been mended.
+  to outlive its card, which is true only of its watched files. Limiting `outlives_card` to those clears these 19 breaches, and not D. [The judge has since been mended](bugs/judge-takes-a-put-to-outlive-its-card.md).
+- **D. `status` took 5.3 s on an archive whose disk was stalled,** and answered as the stall ended. Its bucket was down too. No other `status` was slow just then, so the program is at fault. What it waited for was not found then. [A lock that would explain it](bugs/status-waits-for-the-tiers-queue.md) has since been split.
+- **E. `verify` exited 0 on a copy of a folder with zeros in its first log of keys,** from byte 630,182. It found zeros elsewhere in the same file. The folder was not kept, so we cannot say whether those bytes were still needed. It counts against the program. [Two such blind spots](bugs/verify-skips-erased-keys.md) have since been mended.
 - **F. A `sync` that began within 4 ms after its node was launched exited 0 without a look.** The rows came with the next. `Looks::look` returns at once if no watcher has registered, as in a temporary node or early in a start. The record does not show which this was.
 - **G. A `get -r` lacked 231 confirmed rows, and exited 0 with no warning.** The log was rotated a tenth of a second into a read of four seconds, three seconds after the gateway was wiped. The folder got the new `level.csv`, and not the renamed file.
   Later reads had both. The likely cause is that `get -r` lists names, and then opens each by its name, which may by then be another file's.
@@ -316,7 +316,7 @@ The checker was a language model that had written none of the program, so this i
 
 H and I are wrong answers from the program, and were not mended at that commit. Neither lost any data.
 
-- **H. A `get -r` again left out a rotated log, and exited 0 with no warning** (B14, P42). The log was rotated, and the gateway wiped, half a second before the read began. [The fix of G](bug-W213-rotation-during-get.md) looks for the missed file by its id,
+- **H. A `get -r` again left out a rotated log, and exited 0 with no warning** (B14, P42). The log was rotated, and the gateway wiped, half a second before the read began. [The fix of G](bugs/W213-rotation-during-get.md) looks for the missed file by its id,
   and the likely cause is that a wiped card saves the file under another. That fix's test, rewritten as a script, failed both times with a wipe after the rotation, and passed both times without.
 - **I. A `tail` of `level*` left out a log that had just been rotated, and exited 0 with no warning** (B14, P31). It printed the four older logs, and nothing of the fifth under either name, though that had 29 confirmed rows.
   The rotation came 0.6 s before the read, and a wipe of the gateway 40 ms into it. Later reads had the file. The likely cause is that `tail` lists names, opens them later, and skips in silence a name that is then not found.
@@ -359,7 +359,7 @@ Each seed was new, and ran once with a release build. The runs shared a host wit
 | 92002 | First | Yes | 2,675; 2,297 | 148 | 0 |
 | 92003 | Second | No | | | 0 |
 | 92004 | Second | Yes | | | 0 |
-| 92007 | First, with 420 gateways, 30 archives and 8 laptops on real packets | No | 4,001; 1,036 | 181 | **5 waits that timed out** ([fleet1](bug-fleet1-one-object-comes-late.md)) |
+| 92007 | First, with 420 gateways, 30 archives and 8 laptops on real packets | No | 4,001; 1,036 | 181 | **5 waits that timed out** ([fleet1](bugs/fleet1-one-object-comes-late.md)) |
 
 A third load, with a checker of its own that goes by the documents of `3246982c`, played seeds 92005 and 92006, with 198 faults. It saw no loss, and no old or doubled row. Its 22 breaches were two changes that the changelog has:
 18 were a `sync` that exits with 3 beside held-back files, and 4 were S3's 409 for a log that had been rotated since its listing.
@@ -367,7 +367,7 @@ A third load, with a checker of its own that goes by the documents of `3246982c`
 `blackout` and `blackout-shares` ran at full size. The longest waits were 19.6 and 18.2 s, all 81 reads of each were certain, and no promise was broken.
 
 Every script of `testing/known` was played with all its variants, the heavy ones too. Of 732 plays, 721 gave what was expected and six were skipped.
-Three were forms of port7 that pass while another fails, and one was left17's open form. One form of [gate13](bug-gate13-version-aimed-at-another.md) could not set up.
+Three were forms of port7 that pass while another fails, and one was left17's open form. One form of [gate13](bugs/gate13-version-aimed-at-another.md) could not set up.
 
 The same recordings had run at `fc9f8a63`, with seeds from 91001. The four small ones had no breach. The one of 420 gateways showed K45 and fleet1, and a piece of a rescued file whose name the judge did not know.
 The third load there listed a merged log twice after a new card, and a follower repeated rows.

@@ -4,8 +4,8 @@ Status: replaced by [receipts that cover bases](receipts-cover-bases.md), but fo
 
 ## The problem
 
-A delta saves radio by depending on something else, and two testers showed what that had cost. One flipped bit in an unsent base [lost twenty files](bug-known4-one-bit-twenty-files.md).
-And `put --wait` [confirmed a delta](bug-K1-delta-on-a-lost-base.md) whose base no archive could give. A gateway cannot open its own delta, so once the original has gone, it cannot save the file whole.
+A delta saves radio by depending on something else, and two testers showed what that had cost. One flipped bit in an unsent base [lost twenty files](bugs/known4-one-bit-twenty-files.md).
+And `put --wait` [confirmed a delta](bugs/K1-delta-on-a-lost-base.md) whose base no archive could give. A gateway cannot open its own delta, so once the original has gone, it cannot save the file whole.
 The options below were argued, and not timed.
 
 ## An unsent base

@@ -3,7 +3,7 @@
 **The problem.** The design says that objects with the fewest copies are fetched first. That held only at the moment when a request
 came free. On a line of 100 kB a second, 100 readings with one copy waited 99 s behind a 12 MB object of the same gateway that had four.
 A producer has one request open, a source answers in order, and nothing took a request back for a more pressing one.
-[H129](bug-H129-scarce-fork-waits.md) was the same promise, broken another way: each side of a fork passed for a copy of the other.
+[H129](bugs/H129-scarce-fork-waits.md) was the same promise, broken another way: each side of a fork passed for a copy of the other.
 
 ## What was weighed
 

@@ -40,8 +40,8 @@ These lose less.
 
 That no answer suits two histories does not prove that there is no fix. Where nobody can know, the product's rule is to refuse.
 A cost is no proof either. Six ids failed on such grounds.
-[`K88`](bug-K88-renamed-away-and-back.md), [`left4`](bug-left4-rotation-between-two-connections.md), [`field12`](bug-field12-databases-of-an-earlier-release.md) and [`W102`](bug-W102-query-mixes-two-versions.md) have since been fixed, not always in the way that is proposed here.
-[`K86`](bug-K86-edit-far-back.md) and [`K6`](bug-K6-rows-that-no-look-saw.md) are stated limits, and their pages say why the fixes were not built.
+[`K88`](bugs/K88-renamed-away-and-back.md), [`left4`](bugs/left4-rotation-between-two-connections.md), [`field12`](bugs/field12-databases-of-an-earlier-release.md) and [`W102`](bugs/W102-query-mixes-two-versions.md) have since been fixed, not always in the way that is proposed here.
+[`K86`](bugs/K86-edit-far-back.md) and [`K6`](bugs/K6-rows-that-no-look-saw.md) are stated limits, and their pages say why the fixes were not built.
 
 | Id | Verdict | The fix, or why there is none |
 |---|---|---|

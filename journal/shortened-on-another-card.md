@@ -1,6 +1,6 @@
 # A log that another card may have cut back
 
-Status: current. It narrows the fix of [K15](bug-K15-later-version-is-a-start.md).
+Status: current. It narrows the fix of [K15](bugs/K15-later-version-is-a-start.md).
 
 **The problem.** Two cards each save a log, one is the start of the other, and no life orders them. Either the log grew, as after every change of cards, or it was cut back.
 The longer won in silence unless the shorter had the later time. So a logger whose clock had stopped could have its wrong rows read for good (unlisted3).

@@ -12,7 +12,7 @@ machine to a query.
 
 These were argued, and not measured. We chose the last.
 
-**What was left out.** The list of fixes in the changelog, which has [a page for each](README.md#the-bugs) here; every upgrade step stayed.
+**What was left out.** The list of fixes in the changelog, which has [a page for each](bugs/README.md) here; every upgrade step stayed.
 Advice that an alert or an error prints by itself. [The diary of test runs](state-of-the-tests.md), and [bounds that only a developer needs](fine-print.md).
 A script checked that the handbook still has each of its tested commands and each alert, and that the interface still has each command, flag and JSON field.
 

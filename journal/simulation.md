@@ -44,8 +44,8 @@ test. The 300 seeds in the tests are a smoke alarm: run 100,000 after any change
 ## Thefts, on fresh seeds
 
 T01, T02, T03, T05 and T06 can each be planted, and `tests/planted.rs` shows that a search finds it. With nothing planted, 100,000 histories of `--theft` passed: 80,000 at commit 47f9e154, and 20,000 a little later.
-The searches with real engines take a third of a second for each history, so far fewer were run. At 47f9e154, 4,000 sieges passed, and one of 4,000 eclipses failed ([T19](bug-T19-exceptions-to-the-25-syncs.md)).
-Of the sieges with late responses and budgets ([T24](bug-T24-honest-archive-blamed-for-junk.md)), no long run has been finished on the final code.
+The searches with real engines take a third of a second for each history, so far fewer were run. At 47f9e154, 4,000 sieges passed, and one of 4,000 eclipses failed ([T19](bugs/T19-exceptions-to-the-25-syncs.md)).
+Of the sieges with late responses and budgets ([T24](bugs/T24-honest-archive-blamed-for-junk.md)), no long run has been finished on the final code.
 
 ## Wrong guesses
 

@@ -18,7 +18,7 @@ These were argued, and only the last was built.
 A follower's question is empty, since the reply comes behind any change to the have-list. Asking outright for 420 producers' runs
 would be 34 kB from each of 30 archives for every `ls`; only a node that follows nobody pays that.
 
-**When to stop waiting.** ([W98](bug-W98-version-on-one-slow-archive.md) has since changed this.) All but two is enough, by the count of copies. We wait a little longer, as long again and 100 ms, because an
+**When to stop waiting.** ([W98](bugs/W98-version-on-one-slow-archive.md) has since changed this.) All but two is enough, by the count of copies. We wait a little longer, as long again and 100 ms, because an
 archive that lies is one of those two. One that misses that is not given it again for 30 s. An archive that is still catching up
 counts as dark: otherwise a wiped one, being the quickest, could vouch alone for a mesh of three. With three or more dark nothing
 can be promised, so a read succeeds and warns, but never says "not found".

@@ -34,7 +34,7 @@ class Packages(unittest.TestCase):
             run("dpkg-deb", "--extract", package, self.folder / build)
             run("cmp", self.folder / build / "usr/bin/blindmesh", RELEASE / f"blindmesh-{build}")
 
-    @unittest.expectedFailure  # See journal/bug-H125-gateway-build-has-outgrown-8-mb.md.
+    @unittest.expectedFailure  # See journal/bugs/H125-gateway-build-has-outgrown-8-mb.md.
     def test_the_armv7_gateway_is_under_8_mb(self):
         self.assertLess((RELEASE / "blindmesh-gateway-armv7").stat().st_size, 8_000_000)
 

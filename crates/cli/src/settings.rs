@@ -108,13 +108,13 @@ pub struct Settings {
 
     // Leaves room on a disk that has other uses; nothing was measured. Off, since a machine's own copies can
     // mend what archives lose, and a gateway's make way by themselves when its card fills. Set it where other
-    // programs need the room. What unconfirmed deltas rest on stays up to twice this. See journal/deletions.md and journal/bug-L09-spare-copies.md.
+    // programs need the room. What unconfirmed deltas rest on stays up to twice this. See journal/deletions.md and journal/bugs/L09-spare-copies.md.
     /// Beyond this, delete the oldest data that three archives have. An archive never does
     #[arg(long, value_name = "SIZE", value_parser = bytes, help_heading = "Budgets")]
     disk_budget: Option<u64>,
     // Bounds a radio's bill; nothing was measured. Off, since readings then wait on the card, with one copy,
     // until the next month. Set it where going over the plan costs more than that wait. See
-    // journal/bug-H49-budget-overshoot.md and journal/bug-H14-budget-without-a-clock.md.
+    // journal/bugs/H49-budget-overshoot.md and journal/bugs/H14-budget-without-a-clock.md.
     /// Once a calendar month's traffic reaches this, exchange only the roster, alerts and settings
     #[arg(long, value_name = "SIZE", value_parser = bytes, help_heading = "Budgets")]
     monthly_budget: Option<u64>,

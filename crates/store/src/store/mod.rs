@@ -85,11 +85,11 @@ pub struct Options {
 
 // What is off here is no operator's choice: `node/options.rs` turns each on for the role that needs it, and
 // none was measured by itself. `keeps_lists` keeps a laptop's reads whole
-// (journal/bug-W144-budget-under-a-read.md). `is_spare` keeps room for a gateway's new readings
-// (journal/bug-L09-spare-copies.md). `notes_what_it_holds` lets an archive know of a loss
-// (journal/bug-W29-shortened-segment.md). `checkpoint_in_background` shortens a commit at the price of a
+// (journal/bugs/W144-budget-under-a-read.md). `is_spare` keeps room for a gateway's new readings
+// (journal/bugs/L09-spare-copies.md). `notes_what_it_holds` lets an archive know of a loss
+// (journal/bugs/W29-shortened-segment.md). `checkpoint_in_background` shortens a commit at the price of a
 // thread, which a gateway lacks (journal/threads-and-memory.md), so a gateway uses `lend_thread` to outlast a
-// hung read (journal/bug-H36-hung-read-of-the-index.md).
+// hung read (journal/bugs/H36-hung-read-of-the-index.md).
 impl Default for Options {
     fn default() -> Self {
         Self {

@@ -43,7 +43,7 @@ pub struct Remove {
     will: Vec<String>,
     // Lets a removal go ahead at once; there is no figure for that. Off, since it can retire the only holders
     // of an object. Give it when those machines are stolen, or gone for good. See
-    // journal/bug-L07-remove-retires-the-only-holders.md.
+    // journal/bugs/L07-remove-retires-the-only-holders.md.
     /// Go ahead even if no admin, fewer than three archives, or fewer than three copies of an object would be left, if an archive's copies cannot be counted, or if no quorum would be left. To remove half of the archives or more, use `recover restate`
     #[arg(long)]
     force: bool,

@@ -38,7 +38,7 @@ pub struct Read {
     #[arg(long)]
     versions: bool,
     // Lets a rescue from the last archive succeed; there is no figure for that. Off, since exit 0 then no longer means that
-    // no other folder has more. Give it once no other is left. See journal/bug-left3-rescue-from-a-folder-that-is-behind.md.
+    // no other folder has more. Give it once no other is left. See journal/bugs/left3-rescue-from-a-folder-that-is-behind.md.
     /// Succeed even if these are too few of the archives to be sure that they have the latest versions
     #[arg(long)]
     stale: bool,

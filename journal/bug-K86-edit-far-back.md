@@ -1,23 +1,0 @@
-# K86: an edit far back in a long log gives a state that never was
-
-**Who found it.** A model that replayed the recorded limits.
-
-**How it showed.** A row of a 7 MB log was corrected, and rows were added. After a `sync`, a read had the new rows and the old one.
-
-**Cause.** Only the end of a file of over 4 MiB is compared as it grows.
-
-**Fix.** A `sync` now has it compared whole, as for [K12](bug-K12-sync-exits-0-with-rows-unsent.md). **With no `sync` it stays,** for up to `watch-finished-after`. The stamps of an append, and of an edit with an append, are the same. So only reading the whole log for each new row could tell, which is 100 MB every five seconds for a year of a fast logger.
-
-**Test.** One script in `testing/known/settled`. What is left is [a stated limit](../docs/KNOWN-LIMITS.md#watched-folders). It is one of cost, and is not proved to have no fix.
-
-## Why it stays
-
-Any byte that is not read may be the edited one, so no state can be vouched for without reading the whole log after its last row. That leaves two ways, and neither was built. Reading it at each look keeps a gateway on a battery busy for good. Holding rows back until the next whole reading makes them late, and loses them if the log is begun again meanwhile. A higher `SHORT_BYTES` would pass the script, and only move the bound.
-
-[A second reading](second-reading-of-the-last-changes.md#the-proofs) proposed a third way: save each row at once, and compare the whole log before the rows are sent. We traced it through the code, and did not build it.
-
-- On a live link, a row that follows a pause leaves at once. For a logger that writes once a minute, one reading for each sending is one for each row.
-- If the comparison fails, the saved rows must be taken back, since they go on from the unedited bytes. Only rows that are held can be replaced. A backlog of over 192 kB of one file, or a `put`, lets them go.
-- If the log has been begun again by then, there is nothing to compare, and the rows must go as they are.
-
-So it would add a gate on the outbox, and still leave the limit.

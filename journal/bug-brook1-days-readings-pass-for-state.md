@@ -1,17 +1,0 @@
-# brook1: a day's readings pass for a table of latest values
-
-Status: replaced by [the four rules](four-rules.md)
-
-**Who found it.** A model that tested the clients.
-
-**How it showed.** A table had 24 dated hours of two sensors, and was replaced each day. `get -r` gave only the last day, with no warning. Without the sensors' column it warned.
-
-**Cause.** `is_of_state` in `watch/tables.rs` is content with any one column that keeps its values, so `fate_of` says `Edited`, which is a sure verdict.
-
-**It now warns, in one of two cases.** A short table is no longer surely the same if some new column is in order, and each column that it kept has a value twice, so that none could name its rows. Only the warning follows from that. To take it for a log would list a table of latest values with a key of two columns at each commit.
-
-**Still open.** A date and an hour are the same bytes as one time and 24 numbered channels. To warn of that is to warn of every table of latest values, which was [weir3](bug-weir3-state-database-floods.md).
-
-**Test.** A script in each folder of `testing/known`.
-
-**Cost.** A short table of latest values warns if its times are in order and no one column names its rows.
