@@ -32,8 +32,39 @@ A chain now pays nothing for that, and ends at 15,391. Two chains that have not 
 | Memory that the gateway's roster gains at the first | about 12 MB | 44 MiB |
 
 The gateway passes its chain on, which fills the archives again each time. No removal is hidden, since a full roster publishes nothing. But a gateway with 32 MiB cannot take the cure.
-More room would not mend the memory. What the second chain's pasts lack is one range, so storing gaps as ranges would. The weight must then count ranges in a way that does not go by the order of arrival.
 `one_restatement_makes_room_for_a_flood_that_its_author_was_spared` is expected to panic.
+
+A thief can do worse by using the room for turnover too. We began each chain with 8,000 admissions of a gateway, each followed by its removal. A roster was then full at 28,803 records.
+Both together weighed 231 MB and needed **14 restatements**, measured in the roster's crate. By a sum, the second chain's pasts take 155 MB.
+
+#### Why it is not mended
+
+We first thought that storing gaps as ranges would do, since what the second chain's pasts lack is one range. That holds only if one chain comes after the other.
+`experiments/model/pasts_model.py` counts the bytes of the pasts alone, for two chains of 15,387.
+
+| The order of arrival | Today | With ranges | Only what is beyond a parent's past |
+|---|--:|--:|--:|
+| One chain after the other | 44.4 MB | 0.1 MB | 0 |
+| 4,000 of each by turns, which is about what a gateway has room for, and then the rest of one | 23.5 MB | 23.5 MB | 0 |
+| Both by turns | 59.2 MB | 59.2 MB | 0 |
+| Both by turns, each being 12,000 records in layers of four | 36.0 MB | 36.0 MB | 0.3 MB |
+
+A weight must cover the worst order, so ranges cannot lower it at all. They would spare memory in the order that we happened to test, and a hostile archive would choose another.
+The other options were only reasoned.
+
+| Option | Why not |
+|---|---|
+| More room for each restatement | The memory stays, and the thief may fill that room too. |
+| Another weight, with pasts stored as they are | Ten honest years are 11,581 records, and must fit. A thief can sign two such histories, whose pasts take 25 MB when one follows the other. So no weight alone can mend it. |
+| The old bit for each earlier record, from record 12,000 on | A flood would end near 16,000 records, and not 28,803. That still leaves 48 MB of pasts, and a fleet's later years would pay for it. |
+| A counter for each chain, weighed by the number of chains | Five hundred short branches cost a flood half a megabyte, and make every record of both floods dear. |
+| A tree of bits that pasts share | It takes about 350 bytes for each record newly seen. That is 11 MB for two chains, and more for layers. |
+| Only what a record has seen beyond its greatest parent | This is the one to try next. Its size goes by each record's own past, so no order changes it, and two floods take the sum of what each does. |
+
+The last changes what a question costs. Whether one record saw another is now one look, and the weights that bound the time of a check count on that. It would need an index of its own, and those bounds worked out again.
+Wide layers would also take more in that form than their pairs weigh today, so one restatement might still not be enough.
+
+Once these weights are released, no later release may raise them. A mend after that has to make pasts smaller, and cannot make floods shorter.
 
 ## What held
 
