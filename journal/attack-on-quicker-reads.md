@@ -21,6 +21,7 @@ The first two came from one filter, which kept only "no archive was heard" among
 | With only those archives in reach that had missed a retraction, a read by id or `--version` gave pinned data in silence, to a guest too. A read by name exited with 3. | It warns that too few archives answer. It is not refused, since it is not with no archive either. |
 | A guest whose invitation had ended read what it had pinned by id or `--version`, in silence. So did one that had lost the station, by id. | Every file that is opened is held to the invitation, as a name is. `--stale` still gives it, with a warning. |
 | Beyond 128 reads, a turn that gave nothing was taken for the end of the file, and `get` counts no bytes. A task that is ended as the node stops could do that. This was only reasoned. | That is now an error. It has no test, since no run could provoke it. |
+| A read by id from a bucket that was down failed at the first break in its connection, as a test of the cold store showed. By the code, the new steps each give up at two seconds, just as the archive is about to say that it waits for its bucket. So the break came before any such word. | If the last connection ends, a read now waits ten seconds for batches that it needs, even before that word. Six runs of six then passed. We first blamed `Find`, and gave it longer, but five runs of seven still failed. |
 
 Two things are now said in the manual. A guest's `rows` takes its column names from a header that is retracted, as an analyst's does, or the other rows would have none.
 `ls --shallow` of the stations exits with 0 beside a loss that is not written off.
@@ -40,6 +41,27 @@ Two things are now said in the manual. A guest's `rows` takes its column names f
 | `get -r` killed at five points, and at a sync, a mark, a stamp, a link and a rename; and with a failed sync or a full disk | No copy was torn. The next run made the folder exact, and removed the one temporary file that a kill had left. |
 | `ls --shallow` beside stations that are idle, retracted, suspect or only diagnosed | It named the same stations as `ls`. |
 
+## What stays open
+
+`blindmesh-histories --lazy --from 71400 --seeds 400` fails for nine seeds (`skim1`). No file was wrong. It is not known whether these are older than the shortcuts, and none was shown on real processes.
+
+| Seeds | A lazy read, beside the whole catalog's |
+|---|---|
+| 71413, 71535, 71755 | Its listing lacks the warning of one name's folded files, though it has other warnings. |
+| 71464, 71475, 71695, 71702, 71721 | It warns of that name, with another id. |
+| 71444 | A read by name has no warning of a conflict. That looks like `K23`, but was not traced. |
+
+## The recorded check
+
+Two new seeds were played once each, with a test build, whose gateways exceed P111 as such builds do. Neither passed, and each had one other kind of breach.
+
+| Seed | Breach | Cause |
+|---|---|---|
+| 71408, before the mends | One read of 1,254, through S3, could not connect. | The laptop's `run` waited 6 s for a `retract` that had taken its folder at the restart. The judge allows 5 s from the launch. |
+| 71415, with ten archives that keep five copies, after all mends but the cold bucket's | Two files of a kept folder were "never saved under this name", in three runs of `get -r`. | They are the copies that it moved into `.suspect/`, as the manual says. The recorder passes over hidden files, and not hidden folders. |
+
+The recorder and its judge were left as they are, since a change to either needs a check by another.
+
 ## What was not tried
 
-A lying archive's answer to `Find` was only read: the batch, the capsules and the bytes are each checked. Nor were tried a guest behind an archive that only dials, a cold bucket, a power cut under `get -r`, a librarian's manifests beside these faults, Python, or more than a few stations.
+A lying archive's answer to `Find` was only read: the batch, the capsules and the bytes are each checked. Nor were tried a guest behind an archive that only dials, a power cut under `get -r`, a librarian's manifests beside these faults, Python, or more than a few stations.

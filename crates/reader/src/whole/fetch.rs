@@ -523,13 +523,14 @@ impl Fetcher {
         useless: &BTreeSet<MachineId>,
         need: Need,
     ) -> Result<(MachineId, Vec<Bytes>), Unanswered> {
-        self.await_batches(last, || self.ask_each_once((last, holders), query, useless, need)).await
+        self.await_batches(last, need, || self.ask_each_once((last, holders), query, useless, need)).await
     }
 
     /// Batches lie in an archive's bucket as their bodies do, and are waited for as long. `last` is at the last position wanted.
     async fn await_batches<F: Future<Output = Heard>>(
         &self,
         last: &BatchRef,
+        need: Need,
         ask: impl Fn() -> F,
     ) -> Result<(MachineId, Vec<Bytes>), Unanswered> {
         let (mut patience, mut is_coming, mut answered_at) = (Patience::new(), false, Instant::now());
@@ -539,6 +540,17 @@ impl Fetcher {
                 Heard::PutOff(archives) => {
                     (answered_at, is_coming) = (Instant::now(), !archives.is_empty());
                     patience.on_word(archives.into_iter().any(|it| self.network.holds_soundly(it, last)));
+                }
+                // A roll call was answered just now, and the last connection may have ended before any word of the bucket.
+                Heard::Nothing
+                    if need == Need::Needed
+                        && !is_coming
+                        && answered_at.elapsed() < READ_TIMEOUT
+                        && self.network.is_online()
+                        && !self.network.reach().iter().any(|(_, reach)| reach.can_be_asked()) =>
+                {
+                    sleep(ASK_AGAIN).await;
+                    continue;
                 }
                 // A connection that ends says nothing of the bucket, and is mostly dialled again at once.
                 Heard::Nothing => {
