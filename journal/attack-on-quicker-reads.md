@@ -41,15 +41,25 @@ Two things are now said in the manual. A guest's `rows` takes its column names f
 | `get -r` killed at five points, and at a sync, a mark, a stamp, a link and a rename; and with a failed sync or a full disk | No copy was torn. The next run made the folder exact, and removed the one temporary file that a kill had left. |
 | `ls --shallow` beside stations that are idle, retracted, suspect or only diagnosed | It named the same stations as `ls`. |
 
+## The model's lazy reads
+
+`blindmesh-histories --lazy --from 71400 --seeds 400` failed for nine seeds, and later for a tenth. No file was wrong, and none was shown on real processes.
+
+| Seeds | A lazy read, beside the whole catalog's | Cause and mend |
+|---|---|---|
+| 71413, 71464, 71475, 71695, 71702 | Its listing lacked the warning of one name's folded files, or gave another id. | The catalog noted a fold only from the first part of a span to arrive. After a restore, one span can have a part that says "overwritten" and a later one that says "unknown", and an excerpt reads backwards. So a laptop's own catalog could miss it too, if the later part came first. It now notes the earliest such part, in any order. The fault came with `fac514aad`, before the shortcuts. |
+| 71482 | It gave a gap as bytes 0 to 28, and not 21 to 28. | It stopped at a renaming's empty part within the gap. It now reads on. |
+
+Those six seeds are pinned.
+
 ## What stays open
 
-`blindmesh-histories --lazy --from 71400 --seeds 400` fails for nine seeds (`skim1`). No file was wrong. It is not known whether these are older than the shortcuts, and none was shown on real processes.
+Four of the nine seeds (`skim1`) already passed on a later build without these mends, and still do. Nobody has traced why, so they are not counted as mended.
 
 | Seeds | A lazy read, beside the whole catalog's |
 |---|---|
-| 71413, 71535, 71755 | Its listing lacks the warning of one name's folded files, though it has other warnings. |
-| 71464, 71475, 71695, 71702, 71721 | It warns of that name, with another id. |
-| 71444 | A read by name has no warning of a conflict. That looks like `K23`, but was not traced. |
+| 71535, 71721, 71755 | Its listing lacked the warning of folded files, or gave another id. That looks like the mended fault. In 71535 it went by a manifest. |
+| 71444 | A read by name had no warning of a conflict. That looks like `K23`. |
 
 ## The recorded check
 

@@ -117,6 +117,24 @@ fn a_lazy_read_of_a_stolen_gateway_takes_no_unread_part_for_a_gap_and_no_suspect
     }
 }
 
+/// Each of these once failed, with vouching.
+fn assert_lazy_reads_agree(seeds: &[u32]) {
+    for seed in seeds {
+        let played = Command::new(HISTORIES).args(["--lazy", &format!("--replay={seed}")]).output().unwrap();
+        assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+    }
+}
+
+#[test]
+fn a_lazy_listing_warns_of_the_same_folded_file_in_whatever_order_its_parts_came() {
+    assert_lazy_reads_agree(&[71413, 71464, 71475, 71695, 71702]);
+}
+
+#[test]
+fn a_lazy_read_finds_where_a_gap_starts_behind_an_empty_part() {
+    assert_lazy_reads_agree(&[71482]);
+}
+
 #[test]
 fn a_lazy_read_warns_of_retracted_rows_that_a_renamed_file_had() {
     let played = play_with(&["--lazy", "--live", "--from=1023"], 1, "");

@@ -30,16 +30,18 @@ pub(super) fn note_version(db: &Connection, key: &Key, part: Part, size: u64, is
         ON CONFLICT DO UPDATE SET ordinal = ?6, file = ?7 WHERE ordinal < ?6",
     )?
     .execute(params![key.name, lineage.cast_signed(), tier, major, minor, key.ordinal, file])?;
-    // A file that comes back to a name has its span already, and says so by an empty part.
-    if is_a_fold && (is_new || size == 0) {
-        db.prepare_cached("INSERT OR IGNORE INTO folds VALUES (?, ?, ?, ?, ?, ?)")?.execute(params![
-            key.name,
-            tier,
-            major,
-            minor,
-            key.ordinal,
-            file
-        ])?;
+    if !is_a_fold {
+        return Ok(());
+    }
+    // A span has one row for its earliest such part with bytes, in whatever order its parts arrive. A file that comes back
+    // to a name has its span already, and says so by an empty part, so each of those has a row too.
+    let row = params![key.name, tier, major, minor, key.ordinal, file, size > 0];
+    let lower = "WITH span AS (SELECT first, last FROM spans WHERE (name, tier, major, minor, file) = (?1, ?2, ?3, ?4, ?6))
+        UPDATE OR IGNORE folds SET ordinal = min(ordinal, ?5)
+        WHERE name = ?1 AND tier = ?2 AND major = ?3 AND minor = ?4 AND file = ?6 AND has_bytes = ?7
+        AND ordinal BETWEEN (SELECT first FROM span) AND (SELECT last FROM span)";
+    if is_new || size == 0 || db.prepare_cached(lower)?.execute(row)? == 0 {
+        db.prepare_cached("INSERT OR IGNORE INTO folds VALUES (?, ?, ?, ?, ?, ?, ?)")?.execute(row)?;
     }
     Ok(())
 }

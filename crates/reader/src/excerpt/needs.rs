@@ -342,6 +342,8 @@ impl Knowledge {
             }
             before.is_none()
         })?;
+        // An empty part within the gap, such as a renaming leaves, does not show where that starts.
+        let before = before.filter(|it| it.part_end() <= Some(gap.start));
         // What the gap lacks was saved after the part before it. If the log has a hole there, that is where it is.
         grounds.horizon =
             before.filter(|it| !is_out && log.has_hole_within(&(it.position()..after.max(it.position()))));
