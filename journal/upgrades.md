@@ -89,4 +89,5 @@ These were measured with a prototype of the same format. They take the stripped 
 The `bsdiff` crate finds the steps. `qbsdiff` was tried first, but it brings ten crates, C among them, and packs its streams with bzip2, which we would only undo.
 Both stock tools exceed a gateway's 32 MiB. Ours reads the old program by offset. A patch travels in the spools that orders' files already had, so it resumes at any 4 kB, and no unsigned byte reaches zstd.
 
-The small armv7 build has not been measured, so the aim of a fifth of the compressed program is not shown. The figure above is 29%.
+**The aim of a fifth of the compressed program is missed.** The figure above is 29%. For the small armv7 build, `release sign` made a patch of 4.14 MB from `c534f80c` to `6e41f315`, against 9.47 MB whole, which is 44%.
+Those are 63 commits and 8,000 new lines apart. Both were built with `--debian-rust`, had 16.3 and 16.8 MB, and were not run. A patch for one small fix was not measured.
