@@ -44,6 +44,9 @@ pub fn list(reader: &Oracle, page: usize, record: &Record) -> Result<Listing> {
         let answer = reader.names.latest(&name)?.with_context(|| format!("{name}: listed, and not found"))?;
         let (last, bytes) = (index_of(&answer.id), bytes_of(&answer, record));
         record.tell(format_args!("{name} reads as object {last}: {}", brief(&bytes)));
+        for rival in &answer.conflicts {
+            record.tell(format_args!("{name} conflicts with object {}", index_of(rival)));
+        }
         let (object, is_whole) = (&record.objects[last], answer.pieces.iter().all(|it| it.0.is_some()));
         ensure!(!is_whole || bytes == object.whole, "{name}: mixed: it has {}", brief(&bytes));
         ensure!(record.has_held(&name, object), "{name}: made up: no file had {}", brief(&object.whole));

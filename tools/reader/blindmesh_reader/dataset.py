@@ -327,6 +327,21 @@ class Dataset:
         found += [it for it in self._on_disks_put_back(latest) if it not in found and not begins_with(it)]
         return [other for other in found if not self._is_settled(other)]
 
+    def branches_of_aside(self, latest: Object) -> list[Object]:
+        """The ends that other disks of its era gave a file under the name that it has lost, if it lacks their bytes."""
+        span = latest.label.name, latest.era
+        parts = [o for o in self._parts.get(file_of(latest), []) if (o.label.name, o.era) == span and o.dot and not o.hidden]
+        ends, history = [latest], self._histories[latest.producer]
+        is_reached = history.reached_by([latest.dot] if latest.dot else [])
+        for part in sorted(parts, key=Object.lateness, reverse=True):
+            if part.id != latest.id and not is_reached(part):
+                ends.append(part)
+                is_reached = history.reached_by([it.dot for it in ends if it.dot])
+        others = [o for o in ends[1:] if not self._is_settled(o) and not self._descends_from(latest, o)]
+        ours = self._text(latest, False) if others else None
+        texts = ((o, self._text(o, False)) for o in reversed(others))
+        return [o for o, theirs in texts if ours is None or theirs is None or not ours.startswith(theirs)]
+
     def _on_disks_put_back(self, latest: Object) -> Iterator[Object]:
         """The watched files that had its name on the last disks to have come back, if those took over from its own."""
         accounts = [it for it in self._accounts.values() if it.producer == latest.producer and it.had]

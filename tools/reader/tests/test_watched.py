@@ -295,3 +295,26 @@ class Watched(unittest.TestCase):
         self.assert_both_read(b"begun again\n", [b"1\n2\n3\n"], doubted=b"1\n2\n3\n")
         said = subprocess.run(self.mesh.command("ada", "get", "gauge/level.csv", "-o", self.root / "out"), capture_output=True).stderr
         self.assertTrue(b"card was put back" in said and b"Another disk" not in said, said)
+
+    def test_a_log_that_is_aside_names_the_rows_that_another_card_of_its_era_added(self):
+        self.log.write_bytes(b"1\n")
+        with self.watching():
+            self.mesh.wait_until_saved(1)
+        self.take_image()
+        self.start_archives()
+        self.send()
+        shutil.copytree(self.root / "gauge", self.root / "second", ignore=shutil.ignore_patterns("*sock*"))
+        self.put_image_back()
+        self.log.write_bytes(b"1\n2\n")
+        with self.watching():
+            wait_until(lambda: self.get().stdout == b"1\n2\n")
+            self.send()
+        shutil.rmtree(self.root / "image")
+        (self.root / "second").rename(self.root / "image")
+        self.put_image_back()
+        self.log.write_bytes(b"1\n")
+        with self.watching():
+            self.write(b"3\n")
+            self.write(b"x\n", "wb")
+        self.mesh.run("ada", "settle", self.assert_both_read(b"x\n", [b"1\n3\n"], doubted=b"1\n2\n"))
+        self.assert_both_read(b"x\n", [b"1\n3\n"])
