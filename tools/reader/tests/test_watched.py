@@ -297,24 +297,42 @@ class Watched(unittest.TestCase):
         self.assertTrue(b"card was put back" in said and b"Another disk" not in said, said)
 
     def test_a_log_that_is_aside_names_the_rows_that_another_card_of_its_era_added(self):
-        self.log.write_bytes(b"1\n")
-        with self.watching():
-            self.mesh.wait_until_saved(1)
-        self.take_image()
-        self.start_archives()
-        self.send()
-        shutil.copytree(self.root / "gauge", self.root / "second", ignore=shutil.ignore_patterns("*sock*"))
-        self.put_image_back()
-        self.log.write_bytes(b"1\n2\n")
-        with self.watching():
-            wait_until(lambda: self.get().stdout == b"1\n2\n")
+        def copy(machine, to):
+            shutil.copytree(self.root / machine, self.root / to / machine, ignore=shutil.ignore_patterns("*sock*"))
+
+        @contextlib.contextmanager
+        def archives_and_watcher():
+            archives = [self.start(archive) for archive in self.mesh.archives]
+            with self.watching():
+                yield
             self.send()
-        shutil.rmtree(self.root / "image")
-        (self.root / "second").rename(self.root / "image")
-        self.put_image_back()
+            for process in archives:
+                process.terminate()
+                process.wait()
+
+        with archives_and_watcher():
+            self.write(b"1\n")
+        machines = ["ada", "gauge", *self.mesh.archives]
+        for machine in machines:
+            copy(machine, "before")
+        with archives_and_watcher():
+            self.write(b"2\n")
+        # The second card stays in the era, since its archives have never heard of the first one's row.
+        (self.root / "first").mkdir()
+        for machine in machines:
+            (self.root / machine).rename(self.root / "first" / machine)
+            (self.root / "before" / machine).rename(self.root / machine)
         self.log.write_bytes(b"1\n")
-        with self.watching():
-            self.write(b"3\n")
+        with archives_and_watcher():
+            for row in [b"3\n", b"4\n"]:
+                self.write(row)
+                self.send()
             self.write(b"x\n", "wb")
-        self.mesh.run("ada", "settle", self.assert_both_read(b"x\n", [b"1\n3\n"], doubted=b"1\n2\n"))
-        self.assert_both_read(b"x\n", [b"1\n3\n"])
+        folders = [root / archive for root in [self.root, self.root / "first"] for archive in self.mesh.archives]
+        _, complaints, files = read(self.mesh.phrase, *folders)
+        self.assertEqual(sorted(files.values()), [b"1\n3\n4\n", b"x\n"])
+        (version,) = re.findall(r"level~\w+\.csv has a conflicting version.*(\b[0-9a-f]{64})", complaints)
+        command = self.mesh.command("nobody", "recover", "read", "-o", self.root / "out", *(f"--from={it}" for it in folders))
+        command.remove("--json")
+        said = subprocess.run(command, input=self.mesh.phrase, text=True, capture_output=True, timeout=PATIENCE_S).stderr
+        self.assertRegex(said, rf"level~\w+\.csv has a conflicting version.*get gauge/level.csv --version {version}")
