@@ -29,3 +29,6 @@ Neither reader then warns. That happened in one of six runs, and in both of two 
 The mend would be to ask `branches_of_aside`'s question of every end that a file goes on from, whether it is aside or not. That would also cover a fork before a rename, which we have not tried. It touches each read of a forked station, and we had no time to test it.
 
 **Not fixed** either are the other three seeds.
+
+**Also seen, and not traced.** With `--without-clocks --lazy`, four of about a hundred new seeds fail, with and without this mend: 120000037, 120000040, 120000050 and 120000101.
+In two, a lazy listing lacks the warning of a name's fold. In one it gives that warning with another id, and in the last a lazy read tells of a wider gap.
