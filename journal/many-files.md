@@ -20,6 +20,21 @@ A name waits for the group before it if a file there has its name, or its folder
 
 The aim is not met yet. For 100,000 files on a busy host, the command took 25 s of processor time and the node 15, against 4.4 for `tar`. The node lists all the names before the first file is sent.
 
+## On a quiet machine
+
+These are three runs of `many_files.py --files 20000` at `9ccf95d6`, a release build without LTO, on 32 AMD EPYC cores. No time was left for `412e7ab7`, so they show no gain, and only that the aim is missed.
+
+| In seconds | |
+|---|---|
+| `tar -x` and `sync` | 0.92, 0.96, 1.01 |
+| `get -r` and `sync` | 3.43, 3.54, 3.63, which is 3.73, 3.69 and 3.59 times |
+| With nothing changed | 0.67, 0.70, 0.78 |
+| Processor time of `tar` | 0.72, 0.73, 0.80 |
+| That of the command | 5.40, 5.56, 5.58 |
+| That of the node | 3.11, 3.28, 3.32 |
+
+In an earlier run of a test build on a very busy host, 100,000 files took 28 s, which was 4.8 times. With nothing changed they took 3.7 s.
+
 ## How to sync a group
 
 A C program made 10,240 files of 300 bytes in groups of 512, on ext4, on a host with a load of 100. These are single runs.

@@ -82,9 +82,26 @@ Pairs are the median and the p99 in seconds, with the command's own start. Round
 `likely`, `ahead` and the changes with no switch were not measured by themselves. The rule for a slow link changed after all but the run by name at 100 a second.
 `experiments/reads/play.sh` plays both workloads at 100 reads a second, and `switches.patch` there turns each change off and records the traces.
 
+## In turn with the last release
+
+Release builds without LTO took turns on 32 AMD EPYC cores, each with its own lab. Both workloads ran at once, at 100 reads a second, with the flags of `play.sh`. That script itself has still not been run.
+The machine was not idle: [`national-small`](start-without-the-wait.md#the-small-national-storm-in-turn-with-the-last-release) was finishing beside them, and in the third run of `9ccf95d6` it was draining.
+Our own time limit ended that run by name after it had converged, so it has no figures and no verdict. No other run broke a promise, and all of their reads by name were certain.
+
+| | By id, `412e7ab7` | By id, `9ccf95d6` | By name, `412e7ab7` | By name, `9ccf95d6` |
+|---|---|---|---|---|
+| Median read, ms | 184, 187, 183 | 109, 108, 108 | 191, 177, 198 | 132, 137 |
+| p99 read, s | 1.66, 1.77, 1.55 | 1.13, 1.04, 1.14 | 6.97, 7.36, 8.86 | 1.06, 0.81 |
+| Longest read, s | 13.1, 4.5, 7.3 | 1.7, 1.6, 1.5 | 35.1, 34.8, 32.2 | 1.8, 1.4 |
+| Refused, of 2,874 by id and 4,026 by name | 0, 0, 0 | **4, 3, 3** | 0, 0, 0 | 0, 0 |
+| The drain's p99 over its floor | 1.25, 1.30, 1.30 | 1.31, 1.36, 1.27 | 1.12, 1.16, 1.14 | 1.18, 1.15 |
+
+The medians are under three of the shortest round trips, which are 50 and 54 ms. The times leave out the refused reads, so the longest read by id flatters the new build.
+
 ## What stays open
 
-- The target is a median of three round trips and a p99 of one second, at 100 reads a second. No run on a quiet host has shown that yet, and `churn` and `rough-storm` have not been played.
+- The target is a median of three round trips and a p99 of one second, at 100 reads a second. The p99 was over that in four of five runs, and `churn` and `rough-storm` have not been played.
+- Three or four reads by id are refused in each run, where the last release refused none. We have not traced them.
 - The run by name at 100 reads a second was not traced. Its tail may be the starved host, or reads of one station queueing for its turn at the catalog.
 - At 15 a second, the slowest reads left were of two kinds. Some waited 0.85 s for an archive that had just frozen with a batch of their station. Others walked an excerpt to an old file of a station with no manifest.
 - Capsules could come with their batches, as they do for `Find`. That would save a read by name one round trip.

@@ -145,3 +145,26 @@ and a card that is put back would go on trusting the old seats.
 It has no clock, so "unheard for as long as today's wait" is simply being dark or across the split, and nothing flaps. It takes the certain read and the hand-over from [their own model](lists.md): a read is certain with N − W + 2 answers,
 the list holds none of the thief's archives, and no archive has an old disk. Each archive has one address. An operator never names a thief's archive as heir by mistake.
 Laptops, exports, restatements and the 25 syncs are not in it. Today's wait is our reading of `clearance.rs`, and was not compared with the program.
+
+## The small national storm, in turn with the last release
+
+Release builds without LTO took turns on 32 AMD EPYC cores, each with its own lab and `--links packet --quiet-spell 0s`. `9ccf95d6` has many other changes too, so no gain here is this change's alone.
+To save time, [two workloads of reads](reads-wait-for-less.md#in-turn-with-the-last-release) were started on the same machine, about 50 to 85 s after the storm's clock. So they overlapped the end of its live load in some runs.
+The third run of `9ccf95d6` was ended by our own time limit, 24 s into its wait for convergence. It has no figures and no verdict. The other five broke no promise, and refused no read.
+
+| `national-small` | `412e7ab7` | `9ccf95d6` |
+|---|---|---|
+| p99 wait, over a floor of 15.03 s | 1.124, 1.105, 1.115 | 1.071, 1.085 |
+| Median wait, s | 8.82, 8.81, 8.78 | 4.32, 4.33 |
+| Longest wait, s | 46.4, 44.2, 44.3 | 44.5, 44.5 |
+| Worst gateway, over its floor | 5.91, 5.86, 5.84 | **9.63, 8.96** |
+| A fresh reading's median, s | 5.64, 5.62, 5.60 | 0.94, 0.73 |
+| Its p99, s | 12.6, 13.2, 12.5 | 13.8, 12.5 |
+| Link bytes | 1.239, 1.239, 1.230 | 1.172, 1.169 |
+| Median read, s | 0.26, 0.23, 0.25 | 0.20, 0.20 |
+| p99 read, s | 8.1, 7.2, 9.2 | 0.32, 0.32 |
+| Longest read, s | 8.4, 11.4, 10.7 | 0.44, 1.42 |
+| Converged, s | 106.8, 107.0, 108.2 | **123.3, 116.8** |
+| Processor time for a copy, ms | 1.33, 1.35, 1.40 | **1.73, 1.67** |
+
+The goal of 1.15 is met, but the last release met it too. The median wait is halved. The three figures in bold are worse, and we have not traced why. `rough-storm` and `churn` were not played.
