@@ -15,8 +15,9 @@ use crate::watch::piece::Piece;
 
 impl Cursor {
     fn may_go_on_from_another_cards(&self) -> bool {
-        let may_be_a_log =
-            self.snapshot_len.is_none() && (self.rows().is_some() || self.saved.len >= LONG_BYTES);
+        // Any other file stays one object, so that its id gives all of it.
+        let is_a_recording = self.has_grown && self.saved.len >= LONG_BYTES;
+        let may_be_a_log = self.snapshot_len.is_none() && (self.rows().is_some() || is_a_recording);
         // The backlog of a card that was put back with its folder must not become the latest.
         let is_this_cards =
             self.seen_at.is_some() || self.displaces() == Displaces::Unknown && self.replicated.is_none();
