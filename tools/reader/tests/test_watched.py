@@ -295,3 +295,44 @@ class Watched(unittest.TestCase):
         self.assert_both_read(b"begun again\n", [b"1\n2\n3\n"], doubted=b"1\n2\n3\n")
         said = subprocess.run(self.mesh.command("ada", "get", "gauge/level.csv", "-o", self.root / "out"), capture_output=True).stderr
         self.assertTrue(b"card was put back" in said and b"Another disk" not in said, said)
+
+    def test_a_log_that_is_aside_names_the_rows_that_another_card_of_its_era_added(self):
+        def copy(machine, to):
+            shutil.copytree(self.root / machine, self.root / to / machine, ignore=shutil.ignore_patterns("*sock*"))
+
+        @contextlib.contextmanager
+        def archives_and_watcher():
+            archives = [self.start(archive) for archive in self.mesh.archives]
+            with self.watching():
+                yield
+            self.send()
+            for process in archives:
+                process.terminate()
+                process.wait()
+
+        with archives_and_watcher():
+            self.write(b"1\n")
+        machines = ["ada", "gauge", *self.mesh.archives]
+        for machine in machines:
+            copy(machine, "before")
+        with archives_and_watcher():
+            self.write(b"2\n")
+        # The second card stays in the era, since its archives have never heard of the first one's row.
+        (self.root / "first").mkdir()
+        for machine in machines:
+            (self.root / machine).rename(self.root / "first" / machine)
+            (self.root / "before" / machine).rename(self.root / machine)
+        self.log.write_bytes(b"1\n")
+        with archives_and_watcher():
+            for row in [b"3\n", b"4\n"]:
+                self.write(row)
+                self.send()
+            self.write(b"x\n", "wb")
+        folders = [root / archive for root in [self.root, self.root / "first"] for archive in self.mesh.archives]
+        _, complaints, files = read(self.mesh.phrase, *folders)
+        self.assertEqual(sorted(files.values()), [b"1\n3\n4\n", b"x\n"])
+        (version,) = re.findall(r"level~\w+\.csv has a conflicting version.*(\b[0-9a-f]{64})", complaints)
+        command = self.mesh.command("nobody", "recover", "read", "-o", self.root / "out", *(f"--from={it}" for it in folders))
+        command.remove("--json")
+        said = subprocess.run(command, input=self.mesh.phrase, text=True, capture_output=True, timeout=PATIENCE_S).stderr
+        self.assertRegex(said, rf"level~\w+\.csv has a conflicting version.*get gauge/level.csv --version {version}")
