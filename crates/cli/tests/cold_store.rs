@@ -125,6 +125,11 @@ fn what_only_the_bucket_has_is_not_called_lost_while_that_is_down() -> Result<()
     }
     mesh.fleet["analyst-0"].wipe()?;
     mesh.server.stop();
+    // An archive keeps in memory what it has lately read from the bucket.
+    for name in ["archive-0", "archive-1", "archive-2"] {
+        mesh.fleet[name].stop();
+        mesh.fleet[name].start()?;
+    }
     mesh.put(100)?;
     mesh.fleet["gateway-0"].wipe()?;
     mesh.put(100)?;

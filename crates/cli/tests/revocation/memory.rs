@@ -117,6 +117,9 @@ fn a_running_gateways_memory_has_no_row_of_a_watched_file() -> Result<()> {
 fn the_scan_finds_plaintext_on_a_gateway_that_does_not_wipe_what_it_frees() -> Result<()> {
     let mesh = Mesh::enrolled(1, 3, 1)?;
     mesh["gateway-0"].set_env("BLINDMESH_PLANT", "keep-freed-memory");
+    // Pages that glibc has given back to the system have nothing to find, whether or not they were wiped.
+    mesh["gateway-0"].set_env("MALLOC_MMAP_MAX_", "0");
+    mesh["gateway-0"].set_env("MALLOC_TRIM_THRESHOLD_", "1073741824");
     mesh.start_all()?;
     let (past, memory) = past_and_memory(&mesh)?;
     assert!(past.iter().any(|object| has_plaintext(&memory, object)));
