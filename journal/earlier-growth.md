@@ -257,3 +257,168 @@ They shared 64 cores with their links, and the p99 was 2.26 times its floor. Wit
    object. They follow the writes, and not the archives.
 4. **Capsules** go once on each connection, so many gateways that write seldom cost twice what a few busy ones do.
 5. **Removals.** A roster with 20,000 gateways has room for a few hundred.
+
+## At release 0.2.0
+
+These are the runs and forecasts that GROWTH.md gave at `0603049e1`, before it was cut to the largest fleet.
+
+### The national storm
+
+Here 10,000 gateways, 60 laptops and 120 archives keep [six copies](../docs/SHARES.md), in five regions. 3,000 gateways return with backlogs while a fifth of the archives are dark.
+In `national-region`, another fifth are lost for good five seconds later.
+
+[testing/drivers/hosts](../testing/drivers/hosts/README.md) played each workload once, with `--packets`, on 48 machines. Six archives shared eight cores.
+The build was optimised, without link-time optimisation, and every node kept a debug log.
+
+| | Aim | `national` | `national-region` |
+|---|--:|--:|--:|
+| The p99 wait, and its floor | | 15.9 s, 10.1 s | 15.6 s, 10.2 s |
+| **p99 over floor** | 1.15 | **1.58** | **1.53** |
+| Worst gateway over its floor | | 9.3 | 11.4 |
+| Radio bytes over payload | | 1.31 | 1.43 |
+| Bytes stored for each new byte | 6.6 | 6.24 | 6.59 |
+| The fewest copies of any object, at the end | | 6 | 4 |
+| A read during the storm: p50 and p99 | | 0.4 s, 1.8 s | 0.5 s, 3.6 s |
+| The largest gateway, archive and laptop, in MiB | 32, 256 | 25, 215, 138 | 25, 214, 142 |
+| saved, replicated, converges, reads | | All held | All held |
+
+All 221,845 objects were read back by name, and all 559 reads during each storm were certain. Every archive had its share within 47 s of the dark ones' return.
+
+**The drain misses its aim, for two reasons.** The mean object waits 6 s for the [check that a gateway makes after a start](../docs/DESIGN.md#publishing), which dials dark archives in vain.
+Every gateway here has just started, and has only 100 kB to send, which is a thousandth of a week's data. Then all the backlogs reach the rented archives together, and the slowest 1% wait 3 to 5 s for receipts.
+
+Those seconds matter less with a larger backlog. With objects ten times as large and the region lost, `878fa050` gave 100.4 s over a floor of 87.1, or 1.153. That run's promises were not judged.
+
+**What archives say misses its aim too.** After `national` at `6f2ac976`, with all archives up and 11 writes a second, the mean archive moved 3.1 GB a day, against an aim of 2. Idle it moved 0.4 GB, against 0.2.
+Those are whole packets, both ways, scaled up from about a minute. In the minute after the storm at `b82db626`, with a fifth of the archives still dark, a home archive moved about 90 kB/s, or 8 GB a day.
+With only 20 gateways and no storm, on loopback at `879f1eee`, each of 120 archives moved 1.3 GB a day at 11 writes a second, and 0.35 GB idle.
+
+### Shares
+
+These are for six copies. Each of the lab's figures is one run on packet links, on a very busy machine.
+
+| | Aim | Measured | How |
+|---|--:|--:|---|
+| Producers whose keepers are all dark, with 40 of 120 archives dark at random | 0.15% | 0.106% | Computed from the real order, in `crates/sync/src/shares/tests.rs` |
+| The same, with one of five sites dark | None | None | The same |
+| Files that cannot be read with one of three sites dark | None | None of 40 | 15 real archives, with each site killed in turn |
+| Bytes stored for each new byte, after a storm with failures | 6.6 | 6.83 | `shares-healed.toml`: of 30 archives, a site is cut off and two are replaced |
+| From a fault to its alarm, and to three live copies again | | 11 s, 20 s | The same |
+| How much faster 80 archives make all copies than 20, where their lines bind | 3.2 | 2.4 | `shares-20.toml` takes 233 s, and `shares-80.toml` 98 s |
+| The repair of a lost archive, over what the lines allow | 1.5 | 1.8 to 2.7 | `shares-repair.toml`: 370 MB, on uplinks of 3 Mbit/s |
+| The same, with less data on thinner lines | 1.5 | 3.0 | 130 MB, on uplinks of 1 Mbit/s |
+
+Every archive hears of every write, however few keep it. That traffic grows as fast as the lines do, and is most of why four times the archives are not four times as fast.
+[The journal](shares.md#where-the-time-goes) has the bytes by kind.
+
+### History
+
+Three archives and 300 gateways ran on one 8-core machine, with objects of 16 bytes.
+
+![Costs against history](../docs/growth/history.svg)
+
+| The worst of four runs | 20,000 objects | 20 million |
+|---|---|---|
+| A reconnect: bytes, both ways | 1,398 | 1,400 |
+| A reconnect: CPU of the gateway, and of the archives | 1.3 ms, 1.8 ms | 1.5 ms, 1.9 ms |
+| An archive's memory: taking in objects, and after a restart | 22 MiB, 19 MiB | 47 MiB, 23 MiB |
+| From SIGKILL to ready, with an empty page cache | 0.05 s | 0.15 s |
+| An archive's disk, and the index within that | 4 MiB, 0.3 MiB | 3,600 MiB, 140 MiB |
+| `verify`, and rebuilding a lost index (two runs) | 0.02 s, 0.04 s | 8 s, 28 s |
+
+The drain does not slow with history. With 420 gateways, its p99 stayed within 1.006 of its floor over as many as 10 million objects.
+
+### Reading the whole fleet
+
+Here 10,000 stations have 48 batches each, on three archives, and there is no librarian. The laptop is behind 20 Mbit/s and 50 ms. [The journal](the-whole-fleet.md) says where the time goes.
+
+| Command | Laptop | Aim | Measured |
+|---|---|---|---|
+| `ls --shallow`, which lists the stations | New | 2 s | 1.7 s, 2.7 MB |
+| The same | Running | 2 s | 0.3 s |
+| `tail -n 1` of every station | New | 30 s, 40 MB | 38 s, 65 MB |
+| The same, 40 s later | Running | 5 s | 21 s, 26 MB |
+
+That is one run of a test build on a very busy host. `tail` misses every aim. It takes 31 s of processor time, and 294 MiB.
+
+### Fleets in which every archive keeps everything
+
+No archive is dark in these storms, except in the row with faults.
+
+![The drain against gateways, on three archives](../docs/growth/capacity.svg)
+
+| Gateways | Archives | Machines | p99 over floor | Archive, MiB |
+|---|---|---|---|---|
+| 30 to 480 | 3 to 30 | One | At most 1.012 | |
+| 962 | 30 | One, with eight cores | 1.014 to 1.081 | |
+| 420 | 6 to 30 | Separate, at three sites | 0.999 to 1.009 | 30 to 37 |
+| 420, with faults | 30 | The same | 1.55 to 1.62 | |
+| 4,000 | 3 | The same | 1.045 | 143 |
+| 6,000 | 3 | The same | 1.99 | 203 |
+| 10,000 | 30 | Separate | 1.045 | 137 |
+
+The faults were power cuts at two sites, the loss of the third, and a partition. Every promise held.
+
+Allow one archive for every 1,000 gateways. Beyond that, gateways wait their turn, so the drain gets slower but costs no more radio.
+There are also plots against [gateways](../docs/growth/gateways.svg) and [archives](../docs/growth/archives.svg) on one machine, and on [separate machines](../docs/growth/hosts.svg).
+
+### Ten years of churn
+
+Here 10,000 gateways, 120 archives and 60 laptops replace 551 machines a year. `python3 -m testing.drivers.ageing` signs those records, and gives them to six real processes on loopback, with no history and no storm. Each figure is one run, unless it is a range.
+
+![Costs against age](../docs/growth/ageing.svg)
+
+| | Aim | | |
+|---|--:|--:|---|
+| Years with no recovery phrase | 10 | 10 | Measured |
+| Another gateway's replacement, on a new connection | 500 B | **468 to 617 B** | Measured five times, without the packets' headers |
+| A year's sleep | 100 kB | **307 kB** | Measured |
+| A gateway's peak in year ten, in the small build: with one log at each station, and with two | 32 MiB | 30, **32.6** | Measured. A test build takes **42**, and the usual release was not measured. |
+| An archive's heap in the rewrap of 100,000 capsules, and of 200,000 | Flat | 29, 31 MiB | [Measured](rewrap-in-year-ten.md) |
+| The rewrap of year ten's 37 million, by one laptop that fills 20 Mbit/s | A day | 20 hours | Computed, from 4.9 kB for each. Laptops that run share the work. |
+
+### What breaks next
+
+These are extrapolations, except where they give a measurement.
+
+#### With more gateways
+
+1. **An archive's memory** is at 215 of its 256 MiB with 10,000 gateways, one log each, and little history. Twice the fleet is not likely to fit.
+2. **A rented archive's engine** keeps two thirds of a core busy at the peak, and about half of that is under one lock. Gateways upload to the archives that are `--fast`, so a larger storm needs more of those.
+3. **Listing everything.** A laptop's `ls` of every file of 10,000 stations takes minutes. A laptop that runs uses up to a fifth of a core.
+4. **Reads.** Each asks every archive, so an archive's work follows all laptops' reads together.
+5. **A have-list** has 65,536 runs at most. On an archive that keeps everything, that is six for each of 10,000 gateways. Each log, wipe, fork or lasting hole takes one.
+6. **The roster** holds at most 20,000 gateways, 300 archives and 128 laptops, and then has room for about 5,000 replacements. A roster that is that full takes a gateway past its 32 MiB.
+   A small mesh has room to retract about 30,000 objects, of which each admin has an equal share. `recover restate` adds room.
+
+#### With more archives
+
+300 real archives settled in about 30 s, with a fifth of a core each. They then played `national-300` at `3d06cea9`, and kept all four promises in 100 MiB each. The p99 was 2.26 times its floor.
+
+1. **Archives need processors in a storm.** When 120 archives and 900 gateways shared one busy machine, and each archive got a sixth of a core, most objects were not replicated within the run.
+2. **Starting all at once** makes every archive meet every other. For 300 that is 45,000 connections.
+3. **Announcements** go to every archive, however few keep the object.
+4. **Confirming a `sync`** has three archives ask all the others. In a large mesh those calls are paced, so a `sync` in a storm may take a few seconds longer.
+
+#### With more history
+
+Whatever must pass over everything breaks first. 200 million real objects are 6 TB, and the 4.4 billion of ten national years have not been played.
+
+1. **Replacing an archive** of 6 TB takes 13 hours at 1 Gbit/s, and nearly six days at 100 Mbit/s. With only three archives, every object is below three copies for that long.
+2. **`verify`** takes 8 hours at 200 MB/s, which one core also reaches on batches of one row (`testing/drivers/verify_speed.py`), and a round of the scrub takes two weeks.
+3. **Rebuilding a lost index** takes from seven minutes for tiny objects, up to the time of `verify` for real ones.
+4. **`get --raw` on an archive** is a search, since archives keep no index by hash. Laptops' reads are not affected.
+
+### Running it again
+
+```sh
+cargo build --release --workspace
+python3 testing/drivers/growth history --csv history.csv                    # 7 minutes, and 20 GB of disk
+python3 testing/drivers/growth history --csv producers.csv --objects 200000 --gateways 3000
+python3 testing/drivers/growth fleet --csv storm-history.csv --archives 3 --analysts 2 --history 0 500000 5000000
+python3 testing/drivers/growth fleet --csv gateways.csv --archives 3 30 --gateways 30 60 120 240 480 962
+python3 testing/drivers/growth fleet --csv archives.csv --archives 3 6 12 20 30
+python3 testing/drivers/growth workload --gateways 3000 --archives 3 --skew 0 > storm.toml    # then testing/drivers/hosts
+python3 testing/drivers/long_history.py --workdir fleet --gateways 10000 --rows-of-last-day 48 --steps tail stations --again-after-s 40
+python3 testing/drivers/plot_growth.py                                      # draws docs/growth/*.csv
+```

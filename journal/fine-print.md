@@ -58,7 +58,7 @@ ends when the gateway has synced, or has imported a courier's file, and then sav
 - While a file that is saved again has a gap, because its newest rows overtook the rest, its name exits 3. The version before is read with `--version`.
 - While a station's objects are on their way, `ls` may not name each file that has a gap. A read of the gap exits 3.
 - If every archive loses its disk, the announcements go too. What a gateway then sends again is read by name only once three archives have it, and its keys. A read by its id finds it sooner.
-- A laptop's `sync` exits 0 once it has caught up with the archives that answer, as [the design](../docs/DESIGN.md#old-and-empty-disks) means that. If those are too few for a certain read, it may still lack something. It then says that it cannot tell
+- A laptop's `sync` exits 0 once it has caught up with the archives that answer, as [the design](../docs/DESIGN.md#publishing) means that. If those are too few for a certain read, it may still lack something. It then says that it cannot tell
   whether all is well (`unsure` in JSON), and reads warn, with `--stale` too. So a script cannot take that exit code for proof that a laptop has everything.
 - `get -r` looks only at names that the mesh has, so it says nothing of a copy under a station's former name.
 - After `write-off`, `get` and `get -r` warn of a file that is not proved to be later than the loss, until it is saved again.
@@ -84,7 +84,7 @@ ends when the gateway has synced, or has imported a courier's file, and then sav
 - **An idle gateway that watches a folder wakes about 1.5 times in five seconds,** of which one is the scan, and more often in the first minutes after a save. It notices only every two minutes that its own folder has gone, or that a new month has begun.
 - **`--watch-delete` does not wait for replication,** since plaintext would then lie on an offline gateway for days. Once a file is
   deleted its unsent parts have one copy, like anything that is `put`. If the card then rots, `saved_lost` is raised, and the file has a gap.
-- **Some histories of a logger's folder leave the same bytes.** [The threat model](../docs/THREAT_MODEL.md#what-looks-alike-to-a-gateway) lists them.
+- **Some histories of a logger's folder leave the same bytes.** [The threat model](../docs/KNOWN-LIMITS.md#watched-folders) lists them.
 - **A database is copied whole on the card at each change,** within [an allowance](../docs/WATCHING.md#what-is-saved-and-when). One with a rollback journal is saved only if its logger pauses for as long as it takes to read it twice.
   If one is moved out of the folder while its last commits are only in its `-wal` file, it stays as its last snapshot.
 - In a folder of many thousands of files, each look takes up at most 512 that are new or have changed, and the next follows at once. A file that is saved and at rest costs about 130 bytes of memory.
@@ -211,7 +211,7 @@ The bug that is left here is [T19](bugs/T19-exceptions-to-the-25-syncs.md). See 
 
 ## Being told
 
-- **A laptop counts copies by the archives' runs,** unless it has `--keep catalog`. So does an archive outside [its share](../docs/SHARES.md#limits). It hears that one side of a fork is scarce from the archives that hold it, some seconds after they know. One archive that lies about forks can give it a false `below_three`.
+- **A laptop counts copies by the archives' runs,** unless it has `--keep catalog`. So does an archive outside [its share](../docs/KNOWN-LIMITS.md#replicas-and-disks). It hears that one side of a fork is scarce from the archives that hold it, some seconds after they know. One archive that lies about forks can give it a false `below_three`.
 - `vouch` goes by the roster that the laptop has. Run `sync` first if another admin has just removed the machine, or trusted less of it.
 - **A proxy that is dead one way can pass for a slow line.** If it stops passing on what a laptop sends just as that sends much, and still brings what archives send, the laptop [says only that it cannot tell](bugs/H90-late-report-behind-a-proxy.md) for about a minute before it raises `holders_dark`.
 - **An archive that only dials out is not told of the faults of another such archive.** Put `--notify` on one that listens.
@@ -279,3 +279,38 @@ The bug that is left here is [T19](bugs/T19-exceptions-to-the-25-syncs.md). See 
 - A gateway can tell a lost packet from a frozen archive only on Linux 5.4 or later, without a proxy, and at a round trip of 100 ms or more.
   Elsewhere a lossy link makes it change archives now and then for nothing.
 - A read keeps at most 16 MiB on its way, which is a gigabit a second at 130 ms.
+
+## Bounds that left the manual at 0.2.0
+
+These held at `0603049e1`.
+
+**Reading**
+
+- If a gateway is reached only by courier, and has been wiped many times, reads can warn of unsent files that have arrived.
+- Until a station's retraction is settled, a laptop's first read of any part of a text file there fetches all of it. A read of a long file fails, and says to read again, if a part of it is retracted meanwhile.
+- A follower looks for a file's other parts among 16,384 objects of each log, and unpacks a compressed log of up to 64 MiB. It prints equal rows of two plain logs that lie side by side for both, after up to 90 seconds, unless they have record or serial numbers.
+- `get -r` counts the files that repeat others' dated rows among each station's first 64 MiB.
+- `rows --follow` keeps no place between runs. For an age such as `7d`, `rows` takes a time with no zone for UTC. For a guest, it still takes column names from a retracted header.
+- The Python reader unpacks a picture at 30 kB/s.
+
+**Watched folders and deltas**
+
+- A row that is put in among a table's earlier rows can count as a change to them just after an upgrade or a power cut, or beside over 30 busier databases.
+- The build `313f794` gave one label to [an overwritten file and a log that it had deleted](bugs/W157-rows-that-an-earlier-build-dropped.md), so readers fold both and warn. `rows` still reads such a log.
+- A compressed log is saved beside the original if it was made with `xz -7` or higher and holds over 8 MiB, if more than 2 MiB of it was unsaved, if it holds several logs, or if the log's name is in `watch-overwritten`.
+- A scan reads each new or rewritten file, and each changed database, at the card's speed. One of gigabytes delays the next scan. The gateway keeps recent files open, so `umount` finds a card busy for a minute after a write.
+- A file also goes whole whenever the gateway has had to drop its copy of the earlier version, and the first time that a log is edited and not just added to. One archive that lies can cause the same.
+
+**Removals, replicas and shares**
+
+- If a stolen admin's removals come to light after a restatement, and would leave fewer than three archives, those archives stay in until an admin decides.
+- A producer does not send a write again while an unreachable archive is known to have it, until that archive is removed.
+- The last of three archives still answers an admin's `get --stale` after a restart.
+- A gateway that has never synced does not know which archives are slow. It also changes archives needlessly on a lossy link, unless it has Linux 5.4 or later and no proxy.
+- Once unanswered dials have cost 1% of the budget, a gateway dials less often, but never much less than twice an hour.
+- Archives that a stolen admin admits get at most K − 3 of a producer's K places for 30 days. An archive that keeps a share exports a complete courier's file only while it runs and reaches the others.
+
+**Orders and upgrades**
+
+- A gateway keeps 64 lapsed orders. It refuses a file if the inbox overlaps a watched folder or its own files, or would take over a quarter of the card's room. `sync-interval` can be ordered from `1s` to `1h`, and `watch-gather-for` up to `24h`.
+- A gateway tries a release three times if it could not replicate, lost power at ten starts in a row, or met a fault of the card. It refuses one that would take over a quarter of its free room. Standbys come at the 8th start, the 16th and so on, and at least at every 512th.

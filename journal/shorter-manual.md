@@ -55,3 +55,32 @@ the removal of a gateway, a laptop and a dead archive, and a read through S3. Th
 | Design | Rules 2 to 4 took two readings, and used "publisher" and "standing" unexplained. | They are reworded. |
 
 The newcomer did not try DuckDB over S3, a gateway's S3, or a whole drain. rclone refused to start over a custom CA bundle on that machine.
+
+## The second cut, for 0.2.0
+
+**The problem.** The README, the changelog and `docs/` had grown to 73,700 words, by `wc -w`, against a goal of 45,000. Limits stood in six places, and an expert could not tell which of our words named something standard.
+
+| Option | Words | Why or why not |
+|---|--:|---|
+| Move the three specifications out of the manual | About 48,000 | Nobody would read less. |
+| Cut them to 12,000, as a review proposed | Not tried | The stored bytes, the roster and the packers alone take about 14,000, and a reader needs all of those. |
+| **Cut each page by what it alone must say** | About 44,500 | Chosen. The specifications keep 19,300 of 25,700, and all else keeps about half. |
+
+**What was left out, and where it still is.** `git show 0603049e1:docs/FORMAT.md`, and the same for any other page, has the old text.
+
+| Left out | It is still in |
+|---|---|
+| What each command and flag does | `--help` |
+| The cure of each alert | The alert itself, as `status` prints it |
+| The meaning of each message | The comments in `crates/sync/src/wire/`. PROTOCOL.md keeps the numbers, and its lifeline is unchanged. |
+| The exact tests by which a reader proves that it need not warn | The Python reader. FORMAT.md gives simpler rules, which warn more often. |
+| The layout of a librarian's index, of descriptions, and of a courier's news; the rules of invitations, allowances and copies | The code. No reader of the data needs them. |
+| Rare bounds | [The fine print](fine-print.md#bounds-that-left-the-manual-at-020) |
+| The smaller runs of growth | [Their own page](earlier-growth.md#at-release-020) |
+| The list of fixes, and the steps from older builds | The commits, and `git show 412e7ab7:CHANGELOG.md` |
+
+**What that costs.** The Python reader was written from FORMAT.md's exact rules of warning, and now has rules that the page does not state. A new reader that follows the page gives the same bytes under the same names,
+but it warns in other cases, mostly more, and it may also list a file that only begins another. Nobody has written one from the shorter page.
+
+**How it was checked.** A script compared the commands that the tests run from the pages, before and after: all 175 are there, and two have moved. It also found every test that the threat model named, every alert, every message and every link.
+The pages keep their file names, since the program's comments and the tests cite them. So the quick start is RECIPES.md, and the concepts are GLOSSARY.md.

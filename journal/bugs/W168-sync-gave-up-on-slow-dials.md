@@ -15,7 +15,7 @@ another. It goes on waiting for such an archive until that list has come and has
 **Cost.** While a laptop's dial to a live archive hangs, that archive can delay its `sync` and its start by 30 s, where it was a second and a half.
 
 **What `sync` does not prove.** Once its dials have failed, a laptop has caught up only with the archives in its reach, as before. Reads do not
-rest on that: each makes [its own test](../../docs/DESIGN.md#whole-answers).
+rest on that: each makes [its own test](../../docs/READING.md#is-the-answer-whole).
 
 **Attacked.** With one of five archives paused or killed, a laptop's `sync` and `get` took no longer than before the fix. No live archive's dial was made to hang.
 
