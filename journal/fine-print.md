@@ -84,7 +84,7 @@ ends when the gateway has synced, or has imported a courier's file, and then sav
 - **An idle gateway that watches a folder wakes about 1.5 times in five seconds,** of which one is the scan, and more often in the first minutes after a save. It notices only every two minutes that its own folder has gone, or that a new month has begun.
 - **`--watch-delete` does not wait for replication,** since plaintext would then lie on an offline gateway for days. Once a file is
   deleted its unsent parts have one copy, like anything that is `put`. If the card then rots, `saved_lost` is raised, and the file has a gap.
-- **Some histories of a logger's folder leave the same bytes.** [The threat model](../docs/KNOWN-LIMITS.md#watched-folders) lists them.
+- **Some histories of a logger's folder leave the same bytes.** [The page of limits](../docs/KNOWN-LIMITS.md#watched-folders) lists them.
 - **A database is copied whole on the card at each change,** within [an allowance](../docs/WATCHING.md#what-is-saved-and-when). One with a rollback journal is saved only if its logger pauses for as long as it takes to read it twice.
   If one is moved out of the folder while its last commits are only in its `-wal` file, it stays as its last snapshot.
 - In a folder of many thousands of files, each look takes up at most 512 that are new or have changed, and the next follows at once. A file that is saved and at rest costs about 130 bytes of memory.
@@ -211,7 +211,7 @@ The bug that is left here is [T19](bugs/T19-exceptions-to-the-25-syncs.md). See 
 
 ## Being told
 
-- **A laptop counts copies by the archives' runs,** unless it has `--keep catalog`. So does an archive outside [its share](../docs/KNOWN-LIMITS.md#replicas-and-disks). It hears that one side of a fork is scarce from the archives that hold it, some seconds after they know. One archive that lies about forks can give it a false `below_three`.
+- **A laptop counts copies by the archives' runs,** unless it has `--keep catalog`. So does an archive outside [its share](../docs/SHARES.md). It hears that one side of a fork is scarce from the archives that hold it, some seconds after they know. One archive that lies about forks can give it a false `below_three`.
 - `vouch` goes by the roster that the laptop has. Run `sync` first if another admin has just removed the machine, or trusted less of it.
 - **A proxy that is dead one way can pass for a slow line.** If it stops passing on what a laptop sends just as that sends much, and still brings what archives send, the laptop [says only that it cannot tell](bugs/H90-late-report-behind-a-proxy.md) for about a minute before it raises `holders_dark`.
 - **An archive that only dials out is not told of the faults of another such archive.** Put `--notify` on one that listens.

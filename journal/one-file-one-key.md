@@ -72,4 +72,4 @@ A process used to try each inner card with `sync -f` before each look, which lef
 
 The watcher did not get smaller: 5,800 lines without its tests, where it had 4,300. The guessing has gone, but snapshots, encodings, open files and the threads of cards are new, and following a file has more cases than we expected.
 
-[The threat model](../docs/KNOWN-LIMITS.md#watched-folders) lists the histories that leave the same bytes. A rotation that compresses lists the log and its `.gz`: following a file into its compressed copy was not tried.
+[The page of limits](../docs/KNOWN-LIMITS.md#watched-folders) lists the histories that leave the same bytes. A rotation that compresses lists the log and its `.gz`: following a file into its compressed copy was not tried.

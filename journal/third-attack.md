@@ -52,7 +52,7 @@ operator had seen had to fit one call of two minutes, which at 8 kB/s is about 1
 | Let a call last while it brings records, or keep what it brought | The gateway publishes to the thief until the junk has crossed, so the thief chooses the bound. A thief's witness could also hold up every sync. |
 | **Send the removal first, and publish nothing until its past has come** | Chosen. The bound holds whatever the junk weighs. The price is an outage that may need a courier, which a stolen admin could cause already. |
 
-The test stands for a slow radio by dropping every `Records` message. [KNOWN-LIMITS.md](../docs/THREAT_MODEL.md#hiding-a-removal) has what still takes a restatement.
+The test stands for a slow radio by dropping every `Records` message. [The threat model](../docs/THREAT_MODEL.md#floods-and-delays) has what still takes a restatement.
 
 ## What held, as far as reading shows
 

@@ -49,7 +49,7 @@ backlog (`history_before_an_unsent_backlog_stays_trusted_and_a_forgery_in_its_pl
 (`an_old_version_that_is_signed_again_later_in_the_log_stops_either_kind_of_removal`). Garbage that it signs under an honest link casts no doubt on reads
 (`garbage_under_an_honest_objects_link_casts_no_doubt_on_the_honest_history`). It can always make the command stop, which leaves
 `--trust-batch` and `--trust-nothing`. With a laptop's keys too, only the hashes hold, so it stops if a removed laptop could open that object
-(`an_object_whose_capsule_a_removed_laptop_could_open_proves_nothing`): see [KNOWN-LIMITS.md](../docs/KNOWN-LIMITS.md#removals).
+(`an_object_whose_capsule_a_removed_laptop_could_open_proves_nothing`): see [the threat model](../docs/THREAT_MODEL.md#a-stolen-gateway).
 
 ## A stolen admin's deeds
 

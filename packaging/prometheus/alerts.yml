@@ -1,6 +1,6 @@
 # Alert rules for blindmesh. Scrape /metrics from two or more archives (`run --http`), as the job "blindmesh".
 # Each one counts the whole mesh, so the rules fire once however many are scraped.
-# docs/OPERATIONS.md says what to do about each.
+# `blindmesh status` says what to do about each, and docs/OPERATIONS.md lists them.
 groups:
   - name: blindmesh
     rules:

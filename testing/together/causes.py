@@ -18,12 +18,12 @@ OFFLINE = Cause("no archive is in reach", may_refuse=True, may_be_older=True)
 ABANDONED = Cause("the gateway was wiped or removed before it had sent everything")
 ROTTED = Cause("objects rotted on their gateway", may_refuse=True)
 GAP = Cause("a part of the file may be missing or hidden", may_refuse=True)
-# DESIGN.md, "Versions and growing files"
+# DESIGN.md, "Logs and versions"
 UNORDERED = Cause("two disks wrote the name, and neither had heard of the other")
 COPIED = Cause("the same, and one was restored or cloned, so the guess may be wrong", may_be_older=True)
 LATE = Cause("a replaced gateway's write came too late for its replacement to have heard of it")
 OTHER_ROWS = Cause("another disk's file had rows that this one lacks")
-# WATCHING.md, "When another file takes a name"
+# WATCHING.md, "When a file is moved"
 SHARED = Cause("a later file has some of this one's rows, or cannot be compared with it")
 # DESIGN.md, "The roster", rule 6
 SUSPECT = Cause("a later version is suspect")

@@ -1,4 +1,4 @@
-//! What is signed and passed on. docs/FORMAT.md has the bytes.
+//! What is signed and passed on. docs/FORMAT.md has the bytes of an order.
 
 #![allow(missing_docs, reason = "a type's comment covers the fields that have none")]
 
