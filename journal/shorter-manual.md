@@ -63,7 +63,7 @@ The newcomer did not try DuckDB over S3, a gateway's S3, or a whole drain. rclon
 | Option | Words | Why or why not |
 |---|--:|---|
 | Move the three specifications out of the manual | About 48,000 | Nobody would read less. |
-| Cut them to 12,000, as a review proposed | Not tried | The stored bytes, the roster and the packers alone take about 14,000, and a reader needs all of those. |
+| Cut them to 12,000, as a review proposed | Not tried | The stored bytes, the roster and the packers alone take about 13,000, and a reader needs all of those. |
 | **Cut each page by what it alone must say** | About 44,500 | Chosen. The specifications keep 19,300 of 25,700, and all else keeps about half. |
 
 **What was left out, and where it still is.** `git show 0603049e1:docs/FORMAT.md`, and the same for any other page, has the old text.
