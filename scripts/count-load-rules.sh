@@ -7,7 +7,7 @@ commit=${1:-HEAD}
 src=crates/sync/src
 paths="$src/line $src/speeds $src/lateness.rs $src/follower/load.rs $src/follower/fetch $src/follower/announce.rs
     $src/publisher/pace.rs $src/publisher/referral.rs $src/engine/transmit.rs
-    crates/node/src/net/connection.rs crates/node/src/net/window.rs crates/reader/src/window.rs"
+    crates/node/src/net/connection.rs crates/node/src/net/window.rs crates/reader/src/fetch/window.rs"
 in_limits='BOOKED_AHEAD|QUEUE_STEP|QUEUE_WAIT|WANTS|WANTS_PER_CONN|WANT_BYTES|WANT_TIMEOUT|STRIPES'
 elsewhere="$in_limits|SHORT_QUEUE|SHORT_WAIT|MOST_DELEGATED_BYTES|WORTH_MOVING_RTTS|MOVES"
 messages='Busy|Full|Crowded|Queue|Later|Insist|Mark|Echo|Delegate|Padding|PaddingReceived|Speed|Refer'

@@ -6,7 +6,7 @@ use std::ops::Range;
 use blindmesh_seal::ObjectId;
 use rusqlite::ErrorCode;
 
-use crate::guest::AWAITS_AN_ANALYST;
+use crate::keys::guest::AWAITS_AN_ANALYST;
 use crate::{Doubt, Doubts, Flaw};
 
 /// The result of listing or reading.

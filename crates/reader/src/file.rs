@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use crate::catalog::Object;
-use crate::layout::{Layout, fingerprint};
-use crate::object::Located;
+use crate::fetch::object::Located;
+use crate::resolve::layout::{Layout, fingerprint};
 use crate::tasks::ahead;
 use crate::{Error, Fingerprint, Reader, Result, Step, is_time_doubtful};
 

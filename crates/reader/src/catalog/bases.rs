@@ -12,7 +12,7 @@ use blindmesh_seal::{Base, BatchRef, MachineId};
 use rusqlite::{Connection, OptionalExtension, params};
 
 use super::Snapshot;
-use crate::object::Located;
+use crate::fetch::object::Located;
 use crate::{Error, Result};
 
 /// Neighbouring versions share nearly all their bases, so a query keeps this many.

@@ -12,7 +12,7 @@ use rusqlite::{Connection, OptionalExtension, params};
 use super::hashes::{self, Entry};
 use super::{Arrival, eras};
 use crate::Result;
-use crate::versions::{Replaced, Story};
+use crate::resolve::versions::{Replaced, Story};
 
 /// Each batch of a tangled life costs a look at all the others. One with more than this proves nothing, and costs no more.
 const MOST_BATCHES: usize = 2 * CHAIN_LINKS as usize;

@@ -14,7 +14,7 @@ use super::hashes::{self, Entry, Merge};
 use super::row::{Key, checksum};
 use super::{Snapshot, create, lives};
 use crate::Result;
-use crate::versions::{Follow, History, Rank, Story};
+use crate::resolve::versions::{Follow, History, Rank, Story};
 
 const PRODUCER: MachineId = MachineId::from_bytes([1; 32]);
 const BATCH: BatchId = BatchId::from_bytes([2; 32]);

@@ -9,7 +9,7 @@ use rusqlite::{Connection, OptionalExtension, params};
 
 use super::hashes::Entry;
 use super::{Arrival, forks};
-use crate::versions::{Comeback, History, Story};
+use crate::resolve::versions::{Comeback, History, Story};
 use crate::{Error, Result};
 
 /// The history that was last read, by its revision. Names are read in order, so one is enough.

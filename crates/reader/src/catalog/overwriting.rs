@@ -6,7 +6,7 @@ use rusqlite::{Connection, OptionalExtension, params};
 use super::Snapshot;
 use super::row::{Key, Object};
 use crate::Result;
-use crate::versions::Rank;
+use crate::resolve::versions::Rank;
 
 /// Whether a part of this size says that its file is a database which has every row of the one before.
 ///

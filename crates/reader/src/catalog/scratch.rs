@@ -10,7 +10,7 @@ use crate::Result;
 pub(crate) struct Scratch {
     writer: Mutex<Writer>,
     last_history: LastHistory,
-    retracted: crate::comparing::Memo,
+    retracted: crate::content::comparing::Memo,
 }
 
 impl Scratch {

@@ -11,7 +11,7 @@ use rusqlite::{Connection, OptionalExtension, Params, params};
 use super::row::{Details, Key, Object};
 use super::{Snapshot, overwriting};
 use crate::Result;
-use crate::versions::Rank;
+use crate::resolve::versions::Rank;
 
 const SELECT: &str = "SELECT file, name, tier, major, minor, first, last FROM spans";
 

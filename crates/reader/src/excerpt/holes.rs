@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::outline::Outline;
 use super::source::{NoShortcut, Source, Tried, batches_at, head_at};
 use crate::catalog::Arrival;
-use crate::indexer::describe;
+use crate::catalog::indexer::describe;
 use crate::whole::{Fate, Hole, Log, all_holes, doubts_about};
 use crate::{Absence, Doubt};
 

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Excerpt, Producer, Want};
 use crate::Doubts;
-use crate::seeds::SEED_LIFETIME;
+use crate::keys::seeds::SEED_LIFETIME;
 
 const MOST_EXCERPTS: usize = 32;
 

@@ -42,11 +42,11 @@ pub(crate) use self::unfold::{Placed, parts_back, parts_of};
 pub use self::view::Shortcuts;
 pub(crate) use self::view::{FEW_POSITIONS, View, few_positions, stations_of};
 use crate::Result;
+use crate::catalog::visibility::Visibility;
 use crate::catalog::{Arrival, Scratch, Snapshot};
-use crate::layout::Lookup;
 use crate::library::Folded;
+use crate::resolve::layout::Lookup;
 use crate::tasks::blocking;
-use crate::visibility::Visibility;
 
 pub(crate) struct Excerpt {
     /// It says which stretches had to be read, so a later one must not judge them.

@@ -13,12 +13,12 @@ use super::log::{LIFE_POSITIONS, Log, Unread};
 use super::rows::InPeriod;
 use super::times::Times;
 use crate::catalog::Object;
-use crate::conflict::Rivals;
-use crate::layout::{Layout, Parts};
 use crate::library::{Line, Summary};
-use crate::naming::{Files, Tie, other_files_of};
+use crate::resolve::conflict::Rivals;
+use crate::resolve::layout::{Layout, Parts};
+use crate::resolve::naming::{Files, Tie, other_files_of};
+use crate::resolve::versions::Follow;
 use crate::resolve::{Which, resolve};
-use crate::versions::Follow;
 use crate::{Doubt, Doubts, Flaw, Result};
 
 /// What a read wants of one station. Names are full ones.

@@ -16,12 +16,12 @@ use futures_util::future::{BoxFuture, join, try_join_all};
 
 use super::FEW_POSITIONS;
 use super::source::{Labelled, NoShortcut, OpenBatch, Source, Tried};
-use crate::cache::Cache;
+use crate::fetch::cache::Cache;
+use crate::fetch::object::{Located, Opened};
+use crate::fetch::rebuild::Plaintext;
+use crate::keys::seeds::Effort;
 use crate::library::Address;
-use crate::object::{Located, Opened};
 use crate::reader::Parts;
-use crate::rebuild::Plaintext;
-use crate::seeds::Effort;
 use crate::tasks::blocking;
 use crate::whole::Unanswered;
 use crate::{Demand, Reader};

@@ -10,9 +10,9 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 
 use crate::catalog::Arrival;
-use crate::indexer::describe_with;
+use crate::catalog::indexer::describe_with;
+use crate::fetch::object::Located;
 use crate::library::Address;
-use crate::object::Located;
 
 /// A batch that is this near to a run's tip is found by walking there, which takes no archive's word.
 pub(crate) const NEAR_POSITIONS: u64 = 16;

@@ -16,7 +16,7 @@ use super::source::{NoShortcut, Source, Tried};
 use super::times::Times;
 use crate::Doubts;
 use crate::library::{Folded, Root};
-use crate::naming::Files;
+use crate::resolve::naming::Files;
 use crate::tasks::blocking;
 
 /// One step reads no more of a stretch than this, and no more stretches, which bounds its memory.

@@ -12,11 +12,11 @@ use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use super::source::{Labelled, NoShortcut, OpenBatch, Source, Tried, batches_at, walk_back};
 use super::{Remote, View};
 use crate::feed::unfollowed;
-use crate::layout::Lookup;
+use crate::fetch::object::{Located, Opened};
+use crate::fetch::pipeline::unpack;
+use crate::fetch::rebuild::Plaintext;
 use crate::library::Folded;
-use crate::object::{Located, Opened};
-use crate::pipeline::unpack;
-use crate::rebuild::Plaintext;
+use crate::resolve::layout::Lookup;
 use crate::{Error, Reader, Result};
 
 const PARTS_AT_ONCE: usize = 2048;

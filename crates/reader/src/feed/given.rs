@@ -14,9 +14,9 @@ use rangemap::RangeSet;
 use super::{Arrived, Bookmark, Feed, unfollowed};
 use crate::catalog::displacement;
 use crate::excerpt::{Outline, Source, batches_at, head_at};
-use crate::layout::{Lookup, joints_of};
-use crate::naming::Files;
-use crate::period::labelled;
+use crate::list::period::labelled;
+use crate::resolve::layout::{Lookup, joints_of};
+use crate::resolve::naming::Files;
 use crate::{Doubt, Error, File, Reader, Result, Shortcuts};
 
 /// Beside forks that are still to come, no more of the passed objects than this are looked up. The rest count as not passed.

@@ -28,12 +28,12 @@ use self::debts::{Debts, Hold, Turn};
 pub use self::given::{Given, Holding, Origin};
 pub use self::moves::Chosen;
 pub use self::times::{RowTimes, Skimmer};
+use crate::catalog::visibility::Visibility;
 use crate::excerpt::{
     Labelled, NoShortcut, OpenBatch, Outline, Remote, Source, Tried, batches_at, joined, stations_of,
     take_first, trusted_runs,
 };
-use crate::object::Located;
-use crate::visibility::Visibility;
+use crate::fetch::object::Located;
 use crate::whole::producers_under;
 use crate::{Demand, Doubt, Doubts, Error, Reader, Result};
 

@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 use super::KeyDuties;
 use super::TURN;
 use super::rewrap::Backoff;
-use crate::seeds::{Effort, parse_keyed};
+use crate::keys::seeds::{Effort, parse_keyed};
 
 /// Each analyst checks its own choice of archives, so that no liar can show them all a good rewrap
 /// that it keeps from the rest. Where each archive has only a share, it checks them all.

@@ -15,8 +15,8 @@ use tokio::time::{sleep, timeout};
 
 use super::rewrap::Backoff;
 use super::{KeyDuties, POLL_INTERVAL, Turn};
-use crate::guest::now_s;
-use crate::seeds::Effort;
+use crate::keys::guest::now_s;
+use crate::keys::seeds::Effort;
 use crate::tasks::blocking;
 
 /// The attempts that are remembered. A hostile gateway can make any number of capsules that never open.

@@ -5,10 +5,12 @@
 
 mod check;
 mod grant;
+pub(crate) mod guest;
 mod hand_out;
 mod keyring;
 mod last;
 mod rewrap;
+pub(crate) mod seeds;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,8 +25,8 @@ use tokio::time::{Instant, sleep};
 pub use self::grant::envelope_for;
 pub(crate) use self::keyring::{Keyring, Shut};
 pub use self::rewrap::Rewrapped;
-use crate::hedge::Hedger;
-use crate::seeds::Capsules;
+use crate::fetch::hedge::Hedger;
+use crate::keys::seeds::Capsules;
 use crate::{KeyStore, Network};
 
 /// How often each duty looks for work. It asks only this node's own engine.

@@ -20,7 +20,7 @@ use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, timeout};
 
 use super::{KeyDuties, Shut, Turn};
-use crate::seeds::Effort;
+use crate::keys::seeds::Effort;
 use crate::{Error, Result, Store};
 
 const PARALLEL_QUERIES: usize = 4;

@@ -12,7 +12,7 @@ use blindmesh_store::Run;
 use super::{Leaf, Root, Summary};
 use crate::catalog::Arrival;
 use crate::excerpt::{Source, Tried};
-use crate::versions::Rank;
+use crate::resolve::versions::Rank;
 
 /// What objects must share in order to cross.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

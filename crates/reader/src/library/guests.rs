@@ -15,9 +15,9 @@ use parking_lot::Mutex;
 use super::sheets::Page;
 use super::{Address, Library};
 use crate::excerpt::{Remote, Source};
-use crate::guest::now_s;
-use crate::hedge::{Hedger, Verdict};
+use crate::fetch::hedge::{Hedger, Verdict};
 use crate::keys::Keyring;
+use crate::keys::guest::now_s;
 use crate::{KeyStore, Network};
 
 /// A root is handed out again once it covers this much more. Archives never get back the room of the one that it replaces.

@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 
 use super::times::{ALWAYS, Times, hull, meet};
 use crate::excerpt::OpenBatch;
-use crate::versions::{EARLIEST_TIME, is_time_doubtful};
+use crate::resolve::versions::{EARLIEST_TIME, is_time_doubtful};
 
 /// A station's names mostly fall into a few folders, each in order of date.
 const MOST_RANGES: usize = 8;

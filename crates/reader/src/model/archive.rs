@@ -14,15 +14,15 @@ use bytes::Bytes;
 use futures_util::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 
-use crate::evidence::Evidence;
+use crate::catalog::labels::Digest;
+use crate::content::evidence::Evidence;
 use crate::excerpt::{
     Excerpt, Labelled, NoShortcut, OpenBatch, Pace, Producer, Source, Tried, excerpt_station, parts_of,
     run_of,
 };
-use crate::labels::Digest;
-use crate::layout::{Layout, Lookup};
 use crate::library::{Address, Check, Manifest, Press, Root, Sizes};
-use crate::naming::Files;
+use crate::resolve::layout::{Layout, Lookup};
+use crate::resolve::naming::Files;
 use crate::resolve::{Resolved, Which, resolve};
 use crate::whole::{Fate, Log, all_holes, doubts_about};
 use crate::{Browse, Doubts, Entry, Result, Shortcuts, Want};
@@ -260,7 +260,7 @@ impl Given {
 impl Lookup for Reading<'_> {
     async fn query<R: Send + 'static>(
         &self,
-        query: impl Fn(&crate::catalog::Snapshot, &crate::visibility::Visibility) -> Result<R>
+        query: impl Fn(&crate::catalog::Snapshot, &crate::catalog::visibility::Visibility) -> Result<R>
         + Send
         + Sync
         + 'static,

@@ -6,7 +6,7 @@ use blindmesh_seal::{MachineId, ObjectId};
 
 use super::keeper::Stop;
 use super::{Pins, Scope};
-use crate::layout::Lookup;
+use crate::resolve::layout::Lookup;
 
 /// A base is noted as a growing file is, under a number that is made from its id.
 pub(super) fn number_of(base: ObjectId) -> u64 {

@@ -10,12 +10,12 @@ use futures_util::{StreamExt, stream};
 
 use super::keeper::ARRIVALS_AT_ONCE;
 use super::{Pins, heard_if_enough};
-use crate::guest::is_in_scope;
-use crate::ranges::Ciphertext;
-use crate::seeds::{Effort, capsules_of};
-use crate::slices::cut;
+use crate::fetch::ranges::Ciphertext;
+use crate::fetch::slices::cut;
+use crate::fetch::window::read_ahead;
+use crate::keys::guest::is_in_scope;
+use crate::keys::seeds::{Effort, capsules_of};
 use crate::tasks::blocking;
-use crate::window::read_ahead;
 use crate::{Error, Reader, Result, Store};
 
 /// About the memory that a piece takes beside its bytes.

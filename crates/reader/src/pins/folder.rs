@@ -11,8 +11,8 @@ use rusqlite::{Connection, Row, params_from_iter};
 
 use super::locker::checked;
 use crate::Result;
-use crate::database::{self, Leftovers, Pages};
-use crate::secrecy::Secrecy;
+use crate::catalog::secrecy::Secrecy;
+use crate::content::database::{self, Leftovers, Pages};
 
 const DATABASE: &str = "pins.sqlite";
 

@@ -16,12 +16,12 @@ use tokio::time::{Instant, sleep_until};
 
 use super::locker::{BLOCK_BYTES, Shelves};
 use super::{Pins, Scope, Walk};
-use crate::indexer::describe;
-use crate::layout::Lookup;
-use crate::naming::possible_tags;
-use crate::ranges::Ciphertext;
+use crate::catalog::indexer::describe;
+use crate::fetch::ranges::Ciphertext;
+use crate::keys::seeds::{Effort, Seeds, capsules_of};
+use crate::resolve::layout::Lookup;
+use crate::resolve::naming::possible_tags;
 use crate::rounds::after_change;
-use crate::seeds::{Effort, Seeds, capsules_of};
 use crate::tasks::blocking;
 use crate::whole::{is_offline, producers_under};
 use crate::{Error, Result};

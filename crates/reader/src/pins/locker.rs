@@ -20,7 +20,7 @@ use rusqlite::{Connection, OptionalExtension, params};
 
 use super::folder::Folder;
 use super::{Pinned, Scope};
-use crate::secrecy::Secrecy;
+use crate::catalog::secrecy::Secrecy;
 use crate::tasks::blocking;
 use crate::{Error, Result};
 
@@ -306,7 +306,7 @@ impl Shelves<'_> {
 
     /// Fails unless every page is intact, and every row that has a checksum.
     fn verify(&self) -> Result<()> {
-        crate::database::forget_cached(self.0)?;
+        crate::content::database::forget_cached(self.0)?;
         if self.0.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0))? != "ok" {
             return Err(Error::CatalogDamaged);
         }

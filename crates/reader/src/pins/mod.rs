@@ -29,11 +29,11 @@ pub(crate) use self::folder::erase_folder;
 use self::keeper::Stop;
 pub(crate) use self::locker::Locker;
 use crate::catalog::Object;
-use crate::guest::is_in_scope;
-use crate::indexer::Indexer;
-use crate::ranges::Ranges;
+use crate::catalog::indexer::Indexer;
+use crate::fetch::ranges::Ranges;
+use crate::keys::guest::is_in_scope;
+use crate::keys::seeds::Capsules;
 use crate::rounds::Rounds;
-use crate::seeds::Capsules;
 use crate::whole::producers_under;
 use crate::{Absence, Absent, Answer, Doubt, Doubts, Error, Logs, Mirrored, Network, Reader, Result, Store};
 

@@ -6,8 +6,8 @@ use std::ops::Range;
 use rangemap::RangeSet;
 
 use super::Salvage;
-use crate::layout::Layout;
-use crate::object::Located;
+use crate::fetch::object::Located;
+use crate::resolve::layout::Layout;
 use crate::tasks::at_once;
 use crate::{Error, Result, Stat};
 

@@ -12,7 +12,7 @@ use blindmesh_sync::{Certainty, Roll};
 use super::Untold;
 use super::accounts::Named;
 use crate::catalog::Object;
-use crate::guest::AWAITS_AN_ANALYST;
+use crate::keys::guest::AWAITS_AN_ANALYST;
 use crate::{Conflict, Flaw, Result, Uninvited};
 
 /// How many archives, or doubts, a message spells out.

@@ -27,8 +27,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::claims::{self, POLL_INTERVAL};
 use super::{Absence, is_offline};
-use crate::hedge::{self, Hedger, LATE, SOLE_TIMEOUT, Verdict};
-use crate::ranges::{Patience, READ_TIMEOUT};
+use crate::fetch::hedge::{self, Hedger, LATE, SOLE_TIMEOUT, Verdict};
+use crate::fetch::ranges::{Patience, READ_TIMEOUT};
 use crate::tasks::{Turns, blocking};
 use crate::{Logs, Network};
 

@@ -51,10 +51,10 @@ pub(crate) use self::roll_call::is_offline;
 pub use self::write_off::Loss;
 pub(crate) use self::write_off::are_written_off;
 use crate::catalog::Snapshot;
-use crate::guest::{Uninvited, is_in_scope};
-use crate::hedge::Hedger;
-use crate::indexer::Indexer;
-use crate::layout::Lookup;
+use crate::catalog::indexer::Indexer;
+use crate::fetch::hedge::Hedger;
+use crate::keys::guest::{Uninvited, is_in_scope};
+use crate::resolve::layout::Lookup;
 use crate::{Error, Host, Logs, Network, Result, Store};
 
 /// The store's file of the suspect data that this machine's operator does not expect to see.
