@@ -96,8 +96,12 @@ struct Cli {
     command: Command,
 }
 
+/// Eight hex digits, which differ between any two builds. `build.rs` works them out.
+const BUILD: &str = env!("BLINDMESH_BUILD");
+
 /// Runs the command that the arguments give. The first is the program's name.
 pub fn main(arguments: Vec<OsString>) -> ExitCode {
+    blindmesh_node::orders::declare_build(BUILD);
     let arguments = match launcher::launch(arguments) {
         Ok(launcher::Launched::Here(arguments)) => arguments,
         Ok(launcher::Launched::Ended(code)) => return code,
@@ -111,7 +115,7 @@ pub fn main(arguments: Vec<OsString>) -> ExitCode {
 
 fn version() -> &'static str {
     static VERSION: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
-        format!("{} ({})", clap::crate_version!(), blindmesh_node::upgrade::stamp())
+        format!("{} (build {BUILD}, {})", clap::crate_version!(), blindmesh_node::upgrade::stamp())
     });
     &VERSION
 }

@@ -52,7 +52,18 @@ impl Args {
         }
         let rows: Vec<_> = machines.iter().map(row).collect();
         output::table(
-            ["NAME", "ROLE", "STANDING", "ID", "ADMITTED BY", "ADDRESS", "SITE", "VERSION", "PLATFORM"],
+            [
+                "NAME",
+                "ROLE",
+                "STANDING",
+                "ID",
+                "ADMITTED BY",
+                "ADDRESS",
+                "SITE",
+                "VERSION",
+                "PLATFORM",
+                "BUILD",
+            ],
             &rows,
         )?;
         let stations: Vec<_> =
@@ -75,7 +86,7 @@ impl Args {
     }
 }
 
-fn row(Line { machine, facts, .. }: &Line) -> [String; 9] {
+fn row(Line { machine, facts, .. }: &Line) -> [String; 10] {
     let standing = match machine {
         Machine { void: true, .. } => paint(WARN, "void").to_string(),
         Machine { removed: true, .. } => paint(BAD, "removed").to_string(),
@@ -94,6 +105,7 @@ fn row(Line { machine, facts, .. }: &Line) -> [String; 9] {
         optional(&machine.site),
         optional(&facts.version),
         optional(&facts.platform),
+        optional(&facts.build),
     ]
 }
 

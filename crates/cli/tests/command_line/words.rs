@@ -30,7 +30,8 @@ fn assert_transcript(name: &str, folder: &Path, lines: &[&str]) {
         (r"(?m)^(  (link|this month)) .*$", "$1 [BYTES]"),
         (r"127\.\d+\.\d+\.\d+:7411 *", "[ADDRESS]"),
         (r"(ADDRESS) +(SITE)", "$1 $2"),
-        (r"(?m) *\d+\.\d+\.\d+ +linux-\w+$", " [VERSION] [PLATFORM]"),
+        (r"(PLATFORM) +(BUILD)", "$1 $2"),
+        (r"(?m) *\d+\.\d+\.\d+ +linux-\w+ +[0-9a-f]{8}$", " [VERSION] [PLATFORM] [BUILD]"),
         (r"STORED +FREE +RADIO THIS MONTH +", "STORED FREE RADIO THIS MONTH "),
         (r"(?m)^(gateway-0) +([\d.]+ [kMGTP]?B +)+", "$1 [SIZES] "),
     ];

@@ -67,7 +67,7 @@ fn admit_crowd(fleet: &Fleet, count: usize) -> Result<()> {
         );
         let station =
             StationFacts { key: OrderSecret::of(&signer).key(), settings: Default::default(), storage: None };
-        let program = Program { version: "0.1.0".into(), platform: "linux-arm".into() };
+        let program = Program { version: "0.1.0".into(), platform: "linux-arm".into(), build: None };
         let description = Description {
             machine: signer.id(),
             serial: 1,

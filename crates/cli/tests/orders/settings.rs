@@ -18,6 +18,8 @@ fn members_shows_every_machines_version_and_each_stations_settings_card_and_spen
     fleet.start_all()?;
     gateway.put("photo", &bytes(0, 3_000_000))?;
     gateway.sync()?;
+    let version = String::from_utf8(gateway.output(gateway.plain_command(["--version"]))?)?;
+    let build = &version.split_once("(build ").unwrap().1[..8];
     for viewer in [ADA, "archive-2"] {
         // Storage is told to within a tenth, and spending to within a megabyte and a quarter.
         wait_until("every version, and the card", || {
@@ -25,6 +27,7 @@ fn members_shows_every_machines_version_and_each_stations_settings_card_and_spen
             let platform = format!("{}-{}", std::env::consts::OS, std::env::consts::ARCH);
             let station = all.iter().find(|it| it["name"] == WEIR).unwrap();
             Ok(all.iter().all(|it| it["version"] == env!("CARGO_PKG_VERSION") && it["platform"] == platform)
+                && all.iter().all(|it| it["build"] == build)
                 && station["storage"]["used_bytes"].as_u64() > Some(2_700_000)
                 && station["report"]["spent"].as_u64() > Some(1_750_000))
         })?;

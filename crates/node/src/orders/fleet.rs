@@ -6,7 +6,7 @@ use std::sync::Arc;
 use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
 use blindmesh_sync::orders::{
-    Mail, Mailbag, Order, OrderId, Outcome, OwnSettings, Paper, Program, Slot, Stage, Storage,
+    Mail, Mailbag, Order, OrderId, Outcome, OwnSettings, Paper, Slot, Stage, Storage,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,9 @@ pub struct Fleet {
 pub struct MachineFacts {
     /// Such as `0.1.0`. `None` until it has told.
     pub version: Option<String>,
+    /// Such as `3fa9c2d1`, as `--version` prints it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub build: Option<String>,
     /// Such as `linux-aarch64`.
     pub platform: Option<String>,
     /// A gateway's card, to within a tenth or a megabyte.
@@ -152,10 +155,11 @@ impl Fleet {
         let description = self.bag.description(machine);
         let program =
             if machine == self.me { Some(this_program()) } else { description.map(|it| it.program.clone()) };
-        let (version, platform) = program.map(|Program { version, platform }| (version, platform)).unzip();
+        let build = program.as_ref().and_then(|it| it.build.clone());
+        let (version, platform) = program.map(|it| (it.version, it.platform)).unzip();
         let station = description.and_then(|it| it.station);
         let settings = station.map(|it| self.settings(machine, it.settings)).unwrap_or_default();
-        MachineFacts { version, platform, storage: station.and_then(|it| it.storage), settings }
+        MachineFacts { version, build, platform, storage: station.and_then(|it| it.storage), settings }
     }
 
     fn settings(&self, gateway: MachineId, own: OwnSettings) -> BTreeMap<String, SettingLine> {

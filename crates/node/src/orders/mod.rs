@@ -69,9 +69,17 @@ pub(crate) enum Orders {
     Station(Arc<Station>),
 }
 
+static BUILD: std::sync::OnceLock<&str> = std::sync::OnceLock::new();
+
+/// Says which build this program is, before any node is opened. Only the program can know, since it is built last.
+pub fn declare_build(build: &'static str) {
+    BUILD.get_or_init(|| build);
+}
+
 fn this_program() -> Program {
     use std::env::consts::{ARCH, OS};
-    Program { version: env!("CARGO_PKG_VERSION").to_owned(), platform: format!("{OS}-{ARCH}") }
+    let (version, build) = (env!("CARGO_PKG_VERSION").to_owned(), BUILD.get().map(|&it| it.to_owned()));
+    Program { version, platform: format!("{OS}-{ARCH}"), build }
 }
 
 /// Since 1970, by this machine's clock.

@@ -75,6 +75,8 @@ pub struct Delivery {
 pub struct Program {
     #[n(0)] pub version: String,
     #[n(1)] pub platform: String,
+    /// Tells builds of one version apart. Before 0.2.0 there was none.
+    #[n(2)] pub build: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -244,7 +246,9 @@ impl Paper {
     fn is_within_bounds(&self) -> bool {
         match self {
             Self::Description(it) => {
-                is_word(&it.program.version) && is_word(&it.program.platform) && it.docket.is_within_bounds()
+                let Program { version, platform, build } = &it.program;
+                [version, platform].into_iter().chain(build).all(|it| is_word(it))
+                    && it.docket.is_within_bounds()
             }
             Self::Order(Order { stage: Stage::Sealed(sealed), .. }) if sealed.len() > SEALED_ORDER_BYTES => {
                 false

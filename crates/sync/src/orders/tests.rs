@@ -40,7 +40,7 @@ fn docket(lines: impl IntoIterator<Item = (u64, Outcome)>) -> Docket {
 }
 
 fn description_of(version: &str, serial: u64, docket: Docket) -> Mail {
-    let program = Program { version: version.into(), platform: "linux-arm".into() };
+    let program = Program { version: version.into(), platform: "linux-arm".into(), build: None };
     let station =
         Some(StationFacts { key: OrderKey([9; 32]), settings: OwnSettings::default(), storage: None });
     Mail::sign(
