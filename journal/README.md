@@ -54,6 +54,7 @@ before any of this is in [the research](research.md). [The hard bugs](bugs/READM
 | [Orders](orders.md) | What carries settings and files down to a gateway, its key for them, and a ranking that went round in a circle |
 | [Upgrades from the office](upgrades.md) | A frozen protocol beside the engine, who judges a trial, and patches within 32 MiB |
 | [Traces of deliveries](traces-of-deliveries.md) | How a new card knows that a late file must not overwrite a later one |
+| [Ends outlast a gateway](ends-outlast-a-gateway.md) | What tells of an order's end stays in the mailbag after its gateway is out, and a laptop reads that before it hands orders down |
 | [Orders and old disks](orders-and-old-disks.md) | Gaps under a floor, vouchers against a lying archive, a lapse that can be undone, and an import that reads all first |
 | [Witnesses](witnesses.md) | Why neither a thief nor its archives can keep a removal from a gateway |
 | [Long uploads](long-uploads.md) | Resuming a large object after an outage, or at another archive |

@@ -7,7 +7,7 @@ This covers what changed from `c534f80c` to `b838b630`, except the watcher and t
 
 ## Orders that are handed down
 
-**A cancelled order can come into force** (`heir1`, open). A laptop that is put back from a backup still takes the order for open, and archives give out no mail about a gateway that is out.
+**A cancelled order can come into force** (`heir1`, [since mended](ends-outlast-a-gateway.md)). A laptop that is put back from a backup still takes the order for open, and archives give out no mail about a gateway that is out.
 The mend is for archives to give a laptop what they know of its ended orders, and for it to wait for that before it hands any down. That is a change of the protocol, so it was not made here.
 
 A laptop that keeps its disk hands down nothing that it has cancelled, even if the gateway was already out. An order keeps its end, and a removed admin's orders are refused as before.

@@ -6,6 +6,6 @@
 
 **Cause.** Lapsed mail is in no digest, and only its author gives it to archives.
 
-**Not fixed.** Archives could compare those cancellations too.
+**Fix.** [The mailbag keeps such a cancellation](../ends-outlast-a-gateway.md), so it is compared like any other mail. Archives of 3246982c no longer talk to this program.
 
-**Test.** Its script in `testing/known/bugs`, which is expected to fail.
+**Test.** Its script in `testing/known/settled`.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
 use blindmesh_sync::orders::{
-    Mail, Mailbag, Order, OrderId, Outcome, OwnSettings, Paper, Program, Slot, Stage, Storage,
+    Description, Mail, Mailbag, Order, OrderId, Outcome, OwnSettings, Paper, Program, Slot, Stage, Storage,
 };
 use serde::{Deserialize, Serialize};
 
@@ -147,9 +147,14 @@ impl Fleet {
         }
     }
 
+    /// What a gateway that is out last said is no longer so.
+    fn description(&self, machine: MachineId) -> Option<&Description> {
+        self.bag.description(machine).filter(|_| machine == self.me || self.roster.member(machine).is_some())
+    }
+
     /// What is known of a machine.
     pub fn facts(&self, machine: MachineId) -> MachineFacts {
-        let description = self.bag.description(machine);
+        let description = self.description(machine);
         let program =
             if machine == self.me { Some(this_program()) } else { description.map(|it| it.program.clone()) };
         let (version, platform) = program.map(|Program { version, platform }| (version, platform)).unzip();
@@ -187,7 +192,7 @@ impl Fleet {
     /// A gateway's open orders and its latest others, the oldest first.
     pub fn orders_to(&self, gateway: MachineId) -> Vec<OrderLine> {
         let mut all = BTreeMap::<OrderId, (Option<&Order>, Option<Outcome>)>::new();
-        let docket = self.bag.description(gateway).map(|it| &it.docket);
+        let docket = self.description(gateway).map(|it| &it.docket);
         let lapsed = self.lapsed.get(&gateway).into_iter().flatten();
         all.extend(
             lapsed.filter(|&&id| docket.is_none_or(|it| !it.has_ended(id))).map(|&id| (id, (None, None))),

@@ -166,6 +166,13 @@ impl Exchange {
         self.consulted.len() >= (COPIES - 1).min(cx.roster.archives().len() / 2)
     }
 
+    /// Whether it has caught up, with one archive at least, and no pull or refresh is outstanding.
+    pub fn has_what_archives_have(&self, cx: &Cx) -> bool {
+        let is_idle = self.pull.is_none() && self.due().next().is_none();
+        let has_heard = if self.refresh.is_some() { self.is_fresh(cx) } else { is_idle };
+        !cx.frugal && !self.consulted.is_empty() && self.has_caught_up(cx) && has_heard
+    }
+
     fn due(&self) -> impl Iterator<Item = ConnId> {
         let mut pulls = BTreeMap::<u64, usize>::new();
         for &(digest, is_pulled) in self.differing.values() {

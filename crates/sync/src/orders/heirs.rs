@@ -16,7 +16,7 @@ pub(super) fn is_heritable(cx: &Cx, order: &Order) -> bool {
     order.id.author == cx.me() && order.attachment.is_none() && order.stage != Stage::Cancelled
 }
 
-/// What this laptop owes to new gateways, given the mail of those that are out. It is sealed once their keys are known.
+/// What this laptop owes to new gateways, given its orders to those that are out. It is sealed once their keys are known.
 pub(super) fn owed(cx: &Cx, bag: &Mailbag, lapsed: &[Mail], drawer: &Drawer) -> Vec<Mail> {
     let mut heirs = BTreeMap::<MachineId, BTreeSet<OrderId>>::new();
     for order in lapsed.iter().filter_map(Mail::order).filter(|it| is_heritable(cx, it)) {
@@ -25,20 +25,16 @@ pub(super) fn owed(cx: &Cx, bag: &Mailbag, lapsed: &[Mail], drawer: &Drawer) -> 
             heirs.entry(heir).or_default().insert(order.id);
         }
     }
-    if heirs.is_empty() {
-        return Vec::new();
-    }
-    let (lapsed, mut mail) = (Mailbag::from_iter(lapsed.iter().cloned()), Vec::new());
+    let mut mail = Vec::new();
     for (gateway, mut ids) in heirs {
         let mates = cx.roster.station_mates(gateway);
-        let has_ended_at = |bag: &Mailbag, mate, id| {
+        let has_ended_at = |mate, id| {
             let order = bag.get(Slot::Order(mate, id)).and_then(Mail::order);
             order.is_some_and(|it| it.stage == Stage::Cancelled)
                 || bag.description(mate).is_some_and(|it| it.docket.has_ended(id))
         };
         ids.retain(|&id| {
-            bag.get(Slot::Order(gateway, id)).is_none()
-                && !mates.iter().any(|it| has_ended_at(bag, it.id, id) || has_ended_at(&lapsed, it.id, id))
+            bag.get(Slot::Order(gateway, id)).is_none() && !mates.iter().any(|it| has_ended_at(it.id, id))
         });
         let given = bag.orders_to(gateway).map(|it| it.0.id).filter(|it| it.author == cx.me());
         let mut serials = BTreeSet::from_iter(given.map(|it| it.serial));

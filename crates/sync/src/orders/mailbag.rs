@@ -2,13 +2,16 @@
 //!
 //! Each piece has a slot, and the greatest for a slot stands. An order is dropped once its gateway has signed that it has
 //! ended, or its author is no longer an admin. So mailbags that have had the same mail are alike, in whatever order it came.
+//!
+//! Of a gateway that is out, what tells of an order's end stays. It may be brought back or replaced, and a laptop from a backup
+//! would then give the order again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::MachineId;
 
-use super::{Attachment, Description, Mail, Order, OrderId, Paper};
+use super::{Attachment, Description, Mail, Order, OrderId, Paper, Stage};
 use crate::limits::{ALL_ATTACHMENT_BYTES, ATTACHMENTS, MAILBAG_PARTS, ORDER_BYTES_PER_PART};
 use crate::statement::prefix;
 
@@ -71,19 +74,27 @@ impl Slot {
         };
         usize::from(byte) % MAILBAG_PARTS
     }
+}
 
-    pub(super) fn is_allowed_by(self, roster: &Roster) -> bool {
-        match self {
-            Self::Description(machine) => roster.member(machine).is_some(),
-            Self::Transcript(id) => roster.is_admin(id.author),
-            // A void gateway may be readmitted, and a cancellation must be able to get there first.
-            Self::Order(gateway, id) => {
-                roster.is_admin(id.author)
-                    && matches!(roster.standing(gateway), Standing::Member | Standing::Void)
-                    && roster.machine(gateway).is_some_and(|it| it.role == Role::Gateway)
-            }
+/// If it is so of some mail, it is of any that outdoes that.
+fn is_allowed(roster: &Roster, mail: &Mail) -> bool {
+    let is_gateway = |id| roster.machine(id).is_some_and(|it| it.role == Role::Gateway);
+    match mail.paper() {
+        Paper::Description(it) => {
+            roster.member(it.machine).is_some() || is_gateway(it.machine) && it.docket.ended_count() > 0
+        }
+        Paper::Transcript(it) => roster.is_admin(it.id.author),
+        Paper::Order(it) => {
+            roster.is_admin(it.id.author)
+                && is_gateway(it.gateway)
+                && (it.stage == Stage::Cancelled || takes_orders(roster, it.gateway))
         }
     }
+}
+
+/// A void gateway may be readmitted.
+fn takes_orders(roster: &Roster, gateway: MachineId) -> bool {
+    matches!(roster.standing(gateway), Standing::Member | Standing::Void)
 }
 
 impl Default for Mailbag {
@@ -139,7 +150,7 @@ impl Mailbag {
         if self.get(slot).is_some_and(|ours| ours.rank() >= mail.rank()) || self.has_ended(slot) {
             return Verdict::Old;
         }
-        if !slot.is_allowed_by(roster) || !self.has_room_for(slot, mail) {
+        if !is_allowed(roster, mail) || !self.has_room_for(slot, mail) {
             return Verdict::Unfit;
         }
         if !is_genuine() {
@@ -200,15 +211,17 @@ impl Mailbag {
 
     /// Drops what the roster no longer allows, and returns it.
     pub(super) fn drop_lapsed(&mut self, roster: &Roster) -> Vec<Mail> {
-        let lapsed = Vec::from_iter(self.iter().map(Slot::of).filter(|slot| !slot.is_allowed_by(roster)));
+        let lapsed = Vec::from_iter(self.iter().filter(|mail| !is_allowed(roster, mail)).map(Slot::of));
         lapsed.into_iter().filter_map(|slot| self.remove(slot)).collect()
     }
 
-    /// Drops the old transcripts whose orders are neither open nor listed by any gateway.
-    pub(super) fn drop_spent_transcripts(&mut self) {
+    /// Drops the old transcripts whose orders are neither open nor listed by any member.
+    pub(super) fn drop_spent_transcripts(&mut self, roster: &Roster) {
         let (mut transcripts, mut named) = (BTreeSet::new(), BTreeSet::new());
         for mail in self.iter() {
             match mail.paper() {
+                Paper::Description(it) if roster.member(it.machine).is_none() => {}
+                Paper::Order(order) if !takes_orders(roster, order.gateway) => {}
                 Paper::Description(it) => named.extend(it.docket.lines().map(|(id, _)| id)),
                 Paper::Order(order) => _ = named.insert(order.id),
                 Paper::Transcript(transcript) => _ = transcripts.insert(transcript.id),

@@ -14,7 +14,7 @@ use super::exchange::{Exchange, send, send_mail};
 use super::mailbag::Verdict;
 use super::posting::{Posting, copies_wanted};
 use super::vouching::{Canvass, Question};
-use super::{Attachment, Description, Docket, Finished, Mail, Mailbag, Paper, Program, Slot, Stage};
+use super::{Attachment, Description, Docket, Finished, Mail, Mailbag, Paper, Program, Slot, heirs};
 use crate::cx::Cx;
 use crate::limits::MAIL_PER_MESSAGE;
 use crate::peers::Peer;
@@ -36,15 +36,11 @@ const LAPSED: usize = 20_000;
 pub(crate) struct PostOffice {
     bag: Mailbag,
     drawer: Drawer,
-    /// On a laptop: the orders and transcripts of admins who are out, and the orders to gateways that are. Only its own
-    /// cancellations among those are passed on.
-    /// On an archive too: what says that an order to such a gateway has ended.
+    /// On a laptop: the orders and transcripts of admins who are out, and its own orders to gateways that are. None is passed on.
     lapsed: Vec<Mail>,
-    /// How many of those have been cancelled since the start.
-    lapsed_cancellations: u64,
-    /// The archives that have been given this laptop's own. No comparison of mailbags would show that one lacks them.
-    given_lapsed: BTreeSet<ConnId>,
-    /// The files of those that are this laptop's own. They may stand again, and nobody else has kept them.
+    /// Whether some of those are to be handed down, once the archives have told which have ended.
+    owes_heirs: bool,
+    /// The files of the lapsed orders that are this laptop's own. They may stand again, and nobody else has kept them.
     own_lapsed_files: BTreeSet<Attachment>,
     file: BagFile,
     /// The edition of the mailbag that has what was last posted here.
@@ -94,14 +90,6 @@ pub struct PostalState {
     pub progress: [u64; 4],
 }
 
-fn is_cancellation(mail: &Mail) -> bool {
-    mail.order().is_some_and(|order| order.stage == Stage::Cancelled)
-}
-
-fn cancels_lapsed(cx: &Cx, mail: &Mail) -> bool {
-    is_cancellation(mail) && !Slot::of(mail).is_allowed_by(cx.roster)
-}
-
 /// What the node asks.
 impl PostOffice {
     /// Blocks.
@@ -111,8 +99,7 @@ impl PostOffice {
             bag,
             drawer,
             lapsed: Vec::new(),
-            lapsed_cancellations: 0,
-            given_lapsed: BTreeSet::new(),
+            owes_heirs: false,
             own_lapsed_files: BTreeSet::new(),
             file: BagFile::default(),
             posted_edition: 0,
@@ -134,7 +121,6 @@ impl PostOffice {
         };
         office.drop_lapsed(cx);
         office.file = BagFile::having(office.edition());
-        office.hand_down(cx);
         office.want_files();
         office
     }
@@ -144,7 +130,7 @@ impl PostOffice {
     }
 
     pub fn lapsed(&self) -> impl Iterator<Item = &Mail> {
-        self.lapsed.iter().filter(|mail| mail.description().is_none())
+        self.lapsed.iter()
     }
 
     pub fn drawer(&self) -> impl Iterator<Item = &Mail> {
@@ -153,7 +139,7 @@ impl PostOffice {
 
     /// It grows at each change to what is saved.
     fn edition(&self) -> u64 {
-        self.bag.edition() + self.drawer.edition() + self.lapsed_cancellations
+        self.bag.edition() + self.drawer.edition()
     }
 
     /// Signs a description of this machine, unless the one that stands is true.
@@ -187,22 +173,15 @@ impl PostOffice {
     /// Takes what this machine has signed: all of it, or none.
     pub fn post(&mut self, cx: &mut Cx, mail: &[Mail]) -> Result<(), NoRoom> {
         let slots = mail.iter().map(Slot::of).collect();
-        let (aside, mail): (Vec<_>, Vec<_>) = mail.iter().cloned().partition(|it| cancels_lapsed(cx, it));
         let mut bag = self.bag.clone();
         if mail.iter().any(|it| bag.add(cx.roster, it, || true) == Verdict::Unfit) {
             return Err(NoRoom);
         }
         self.bag = bag;
-        aside.into_iter().for_each(|it| self.set_aside(it));
+        self.lapsed.retain(|it| self.bag.get(Slot::of(it)).is_none());
         mail.iter().for_each(|it| self.drawer.account_for(&self.bag, it));
         self.on_posted(cx, slots);
         Ok(())
-    }
-
-    fn set_aside(&mut self, cancellation: Mail) {
-        self.lapsed.retain(|it| Slot::of(it) != Slot::of(&cancellation));
-        self.lapsed.push(cancellation);
-        self.lapsed_cancellations += 1;
     }
 
     /// Takes what is good in a courier's file.
@@ -233,7 +212,9 @@ impl PostOffice {
         let is_reading_spools = self.files.is_reading_spools();
         PostalState {
             is_saved: self.file.has(self.posted_edition),
-            is_in_step: self.exchange.is_fresh(cx) && (self.posting.is_idle() || in_reach == 0),
+            is_in_step: self.exchange.is_fresh(cx)
+                && !self.may_hand_down(cx)
+                && (self.posting.is_idle() || in_reach == 0),
             is_uploading: cx.role != Role::Archive
                 && !cx.frugal
                 && (is_reading_spools || fewest_sources < in_reach),
@@ -316,10 +297,7 @@ impl PostOffice {
             (Archive, Archive | Analyst, Post::WantMail { parts, have }) => {
                 Exchange::on_want_mail(cx, &self.bag, conn, parts, have)
             }
-            (_, Archive, Post::BagDigest(digest)) => {
-                self.give_lapsed_cancellations(cx, conn);
-                self.exchange.on_digest(cx, conn, digest)
-            }
+            (_, Archive, Post::BagDigest(digest)) => self.exchange.on_digest(cx, conn, digest),
             (_, Archive, Post::BagsDiffer(parts)) => self.exchange.on_differing(cx, &self.bag, conn, parts),
             (_, Archive, Post::MailSent(lacked)) => {
                 let lacked = self.exchange.on_mail_sent(cx, &self.bag, conn, lacked);
@@ -345,38 +323,6 @@ impl PostOffice {
         }
         self.advance(cx);
         Ok(())
-    }
-
-    fn give_lapsed_cancellations(&mut self, cx: &mut Cx, conn: ConnId) {
-        if cx.role != Role::Analyst || !self.given_lapsed.insert(conn) {
-            return;
-        }
-        let own =
-            Vec::from_iter(self.lapsed.iter().filter(|it| it.author() == cx.me() && is_cancellation(it)));
-        if !own.is_empty() {
-            send_mail(cx, &[conn], own);
-            // That has it save them now. And an earlier release, which turns them away, will not hold it against later mail.
-            let number = cx.next_number();
-            send(cx, conn, Post::WantKept(number));
-        }
-    }
-
-    /// An archive keeps a cancellation for a gateway that is out, since a restatement may bring that back.
-    fn take_lapsed_cancellation(&mut self, cx: &Cx, mail: &Mail) -> Verdict {
-        let is_for_a_gateway = mail
-            .order()
-            .and_then(|it| cx.roster.machine(it.gateway))
-            .is_some_and(|it| it.role == Role::Gateway);
-        if self.lapsed.iter().any(|it| Slot::of(it) == Slot::of(mail) && is_cancellation(it)) {
-            Verdict::Old
-        } else if !is_for_a_gateway || !cx.roster.is_admin(mail.author()) || self.lapsed.len() >= LAPSED {
-            Verdict::Unfit
-        } else if !mail.is_signed(cx.roster.mesh()) {
-            Verdict::Forged
-        } else {
-            self.set_aside(mail.clone());
-            Verdict::New
-        }
     }
 
     /// An archive that may have an old disk says nothing, and is asked again.
@@ -427,9 +373,6 @@ impl PostOffice {
     }
 
     fn add(&mut self, cx: &mut Cx, mail: &Mail) -> Verdict {
-        if cx.role == Role::Archive && cancels_lapsed(cx, mail) {
-            return self.take_lapsed_cancellation(cx, mail);
-        }
         let verdict = self.drawer.add_to(cx, &mut self.bag, mail);
         if verdict != Verdict::New {
             return verdict;
@@ -453,7 +396,6 @@ impl PostOffice {
     pub fn on_closed(&mut self, conn: ConnId) {
         self.askers.remove(&conn);
         self.early.remove(&conn);
-        self.given_lapsed.remove(&conn);
         self.turned_away.remove(&conn);
         self.exchange.on_closed(conn);
         self.posting.on_closed(conn);
@@ -467,13 +409,21 @@ impl PostOffice {
 impl PostOffice {
     pub fn on_roster_changed(&mut self, cx: &mut Cx) {
         self.drop_lapsed(cx);
-        self.hand_down(cx);
         self.exchange.retry();
+        if self.owes_heirs {
+            self.exchange.refresh(cx);
+        }
+    }
+
+    /// Any start may be from a backup, which takes an order for open that has ended since.
+    fn may_hand_down(&self, cx: &Cx) -> bool {
+        self.owes_heirs && self.exchange.has_what_archives_have(cx)
     }
 
     /// What finds no room is tried again at the next start, or change of the roster.
     fn hand_down(&mut self, cx: &mut Cx) {
-        let owed = super::heirs::owed(cx, &self.bag, &self.lapsed, &self.drawer);
+        self.owes_heirs = false;
+        let owed = heirs::owed(cx, &self.bag, &self.lapsed, &self.drawer);
         if owed.is_empty() {
             return;
         }
@@ -486,19 +436,13 @@ impl PostOffice {
 
     fn drop_lapsed(&mut self, cx: &Cx) {
         let dropped = self.bag.drop_lapsed(cx.roster);
-        let is_kept = |mail: &Mail| {
-            // A laptop that was shut all the while would bring the order back with its gateway.
-            let tells_of_an_end = is_cancellation(mail) && cx.roster.is_admin(mail.author())
-                || mail.description().is_some_and(|it| it.docket.ended_count() > 0);
-            // Only its author would know if an order were cancelled while its gateway is removed.
-            let is_listed = mail.author() == cx.me() || !cx.roster.is_admin(mail.author());
-            tells_of_an_end || cx.role == Role::Analyst && mail.description().is_none() && is_listed
-        };
+        // Only its author would know if an order were cancelled while its gateway is removed.
+        let is_listed = |mail: &Mail| mail.author() == cx.me() || !cx.roster.is_admin(mail.author());
+        let is_kept =
+            |mail: &Mail| cx.role == Role::Analyst && mail.description().is_none() && is_listed(mail);
         // Their author or their gateway may be back.
         for mail in std::mem::take(&mut self.lapsed).into_iter().chain(dropped) {
-            if !Slot::of(&mail).is_allowed_by(cx.roster)
-                || self.bag.add(cx.roster, &mail, || true) == Verdict::Unfit
-            {
+            if self.bag.add(cx.roster, &mail, || true) == Verdict::Unfit {
                 self.lapsed.extend(Some(mail).filter(is_kept));
             } else if mail.author() == cx.me() {
                 self.drawer.account_for(&self.bag, &mail);
@@ -507,6 +451,7 @@ impl PostOffice {
         self.lapsed.drain(..self.lapsed.len().saturating_sub(LAPSED));
         let own = self.lapsed.iter().filter(|mail| mail.author() == cx.me());
         self.own_lapsed_files = own.filter_map(|mail| mail.order()?.attachment).collect();
+        self.owes_heirs = !heirs::owed(cx, &self.bag, &self.lapsed, &self.drawer).is_empty();
     }
 
     pub fn on_finished(&mut self, cx: &mut Cx, finished: Finished) {
@@ -529,7 +474,7 @@ impl PostOffice {
         if cx.now >= self.next_sweep {
             self.next_sweep = cx.now + SWEEP_EVERY;
             self.drawer.sweep(cx, &self.bag, &self.lapsed);
-            self.bag.drop_spent_transcripts();
+            self.bag.drop_spent_transcripts(cx.roster);
         }
         // News goes ahead of the digest that it has changed, or everyone would pull it.
         self.advance(cx);
@@ -539,11 +484,13 @@ impl PostOffice {
     /// Does whatever has become due.
     pub fn advance(&mut self, cx: &mut Cx) {
         self.exchange.advance(cx, &mut self.bag);
+        if self.may_hand_down(cx) {
+            self.hand_down(cx);
+        }
         self.answer_the_early(cx);
         self.canvass.advance(cx);
         self.pass_on_news(cx);
-        let set_aside = |slot| self.lapsed.iter().find(|it| Slot::of(it) == slot && is_cancellation(it));
-        self.posting.advance(cx, |slot| self.bag.get(slot).or_else(|| set_aside(slot)));
+        self.posting.advance(cx, &self.bag);
         self.want_files();
         self.files.advance(cx, self.may_fetch(cx));
         self.offer_files(cx);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::exchange::{send, send_mail};
-use super::{Mail, Slot};
+use super::{Mailbag, Slot};
 use crate::cx::Cx;
 use crate::limits::COPIES;
 use crate::wire::Post;
@@ -67,7 +67,7 @@ impl Posting {
         self.round.iter_mut().for_each(|round| _ = round.unanswered.remove(&conn));
     }
 
-    pub fn advance<'a>(&mut self, cx: &mut Cx, mail_in: impl Fn(Slot) -> Option<&'a Mail>) {
+    pub fn advance(&mut self, cx: &mut Cx, bag: &Mailbag) {
         while !self.is_idle() && cx.conns.archives().any(|(_, open)| open.their_heads.is_some()) {
             let round = self.round.get_or_insert_with(|| Round {
                 number: cx.next_number(),
@@ -78,7 +78,7 @@ impl Posting {
                 copies: 0,
                 patient_until: cx.now + FIRST_PATIENCE,
             });
-            if !round.advance(cx, &mail_in) {
+            if !round.advance(cx, bag) {
                 return;
             }
             self.fewest_copies = Some(round.copies.min(self.fewest_copies.unwrap_or(usize::MAX)));
@@ -89,7 +89,7 @@ impl Posting {
 
 impl Round {
     /// Says whether it is over. So it is once all in reach have answered: they pass it on when the others are back.
-    fn advance<'a>(&mut self, cx: &mut Cx, mail_in: impl Fn(Slot) -> Option<&'a Mail>) -> bool {
+    fn advance(&mut self, cx: &mut Cx, bag: &Mailbag) -> bool {
         let lacking = copies_wanted(cx).saturating_sub(self.copies);
         if lacking == 0 {
             return true;
@@ -102,7 +102,7 @@ impl Round {
         for conn in best_archives(cx, more, |conn| !self.asked.contains(&conn)) {
             self.asked.insert(conn);
             self.unanswered.insert(conn);
-            send_mail(cx, &[conn], self.slots.iter().filter_map(|&slot| mail_in(slot)));
+            send_mail(cx, &[conn], self.slots.iter().filter_map(|&slot| bag.get(slot)));
             send(cx, conn, Post::WantKept(self.number));
         }
         self.unanswered.is_empty()

@@ -237,7 +237,9 @@ fn a_cancellation_for_a_removed_gateway_reaches_an_archives_disk_though_its_lapt
     laptop.finish_jobs();
     laptop.office = PostOffice::open(&mut laptop.kit.cx());
     let peer = laptop.kit.peer(ARCHIVES[0]);
-    assert!(laptop.hear(peer, Post::BagDigest(0)).contains(&genuine.hash()));
+    laptop.hear(peer, Post::BagDigest(0));
+    laptop.hear(peer, Post::BagsDiffer(vec![(id(WEIR).as_bytes()[0] % 64, 1)]));
+    assert!(laptop.hear(peer, Post::MailSent(vec![genuine.hash()])).contains(&genuine.hash()));
     assert!(laptop.hear(peer, Post::BagDigest(0)).is_empty());
 
     let peer = archive.kit.peer(ADMIN);
@@ -248,7 +250,7 @@ fn a_cancellation_for_a_removed_gateway_reaches_an_archives_disk_though_its_lapt
     assert!(posts(&mut archive.kit, peer.conn).is_empty());
     archive.finish_jobs();
     assert!(matches!(posts(&mut archive.kit, peer.conn)[..], [Post::Kept(7, true)]));
-    assert!(PostOffice::open(&mut archive.kit.cx()).lapsed().any(|it| it.hash() == genuine.hash()));
+    assert!(PostOffice::open(&mut archive.kit.cx()).bag().iter().any(|it| it.hash() == genuine.hash()));
 }
 
 #[test]
