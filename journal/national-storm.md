@@ -12,6 +12,9 @@ A third: 300 archives never settled on our machine, where each had a twentieth o
 
 A fourth: a thousandth of the bytes makes the floor 10 s, of which a gateway's check at its start takes most. Does the excess stay the same with ten times the bytes, or grow with them? And last, the verdict on the final code.
 
+For release 0.2.0 there is a fifth. `national-small` now meets its goal, since seats spare a start its dials. Does that hold with twenty times the producers, where the slowest waited for receipts?
+And do archives stay within 256 MiB, and gateways within 32, with the new roster and the larger program?
+
 ## How it is played
 
 | Option | |
