@@ -441,10 +441,7 @@ fn a_recording_is_compared_with_another_cards_copy_of_a_successor_that_has_a_gap
     assert_pass_with_vouching(&["--rows"], &[100_400_821]);
 }
 
-/// The branch has no name of its own, so this seed still breaks the promise that each row is in a listed file.
 #[test]
-fn a_log_that_is_aside_names_the_branch_that_another_card_of_its_era_gave_it() {
-    let played = Command::new(HISTORIES).args(["--rows", "--replay=110100218"]).output().unwrap();
-    let said = String::from_utf8_lossy(&played.stdout);
-    assert!(said.contains("incoming/1~1443c7cdc51d3423.csv conflicts with object 7\n"), "{said}");
+fn the_branch_that_another_card_of_its_era_gave_a_log_is_listed() {
+    assert_pass_with_vouching(&["--rows"], &[110_100_218]);
 }

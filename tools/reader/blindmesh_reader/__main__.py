@@ -70,7 +70,7 @@ def main():
     for name, (latest, doubts) in sorted(files.items()):
         for doubt in doubts:
             print(name, doubt, file=sys.stderr)
-        if rivals := dataset.branches_of_aside(latest) if dataset.is_aside(name, latest) else dataset.conflicts(latest):
+        if rivals := not dataset.is_aside(name, latest) and dataset.conflicts(latest):
             print(name, f"has a conflicting version, from another disk: {rivals[-1].id.hex()}", file=sys.stderr)
         try:
             free_name = f"{name}~{latest.id.hex()[:8]}" if name in folder_names else name

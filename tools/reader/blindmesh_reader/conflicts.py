@@ -102,6 +102,25 @@ class History:
         later = [it for it in old if it and _is_dated_later(it, latest) and not self._is_before_upgrade(it, latest)]
         return list(filter(conflicts, others)) + later
 
+    def ends_among(self, parts: list[Part]) -> list[Part]:
+        """Those that no greater one goes on from, the one that their name would read as first. They come the least first."""
+        ends: list[Part] = []
+        dots: list[Dot] = []
+        starts, is_had = set(), self.reached_by([])
+        for it in reversed(parts):
+            if not ends or it.dot and (not is_had(it) or self.is_replaced(it)):
+                ends += [it] if it.label.part.after is None or (it.end(), it.label.part.after) not in starts else []
+                dots.append(it.dot)
+                is_had = self.reached_by(dots)
+            starts.add((it.label.part.offset, it.label.part.before))
+        for _ in ends[1:]:
+            later = next((index for index, it in enumerate(ends) if self.is_proved_later(it, ends[0])), 0)
+            ends.insert(0, ends.pop(later))
+        return ends
+
+    def is_replaced(self, part: Part) -> bool:
+        return bool(part.dot) and part.dot[:2] in self._replaced
+
     def on_the_disk_of(self, version):
         """A test of whether this version reaches another with no heard dot."""
         return self.reached_by([version.dot])

@@ -137,7 +137,7 @@ class Dataset:
         for part in sorted((o for o in self.objects if o.label.part and not o.suspect), key=lambda o: o.label.part.offset):
             self._parts[part.producer, part.label.part.file].append(part)
         trusted = sorted((o for o in self.objects if not o.suspect), key=self._lateness)
-        order = self._is_later, self._is_on_disk_of, self._descends_from
+        order = self._is_later, self._is_on_disk_of, self._descends_from, self._ends_among, self._is_replaced
         self._places = Places(trusted, Evidence(self._station, *order, self._is_id_settled, self._text))
         last_retracted = {(file_of(o), o.label.name): o for o in trusted if o.hidden and o.label.part}
         stand_ins = ((o, self._places.shown_end(o)) for o in last_retracted.values())
@@ -212,12 +212,18 @@ class Dataset:
         return self.roster.machines[found.producer].station
 
     def _is_later(self, one, other):
-        lesser, greater = sorted([one, other], key=lambda o: self._lateness(o)[:1] + self._lateness(o)[1][:2])
+        lesser, greater = sorted([one, other], key=self._lateness)
         is_reversed = one.producer == other.producer and self._histories[one.producer].is_proved_later(lesser, greater)
         return one is not other and (one is greater) != is_reversed
 
     def _is_on_disk_of(self, earlier, later):
         return earlier.producer == later.producer and (not earlier.dot or self._histories[later.producer].on_the_disk_of(later)(earlier))
+
+    def _ends_among(self, parts: list[Object]) -> list[Object]:
+        return self._histories[parts[0].producer].ends_among(parts)
+
+    def _is_replaced(self, part: Object) -> bool:
+        return self._histories[part.producer].is_replaced(part)
 
     def _descends_from(self, later, earlier):
         joint = earlier.end(), earlier.label.part.after
@@ -326,21 +332,6 @@ class Dataset:
         found += self._saved_again(latest)
         found += [it for it in self._on_disks_put_back(latest) if it not in found and not begins_with(it)]
         return [other for other in found if not self._is_settled(other)]
-
-    def branches_of_aside(self, latest: Object) -> list[Object]:
-        """The ends that other disks of its era gave a file under the name that it has lost, if it lacks their bytes."""
-        span = latest.label.name, latest.era
-        parts = [o for o in self._parts.get(file_of(latest), []) if (o.label.name, o.era) == span and o.dot and not o.hidden]
-        ends, history = [latest], self._histories[latest.producer]
-        is_reached = history.reached_by([latest.dot] if latest.dot else [])
-        for part in sorted(parts, key=Object.lateness, reverse=True):
-            if part.id != latest.id and not is_reached(part):
-                ends.append(part)
-                is_reached = history.reached_by([it.dot for it in ends if it.dot])
-        others = [o for o in ends[1:] if not self._is_settled(o) and not self._descends_from(latest, o)]
-        ours = self._text(latest, False) if others else None
-        texts = ((o, self._text(o, False)) for o in reversed(others))
-        return [o for o, theirs in texts if ours is None or theirs is None or not ours.startswith(theirs)]
 
     def _on_disks_put_back(self, latest: Object) -> Iterator[Object]:
         """The watched files that had its name on the last disks to have come back, if those took over from its own."""

@@ -27,6 +27,9 @@ class Evidence:
     is_later: Callable[[Part, Part], bool]
     is_on_disk_of: Callable[[Part, Part], bool]
     descends_from: Callable[[Part, Part], bool]
+    #: The ends among one file's parts with one name and era, which come the earliest first. All but the first are side ends.
+    ends_among: Callable[[list[Part]], list[Part]]
+    is_replaced: Callable[[Part], bool]
     is_settled: Callable[[bytes], bool]
     #: What a file reads as up to a part, or None if that cannot be read. With True, retracted parts are read too.
     text: Callable[[Part, bool], bytes | None]
@@ -81,12 +84,16 @@ class Places:
         self._is = evidence
         self._named: dict[tuple[str, str], list[Part]] = defaultdict(list)
         self._parts: dict[object, list[Part]] = defaultdict(list)
-        self._ends: dict[object, dict[object, Part]] = defaultdict(dict)
+        spans: dict[tuple[object, str, object], list[Part]] = defaultdict(list)
         for it in trusted:
             self._named[evidence.station(it), it.label.name].append(it)
             if it.label.part:
                 self._parts[file_of(it)].append(it)
-                self._ends[file_of(it)][it.label.name, it.era] = it
+                spans[file_of(it), it.label.name, it.era].append(it)
+        self._spans = {span: evidence.ends_among(parts) for span, parts in spans.items()}
+        self._ends: dict[object, list[Part]] = defaultdict(list)
+        for (file, _, _), ends in self._spans.items():
+            self._ends[file] += ends
         self._text = cache(lambda key: evidence.text(self._by_id[key], False))
         self._by_id: dict[object, Part] = {}
 
@@ -122,7 +129,7 @@ class Places:
 
     def asides(self) -> dict[str, Part]:
         """The last part of each file that is aside, by its full name."""
-        ends = [end for ends in self._ends.values() for end in ends.values()]
+        ends = [end for ends in self._ends.values() for end in ends]
         ends += [it for named in self._named.values() if any(map(file_of, named)) for it in named if not file_of(it)]
         places = ((self._place(end), end) for end in ends)
         return {f"{self._is.station(end)}/{name}": end for name, end in places if name not in (None, end.label.name)}
@@ -131,7 +138,7 @@ class Places:
         """The full names under which a guess has hidden a file, each with the id that ends its warning."""
         found = {}
         for (station, name), named in self._named.items():
-            ends = (it for it in named if file_of(it) and it is self._ends[file_of(it)][name, it.era] and it.end())
+            ends = (it for it in named if file_of(it) and any(it is end for end in self._ends_beside(it)) and it.end())
             first = next(filter(self._is_hidden_by_a_guess, ends), None)
             if first and _warrant(named[-1]) != "declared" and not self._is.is_settled(join_id(first.id)):
                 found[f"{station}/{name}"] = join_id(first.id)
@@ -149,7 +156,7 @@ class Places:
 
     def _markers(self, end: Part) -> list[Part]:
         keys = [end.label.part.file, 2**64 - 1 - end.label.part.file] if end.label.part else []
-        return [it for key in keys for it in self._ends.get((end.producer, key), {}).values() if _is_merged(it)]
+        return [it for key in keys for it in self._ends.get((end.producer, key), []) if _is_merged(it)]
 
     def shown_end(self, end: Part) -> Part | None:
         """What a file reads as under the name of its last part, though that be retracted."""
@@ -299,18 +306,32 @@ class Places:
             return aside_name(name, int.from_bytes(end.id[:8], "big"))
         if not end.label.part.displaces and self._is.is_settled(end.id):
             return None
+        if self._ends_ahead_of(end):
+            return aside_name(name, int.from_bytes(end.id[:8], "big"))
         era = end.era[0] << 32 | end.era[1] if end.era else 0
         plain = aside_name(name, end.label.part.file)
-        ends = self._ends.get(file_of(end), {}).values()
-        is_taken = any(it.label.name == plain and it.era != end.era for it in ends)
+        is_taken = any(it.label.name == plain and it.era != end.era for it in self._ends.get(file_of(end), []))
         return aside_name(name, end.label.part.file ^ (~era & 2**64 - 1)) if later or is_taken else plain
 
     def _later_ends(self, end: Part) -> list[Part]:
-        ends = [it for it in self._ends.get(file_of(end), {}).values() if self._is.is_later(it, end)]
+        ends = [it for it in self._ends.get(file_of(end), []) if self._is.is_later(it, end)]
+        if any(it is end for it in self._ends_beside(end)):
+            ends = self._ends_ahead_of(end) + [it for it in ends if (it.label.name, it.era) != (end.label.name, end.era)]
         ends = [it for it in ends if not _is_merged(it) or self._merge_counts(it)]
         return sorted(ends, key=lambda it: sum(self._is.is_later(it, other) for other in ends))
 
+    def _ends_beside(self, part: Part) -> list[Part]:
+        return self._spans.get((file_of(part), part.label.name, part.era), [])
+
+    def _ends_ahead_of(self, part: Part) -> list[Part]:
+        """If it is a side end, the ends with its name and era that come before it."""
+        ends = self._ends_beside(part)
+        return ends[: next((index for index, it in enumerate(ends) if it is part), 0)]
+
     def _goes_on(self, end: Part, later: Part) -> bool:
+        if self._ends_ahead_of(end):
+            is_had = self._is.is_on_disk_of(end, later) and not self._is.is_replaced(end)
+            return is_had or self._is.descends_from(later, end)
         is_same_span = (end.label.name, end.era) == (later.label.name, later.era)
         are_old = not (end.label.part.displaces or later.label.part.displaces)
         return is_same_span or are_old or self._is.is_on_disk_of(end, later) or self._is.descends_from(later, end)

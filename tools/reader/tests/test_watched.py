@@ -296,7 +296,7 @@ class Watched(unittest.TestCase):
         said = subprocess.run(self.mesh.command("ada", "get", "gauge/level.csv", "-o", self.root / "out"), capture_output=True).stderr
         self.assertTrue(b"card was put back" in said and b"Another disk" not in said, said)
 
-    def test_a_log_that_is_aside_names_the_rows_that_another_card_of_its_era_added(self):
+    def test_the_rows_that_another_card_of_its_era_added_to_a_log_are_listed(self):
         def copy(machine, to):
             shutil.copytree(self.root / machine, self.root / to / machine, ignore=shutil.ignore_patterns("*sock*"))
 
@@ -330,9 +330,12 @@ class Watched(unittest.TestCase):
             self.write(b"x\n", "wb")
         folders = [root / archive for root in [self.root, self.root / "first"] for archive in self.mesh.archives]
         _, complaints, files = read(self.mesh.phrase, *folders)
-        self.assertEqual(sorted(files.values()), [b"1\n3\n4\n", b"x\n"])
-        (version,) = re.findall(r"level~\w+\.csv has a conflicting version.*(\b[0-9a-f]{64})", complaints)
-        command = self.mesh.command("nobody", "recover", "read", "-o", self.root / "out", *(f"--from={it}" for it in folders))
+        self.assertEqual(sorted(files.values()), [b"1\n2\n", b"1\n3\n4\n", b"x\n"])
+        (branch,) = (name for name, rows in files.items() if rows == b"1\n2\n")
+        (version,) = re.findall(rf"{branch} may have rows.*(\b[0-9a-f]{{64}})", complaints)
+        out = self.root / "out"
+        command = self.mesh.command("nobody", "recover", "read", "-o", out, *(f"--from={it}" for it in folders))
         command.remove("--json")
         said = subprocess.run(command, input=self.mesh.phrase, text=True, capture_output=True, timeout=PATIENCE_S).stderr
-        self.assertRegex(said, rf"level~\w+\.csv has a conflicting version.*get gauge/level.csv --version {version}")
+        self.assertEqual({str(it.relative_to(out)): it.read_bytes() for it in out.rglob("*.csv")}, files)
+        self.assertRegex(said, rf"{branch} .*settle {version}")

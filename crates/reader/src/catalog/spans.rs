@@ -5,7 +5,9 @@
 //!
 //! Limits are written `+?`, since SQLite compiles a statement again each time that a plain one is bound.
 
-use blindmesh_seal::{Displaces, Part, stem_of};
+use std::ops::Range;
+
+use blindmesh_seal::{Displaces, MachineId, Part, stem_of};
 use rusqlite::{Connection, OptionalExtension, Params, params};
 
 use super::row::{Details, Key, Object};
@@ -173,6 +175,29 @@ impl Snapshot<'_> {
             spans.extend(self.spans(&format!("{SELECT} {within} AND {side} LIMIT +?"), place)?);
         }
         Ok(spans)
+    }
+
+    /// A station's producers, each with its place, unless it has no file.
+    pub fn producers_with_files(&self, station: &str) -> Result<Vec<(MachineId, u32)>> {
+        let mut select = self.db.prepare_cached(
+            "SELECT id, place FROM producers WHERE EXISTS (SELECT 1 FROM beginnings WHERE station = ?1) AND name = ?1",
+        )?;
+        let rows =
+            select.query_map([station], |row| Ok((MachineId::from_bytes(row.get(0)?), row.get(1)?)))?;
+        Ok(rows.collect::<Result<_, _>>()?)
+    }
+
+    /// A station's spans in one rank that begin before the end of these ordinals, of the files that reach their start.
+    pub fn spans_across(&self, station: &str, rank: Rank, ordinals: Range<u64>) -> Result<Vec<Span>> {
+        let within = "s WHERE substr(name, 1, instr(name, '/') - 1) = ?1 AND tier = ?2 AND major = ?3 AND minor = ?4
+            AND first < ?6 AND EXISTS (
+                SELECT 1 FROM spans o WHERE o.file = s.file AND (o.tier, o.major, o.minor) = (?2, ?3, ?4) AND o.last >= ?5
+            )";
+        let [start, end] = [ordinals.start, ordinals.end].map(clamp);
+        self.spans(
+            &format!("{SELECT} {within}"),
+            params![station, rank.tier, rank.major, rank.minor, start, end],
+        )
     }
 
     /// The keys of the first few files after this place that began under a name with no knowledge of what that had.

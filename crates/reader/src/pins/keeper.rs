@@ -253,7 +253,7 @@ impl Pins {
                 (arrival.station.name.full_name(&label.name), label.part.map(|part| part.file));
             // A pin may name a file by what it is called since another displaced it. That pin may outlast one of the name itself.
             let tags = possible_tags(item.id, file, batch.era().map(|era| era.id));
-            let asides = tags.map(|tag| aside_name(&name, tag)).into_iter();
+            let asides = tags.into_iter().map(|tag| aside_name(&name, tag));
             let has_own_pin = |aside: &String| {
                 scope.prefixes.iter().any(|it| aside.starts_with(it) && !name.starts_with(it))
             };

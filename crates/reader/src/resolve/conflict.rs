@@ -105,41 +105,6 @@ impl Rivals<'_> {
         Ok(found)
     }
 
-    /// For a file that is aside, whose last part is the latest: the ends that other disks of the same era gave it under the name
-    /// that it has lost. Those have no names of their own.
-    pub fn branches_of_aside(&self, file: &Parts) -> Result<Vec<Conflict>> {
-        let Self { latest, snapshot, visibility, .. } = *self;
-        let Some((era, key)) = latest.era().zip(latest.key_of_file()) else { return Ok(Vec::new()) };
-        let history = snapshot.history(latest.producer())?;
-        let dots = latest.dot.iter().chain(latest.details.unsent_dots.iter().flatten());
-        let mut past = history.past_of(dots.copied().filter(|dot| !dot.is_heard), Follow::Own);
-        let unproved = history.outside(&past).remove(&era).filter(|it| it.start <= latest.ordinal());
-        let Some(unproved) = unproved else { return Ok(Vec::new()) };
-        let (name, mut others) = (&latest.key.name, Vec::new());
-        for span in snapshot.spans_of(key)?.iter().filter(|it| it.name == *name && it.covers(latest)) {
-            snapshot.versions_below(name, latest.key.rank, latest.ordinal() + 1, |other| {
-                let is_within = span.covers(&other) && unproved.start <= other.ordinal();
-                if let Some(dot) = other.dot.filter(|&dot| is_within && !history.covers(&past, dot))
-                    && other.file_id() == latest.file_id()
-                    && other.key.id != latest.key.id
-                    && visibility.shows(&other)
-                {
-                    history.extend(&mut past, dot);
-                    others.push(other);
-                }
-                Ok(is_within)
-            })?;
-        }
-        let mut found = Vec::new();
-        for other in others {
-            if !visibility.is_settled(other.key.id) && !file.descends_from(&other)? {
-                let (name, other_name) = (file.last.key.name.clone(), other.key.name);
-                found.push(Conflict { name, other_name, version: other.key.id, cause: Cause::Branch });
-            }
-        }
-        Ok(found)
-    }
-
     /// The retracted parts in whose place other parts are read. Only their bytes can show whether they are the same rows.
     fn saved_again(&self, file: &Parts) -> Result<Vec<Conflict>> {
         let (files, visibility, mut found) = (self.files(), self.visibility, Vec::new());

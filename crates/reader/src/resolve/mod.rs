@@ -440,9 +440,6 @@ impl<'a> Choice<'a> {
             doubts.extend(staleness.map(|flaw| Doubt::Flaw(last.key.name.clone(), flaw)));
             let rivals = Rivals { latest: last, is_alone: self.is_alone, snapshot, visibility };
             let mut conflicts = rivals.conflicts(&self.parts)?;
-            if let Some(end) = &self.aside {
-                conflicts.extend(Rivals { latest: end, ..rivals }.branches_of_aside(&self.parts)?);
-            }
             // A flaw tells of these, and they are no rivals.
             for later in &self.passed_over {
                 conflicts.retain(|it| it.version != later.key.id);

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use blindmesh_seal::{aside_name, earlier_name, name_before_aside};
 
-use super::place::{branch_tag, tag_of};
+use super::place::{branch_tag, id_tag, tag_of};
 use super::{Files, Place};
 use crate::Result;
 use crate::catalog::{Object, Span};
+use crate::content::comparing::station_of;
 
 const NAMES_PER_PAGE: usize = 4096;
 
@@ -46,6 +47,9 @@ impl Files<'_> {
         for span in spans.iter().filter(|span| span.name == name) {
             ends.extend(self.last_in(span)?);
         }
+        if ends.is_empty() {
+            ends = self.side_ends(&name)?;
+        }
         for end in ends {
             if matches!(self.place_of(&end)?, Place::Aside(it) if it == aside) {
                 return Ok(Some(end));
@@ -54,10 +58,18 @@ impl Files<'_> {
         Ok(None)
     }
 
+    fn side_ends(&self, name: &str) -> Result<Vec<Object>> {
+        let mut ends = Vec::new();
+        for span in self.forked_spans(name)?.get(name).into_iter().flatten() {
+            ends.extend(self.ends_in(span)?.into_iter().skip(1));
+        }
+        Ok(ends)
+    }
+
     /// The aside names that the files of a name may have. Each that it does have is among them.
     ///
     /// It does not go through the name's versions. A file is aside only if it is the last of an era or a lineage, if it
-    /// or the next one said that it overwrote nothing, or if just one of the two was put.
+    /// or the next one said that it overwrote nothing, or if just one of the two was put, or if it is at a fork.
     pub(super) fn possible_asides(&self, name: &str) -> Result<Vec<String>> {
         self.visibility.memo.possible_asides.to(name.to_owned(), || self.find_possible_asides(name))
     }
@@ -67,6 +79,14 @@ impl Files<'_> {
         // A rotation that keeps fifty files takes each through fifty names. What precedes a trusted object is trusted too.
         for last in &ends {
             files.extend(self.snapshot.keepers_that_stayed(name, last.key.rank, last.ordinal())?);
+            let history = self.snapshot.history(last.producer())?;
+            for forked in last.era().into_iter().flat_map(|era| history.forks_in(era)) {
+                self.snapshot.versions_below(name, last.key.rank, forked.start, |it| {
+                    let is_trusted = self.is_trusted(&it);
+                    files.extend(it.key_of_file().filter(|_| is_trusted));
+                    Ok(!is_trusted)
+                })?;
+            }
         }
         let keepers =
             if self.snapshot.has_overwriters(name)? { self.snapshot.keepers(name)? } else { Vec::new() };
@@ -81,7 +101,12 @@ impl Files<'_> {
                 ends.extend(self.last_in(span)?);
             }
         }
-        let mut names = Vec::new();
+        let mut names =
+            Vec::from_iter(self.side_ends(name)?.iter().map(|it| aside_name(name, id_tag(it.key.id))));
+        for span in self.forked_spans(name)?.get(name).into_iter().flatten() {
+            names.push(aside_name(name, branch_tag(span.file, span.rank.era())));
+            files.insert(span.file);
+        }
         for put in self.trusted_puts(name)? {
             if let Place::Aside(aside) = self.place_of(&put)? {
                 names.push(aside);
@@ -155,10 +180,13 @@ impl<'a> Names<'a> {
         for (at, _) in from.match_indices('~') {
             self.go_through(&from[..=at])?;
         }
+        let labelled = snapshot.first_name(from)?;
+        for name in [from].into_iter().chain(labelled.as_deref().filter(|it| it.starts_with(self.prefix))) {
+            self.go_through_forks(station_of(name))?;
+        }
         while self.asides.first().is_some_and(|name| name.as_str() < from) {
             self.asides.pop_first();
         }
-        let labelled = snapshot.first_name(from)?;
         let mut family = match self.next_family.take() {
             Some(known) if known.as_deref().is_none_or(|known| known >= from) => known,
             _ => snapshot.first_family(from)?,
@@ -175,6 +203,18 @@ impl<'a> Names<'a> {
             self.go_through(&start)?;
             family = snapshot.first_family(&format!("{start}\0"))?;
         }
+    }
+
+    /// A file that two disks have gone on with may be the only one that its name has had, and so be in no family.
+    fn go_through_forks(&mut self, station: &str) -> Result<()> {
+        if !station.is_empty() && self.gone_through.insert(station.to_owned()) {
+            let start = self.prefix.split('~').next().unwrap_or_default();
+            for name in self.files.forked_spans(station)?.keys().filter(|it| it.starts_with(start)) {
+                let asides = [self.files.possible_asides(name)?, self.files.possible_suspect_asides(name)?];
+                self.asides.extend(asides.into_iter().flatten().filter(|it| it.starts_with(self.prefix)));
+            }
+        }
+        Ok(())
     }
 
     fn go_through(&mut self, start: &str) -> Result<()> {

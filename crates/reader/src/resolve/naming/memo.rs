@@ -2,14 +2,15 @@
 //! the next file to the same ones.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
+use std::sync::Arc;
 
 use blindmesh_seal::{BatchId, Displaces};
 
 use super::{Neighbour, Place};
 use crate::Result;
-use crate::catalog::{Key, Object};
+use crate::catalog::{Key, Object, Span};
 use crate::resolve::versions::Rank;
 
 /// It holds for one catalog at one moment, as one [`Visibility`](crate::catalog::visibility::Visibility) shows that.
@@ -19,7 +20,8 @@ pub(crate) struct Memo {
     pub(super) successors: Answers<Row, Option<(Object, Displaces)>, 1024>,
     pub(super) starts: Answers<Row, Option<Object>, 1024>,
     pub(super) neighbours: Answers<(Row, bool), Vec<Neighbour>, 128>,
-    pub(super) lasts_of_spans: Answers<(u64, String, Rank), Option<Object>, 1024>,
+    pub(super) ends: Answers<(u64, String, Rank), Vec<Object>, 1024>,
+    pub(super) forked_spans: Answers<String, Arc<BTreeMap<String, Vec<Span>>>, 8>,
     pub(super) namesakes: Answers<Row, Option<Object>, 1024>,
     pub(super) asides: Answers<String, Option<Object>, 1024>,
     pub(super) possible_asides: Answers<String, Vec<String>, 32>,

@@ -5,12 +5,14 @@
 //! could know, the newer file may begin with it. Only their bytes can tell, in [`crate::content::comparing`].
 //!
 //! - `order` says which of two objects is the later, and whether one disk saved both.
+//! - `forks` finds each end of a file that two disks have gone on with in one era.
 //! - `place` gives one file's place, and `neighbours` the later files that may have its rows.
 //! - `leaving` decides whether a label may take a file out of the listing.
 //! - `asides` goes the other way, from names to the files that are aside.
 //! - `suspects` keeps a name for each file that would be aside if an admin vouched for it.
 
 mod asides;
+mod forks;
 mod leaving;
 mod memo;
 mod neighbours;

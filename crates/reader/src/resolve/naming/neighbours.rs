@@ -307,6 +307,9 @@ impl Files<'_> {
         if !is_a_taker && end.key_of_file().is_some_and(|file| holders.contains(&file)) {
             return Ok(false);
         }
+        if self.ends_ahead_of(end)?.iter().any(|it| it.key == other.key) {
+            return Ok(true);
+        }
         if tie == Tie::Unordered {
             return Ok(other.file_id() != end.file_id());
         }

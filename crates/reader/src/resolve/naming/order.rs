@@ -27,29 +27,14 @@ impl Files<'_> {
     /// The same, for many earlier objects of its machine.
     pub fn on_disk_of(&self, later: &Object) -> Result<impl Fn(&Object) -> bool + use<>> {
         let history = self.snapshot.history(later.producer())?;
-        let dots = later.dot.iter().chain(later.details.unsent_dots.iter().flatten());
-        let past = history.past_of(dots.copied().filter(|dot| !dot.is_heard), Follow::Own);
+        let past = history.past_of(later.own_dots(), Follow::Own);
         // The first release left no proof, and what is unsent is of this very disk.
         Ok(move |earlier: &Object| earlier.dot.is_none_or(|dot| history.covers(&past, dot)))
     }
 
     /// The last trusted part of a span.
     pub fn last_in(&self, span: &Span) -> Result<Option<Object>> {
-        self.visibility
-            .memo
-            .lasts_of_spans
-            .to((span.file, span.name.clone(), span.rank), || self.find_last_in(span))
-    }
-
-    fn find_last_in(&self, span: &Span) -> Result<Option<Object>> {
-        let mut found = None;
-        self.snapshot.versions_below(&span.name, span.rank.top_of_span(), span.last + 1, |it| {
-            let is_within = span.covers(&it);
-            found =
-                Some(it).filter(|it| is_within && it.key_of_file() == Some(span.file) && self.is_trusted(it));
-            Ok(is_within && found.is_none())
-        })?;
-        Ok(found)
+        Ok(self.ends_in(span)?.into_iter().next())
     }
 
     /// The first.
@@ -216,7 +201,8 @@ impl Files<'_> {
 
 /// `history` must be their machine's, if they have the same.
 fn is_later(one: &Object, other: &Object, history: &History) -> bool {
-    let ranks_above = (one.key.rank, one.ordinal()) > (other.key.rank, other.ordinal());
+    let ranks_above =
+        (one.key.rank, one.ordinal(), one.key.id) > (other.key.rank, other.ordinal(), other.key.id);
     let (greater, lesser) = if ranks_above { (one, other) } else { (other, one) };
     let is_reversed = one.producer() == other.producer()
         && lesser.dot != greater.dot

@@ -60,6 +60,9 @@ impl Files<'_> {
         if is_old(end) && self.visibility.is_settled(end.key.id) {
             return Ok(Place::Overwritten);
         }
+        if !self.ends_ahead_of(end)?.is_empty() {
+            return Ok(Place::Aside(aside_name(&end.key.name, id_tag(end.key.id))));
+        }
         let plain = aside_name(&end.key.name, tag_of(end));
         // Another disk may have saved its own last rows of this file under that very name.
         let spans = end.key_of_file().map_or(Ok(Vec::new()), |file| self.snapshot.spans_of(file))?;
@@ -141,37 +144,45 @@ impl Files<'_> {
         Ok(conflicts.iter().any(|it| it.version == put.key.id).then_some(put))
     }
 
-    /// The file's last part under each name and in each era, if that is later than this one. The latest comes first.
+    /// The file's ends under each name and in each era, if they are later than this part. The latest comes first.
     pub fn later_ends(&self, end: &Object) -> Result<Vec<Object>> {
         let Some(file) = end.key_of_file() else { return Ok(Vec::new()) };
         let (mut spans, mut ends) = (self.snapshot.spans_of(file)?, Vec::<Object>::new());
-        spans.retain(|it| it.rank != end.key.rank || it.last > end.ordinal());
+        let (is_forked, ahead) = (self.is_in_a_forked_era(end)?, self.ends_ahead_of(end)?);
+        spans.retain(|it| is_forked || it.rank != end.key.rank || it.last > end.ordinal());
         spans.sort_unstable_by_key(|it| Reverse((it.rank, it.last)));
         for span in spans {
-            let Some(other) = self.last_in(&span)? else { continue };
-            if other.producer() != end.producer() || !self.is_later(&other, end)? {
-                continue;
+            let of_span = self.ends_in(&span)?;
+            let is_its_own = of_span.iter().any(|it| it.key == end.key);
+            for other in if is_its_own { ahead.clone() } else { of_span } {
+                if other.producer() != end.producer() || !is_its_own && !self.is_later(&other, end)? {
+                    continue;
+                }
+                if is_merged(&other) && !self.merge_counts(&other)? {
+                    continue;
+                }
+                let mut place = ends.len();
+                while place > 0 && self.is_later(&other, &ends[place - 1])? {
+                    place -= 1;
+                }
+                ends.insert(place, other);
             }
-            if is_merged(&other) && !self.merge_counts(&other)? {
-                continue;
-            }
-            let mut place = ends.len();
-            while place > 0 && self.is_later(&other, &ends[place - 1])? {
-                place -= 1;
-            }
-            ends.insert(place, other);
         }
         Ok(ends)
     }
 
-    /// Whether a later part of the same file goes on from this one, so that the two make no branch.
+    /// Whether a later end of the same file goes on from this part, so that the two make no branch.
     pub fn goes_on(&self, end: &Object, later: &Object) -> Result<bool> {
-        // Two disks that share an era, or that both wrote old labels, are a conflict, and have no names of their own.
-        let is_same_span = (&end.key.name, end.key.rank) == (&later.key.name, later.key.rank);
-        Ok(is_same_span
-            || is_old(end) && is_old(later)
-            || self.is_on_disk_of(end, later)?
-            || Parts::new(later.clone(), self.snapshot, self.visibility).descends_from(end)?)
+        let is_plain = if self.ends_ahead_of(end)?.is_empty() {
+            // Two eras that both wrote old labels are a conflict, and have no names of their own.
+            (&end.key.name, end.key.rank) == (&later.key.name, later.key.rank)
+                || is_old(end) && is_old(later)
+                || self.is_on_disk_of(end, later)?
+        } else {
+            let history = self.snapshot.history(end.producer())?;
+            !end.dot.is_some_and(|dot| history.is_replaced(dot)) && self.is_on_disk_of(end, later)?
+        };
+        Ok(is_plain || Parts::new(later.clone(), self.snapshot, self.visibility).descends_from(end)?)
     }
 
     /// What took this part's name from its file, and what that makes of the file.
@@ -183,7 +194,9 @@ impl Files<'_> {
         let said = |it: &Object| it.details.part.map_or(Displaces::Version, displacement);
         let is_other = |it: &Object| it.file_id().unwrap_or(it.key.id) != end.file_id().unwrap_or(end.key.id);
         let Some(first) = self.after(end, is_other)? else { return Ok(None) };
-        if first.key.rank != end.key.rank && self.has_won_back_its_name(end)? {
+        if (first.key.rank != end.key.rank || self.is_in_a_forked_era(end)?)
+            && self.has_won_back_its_name(end)?
+        {
             return Ok(None);
         }
         let word = self.word_on(end, &first)?;
@@ -205,7 +218,7 @@ impl Files<'_> {
             highest = Some(it).filter(|it| it.key.is_named() && visibility.shows(it));
             Ok(highest.is_none())
         })?;
-        let Some(mut latest) = highest.filter(|it| it.key.rank > end.key.rank) else { return Ok(false) };
+        let Some(mut latest) = highest.filter(|it| it.key > end.key) else { return Ok(false) };
         if !self.is_later(end, &latest)? {
             return Ok(false);
         }
@@ -311,17 +324,18 @@ fn matters_only_if_it_grew(part: Part) -> bool {
 
 /// What a file's aside name is made from: its key, or the start of its id if it was put.
 pub(super) fn tag_of(end: &Object) -> u64 {
-    plain_tag(end.key.id, end.key_of_file())
+    end.key_of_file().unwrap_or_else(|| id_tag(end.key.id))
 }
 
-fn plain_tag(id: ObjectId, file: Option<u64>) -> u64 {
-    file.unwrap_or_else(|| u64::from_be_bytes(std::array::from_fn(|at| id.as_bytes()[at])))
+/// The tag of what was put, or of a side end.
+pub(super) fn id_tag(id: ObjectId) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|at| id.as_bytes()[at]))
 }
 
 /// Each tag that an aside name can have, if its file ends with this object.
-pub(crate) fn possible_tags(id: ObjectId, file: Option<u64>, era: Option<EraId>) -> [u64; 2] {
-    let tag = plain_tag(id, file);
-    [tag, branch_tag(tag, era)]
+pub(crate) fn possible_tags(id: ObjectId, file: Option<u64>, era: Option<EraId>) -> Vec<u64> {
+    let tag = file.unwrap_or_else(|| id_tag(id));
+    [tag, branch_tag(tag, era)].into_iter().chain(file.map(|_| id_tag(id))).collect()
 }
 
 /// Stands for a file's key in the name of the rows that one era added to it, and gives the key back if applied again.

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use blindmesh_seal::{Batch, BatchRef, CapsuleId, Dot, EraId, Life, ONE_OUTBOX, Point};
 use minicbor::{Decode, Encode};
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 /// Why another version of a name may matter as much as the one that was read.
@@ -152,6 +153,8 @@ pub(crate) struct History {
     /// The dots that stand for more than has been published, by their life: each with the life that names it.
     unpublished: HashMap<Life, Vec<(Dot, Life)>>,
     pub replaced: Vec<Replaced>,
+    /// The ordinals at which an era's lives do not each follow all of the one before, on one disk.
+    forks: BTreeMap<EraId, RangeSet<u64>>,
     /// The latest first.
     pub comebacks: Vec<Comeback>,
 }
@@ -201,7 +204,8 @@ impl History {
         });
         let replaced = sorted.iter().flat_map(|(_, story)| story.replaced.clone()).collect();
         let (lives, unpublished) = (HashMap::with_capacity(sorted.len()), HashMap::new());
-        let mut history = Self { lines: Vec::new(), lives, unpublished, replaced, comebacks: Vec::new() };
+        let (forks, comebacks) = (forks_among(stories), Vec::new());
+        let mut history = Self { lines: Vec::new(), lives, unpublished, replaced, forks, comebacks };
         let mut before = None;
         for (&life, story) in sorted.into_iter().filter(|(_, story)| !story.places.is_empty()) {
             if !before.is_some_and(|(life, before)| story.simply_follows(life, before, stories)) {
@@ -251,6 +255,21 @@ impl History {
     /// Whether some of its lives do not simply follow each other.
     pub fn may_be_forked(&self) -> bool {
         self.lines.len() > 1
+    }
+
+    /// Where two disks may have saved in one era, or have parted just before.
+    pub fn forks(&self) -> impl Iterator<Item = (EraId, Range<u64>)> {
+        self.forks.keys().flat_map(|&era| self.forks_in(era).map(move |it| (era, it)))
+    }
+
+    /// The same for one era, in order.
+    pub fn forks_in(&self, era: EraId) -> impl Iterator<Item = Range<u64>> {
+        self.forks.get(&era).into_iter().flat_map(RangeSet::iter).cloned()
+    }
+
+    /// Whether this object is among the [`Replaced`].
+    pub fn is_replaced(&self, object: Dot) -> bool {
+        self.replaced.iter().any(|it| it.has(object))
     }
 
     /// Whether this object is in the past.
@@ -318,10 +337,35 @@ impl History {
     }
 }
 
+fn forks_among(stories: &HashMap<Life, Story>) -> BTreeMap<EraId, RangeSet<u64>> {
+    let places =
+        stories.iter().flat_map(|(life, story)| story.places.iter().map(move |it| (it, *life, story)));
+    let (mut places, mut forks) = (Vec::from_iter(places), BTreeMap::<_, RangeSet<_>>::new());
+    places.sort_by_key(|((era, ordinals), life, _)| (*era, ordinals.start, *life));
+    for (index, ((era, ordinals), _, story)) in places.iter().enumerate() {
+        let before = index.checked_sub(1).map(|it| &places[it]).filter(|((other, _), ..)| other == era);
+        let parted = before.filter(|((_, earlier), life, before)| {
+            ordinals.start < earlier.end || !story.after.iter().any(|dot| before.is_had_by(*life, dot))
+        });
+        let is_copied = story.unsound_from().is_some() || !story.replaced.is_empty();
+        let mut forked = ordinals.clone();
+        parted.inspect(|((_, earlier), ..)| widen(&mut forked, earlier));
+        if (parted.is_some() || is_copied) && !forked.is_empty() {
+            forks.entry(*era).or_default().insert(forked);
+        }
+    }
+    forks
+}
+
 impl Story {
+    /// Whether a dot says that its disk had all of this, the story of that life.
+    fn is_had_by(&self, life: Life, dot: &Dot) -> bool {
+        dot.life == life && dot.end >= self.end && !dot.is_heard
+    }
+
     /// Whether it comes after all of another life on one disk and in one era, and names nothing else that is news.
     fn simply_follows(&self, life: Life, before: &Self, all: &HashMap<Life, Self>) -> bool {
-        let is_it = |dot: &Dot| dot.life == life && dot.end >= before.end && !dot.is_heard;
+        let is_it = |dot: &Dot| before.is_had_by(life, dot);
         let is_unpublished = |dot: &Dot| !dot.is_heard && !all.contains_key(&dot.life);
         let is_no_news = |dot: &Dot| is_it(dot) || before.after.contains(dot) || is_unpublished(dot);
         before.unsound_from().is_none()

@@ -38,11 +38,16 @@ impl Rank {
     /// Of an object with `size` bytes of plaintext, whose producer is at `place` in its station's succession.
     pub fn new(place: u32, era: Option<EraId>, label: &Label, size: u64) -> Self {
         let (major, minor) = match (era, label.part) {
-            (Some(era), _) => (era.number.into(), era.tag.into()),
+            (Some(era), _) => return Self::of_era(place, era),
             (None, Some(part)) => (clamp(part.file), clamp(part.offset.saturating_add(size))),
             (None, None) => (clamp(label.time_ns), -1),
         };
-        Self { tier: 2 * i64::from(place) + i64::from(era.is_some()), major, minor }
+        Self { tier: 2 * i64::from(place), major, minor }
+    }
+
+    /// Of all that such a producer has signed in an era.
+    pub fn of_era(place: u32, era: EraId) -> Self {
+        Self { tier: 2 * i64::from(place) + 1, major: era.number.into(), minor: era.tag.into() }
     }
 
     /// The era, unless the batch is of the first format.
