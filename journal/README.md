@@ -186,6 +186,7 @@ before any of this is in [the research](research.md). [The hard bugs](bugs/READM
 | [Retracted rows that return](returning-rows.md) | How a read finds retracted rows in later files, and why it does not cut them out |
 | [Room for retractions](room-for-retractions.md) | How admins who cannot hear each other stay within the roster's bound |
 | [Retract what is named](retract-what-is-named.md) | Why a delta is no longer hidden with its base, and what a version's id promises |
+| [Two disks in one era](two-disks-in-one-era.md) | Each disk's end of a file has a name |
 | [Folds and shared rows](folds-and-shared-rows.md) | Two alarms replace the listing's guesses |
 | [Receipts cover bases](receipts-cover-bases.md) | Why only watched files get deltas, and how three signers answer for what those rest on |
 | [Unchanged files](unchanged-files.md) | When a laptop's `put` may leave a file out, and why a tar stream may not repeat a name |

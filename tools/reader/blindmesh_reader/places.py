@@ -27,7 +27,7 @@ class Evidence:
     is_later: Callable[[Part, Part], bool]
     is_on_disk_of: Callable[[Part, Part], bool]
     descends_from: Callable[[Part, Part], bool]
-    #: The ends among one file's parts with one name and era, which come the earliest first. All but the first are side ends.
+    #: The ends among one file's parts with one name and era. All but the first are side ends.
     ends_among: Callable[[list[Part]], list[Part]]
     is_replaced: Callable[[Part], bool]
     is_settled: Callable[[bytes], bool]
@@ -315,8 +315,8 @@ class Places:
 
     def _later_ends(self, end: Part) -> list[Part]:
         ends = [it for it in self._ends.get(file_of(end), []) if self._is.is_later(it, end)]
-        if any(it is end for it in self._ends_beside(end)):
-            ends = self._ends_ahead_of(end) + [it for it in ends if (it.label.name, it.era) != (end.label.name, end.era)]
+        if id(end) in (beside := set(map(id, self._ends_beside(end)))):
+            ends = self._ends_ahead_of(end) + [it for it in ends if id(it) not in beside]
         ends = [it for it in ends if not _is_merged(it) or self._merge_counts(it)]
         return sorted(ends, key=lambda it: sum(self._is.is_later(it, other) for other in ends))
 
