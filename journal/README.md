@@ -5,6 +5,8 @@ we chose. Pages say so where an option was argued and not measured, and their fi
 were written. The designs that lost are in [experiments/](../experiments/README.md), and what was measured
 before any of this is in [the research](research.md). [The hard bugs](bugs/README.md) have a page each too.
 
+Each page begins with its status: current, replaced by another page, replaced in part, or a record of runs. Where a page is replaced in part, the rest of it still holds.
+
 ## From a gateway to three archives
 
 | | |
@@ -201,7 +203,7 @@ before any of this is in [the research](research.md). [The hard bugs](bugs/READM
 | [Random marks](random-marks.md) | A catalog keeps nothing against which a guess can be checked |
 | [By hand](by-hand.md) | Six crates, and why our own few lines stayed |
 | [Limits](limits.md) | Bound what is outstanding and not how often; every limit against its busiest honest user |
-| [Upgrades](upgrades.md) | Stopping a program that looks at no version; serving its gateways |
+| [Upgrades, and going back](upgrades-and-going-back.md) | Stopping a program that looks at no version; serving its gateways |
 
 ## Knowing that it works
 

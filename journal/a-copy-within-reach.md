@@ -1,5 +1,7 @@
 # A copy within reach
 
+Status: current
+
 **The problem.** With shares, all of a station's keepers can be home servers that only dial. The gateway still uploads to an archive with an address, which keeps a copy. But nothing replaced that copy when its archive was retired. Gateways, laptops and other home servers then could not connect to any holder. Reads and pins go through a go-between, and five other things did not: [share4](bugs/share4-whole-copy-lacks-a-station.md), [share5](bugs/share5-wiped-gateway-never-shown.md), [share6](bugs/share6-home-never-catches-up.md), [share7](bugs/share7-sleeping-home-keeps-seals.md) and [share12](bugs/share12-recover-keys-misses-homes.md).
 
 **The options.** These were argued, and only the last was built.

@@ -1,5 +1,7 @@
 # A region goes dark: power cuts, and a `sync` that failed
 
+Status: current
+
 **The problem.** In `region`, the p99 wait was 68 s where an ideal mesh needs 38 to 45, and radios carried 1.39 bytes for each byte saved. Once, a gateway's last `sync` did not succeed.
 
 ## The `sync`

@@ -1,5 +1,7 @@
 # Administration: what `remove` signs, and how the phrase gets back in
 
+Status: replaced in part by [what is trusted after a theft](trust.md), for pulling trust back, and by [ending a theft](thefts.md), for the seals that a gateway kept
+
 ## Sign on the roster that the operator saw
 
 `remove` shows a plan and waits for an answer. Meanwhile a thief may admit another key, and the running

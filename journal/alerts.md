@@ -1,5 +1,7 @@
 # No fault is only a log line
 
+Status: replaced in part by [logs of losses](logs-of-losses.md), for how an alert travels and which report is the latest
+
 **The problem.** Nobody reads the logs of 420 gateways. One whose forks were refused, or whose folder was deleted, said
 "Nothing is wrong", and so did every archive. A count found about fifty `warn!` and `error!` lines in the product, and eleven alerts.
 

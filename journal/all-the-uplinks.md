@@ -1,5 +1,7 @@
 # All the uplinks: carriers, windows and moves
 
+Status: current
+
 **The problem.** In `fast-links`, 120 cameras bring 434 MB to four archives of 120 Mbit/s and sixteen of 20. Two relayed copies need 9 s of all
 those uplinks, and the p99 wait was 32.6 s. No line counted as [thin](choosing-archives.md), since speeds are believed only up to 64 Mbit/s. So four
 fifths of the cameras stayed at archives with two fifths of the capacity, and each of those sent every byte on twice.

@@ -1,5 +1,7 @@
 # Announcements and roll calls
 
+Status: replaced in part by [sharing work among writes](sharing-among-writes.md), for the rounds that confirm a write
+
 **The problem.** A write reached three archives, so a read had to hear all but two. Three dead archives of thirty stopped S3, and so did one dead
 and two restarted. An archive's "I have nothing newer" rested on a proof of having fetched every body from all but one of the others, which took
 3,455 lines and had bred 64 bugs. [The model](../experiments/model/quorum_model.py) showed that overlapping quorums would do. This page is about

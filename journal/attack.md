@@ -1,5 +1,7 @@
 # Attacking it
 
+Status: a record of runs
+
 Someone who had written none of it read the documents and the protocol, and then played a stranger, a stolen
 gateway, a hostile archive and a stolen laptop. [The threat model](../docs/THREAT_MODEL.md) lists what is still open.
 

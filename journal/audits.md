@@ -1,5 +1,7 @@
 # Audits, the scrub and salvage
 
+Status: replaced in part by [a scrub at the disk's speed](scrub-at-the-disks-speed.md), for the scrub's pace
+
 ## The problem
 
 A have-list is a claim. A disk rots under an honest archive, and a dishonest one can keep nothing and claim

@@ -1,5 +1,7 @@
 # An alert that needs no cause
 
+Status: current
+
 Several bugs (H02, H15, H16, L04) had a machine stand still while every `status` said that nothing was wrong. Each now has its own cure, but the next such bug would be as silent.
 So `no_progress` looks only at the outcome: work waits, a link is up, and the work gets no further for ten minutes (`sync/engine/backstop.rs`).
 

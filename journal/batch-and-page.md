@@ -1,5 +1,7 @@
 # One signature for a batch and its page, after the bodies
 
+Status: current
+
 **The problem.** The design has a batch, signed when it is cut, and a page of access records, signed when it
 leaves, each with its own reconciliation. On a slow link a batch is two or three objects, so each fixed byte
 counts against a budget of 3%.

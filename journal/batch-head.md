@@ -1,5 +1,7 @@
 # A batch with a head
 
+Status: replaced in part by [receipts that cover bases](receipts-cover-bases.md) and [sharing work among writes](sharing-among-writes.md), for what it only planned
+
 ## The problem
 
 An archive must be able to tell the others that a write exists, in a way that they can check, without sending the write. Version 3

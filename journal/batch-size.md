@@ -1,5 +1,7 @@
 # A batch is half a second of the link, and at least 64 KiB
 
+Status: current
+
 **The problem.** An object waits for the end of its batch, so large batches cost time. Each batch has a
 signature and three receipts, about 500 bytes, so small ones cost radio. The storm allows 5% of the one and 3%
 of the other, on links of 256 kbit/s and 4 Mbit/s at once.

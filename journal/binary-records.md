@@ -1,5 +1,7 @@
 # Packing binary records
 
+Status: current
+
 ## The problem
 
 Only text was packed as numbers. Campbell's TOB files and miniSEED went to zstd in blocks of 128 KiB, and cost 1.03 to 1.35 times what xz does. The target was 0.8.

@@ -1,5 +1,7 @@
 # Bodies before the check
 
+Status: replaced in part by [a start without the wait](start-without-the-wait.md), for a gateway's wait for dark witnesses
+
 ## The problem
 
 `churn.toml` had gone from 1.23 times its floor to 1.88, and nobody knew why. The suspects were announcements, repair, and the [check of the roster at a start](start-check.md).

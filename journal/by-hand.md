@@ -1,5 +1,7 @@
 # What is written by hand, where a crate exists
 
+Status: replaced in part by [one way to wait](waiting-commands.md), for backoff
+
 A well-kept crate beats code of our own. Six were weighed against the code that they would replace, by reading both. None of the six was built in.
 
 | Crate | For | Why not |

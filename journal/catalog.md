@@ -1,5 +1,7 @@
 # The catalog is derived, checksummed and thrown away at the first doubt
 
+Status: replaced in part by [reads that wait for less](reads-wait-for-less.md) and [the reader on the roll call](certain-reads.md), for how a read asks the archives
+
 ## The problem
 
 An analyst must list 2 million objects by name and find any by id, on a laptop, while a storm is still

@@ -1,5 +1,7 @@
 # The census counts runs, and a heartbeat answers our own question
 
+Status: replaced in part by [what archives say](chatter.md), for how often archives ping each other
+
 ## The problem
 
 With a third of the archives dark, objects can drop below three copies unnoticed. Each of 38 archives and

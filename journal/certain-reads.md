@@ -1,5 +1,7 @@
 # The reader on the roll call
 
+Status: replaced in part by [reads that wait for less](reads-wait-for-less.md), for reads by id and for silent archives
+
 ## The problem
 
 A read had to hear all archives but two, since a write was known only to three. So three dead archives of thirty stopped S3, and with two frozen a `get` took

@@ -1,5 +1,7 @@
 # What archives say to each other
 
+Status: current
+
 ## The problem
 
 Thirty archives at 11 writes a second each moved 13 GB a day, of which 2 GB were the objects. Every archive

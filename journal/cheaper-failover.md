@@ -1,5 +1,7 @@
 # A cheaper failover
 
+Status: current
+
 **The problem.** Failing archives are most of what `rough-storm.toml` loses. In a trace, a gateway at 120 kbit/s and 1.4 s ended 3 s behind its floor if
 nothing befell it. Its own outage added 7 s. Each failed archive added 10 to 11 s and 45 to 80 kB: about 4 s to notice, 3 s to dial, and the
 rest for the batch that was cut, for rivals that had failed too, and for lost packets. A [prototype](two-at-once.md) promised 0.1 of the ratio from resuming any batch and from TCP Fast Open.

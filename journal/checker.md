@@ -1,5 +1,7 @@
 # How the lab knows that a promise held
 
+Status: current
+
 **The problem.** A mesh that repairs itself hides its own bugs: by the end of a run every archive has
 everything, whether or not its receipts were true when it signed them. And two promises, blind and
 revoked, are about what is *absent* from tens of gigabytes.

@@ -1,5 +1,7 @@
 # Choosing archives: measure the line with padding, and refer gateways to fast ones
 
+Status: replaced in part by [first copies first](first-copies-first.md), for measuring a line in bursts
+
 The bursts below have since given way to [the line's own gauge](first-copies-first.md), where the present figures are.
 
 **The problem.** Two thirds of the archives in `home-servers` and `field` are on thin lines, and gateways chose among all alike. A

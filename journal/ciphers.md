@@ -1,5 +1,7 @@
 # AES-GCM or ChaCha20-Poly1305: both, and the producer chooses
 
+Status: current
+
 **The problem.** Gateways encrypt, and many are ARM boards with no AES instructions, the Raspberry Pi 4
 among them. Analysts decrypt years of data on laptops that have them. The first measurements, on a Xeon,
 had AES-GCM four times as fast, and said nothing about the boards.

@@ -1,5 +1,7 @@
 # Clients that believe
 
+Status: current
+
 **The problem.** S3's clients have no warnings, and each has its own way of taking a refusal or an old answer for success. The options that lost were only argued, unless they say otherwise.
 
 | For | Option | Why it lost, or won |

@@ -1,5 +1,7 @@
 # How a command reaches its node
 
+Status: current, but commands with no running node now share one, and no longer take turns
+
 **The problem.** Every command must behave the same whether or not the node runs. A link-up hook on each of a
 thousand gateways calls `sync`, and a backlog of millions of objects goes in through `put --tar -`, so the path
 must be cheap to start and fast once started. It must also work under a systemd unit that cannot see the

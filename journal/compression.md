@@ -1,5 +1,7 @@
 # Packing a logger's rows as columns, and doing it unasked
 
+Status: current
+
 **The problem.** Radio bytes are the bill and the wait. On real logger files the first release sent 1.08 IP bytes for
 each byte saved, where rsync sent a fifth to a third. Ciphertext does not compress, so only the gateway can. The first
 release had `--compress`, off by default, which saved `level.csv` as `level.csv.gz`. It changed names, spoilt range

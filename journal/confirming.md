@@ -1,5 +1,7 @@
 # Confirming
 
+Status: replaced in part by [asking what is lost](asking-what-is-lost.md), for writes that the archives have lost, and by [receipts that cover bases](receipts-cover-bases.md), for bases
+
 ## The problem
 
 "Confirmed" was a boolean that each command put together from several waits. Three testers found three ways to make it true of a write that no quorum knew:

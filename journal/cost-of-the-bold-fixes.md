@@ -1,5 +1,7 @@
 # What the bold fixes cost
 
+Status: a record of runs
+
 Commit `3246982c` (before) and commit `340cbb0b` (after) took turns, three times, on a 32-core virtual machine that ran nothing else.
 Each was run by its own lab, with no warm-up. The tables give the runs in order.
 

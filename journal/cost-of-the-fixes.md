@@ -1,5 +1,7 @@
 # What the fixes cost
 
+Status: a record of runs
+
 These are the main costs of [the fixes](bugs/README.md) from `313f794` to `090a275`, as each bug's page gives them. Most are counted from the design, and not measured.
 
 | In | Cost, against `313f794` | Bugs |

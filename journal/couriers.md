@@ -1,5 +1,7 @@
 # A courier's batches are flights like any other
 
+Status: current
+
 **The problem.** A gateway has no link for a season. Someone visits with a stick. Its objects must become
 replicated, it must learn so without trusting the visitor, and it must not pay to send them again when the radio
 returns. These options were reasoned through and not raced; only the one chosen was measured.

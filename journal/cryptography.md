@@ -1,5 +1,7 @@
 # Post-quantum sealing at 143 bytes and 2 µs an object
 
+Status: current
+
 **The problem.** Rented machines keep ciphertext for decades, so keys are sealed with the X-Wing hybrid.
 One such seal is 1,168 bytes and 82 µs, and a signature costs 46 µs to check. A storm is 2 million objects
 of 200 bytes, on 30 archives, over radio. The unit costs are in [the research](research.md), and the

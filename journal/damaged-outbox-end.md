@@ -1,5 +1,7 @@
 # Telling a rotten end of the outbox from a torn one
 
+Status: current
+
 **The problem.** A restart cut off whatever followed the newest log's last intact record. Damage over both the
 last objects and their commit record so lost saved objects without a word, and one failed read was enough to
 destroy them. A reviewer saw it; `rot_over_the_last_objects_and_their_commit_is_counted` showed it.

@@ -1,5 +1,7 @@
 # Every deadline, and whether it can cut a transfer short
 
+Status: current as a rule. Its table of limits has not been kept up.
+
 The rule is that no read, dial, upload or move to a bucket is given up, duplicated or begun again while its bytes are arriving. This is each limit in
 `crates/*/src` that could cover a transfer. Pauses between tries, polls, and waits for a lock or a disk cover none. A row that names no bug was judged by reading.
 

@@ -1,5 +1,7 @@
 # Every deletion, and its proof
 
+Status: replaced in part by [confirming](confirming.md) and [what the watcher gives up](what-the-watcher-gives-up.md), for when a logger's file may go. A file that moves to a bucket is now read back first, and the list of places has not been kept current.
+
 Nothing may remove the only good copy of data or of a key. This page lists each place in `crates/*/src` that unlinks, truncates or overwrites either, and what it checks first.
 It comes from reading the code, with a search for every call that removes, renames, creates, truncates, blanks or writes in place. Paths are under `crates/`, without `src/`.
 [The last section](#where-there-is-no-proof) has the places whose check is no proof. Whoever adds a deletion adds a row.

@@ -1,5 +1,7 @@
 # Deltas
 
+Status: replaced in part by [receipts that cover bases](receipts-cover-bases.md), for files that are `put` and for lost bases, and by [retracting what is named](retract-what-is-named.md), for retracted ones
+
 ## The problem
 
 A file that gained one reading, and was not purely appended to, crossed the radio whole. With a year of five-minute readings in SQLite, HDF5,

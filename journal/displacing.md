@@ -1,5 +1,7 @@
 # What a label says of a name
 
+Status: replaced in part by [folds and shared rows](folds-and-shared-rows.md), for which files a listing compares and hides
+
 ## The problem
 
 A name read as its latest file, and nothing else was listed. So a moved file was listed twice, and a rotation that kept two files gave 1,500 rows of 2,500. Where rows dropped out through no act of

@@ -1,5 +1,7 @@
 # Each row once
 
+Status: replaced by [four rules](four-rules.md), [folds and shared rows](folds-and-shared-rows.md) and [rows as a query](rows.md), but for following a log into its compressed or merged copy
+
 ## The problem
 
 After [the redesign](one-file-one-key.md), the loggers' model still failed 12 of seeds 1,000 to 2,999, and trials with real loggers' habits had left a list of wrong answers that we had only written down. Some hid rows, and some listed them twice.

@@ -1,5 +1,7 @@
 # Earlier runs of growth
 
+Status: a record of runs
+
 These are the runs and the forecasts as they stood at `015043e9`. [GROWTH.md](../docs/GROWTH.md) has the method and the latest figures.
 
 ## History

@@ -1,5 +1,7 @@
 # Earlier runs of the drain
 
+Status: a record of runs
+
 Medians, each commit with its own lab. The machines differ between columns, so only large differences mean anything. The baseline, tagged
 `baseline`, is the first commit that played the storm with every promise held. Each commit's own `docs/BENCHMARKS.md` has its runs.
 

@@ -1,5 +1,7 @@
 # Commands that have ended, and the facts that they act on
 
+Status: current
+
 ## The problem
 
 A command has two halves, and the half in the node outlived the half that the user could see. An interrupted `retract` went on resolving names, and so

@@ -1,5 +1,7 @@
 # What an archive does under its lock
 
+Status: current
+
 ## The problem
 
 The engine is one state machine behind one lock, so an archive used about one core however many it had. Three

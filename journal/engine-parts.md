@@ -1,5 +1,7 @@
 # Parts that own their state, and a store that does not wait
 
+Status: current
+
 ## The problem
 
 `Engine` had 503 methods in 68 files, and 36 of its 39 fields were open to all of them. Its nine modules called each other

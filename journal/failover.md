@@ -1,5 +1,7 @@
 # Failing over: race a rival, do not trust a timeout
 
+Status: replaced in part by [a standby that watches](watching-standby.md), for the standby, by [one budget](one-budget.md), for slow archives, and by [a log for each priority](priorities.md), for the order of sending
+
 **The problem.** An archive that is cut off or frozen says nothing, and neither does a bad radio. The first
 version left an archive after 4 s plus three round trips of silence, and dialled the next every 2.5 s. Two
 workloads showed that no setting of those would do:

@@ -1,5 +1,7 @@
 # The fine print of the mechanisms
 
+Status: a record of bounds, which is not kept current
+
 The exact bounds and rare cases that the known limits listed at `015043e9`. [That page](../docs/KNOWN-LIMITS.md) now has those that a user may meet.
 These matter to whoever changes a mechanism, and are not kept current.
 

@@ -1,5 +1,7 @@
 # First copies first, and one gauge
 
+Status: current
+
 **The problem.** With [referrals](choosing-archives.md) and [one budget](one-budget.md), `home-servers` still took 1.27 times its floor. An older program
 had got 1.07 when no gateway could dial a thin archive. The rules for load had grown meanwhile, and there were five estimators of rate.
 

@@ -1,5 +1,7 @@
 # The first three copies: a star, and bodies that leave with the handshake
 
+Status: replaced in part by [all the uplinks](all-the-uplinks.md), for who sends the third copy, and by [long uploads](long-uploads.md), for forwarding
+
 **The problem.** A gateway uploads once, and needs three receipts. The floor allows four round trips.
 
 ## Star or chain

@@ -1,5 +1,7 @@
 # A fault test that failed now and then
 
+Status: a record of runs
+
 **The problem.** `empty_old_and_rotten_disks_are_refilled` failed on a fresh machine. Played 96 times, eight at once on six busy
 cores, it failed four times, in two ways. The nodes' folders were kept.
 

@@ -1,5 +1,7 @@
 # Keeping a plain folder current
 
+Status: replaced in part by [one answer](one-answer.md), for the digits of a copy's stamp
+
 **The problem.** `get -r` fetched everything each time. To skip a file, it must know that the folder's copy is the latest version.
 The options were argued, and only the last was built.
 

@@ -1,5 +1,7 @@
 # Following rows
 
+Status: replaced in part by [following by the table](following-by-the-table.md), for rows that are saved again
+
 **The problem.** On a flood morning somebody wants every station's last rows, and then each new one, in a database. The only way was `get -r --follow`. That keeps a plaintext copy of
 every file, lists each station's whole history first, and leaves the user to find out which rows are new.
 

@@ -1,5 +1,7 @@
 # A gateway's processor time for each byte sent
 
+Status: current
+
 A gateway has the system take back every block of 64 KiB or more, so that none stays as a hole in its heap. Sending takes several such blocks for each batch,
 and a profile showed page faults and unmapping far ahead of hashing and TLS.
 

@@ -1,5 +1,7 @@
 # Gathering rows: hold them at the end of the outbox, and replace them with one rename
 
+Status: current
+
 **The problem.** A logger writes a row every 15 minutes, and each became an object. One row hardly compresses, and its
 object costs about as much as it does. But a row must be durable at once, for the logger may truncate its file, and a
 gateway cannot open what it has sealed. These options were reasoned through; only the last was built.

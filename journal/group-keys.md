@@ -1,5 +1,7 @@
 # Group keys: generations in a grow-only roster, and not MLS
 
+Status: replaced in part by [retirements](stubs.md), by which a gateway or an archive that was not stolen brings no new generation
+
 **The problem.** Eight laptops read, 420 gateways must write without being able to read, and admins remove
 machines while offline, concurrently, with no one to put their changes in order. Nothing published after a
 removal is seen may be readable by the removed machine.

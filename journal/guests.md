@@ -1,5 +1,7 @@
 # Guests
 
+Status: replaced in part by [orders and old disks](orders-and-old-disks.md), for what a guest may say
+
 ## The problem
 
 A data manager who tried the product wanted to give a student three stations. The only reader was the analyst, which is granted every generation, and so opens

@@ -1,5 +1,7 @@
 # A head start, and what else a dial and a failover lost
 
+Status: replaced in part by [a start without the wait](start-without-the-wait.md), for a gateway's wait for a dark witness
+
 ## The problem
 
 `rough-storm.toml` was at 1.42 times its floor. [The trace of activities](watching-standby.md) charged most of the excess to "Sending", which explains nothing.

@@ -1,5 +1,7 @@
 # Histories of a gateway: every read by name against a model
 
+Status: current
+
 `testing/histories` plays seeded histories. A logger appends, rotates, truncates and renames, while its gateway is killed,
 wiped, restored, cloned, filled and rotted, under any clock. The watcher, the outbox, the eras and the catalog are the
 product's own. Encryption, the network and the archives are modelled.

@@ -1,5 +1,7 @@
 # A hunt on real processes
 
+Status: a record of runs
+
 This is the project's own check, and no outside audit. It started from the documents and the built program (140c178), and aimed at what
 [the test of every feature](together.md) does not draw. Each mesh had three or four archives, on loopback, on a machine that was short of processors.
 The scripts were thrown away. Each fault that was mended has a test.

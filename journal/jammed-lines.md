@@ -1,5 +1,7 @@
 # Why the worst gateway got worse
 
+Status: current
+
 ## The problem
 
 `rough-storm`'s worst gateway had gone from about 5 times its floor to about 10, and `churn`'s was 4. Each is a live write on a fast link, whose floor is half a second.

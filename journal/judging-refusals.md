@@ -1,5 +1,7 @@
 # When a refusal is a breach
 
+Status: current
+
 ## The problem
 
 Both recorded judges allowed every refusal, and every failed wait, until the mesh had healed. A program that refused everything beside one dark archive would have passed. [One such bug](bugs/record3-sync-gives-up-beside-one-dark-archive.md) did.

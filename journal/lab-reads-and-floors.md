@@ -1,5 +1,7 @@
 # The lab's reads and floors
 
+Status: current
+
 The lab had to measure three new things, and had two faults. All figures are from a busy machine, with the release build of `090a275`.
 
 ## Reads by name

@@ -1,5 +1,7 @@
 # A connection that crawls
 
+Status: current
+
 **The problem.** After [carriers, windows and moves](all-the-uplinks.md), `fast-links` waited 14 s where the protocol needs about 11.
 
 **The trace.** The slow uplinks were full from the first second to the twelfth, and 18% of that was headers, acknowledgements and repeats. Only 3.5% of the copies were duplicates. Two things were wrong:

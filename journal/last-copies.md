@@ -1,5 +1,7 @@
 # Giving up the last copy or key
 
+Status: current
+
 A plain `remove` [lost replicated data](bugs/core8-plain-remove-of-three-dark-archives.md), a forced one [lost it in silence](bugs/K4-forced-removal-drops-a-write.md), and retiring a laptop [stranded it](bugs/keys12-last-laptop-that-opens.md).
 
 ## Archives

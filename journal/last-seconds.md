@@ -1,5 +1,7 @@
 # Where the last seconds of a drain go
 
+Status: a record of runs
+
 ## The problem
 
 `churn` and `rough-storm` still missed all four of their targets. A fresh write's p99 was about 22 s in both, against 5 and 10.

@@ -1,5 +1,7 @@
 # Laptops list only the stations that they read
 
+Status: replaced in part by [skipping](skipping.md), for a station's first read, and by [reads that wait for less](reads-wait-for-less.md), for a read by id
+
 **The problem.** A connected gateway sends a row a minute, each as its own batch, and every laptop mirrored every batch of the fleet. After one week of 420 gateways, a new
 laptop's first `get` took 19 minutes and 1.4 GB on loopback, since the read waited behind the mirror. The benchmarks had missed it, because they put 57 objects in a batch.
 `--keep own` already read one station in seconds. But such a laptop counted no copies, could not retire an archive, and with no link its `remove` made all that it had not read suspect.

@@ -1,5 +1,7 @@
 # When a file may leave a listing
 
+Status: replaced in part by [four rules](four-rules.md) and [folds and shared rows](folds-and-shared-rows.md), for the guesses and their warnings. Warrants and markers stay.
+
 **The problem.** Testers found some twenty ways in which confirmed rows left every listing, with exit 0 and no warning. A gateway guesses whether a
 file was overwritten or merged, and readers believed it. The guesses had been mended case by case, and rewritten, and each time they bred more.
 

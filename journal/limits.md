@@ -1,5 +1,7 @@
 # Limits that are meant for a thief
 
+Status: replaced in part by [room for ten years](turnover.md), for the roster's bounds
+
 **The problem.** Every 96th `put --wait` in a loop took 30 s: an archive passed on 32 challenges for each archive in 20 s,
 and dropped the rest without a word. An emptied archive charged a gateway's history to its allowance, and stopped repairing.
 A hostile archive could spend an honest gateway's allowance by offering one batch again and again. Each limit had been tested

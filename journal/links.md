@@ -1,5 +1,7 @@
 # Links that are slow by exactly as much as they are told
 
+Status: current
+
 **The problem.** The number is a wait over what the link alone would need, with a target of 1.05. Any error
 in the lab's links lands in that 5%. The kernel that we measure on has no `netem`, and stream links must work
 without privilege anyway, so the shaping is ours: `testing/links`.

@@ -1,5 +1,7 @@
 # Listing ten thousand stations
 
+Status: current
+
 **The problem.** In [the national storm](national-storm.md), a laptop's `ls` of all 10,000 stations had not ended after 150 s, and an idle laptop used a fifth of a core.
 
 **The method.** `testing/drivers/long_history.py` built 10,000 stations, with its day cut to 20 rows in two batches, on three archives. Each figure is one run on a busy machine, with a new laptop.

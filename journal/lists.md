@@ -1,5 +1,7 @@
 # Handing the list of archives over
 
+Status: replaced in part by [founding](founding.md), for the first list
+
 ## The problem
 
 A certain read asks more than half of the archives. But half of which? A laptop that has been shut knows an old list, two admins can change it at once, and a stolen admin can sign any roster on any past.

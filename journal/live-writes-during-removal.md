@@ -1,5 +1,7 @@
 # Live writes during a removal
 
+Status: current
+
 ## The problem
 
 On `revocation.toml`, the p99 wait of live writes was 2 to 4 s during the rewrap, and 25 to 70 ms before

@@ -1,5 +1,7 @@
 # Lives: prove the order, and let eras only guess
 
+Status: replaced in part by [two disks in one era](two-disks-in-one-era.md), for a file that two disks of one era went on with
+
 **The problem.** Eras chose the version that is read, and also decided whether to warn. The reader took a lower position in one era for an
 earlier write, unless two published batches showed a fork. But an era's name is on the disk, so every copy of the disk has it, and whatever
 hid a batch hid the warning: a jump, rot, a gathering, a courier. Twenty of 100,000 [histories](histories.md) ended that way, and each mend

@@ -1,5 +1,7 @@
 # Logs of losses
 
+Status: current
+
 ## The problem
 
 A gateway told of its losses in a report at each visit. Archives stamped reports by their clocks, passed them on, and kept eight losses for each gateway. A review of `090a275`

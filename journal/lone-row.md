@@ -1,5 +1,7 @@
 # What a lone row costs the radio
 
+Status: current
+
 A station that sends one reading at a time pays mostly for what goes with it. On an open connection to one of three archives, a row cost
 658 B of TCP payload, both ways together. It now costs 431 B: 261 up and 170 down. The frames are in [PROTOCOL.md](../docs/PROTOCOL.md).
 

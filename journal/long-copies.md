@@ -1,5 +1,7 @@
 # A copy that takes minutes
 
+Status: current
+
 ## The problem
 
 An object of 4.3 GB reached one archive twice and a slow one three times, `put --wait` went on waiting, and a healthy archive was

@@ -1,5 +1,7 @@
 # Long uploads: an outage is not the archive's fault, and a lost archive has an heir
 
+Status: current
+
 **The problem.** An object of 12 MB takes six minutes of a gateway's radio, so whatever makes it start again
 costs more than every other overhead together. `unshrunk.toml` was at 1.006 link bytes, and we took the matter
 for settled. Its cuts last three seconds. The trust's last days.

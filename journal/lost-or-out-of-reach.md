@@ -1,5 +1,7 @@
 # Lost, or only out of reach
 
+Status: current
+
 **The problem.** In recorded seed 33004 a read during a split called an object lost, and advised `write-off`. Its three holders were all on the other side. Another laptop called it missing at the same moment.
 
 **The wrong guess** was the reader's own rule, which turns "not handed over" into "lost". That already needs an answer from every archive.

@@ -1,5 +1,7 @@
 # An archive that the others have lost is dark
 
+Status: current
+
 **The problem.** In a storm of 500 gateways on 36 archives, of which four to seven are away at any moment, some machines never reported four dark
 archives within a minute. That was so in four runs of four at `090a275`, and in none of three at `313f794`.
 

@@ -1,5 +1,7 @@
 # Manifests and repacks
 
+Status: replaced in part by [reads that wait for less](reads-wait-for-less.md), for a read by id
+
 **The problem.** [Walking back](skipping.md) cannot list a station, find an old file, or say "not found", without all its batches. And a day's 1,440 rows cost 0.6 MB to read, where they pack to a few kB.
 
 ## What a manifest holds

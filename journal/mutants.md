@@ -1,5 +1,7 @@
 # Mutants
 
+Status: a record of runs
+
 A planted bug shows that one check can fail. It says nothing of the rules that nobody thought to break. So
 [cargo-mutants](https://mutants.rs) 27.1 changed `seal`, `roster` and the receipt path at 6f6bdbb, one operator or one result at a time,
 and ran their own tests on each change.

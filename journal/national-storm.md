@@ -1,5 +1,7 @@
 # The national storm, on separate machines
 
+Status: a record of runs
+
 ## The question
 
 Do 10,000 gateways and 120 archives that keep six copies drain a storm near its floor, with a fifth of the archives dark and a region lost at the peak?

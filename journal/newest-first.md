@@ -1,5 +1,7 @@
 # The newest first: plan the backlog's ids, and jump
 
+Status: replaced in part by [a log for each priority](priorities.md), by which it applies within each log
+
 **The problem.** A reading saved during a flood waited behind the whole backlog. But each batch names the one before it,
 and that chain is what keeps a have-list to one run for each producer. A batch that leaves early has nothing to name.
 

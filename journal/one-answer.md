@@ -1,5 +1,7 @@
 # One function for what a name reads as
 
+Status: replaced in part by [real doubts](real-doubts.md), for which doubts refuse a read
+
 **The problem.** `get` warned that a later version was suspect, and `get -r`, `ls`, S3's listing and Python did not. Each took the
 file's doubts apart, and kept the kinds that its author had thought of. A listing did not ask for them at all. And three things
 were no doubt anywhere: a suspect part in the middle (rows 1, 2, 3, 4 read as 1, 2, 4), a retracted one, and a file of 42 MB of which

@@ -1,5 +1,7 @@
 # One budget: count what has arrived, and let requests wait
 
+Status: replaced in part by [first copies first](first-copies-first.md), which deleted `Busy` and some other rules
+
 [A later page](first-copies-first.md) deletes more of these rules, and has a fuller count.
 
 **The problem.** [The cure for thin lines](thin-lines.md) judged a line by how late the peer's *program* echoed a mark. A busy

@@ -1,5 +1,7 @@
 # One file, one number
 
+Status: replaced in part by [four rules](four-rules.md), for what tells a log from a file that is overwritten
+
 ## The problem
 
 The watcher tried to work out what a logger had meant. If it had deleted a file and the logger made it again, it joined the two, and then graded how sure the join was, by the times in the rows, the shape of a row, a date in the name and the logger's habits. If a file lost rows out of its sight, it said so in the top bits of a random number. That bred 61 of our bugs, and twelve were still open.

@@ -1,5 +1,7 @@
 # One fleet, and one judge
 
+Status: current
+
 **The problem.** Four harnesses in Python each started real processes in their own way. They had four classes for a machine, four ways to enrol one, three SOCKS proxies
 and two ways to cut a disk's power. Two of them, `promises` (2,275 lines) and `recorded` (2,983), were one idea: record what clients send and get back, then judge the record.
 A change to what a read may say had to be made in both judges. Neither was a superset. `recorded` had S3, Python, couriers, erasure and a liar, but only seven archives on

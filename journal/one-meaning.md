@@ -1,5 +1,7 @@
 # One meaning for each word
 
+Status: current
+
 A tester who followed the handbook removed the wrong gateway twice, lost a time zone, and sent videos by radio. Each command had understood something else than was typed, and had not said so.
 
 ## Names

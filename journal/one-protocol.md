@@ -1,5 +1,7 @@
 # One protocol
 
+Status: replaced in part by [upgrades from the office](upgrades.md), whose lifeline reaches a gateway of another version
+
 ## The problem
 
 Archives served gateways of the first release, and version 3 had three revisions. That took 15 gates on what a peer could be sent, a second

@@ -1,5 +1,7 @@
 # One check after every start
 
+Status: replaced in part by [a start without the wait](start-without-the-wait.md), for a gateway's dials while most seats answer
+
 ## The problem
 
 [The check at a start](start-check.md) had four ways round its certain read: a clean stop ([T05](bugs/T05-forgotten-at-a-start.md)), five archives or fewer ([core6](bugs/core6-small-mesh-skips-the-read.md)), a laptop

@@ -1,5 +1,7 @@
 # Orders and old disks
 
+Status: current
+
 A tester's scripts on real processes showed four faults in [orders](orders.md). Each was an inference that stood in for a fact. The options that lost were argued, and not built.
 
 ## An order under the floor

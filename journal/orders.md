@@ -1,5 +1,7 @@
 # Orders
 
+Status: replaced in part by [orders and old disks](orders-and-old-disks.md) and [ends that outlast a gateway](ends-outlast-a-gateway.md), for how an order ends
+
 ## The problem
 
 Nothing went down to a gateway but the roster. To raise a spent budget, or to get rows sooner in a flood, somebody had to drive there. No machine's version showed anywhere.

@@ -1,5 +1,7 @@
 # The format was read by someone who had not seen the code
 
+Status: a record of runs
+
 **The problem.** The trust must be able to read its data in thirty years. Vectors made by the program show only that
 it agrees with itself. So `tools/reader/` was written from FORMAT.md alone, and run before the Rust was opened.
 

@@ -1,5 +1,7 @@
 # Overload: say how long the queue is
 
+Status: replaced in part by [one budget](one-budget.md) and [all the uplinks](all-the-uplinks.md), for what a gateway does about a queue
+
 **The problem.** Three archives kept 3,000 gateways at the floor. With 6,000 they got half as much done, and the
 radios carried 1.64 times the payload. A mesh that is asked for too much should get slower, and no dearer.
 

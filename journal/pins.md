@@ -1,5 +1,7 @@
 # Reading with no link
 
+Status: current
+
 **The problem.** With `--keep all` and no link, nothing could be read: the laptop had every byte and no seal. That was on purpose,
 since seals on a laptop outlive any rewrap. The owner of the laptop should be the one to choose.
 

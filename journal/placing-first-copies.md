@@ -1,5 +1,7 @@
 # Placing the first three copies: keepers, sites and distance
 
+Status: current
+
 **The problem.** Partners were the nearest archives. In `region` those are one third of the mesh, which is then lost together. Gateways sent again all that they had
 seen replicated, and found no standby that had the start of their uploads. Link bytes were 1.61 times the payload. And with shares, a copy on any archive but a keeper is a seventh copy for ever.
 

@@ -1,5 +1,7 @@
 # Other machines
 
+Status: current
+
 Gateways are small ARM boards, and blindmesh had only ever been run on x86-64.
 
 ## 32 bits

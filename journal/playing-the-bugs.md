@@ -1,5 +1,7 @@
 # Playing a script for every open bug
 
+Status: replaced in part by [checks in lanes](checks-in-lanes.md), for how the scripts are run beside the other tests
+
 **The problem.** At `3246982c` the README named eight open bugs by id, and ten scripts showed them. Models that tested the system, and read its own record, then counted 281. Most came with a script.
 But those scripts were written to show a bug once, and not to guard every commit. Most pause for a second to let the watcher look, or slow a link, or wait out a deadline.
 Among 240 scripts, one chance in a thousand of a false failure in each would refuse a fifth of all good commits.

@@ -1,5 +1,7 @@
 # An object's position is given when it is saved
 
+Status: current
+
 **The problem.** "An object in two batches counts once", yet an archive has no index by hash. And a gateway
 that is restored from an image must not send again what it has published since. The design gave positions at
 publishing, after the producer had learned its log's end. Working through restores showed a hole in that:

@@ -1,5 +1,7 @@
 # A log for each priority
 
+Status: replaced in part by [the held-back log's chain](held-back-chain.md), for that log's keys, and by [what a card signs](what-a-card-signs.md), for a dead card's backlog
+
 ## The problem
 
 A station with a camera came back after three days, at 256 kbit/s, with 18 photographs and 18 rows. Each photograph had forced the held rows out, so the rows lay

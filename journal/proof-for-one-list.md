@@ -1,5 +1,7 @@
 # A proof for one list
 
+Status: replaced in part by [founding](founding.md), for a mesh that `init` gives its first archives
+
 ## The problem
 
 Testers found five ways to get a certain read that lacked an announced write: [core3](bugs/core3-sure-by-an-old-roster.md), [core4](bugs/core4-certain-among-two.md), [core9](bugs/core9-first-list-elected-again.md),

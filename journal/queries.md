@@ -1,5 +1,7 @@
 # Queries
 
+Status: current
+
 **The problem.** DuckDB took 8.3 s for 3,984 small files through our S3, and no less the second time, where `rclone serve s3` took 2.3 s. Through fsspec it took 46 s. And while rows were arriving, about half of all queries failed.
 
 ## Files that grow

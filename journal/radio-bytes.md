@@ -1,5 +1,7 @@
 # Radio bytes: count packets, and not messages
 
+Status: current
+
 **The problem.** An empty sync cost 2,881 B against a target of 2,500, and the storm 1.089 of its payload against 1.085. We expected
 to have to shorten messages, or to ask fewer witnesses. Packet traces of gateways in the lab showed that neither was needed.
 

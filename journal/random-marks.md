@@ -1,5 +1,7 @@
 # Marks are random, and a catalog keeps no hash
 
+Status: current
+
 **The problem.** A removed laptop keeps its catalog. That had each S3 upload's MD5, and each part's marks, which were hashes
 under a key that followed from the gateway's own. A review guessed ten short readings out of ten from the MD5s. With a stolen
 gateway's key it guessed a logger's 30 rows in a second: each row has a mark, so each guess is of one row.

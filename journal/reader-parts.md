@@ -1,5 +1,7 @@
 # The reader's parts
 
+Status: current
+
 **The problem.** `Reader` had 142 methods in 19 files, and each could reach all of its state and all of the node. It fetched batches by a
 protocol of its own, beside the follower's. And a read held a row for every part of its file.
 

@@ -1,5 +1,7 @@
 # Reading fast
 
+Status: replaced in part by [the reader's parts](reader-parts.md), for a file of many parts
+
 **The problem.** At 50 ms from the archives, a 1 MB file of 17,500 rows took 59 s, 21,900 small files 38 s, and a gibibyte 19 s.
 All three were one number: a read kept 16 queries on their way (32 files under `-r`), whatever they were for. 17,500 rows over 16
 is 1,094 round trips, or 55 s.

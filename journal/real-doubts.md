@@ -1,5 +1,7 @@
 # A real doubt exits 3
 
+Status: current
+
 ## The problem
 
 Three archives of seven confirmed a write, and went dark. `get` gave the old version, printed a warning, and exited 0. So did `get -r`, `ls` and

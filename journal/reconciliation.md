@@ -1,5 +1,7 @@
 # Reconciliation: runs of chained batches, and walking back at a fork
 
+Status: current
+
 **The problem.** A gateway holds thousands of objects and has twenty new ones. An archive holds millions.
 A reconnect must cost what differs, in bytes and in CPU, and a radio pays for each round trip.
 

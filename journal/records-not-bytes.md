@@ -1,5 +1,7 @@
 # A file is known by its records
 
+Status: replaced by [four rules](four-rules.md)
+
 **The problem.** [The rule of leaving](leaving-a-listing.md) knew one proof, that a file begins with every byte of another. All else went by inodes, lengths and counts of commits. Testers then found those wrong both ways. A day's database hid the last (rows10), and a `VACUUM`, a backup or a spreadsheet listed one twice (rows3, rows2, wire9).
 
 **The rule.** A file gives way to another that has its *records*, wherever they lie. The gateway keeps no plaintext, so a cursor has hashes of them.

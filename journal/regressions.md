@@ -1,5 +1,7 @@
 # Noticing that something got slower
 
+Status: current
+
 **The problem.** Between two commits `flood` lost a fifth, `overload` two fifths, and every 96th `put --wait` came to take 30 s.
 Nothing told of it. The tests hold no speed limits, on purpose, and the whole set of workloads takes hours.
 

@@ -1,5 +1,7 @@
 # Removals of archives take turns
 
+Status: current
+
 `remove` proved that the other archives had every copy, and then signed. Commands that ran at once each passed by counting on the others' archives,
 [on one laptop](bugs/tide1-removes-at-once.md) and [on two](bugs/tide11-two-admins-retire-archives.md). Only the last option was built.
 

@@ -1,5 +1,7 @@
 # A rescue from several folders
 
+Status: current
+
 With shares, no folder has everything. Running `recover read` once for each, into one output, would be wrong: a growing file has parts in several, and an older version from a later folder would replace the newer.
 So the folders fill one catalog, under the merge of their rosters. Each batch remembers every place where its bodies lie, and the first intact copy is read.
 

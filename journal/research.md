@@ -1,5 +1,7 @@
 # What was measured before the design
 
+Status: a record of runs
+
 January 2027, on a shared 32-core Xeon; trust the ratios. Most rows are one to five runs. The scratch
 programs are in `experiments/prototypes/`. These are the first journal entries' facts.
 

@@ -1,5 +1,7 @@
 # Retracted rows that return
 
+Status: replaced by [folds and shared rows](folds-and-shared-rows.md)
+
 ## The problem
 
 A retraction names an object, and a gateway cannot read what it has saved. So any new save of the same rows escapes it. [W166](bugs/W166-retracted-row-is-saved-again.md) caught a new card's save at the same offset. Testers then brought rows back by a rotation, a trim, a new header and a merge.

@@ -1,5 +1,7 @@
 # The rewrap works on capsules, and the archives keep its to-do list
 
+Status: replaced in part by [rewraps under shares](rewraps-under-shares.md), for how notes spread, by [a rewrap in year ten](rewrap-in-year-ten.md), for the lists and who leads, and by [rewraps only for readers](rewrap-only-for-readers.md), for which removals need one
+
 ## The problem
 
 After a removal, whatever the stolen laptop could open must get a new wrap, so that the old one can be

@@ -1,5 +1,7 @@
 # Rewraps, when an archive has only a share
 
+Status: replaced in part by [a rewrap in year ten](rewrap-in-year-ten.md), for the lists in memory
+
 ## The problem
 
 Archives compared one hash tree of all their live rewraps, and pulled the difference. With shares no two roots are ever equal. Each of 120 archives would walk

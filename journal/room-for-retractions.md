@@ -1,5 +1,7 @@
 # Room for retractions
 
+Status: current
+
 ## The problem
 
 A gateway keeps the whole roster in memory, so it is bounded, and a full one stops publication. Each admin left the last MiB for removals, but only on its own copy. [Two who could not hear each other](bugs/stress6-honest-retractions-flood-the-roster.md) passed the bound together.

@@ -1,5 +1,7 @@
 # The roster: judging each record on its own past, cheaply
 
+Status: replaced in part by [retirements](stubs.md), for which removals bring a generation, and by [room for ten years](turnover.md), for the roster's room
+
 ## The problem
 
 `experiments/model/roster_model.py` says what the state of a set of records is. It recomputes everything

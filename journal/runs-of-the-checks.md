@@ -1,5 +1,7 @@
 # Runs of the checks of the promises, up to `090a275`
 
+Status: a record of runs
+
 These are the project's own checks. They were run, and their records read, apart from the writing of the fixes. Each seed was new and ran once, with a release build and a gateway of the first
 release where the seed drew one. The machine was busy, with a load of 15 to 150 on 32 cores, and the nodes' disks were in memory. Later runs follow the first two.
 

@@ -1,5 +1,7 @@
 # Runs of the first recorded check
 
+Status: a record of runs
+
 These are the early runs of `testing/promises`, which had 31 checks and played a whole fleet through the command line alone.
 [The recorded check](../testing/recorded/README.md) has since [taken its place](one-fleet-and-one-judge.md).
 

@@ -1,5 +1,7 @@
 # The scarcest objects go first, whatever is in flight
 
+Status: current
+
 **The problem.** The design says that objects with the fewest copies are fetched first. That held only at the moment when a request
 came free. On a line of 100 kB a second, 100 readings with one copy waited 99 s behind a 12 MB object of the same gateway that had four.
 A producer has one request open, a source answers in order, and nothing took a request back for a more pressing one.

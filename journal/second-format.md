@@ -1,5 +1,7 @@
 # The second format: one design, attacked before it was built
 
+Status: replaced in part by [lives](lives.md), for proving the order of versions
+
 **The problem.** Five things each needed new bytes: an order of versions that no clock decides, names that a thief cannot
 move, compression, smaller items, and sending the newest objects first. A format that is written once must be read for
 decades, so they were designed together. The draft was then given to a reviewer who had not written it, with the job of

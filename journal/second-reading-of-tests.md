@@ -1,5 +1,7 @@
 # A second reading of changed tests
 
+Status: a record of runs
+
 A fault test may be replaced only by one as strict, and somebody who did not write the change must check that. A model that had written none of these read every line that was taken
 out of an older test since `4e4d946d`. A verdict comes from reading, unless it says what was played.
 

@@ -1,5 +1,7 @@
 # Several folders
 
+Status: current
+
 ## The problem
 
 A station has a logger and a camera, and each writes where its maker chose. A gateway watched one folder, so the second took a `mount --bind`. And to leave a file out, one had to rename it, which a logger does not allow.

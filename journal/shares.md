@@ -1,5 +1,7 @@
 # Shares
 
+Status: current
+
 [SHARES.md](../docs/SHARES.md) has the rules. This page has why they are so.
 
 ## The problem

@@ -1,5 +1,7 @@
 # When the machine is short of processors
 
+Status: replaced in part by [first copies first](first-copies-first.md), for `Busy`
+
 **The problem.** Since the first release, `flood` had got a fifth slower, and live writes during a rewrap waited 0.7 s, where it had been 0.4.
 We sampled whole fleets with `perf`, by role and by half second, and set each write's wait beside that.
 

@@ -1,5 +1,7 @@
 # A shorter manual
 
+Status: current
+
 **The problem.** The users' pages had 43,000 words. Each fix had added its sentence, and each effort to keep a page short had packed those sentences
 tighter, until they used words that only the code defines. The README's first command was on its 51st line. No page took a newcomer from an empty
 machine to a query.

@@ -1,5 +1,7 @@
 # The simulator drives the engine itself
 
+Status: current
+
 **The problem.** The bugs that lose data need three or four faults in the right order, and real processes take a
 minute to try one order.
 

@@ -1,5 +1,7 @@
 # Listing since some time
 
+Status: current
+
 **The problem.** A tester compared `ls --since` on a lazy laptop with one that keeps the catalog. They differed in five ways. The lazy one lacked a conflict's exit 3, and warnings of shared rows, of retracted parts and of hidden names.
 It also left out in silence a file whose clock had gone back, and sometimes counted one whose clock had not.
 

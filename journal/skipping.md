@@ -1,5 +1,7 @@
 # Skipping
 
+Status: current
+
 **The problem.** [Lazy laptops](lazy-laptops.md) still listed a station's whole history at its first read: 0.47 MB for each day, so 4.0 s and 3.3 MB after a week, and 1.7 GB after ten years (computed).
 
 **What it gains by itself.** With a year of a row a minute and no librarian, a new laptop's first `get` of the last day took 1.4 s and 0.60 MB, and that station's last row 0.66 s and 0.02 MB.

@@ -1,5 +1,7 @@
 # The other 27 copies: fetched, and only with what the drain leaves
 
+Status: replaced in part by [one budget](one-budget.md) and [first copies first](first-copies-first.md), for the window and the precedence of relays. Archives still fetch what they lack.
+
 **The problem.** Spreading moves nine times the bytes that the first three copies do, and nobody is waiting for
 it. Three times it turned out to be what made the drain slow.
 

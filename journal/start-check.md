@@ -1,5 +1,7 @@
 # The roster at a start
 
+Status: replaced in part by [one check after every start](one-start-check.md) and [a start without the wait](start-without-the-wait.md), for when the findings and the dials are needed
+
 ## The problem
 
 A card can be put back, or lose its last writes, and so forget a removal. Until now a gateway met that by asking the first 64 addresses, and after an unclean stop by

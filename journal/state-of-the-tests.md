@@ -1,5 +1,7 @@
 # The state of the tests
 
+Status: a record of runs
+
 What the long and repeated runs had shown by `015043e9`, and what they allow for. This stood among the known limits until the manual was shortened.
 
 **[The test of every feature together](../testing/together/README.md) failed 5 of seeds 0 to 2,001** at `ec75940`. None gave a wrong byte or an older version.

@@ -1,5 +1,7 @@
 # Segments are the truth, and the index is a hint that checks itself
 
+Status: current
+
 ## The problem
 
 An archive takes 2 million objects in a flood, with 5 µs of CPU for each. It keeps years of them, must

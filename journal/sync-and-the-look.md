@@ -1,5 +1,7 @@
 # What a sync waits for
 
+Status: replaced in part by [confirming](confirming.md), by which `sync` exits with 3 if it could not look or save
+
 `sync` exited 0 although something that the logger had written before it was unsent. A look was one round, which cannot save
 a photograph. A look that hung or failed was taken for one that had ended. A stand-in made none, and did not say so.
 

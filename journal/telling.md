@@ -1,5 +1,7 @@
 # Telling a person that data has stopped
 
+Status: current
+
 **The problem.** A station whose logger had died showed as "in touch", because its gateway still checked in. And no alert
 reached anybody who did not look. None of the losing options below was built: each fell to a case that is now a test.
 

@@ -1,5 +1,7 @@
 # Ending a theft
 
+Status: replaced in part by [room for ten years](turnover.md), for the roster's room
+
 **The problem.** The cryptography held against an attacker that ignored all policy, and the rules around it did not.
 Scripts showed a thief reading new data after the handbook's response in six ways, one of which needed only a full SD
 card. Each is now a test in `crates/cli/tests/revocation/`. Hostile archives that keep a gateway ignorant have

@@ -1,5 +1,7 @@
 # Thin lines: one budget for all connections, and the archive that serves decides
 
+Status: replaced by [one budget](one-budget.md)
+
 The design below has since given way to [a plainer one](one-budget.md).
 
 **The problem.** On packet links, `sick-archives.toml` never ended. Two archives on 8 Mbit/s held a tenth of the data,

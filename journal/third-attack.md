@@ -1,5 +1,7 @@
 # A third attack: what outlasts the thief
 
+Status: a record of runs
+
 This is the project's own check, and no outside audit. A reviewer who had written none of the code read FORMAT.md, PROTOCOL.md,
 the threat model and the source, and looked for what [the earlier rounds](attack.md) had never tried. Each hole was found by reading,
 shown by a test that failed, and then fixed. All the tests are of one machine's engines and processes.

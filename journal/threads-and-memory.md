@@ -1,5 +1,7 @@
 # A node's threads, and where its memory goes
 
+Status: current
+
 **The problem.** The engine is one state machine behind one lock. A gateway may have four threads and 32 MiB; an
 archive, 256 MiB. All figures here come from single runs on a 32-core machine whose load was 45 to 110, so trust
 the memory and the CPU, and not the times.

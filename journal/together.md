@@ -1,5 +1,7 @@
 # One test of every feature together
 
+Status: replaced in part by [one fleet and one judge](one-fleet-and-one-judge.md), for how it starts its machines
+
 At `294150e` every earlier script of a wrong answer passed, and 29 new ones failed. Nearly all needed two features that had each been
 tested alone. Mending those one by one would only have brought the next thirty, so [`testing/together`](../testing/together/README.md)
 draws on all features at once, on real nodes, and compares every answer with one model.

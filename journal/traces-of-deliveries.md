@@ -1,5 +1,7 @@
 # Traces of deliveries
 
+Status: current
+
 Of two orders for one file's name, the later must stand. A gateway knew that from a list of 256 names on its card. So an
 earlier file won [once the name had left the list](bugs/K26-late-file-after-256-names.md), or
 [once the card was wiped](bugs/keys4-earlier-file-on-a-new-card.md). Only the description outlives a card, and it goes by radio

@@ -1,5 +1,7 @@
 # TCP and TLS 1.3, with raw keys and a window of our own
 
+Status: replaced in part by [a cheaper failover](cheaper-failover.md), for TCP Fast Open
+
 **The problem.** A gateway's radio has a round trip of 600 ms, loses packets, and costs $0.03 a megabyte. It
 reconnects at least hourly, usually with little to say. An archive takes hundreds of such connections at once,
 and has 5 µs of CPU for each copy of an object. Both ends know each other by an Ed25519 key, and by nothing else.

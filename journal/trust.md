@@ -1,5 +1,7 @@
 # What is trusted after a theft
 
+Status: current
+
 **The problem.** Four scripts read a thief's bytes, or lost honest ones, after the handbook's own commands. The options below
 were argued and attacked on paper; only the chosen ones were built.
 

@@ -1,5 +1,7 @@
 # Uploading to two archives at once
 
+Status: current
+
 **The problem.** Failing archives cost `rough-storm.toml` about 0.2 of its p99 over floor, and 8% of its bytes. A gateway that
 uploads to two at once need not wait to notice that one has failed. Would that pay?
 

@@ -1,5 +1,7 @@
 # Waiting for receipts in the national storm
 
+Status: current
+
 ## The question
 
 In [the national storm](national-storm.md), the slowest 1% waited 6 s for receipts. What keeps the archives so long?

@@ -1,5 +1,7 @@
 # A watched file is known by its bytes
 
+Status: replaced in part by [one file, one number](one-file-one-key.md) and [four rules](four-rules.md), for which file is which, by [random marks](random-marks.md), for marks, and by [what the watcher gives up](what-the-watcher-gives-up.md), for deleting
+
 **The problem.** A logger appends to one CSV file all year, and something else rotates it. The gateway loses
 power. Each byte should cross the radio once, and an analyst should get the file back whole. A stolen
 gateway's cursors must give away no name and no plaintext. These options were reasoned through and not

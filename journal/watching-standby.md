@@ -1,5 +1,7 @@
 # A standby that watches
 
+Status: current
+
 ## The problem
 
 At a round trip of 1.4 s, each failed archive cost a gateway about 10 s. [Two](failover.md) [rounds](cheaper-failover.md) of tuning had not changed that, and they could not. A gateway on a lossy link cannot tell

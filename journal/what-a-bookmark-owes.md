@@ -1,5 +1,7 @@
 # What a bookmark owes
 
+Status: current
+
 **The problem.** Testers made `tail --follow` lose rows in five ways. In each, the bookmark passed an object that the follower had judged by itself alone:
 by its name, its first bytes, or the roster of the moment.
 

@@ -1,5 +1,7 @@
 # What the watcher saves first, and what it may give up
 
+Status: replaced in part by [the spool](the-spool.md), for a large file
+
 Testers showed that the watcher deleted what no archive had, saved databases apart from their side files, and let one file or one crowd
 keep it from looking. These options were weighed by reading and by the bugs' scripts. None was timed.
 

@@ -1,5 +1,7 @@
 # Whole answers
 
+Status: replaced by [the reader on the roll call](certain-reads.md) and [real doubts](real-doubts.md)
+
 **The problem.** Eight scripts got a stale, short or missing answer with exit 0 and no warning. One needed no fault at all: `get`
 just after `put --wait` gave the version before. Reads asked the archives only when a name was *missing*, and warned only from a
 heartbeat that could be 20 s old. `get`, `ls`, S3 and `recover read` each had a rule of their own.

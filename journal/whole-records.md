@@ -1,5 +1,7 @@
 # Whole records
 
+Status: replaced in part by [deltas](deltas.md), by which only the changed pages of a database are sent
+
 ## The problem
 
 A read could be something that the logger never wrote.

@@ -1,5 +1,7 @@
 # Witnesses: a gateway hears from every archive in turn
 
+Status: replaced in part by [a check that grows old](a-check-grows-old.md), by which no session settles for fewer than three rosters
+
 **The problem.** A gateway wanted the signed roster heads of three archives, and its own archive chose which. A thief
 with an admin's key admitted three archives, with keys ground so that the gateway preferred them. They answered for
 each other. After the laptop and all three had been removed, the gateway went on publishing to the thief, across
