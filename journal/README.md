@@ -5,7 +5,7 @@ we chose. Pages say so where an option was argued and not measured, and their fi
 were written. The designs that lost are in [experiments/](../experiments/README.md), and what was measured
 before any of this is in [the research](research.md). [The hard bugs](bugs/README.md) have a page each too.
 
-Each page begins with its status: current, replaced by another page, replaced in part, or a record of runs. Where a page is replaced in part, the rest of it still holds.
+Each page begins with its status: current, replaced by another page, replaced in part, or a record of runs. That speaks of the decision. The names of files and the constants on a current page may have changed since.
 
 ## From a gateway to three archives
 
