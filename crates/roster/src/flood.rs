@@ -25,7 +25,7 @@ impl Roster {
         self.graph().is_full()
     }
 
-    /// What the records weigh. The same records weigh the same on every machine.
+    /// What the records weigh that no restatement has seen. The same records weigh the same on every machine.
     pub fn weight_bytes(&self) -> usize {
         self.graph().weight_bytes()
     }
@@ -68,13 +68,13 @@ fn names_every_removal(heads: &Heads) -> bool {
 }
 
 impl Graph {
-    /// A restatement adds twice the first room: its own past may be a flood that this node was spared.
+    /// A restatement adds twice the first room: this node may hold a flood that it had not seen, which filled all before.
     fn room_bytes(&self) -> usize {
         MAX_ROSTER_BYTES.saturating_mul(1 + 2 * self.restatements.len())
     }
 
     fn weight_bytes(&self) -> usize {
-        self.weight.bytes(self.appointments.len())
+        self.weight.bytes()
     }
 
     pub(crate) fn is_full(&self) -> bool {

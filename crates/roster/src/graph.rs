@@ -106,8 +106,8 @@ impl Graph {
     /// These records and all that they had seen.
     pub(crate) fn closure(&self, records: impl IntoIterator<Item = Index>) -> Past {
         let (mut past, mut records) = (Past::default(), Vec::from_iter(records));
-        // The last has seen most of the others, as a rule.
-        records.sort_unstable();
+        // The deepest has seen most of the others, as a rule, and the result shares its memory.
+        records.sort_unstable_by_key(|&index| self.rank(index));
         for index in records.into_iter().rev() {
             if !past.contains(index) {
                 past.extend(self.past(index));
@@ -229,6 +229,11 @@ impl Graph {
             .map(|profile| profile.id)
     }
 
+    /// The record and the position of each first admission of a key under a name, or under one whose hash starts alike.
+    pub(crate) fn first_admissions_as(&self, name: &str) -> impl Iterator<Item = (Index, u32)> + use<'_> {
+        self.named(name).map(|&(_, (record, position))| (record as Index, position))
+    }
+
     fn named(&self, name: &str) -> impl Iterator<Item = &(u64, Place)> + use<'_> {
         let hash = name_hash(name);
         self.names[self.names.partition_point(|it| it.0 < hash)..].iter().take_while(move |it| it.0 == hash)
@@ -263,7 +268,6 @@ impl Graph {
     pub(crate) fn push(&mut self, record: Record, past: Past) {
         self.has_version_2 |= !record.is_version_1();
         let index = self.vertices.len();
-        self.weight.add_record(&record, index - past.len());
         // First, since the indexes are ordered by what the records say.
         grow(&mut self.vertices, 1);
         self.vertices.push(Vertex { record: record.clone(), past: past.clone() });
@@ -276,6 +280,7 @@ impl Graph {
         let (Ok(place) | Err(place)) = self.place_among_ids(&record.id());
         grow(&mut self.by_id, 1);
         self.by_id.insert(place, saturating_u32(index));
+        self.weigh_last(index);
     }
 
     fn index_deed(&mut self, index: Index, record: &Record, past: &Past) {
@@ -295,8 +300,6 @@ impl Graph {
             Deed::Remove { targets } => {
                 grow(&mut self.removals, targets.len());
                 for (target, position) in targets.iter().zip(0..) {
-                    let earlier = self.removals_of(target.machine).len();
-                    self.weight.add_removal(earlier);
                     let place = self.removals.partition_point(|&it| self.target(it) <= target.machine);
                     self.removals.insert(place, (number, position));
                 }
@@ -320,19 +323,11 @@ impl Graph {
     }
 
     fn admit(&mut self, machine: &Profile, grant: Grant, past: &Past) {
-        let precedent = self.precedent(machine, past);
-        // A pair of concurrent records may count only if it would have in the other order.
-        let counts =
-            |it: &&Grant| past.contains(it.record()) || it.is_admission() && precedent != Precedent::Other;
-        self.weight.add_profile(self.grants_to(machine.id).filter(counts).count());
-        match precedent {
+        match self.precedent(machine, past) {
             // Only a record of version 1 gets this far with it, and it grants nothing.
             Precedent::Other => return,
             Precedent::Same => {}
             Precedent::None => {
-                let (predecessors, grants) = self.predecessors(machine, past);
-                let namesakes = self.named(&machine.name).count();
-                self.weight.add_machine(machine, namesakes, (predecessors.len(), grants));
                 let name = (name_hash(&machine.name), grant.profile);
                 self.names.insert(self.names.partition_point(|other| *other < name), name);
             }

@@ -18,7 +18,7 @@ pub const MAX_ANALYSTS: usize = 128;
 /// The most machines that a mesh may have at once: one restatement must be able to list them all.
 pub const MAX_MEMBERS: usize = MAX_GATEWAYS + MAX_ARCHIVES + MAX_ANALYSTS;
 
-/// What the records may weigh before the roster is full. A record weighs about the memory that it takes.
+/// What the records may weigh before the roster is full, if it has never been restated. A record weighs about the memory that it takes.
 pub const MAX_ROSTER_BYTES: usize = 8 << 20;
 
 /// The most concurrent records that a node names as its heads, besides removals. Honest admins make one each.
@@ -51,6 +51,9 @@ pub const REMOVAL_CHECKS_PER_BYTE: usize = 8;
 
 /// What two records weigh of which neither had seen the other.
 pub const CONCURRENT_PAIR_BYTES: usize = 4;
+
+/// What a record weighs for each closed one that it had seen, and its deepest parent had not.
+pub const JOINED_RECORD_BYTES: usize = 512;
 
 /// An admission or a removal that is no longer than this is part of a fleet's turnover.
 pub const ROUTINE_RECORD_BYTES: usize = 1024;

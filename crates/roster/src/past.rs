@@ -1,7 +1,7 @@
 //! A set of records, by their places in the graph.
 
-use std::ops::Range;
-use std::sync::Arc;
+use std::array;
+use std::sync::{Arc, LazyLock};
 
 use blindmesh_seal::saturating_u32;
 
@@ -10,28 +10,33 @@ use blindmesh_seal::saturating_u32;
 pub(crate) type Index = usize;
 
 const BITS: usize = u64::BITS as usize;
+const WORDS: usize = 32;
 
-/// A set that is "all before some point, but for a few". Histories are nearly linear, so ten thousand records' pasts
-/// need not cost a hundred million bits.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+type Block = [u64; WORDS];
+
+static EMPTY: LazyLock<Arc<Block>> = LazyLock::new(|| Arc::new([0; WORDS]));
+static FULL: LazyLock<Arc<Block>> = LazyLock::new(|| Arc::new([u64::MAX; WORDS]));
+
+/// A bit for each record. A set shares all that it can with those that it was made from, so a record's past takes memory
+/// only where it differs from its parent's, whatever else the graph holds and in whatever order that came.
+#[derive(Debug, Clone, Default)]
 pub(crate) struct Past {
-    /// One past the last record.
-    end: Index,
-    /// Shared, since the graph is cloned at every change.
-    gaps: Option<Arc<Gaps>>,
+    /// The last word is kept apart, since a record's past differs from its parent's only there, as a rule.
+    last_word: u64,
+    last: u32,
+    /// How many records the earlier words have.
+    earlier_len: u32,
+    earlier: Option<Arc<Blocks>>,
 }
 
-/// Whichever is smaller: four bytes for each record that is missing, or a bit for each since the first of those.
-#[derive(Debug, PartialEq, Eq)]
-enum Gaps {
-    Missing(Box<[u32]>),
-    Words { first: usize, words: Box<[u64]> },
-}
+/// They have no bit from the last word on.
+#[derive(Debug)]
+struct Blocks(Box<[Arc<Block>]>);
 
 impl Past {
     /// The first `count` records.
     pub(crate) fn first(count: usize) -> Self {
-        Self { end: count, gaps: None }
+        Self::of(count / BITS, (1 << (count % BITS)) - 1, |_| **FULL, &[])
     }
 
     pub(crate) fn contains(&self, index: Index) -> bool {
@@ -39,107 +44,117 @@ impl Past {
     }
 
     pub(crate) fn len(&self) -> usize {
-        match self.gaps.as_deref() {
-            None => self.end,
-            Some(Gaps::Missing(missing)) => self.end - missing.len(),
-            Some(Gaps::Words { first, words }) => first * BITS + ones_in(words),
-        }
+        (self.earlier_len + self.last_word.count_ones()) as usize
     }
 
     pub(crate) fn insert(&mut self, index: Index) {
-        let (place, bit) = (index / BITS, 1 << (index % BITS));
-        let words = self.full_words()..self.words().max(place + 1);
-        *self = Self::of(words, |at| self.word(at) | if at == place { bit } else { 0 });
+        let (last, last_word) = (saturating_u32(index / BITS), 1 << (index % BITS));
+        if last == self.last {
+            self.last_word |= last_word;
+        } else {
+            self.extend(&Self { last_word, last, ..Self::default() });
+        }
     }
 
     pub(crate) fn extend(&mut self, other: &Self) {
-        let words = self.full_words().max(other.full_words())..self.words().max(other.words());
-        *self = Self::of(words, |at| self.word(at) | other.word(at));
+        if self.len() == 0 {
+            self.clone_from(other);
+        } else {
+            self.combine(other, |ours, theirs| ours | theirs);
+        }
     }
 
     /// Keeps only what `other` holds too.
     pub(crate) fn intersect(&mut self, other: &Self) {
-        let words = self.full_words().min(other.full_words())..self.words().min(other.words());
-        *self = Self::of(words, |at| self.word(at) & other.word(at));
+        if !other.includes(self) {
+            self.combine(other, |ours, theirs| ours & theirs);
+        }
     }
 
     /// Drops what `other` holds.
     pub(crate) fn subtract(&mut self, other: &Self) {
-        *self = Self::of(0..self.words(), |at| self.word(at) & !other.word(at));
+        self.combine(other, |ours, theirs| ours & !theirs);
     }
 
     pub(crate) fn includes(&self, other: &Self) -> bool {
-        (self.full_words()..other.words()).all(|at| other.word(at) & !self.word(at) == 0)
+        (0..=other.last as usize / WORDS).all(|at| {
+            let pairs = other.block(at).into_iter().zip(self.block(at));
+            pairs.fold(0, |lacking, (theirs, ours)| lacking | theirs & !ours) == 0
+        })
     }
 
     pub(crate) fn overlaps(&self, other: &Self) -> bool {
-        (0..self.words().min(other.words())).any(|at| self.word(at) & other.word(at) != 0)
+        (0..=self.last.min(other.last) as usize).any(|at| self.word(at) & other.word(at) != 0)
     }
 
-    /// The set that has these words, and all that come before them.
-    fn of(places: Range<usize>, word: impl Fn(usize) -> u64) -> Self {
-        let first = places.clone().find(|&at| word(at) != u64::MAX).unwrap_or(places.end);
-        let last = (first..places.end).rfind(|&at| word(at) != 0);
-        let Some(last) = last else { return Self::first(first * BITS) };
-        let end = (last + 1) * BITS - word(last).leading_zeros() as usize;
-        let words: Box<[u64]> = (first..=last).map(word).collect();
-        let gaps = match end - first * BITS - ones_in(&words) {
-            0 => return Self::first(end),
-            count if count < 2 * words.len() => {
-                let gapped = (first..).zip(&words).filter(|(_, word)| **word != u64::MAX);
-                let missing = gapped.flat_map(|(at, word)| {
-                    (at * BITS..end.min((at + 1) * BITS)).filter(move |it| word >> (it % BITS) & 1 == 0)
-                });
-                Gaps::Missing(Vec::from_iter(missing.map(saturating_u32))[..].into())
-            }
-            _ => Gaps::Words { first, words },
+    fn combine(&mut self, other: &Self, rule: impl Fn(u64, u64) -> u64) {
+        let last = self.last.max(other.last) as usize;
+        let block = |at| {
+            let (ours, theirs) = (self.block(at), other.block(at));
+            array::from_fn(|word| rule(ours[word], theirs[word]))
         };
-        Self { end, gaps: Some(gaps.into()) }
+        *self = Self::of(last, rule(self.word(last), other.word(last)), block, &[self, other]);
     }
 
-    fn words(&self) -> usize {
-        self.end.div_ceil(BITS)
+    /// The set that has these blocks up to its last word. It shares with the first of `sources` that it can.
+    fn of(last: usize, last_word: u64, block: impl Fn(usize) -> Block, sources: &[&Self]) -> Self {
+        let sources = || sources.iter().filter_map(|it| it.earlier.as_ref());
+        let shared = |at| {
+            let mut block = block(at);
+            block[(last - at * WORDS).min(WORDS)..].fill(0);
+            let mut known = sources().filter_map(|it| it.0.get(at)).chain([&*FULL, &*EMPTY]);
+            known.find(|it| ***it == block).cloned().unwrap_or_else(|| block.into())
+        };
+        let blocks: Box<[Arc<Block>]> = (0..last.div_ceil(WORDS)).map(shared).collect();
+        let earlier_len = blocks.iter().flat_map(|block| block.iter()).map(|word| word.count_ones()).sum();
+        let earlier = (earlier_len > 0)
+            .then(|| sources().find(|it| it.0 == blocks).cloned().unwrap_or_else(|| Blocks(blocks).into()));
+        Self { last_word, last: saturating_u32(last), earlier_len, earlier }
     }
 
-    fn full_words(&self) -> usize {
-        match self.gaps.as_deref() {
-            None => self.end / BITS,
-            Some(Gaps::Missing(missing)) => missing[0] as usize / BITS,
-            Some(Gaps::Words { first, .. }) => *first,
+    fn stored(&self, at: usize) -> Option<&Block> {
+        Some(self.earlier.as_ref()?.0.get(at)?)
+    }
+
+    fn block(&self, at: usize) -> Block {
+        let (mut block, last) = (self.stored(at).copied().unwrap_or_default(), self.last as usize);
+        if last / WORDS == at {
+            block[last % WORDS] = self.last_word;
         }
+        block
     }
 
     fn word(&self, at: usize) -> u64 {
-        let whole = match self.end.saturating_sub(at * BITS) {
-            BITS.. => u64::MAX,
-            bits => (1 << bits) - 1,
-        };
-        match self.gaps.as_deref() {
-            None => whole,
-            Some(Gaps::Missing(missing)) => {
-                let here = missing[missing.partition_point(|&it| (it as usize) < at * BITS)..].iter();
-                let here = here.map(|&it| it as usize).take_while(|it| it / BITS == at);
-                here.fold(whole, |word, index| word & !(1 << (index % BITS)))
-            }
-            Some(Gaps::Words { first, words }) => {
-                at.checked_sub(*first).and_then(|at| words.get(at)).copied().unwrap_or(whole)
-            }
+        if at == self.last as usize {
+            return self.last_word;
         }
+        self.stored(at / WORDS).map_or(0, |block| block[at % WORDS])
     }
-}
-
-fn ones_in(words: &[u64]) -> usize {
-    words.iter().map(|word| word.count_ones() as usize).sum()
 }
 
 impl FromIterator<Index> for Past {
     fn from_iter<T: IntoIterator<Item = Index>>(indexes: T) -> Self {
-        let mut words = Vec::<u64>::new();
+        let (mut blocks, mut last) = (vec![Block::default()], 0);
         for index in indexes {
-            words.resize(words.len().max(index / BITS + 1), 0);
-            words[index / BITS] |= 1 << (index % BITS);
+            let word = index / BITS;
+            last = last.max(word);
+            blocks.resize(last / WORDS + 1, Block::default());
+            blocks[word / WORDS][word % WORDS] |= 1 << (index % BITS);
         }
-        Self::of(0..words.len(), |at| words[at])
+        Self::of(last, blocks[last / WORDS][last % WORDS], |at| blocks[at], &[])
+    }
+}
+
+#[cfg(test)]
+impl Past {
+    /// What these take between them, beyond their own size.
+    pub(crate) fn heap_bytes<'a>(all: impl Iterator<Item = &'a Self>) -> usize {
+        let mut parts = std::collections::BTreeMap::new();
+        for blocks in all.filter_map(|it| it.earlier.as_ref()) {
+            parts.insert(Arc::as_ptr(blocks).addr(), size_of::<Blocks>() + size_of_val(&*blocks.0));
+            parts.extend(blocks.0.iter().map(|block| (Arc::as_ptr(block).addr(), size_of::<Block>())));
+        }
+        parts.values().map(|bytes| bytes + 2 * size_of::<usize>()).sum()
     }
 }
 
@@ -151,17 +166,51 @@ mod tests {
 
     use super::*;
 
+    const MOST: usize = 4_200;
+
     fn sets() -> impl Strategy<Value = BTreeSet<Index>> {
-        let few = |most| prop::collection::vec(0..300usize, 0..most);
-        (0..300usize, few(4), prop_oneof![few(2), few(20)]).prop_map(|(prefix, missing, rest)| {
+        let index = || prop_oneof![0..300usize, 2_000..2_200usize, 0..MOST];
+        let few = |most| prop::collection::vec(index(), 0..most);
+        (index(), few(4), prop_oneof![few(2), few(20)]).prop_map(|(prefix, missing, rest)| {
             (0..prefix).filter(|it| !missing.contains(it)).chain(rest).collect()
         })
     }
 
     fn past(set: &BTreeSet<Index>) -> Past {
-        let mut past = Past::default();
-        set.iter().rev().for_each(|&index| past.insert(index));
+        let prefix = (0..).take_while(|it| set.contains(it)).count() / 2;
+        let (mut past, (early, late)) =
+            (Past::first(prefix), (set.range(prefix..).take(70), set.range(prefix..).skip(70)));
+        late.chain(Vec::from_iter(early).into_iter().rev()).for_each(|&index| past.insert(index));
         past
+    }
+
+    fn held(past: &Past) -> BTreeSet<Index> {
+        let held = BTreeSet::from_iter((0..MOST + 100).filter(|&index| past.contains(index)));
+        assert_eq!(past.len(), held.len());
+        held
+    }
+
+    /// Each record has seen the whole layer before it, and nothing of the other flood.
+    #[test]
+    fn two_floods_take_little_memory_in_any_order_of_arrival() {
+        const RECORDS: usize = 24_000;
+        for (turn, width) in [(1, 1), (1, 4), (100, 2), (RECORDS / 2, 1), (RECORDS / 2, 4)] {
+            let (mut pasts, mut layers) = (Vec::<Past>::new(), [Vec::<Index>::new(), Vec::new()]);
+            for index in 0..RECORDS {
+                let (flood, mut past) = (&mut layers[index / turn % 2], Past::default());
+                let end = flood.len() - flood.len() % width;
+                for &parent in &flood[end.saturating_sub(width)..end] {
+                    past.extend(&pasts[parent]);
+                    past.insert(parent);
+                }
+                assert_eq!(past.len(), end);
+                flood.push(index);
+                pasts.push(past);
+            }
+            let bytes = Past::heap_bytes(pasts.iter());
+            println!("{turn} by turns, in layers of {width}: {bytes}");
+            assert!(bytes < 64 * RECORDS, "{bytes}");
+        }
     }
 
     proptest! {
@@ -169,18 +218,17 @@ mod tests {
         fn a_union_holds_exactly_what_either_side_held(a in sets(), b in sets()) {
             let mut union = past(&a);
             union.extend(&past(&b));
-            let held: BTreeSet<_> = (0..400).filter(|&index| union.contains(index)).collect();
-            prop_assert_eq!(union.len(), held.len());
-            prop_assert_eq!(held, &a | &b);
+            prop_assert_eq!(held(&union), &a | &b);
         }
 
         #[test]
         fn a_difference_is_the_same_set_however_it_is_built(a in sets(), b in sets()) {
             let mut left = past(&a);
             left.subtract(&past(&b));
-            prop_assert_eq!(BTreeSet::from_iter((0..400).filter(|&index| left.contains(index))), &a - &b);
-            prop_assert_eq!(&left, &past(&(&a - &b)));
-            prop_assert_eq!(left, Past::from_iter(&a - &b));
+            for built in [left, past(&(&a - &b)), Past::from_iter(&a - &b)] {
+                prop_assert_eq!(held(&built), &a - &b);
+                prop_assert!(built.includes(&past(&(&a - &b))) && past(&a).includes(&built));
+            }
         }
 
         #[test]
@@ -189,7 +237,7 @@ mod tests {
             prop_assert_eq!(both.overlaps(&past(&b)), !a.is_disjoint(&b));
             prop_assert_eq!(both.includes(&past(&b)), a.is_superset(&b));
             both.intersect(&past(&b));
-            prop_assert_eq!(BTreeSet::from_iter((0..400).filter(|&index| both.contains(index))), &a & &b);
+            prop_assert_eq!(held(&both), &a & &b);
         }
     }
 }

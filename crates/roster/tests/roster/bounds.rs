@@ -175,9 +175,7 @@ fn a_restatement_seats_only_known_machines_and_makes_only_analysts_admins() {
     assert_eq!(restate("stranger", false), Err(Error::UnknownMachine(id("stranger"))));
 }
 
-/// The known issue `dusk3`.
 #[test]
-#[should_panic = "the gateway is still full"]
 fn one_restatement_makes_room_for_a_flood_that_its_author_was_spared() {
     let (start, thief) = (founded(), signer("b"));
     let flooded = |first_length| {

@@ -6,60 +6,11 @@
 use std::time::{Duration, Instant};
 
 use blindmesh_roster::limits::{MAX_RETRACTED, MAX_TIPS};
-use blindmesh_roster::{Deed, Profile, Record, Role, Roster, Tip, Trust};
-use blindmesh_seal::{BatchId, Heads, MachineId, ObjectId};
+use blindmesh_roster::{Deed, Record, Roster, Tip, Trust};
+use blindmesh_seal::{BatchId, ObjectId};
 
 use crate::cast::*;
-
-/// What the thief, `b`, has signed.
-struct Forgery {
-    start: Heads,
-    past: Heads,
-    records: Vec<Record>,
-}
-
-impl Forgery {
-    fn sign(&mut self, author: &str, deed: Deed) {
-        let record = Record::sign(&signer(author), self.past.clone(), deed).unwrap();
-        self.past = Heads::new([record.id()]);
-        self.records.push(record);
-    }
-
-    fn repeat(&mut self, times: usize, author: &str, deed: &Deed) {
-        (0..times).for_each(|_| self.sign(author, deed.clone()));
-    }
-
-    /// Signs on an earlier past. What follows has seen that too.
-    fn backdate(&mut self, past: Heads, author: &str, deed: Deed) {
-        let latest = std::mem::replace(&mut self.past, past);
-        self.sign(author, deed);
-        self.past = Heads::new(self.past.iter().chain(latest.iter()));
-    }
-}
-
-fn admission(mut machines: Vec<Profile>) -> Deed {
-    machines.sort_by_key(|machine| machine.id);
-    Deed::Admit { admin: machines[0].role == Role::Analyst, machines }
-}
-
-fn appointment(name: &str) -> Deed {
-    admission(vec![request(name, Role::Analyst).profile()])
-}
-
-fn gateway(key: &str, name: &str, replaces: Option<MachineId>) -> Profile {
-    Profile { replaces: replaces.map(Box::new), ..request_as(key, name, Role::Gateway).profile() }
-}
-
-fn removal(names: &[impl AsRef<str>]) -> Deed {
-    let mut targets =
-        Vec::from_iter(names.iter().map(|name| Trust { machine: id(name.as_ref()), tips: [].into() }));
-    targets.sort_by_key(|target| target.machine);
-    Deed::Remove { targets }
-}
-
-fn nothing() -> Deed {
-    Deed::Restore { objects: Vec::new().into() }
-}
+use crate::forgery::*;
 
 fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
     let start = Instant::now();
@@ -68,8 +19,7 @@ fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
 
 /// Merges a forgery, loads the result, and ends the theft. Says whether the forgery had filled the roster.
 fn survives(roster: &Roster, forge: impl FnOnce(&mut Forgery)) -> bool {
-    let heads = founded().heads().clone();
-    let mut forgery = Forgery { start: heads.clone(), past: heads, records: Vec::new() };
+    let mut forgery = Forgery::on(&founded());
     forge(&mut forgery);
     let (merged, merging) = timed(|| roster.then(|roster| roster.merge(&bytes(&forgery.records), true)));
     let (loaded, loading) = timed(|| Roster::from_bytes(mesh(), &merged.to_bytes()).unwrap());

@@ -8,6 +8,8 @@ mod copies;
 mod costs;
 mod deeds;
 mod editions;
+mod floods;
+mod forgery;
 mod frozen;
 mod guests;
 mod input;

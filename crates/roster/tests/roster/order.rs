@@ -82,9 +82,10 @@ fn deliver(all: &Roster, picks: &[Index]) -> Roster {
         if ready.is_empty() {
             break;
         }
-        let before = roster.weight_bytes();
-        assert_eq!(roster.merge(&[pick.get(&ready).bytes().clone()], true), Ok(1));
-        assert!(roster.weight_bytes() >= before);
+        let (before, record) = (roster.weight_bytes(), pick.get(&ready));
+        assert_eq!(roster.merge(&[record.bytes().clone()], true), Ok(1));
+        let closes = matches!(record.deed(), blindmesh_roster::Deed::Restate { .. });
+        assert!(closes || roster.weight_bytes() >= before);
     }
     roster
 }
